@@ -50,7 +50,8 @@ pub enum Event {
         batch: Bytes,
     },
     /// Inputs from local sessions, for the primary's writer. They may be joined with others, or
-    /// lost; [`Effect::RouteChanged`] follows most losses.
+    /// lost; [`Effect::RouteChanged`] follows most losses. Later ones may overtake them if they have
+    /// [`LARGE_REQUEST_BYTES_MIN`](worldkeep_schema::limits::LARGE_REQUEST_BYTES_MIN).
     Inputs(Bytes),
     /// Answers one [`Effect::PullImage`]; `None` when the image has no more chunks.
     ImageChunk {
@@ -123,6 +124,9 @@ pub enum Effect {
     Follow,
     /// For the local writer. Only between `Lead` and `Follow`.
     Inputs(Bytes),
+    /// For the writer, about once a second: the boot numbers of the nodes that serve clients and reach
+    /// this primary. That word passes any inputs that wait on the way, so it renews their leases.
+    Heard(Vec<u64>),
     /// Inputs can reach a primary, and earlier ones may have been lost: sessions send theirs again.
     RouteChanged,
     /// Inputs come faster than the way up carries them. It is repeated every heartbeat while they do.

@@ -2,19 +2,31 @@
 //!
 //! An edge with two sources numbers its bundles and sends each by both. The primary keeps the first.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use worldkeep_schema::Moment;
+use worldkeep_schema::limits::LARGE_REQUEST_BYTES_MIN;
 
 use crate::context::Context;
-use crate::wire::{Label, Report};
-use crate::{EdgeId, Effect};
+use crate::parts::{Incoming, Outgoing};
+use crate::wire::{Label, Part, Report};
+use crate::{EdgeId, Effect, Peer};
+
+const PART_BYTES_MIN: usize = 8 << 10;
 
 #[derive(Default)]
 pub(crate) struct Inputs {
-    waiting: Vec<(Option<Label>, Bytes)>,
+    waiting: VecDeque<Piece>,
+    /// Large pieces whose turn has come. They share the link evenly with those behind them.
+    outgoing: Outgoing,
+    /// By how many bytes their parts are ahead of that share.
+    parts_ahead: usize,
+    incoming: Incoming,
+    is_full: bool,
+    /// When the sessions may next be told so.
+    next_word_of_full: Moment,
     sent_at: Option<Moment>,
     /// Since when some have been waiting for room, without a break.
     held_since: Option<Moment>,
@@ -27,29 +39,52 @@ pub(crate) struct Inputs {
     stamp: u64,
 }
 
+struct Piece {
+    label: Option<Label>,
+    inputs: Bytes,
+    /// Never so of what another node has joined, which must keep its order.
+    is_large: bool,
+}
+
+/// To be sent in this order.
+#[derive(Default)]
+pub(crate) struct Due {
+    pub bundles: Vec<Bundle>,
+    pub parts: Vec<(Part, Bytes)>,
+}
+
 /// The payload of one message.
 #[derive(Default)]
 pub(crate) struct Bundle {
     pub number: u64,
-    pub parts: Vec<Bytes>,
-    /// For each part: its label and its length.
+    pub pieces: Vec<Bytes>,
+    /// For each piece: its label and its length.
     pub contents: Vec<(Option<Label>, u64)>,
 }
 
 impl Bundle {
     pub fn bytes(&self) -> usize {
-        self.parts.iter().map(Bytes::len).sum()
+        self.pieces.iter().map(Bytes::len).sum()
     }
 }
 
 impl Inputs {
     pub fn push(&mut self, inputs: Bytes) {
-        self.push_labelled(None, inputs);
+        let is_large = inputs.len() >= LARGE_REQUEST_BYTES_MIN;
+        self.add(None, inputs, is_large);
     }
 
-    fn push_labelled(&mut self, label: Option<Label>, inputs: Bytes) {
+    pub fn push_joined(&mut self, label: Option<Label>, inputs: Bytes) {
+        self.add(label, inputs, false);
+    }
+
+    fn add(&mut self, label: Option<Label>, inputs: Bytes, is_large: bool) {
         if !inputs.is_empty() {
-            self.waiting.push((label, inputs));
+            self.waiting.push_back(Piece {
+                label,
+                inputs,
+                is_large,
+            });
         }
     }
 
@@ -59,12 +94,20 @@ impl Inputs {
             number: report.inputs_number,
             is_copy: !report.is_main,
         };
-        self.push_labelled(Some(label), inputs);
+        if !(label.is_copy && self.is_full) {
+            self.push_joined(Some(label), inputs);
+        }
+    }
+
+    pub fn push_part(&mut self, cx: &Context, from: Peer, part: Part, data: &[u8]) {
+        if let Some(whole) = self.incoming.add(cx, from, part, data) {
+            self.push(whole);
+        }
     }
 
     pub fn push_from_standby(&mut self, contents: Vec<(Option<Label>, u64)>, mut payload: Bytes) {
         for (label, length) in contents {
-            self.push_labelled(
+            self.push_joined(
                 label,
                 payload.split_to(length.min(payload.len() as u64) as usize),
             );
@@ -73,7 +116,8 @@ impl Inputs {
 
     /// On the primary: passes what waits to the writer.
     pub fn deliver(&mut self, cx: &mut Context) {
-        for (label, inputs) in std::mem::take(&mut self.waiting) {
+        self.incoming.expire(cx);
+        while let Some(Piece { label, inputs, .. }) = self.waiting.pop_front() {
             self.arrived_bytes += inputs.len() as u64;
             if label.is_none_or(|label| self.is_first(cx, label)) {
                 cx.emit(Effect::Inputs(inputs));
@@ -103,14 +147,20 @@ impl Inputs {
     /// Drops what has nowhere to go. Sessions send it again when the route changes.
     pub fn discard(&mut self) {
         self.waiting.clear();
-        self.held_since = None;
+        self.outgoing = Outgoing::default();
+        (self.held_since, self.is_full) = (None, false);
     }
 
-    /// For a change of route, after which a backlog would be here twice.
-    pub fn discard_held(&mut self) {
-        if self.held_since.is_some() {
-            self.discard();
+    /// Tells the sessions again and again while the way up is full.
+    pub fn set_full(&mut self, cx: &mut Context, is_full: bool) {
+        self.is_full = is_full;
+        if is_full && cx.tick(&mut self.next_word_of_full, cx.tuning.heartbeat) {
+            cx.emit(Effect::UplinkFull);
         }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.is_full
     }
 
     pub fn held_for(&self, now: Moment) -> Duration {
@@ -126,42 +176,59 @@ impl Inputs {
     }
 
     pub fn route_changed(&mut self, cx: &mut Context) {
+        // Sessions send everything again, so a backlog would be here twice.
+        if self.held_since.is_some() || !self.outgoing.is_empty() {
+            self.discard();
+        }
         self.stamp = cx.rng.u64(..);
         cx.emit(Effect::RouteChanged);
     }
 
-    /// Takes what waits, unless the last was taken under `interval` ago. The last part that is
+    /// Takes what waits, unless the last was taken under `interval` ago. The last piece that is
     /// taken may go past `room`.
-    pub fn take_due(&mut self, cx: &mut Context, interval: Duration, room: usize) -> Vec<Bundle> {
-        let mut bundles = Vec::new();
-        if self.waiting.is_empty() || self.sent_at.is_some_and(|at| !cx.is_due(at + interval)) {
-            return bundles;
+    pub fn take_due(&mut self, cx: &mut Context, to: Peer, interval: Duration, room: usize) -> Due {
+        self.incoming.expire(cx);
+        let mut due = Due::default();
+        if (self.waiting.is_empty() && self.outgoing.is_empty())
+            || self.sent_at.is_some_and(|at| !cx.is_due(at + interval))
+        {
+            return due;
         }
-        let mut total = 0;
-        let fitting = (self.waiting.iter()).take_while(|(_, inputs)| {
-            total += inputs.len();
-            total - inputs.len() < room
-        });
-        let count = fitting.count();
-        self.held_since = (count < self.waiting.len()).then(|| self.held_since.unwrap_or(cx.now));
-        if count > 0 {
+        let takes_parts = cx.peers.takes_parts(to);
+        let part_bytes = (room / 4)
+            .min(cx.tuning.entry_bytes_max)
+            .max(PART_BYTES_MIN);
+        let (mut total, mut bundle_bytes) = (0, 0);
+        while total < room {
             self.sent_at = Some(cx.now);
-        }
-        let mut bytes = 0;
-        for (label, inputs) in self.waiting.drain(..count) {
-            bytes += inputs.len();
-            if bundles.is_empty() || bytes > cx.tuning.entry_bytes_max {
-                self.bundles_sent += 1;
-                bytes = inputs.len();
-                bundles.push(Bundle {
-                    number: self.bundles_sent,
-                    ..Bundle::default()
-                });
+            if let Some(large) = self.waiting.pop_front_if(|it| it.is_large && takes_parts) {
+                self.outgoing.push(large.inputs);
+            } else if (self.parts_ahead == 0 || self.waiting.is_empty())
+                && let Some(part) = self.outgoing.take(cx, part_bytes)
+            {
+                total += part.1.len();
+                self.parts_ahead = part.1.len();
+                due.parts.push(part);
+            } else if let Some(Piece { label, inputs, .. }) = self.waiting.pop_front() {
+                total += inputs.len();
+                self.parts_ahead = self.parts_ahead.saturating_sub(inputs.len());
+                bundle_bytes += inputs.len();
+                if due.bundles.is_empty() || bundle_bytes > cx.tuning.entry_bytes_max {
+                    self.bundles_sent += 1;
+                    bundle_bytes = inputs.len();
+                    due.bundles.push(Bundle {
+                        number: self.bundles_sent,
+                        ..Bundle::default()
+                    });
+                }
+                let bundle = due.bundles.last_mut().expect("there is one");
+                bundle.contents.push((label, inputs.len() as u64));
+                bundle.pieces.push(inputs);
+            } else {
+                break;
             }
-            let bundle = bundles.last_mut().expect("there is one");
-            bundle.contents.push((label, inputs.len() as u64));
-            bundle.parts.push(inputs);
         }
-        bundles
+        self.held_since = (!self.waiting.is_empty()).then(|| self.held_since.unwrap_or(cx.now));
+        due
     }
 }

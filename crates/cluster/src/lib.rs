@@ -17,12 +17,14 @@ mod incarnation;
 mod inputs;
 mod log;
 mod owed;
+mod parts;
 mod peers;
 mod release;
 mod roster;
 mod term;
 mod throughput;
 mod transfer;
+mod uplink;
 mod uptake;
 mod voter;
 mod wire;
@@ -176,7 +178,7 @@ impl Replica {
             .world
             .zip(received.world)
             .is_some_and(|(ours, theirs)| ours != theirs);
-        if !is_foreign && peers::hear(&mut self.cx, from, &received.message) {
+        if !is_foreign && peers::hear(&mut self.cx, from, &received) {
             return Ok(());
         }
         match &mut self.node {

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use bytes::Bytes;
 use worldkeep_schema::Moment;
 
-use crate::Peer;
 use crate::context::Context;
-use crate::wire::{Message, TimeQuestion};
+use crate::wire::{Message, Payload, Received, TimeQuestion};
+use crate::{Lane, Peer};
 
 /// A peer that is heard is pinged this often at most.
 const PING_PERIOD: Duration = Duration::from_millis(500);
@@ -28,7 +29,9 @@ struct Link {
     round_trips: VecDeque<(Moment, Duration)>,
     shortest: Option<Duration>,
     arriving_at: Option<Moment>,
+    is_in_message: bool,
     heard_at: Option<Moment>,
+    takes_parts: bool,
 }
 
 impl Peers {
@@ -76,20 +79,37 @@ impl Peers {
         self.links.get(&peer.into())?.heard_at
     }
 
+    /// Whether a message has begun to come on the bulk lane, and has not ended.
+    pub fn is_in_message(&self, peer: impl Into<Peer>) -> bool {
+        (self.links.get(&peer.into())).is_some_and(|link| link.is_in_message)
+    }
+
+    /// Not so of a node of an earlier release, during an upgrade.
+    pub fn takes_parts(&self, peer: Peer) -> bool {
+        self.links.get(&peer).is_some_and(|link| link.takes_parts)
+    }
+
     pub fn arriving(&mut self, now: Moment, peer: Peer) {
         if let Some(link) = self.links.get_mut(&peer) {
-            link.arriving_at = Some(now);
+            (link.arriving_at, link.is_in_message) = (Some(now), true);
         }
     }
 }
 
 /// Takes note of any message. Returns whether it was only for measuring the link.
-pub(crate) fn hear(cx: &mut Context, from: Peer, message: &Message) -> bool {
+pub(crate) fn hear(cx: &mut Context, from: Peer, received: &Received) -> bool {
     if let Some(link) = cx.peers.links.get_mut(&from) {
         link.heard_at = Some(cx.now);
+        link.is_in_message &= received.message.lane() != Lane::Bulk;
+        if let Message::Pong(_) = received.message {
+            link.takes_parts = !received.payload.is_empty();
+        }
     }
-    match *message {
-        Message::Ping(question) => cx.send(from, Message::Pong(question)),
+    match received.message {
+        Message::Ping(question) => {
+            let takes_parts = [Bytes::from_static(&[1])];
+            cx.send_with(from, Message::Pong(question), Payload::Joined(&takes_parts));
+        }
         Message::Pong(question) => measure(cx, from, question),
         _ => {
             ping_if_due(cx, from);
@@ -111,7 +131,9 @@ pub(crate) fn ping_if_due(cx: &mut Context, peer: Peer) {
                 round_trips: VecDeque::new(),
                 shortest: None,
                 arriving_at: None,
+                is_in_message: false,
                 heard_at: None,
+                takes_parts: false,
             };
             links.insert(peer, link);
         }

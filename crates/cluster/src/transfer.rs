@@ -61,16 +61,23 @@ impl Transfer {
         cx.tuning.election_timeout + 2 * round_trip + read
     }
 
+    /// The rest of a message comes unless the link breaks, and a repeat would only queue behind it.
+    fn gap_max(&self, cx: &Context) -> Duration {
+        2 * cx.tuning.patience() * u32::from(cx.peers.is_in_message(self.source))
+    }
+
     /// Repeats get rarer, since each may be answered in the end.
     pub fn is_overdue(&self, cx: &Context, read: Duration) -> bool {
         let progress_at = self.last_progress(cx);
         let waited = (self.asked_at.since(progress_at) / 2).min(2 * cx.tuning.patience());
-        cx.now.since(progress_at.max(self.asked_at)) > self.answer_time(cx, read).max(waited)
+        let allowed = self.answer_time(cx, read).max(waited).max(self.gap_max(cx));
+        cx.now.since(progress_at.max(self.asked_at)) > allowed
     }
 
     /// Whether the wait has cost more than the time at `stake`, so that another source may be tried.
     pub fn is_worth_leaving(&self, cx: &Context, read: Duration, stake: Duration) -> bool {
-        cx.now.since(self.last_progress(cx)) > self.answer_time(cx, read) + stake.min(STAKE_MAX)
+        let allowed = self.answer_time(cx, read) + stake.min(STAKE_MAX);
+        cx.now.since(self.last_progress(cx)) > allowed.max(self.gap_max(cx))
     }
 
     /// A source that is still there is also given the time at `stake`, which a fresh start would cost.
@@ -81,7 +88,7 @@ impl Transfer {
             true => usual * (1 << doublings) + stake.min(STAKE_MAX),
             false => usual,
         };
-        cx.now.since(self.last_progress(cx)) > patience
+        cx.now.since(self.last_progress(cx)) > patience.max(self.gap_max(cx))
     }
 }
 

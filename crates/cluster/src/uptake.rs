@@ -119,6 +119,7 @@ pub(crate) struct Tally {
     applied: Option<u64>,
     round_trip: Duration,
     next_count: Moment,
+    next_roll_call: Moment,
     told: Option<Uptake>,
 }
 
@@ -136,6 +137,13 @@ impl Tally {
         }
         if !self.nodes.is_empty() && cx.tick(&mut self.next_count, REPORT_PERIOD / 2) {
             self.count(cx);
+        }
+        if !self.nodes.is_empty() && cx.tick(&mut self.next_roll_call, cx.tuning.patience()) {
+            let boot = |node: &Peer| match *node {
+                Peer::Edge(edge) => Some(edge.0),
+                Peer::Voter(voter) => cx.incarnations?.boot_of(voter),
+            };
+            cx.emit(Effect::Heard(self.nodes.keys().filter_map(boot).collect()));
         }
         let uptake = Uptake {
             index: self.applied.map_or(durable, |index| index.min(durable)),

@@ -95,6 +95,7 @@ pub(crate) enum Message {
 
     /// Measures a link of any kind.
     Ping(TimeQuestion),
+    /// Payload: one byte, if the sender knows [`Message::Part`].
     Pong(TimeQuestion),
 
     /// Between running voters. A ping may be padded, and both wait in line with the entries.
@@ -119,6 +120,17 @@ pub(crate) enum Message {
         nonce: u64,
         objection: Option<Objection>,
     },
+
+    /// Payload: some of a large piece of inputs, on its way to the primary.
+    Part(Part),
+}
+
+#[derive(Clone, Copy, Debug, Codec)]
+pub(crate) struct Part {
+    /// The same for all parts of one piece.
+    pub name: u64,
+    pub offset: u64,
+    pub is_last: bool,
 }
 
 /// What an operator has told the sender to do.
@@ -251,6 +263,7 @@ pub(crate) struct Checkup {
     /// Whether a queue on its links adds to that.
     pub is_queued: bool,
     /// The bytes of its log, and of the inputs that it took as the primary, in the last few periods.
+    /// While it has a queue, no less than their mean since that began.
     pub load_bytes: u64,
     /// Whether its link to the third voter has just carried several times the primary's load.
     pub has_wide_link: bool,
@@ -454,6 +467,7 @@ impl Message {
             | Message::BulkPong(_)
             | Message::Copied(_)
             | Message::Inputs(_)
+            | Message::Part(_)
             | Message::Chunk { .. }
             | Message::Feed { .. }
             | Message::Progress(_)

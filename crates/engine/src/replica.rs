@@ -3,7 +3,9 @@
 use crate::copies::Copies;
 use crate::{Link, Mail, Part, Post, ToCommitted, ToReplica, ToShard, ToWriter};
 use worldkeep_cluster::{Effect, Event, Mark, Peer, Replica, Status, TimeBounds};
+use worldkeep_schema::Codec;
 use worldkeep_schema::{Clock, Moment};
+use worldkeep_state::Input;
 
 pub struct ReplicaPart {
     replica: Replica,
@@ -94,6 +96,13 @@ impl ReplicaPart {
             }),
             Effect::Follow => Mail::Writer(ToWriter::Follow),
             Effect::Inputs(inputs) => Mail::Writer(ToWriter::Inputs(inputs)),
+            Effect::Heard(boots) => {
+                let mut inputs = Vec::new();
+                for node_boot in boots {
+                    Input::Alive { node_boot }.encode(&mut inputs);
+                }
+                Mail::Writer(ToWriter::Inputs(inputs.into()))
+            }
             Effect::DiskFull(full) => Mail::Writer(ToWriter::DiskFull(full)),
             Effect::Applied(uptake) => Mail::Writer(ToWriter::Applied(uptake)),
             Effect::Time(bounds) => Mail::Writer(ToWriter::Time(bounds)),

@@ -41,6 +41,8 @@ pub struct Received<'a> {
     pub bytes: &'a mut [u8],
     /// Whether to read again without waiting for an event.
     pub more: bool,
+    /// Whether anything came. Under TLS, `bytes` has none of a record until all of it has.
+    pub is_sign_of_life: bool,
 }
 
 /// One connection.
@@ -162,12 +164,14 @@ impl Wire {
             return Ok(Received {
                 bytes: &mut scratch.raw[..length],
                 more,
+                is_sign_of_life: length > 0,
             });
         };
         self.tls_ended = decrypt(tls, &scratch.raw[..length], &mut scratch.converted)?;
         Ok(Received {
             bytes: &mut scratch.converted,
             more: more || self.tls_ended,
+            is_sign_of_life: length > 0,
         })
     }
 

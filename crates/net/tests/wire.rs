@@ -104,3 +104,32 @@ fn a_shared_buffer_waits_uncopied_and_keeps_its_place_in_the_stream() {
         assert!(peer.join().unwrap() == [b"firsthead", &shared[..], b"last"].concat());
     }
 }
+
+#[test]
+fn part_of_a_record_is_a_sign_of_life() {
+    let directory = tempfile::tempdir().unwrap();
+    let tls = PeerTls::new(&WorldKeys::create(&directory.path().join("keys")).unwrap()).unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut far = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let mut far_session = ClientConnection::new(tls.dial, tls.name).unwrap();
+    let peer = std::thread::spawn(move || {
+        far_session.complete_io(&mut far).unwrap();
+        (far, far_session)
+    });
+    let (mut socket, _) = listener.accept().unwrap();
+    let mut session = ServerConnection::new(tls.accept).unwrap();
+    session.complete_io(&mut socket).unwrap();
+    let (mut far, mut far_session) = peer.join().unwrap();
+    let mut record = Vec::new();
+    far_session.writer().write_all(&[7; 10_000]).unwrap();
+    far_session.write_tls(&mut record).unwrap();
+    far.write_all(&record[..5_000]).unwrap();
+
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    let (mut wire, mut scratch) = (
+        Wire::new(socket, Some(session.into())),
+        Scratch::new(64 << 10),
+    );
+    let received = wire.read(&mut scratch).unwrap();
+    assert!(received.bytes.is_empty() && received.is_sign_of_life);
+}

@@ -19,6 +19,8 @@ pub const TAG_BYTES_MAX: usize = 15;
 pub const MODULE_BYTES_MAX: usize = 32 << 20;
 /// Requests of one stream whose outcome the client has not acknowledged.
 pub const REQUESTS_IN_FLIGHT_MAX: u64 = 256;
+/// A request of this size crosses the links between nodes in parts, and others may overtake it.
+pub const LARGE_REQUEST_BYTES_MIN: usize = 2 * ARGUMENT_BYTES_MAX;
 /// Live traffic waiting for one client, kernel buffer included.
 pub const OUTBOX_BYTES_MAX: usize = 1 << 20;
 /// A stream's unacknowledged outcomes, which must fit in an outbox when they are sent again.

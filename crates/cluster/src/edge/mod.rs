@@ -6,7 +6,6 @@ mod past;
 mod report;
 mod source;
 mod survey;
-mod uplink;
 mod upstream;
 
 use std::time::Duration;
@@ -50,8 +49,6 @@ pub(crate) struct Edge {
     release: Release,
     feed: Feed,
     inputs: Inputs,
-    /// When the sessions may next be told that the way up is full.
-    next_uplink_full: Moment,
     reporter: Reporter,
     clocks: Clocks,
     /// Whether the main source has sent something since inputs last went up.
@@ -85,7 +82,6 @@ impl Edge {
             release: Release::default(),
             feed: Feed::default(),
             inputs: Inputs::default(),
-            next_uplink_full: cx.now,
             reporter: Reporter::default(),
             clocks: Clocks::default(),
             is_fed: false,
@@ -225,8 +221,9 @@ impl Edge {
             ) => self.feed.follow(cx, edge, after, is_main, relay_address),
             (Peer::Edge(edge), Message::Report(report)) => {
                 self.feed.report(cx, edge, report);
-                self.inputs.push(payload);
+                self.inputs.push_joined(None, payload);
             }
+            (Peer::Edge(_), Message::Part(part)) => self.inputs.push_part(cx, from, part, &payload),
             (Peer::Edge(_), Message::Progress(progress)) => self.reporter.push(cx, progress),
             (Peer::Edge(edge), Message::Leave) => self.feed.forget(edge),
             _ => cx.counters.messages_refused += 1,
@@ -386,7 +383,6 @@ impl Edge {
             );
         }
         if self.upstream.take_route_change(cx) {
-            self.inputs.discard_held();
             self.inputs.route_changed(cx);
         }
         // A message that takes long to come is no sign of being cut off.

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use super::Edge;
-use crate::Effect;
 use crate::context::Context;
+use crate::inputs::Due;
+use crate::parts;
 use crate::uptake::send_progress;
 use crate::wire::Report;
 
@@ -13,15 +14,11 @@ impl Edge {
     pub(super) fn watch_uplink(&mut self, cx: &mut Context) -> bool {
         let main = (self.upstream.main()).and_then(|main| self.upstream.source(main));
         let is_full = main.is_some_and(|main| {
-            // A burst, or the wait for a lost packet, is over within a few round trips.
-            let round_trip = cx.peers.round_trip(main.peer).unwrap_or_default();
-            let is_held = self.inputs.held_for(cx.now) > 4 * round_trip + 2 * cx.tuning.heartbeat;
+            let held = self.inputs.held_for(cx.now);
             let is_full_above = (main.beacon.as_ref()).is_some_and(|beacon| beacon.is_uplink_full);
-            (is_held && main.uplink.has_queue(cx)) || (is_full_above && main.works(cx))
+            main.uplink.is_full(cx, main.peer, held) || (is_full_above && main.works(cx))
         });
-        if is_full && cx.tick(&mut self.next_uplink_full, cx.tuning.heartbeat) {
-            cx.emit(Effect::UplinkFull);
-        }
+        self.inputs.set_full(cx, is_full);
         is_full
     }
 
@@ -46,8 +43,9 @@ impl Edge {
             true => Duration::ZERO,
             false => source.input_interval(cx),
         };
-        let bundles = self.inputs.take_due(cx, interval, source.uplink.room(cx));
-        self.is_fed &= bundles.is_empty();
+        let room = source.uplink.room(cx);
+        let Due { bundles, mut parts } = self.inputs.take_due(cx, main, interval, room);
+        self.is_fed &= bundles.is_empty() && parts.is_empty();
         let progress = self.reporter.take_due(cx, !bundles.is_empty());
         let report = Report {
             end,
@@ -73,7 +71,15 @@ impl Edge {
                         inputs_number: bundle.number,
                         ..report
                     };
-                    source.report(cx, report, released_bytes, &bundle.parts);
+                    source.report(cx, report, released_bytes, &bundle.pieces);
+                    has_reported = true;
+                }
+            }
+            if is_main {
+                for part in parts.drain(..) {
+                    source.uplink.count(part.1.len());
+                    parts::send(cx, main, part);
+                    source.report(cx, report, released_bytes, &[]);
                     has_reported = true;
                 }
             }

@@ -5,9 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use worldkeep_schema::Moment;
 
-use super::uplink::Uplink;
 use crate::Peer;
 use crate::context::Context;
+use crate::uplink::Uplink;
 use crate::wire::{Beacon, Message, Payload, Report};
 
 /// Ways to the primary that differ by less than this count as equally long.
@@ -206,9 +206,10 @@ impl Source {
         released_bytes: u64,
         inputs: &[Bytes],
     ) {
+        self.uplink.count(inputs.iter().map(Bytes::len).sum());
         let report = Report {
             arrived: self.arrived,
-            wants_receipt: self.uplink.send(cx, inputs.iter().map(Bytes::len).sum()),
+            wants_receipt: self.uplink.ask(cx),
             held_micros: (cx.now.since(self.arrived_at).as_micros().try_into()).unwrap_or(u32::MAX),
             has_gap: std::mem::take(&mut self.has_gap_to_report),
             ..report

@@ -186,8 +186,11 @@ impl Feed {
                 .for_each(|child| child.told_at = None);
         }
         if cx.tick(&mut self.next_review, cx.tuning.heartbeat) {
-            self.children
-                .retain(|_, child| cx.is_recent(Some(child.heard_at), cx.tuning.patience()));
+            // A report may wait behind a long message.
+            self.children.retain(|edge, child| {
+                let heard_at = Some(child.heard_at).max(cx.peers.arriving_at(*edge));
+                cx.is_recent(heard_at, cx.tuning.patience())
+            });
             self.shed(cx, fanout);
             let queued = self
                 .own()

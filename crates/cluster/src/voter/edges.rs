@@ -1,13 +1,16 @@
 //! A voter's part in the tree of edges: the feed goes down, and calls and progress come up.
 
+use worldkeep_schema::Moment;
+
 use super::consensus::{Consensus, Contact};
 use super::{Phase, Voter};
-use crate::EdgeId;
 use crate::context::Context;
-use crate::inputs::Bundle;
+use crate::inputs::Due;
 use crate::roster::{Roster, Seat};
+use crate::uplink::Uplink;
 use crate::uptake::{Tally, send_progress};
 use crate::wire::{Beacon, Extent, Message, Offer, Payload, Place, Received};
+use crate::{EdgeId, Peer, VoterId, parts};
 
 impl Voter {
     pub(super) fn pass_inputs(&mut self, cx: &mut Context) {
@@ -27,26 +30,58 @@ impl Voter {
         };
         if !previous.is_some_and(unbroken) {
             self.inputs.route_changed(cx);
-            self.tally = Tally::default();
+            (self.tally, self.uplink) = (Tally::default(), Uplink::default());
         }
         if primary == id {
             self.tally.advance(cx, self.reporter.take(), durable);
             self.inputs.deliver(cx);
         } else {
-            // Two standbys can afford more packets than hundreds of edges.
-            let bundles = self
-                .inputs
-                .take_due(cx, cx.tuning.input_interval / 16, usize::MAX);
-            let progress = self.reporter.take_due(cx, !bundles.is_empty());
-            for Bundle {
-                parts, contents, ..
-            } in bundles
-            {
-                cx.send_with(primary, Message::Inputs(contents), Payload::Joined(&parts));
-            }
-            if !progress.is_empty() {
-                send_progress(cx, primary.into(), progress);
-            }
+            self.send_to_primary(cx, primary.into());
+        }
+    }
+
+    fn send_to_primary(&mut self, cx: &mut Context, primary: Peer) {
+        // Two standbys can afford more packets than hundreds of edges.
+        let (interval, room) = (cx.tuning.input_interval / 16, self.uplink.room(cx));
+        let Due { bundles, parts } = self.inputs.take_due(cx, primary, interval, room);
+        let is_sending = !(bundles.is_empty() && parts.is_empty());
+        for bundle in bundles {
+            self.uplink.count(bundle.bytes());
+            let message = Message::Inputs(bundle.contents);
+            cx.send_with(primary, message, Payload::Joined(&bundle.pieces));
+        }
+        for part in parts {
+            self.uplink.count(part.1.len());
+            parts::send(cx, primary, part);
+        }
+        // If its answer is lost, that of the next regular ping serves as well.
+        if is_sending && self.uplink.ask(cx).is_some() {
+            cx.send(primary, Message::BulkPing(cx.now.0));
+        }
+        let progress = self.reporter.take_due(cx, is_sending);
+        if !progress.is_empty() {
+            send_progress(cx, primary, progress);
+        }
+        let is_full = (self.uplink).is_full(cx, primary, self.inputs.held_for(cx.now));
+        self.inputs.set_full(cx, is_full);
+    }
+
+    /// A ping waits in line with the calls, so its answer is a receipt for those before it.
+    pub(super) fn take_pong_as_receipt(
+        &mut self,
+        cx: &mut Context,
+        from: VoterId,
+        sent_at: Moment,
+    ) {
+        let primary = (self.route.zip(self.store.roster()))
+            .and_then(|(route, roster)| roster.voter(route.primary));
+        if let Some(total) = self
+            .uplink
+            .asked_by(sent_at)
+            .filter(|_| primary == Some(from))
+        {
+            let round_trip = cx.peers.round_trip(from).unwrap_or_default();
+            self.uplink.receipt(cx, total, round_trip);
         }
     }
 
@@ -69,6 +104,7 @@ impl Voter {
         Beacon {
             route: primary.map(|_| self.inputs.stamp()),
             lagging: self.is_poor_source(cx),
+            is_uplink_full: !is_primary && self.inputs.is_full(),
             term: self.store.term(),
             primary,
             is_last_resort: is_primary && distance.is_none(),
@@ -114,6 +150,9 @@ impl Voter {
             Message::Report(report) => {
                 self.feed.report(cx, edge, report);
                 self.inputs.push_from_edge(edge, &report, received.payload);
+            }
+            Message::Part(part) => {
+                (self.inputs).push_part(cx, edge.into(), part, &received.payload)
             }
             Message::Progress(progress) => self.reporter.push(cx, progress),
             Message::Leave => {

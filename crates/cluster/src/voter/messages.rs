@@ -122,6 +122,7 @@ impl Voter {
                     if let Some(primary) = self.phase.primary_mut() {
                         primary.standby(seat).resends.confirm(Moment(sent_at));
                     }
+                    self.take_pong_as_receipt(cx, from, Moment(sent_at));
                 }
             }
             (Message::Checkup(checkup), _) => {
@@ -172,6 +173,9 @@ impl Voter {
                 if consensus.primary().is_some() =>
             {
                 self.inputs.push_from_standby(contents, payload)
+            }
+            (Message::Part(part), Phase::Running(consensus)) if consensus.primary().is_some() => {
+                self.inputs.push_part(cx, from.into(), part, &payload)
             }
             (Message::Progress(progress), Phase::Running(consensus))
                 if consensus.primary().is_some() =>

@@ -46,6 +46,7 @@ use crate::feed::Feed;
 use crate::inputs::Inputs;
 use crate::release::Release;
 use crate::roster::{Contacts, Roster, Seat};
+use crate::uplink::Uplink;
 use crate::uptake::{Reporter, Tally};
 use crate::wire::{Health, Message};
 use crate::{Config, ConfigError, Event, Fatal, Peer, Role, Status, VOTERS, VoterId, VoterStatus};
@@ -83,6 +84,7 @@ pub(crate) struct Voter {
     release: Release,
     feed: Feed,
     inputs: Inputs,
+    uplink: Uplink,
     reporter: Reporter,
     tally: Tally,
     /// The contact that the route for inputs was last judged by.
@@ -163,6 +165,7 @@ impl Voter {
             release,
             feed: Feed::default(),
             inputs: Inputs::default(),
+            uplink: Uplink::default(),
             reporter: Reporter::default(),
             tally: Tally::default(),
             route: None,

@@ -246,3 +246,48 @@ fn a_stranded_entry_of_an_abandoned_term_does_not_undo_the_copy() {
     await_serving(&mut cluster, winner, ms(3_000));
     cluster.settle();
 }
+
+#[test]
+fn nothing_is_asked_for_again_in_the_gaps_of_a_message() {
+    const BYTES: u32 = 8 * CHUNK_BYTES;
+    for is_edge in [true, false] {
+        let mut cluster = Cluster::new(1, Tuning::default(), 0);
+        let [primary, _, voter] = cluster.roles();
+        let node = if is_edge { FIRST_EDGE } else { voter };
+        if is_edge {
+            purge(&mut cluster, 8);
+        } else {
+            cluster.submit(primary, BYTES);
+            cluster.settle();
+        }
+        cluster.network.narrow_nodes.insert(node, 50_000);
+        cluster.network.part_gap = ms(700);
+        match is_edge {
+            true => cluster.start(node),
+            false => restart_empty(&mut cluster, node),
+        }
+        await_serving(&mut cluster, node, ms(55_000));
+        assert!(received(&cluster, node) < u64::from(BYTES) * 5 / 4);
+    }
+}
+
+#[test]
+fn an_edge_that_is_slower_than_the_log_does_not_stop_its_pruning() {
+    let tuning = Tuning {
+        checkpoint_log_bytes: 1 << 20,
+        ..Tuning::default()
+    };
+    let mut cluster = Cluster::new(1, tuning, 0);
+    purge(&mut cluster, 8);
+    cluster.network.narrow_nodes.insert(FIRST_EDGE, 400_000);
+    cluster.start(FIRST_EDGE);
+    for _ in 0..160 {
+        cluster.submit(cluster.roles()[0], 250_000);
+        cluster.run(ms(20));
+        for voter in 1..=3 {
+            let names = cluster.machine(voter).disk.list().unwrap();
+            let checkpoints = names.iter().filter(|name| name.starts_with("checkpoint"));
+            assert!(checkpoints.count() <= 3, "{names:?}");
+        }
+    }
+}

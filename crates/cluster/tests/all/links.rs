@@ -575,3 +575,88 @@ fn a_standby_on_a_narrow_link_is_sent_little_more_than_a_window() {
         assert!(cluster.backlog() < ms(5_000), "{:?}", cluster.backlog());
     }
 }
+
+/// An edge or a standby with clients, whose links toward the voters stay this narrow.
+fn narrow_way_up(is_edge: bool, bytes_per_second: u32) -> (Cluster, Name) {
+    let mut cluster = Cluster::new(34, Tuning::default(), 1);
+    let node = if is_edge {
+        FIRST_EDGE
+    } else {
+        cluster.roles()[1]
+    };
+    give_clients(&mut cluster, &[node]);
+    cluster.run(ms(4_000));
+    cluster.network.narrow_upward.insert(node, bytes_per_second);
+    (cluster, node)
+}
+
+#[test]
+fn a_large_request_crosses_a_narrow_link_once_while_calls_and_the_feed_go_on() {
+    for is_edge in [true, false] {
+        let (mut cluster, node) = narrow_way_up(is_edge, 200_000);
+        let (primary, records) = (cluster.roles()[0], cluster.referee.records());
+        let before = cluster.status(node).counters.bytes_sent;
+        cluster.submit_large(node, 2_000_000);
+        let (until, mut calls) = (cluster.now + ms(14_000), 0);
+        while cluster.now < until {
+            cluster.submit(primary, 50_000);
+            let took = cluster.round_trip(node);
+            assert!(took < ms(600), "{took:?}, on an edge: {is_edge}");
+            assert!(cluster.is_serving(node));
+            cluster.run(ms(50));
+            calls += 2;
+        }
+        assert_eq!(cluster.referee.records() - records, calls + 1);
+        if is_edge {
+            let sent = cluster.status(node).counters.bytes_sent - before;
+            assert!(sent < 2_300_000, "{sent}");
+        }
+    }
+}
+
+#[test]
+fn a_large_request_reaches_the_writer_through_a_relay_and_a_standby() {
+    let mut cluster = Cluster::new(32, deep_tree(), 8);
+    cluster.run(ms(6_000));
+    let records = cluster.referee.records();
+    (cluster.edges().into_iter()).for_each(|edge| cluster.submit_large(edge, 500_000));
+    cluster.run(ms(500));
+    assert_eq!(cluster.referee.records() - records, 8);
+}
+
+#[test]
+fn an_edge_is_fed_while_one_message_of_its_own_takes_seconds() {
+    let (mut cluster, edge) = narrow_way_up(true, 30_000);
+    let source = cluster.source(edge);
+    cluster.submit_repeats(edge, 100_000);
+    for _ in 0..100 {
+        cluster.run(ms(50));
+        assert_eq!(cluster.source(edge), source);
+        assert!(cluster.is_serving(edge));
+    }
+}
+
+#[test]
+fn a_standby_whose_calls_fill_its_link_says_so_and_goes_on_serving() {
+    for (bytes, is_full) in [(500, false), (6_000, true)] {
+        let (mut cluster, standby) = narrow_way_up(false, 200_000);
+        for _ in 0..2 {
+            assert_eq!(flood_upward(&mut cluster, standby, bytes), 0);
+        }
+        assert_eq!(cluster.process(standby).uplink_full_count > 0, is_full);
+    }
+}
+
+#[test]
+fn the_writer_hears_of_a_node_while_a_long_line_of_calls_waits_there() {
+    for is_edge in [true, false] {
+        let (mut cluster, node) = narrow_way_up(is_edge, 200_000);
+        (0..200).for_each(|_| cluster.submit_repeats(node, 16_000));
+        let (primary, boot) = (cluster.roles()[0], cluster.process(node).boot);
+        for _ in 0..15 {
+            cluster.run(ms(1_000));
+            let heard_at = cluster.process(primary).heard_at[&boot];
+            assert!(cluster.now.since(heard_at) < ms(1_500));
+        }
+    }
+}

@@ -159,7 +159,7 @@ impl Connection {
         }
         let received = self.wire.read(scratch)?;
         self.wants_read = received.more;
-        if received.bytes.is_empty() {
+        if !received.is_sign_of_life {
             return if overdue {
                 Err(Error::other("it has gone silent"))
             } else {
@@ -167,6 +167,10 @@ impl Connection {
             };
         }
         self.heard_at = now;
+        if received.bytes.is_empty() {
+            self.tell_of_arrival(events);
+            return Ok(());
+        }
         self.receive(now, events, |path, time, mut deliver| {
             path.receive_tcp(time, received.bytes, &mut deliver)
         })
@@ -205,11 +209,17 @@ impl Connection {
             }
         });
         let has_grown = split.transpose()?.is_some();
-        let is_told = matches!(events.last(), Some(Event::Arriving(peer)) if *peer == from);
-        if has_grown && !is_told && self.lane == Lane::Bulk && !self.partial.is_empty() {
-            events.push(Event::Arriving(from));
+        if has_grown && !self.partial.is_empty() {
+            self.tell_of_arrival(events);
         }
         Ok(())
+    }
+
+    fn tell_of_arrival(&self, events: &mut Vec<Event>) {
+        let is_told = matches!(events.last(), Some(Event::Arriving(peer)) if *peer == self.peer);
+        if !is_told && self.lane == Lane::Bulk {
+            events.push(Event::Arriving(self.peer));
+        }
     }
 }
 

@@ -10,16 +10,25 @@ use crate::epoch_stamp::EpochStamp;
 use crate::messages::CallWindow;
 use bytes::Bytes;
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use worldkeep_protocol::{Action, CloseReason, Edit, Request, Welcome};
-use worldkeep_schema::limits::{ARGUMENT_BYTES_MAX, MODULE_BYTES_MAX, REQUESTS_IN_FLIGHT_MAX};
+use worldkeep_schema::limits::{
+    ARGUMENT_BYTES_MAX, LARGE_REQUEST_BYTES_MIN, MODULE_BYTES_MAX, REQUESTS_IN_FLIGHT_MAX,
+};
 use worldkeep_schema::{Codec, Moment, Refusal, StreamId};
 use worldkeep_state::Input;
 
-/// A piece of inputs travels as one message between nodes. It passes this size by one connection's
-/// requests at most, so a narrow link can take a backlog a little at a time.
+/// A piece of inputs travels as one message between nodes. It passes this size by one request at
+/// most, so a narrow link can take a backlog a little at a time.
 const PIECE_BYTES: usize = 16 << 10;
+/// A connection passes on no more once this much is on its way, since other players wait behind it.
+const SENT_BYTES_MAX: usize = 512 << 10;
+/// A request is given as long again for each so many bytes before it is repeated.
+const BYTES_IN_ONE_WAIT: u32 = 128 << 10;
+/// How often the wait before a repeat may double while the uplink is full.
+const DOUBLINGS_MAX: u8 = 4;
 /// How long word of a full uplink holds, unless it is repeated.
 const FULL_FOR: Duration = Duration::from_millis(150);
 /// A call that has waited this long while others are refused is likely to be in line at the writer.
@@ -62,6 +71,8 @@ pub(super) struct Requests {
     throttled: bool,
     /// Whether the oldest request was sent again alone. The others follow once it has had its turn.
     is_probing: bool,
+    /// How often it has repeated a request since the uplink filled.
+    doublings: u8,
     limit: CallLimit,
     overdue: Overdue,
     rate: UsualRate,
@@ -81,6 +92,16 @@ impl Uplink {
             self.close_piece();
         }
         &mut self.open_piece
+    }
+
+    /// Appends this range of `pending`, which is one request. Others may overtake a large piece, so a
+    /// request that would make one gets it to itself.
+    #[inline]
+    fn push_request(&mut self, pending: &VecDeque<u8>, range: Range<usize>) {
+        if range.len() >= PIECE_BYTES {
+            self.close_piece();
+        }
+        self.inputs().extend(pending.range(range));
     }
 
     fn close_piece(&mut self) {
@@ -122,6 +143,7 @@ impl Requests {
             waiting_since: Moment(0),
             throttled: false,
             is_probing: false,
+            doublings: 0,
             limit: CallLimit::default(),
             overdue: Overdue::default(),
             rate: UsualRate::default(),
@@ -151,7 +173,7 @@ impl Requests {
         if self.sent == 0 {
             self.waiting_since = now;
         }
-        self.send_from(self.sent_bytes, uplink);
+        self.send_held(uplink);
     }
 
     pub fn accept(
@@ -201,6 +223,9 @@ impl Requests {
         self.sizes.push_back(size as u32);
         if self.sent + 1 < self.sizes.len() || !self.take_place() {
             inputs.truncate(start);
+        } else if size >= PIECE_BYTES {
+            inputs.truncate(start);
+            uplink.push_request(&self.pending, self.sent_bytes - size..self.sent_bytes);
         }
         uplink.pending_bytes += size;
         // No refusal comes from a full link, so a call that joins others on it counts as one.
@@ -294,8 +319,10 @@ impl Requests {
         self.waiting_since = now;
         (self.sent, self.sent_bytes) = (self.sent - 1, self.sent_bytes - size as usize);
         self.free_places(self.sent.min(1));
-        let may_be_lost = std::mem::take(&mut self.is_probing);
-        self.send_from(if may_be_lost { 0 } else { self.sent_bytes }, uplink);
+        if std::mem::take(&mut self.is_probing) {
+            self.repeat(self.sent, uplink);
+        }
+        self.send_held(uplink);
     }
 
     #[inline]
@@ -328,7 +355,12 @@ impl Requests {
     #[inline]
     fn take_place(&mut self) -> bool {
         let count = |taken: u32| (u64::from(taken) < REQUESTS_IN_FLIGHT_MAX).then_some(taken + 1);
+        // What followed a large request could overtake it, and would be dropped as early.
+        let is_behind_large =
+            self.sent > 0 && self.sizes[self.sent - 1] as usize >= LARGE_REQUEST_BYTES_MIN;
         let has_place = !self.throttled
+            && !is_behind_large
+            && self.sent_bytes < SENT_BYTES_MAX
             && (self.after_changes.front()).is_none_or(|&first| self.first_held() < first)
             && (self.overdue.includes(self.first_held()) || self.limit.lets_pass(self.sent))
             && (self.window.as_ref().filter(|_| self.sent > 0))
@@ -347,12 +379,22 @@ impl Requests {
         }
     }
 
-    /// Passes on the requests that have a place or can get one, from this byte of `pending` on.
+    /// Passes on the requests that can get a place.
     #[inline]
-    fn send_from(&mut self, start: usize, uplink: &mut Uplink) {
-        while self.sent < self.sizes.len() && self.take_place() {}
-        if start < self.sent_bytes {
-            (uplink.inputs()).extend(self.pending.range(start..self.sent_bytes));
+    fn send_held(&mut self, uplink: &mut Uplink) {
+        let mut start = self.sent_bytes;
+        while self.sent < self.sizes.len() && self.take_place() {
+            uplink.push_request(&self.pending, start..self.sent_bytes);
+            start = self.sent_bytes;
+        }
+    }
+
+    /// Sends so many of the oldest requests again.
+    fn repeat(&self, count: usize, uplink: &mut Uplink) {
+        let mut start = 0;
+        for &size in self.sizes.range(..count) {
+            uplink.push_request(&self.pending, start..start + size as usize);
+            start += size as usize;
         }
     }
 
@@ -364,16 +406,22 @@ impl Requests {
     pub fn retry(&mut self, now: Moment, after: Duration, uplink: &mut Uplink) {
         self.note_closed_time(now);
         (self.limit).advance(now, uplink.refused_at, self.sent < self.sizes.len());
-        // On a full link, a request is far more likely to be waiting than lost.
-        let after = after * if now < uplink.full_until { 4 } else { 1 };
+        // On a full link, a request is far more likely to be waiting than lost, and repeats that
+        // came at a steady pace could keep the link full by themselves.
+        let is_full = now < uplink.full_until;
+        self.doublings *= u8::from(is_full);
+        let after = after * if is_full { 4 << self.doublings } else { 1 };
         // If all were sent again, a writer that is behind would soon do nothing but read copies.
-        if self.sent > 0 && now.since(self.waiting_since) >= after {
+        if self.sent > 0
+            && now.since(self.waiting_since) >= after * (1 + self.sizes[0] / BYTES_IN_ONE_WAIT)
+        {
             (self.waiting_since, self.is_probing) = (now, true);
-            (uplink.inputs()).extend(self.pending.range(..self.sizes[0] as usize));
+            self.doublings = DOUBLINGS_MAX.min(self.doublings + u8::from(is_full));
+            self.repeat(1, uplink);
         }
         self.throttled = false;
         self.refuse_overdue(now, uplink);
-        self.send_from(self.sent_bytes, uplink);
+        self.send_held(uplink);
         if self.is_idle() {
             self.pending.shrink_to(256);
             self.after_changes.shrink_to(4);
@@ -383,7 +431,8 @@ impl Requests {
     pub fn resend(&mut self, now: Moment, uplink: &mut Uplink) {
         self.waiting_since = now;
         (self.throttled, self.is_probing) = (false, false);
-        self.send_from(0, uplink);
+        self.repeat(self.sent, uplink);
+        self.send_held(uplink);
     }
 
     pub fn abandon(&mut self, uplink: &mut Uplink) {

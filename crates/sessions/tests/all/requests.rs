@@ -197,12 +197,12 @@ fn however_often_requests_are_sent_again_they_leave_in_pieces_that_a_link_takes(
     for &caller in &callers {
         (0..64).for_each(|id| rig.request(caller, rig.writing(id, vec![1; 60_000])));
     }
-    (0..3).for_each(|_| rig.shard.route_changed(rig.clock.now));
+    (0..7).for_each(|_| rig.shard.route_changed(rig.clock.now));
     let mut output = ShardOutput::default();
     rig.shard.poll(rig.clock.now, &mut output);
     let sizes: Vec<usize> = output.inputs.iter().map(|piece| piece.len()).collect();
     assert!(sizes.iter().sum::<usize>() > 8 * 64 * 60_000);
-    assert!(sizes.iter().all(|&size| size < 8 << 20), "{sizes:?}");
+    assert!(sizes.iter().all(|&size| size < 64 << 10), "{sizes:?}");
 }
 
 #[test]
@@ -329,4 +329,78 @@ fn a_client_of_the_first_release_is_told_of_full_memory_in_an_outcome_that_it_kn
         rig.heard(again).messages.last(),
         Some(&ServerMessage::Found { request, found })
     );
+}
+
+#[test]
+fn a_burst_of_large_calls_goes_up_a_little_at_a_time_also_on_a_new_route() {
+    let mut rig = Rig::new(Config::default());
+    let peer = rig.join(hello(1, &[]));
+    rig.has_primary = false;
+    (0..40).for_each(|id| rig.request(peer, rig.writing(id, vec![1; 60_000])));
+    for _ in 0..2 {
+        rig.run_ms(100);
+        let pieces = std::mem::take(&mut rig.pieces);
+        assert!((500_000..600_000).contains(&pieces.iter().sum::<usize>()));
+        assert!(pieces.iter().all(|bytes| *bytes < 61_000), "{pieces:?}");
+        rig.shard.route_changed(rig.clock.now);
+    }
+    rig.has_primary = true;
+    rig.run_ms(3_000);
+    assert_eq!(rig.heard(peer).outcomes.len(), 40);
+}
+
+#[test]
+fn a_large_request_travels_alone_and_is_given_time_before_it_is_repeated() {
+    let mut rig = Rig::new(Config::default());
+    let admin = rig.join(hello(0, &[]));
+    rig.has_primary = false;
+    let large = || {
+        Action::Publish(Publish {
+            module: vec![0; 200_000],
+            allow_data_loss: false,
+            dry_run: true,
+        })
+    };
+    for action in [rig.writing(1, vec![1]), large(), rig.writing(2, vec![1])] {
+        rig.request(admin, action);
+    }
+    rig.run_ms(10);
+    assert!(
+        matches!(rig.pieces[..], [..100, 200_000..200_100]),
+        "{:?}",
+        rig.pieces
+    );
+    rig.has_primary = true;
+    rig.shard.route_changed(rig.clock.now);
+    rig.run_ms(100);
+    assert_eq!(rig.heard(admin).outcomes.len(), 3);
+
+    rig.has_primary = false;
+    rig.pieces.clear();
+    rig.request(admin, large());
+    rig.run_ms(1_900);
+    assert_eq!(rig.pieces.len(), 1);
+    rig.has_primary = true;
+    rig.run_ms(1_000);
+    assert_eq!(rig.heard(admin).outcomes.len(), 4);
+}
+
+#[test]
+fn repeats_get_rarer_while_the_uplink_stays_full() {
+    let mut rig = Rig::new(Config {
+        resend_after: std::time::Duration::from_millis(200),
+        ..Config::default()
+    });
+    let peer = rig.join(hello(1, &[]));
+    rig.has_primary = false;
+    rig.request(peer, rig.writing(1, vec![1]));
+    for _ in 0..80 {
+        rig.shard.uplink_full(rig.clock.now);
+        rig.run_ms(100);
+    }
+    // After about 0.8, 2.4 and 5.6 s.
+    assert_eq!(rig.pieces.len(), 1 + 3);
+    rig.has_primary = true;
+    rig.run_ms(1_500);
+    assert_eq!(rig.heard(peer).outcomes.len(), 1);
 }

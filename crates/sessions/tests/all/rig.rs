@@ -25,6 +25,8 @@ pub struct Rig {
     pub unapplied: Option<Vec<u8>>,
     /// What the shard is told that writing a frame took.
     pub frame_cost: Duration,
+    /// The size of each piece of inputs that the shard has passed on.
+    pub pieces: Vec<usize>,
 }
 
 /// One connection, as its client sees it. Numbered apart from ids, which are reused.
@@ -141,11 +143,13 @@ impl Rig {
             has_primary: true,
             unapplied: None,
             frame_cost: Duration::ZERO,
+            pieces: Vec::new(),
         };
         rig.committed.load(WORLD, World::new());
         rig.committed.set_serving(true);
         rig.writer.lead(rig.clock, 1);
         rig.publish(native_module(&game::MODULE).to_vec());
+        rig.pieces.clear();
         rig
     }
 
@@ -293,6 +297,7 @@ impl Rig {
         for ask in from_shard.asks {
             self.committed.ask(now, ask);
         }
+        (self.pieces).extend(from_shard.inputs.iter().map(|piece| piece.len()));
         self.run_writer(from_shard.inputs);
         self.committed.poll(now, &mut from_committed);
         self.run_writer(from_committed.inputs);

@@ -33,6 +33,14 @@ impl Cluster {
         self.inject(name, Event::Inputs(one.repeat(bytes / one.len()).into()));
     }
 
+    /// Sends so many bytes at once, which leave one record. They are never sent again.
+    pub fn submit_large(&mut self, name: Name, bytes: usize) {
+        self.serial += 1;
+        let [filler, last] = [REPEAT, self.serial].map(|id| Input { id, bytes: 0 }.to_bytes());
+        let inputs = [filler.repeat(bytes / filler.len()), last].concat();
+        self.inject(name, Event::Inputs(inputs.into()));
+    }
+
     /// Runs for a while, with an input on some serving node every two milliseconds.
     pub fn run_loaded(&mut self, duration: Duration) {
         for _ in 0..duration.as_millis() / 2 {

@@ -25,7 +25,7 @@ pub struct Network {
     pub bytes_per_second: Option<u32>,
     /// Limits each bulk connection to or from these nodes.
     pub narrow_nodes: BTreeMap<Name, u32>,
-    /// Limits each bulk connection from these edges to a voter.
+    /// Limits each bulk connection from these nodes to a voter.
     pub narrow_upward: BTreeMap<Name, u32>,
     /// Added to every hop between these two nodes, each way.
     distances: BTreeMap<(Name, Name), Duration>,
@@ -33,6 +33,8 @@ pub struct Network {
     pub uplinks: BTreeMap<Name, u32>,
     /// The share of packets that are sent again a round trip later, and hold up all behind them.
     pub packet_loss: f64,
+    /// Added to the time between two parts of a message, as when packets are sent again.
+    pub part_gap: Duration,
     uplinks_busy_until: BTreeMap<Name, Moment>,
     last_arrival: BTreeMap<(Name, Name, Lane), Moment>,
 }
@@ -107,8 +109,8 @@ impl Network {
         let last = self.last_arrival.entry(path).or_default();
         let first_part = (now + delay + Duration::from_micros(rng.u64(100..200))).max(*last);
         *last = (first_part + transfer).max(now + delay + queue);
-        let parts =
-            std::iter::successors(Some(first_part + PART_PERIOD), |at| Some(*at + PART_PERIOD));
+        let period = PART_PERIOD + self.part_gap;
+        let parts = std::iter::successors(Some(first_part + PART_PERIOD), |at| Some(*at + period));
         let parts = parts.take_while(|at| at < last).collect();
         let copies = if rng.f64() < self.duplicates { 2 } else { 1 };
         let mut delay = || {

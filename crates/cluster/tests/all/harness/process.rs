@@ -19,6 +19,8 @@ pub struct Process {
     pub app: App,
     pub workers: Option<(Log<MemoryDisk>, Background<MemoryDisk>)>,
     pub dials: BTreeMap<Peer, String>,
+    /// When its writer was last told of the node with each boot number.
+    pub heard_at: BTreeMap<u64, Moment>,
     /// Inputs that have not come back as records, with when each was first and last sent.
     pub unconfirmed: BTreeMap<u64, (Input, Moment, Moment)>,
     /// Bytes released, and how many of those lay before the last mark that was sent back.
@@ -45,6 +47,7 @@ impl Process {
         workers: Option<(Log<MemoryDisk>, Background<MemoryDisk>)>,
     ) -> Self {
         Self {
+            heard_at: BTreeMap::new(),
             boot,
             replica,
             app: App::default(),
@@ -186,6 +189,10 @@ impl Cluster {
             Effect::Inputs(inputs) => {
                 let (term, batch) = app.run(&inputs);
                 self.answer(name, Happening::Event(Event::Propose { term, batch }));
+            }
+            Effect::Heard(boots) => {
+                let now = self.now;
+                (self.process(name).heard_at).extend(boots.into_iter().map(|boot| (boot, now)));
             }
             Effect::UplinkFull => self.process(name).uplink_full_count += 1,
             Effect::RouteChanged => self.resend(name, Duration::ZERO),

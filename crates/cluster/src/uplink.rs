@@ -1,19 +1,21 @@
-//! The calls that are on their way to one source, and how many more may follow.
+//! The calls that are on their way to an edge's source or a standby's primary, and how many more may
+//! follow.
 //!
-//! Reports share the link with calls, and a feed stalls without them. So calls that the link has no
-//! room for wait on the edge, where reports can pass them.
+//! Acknowledgements share the link with calls, and the log stalls without them. So calls that the link
+//! has no room for wait on the node, where those can pass them.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use worldkeep_schema::Moment;
 
+use crate::Peer;
 use crate::context::Context;
 use crate::feed::SecondCopy;
 use crate::throughput::Throughput;
 
 #[derive(Default)]
-pub(super) struct Uplink {
+pub(crate) struct Uplink {
     /// Totals of bytes: all that were sent, those that a receipt was asked for, and those that have one.
     sent: u64,
     asked: u64,
@@ -41,16 +43,22 @@ impl Uplink {
         self.second_copy.is_allowed(cx) && self.room(cx) > 0
     }
 
-    /// Whether calls arrive, but late. That is not so of a link that has stopped, nor of a wide one
-    /// whose window has yet to open.
-    pub fn has_queue(&self, cx: &Context) -> bool {
-        cx.is_recent(self.queued_at, cx.tuning.patience() / 2)
+    /// Whether calls are `held` here, and arrive, but late. That is not so of a link that has stopped,
+    /// nor of a wide one whose window has yet to open.
+    pub fn is_full(&self, cx: &Context, to: Peer, held: Duration) -> bool {
+        // A burst, or the wait for a lost packet, is over within a few round trips.
+        let round_trip = cx.peers.round_trip(to).unwrap_or_default();
+        held > 4 * round_trip + 2 * cx.tuning.heartbeat
+            && cx.is_recent(self.queued_at, cx.tuning.patience() / 2)
     }
 
-    /// Counts a report's payload, and returns the total for which it is to ask a receipt. While there
-    /// is no room every report asks, since a receipt may be lost.
-    pub fn send(&mut self, cx: &Context, bytes: usize) -> Option<u64> {
+    pub fn count(&mut self, bytes: usize) {
         self.sent += bytes as u64;
+    }
+
+    /// The total for which to ask a receipt now, if any. While there is no room there always is one,
+    /// since a receipt may be lost.
+    pub fn ask(&mut self, cx: &Context) -> Option<u64> {
         if self.sent - self.asked < least_window(cx) / 8 && self.room(cx) > 0 {
             return None;
         }
@@ -58,6 +66,12 @@ impl Uplink {
             self.awaited.push_back((cx.now, self.sent));
         }
         Some(self.sent)
+    }
+
+    /// The last total that a receipt was asked for until then, if that is still awaited.
+    pub fn asked_by(&self, moment: Moment) -> Option<u64> {
+        let earlier = self.awaited.iter().take_while(|(at, _)| *at <= moment);
+        earlier.last().map(|(_, total)| *total)
     }
 
     /// All before `total` has left the link, by arriving or by being lost.
