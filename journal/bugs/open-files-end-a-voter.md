@@ -8,7 +8,8 @@ Scripts: `open-files-end-a-voter`, from a model that tested the specifications, 
 
 **Options.** Counting the files at the start would mend the threads' share, but not the links, of which a voter has two for each edge. So nothing is estimated. A new socket gets
 the lowest free number, which tells how many files are open. Clients are turned away within 512 of the limit and dropped within 256, and the peers' port drops a connection within 64.
-Those last numbers are left for the log. A limit under 1,024 scales all three.
+Those last numbers are left for the log. A first version cut the three reserves under a limit of 1,024. That broke the manual's "512", on which
+`full-node-refuses-forever` counts, and was taken out.
 
 **Cost.** A node whose limit is tight takes fewer clients, by as many files as it holds itself. The check is one system call or two for each connection.
 

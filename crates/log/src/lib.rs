@@ -18,6 +18,7 @@ mod error;
 mod index;
 mod job;
 mod log;
+mod peek;
 mod record;
 mod recovery;
 mod replay;
@@ -31,6 +32,7 @@ pub use disk::{Disk, DiskFile, MemoryDisk, MemoryFile, RealDisk};
 pub use error::Error;
 pub use job::{Checkpoint, Done, Entry, Job, Lane, Output, Piece, Position, Recovered, Upkeep};
 pub use log::Log;
+pub use peek::peek_at_metadata;
 
 /// Sizes of the files, and when the disk counts as nearly full.
 #[derive(Clone, Copy, Debug)]

@@ -7,9 +7,6 @@ use std::os::fd::AsRawFd;
 
 use rustix::process::{Resource, getrlimit};
 
-/// A lower limit has its reserves cut in proportion.
-const FILES_FOR_WHOLE_RESERVES: u64 = 1024;
-
 /// Each has the number of files that it leaves.
 #[derive(Clone, Copy)]
 pub enum FileUse {
@@ -24,7 +21,7 @@ impl FileUse {
     /// It may go on until so many files are open.
     pub fn files_max(self) -> u64 {
         let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        limit - self as u64 * limit.min(FILES_FOR_WHOLE_RESERVES) / FILES_FOR_WHOLE_RESERVES
+        limit.saturating_sub(self as u64)
     }
 
     pub fn may_keep(self, socket: &impl AsRawFd) -> bool {

@@ -85,9 +85,12 @@ pub fn check_files(
             bound => drop(bound?),
         }
     }
-    if let Some(data) = config.data.as_ref().filter(|_| config.id.is_some()) {
+    if let (Some(id), Some(data)) = (config.id, &config.data) {
         Budget::new(config.memory_mib, session_threads(config))?;
         RealDisk::check(data)?;
+        if let Some(metadata) = worldkeep_log::peek_at_metadata(data) {
+            worldkeep_cluster::check_owner(&metadata, VoterId(id))?;
+        }
     }
     Ok(())
 }

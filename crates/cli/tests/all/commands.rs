@@ -185,6 +185,7 @@ fn a_node_that_would_not_come_back_is_not_restarted() {
         let refusal = answer.unwrap_err().to_string();
         assert!(refusal.contains(expected), "{refusal}");
     };
+    refuses(&|config| config.id = Some(2), "voter 1");
     let taken = TcpListener::bind("127.0.0.1:0").unwrap();
     refuses(
         &|config| config.peers.listen = taken.local_addr().ok(),

@@ -251,7 +251,7 @@ fn a_restore_onto_a_voter_that_is_too_small_is_refused() {
 
 #[test]
 fn crowds_leave_a_voter_its_files_and_a_refused_connection_is_closed() {
-    let (_script, limited) = after("ulimit -n 400");
+    let (_script, limited) = after("ulimit -n 700");
     let world = World::start(limited.threads(12));
     let config = world.cluster.config(0);
     let crowd =
@@ -277,7 +277,7 @@ fn crowds_leave_a_voter_its_files_and_a_refused_connection_is_closed() {
     // The log lists its directory each second.
     for _ in 0..3 {
         let _held = [config.clients.listen, config.peers.listen.unwrap()]
-            .map(|address| crowd(address, 280));
+            .map(|address| crowd(address, 400));
         std::thread::sleep(Duration::from_millis(1500));
     }
     drop(clients);

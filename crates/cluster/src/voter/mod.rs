@@ -67,7 +67,7 @@ use purge::Purges;
 use recovery::Recovery;
 use repair::Repairs;
 use store::{Lineage, Store};
-pub use store::{world_of_checkpoint, world_of_log};
+pub use store::{check_owner, world_of_checkpoint, world_of_log};
 use supply::CopyRequest;
 
 pub(crate) struct Voter {

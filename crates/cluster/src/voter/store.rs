@@ -74,6 +74,13 @@ impl Metadata {
         }
     }
 
+    fn check_owner(&self, expected: VoterId) -> Result<(), ConfigError> {
+        let found = self.id;
+        (found == expected)
+            .then_some(())
+            .ok_or(ConfigError::ForeignDisk { expected, found })
+    }
+
     fn read(stored: &[u8]) -> Result<Self, ConfigError> {
         if stored.first() != Some(&1) {
             return from_stored(stored);
@@ -180,18 +187,18 @@ pub fn world_of_checkpoint(metadata: &[u8]) -> Option<String> {
     Some(Label::read(metadata).ok()?.lineage.world.to_string())
 }
 
+/// Refuses a log's metadata that the voter `id` could not start from.
+pub fn check_owner(metadata: &[u8], id: VoterId) -> Result<(), ConfigError> {
+    Metadata::read(metadata)?.check_owner(id)
+}
+
 impl Store {
     pub fn open(cx: &mut Context, id: VoterId, disk: &Recovered) -> Result<Self, ConfigError> {
         let mut metadata = match &disk.metadata {
             Some(stored) => Metadata::read(stored)?,
             None => Metadata::new(id),
         };
-        if metadata.id != id {
-            return Err(ConfigError::ForeignDisk {
-                expected: id,
-                found: metadata.id,
-            });
-        }
+        metadata.check_owner(id)?;
         if let Some(committed) = disk.committed {
             metadata.landmarks.push(committed);
         }
