@@ -16,12 +16,15 @@ pub(crate) struct Spare {
     rows: usize,
     /// For a unique index: its rows, less its different keys.
     clashes: usize,
+    /// Whether it is kept only in case the table goes back.
+    is_dropped: bool,
 }
 
 impl Spare {
     pub(crate) fn new(def: IndexDef) -> Self {
         Spare {
             end: 0,
+            is_dropped: false,
             ..Spare::of(Index::new(def), 0)
         }
     }
@@ -33,6 +36,7 @@ impl Spare {
             end: u32::MAX,
             rows,
             clashes: 0,
+            is_dropped: true,
         }
     }
 
@@ -69,6 +73,10 @@ impl Spare {
             self.clashes += usize::from(self.has_key_of(table, slot, key));
             self.rows += 1;
             self.index.insert(table, slot, key);
+            // If the table goes back, it is built anew, once the rows differ again.
+            if self.is_dropped && self.clashes > CLASHES_MAX {
+                *self = Spare::new(self.index.def.clone());
+            }
         }
     }
 

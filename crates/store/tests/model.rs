@@ -330,3 +330,26 @@ fn a_table_that_shrinks_gives_up_its_slots_and_still_matches_the_model() {
         assert_eq!(rebuilt.size_bytes(), table.size_bytes());
     }
 }
+
+#[test]
+fn a_dropped_unique_index_is_given_up_when_its_keys_agree_and_can_come_back() {
+    let with = |indexes| TableDef { indexes, ..def(1) };
+    let unique = index("score", &[3], IndexKind::Hash, true);
+    let mut table = Table::new(with(vec![unique.clone()]));
+    let row = |id: u32, score: i32| (String::new(), id, 0u8, score).to_bytes();
+    let set_scores = |table: &mut Table, score: fn(u32) -> i32| {
+        for id in 0..3000u32 {
+            if let Some(slot) = table.find(&id.to_bytes()) {
+                table.remove(slot);
+            }
+            table.insert(&row(id, score(id)));
+        }
+    };
+    set_scores(&mut table, |id| id as i32);
+    table.redefine(with(Vec::new()));
+    set_scores(&mut table, |_| -1);
+    assert!(table.index_progress(&unique).unwrap().slots_left >= 3000);
+    set_scores(&mut table, |id| id as i32);
+    assert_eq!(table.redefine(with(vec![unique])), None);
+    assert!((0..3000i32).all(|score| table.lookup(0, &score.to_bytes()).count() == 1));
+}
