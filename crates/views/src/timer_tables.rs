@@ -6,15 +6,15 @@
 use crate::once;
 use crate::read::Snapshot;
 use worldkeep_protocol::{Query, QueryError, Rows};
-use worldkeep_query::Catalog;
+use worldkeep_query::{Catalog, has_engine_name};
 use worldkeep_schema::{
     CallDef, Codec, Field, Principal, Reader, RowLayout, Schema, TableDef, Type, write_varint,
 };
 use worldkeep_state::{Timer, World, timer_tables};
 
-/// A `$` may also be part of a string. Such a query gets the same answer here as elsewhere.
+/// What is answered here is read in one piece, so a `$` in a string or a comment must not count.
 pub(crate) fn may_be_named(query: &Query, principal: Principal) -> bool {
-    principal.admin && query.text.contains('$')
+    principal.admin && has_engine_name(&query.text)
 }
 
 pub(crate) fn answer(

@@ -6,6 +6,8 @@ mod scope;
 mod term;
 mod tokens;
 
+pub use tokens::has_engine_name;
+
 pub(crate) use clauses::{Clause, tokens_of};
 pub(crate) use scope::find_named;
 pub(crate) use term::VIEWER;

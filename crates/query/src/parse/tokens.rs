@@ -99,6 +99,18 @@ pub(crate) fn check_comments(text: &str) -> Result<()> {
     }
 }
 
+/// Whether it has a name that starts with `$`, as the engine's own tables do.
+pub fn has_engine_name(text: &str) -> bool {
+    let is_such = |token: &Token| match token {
+        Token::Word(Word { value: name, .. }) | Token::Placeholder(name) => name.starts_with('$'),
+        _ => false,
+    };
+    let tokens = || Tokenizer::new(&Plain, text).tokenize();
+    text.contains('$')
+        && text.len() <= QUERY_BYTES_MAX
+        && tokens().is_ok_and(|tokens| tokens.iter().any(is_such))
+}
+
 fn tokens(text: &str) -> Result<Vec<TokenWithSpan>> {
     let all = Tokenizer::new(&Plain, text).tokenize_with_location();
     let mut kept: Vec<TokenWithSpan> = Vec::new();

@@ -1,7 +1,7 @@
 //! A long read goes in slices, and is exact at its end whatever was committed between them.
 
 use crate::row;
-use crate::stage::{Stage, identity};
+use crate::stage::{ADMIN, Stage, identity};
 use crate::tables::{numbers, schema};
 use worldkeep_views::Limits;
 
@@ -133,4 +133,13 @@ fn commits_that_move_too_much_only_make_a_one_off_query_begin_again() {
     };
     let rows = stage.in_slices(1, |stage| stage.ask(1, JOIN), toggle);
     assert_eq!(rows.unwrap().len(), ROWS as usize);
+}
+
+#[test]
+fn a_dollar_sign_that_names_no_table_leaves_a_read_in_slices() {
+    let (mut stage, mut slices) = (stage(), 0);
+    let text = "SELECT * FROM unit -- as in $timers";
+    let rows = stage.in_slices(ADMIN, |stage| stage.ask(ADMIN, text), |_| slices += 1);
+    assert_eq!(rows.unwrap().len(), ROWS as usize);
+    assert!(slices > 10, "{slices}");
 }
