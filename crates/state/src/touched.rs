@@ -60,6 +60,11 @@ struct Touched {
 
 impl Pending {
     #[inline]
+    pub(crate) fn renew_limits(&mut self) {
+        self.size_bytes = 0;
+        self.endings.clear();
+    }
+
     pub(crate) fn reset(&mut self, size_bytes_max: usize) {
         if self.touched.capacity() > KEPT_KEYS_MAX {
             *self = Pending {

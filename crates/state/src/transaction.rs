@@ -175,6 +175,11 @@ impl Transaction<'_> {
         self.presence = Some((identity, online));
     }
 
+    /// Lets what follows write as much as a transaction of its own. This one must not be committed then.
+    pub fn renew_limits(&mut self) {
+        self.world.pending.renew_limits();
+    }
+
     /// The offset that [`Transaction::commit`] will take.
     #[inline]
     pub fn offset(&self) -> Offset {

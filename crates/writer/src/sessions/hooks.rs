@@ -176,6 +176,7 @@ impl Writer {
                 }
                 transaction = self.ledger.begin().0;
             }
+            transaction.renew_limits();
         }
         transaction.assume_online(session.owner, true);
         let entry = Entry::Hook(Hook::Connect);

@@ -4,6 +4,8 @@ pub mod first {
     use crate::rig::{HOOK_TIME, spend};
     use worldkeep_module::prelude::*;
 
+    pub const HOARDER: u16 = 60_000;
+
     #[table(public)]
     pub struct Note {
         #[key]
@@ -76,10 +78,20 @@ pub mod first {
         write_down(cx, format!("{text} {}", timer.due.0 / 1000));
         ensure!(text != "reject", "as asked");
         assert!(text != "panic", "as asked");
+        if text == "slow" {
+            spend(Duration::from_millis(5));
+        }
         if text == "cancel" {
             cx.cancel(timer.id);
         }
         Ok(())
+    }
+
+    /// More than half of what a transaction may write.
+    fn write_much_for_hoarder(cx: &Context) {
+        if cx.caller() == crate::rig::identity(HOARDER) {
+            (0..3).for_each(|_| write_down(cx, "x".repeat(50_000)));
+        }
     }
 
     fn connect(cx: &Context) -> Result<()> {
@@ -89,6 +101,7 @@ pub mod first {
             format!("hello {} {}", cx.caller().0[0], cx.is_online(cx.caller())),
         );
         ensure!(cx.caller().0[0] != 13, "banned");
+        write_much_for_hoarder(cx);
         Ok(())
     }
 
@@ -99,6 +112,7 @@ pub mod first {
             format!("bye {} {}", cx.caller().0[0], cx.is_online(cx.caller())),
         );
         assert!(cx.caller().0[0] != 14, "as asked");
+        write_much_for_hoarder(cx);
         Ok(())
     }
 

@@ -194,3 +194,11 @@ fn a_call_that_commits_ends_all_of_a_players_sessions_before_their_next_call() {
         |receipt: &&_| matches!(receipt, Receipt::OpenRefused { reason, .. } if *reason == denial);
     assert_eq!(rig.receipts.iter().filter(is_denial).count(), 3);
 }
+
+#[test]
+fn each_hook_of_a_check_may_write_as_much_as_it_may_alone() {
+    let (mut rig, _) = Rig::new();
+    rig.open(crate::games::first::HOARDER, true);
+    rig.open(crate::games::first::HOARDER, false);
+    assert_eq!(rig.notes().len(), 4);
+}
