@@ -31,7 +31,6 @@ impl Part for CompilerPart {
             true => self.compiler.compile_in_force(module.bytes()),
             false => self.compiler.compile(module.bytes()),
         };
-        let logic = logic.map_err(|error| error.to_string());
         post.push(Mail::Writer(ToWriter::Compiled { module, logic }));
     }
 

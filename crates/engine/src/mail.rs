@@ -7,7 +7,7 @@ use worldkeep_cluster::{
     CommandError, DurableBatch, Event, ImageId, Lane, Mark, Peer, Restore, TimeBounds, Uptake,
 };
 use worldkeep_log::{Job, Position};
-use worldkeep_logic::{LogLine, Logic};
+use worldkeep_logic::{CompileError, LogLine, Logic};
 use worldkeep_sessions::{Ask, Release};
 use worldkeep_state::Module;
 
@@ -73,7 +73,7 @@ pub enum ToWriter {
     Time(Option<TimeBounds>),
     Compiled {
         module: Module,
-        logic: Result<Box<dyn Logic>, String>,
+        logic: Result<Box<dyn Logic>, CompileError>,
     },
 }
 

@@ -37,6 +37,7 @@ pub(crate) struct Hosted<R> {
     jobs: Vec<CallId>,
     chained_jobs: Vec<CallId>,
     first_scan: Option<Subject>,
+    host_has_failed: bool,
     migration_limits: Limits,
     log: Log,
     input: Vec<u8>,
@@ -47,16 +48,20 @@ pub(crate) fn load(mut runtime: impl Runtime) -> Result<Box<dyn Logic>, CompileE
     let mut bridge = Bridge::new(None, &binding, &mut log, &limits::DESCRIPTION);
     let reply = runtime.enter(&abi::Entry::Describe.to_bytes(), &mut bridge);
     let description = reply
-        .map_err(|fault| fault.to_string())
-        .and_then(read_description);
+        .map_err(|fault| match fault {
+            Fault::Host(_) => CompileError::Host(fault.to_string()),
+            _ => CompileError::Module(fault.to_string()),
+        })
+        .and_then(|reply| read_description(reply).map_err(CompileError::Module));
     runtime.reset();
     Ok(Box::new(Hosted {
-        description: description.map_err(CompileError)?,
+        description: description?,
         runtime,
         binding,
         jobs: Vec::new(),
         chained_jobs: Vec::new(),
         first_scan: None,
+        host_has_failed: false,
         migration_limits: limits::MIGRATION,
         log,
         input: Vec::new(),
@@ -161,6 +166,7 @@ impl<R: Runtime> Logic for Hosted<R> {
             // A result that is too large is found only after the module has returned.
             self.runtime.reset();
             self.log.write_failure(&fault.to_string());
+            self.host_has_failed |= matches!(fault, Fault::Host(_));
             // Only administrators can read why a timer failed.
             let is_trusted = context.admin || context.timer.is_some();
             Err(match fault {
@@ -179,10 +185,18 @@ impl<R: Runtime> Logic for Hosted<R> {
         self.input.extend_from_slice(row);
         let mut bridge = Bridge::new(None, &self.binding, &mut self.log, &self.migration_limits);
         let answer = self.runtime.enter(&self.input, &mut bridge);
+        if let Err(fault @ Fault::Host(_)) = &answer {
+            self.host_has_failed = true;
+            self.log.write_failure(&fault.to_string());
+        }
         self.log.end_entry(|| name_of(&self.description, entry));
         let answer = answer.map_err(|fault| fault.to_string())?;
         out.extend_from_slice(answer.get(1..).unwrap_or_default());
         Ok(())
+    }
+
+    fn take_host_failure(&mut self) -> bool {
+        std::mem::take(&mut self.host_has_failed)
     }
 
     fn set_apart(&mut self, apart: bool) {

@@ -36,8 +36,13 @@ pub trait Compiler: Send + Sync {
 }
 
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
-#[error("{0}")]
-pub struct CompileError(pub String);
+pub enum CompileError {
+    #[error("{0}")]
+    Module(String),
+    /// The machine failed, which is no verdict on the module.
+    #[error("{0}")]
+    Host(String),
+}
 
 /// A module that is ready to run.
 pub trait Logic: Send {
@@ -83,6 +88,11 @@ pub trait Logic: Send {
 
     /// Runs one of the description's conversions, and appends the new row unchecked.
     fn convert(&mut self, conversion: u32, row: &[u8], out: &mut Vec<u8>) -> Result<(), String>;
+
+    /// Whether an entry or a conversion has failed through the machine since the last time.
+    fn take_host_failure(&mut self) -> bool {
+        false
+    }
 
     /// Entries run on a new instance until this is called with `false`, which brings back the one
     /// that was in use. So they leave nothing in the module's statics.

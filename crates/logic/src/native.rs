@@ -53,7 +53,9 @@ impl Compiler for NativeCompiler {
     fn compile(&self, bytes: &[u8]) -> Result<Box<dyn Logic>, CompileError> {
         let found = self.modules.iter().find(|(known, _)| known == bytes);
         let &(_, module) = found.ok_or_else(|| {
-            CompileError("this process runs only the modules that are linked into it".into())
+            CompileError::Module(
+                "this process runs only the modules that are linked into it".into(),
+            )
         })?;
         capture_module_panics();
         hosted::load(Native(Instance::new(module)))

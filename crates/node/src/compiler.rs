@@ -52,7 +52,7 @@ impl ConfinedCompiler {
         time_max: Duration,
     ) -> Result<Box<dyn Logic>, CompileError> {
         let machine_code = run_compiler(module, bytes_max, time_max).map_err(|error| {
-            CompileError(format!("this voter could not run its compiler: {error}"))
+            CompileError::Host(format!("this voter could not run its compiler: {error}"))
         })??;
         // SAFETY: this very program has written it, and then ended with success.
         unsafe { self.wasm.load(&machine_code) }
@@ -61,7 +61,11 @@ impl ConfinedCompiler {
 
 impl Compiler for ConfinedCompiler {
     fn compile(&self, module: &[u8]) -> Result<Box<dyn Logic>, CompileError> {
-        self.compile_within(module, self.new_bytes_max, NEW_TIME_MAX)
+        let compiled = self.compile_within(module, self.new_bytes_max, NEW_TIME_MAX);
+        if let Err(CompileError::Host(error)) = &compiled {
+            tracing::error!("cannot compile a new module: {error}");
+        }
+        compiled
     }
 
     fn compile_in_force(&self, module: &[u8]) -> Result<Box<dyn Logic>, CompileError> {
@@ -119,16 +123,16 @@ fn run_compiler(
     });
     let status = child.wait()?;
     let too_costly = |what: String| {
-        Err(CompileError(format!(
+        Err(CompileError::Module(format!(
             "compiling it takes more than the {what} that this voter allows; make it or its largest functions smaller"
         )))
     };
     Ok(match (output?, status.code()) {
         (Ending::OutOfTime, _) => too_costly(format!("{time_max:?}")),
         (Ending::Output(output), Some(0)) => Ok(output),
-        (Ending::Output(output), Some(code)) if code == i32::from(REFUSED) => {
-            Err(CompileError(String::from_utf8_lossy(&output).into_owned()))
-        }
+        (Ending::Output(output), Some(code)) if code == i32::from(REFUSED) => Err(
+            CompileError::Module(String::from_utf8_lossy(&output).into_owned()),
+        ),
         (Ending::OutOfMemory, _) | (_, Some(OUT_OF_MEMORY)) => {
             too_costly(format!("{} MiB of memory", bytes_max >> 20))
         }
@@ -206,7 +210,8 @@ fn compile_input() -> io::Result<u8> {
     io::stdin().read_to_end(&mut module)?;
     let (output, status) = match WasmCompiler::new().and_then(|it| it.machine_code(&module)) {
         Ok(machine_code) => (machine_code, 0),
-        Err(error) => (error.0.into_bytes(), REFUSED),
+        Err(CompileError::Module(problem)) => (problem.into_bytes(), REFUSED),
+        Err(CompileError::Host(problem)) => return Err(io::Error::other(problem)),
     };
     io::stdout().write_all(&output)?;
     io::stdout().flush().map(|()| status)

@@ -73,11 +73,18 @@ impl World {
         counters.filter_map(|(engine, name, _): (bool, Vec<u8>, u64)| (!engine).then_some(name))
     }
 
+    /// Every timer that is set later has a higher id.
+    pub fn last_timer_id(&self) -> u64 {
+        self.counter_with_key(&(true, TIMER_IDS.to_vec()).to_bytes())
+    }
+
     pub(crate) fn counter_with_key(&self, key: &[u8]) -> u64 {
         let row = self.known_table(COUNTERS).get(key);
         row.map_or(0, |row| timers::stored(&row[key.len()..]))
     }
 }
+
+const TIMER_IDS: &[u8] = b"timers";
 
 fn counter_key(counter: &[u8]) -> Vec<u8> {
     (false, counter.to_vec()).to_bytes()
@@ -101,7 +108,7 @@ impl Transaction<'_> {
     }
 
     pub(crate) fn next_timer_id(&mut self) -> Result<u64, TransactionError> {
-        self.change_counter(true, b"timers", |last| last.checked_add(1))
+        self.change_counter(true, TIMER_IDS, |last| last.checked_add(1))
     }
 
     pub(crate) fn change_counter(

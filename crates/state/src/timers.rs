@@ -66,6 +66,21 @@ impl World {
         self.rows_in_order(TIMERS).map(stored)
     }
 
+    /// The timers of some calls, in the order of [`World::timers`]. It reads only the start of the
+    /// others, as they lie in memory.
+    pub fn timers_of(&self, is_wanted: impl Fn(CallId) -> bool) -> impl Iterator<Item = Timer> {
+        let rows = self.known_table(TIMERS).rows().filter(|row| {
+            let start = <(u64, Timestamp, CallId)>::decode(&mut Reader::new(row));
+            is_wanted(start.expect("a timer's row").2)
+        });
+        let mut rows = Vec::from_iter(rows);
+        rows.sort_by_cached_key(|row| {
+            let (id, due) = id_and_due(row);
+            (due, id)
+        });
+        rows.into_iter().map(stored)
+    }
+
     pub fn timer(&self, id: u64) -> Option<Timer> {
         self.row_with_id(TIMERS, id)
     }

@@ -116,8 +116,7 @@ impl Node {
                 }
                 Effect::Compile(module) => {
                     let logic = self.compiler.compile(module.bytes());
-                    self.writer
-                        .compiled(module.digest(), logic.map_err(|error| error.0));
+                    self.writer.compiled(module.digest(), logic);
                 }
                 Effect::Log(line) => {
                     // The test harness shows this if the test fails.

@@ -6,7 +6,7 @@
 
 use crate::calls::Ticket;
 use crate::intake::Waiting;
-use crate::timers::{SLEEP_MAX, SLICE_TIMERS_MAX};
+use crate::timers::{Round, SLEEP_MAX, SLICE_TIMERS_MAX};
 use crate::turns::Turn;
 use crate::{SLICE, Writer};
 use std::time::Duration;
@@ -24,13 +24,31 @@ pub(crate) enum Backlog {
     #[default]
     Uncounted,
     /// The current round is the backlog.
-    Firing {
-        /// The inputs that wait for it.
-        held: Vec<u8>,
-        /// Whether there has been another outage since the round began.
-        is_outdated: bool,
-    },
+    Firing(Firing),
     Cleared,
+}
+
+#[derive(Default)]
+pub(crate) struct Firing {
+    /// The inputs that wait for it.
+    held: Vec<u8>,
+    /// The worst outage since the round began.
+    outage: Option<Outage>,
+    /// Set once the backlog has begun anew.
+    progress: Option<Progress>,
+}
+
+#[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
+enum Outage {
+    WaitForLog,
+    Other,
+}
+
+/// On slow disks the backlog's own records make it wait again and again. It would never end if
+/// each such wait brought back the timers that it has fired or set.
+struct Progress {
+    fired: Vec<u64>,
+    last_timer_id: u64,
 }
 
 impl Writer {
@@ -43,18 +61,32 @@ impl Writer {
             return false;
         }
         let checked_at = std::mem::replace(&mut self.lead.timers_checked_at, self.ledger.time);
-        let was_out = self.ledger.time.since(checked_at) > OUTAGE_MIN;
+        let gap = self.ledger.time.since(checked_at);
+        let waited = std::mem::take(&mut self.lead.waited_for_log);
+        let outage = (gap > OUTAGE_MIN).then(|| match gap.saturating_sub(waited) > OUTAGE_MIN {
+            true => Outage::Other,
+            false => Outage::WaitForLog,
+        });
         match &mut self.lead.backlog {
-            Backlog::Cleared if !was_out => return false,
+            Backlog::Cleared if outage.is_none() => return false,
             Backlog::Cleared | Backlog::Uncounted => self.begin_round(),
             // Beginning anew at once would get nowhere if counting took as long as an outage.
-            Backlog::Firing { is_outdated, .. } => *is_outdated |= was_out,
+            Backlog::Firing(firing) => {
+                firing.outage = firing.outage.max(outage);
+                // All calls wait for these records anyway, so holding them back spares nobody.
+                self.lead.window.is_widened |= outage == Some(Outage::WaitForLog);
+            }
         }
         for _ in 0..SLICE_TIMERS_MAX {
             let Some(timer) = self.lead.round.next(&self.ledger.world) else {
                 break;
             };
             let call = timer.call;
+            if let Backlog::Firing(firing) = &mut self.lead.backlog
+                && let Some(progress) = &mut firing.progress
+            {
+                progress.fired.push(timer.id);
+            }
             self.fire(timer);
             // Not on the load clock, so that this wait gets no call refused.
             self.costs.add(call, self.stopwatch.lap());
@@ -62,11 +94,8 @@ impl Writer {
                 break;
             }
         }
-        if self.lead.round.is_over()
-            && let Backlog::Firing { is_outdated, .. } = &mut self.lead.backlog
-            && std::mem::take(is_outdated)
-        {
-            self.begin_round();
+        if self.lead.round.is_over() {
+            self.add_timers_of_later_outage();
         }
         match self.lead.round.is_over() {
             true => self.end_backlog(Backlog::Cleared),
@@ -76,6 +105,38 @@ impl Writer {
         self.is_firing_backlog()
     }
 
+    fn add_timers_of_later_outage(&mut self) {
+        let Backlog::Firing(firing) = &mut self.lead.backlog else {
+            return;
+        };
+        let Some(outage) = firing.outage.take() else {
+            return;
+        };
+        let world = &self.ledger.world;
+        self.lead.round = Round::at(world, self.ledger.time);
+        match (outage, &mut firing.progress) {
+            (Outage::WaitForLog, Some(progress)) => {
+                progress.fired.sort_unstable();
+                self.lead.round.retain(|id| {
+                    *id <= progress.last_timer_id && progress.fired.binary_search(id).is_err()
+                });
+            }
+            (_, progress) => {
+                *progress = Some(Progress {
+                    fired: Vec::new(),
+                    last_timer_id: world.last_timer_id(),
+                });
+            }
+        }
+    }
+
+    /// The window stays wide for the inputs that the backlog held, or they would meet the next one.
+    pub(crate) fn narrow_window_after_backlog(&mut self) {
+        if self.lead.window.is_widened && !self.is_firing_backlog() {
+            self.lead.window.is_widened = !self.lead.stalled && self.inputs_wait();
+        }
+    }
+
     /// Whether a timer is due that has not had its chance to fire.
     pub(crate) fn timers_wait(&self) -> bool {
         !matches!(self.lead.backlog, Backlog::Cleared)
@@ -83,24 +144,27 @@ impl Writer {
     }
 
     pub(crate) fn is_firing_backlog(&self) -> bool {
-        matches!(self.lead.backlog, Backlog::Firing { .. })
+        matches!(self.lead.backlog, Backlog::Firing(_))
     }
 
     fn end_backlog(&mut self, next: Backlog) {
-        if let Backlog::Firing { held, .. } = std::mem::replace(&mut self.lead.backlog, next) {
+        if let Backlog::Firing(Firing { held, .. }) =
+            std::mem::replace(&mut self.lead.backlog, next)
+        {
             // No session could be resumed meanwhile, so each gets its whole grace period from now.
             self.lead.sessions.give_grace_from(self.ledger.now);
             self.lead.intake.push_front(Waiting {
                 inputs: held.into(),
                 since: self.lead.load.clock(),
             });
+            self.excuse_pile();
         }
     }
 
     fn hold_inputs(&mut self) {
-        let (mut held, is_outdated) = match std::mem::take(&mut self.lead.backlog) {
-            Backlog::Firing { held, is_outdated } => (held, is_outdated),
-            _ => (Vec::new(), false),
+        let mut firing = match std::mem::take(&mut self.lead.backlog) {
+            Backlog::Firing(firing) => firing,
+            _ => Firing::default(),
         };
         while let Some(Waiting { inputs, .. }) = self.lead.intake.pop() {
             let mut reader = Reader::new(&inputs);
@@ -113,15 +177,15 @@ impl Writer {
                 let encoded = reader.read_since(start);
                 if self.may_overtake_backlog(&input) {
                     self.run_other(input, encoded, Turn::Come);
-                } else if held.len() < self.config.queue_bytes_max {
-                    held.extend_from_slice(encoded);
+                } else if firing.held.len() < self.config.queue_bytes_max {
+                    firing.held.extend_from_slice(encoded);
                 } else {
                     self.stats.inputs_dropped += 1;
                     break;
                 }
             }
         }
-        self.lead.backlog = Backlog::Firing { held, is_outdated };
+        self.lead.backlog = Backlog::Firing(firing);
     }
 
     fn may_overtake_backlog(&self, input: &Input) -> bool {

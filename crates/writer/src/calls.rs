@@ -200,13 +200,8 @@ impl Writer {
             return self.refuse(ticket, Some(call.call), refusal);
         }
         let Some(logic) = self.modules.logic() else {
-            let problem = "the primary could not compile the module; hand over, or publish another";
-            self.stats.failed += 1;
-            return self.end_without_offset(
-                ticket,
-                Some(call.call),
-                &Outcome::Failed(problem.into()),
-            );
+            // This primary could not compile the module, and will hand over to one that can.
+            return self.refuse(ticket, Some(call.call), Refusal::Overloaded);
         };
         let (mut transaction, batch) = self.ledger.begin();
         transaction.hint(self.lead.foresight.hints(call));

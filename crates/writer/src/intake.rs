@@ -8,6 +8,7 @@ use std::time::Duration;
 pub(crate) struct Intake {
     pieces: VecDeque<Waiting>,
     size_bytes: usize,
+    arrived_bytes: u64,
 }
 
 pub(crate) struct Waiting {
@@ -25,6 +26,16 @@ impl Intake {
         self.size_bytes
     }
 
+    /// The size of all that has ever come.
+    pub(crate) fn arrived_bytes(&self) -> u64 {
+        self.arrived_bytes
+    }
+
+    /// Whether the first so many bytes that came have been read.
+    pub(crate) fn has_read(&self, bytes: u64) -> bool {
+        bytes + self.size_bytes as u64 <= self.arrived_bytes
+    }
+
     #[inline]
     pub(crate) fn get(&self, position: usize) -> Option<&[u8]> {
         self.pieces.get(position).map(|waiting| &waiting.inputs[..])
@@ -37,6 +48,7 @@ impl Intake {
 
     pub(crate) fn push_back(&mut self, waiting: Waiting) {
         self.size_bytes += waiting.inputs.len();
+        self.arrived_bytes += waiting.inputs.len() as u64;
         self.pieces.push_back(waiting);
     }
 

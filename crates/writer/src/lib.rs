@@ -47,7 +47,7 @@ use ledger::Ledger;
 use load::Load;
 use memory::Memory;
 use modules::{Compiled, Modules};
-use publish::Publishing;
+use publish::{Migrated, Publishing};
 use reserve::Reserves;
 use runs::Runs;
 use sessions::Sessions;
@@ -59,7 +59,7 @@ use timer_errors::Tallies;
 use timers::Round;
 use turns::Turns;
 use window::Window;
-use worldkeep_logic::{LogLine, Logic};
+use worldkeep_logic::{CompileError, LogLine, Logic};
 use worldkeep_schema::{Clock, Moment, Timestamp};
 use worldkeep_state::{Applied, Cause, Module, RecordError, World};
 
@@ -116,9 +116,12 @@ struct Lead {
     backlog: Backlog,
     /// World time when timers last had the chance to fire.
     timers_checked_at: Timestamp,
+    /// How much of the time since then went to waiting for the log or the nodes.
+    waited_for_log: Duration,
     round: Round,
     runs: Runs,
     publishing: Option<Publishing>,
+    migrated: Option<Migrated>,
     /// Whether the last poll found the log or the nodes too far behind.
     stalled: bool,
     /// Set from a publish until the log has caught up. That wait is no sign of load.
@@ -188,6 +191,9 @@ impl Writer {
     /// Becomes a standby, undoing all that is not durable. Some of it may still commit, and is
     /// then replayed like any other batch.
     pub fn follow(&mut self) {
+        if let Some(migrated) = &mut self.lead.migrated {
+            self.ledger.world.undo(&mut migrated.undo);
+        }
         (self.term, self.lead) = (None, Lead::default());
         self.ledger.undo_all();
     }
@@ -202,6 +208,9 @@ impl Writer {
         let queued = self.lead.intake.size_bytes();
         if queued > 0 && queued + inputs.len() > self.config.queue_bytes_max {
             self.stats.inputs_dropped += 1;
+            if let Some(publishing) = &mut self.lead.publishing {
+                publishing.look_for_cancellation(&inputs);
+            }
             return;
         }
         let since = self.lead.load.clock();
@@ -236,7 +245,7 @@ impl Writer {
     }
 
     /// Answers an [`Effect::Compile`] for the module with this digest.
-    pub fn compiled(&mut self, digest: [u8; 16], result: Result<Box<dyn Logic>, String>) {
+    pub fn compiled(&mut self, digest: [u8; 16], result: Result<Box<dyn Logic>, CompileError>) {
         self.modules.finish(digest, result);
     }
 
@@ -248,6 +257,13 @@ impl Writer {
     /// Does one slice of work. Returns when to poll again if nothing arrives, which may be now.
     /// `clock.wall` is taken for the world's time.
     pub fn poll(&mut self, clock: Clock) -> Option<Moment> {
+        if let Some(migrated) = self.lead.migrated.take() {
+            self.advance(clock.now);
+            self.commit_or_undo(migrated);
+            self.ledger.close();
+            self.track_modules();
+            return Some(self.ledger.now);
+        }
         self.track_modules();
         let term = self.term?;
         self.retry_for_publish();
@@ -255,6 +271,7 @@ impl Writer {
         self.ledger.time = clock.wall.max(self.world().time());
         self.lead.stalled = self.is_too_far_ahead();
         self.lead.logging_publish &= self.lead.stalled;
+        self.narrow_window_after_backlog();
         if self.lead.stalled || matches!(self.modules.active(), Some(Compiled::Pending)) {
             return self.lead.window.next_wake(self.ledger.now);
         }
@@ -266,8 +283,12 @@ impl Writer {
             });
         }
         self.stopwatch.restart();
-        // After a long migration this poll's time is past, and would hide the timers that are due.
+        // After a long migration that failed, this poll's time would hide the timers that are due.
         let knows_time = self.advance_publish() < timers::SLEEP_MAX;
+        if self.lead.migrated.is_some() {
+            self.ledger.close();
+            return Some(self.ledger.now);
+        }
         self.open_world_if_asked();
         self.memory.measure(&self.ledger.world);
         if !self.memory.is_short() {
@@ -303,6 +324,9 @@ impl Writer {
         if !lead.stalled && !is_pending {
             lead.sessions.advance(passed);
         }
+        if lead.stalled {
+            lead.waited_for_log += passed;
+        }
         let is_load = lead.stalled && lead.window.has_queue() && !lead.logging_publish;
         let stalled = is_load.then_some(passed);
         let waited = (lead.load).advance(self.ledger.now, stalled.unwrap_or_default());
@@ -324,6 +348,10 @@ impl Writer {
     }
 
     fn track_modules(&mut self) {
+        // The world then has the new schema, and the old module.
+        if self.lead.migrated.is_some() {
+            return;
+        }
         let publishing = self.lead.publishing.as_ref().map(Publishing::module);
         self.modules.track(&self.ledger.world, publishing);
     }

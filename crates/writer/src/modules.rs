@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use worldkeep_logic::Logic;
+use worldkeep_logic::{CompileError, Logic};
 use worldkeep_schema::Schema;
 use worldkeep_state::{Module, World};
 
@@ -12,7 +12,7 @@ const KEPT_MAX: usize = 4;
 pub(crate) enum Compiled {
     Pending,
     Ready(Box<dyn Logic>),
-    Failed(String),
+    Failed(CompileError),
 }
 
 #[derive(Default)]
@@ -96,7 +96,11 @@ impl Modules {
         }
     }
 
-    pub(crate) fn finish(&mut self, digest: [u8; 16], result: Result<Box<dyn Logic>, String>) {
+    pub(crate) fn finish(
+        &mut self,
+        digest: [u8; 16],
+        result: Result<Box<dyn Logic>, CompileError>,
+    ) {
         if let Some(entry @ Compiled::Pending) = self.get(digest) {
             *entry = result.map_or_else(Compiled::Failed, Compiled::Ready);
         }

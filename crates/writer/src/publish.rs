@@ -6,6 +6,7 @@
 //! Only then does the request get its outcome; if the primary changes before that, the session
 //! sends the request again and it starts over.
 
+mod cancelling;
 mod preparing;
 
 use crate::Writer;
@@ -16,7 +17,7 @@ use preparing::Preparing;
 use std::collections::BTreeSet;
 use std::time::Duration;
 use worldkeep_logic::migration::{self, Plan, Preparation};
-use worldkeep_logic::{Context, Logic};
+use worldkeep_logic::{CompileError, Context, Logic};
 use worldkeep_protocol::{Origin, Publish, consent};
 use worldkeep_schema::limits::{MODULE_BYTES_MAX, PLAN_BYTES_MAX};
 use worldkeep_schema::{Codec, Outcome, Principal, Refusal, StreamId};
@@ -49,6 +50,16 @@ pub(crate) struct Publishing {
     /// The stream's later requests, which wait for this one.
     parked: Vec<u8>,
     preparing: Option<Preparing>,
+    is_cancelled: bool,
+}
+
+/// A migration that has changed the writer's world, and is not in the log. The writer hears
+/// nothing while it migrates, so it commits at its next poll, and does nothing else until then.
+pub(crate) struct Migrated {
+    migration: Vec<u8>,
+    plan: String,
+    took: Duration,
+    pub(crate) undo: Undo,
 }
 
 impl Publishing {
@@ -116,6 +127,7 @@ impl Writer {
             is_new: true,
             parked,
             preparing: None,
+            is_cancelled: false,
         });
     }
 
@@ -170,6 +182,7 @@ impl Writer {
         };
         let is_prepared = publishing.preparing.as_ref().is_none_or(Preparing::is_over);
         self.sender_in_turn(publishing.ticket).is_none()
+            || publishing.is_cancelled
             || is_prepared
                 && !matches!(
                     self.modules.get(publishing.module.digest()),
@@ -188,7 +201,7 @@ impl Writer {
         }
         if let Some(mut publishing) = self.lead.publishing.take() {
             let preparing = publishing.preparing.take();
-            if self.sender_in_turn(publishing.ticket).is_some() {
+            if self.is_still_wanted(&mut publishing) {
                 match self.go_on_publishing(&publishing, preparing) {
                     Ok(preparing) => publishing.preparing = preparing,
                     Err(refusal) => self.refuse(publishing.ticket, None, refusal),
@@ -196,13 +209,26 @@ impl Writer {
             }
             self.lead.publishing = Some(publishing);
         }
-        if (self.lead.publishing.as_ref()).is_none_or(|it| it.preparing.is_none()) {
+        let is_preparing = (self.lead.publishing.as_ref()).is_some_and(|it| it.preparing.is_some());
+        if !is_preparing && self.lead.migrated.is_none() {
             self.end_publish();
         }
         self.track_modules();
         let took = self.end_turn();
         (self.lead.sessions).allow_for_migration(self.ledger.now, took);
         took
+    }
+
+    pub(crate) fn commit_or_undo(&mut self, mut migrated: Migrated) {
+        self.stopwatch.restart();
+        let mut publishing = self.lead.publishing.take().expect("it has migrated");
+        match self.is_still_wanted(&mut publishing) {
+            true => self.activate(&publishing, migrated),
+            false => self.ledger.world.undo(&mut migrated.undo),
+        }
+        self.lead.publishing = Some(publishing);
+        self.end_publish();
+        self.end_turn();
     }
 
     fn end_publish(&mut self) {
@@ -218,7 +244,7 @@ impl Writer {
         }
     }
 
-    /// Publishes, unless the migration must be prepared first.
+    /// Migrates, unless that must be prepared first.
     fn go_on_publishing(
         &mut self,
         publishing: &Publishing,
@@ -244,16 +270,22 @@ impl Writer {
         let mut undo = Undo::default();
         let migrated = plan.apply(&mut self.ledger.world, &mut undo, logic, &context);
         self.log.extend(logic.take_log());
-        self.activate(publishing, &migrated.map_err(bad_module)?, &report, undo);
+        let migration = migrated.map_err(|problem| refusal_of(logic, problem))?;
+        self.stopwatch.lap();
+        self.lead.migrated = Some(Migrated {
+            migration,
+            plan: report,
+            took: self.stopwatch.elapsed(),
+            undo,
+        });
         Ok(None)
     }
 
-    /// Logs a migration that has been applied under `undo`, and whose plan is this.
-    fn activate(&mut self, publishing: &Publishing, migration: &[u8], plan: &str, undo: Undo) {
-        self.record_pieces(migration);
+    fn activate(&mut self, publishing: &Publishing, migrated: Migrated) {
+        self.record_pieces(&migrated.migration);
         self.stopwatch.lap();
-        let held = self.stopwatch.elapsed().as_secs_f64() * 1e3;
-        let report = format!("{HELD_WRITER}{held:.1} ms.\n{plan}");
+        let held = (migrated.took + self.stopwatch.elapsed()).as_secs_f64() * 1e3;
+        let report = format!("{HELD_WRITER}{held:.1} ms.\n{}", migrated.plan);
         let offset = self.world().offset().next();
         let committed = Outcome::Committed {
             offset,
@@ -273,7 +305,7 @@ impl Writer {
                 acknowledged,
                 outcome,
             },
-            undo,
+            migrated.undo,
         );
         self.stats.committed += 1;
         self.lead.logging_publish = true;
@@ -284,8 +316,14 @@ impl Writer {
         let running = (self.modules.logic())
             .map(|logic| migration::describe_running(&mut self.ledger.world, logic, context))
             .unwrap_or_default();
-        let module = ready(&mut self.modules, publishing)?.description();
-        let plan = migration::plan(&self.ledger.world, &running, module).map_err(bad_module)?;
+        let logic = ready(&mut self.modules, publishing)?;
+        // A failure of an earlier try says nothing of this one.
+        logic.take_host_failure();
+        let module = migration::describe_new(logic, context);
+        if logic.take_host_failure() {
+            return Err(Refusal::Overloaded);
+        }
+        let plan = migration::plan(&self.ledger.world, &running, &module).map_err(bad_module)?;
         worldkeep_query::check_rules(&plan.schema).map_err(|error| bad_module(error.0))?;
         Ok(plan)
     }
@@ -303,8 +341,17 @@ fn ready<'a>(
 ) -> Result<&'a mut dyn Logic, Refusal> {
     match modules.get(publishing.module.digest()) {
         Some(Compiled::Ready(logic)) => Ok(&mut **logic),
-        Some(Compiled::Failed(problem)) => Err(bad_module(problem.clone())),
+        Some(Compiled::Failed(CompileError::Module(problem))) => Err(bad_module(problem.clone())),
+        Some(Compiled::Failed(CompileError::Host(_))) => Err(Refusal::Overloaded),
         Some(Compiled::Pending) | None => unreachable!("the publish is due"),
+    }
+}
+
+/// For a migration that has failed.
+fn refusal_of(logic: &mut dyn Logic, problem: String) -> Refusal {
+    match logic.take_host_failure() {
+        true => Refusal::Overloaded,
+        false => bad_module(problem),
     }
 }
 

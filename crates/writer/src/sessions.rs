@@ -15,7 +15,7 @@ use hooks::When;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use worldkeep_protocol::CloseReason;
-use worldkeep_schema::{Moment, Principal, Refusal, StreamId};
+use worldkeep_schema::{Moment, Principal, Refusal, StreamId, Timestamp};
 use worldkeep_state::{Attachment, Cause, Input, Seen, Session, Status, Stream, is_early_stream};
 
 const SWEEP_PERIOD: Duration = Duration::from_millis(500);
@@ -36,6 +36,10 @@ pub(crate) struct Sessions {
     lease_clock: Duration,
     /// When each node was last heard, on the lease clock. Others count as heard at its start.
     leases: BTreeMap<u64, Duration>,
+    /// The inputs that came before this time have been read, so whoever came back by then is known.
+    heard_until: Timestamp,
+    /// That moves on to this time once so many bytes of inputs have been read.
+    hearing: (Timestamp, u64),
     sweep_position: u32,
     sweep_due: Moment,
 }
@@ -276,7 +280,21 @@ impl Writer {
         })
     }
 
+    fn note_what_was_heard(&mut self) {
+        let (sessions, intake) = (&mut self.lead.sessions, &self.lead.intake);
+        let (time, (asked_at, bytes)) = (self.ledger.time, sessions.hearing);
+        if intake.has_read(bytes) {
+            // After a standstill, what was sent meanwhile may not even have come yet.
+            let is_current = intake.is_empty() && time.since(asked_at) <= LEASE_STEP_MAX;
+            sessions.heard_until = if is_current { time } else { asked_at };
+            sessions.hearing = (time, intake.arrived_bytes());
+        }
+    }
+
     pub(crate) fn sweep(&mut self) {
+        if self.lead.sessions.sweep_position == 0 {
+            self.note_what_was_heard();
+        }
         let (now, start) = (self.ledger.now, self.lead.sessions.sweep_position);
         let end = self
             .world()
@@ -325,7 +343,7 @@ impl Writer {
             |away: Duration| away.min(self.ledger.now.since(sessions.grace_from)) >= grace;
         match session.status {
             Status::Attached => is_over(sessions.silence(session.attachment.node_boot)),
-            Status::Lingering(since) => is_over(self.ledger.time.since(since)),
+            Status::Lingering(since) => is_over(sessions.heard_until.since(since)),
             Status::Ended(since) => self.ledger.time.since(since) >= self.config.retention,
         }
     }

@@ -22,6 +22,9 @@ const OVERLOAD_LASTS: Duration = Duration::from_secs(1);
 /// Lines that will be empty this soon, as after a standstill, show that there is room.
 const CLEARING_MAX: Duration = Duration::from_secs(2);
 
+/// A pile that is smaller after each of these shows that there is room, however long it takes to clear.
+const PILE_PERIOD: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
 pub(crate) struct Shedding {
     /// The last check's time on the load clock and on the real one, and the size of what waited then.
@@ -32,6 +35,9 @@ pub(crate) struct Shedding {
     /// One alone may follow a mere standstill.
     was_too_long: bool,
     overloaded_until: Moment,
+    /// While the calls that a backlog held are worked off: a time on the load clock, and the size
+    /// of what waited then.
+    pile: Option<(Duration, usize)>,
     ranks: Ranks,
     /// So many of the first unread inputs have been sifted.
     sifted: usize,
@@ -48,8 +54,32 @@ impl Writer {
         self.lead.load.note_crowding();
     }
 
+    /// What waits now has waited for a backlog of timers, and is no sign of overload.
+    pub(crate) fn excuse_pile(&mut self) {
+        self.lead.shedding.pile = Some((self.lead.load.clock(), self.waiting_bytes()));
+        self.lead.shedding.overloaded_until = self.ledger.now;
+    }
+
+    fn waiting_bytes(&mut self) -> usize {
+        self.lead.turns.players().size_bytes() + self.lead.intake.size_bytes()
+    }
+
+    fn pile_is_shrinking(&mut self) -> bool {
+        let Some((since, before)) = self.lead.shedding.pile else {
+            return false;
+        };
+        let (load_clock, size) = (self.lead.load.clock(), self.waiting_bytes());
+        if size == 0 || load_clock - since >= PILE_PERIOD {
+            self.lead.shedding.pile = (1..before).contains(&size).then_some((load_clock, size));
+        }
+        self.lead.shedding.pile.is_some()
+    }
+
     /// Refusals are records too, so it makes about a slice of them. Returns whether it spent the slice.
     pub(crate) fn shed(&mut self) -> bool {
+        if self.pile_is_shrinking() {
+            return false;
+        }
         // Otherwise unread calls wait too, and come before those in line.
         let only_lines_wait = self.lead.intake.is_empty() || !self.lead.turns.calls_are_cheap();
         if only_lines_wait && self.lead.turns.players().is_empty() {

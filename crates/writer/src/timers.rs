@@ -10,7 +10,7 @@ use crate::shares::Kind;
 use std::collections::VecDeque;
 use std::time::Duration;
 use worldkeep_logic::{Entry, Failure, Firing, TimerId};
-use worldkeep_schema::{CallId, Identity, Moment, Principal, Refusal};
+use worldkeep_schema::{CallId, Identity, Moment, Principal, Refusal, Timestamp};
 use worldkeep_state::{Cause, Run, Timer, Transaction, TransactionError, World};
 
 pub(crate) const FAILURE_PAUSE: Duration = Duration::from_secs(1);
@@ -37,8 +37,16 @@ pub(crate) enum Undone {
 pub(crate) struct Round(VecDeque<u64>);
 
 impl Round {
+    pub(crate) fn at(world: &World, time: Timestamp) -> Self {
+        Round(world.timers_due(time).collect())
+    }
+
     pub(crate) fn is_over(&self) -> bool {
         self.0.is_empty()
+    }
+
+    pub(crate) fn retain(&mut self, keeps: impl FnMut(&u64) -> bool) {
+        self.0.retain(keeps);
     }
 
     pub(crate) fn next(&mut self, world: &World) -> Option<Timer> {
@@ -79,7 +87,7 @@ impl Writer {
     }
 
     pub(crate) fn begin_round(&mut self) {
-        self.lead.round = Round(self.world().timers_due(self.ledger.time).collect());
+        self.lead.round = Round::at(self.world(), self.ledger.time);
     }
 
     fn next_timer(&mut self) -> Option<Timer> {

@@ -16,6 +16,8 @@ const BYTES_MIN: u64 = 16 << 10;
 const ALONE_BYTES: u64 = 4 << 10;
 /// While there is no sign of a queue, the window may be doubled, and raised by this much at least.
 const BURST_BYTES: u64 = 64 << 10;
+/// Room for a backlog of some 100,000 timers, which the nodes apply in a second or so.
+const WIDENED_BYTES: u64 = 4 << 20;
 /// A record that takes this much longer than on an empty way has met a queue,
 const LATE: Duration = Duration::from_millis(20);
 /// or a standstill, if nothing at all was applied for this long.
@@ -46,6 +48,8 @@ pub(crate) struct Window {
     round_trip: Duration,
     was_late: bool,
     has_queue: bool,
+    /// Adds [`WIDENED_BYTES`].
+    pub(crate) is_widened: bool,
 }
 
 struct Step {
@@ -156,7 +160,7 @@ impl Window {
         }
         let may_burst = !is_crowded && !self.has_queue;
         let burst = u64::from(may_burst) * lately.max(BURST_BYTES);
-        let size = lately.max(BYTES_MIN);
+        let size = lately.max(BYTES_MIN) + u64::from(self.is_widened) * WIDENED_BYTES;
         self.written - self.applied > size + burst
             || (is_crowded && now < self.half.0 && self.written - self.half.1 > size / 2)
     }

@@ -6,7 +6,7 @@ use super::names::{Name, Scope};
 use super::recode::{Recode, Source};
 use super::timers::{self, Successor};
 use crate::Description;
-use crate::chained_step::own_parameters;
+use crate::chained_step::{is_chained, own_parameters};
 use std::collections::BTreeMap;
 use worldkeep_module::abi::CallHints;
 use worldkeep_schema::{CallDef, CallId, Field};
@@ -56,8 +56,8 @@ pub(super) fn plan(
             ));
         }
         let parameters = match hints.job {
-            Some(_) => own_parameters(old),
-            None => &old.parameters,
+            Some(_) if !is_chained(new) => own_parameters(old),
+            _ => &old.parameters,
         };
         let old_names = parameter_names(parameters, running_hints_of(old));
         let sources = (plan.match_names(world, scope, &old_names, &new_names))
@@ -72,6 +72,7 @@ pub(super) fn plan(
             name,
             job: hints.job,
             old_job: running_hints_of(old).job,
+            chained: is_chained(new).then_some(new),
             has_place_argument: parameters.len() < old.parameters.len(),
             arguments: (id != old.id).then(|| recode(parameters, &new.parameters, &sources, hints)),
         };

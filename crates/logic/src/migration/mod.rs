@@ -19,7 +19,7 @@ mod tables;
 mod timers;
 mod visibility;
 
-pub use chained_jobs::describe_running;
+pub use chained_jobs::{describe_new, describe_running};
 pub use preparation::{Preparation, Records};
 pub use report::Step;
 
@@ -71,7 +71,8 @@ pub struct Plan {
 
 /// Leaves the world as it is. The error says what the module must add for a plan to exist.
 ///
-/// `running` comes from [`describe_running`], and is empty if no module runs.
+/// `running` comes from [`describe_running`], and is empty if no module runs. `module` comes from
+/// [`describe_new`].
 pub fn plan(world: &World, running: &Description, module: &Description) -> Result<Plan, String> {
     let tables_numbered = world.counter(TABLES_NUMBERED);
     let mut plan = Plan {

@@ -3,7 +3,8 @@
 
 use super::Plan;
 use super::recode::{Recode, Source};
-use std::collections::BTreeMap;
+use crate::chained_step::own_parameters;
+use std::collections::{BTreeMap, BTreeSet};
 use worldkeep_module::abi::Subject;
 use worldkeep_schema::{CallDef, CallId, Codec, Reader, Schema};
 use worldkeep_state::{Place, Run, Transaction, TransactionError, World, memory_to_write};
@@ -15,6 +16,8 @@ pub(super) struct Successor<'a> {
     pub job: Option<Subject>,
     /// The index that the old call walks.
     pub old_job: Option<Subject>,
+    /// The new call, if it is a job that keeps its place among its arguments.
+    pub chained: Option<&'a CallDef>,
     pub has_place_argument: bool,
     /// `None` if the call keeps its id. Else as [`recode`](super::calls) returns.
     pub arguments: Option<Result<(Recode, Vec<String>), String>>,
@@ -43,20 +46,20 @@ pub(super) fn plan(
     plan: &mut Plan,
 ) -> Result<(), String> {
     let calls = &world.schema().calls;
-    let changes = |call: CallId| successors.get(&call).is_none_or(|new| new.id != call);
+    let may_change = |call: &CallId| {
+        (successors.get(call)).is_none_or(|new| new.id != *call || new.chained.is_some())
+    };
+    let changing = BTreeSet::from_iter(calls.iter().map(|call| call.id).filter(may_change));
     // Timers may be many, and a publish that only replaces code must be quick.
-    let timers = (calls.iter().any(|call| changes(call.id))).then(|| world.timers());
-    let timers = timers.into_iter().flatten().filter(|it| changes(it.call));
+    let timers = (!changing.is_empty()).then(|| world.timers_of(|it| changing.contains(&it)));
+    let timers = timers.into_iter().flatten();
     let all = (timers.map(|timer| (State::Waiting, Run::new(timer, world.time()))))
         .chain(world.runs().map(|run| (State::UnderWay, run)))
         .chain(world.failures().map(|run| (State::Failed, run)));
 
     let (mut counts, mut needed) = (BTreeMap::<CallId, Counts>::new(), 0);
     for (mut state, mut run) in all {
-        let (old, before) = (
-            run.timer.call,
-            (state != State::Waiting).then(|| run.clone()),
-        );
+        let (old, before) = (run.timer.call, run.clone());
         let counts = counts.entry(old).or_default();
         counts.all += 1;
         match successors.get(&old) {
@@ -67,14 +70,21 @@ pub(super) fn plan(
                 if state == State::Waiting && old_place.is_some() {
                     state = State::UnderWay;
                 }
-                if move_place(world, plan, &mut run, old_place, new).is_none() {
+                let moved = match new.chained {
+                    Some(call) => move_place_argument(world, plan, &mut run, call, new),
+                    None => move_place(world, plan, &mut run, old_place, new),
+                };
+                if moved.is_none() {
                     counts.without_place += 1;
-                    state = State::Ended;
+                    state = match state {
+                        State::Waiting => State::Cancelled,
+                        _ => State::Ended,
+                    };
                 }
             }
             _ => state = State::Cancelled,
         }
-        if matches!(state, State::Ended | State::Cancelled) || before.as_ref() != Some(&run) {
+        if matches!(state, State::Ended | State::Cancelled) || before != run {
             needed += 2 * size_of::<Run>() + memory_to_write(1, run.timer.arguments.len());
             plan.check_room(needed, || {
                 let name = world.call(old).map_or("", |call| &call.name);
@@ -142,6 +152,32 @@ fn move_arguments(run: &mut Run, new: &Successor<'_>) -> Result<Option<Vec<u8>>,
         true => Codec::decode(&mut old).expect("a timer has its call's arguments"),
         false => None,
     })
+}
+
+/// As [`move_place`], for a job that goes on keeping its place among its arguments.
+fn move_place_argument(
+    world: &World,
+    plan: &Plan,
+    run: &mut Run,
+    call: &CallDef,
+    new: &Successor<'_>,
+) -> Option<()> {
+    // Such a job cannot take over a pass.
+    if run.place.is_some() {
+        return None;
+    }
+    let mut arguments = Reader::new(&run.timer.arguments);
+    let own =
+        |it: &mut Reader<'_>| (own_parameters(call).iter()).try_for_each(|own| own.ty.skip(it));
+    let own_bytes = arguments.span(own).ok()?.len();
+    let Some(values) = Codec::decode(&mut arguments).ok()? else {
+        return Some(());
+    };
+    let mut pass = run.clone();
+    move_place(world, plan, &mut pass, Some(values), new)?;
+    run.timer.arguments.truncate(own_bytes);
+    (pass.place.map(|place| place.values)).encode(&mut run.timer.arguments);
+    Some(())
 }
 
 /// `None` if the pass could no longer tell the rows that it has visited from the others.

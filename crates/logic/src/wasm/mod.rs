@@ -38,7 +38,8 @@ impl WasmCompiler {
     pub const THREAD_STACK_BYTES: usize = 2 * FRAMES_BYTES_MAX;
 
     pub fn new() -> Result<Self, CompileError> {
-        Self::start().map_err(|error| CompileError(format!("cannot start wasmtime: {error:#}")))
+        Self::start()
+            .map_err(|error| CompileError::Host(format!("cannot start wasmtime: {error:#}")))
     }
 
     fn start() -> wasmtime::Result<Self> {
@@ -73,7 +74,7 @@ impl WasmCompiler {
     /// The costly part of compiling, whose time and memory have no bound.
     pub fn machine_code(&self, module: &[u8]) -> Result<Vec<u8>, CompileError> {
         if !module.starts_with(b"\0asm") {
-            return Err(CompileError("it is not a WebAssembly file".into()));
+            return Err(CompileError::Module("it is not a WebAssembly file".into()));
         }
         (self.linker.engine().precompile_module(module))
             .map_err(|error| refuse("it is not valid WebAssembly", error))
@@ -84,10 +85,15 @@ impl WasmCompiler {
     /// `machine_code` must be all that [`WasmCompiler::machine_code`] returned, in this program.
     pub unsafe fn load(&self, machine_code: &[u8]) -> Result<Box<dyn Logic>, CompileError> {
         // SAFETY: the caller vouches for the code.
-        let module = unsafe { Module::deserialize(self.linker.engine(), machine_code) }
-            .map_err(|error| refuse("this node could not load its machine code", error))?;
+        let module = unsafe { Module::deserialize(self.linker.engine(), machine_code) }.map_err(
+            |error| {
+                CompileError::Host(format!(
+                    "this node could not load its machine code: {error:#}"
+                ))
+            },
+        )?;
         if module.get_export(names::ENTER).is_none() {
-            return Err(CompileError(format!(
+            return Err(CompileError::Module(format!(
                 "it does not export `{}`: its crate has no `module!`, or was built with another \
                  version of worldkeep-module",
                 names::ENTER
@@ -114,7 +120,7 @@ impl Compiler for WasmCompiler {
 }
 
 fn refuse(why: &str, error: wasmtime::Error) -> CompileError {
-    CompileError(format!("{why}: {error:#}"))
+    CompileError::Module(format!("{why}: {error:#}"))
 }
 
 struct Wasm {

@@ -41,7 +41,10 @@ fn request(arguments: [u32; 7]) -> String {
 }
 
 fn refusal(compiled: Result<Box<dyn Logic>, CompileError>) -> String {
-    compiled.err().expect("the module is refused").0
+    match compiled.err() {
+        Some(CompileError::Module(problem)) => problem,
+        other => panic!("the module is not refused: {other:?}"),
+    }
 }
 
 #[test]

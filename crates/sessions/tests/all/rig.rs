@@ -332,8 +332,7 @@ impl Rig {
                         .with(&armoury::shouting::MODULE)
                         .with(&armoury::reordered::MODULE)
                         .compile(module.bytes());
-                    self.writer
-                        .compiled(module.digest(), logic.map_err(|error| error.to_string()));
+                    self.writer.compiled(module.digest(), logic);
                 }
                 Effect::Log(_) => {}
             }

@@ -221,7 +221,7 @@ impl Rig {
                         let logic = NativeCompiler::new()
                             .with(&game::MODULE)
                             .compile(module.bytes());
-                        (self.writer).compiled(module.digest(), logic.map_err(|error| error.0));
+                        (self.writer).compiled(module.digest(), logic);
                     }
                     Effect::Log(_) => {}
                 }

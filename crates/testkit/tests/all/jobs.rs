@@ -135,18 +135,20 @@ payroll!(signed, ID, i64);
 payroll!(by_rank, RANK, u32);
 
 // What the macros of 0.1.0 made of that job.
-version!(released {
+macro_rules! released_payroll { ($name:ident, $index:ident, $column:ident, $key:ty) => {
+version!($name {
     #[table] pub struct Hero {
-        #[key] #[unique(ordered)] pub id: u32,
+        #[key] #[unique(ordered)] pub id: $key,
         #[unique(ordered)] pub rank: u32,
         pub paid: u8,
     }
     #[call(timer)] fn pay(cx: &Context, coins: u8, job_place: Option<Vec<u8>>) {
-        let first = job_place.map_or(0, |place| u32::from(place[0]) + 1);
-        for (number, hero) in (1..).zip(cx.scan(Hero::ID).range(first..).limit(2)) {
+        use worldkeep_schema::Codec;
+        let first = job_place.map_or(0, |place| <$key>::from_bytes(&place).unwrap() + 1);
+        for (number, hero) in (1..).zip(cx.scan(Hero::$index).range(first..).limit(2)) {
             cx.update(&Hero { paid: hero.paid + coins, ..hero });
             if number == 2 {
-                cx.after(Duration::from_millis(1), &Pay { coins, job_place: Some(vec![hero.id as u8]) });
+                cx.after(Duration::from_millis(1), &Pay { coins, job_place: Some(hero.$column.to_bytes()) });
             }
         }
     }
@@ -155,11 +157,15 @@ version!(released {
         cx.schedule(cx.now() + repeat.period, Some(repeat), &Pay { coins: 1, job_place: None });
     }
     fn init(cx: &Context) -> Result<()> {
-        (0..10).for_each(|id| cx.insert(&Hero { id, rank: 9 - id, paid: 0 }));
+        (0..10u8).for_each(|id| cx.insert(&Hero { id: id.into(), rank: (9 - id).into(), paid: 0 }));
         Ok(())
     }
     module! { tables: [Hero], calls: [Pay, Begin], init: init }
 });
+}; }
+released_payroll!(released, ID, id, u32);
+released_payroll!(released_signed, ID, id, i64);
+released_payroll!(released_by_rank, RANK, rank, u32);
 
 // The same for a job that passes each noble's gold on to the next.
 version!(released_gifts {
@@ -225,6 +231,25 @@ fn a_pass_whose_order_changes_needs_consent_and_its_timer_goes_on() {
 fn a_pass_of_the_first_release_does_not_take_its_place_to_another_index() {
     let world = half_paid(&released::MODULE);
     change_the_order(&world);
+}
+
+#[test]
+fn a_pass_keeps_its_place_from_one_module_of_the_first_release_to_another() {
+    let world = half_paid(&released::MODULE);
+    for module in [&released::MODULE, &released_signed::MODULE] {
+        world.publish(module).unwrap();
+    }
+    world.advance(SECOND);
+    let heroes = world.rows::<released_signed::Hero>();
+    assert!(heroes.iter().all(|hero| hero.paid == 1), "{heroes:?}");
+
+    let world = half_paid(&released::MODULE);
+    let refusal = world.publish(&released_by_rank::MODULE).unwrap_err();
+    assert!(refusal.contains("unfinished passes of `pay`"), "{refusal}");
+    (world.publish_allowing_data_loss(&released_by_rank::MODULE)).unwrap();
+    world.advance(61 * SECOND);
+    let paid = Vec::from_iter(world.rows::<released::Hero>().iter().map(|hero| hero.paid));
+    assert_eq!(paid, [2, 2, 2, 2, 1, 1, 1, 1, 1, 1]);
 }
 
 fn change_the_order(world: &TestWorld) {

@@ -1,6 +1,6 @@
 //! Takes the steps of a migration that is prepared while calls go on.
 
-use super::bad_module;
+use super::refusal_of;
 use crate::modules::Compiled;
 use crate::{SLICE, Writer};
 use std::time::Duration;
@@ -88,7 +88,7 @@ impl Writer {
         self.log.extend(logic.take_log());
         *failure = result
             .err()
-            .map(bad_module)
+            .map(|problem| refusal_of(&mut **logic, problem))
             .or(self.disk_full.then_some(Refusal::DiskFull));
         self.end_turn();
     }

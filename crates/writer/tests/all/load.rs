@@ -527,3 +527,22 @@ fn many_brief_timers_get_their_share_beside_an_import() {
     let fired = rig.primary.stats().timers_fired;
     assert!(fired > 35_000, "{fired}");
 }
+
+#[test]
+fn the_calls_that_a_backlog_held_are_refused_only_if_there_is_no_room() {
+    for (cost_micros, has_room) in [(2_000, true), (6_000, false)] {
+        let (mut rig, mut admin) = Rig::new();
+        let mut callers = players(&mut rig, 60, cost_micros, 5);
+        for _ in 0..800 {
+            let timer = ("slow".to_owned(), millis(100), None::<Duration>, false);
+            rig.ask(&mut admin, rig.call("remind", timer));
+        }
+        rig.pass(Duration::from_secs(2));
+        for _ in 0..20 {
+            rig.send(&Input::Alive { node_boot: NODE });
+            play(&mut rig, &mut callers, 1);
+        }
+        assert!(wait_at_percentile(&callers, 100) > Duration::from_secs(4));
+        assert_eq!(callers.iter().all(|it| it.refusals.is_empty()), has_room);
+    }
+}

@@ -1,10 +1,11 @@
 //! Nothing runs ahead of the timers that fell due in an outage, and their backlog harms nothing else.
 
-use crate::games::first;
+use crate::games::{first, second};
 use crate::rig::{Client, HOOK_TIME, Rig, millis, publish};
 use std::time::Duration;
 use worldkeep_protocol::{Action, CloseReason};
 use worldkeep_state::Input;
+use worldkeep_writer::WriterConfig;
 
 fn set_raids(rig: &mut Rig, admin: &mut Client, count: usize) {
     for _ in 0..count {
@@ -85,4 +86,82 @@ fn a_publisher_who_leaves_during_a_backlog_cancels_the_publish() {
     let request = rig.start(&mut admin, Action::Publish(publish(&first::MODULE)));
     rig.send_and_settle(&admin.detach(true));
     assert!(!rig.outcomes.contains_key(&request) && !rig.committed.has_staged());
+}
+
+#[test]
+fn a_player_who_came_back_while_the_writer_waited_for_the_log_stays_online() {
+    let (mut rig, mut admin) = Rig::new();
+    let (back, gone) = (rig.open(1, true), rig.open(2, true));
+    rig.send(&back.detach(false));
+    rig.send(&gone.detach(false));
+    rig.run_seconds(3);
+    rig.log_runs = false;
+    rig.start(&mut admin, rig.say("hang"));
+    rig.run_seconds(3);
+    let hello = rig.open_input(1, true, Some(back.stream));
+    rig.send(&hello);
+    rig.run_seconds(6);
+    rig.log_runs = true;
+    rig.run_seconds(2);
+    assert_eq!(rig.notes()[2..], ["hang", "bye 2 false"]);
+}
+
+#[test]
+fn a_backlog_that_keeps_waiting_for_the_log_comes_to_an_end() {
+    let (mut rig, mut admin) = Rig::with_config(WriterConfig {
+        run_ahead_max: millis(10),
+        ..WriterConfig::default()
+    });
+    let mut player = rig.open(1, false);
+    for _ in 0..500 {
+        let timer = ("walk".to_owned(), millis(100), Some(millis(100)), false);
+        rig.ask(&mut admin, rig.call("remind", timer));
+    }
+    rig.log_runs = false;
+    rig.pass(Duration::from_secs(2));
+    let request = rig.start(&mut player, rig.say("act"));
+    // Each slice is followed by a slow sync.
+    for _ in 0..20 {
+        rig.poll();
+        rig.pass(millis(20));
+        rig.poll();
+        rig.pass(millis(1500));
+        rig.commit(rig.proposed.len());
+    }
+    assert!(rig.outcomes.contains_key(&request));
+}
+
+#[test]
+fn a_publisher_who_leaves_while_the_writer_waits_for_the_log_cancels_the_publish() {
+    let (mut rig, mut admin) = Rig::new();
+    (rig.log_runs, rig.compiler_runs) = (false, false);
+    let request = rig.start(&mut admin, Action::Publish(publish(&second::MODULE)));
+    rig.run_seconds(2);
+    rig.send(&admin.detach(true));
+    rig.compiler_runs = true;
+    rig.run_seconds(1);
+    rig.log_runs = true;
+    rig.settle();
+    assert!(!rig.outcomes.contains_key(&request) && !rig.committed.has_staged());
+}
+
+#[test]
+fn a_migration_that_has_run_is_undone_if_its_publisher_left_or_the_lead_ended_meanwhile() {
+    for is_deposed in [false, true] {
+        let (mut rig, mut admin) = Rig::new();
+        let mut player = rig.open(1, false);
+        rig.ask(&mut player, rig.say("before"));
+        let request = rig.start(&mut admin, Action::Publish(publish(&second::MODULE)));
+        let schema = rig.committed.schema().clone();
+        while rig.primary.world().schema() == &schema {
+            rig.poll();
+        }
+        match is_deposed {
+            true => rig.fail_over(0),
+            false => rig.send(&admin.detach(true)),
+        }
+        rig.ask(&mut player, rig.say("after"));
+        assert!(!rig.outcomes.contains_key(&request) && !rig.committed.has_staged());
+        assert_eq!(rig.notes(), ["before", "after"]);
+    }
 }

@@ -1,5 +1,6 @@
 use crate::games::{first, second, third};
 use crate::rig::{ADMIN, Client, Rig, millis, publish};
+use worldkeep_logic::CompileError;
 use worldkeep_protocol::{Action, Publish};
 use worldkeep_schema::{Codec, Outcome, Refusal};
 use worldkeep_writer::WriterConfig;
@@ -173,14 +174,14 @@ fn without_logic() -> (Rig, Client) {
     rig.standby.poll(rig.clock);
     rig.standby.compiled(
         rig.committed.module().unwrap().digest(),
-        Err("out of memory".into()),
+        Err(CompileError::Host("out of memory".into())),
     );
     rig.fail_over(0);
 
-    assert!(matches!(
+    assert_eq!(
         rig.ask(&mut admin, rig.say("lost")),
-        Outcome::Failed(_)
-    ));
+        Outcome::Refused(Refusal::Overloaded)
+    );
     let open = rig.open_input(2, true, None);
     assert!(rig.try_open(&open).unwrap_err().is_temporary());
     rig.send_and_settle(&player.detach(true));
@@ -283,10 +284,29 @@ fn a_module_that_failed_on_a_standby_while_it_was_new_is_compiled_again_once_in_
     let request = admin.request(Action::Publish(publish(&second::MODULE)));
     rig.send_and_settle(&request.1);
     let staged = rig.committed.staged_module().unwrap().digest();
-    rig.standby.compiled(staged, Err("too costly".into()));
+    rig.standby
+        .compiled(staged, Err(CompileError::Module("too costly".into())));
     rig.compiler_runs = true;
     rig.run_seconds(1);
     assert_eq!(rig.committed.module().unwrap().digest(), staged);
     let stats = rig.standby.stats();
     assert!(!stats.logic_failed && !stats.logic_pending);
+}
+
+#[test]
+fn a_failure_of_the_host_is_no_verdict_on_a_new_module() {
+    let (mut rig, mut admin) = Rig::new();
+    let try_again = Outcome::Refused(Refusal::Overloaded);
+    crate::statics::HOST_FAILS.set(true);
+    let outcome = rig.ask(&mut admin, Action::Publish(publish(&first::MODULE)));
+    assert_eq!(outcome, try_again);
+    crate::statics::HOST_FAILS.set(false);
+
+    rig.compiler_runs = false;
+    let request = rig.start(&mut admin, Action::Publish(publish(&second::MODULE)));
+    rig.settle();
+    let digest = rig.committed.staged_module().unwrap().digest();
+    (rig.primary).compiled(digest, Err(CompileError::Host("killed".into())));
+    rig.settle();
+    assert_eq!(rig.outcomes[&request], try_again);
 }

@@ -191,7 +191,7 @@ impl Rig {
                 }
             }
             for module in compiling.extract_if(.., |_| self.compiler_runs) {
-                let logic = compiler.compile(module.bytes()).map_err(|error| error.0);
+                let logic = compiler.compile(module.bytes());
                 writer.compiled(module.digest(), logic.map(|it| Box::new(Counting(it)) as _));
                 more = true;
             }

@@ -14,6 +14,7 @@ thread_local! {
     pub static RETIRED: Cell<Option<u32>> = const { Cell::new(None) };
     /// Whether the machine has no memory for any entry.
     pub static HOST_FAILS: Cell<bool> = const { Cell::new(false) };
+    static HOST_FAILED: Cell<bool> = const { Cell::new(false) };
     static ENTRIES_OF_OTHER: Cell<u32> = const { Cell::new(0) };
 }
 
@@ -47,10 +48,15 @@ impl Logic for Counting {
         reply: &mut Vec<u8>,
     ) -> Result<(), Failure> {
         if HOST_FAILS.get() {
+            HOST_FAILED.set(true);
             return Err(Failure::Host("no memory".into()));
         }
         ENTRIES.set(ENTRIES.get() + 1);
         self.0.invoke(entry, context, arguments, transaction, reply)
+    }
+
+    fn take_host_failure(&mut self) -> bool {
+        HOST_FAILED.take()
     }
 
     fn description(&self) -> &Description {

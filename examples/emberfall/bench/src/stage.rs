@@ -3,7 +3,7 @@
 use anyhow::Result;
 use bytes::Bytes;
 use std::time::Duration;
-use worldkeep_logic::Logic;
+use worldkeep_logic::{CompileError, Logic};
 use worldkeep_schema::{Call, Clock, Codec, Moment, StreamId};
 use worldkeep_state::{CallInput, Input, World};
 use worldkeep_writer::{Effect, Stats, Writer, WriterConfig};
@@ -100,7 +100,9 @@ impl Stage {
                 Effect::Compile(module) => {
                     self.writer.compiled(
                         module.digest(),
-                        self.logic.take().ok_or("a second module".into()),
+                        self.logic
+                            .take()
+                            .ok_or(CompileError::Host("a second module".into())),
                     );
                     more = true;
                 }
