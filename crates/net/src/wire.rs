@@ -169,9 +169,10 @@ impl Wire {
         };
         self.tls_ended = decrypt(tls, &scratch.raw[..length], &mut scratch.converted)?;
         Ok(Received {
+            // The session may hold text that was read with its handshake.
+            is_sign_of_life: length > 0 || !scratch.converted.is_empty(),
             bytes: &mut scratch.converted,
             more: more || self.tls_ended,
-            is_sign_of_life: length > 0,
         })
     }
 

@@ -105,8 +105,7 @@ fn a_shared_buffer_waits_uncopied_and_keeps_its_place_in_the_stream() {
     }
 }
 
-#[test]
-fn part_of_a_record_is_a_sign_of_life() {
+fn shake_hands() -> (TcpStream, ClientConnection, TcpStream, ServerConnection) {
     let directory = tempfile::tempdir().unwrap();
     let tls = PeerTls::new(&WorldKeys::create(&directory.path().join("keys")).unwrap()).unwrap();
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -119,7 +118,13 @@ fn part_of_a_record_is_a_sign_of_life() {
     let (mut socket, _) = listener.accept().unwrap();
     let mut session = ServerConnection::new(tls.accept).unwrap();
     session.complete_io(&mut socket).unwrap();
-    let (mut far, mut far_session) = peer.join().unwrap();
+    let (far, far_session) = peer.join().unwrap();
+    (far, far_session, socket, session)
+}
+
+#[test]
+fn part_of_a_record_is_a_sign_of_life() {
+    let (mut far, mut far_session, socket, session) = shake_hands();
     let mut record = Vec::new();
     far_session.writer().write_all(&[7; 10_000]).unwrap();
     far_session.write_tls(&mut record).unwrap();
@@ -132,4 +137,24 @@ fn part_of_a_record_is_a_sign_of_life() {
     );
     let received = wire.read(&mut scratch).unwrap();
     assert!(received.bytes.is_empty() && received.is_sign_of_life);
+}
+
+#[test]
+fn text_that_came_with_the_handshake_is_a_sign_of_life_though_the_socket_is_empty() {
+    let (mut far, mut far_session, mut socket, mut session) = shake_hands();
+    far_session.writer().write_all(b"early").unwrap();
+    far_session.write_tls(&mut far).unwrap();
+    while session
+        .process_new_packets()
+        .unwrap()
+        .plaintext_bytes_to_read()
+        == 0
+    {
+        session.read_tls(&mut socket).unwrap();
+    }
+    socket.set_nonblocking(true).unwrap();
+    let mut wire = Wire::new(socket, Some(session.into()));
+    let mut scratch = Scratch::new(64 << 10);
+    let received = wire.read(&mut scratch).unwrap();
+    assert!(received.bytes == b"early" && received.is_sign_of_life);
 }
