@@ -331,7 +331,9 @@ impl Checkpoints {
             return false;
         };
         let threshold = cx.tuning.checkpoint_log_bytes.max(newest.data_bytes);
-        let threshold = threshold.saturating_mul(if in_demand { 4 } else { 1 });
+        // Two such intervals are kept, and the log grows on while the next checkpoint is written.
+        // All of that must fit the eight that operators plan for.
+        let threshold = threshold.saturating_mul(if in_demand { 3 } else { 1 });
         let entries = (release.boundary().index).saturating_sub(newest.position.index);
         let other_bytes = self.freed_bytes + entries * COMMIT_GROUP_BYTES;
         release.released().is_some()
