@@ -2,23 +2,28 @@
 //!
 //! A replaced machine, or one from before a restore, has the keys and a voter's number, and dials
 //! like any other. Only the configuration tells an empty voter who is meant. So it dials both others,
-//! hears no process but those that it has reached, and takes a world only if they do not hold two.
+//! and takes a world only from a process that it has reached, and only if they do not hold two.
+//! A world that is being founded with this voter's consent is no old one, and may come from anywhere.
 
 use std::collections::BTreeMap;
 
 use worldkeep_schema::{Moment, WorldId};
 
 use super::Voter;
+use super::checkpoints::FOUNDING;
 use crate::VoterId;
 use crate::context::Context;
+use crate::wire::{Change, Message, Received};
 
 /// What a voter has heard before it had a world.
 #[derive(Default)]
 pub(super) struct Joining {
-    /// What each process that was dialled last said that it holds.
+    /// What each process that is trusted last said that it holds.
     worlds: BTreeMap<VoterId, Option<WorldId>>,
-    /// The last other one that spoke.
+    /// The last other one that spoke of a world.
     stranger: Option<(VoterId, Moment)>,
+    /// The voter that last asked for consent to a founding.
+    founder: Option<VoterId>,
 }
 
 impl Voter {
@@ -28,17 +33,29 @@ impl Voter {
         cx: &mut Context,
         from: VoterId,
         is_dialled: bool,
-        world: Option<WorldId>,
+        &Received {
+            world, ref message, ..
+        }: &Received,
     ) -> bool {
         if self.store.lineage().is_some() {
             return false;
         }
-        if !is_dialled {
+        if let Message::AskConsent {
+            change: Change::Found,
+            ..
+        } = message
+        {
+            self.joining.founder = Some(from);
+        }
+        let is_being_founded = self.joining.founder == Some(from)
+            && matches!(message, Message::Answer(it) if it.end.0 == FOUNDING && it.term <= FOUNDING.term);
+        if is_dialled || is_being_founded {
+            self.joining.worlds.insert(from, world);
+            self.heard_at.insert(from, cx.now);
+        } else if world.is_some() {
             self.joining.stranger = Some((from, cx.now));
             return true;
         }
-        self.joining.worlds.insert(from, world);
-        self.heard_at.insert(from, cx.now);
         world.is_some() && !self.may_take_world(cx)
     }
 

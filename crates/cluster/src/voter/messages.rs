@@ -24,7 +24,7 @@ impl Voter {
         match from {
             _ if self.store.ban().is_some() => {}
             Peer::Voter(voter) if voter != self.store.id() => {
-                if !self.screen_while_empty(cx, voter, is_dialled, received.world) {
+                if !self.screen_while_empty(cx, voter, is_dialled, &received) {
                     return self.hear_voter(cx, voter, received);
                 }
             }

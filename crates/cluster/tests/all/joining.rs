@@ -122,3 +122,17 @@ fn an_emptied_voter_needs_one_right_line_in_its_file_and_says_so() {
     cluster.settle();
     assert!((cluster.status(1).voters.iter()).any(|it| it.member.id == VoterId(5)));
 }
+
+#[test]
+fn a_world_is_founded_though_the_highest_voter_can_only_dial() {
+    for founder in 1..=3 {
+        let mut cluster = Cluster::unfounded(1, tiny());
+        cluster.voters = vec![1, 2, 3 + TWIN];
+        (1..=2).for_each(|voter| start_empty(&mut cluster, voter));
+        cluster.run(ms(500));
+        let (world, image) = (RESTORED, State::default().image());
+        let result = cluster.command(founder, Command::Found { world, image });
+        assert_eq!(result, Ok(()));
+        cluster.settle();
+    }
+}
