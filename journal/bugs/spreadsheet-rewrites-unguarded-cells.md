@@ -11,7 +11,8 @@ export was refused for a NaN whose sign bit was set.
 
 **Options for texts.** Guarding every text needs no list of languages, but puts an apostrophe before each name in the sheet. Guarding each text with a digit
 does that to `hero 7`. Neither was built. A text is guarded if it has two numbers, or one beside a month or a currency, or is a truth value, by lists for Europe's main
-languages. A language that is not listed can still rewrite such a text. Only LibreOffice was tried, in English and German; what is said here of Excel is from memory.
+languages. A language that is not listed can still rewrite such a text: in `polish-spreadsheet-turns-names-into-dates`, a model that tested this mend saw `X-5` and `tammi 5` become
+dates, and Roman numerals and four more languages were added. Only LibreOffice was tried, and most of all in English and German; what is said here of Excel is from memory.
 
 Quotes stop LibreOffice from parting a cell at a semicolon, but not a reader that parts at semicolons alone, for which a quote inside a line means
 nothing. So a text with a formula after one is written as escaped JSON. That form also carries CR and NUL, which a spreadsheet drops, and `None` in a key.

@@ -112,8 +112,7 @@ impl Edit {
 pub struct EditEffect {
     /// 0 if no row is new.
     pub highest_new_id: u64,
-    pub added_rows: i64,
-    /// Of the rows as they are encoded.
+    /// Of a voter's memory. It may be negative.
     pub added_bytes: i64,
     /// How much more of a voter's memory the table could take, before the edit.
     pub room_bytes: i64,
@@ -124,7 +123,6 @@ impl EditEffect {
         let mut numbers = text.split(' ');
         Some(EditEffect {
             highest_new_id: numbers.next()?.parse().ok()?,
-            added_rows: numbers.next()?.parse().ok()?,
             added_bytes: numbers.next()?.parse().ok()?,
             room_bytes: numbers.next()?.parse().ok()?,
         })
@@ -134,7 +132,6 @@ impl EditEffect {
     pub fn and(self, later: Self) -> Self {
         EditEffect {
             highest_new_id: self.highest_new_id.max(later.highest_new_id),
-            added_rows: self.added_rows + later.added_rows,
             added_bytes: self.added_bytes + later.added_bytes,
             room_bytes: later.room_bytes,
         }
@@ -145,13 +142,9 @@ impl std::fmt::Display for EditEffect {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let EditEffect {
             highest_new_id,
-            added_rows,
             added_bytes,
             room_bytes,
         } = self;
-        write!(
-            f,
-            "{highest_new_id} {added_rows} {added_bytes} {room_bytes}"
-        )
+        write!(f, "{highest_new_id} {added_bytes} {room_bytes}")
     }
 }

@@ -32,16 +32,6 @@ pub fn memory_of(table: &Table) -> usize {
     on_a_voter(table.size_bytes(), table.row_bytes())
 }
 
-/// The part of that which goes by the number of its rows, and not by their bytes.
-pub fn overhead_of(table: &Table) -> usize {
-    on_a_voter(table.size_bytes().saturating_sub(table.row_bytes()), 0)
-}
-
-/// The other part, for rows that are longer or shorter by so many bytes.
-pub fn memory_of_rows(bytes: i64) -> i64 {
-    bytes * on_a_voter(1, 1) as i64
-}
-
 /// What indexes of this size in one copy of the world take of a voter's memory.
 pub fn memory_of_indexes(index_bytes: usize) -> usize {
     on_a_voter(index_bytes, 0)

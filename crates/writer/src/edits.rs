@@ -5,7 +5,7 @@ use crate::Writer;
 use crate::calls::{Sender, Ticket, check_size, request_cause};
 use worldkeep_protocol::{Edit, EditEffect, EditError, Query, RowEdit, TableShape};
 use worldkeep_schema::{Codec, Outcome, Refusal, RowLayout, TableId, TableKind};
-use worldkeep_state::{Transaction, TransactionError, World};
+use worldkeep_state::{Transaction, TransactionError};
 use worldkeep_views::Views;
 
 type Problem = Box<dyn std::error::Error>;
@@ -68,24 +68,19 @@ impl Writer {
         value: Vec<u8>,
     ) -> Result<(), Outcome> {
         self.admit_edit(sender, edit).map_err(Outcome::Refused)?;
-        let size = |world: &World| {
-            let table = world.table(edit.shape.table);
-            table.map_or([0; 3], |it| {
-                [it.len(), it.row_bytes(), world.room_for_table(it)].map(|n| n as i64)
-            })
-        };
-        let [rows_before, bytes_before, room_bytes] = size(self.world());
+        self.ledger.world.catch_up_indexes();
+        let table = self.world().table(edit.shape.table);
+        let room_bytes = table.map_or(0, |table| self.world().room_for_table(table)) as i64;
         let (mut transaction, batch) = self.ledger.begin();
-        self.memory.watch(&mut transaction);
+        transaction.watch_growth();
         let highest_new_id =
             apply(&mut transaction, edit).map_err(|error| Outcome::Rejected(error.to_bytes()))?;
         self.memory.admit(&transaction).map_err(Outcome::Refused)?;
         if edit.dry_run {
-            let [rows, bytes, _] = size(transaction.world());
+            let added_bytes = transaction.growth().map(|each| each.bytes as i64).sum();
             let effect = EditEffect {
                 highest_new_id,
-                added_rows: rows - rows_before,
-                added_bytes: bytes - bytes_before,
+                added_bytes,
                 room_bytes,
             };
             return Err(Outcome::Refused(Refusal::DryRun(effect.to_string())));

@@ -190,7 +190,7 @@ mod tests {
         let ty = optional(Type::String);
         for text in [
             "", " ", "=1+1", "+1", "-x", "@a", "007", "1e5", "TRUE", "Sept2", "'", "'tis", "''=a",
-            "Mai 5", "Wahr", "EUR 5", "Mo 1.2.", "März 24",
+            "Mai 5", "Wahr", "EUR 5", "Mo 1.2.", "März 24", "X-5", "tammi 5",
         ] {
             assert_eq!(cell_of(Some(text), &ty, false), format!("'{text}"));
         }

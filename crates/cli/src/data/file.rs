@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::Value as Json;
 use worldkeep_schema::{CallId, Field, Schema, TableDef, Type, Value};
-use worldkeep_state::{Cause, Undo, World, overhead_of};
+use worldkeep_state::{Cause, Undo, World};
 
 use super::cells::{self, Cell, GUARD_HEADING, Origin, Style};
 use super::position_named;
@@ -30,19 +30,13 @@ pub fn row_sizes(bytes: &[u8]) -> Result<Vec<RowSize>> {
     Ok(sizes.into_iter().skip(1).collect())
 }
 
-pub struct Rows {
-    pub numbered: Vec<Numbered>,
-    /// What a row takes of a voter's memory beyond its own bytes, with the table's indexes.
-    pub overhead_bytes: usize,
-}
-
 /// A file that `replaces` rows needs every column and field, since one that it lacks would be cleared unseen.
 pub fn read(
     bytes: &[u8],
     table: &TableDef,
     replaces: bool,
     origin: Option<Origin>,
-) -> Result<Rows> {
+) -> Result<Vec<Numbered>> {
     let text = without_order_mark(bytes);
     let (mut rows, ty) = (Vec::new(), table.row_type());
     let mut scratch = scratch_world(table);
@@ -60,11 +54,7 @@ pub fn read(
         true => read_json_lines(text, &ty, replaces, &mut take)?,
         false => read_csv(text, table, (replaces, origin), &mut take)?,
     }
-    let overhead = overhead_of(scratch.table(table.id).expect("its only table"));
-    Ok(Rows {
-        overhead_bytes: overhead / rows.len().max(1),
-        numbered: rows,
-    })
+    Ok(rows)
 }
 
 fn without_order_mark(bytes: &[u8]) -> &[u8] {
@@ -83,8 +73,10 @@ fn lines(text: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
 
 /// Holds the file's rows to the same rules as the real table does.
 fn scratch_world(table: &TableDef) -> World {
+    let mut table = table.clone();
+    table.indexes.retain(|index| index.unique);
     World::with_schema(Schema {
-        tables: vec![table.clone()],
+        tables: vec![table],
         calls: Vec::new(),
     })
 }

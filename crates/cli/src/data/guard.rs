@@ -11,7 +11,9 @@ const ESCAPED: &str = "json:";
 /// The first three letters of their names.
 const MONTHS: &str = "jan feb mar apr may jun jul aug sep oct nov dec jän mär mrz mai okt dez fév avr \
     jui aoû déc ene abr ago dic gen mag giu lug set ott fev out mrt maa mei maj des sty lut kwi cze lip sie \
-    wrz paź lis gru янв фев мар апр май мая июн июл авг сен окт ноя дек";
+    wrz paź lis gru янв фев мар апр май мая июн июл авг сен окт ноя дек tam hel huh tou kes hei elo syy lok jou led úno bře dub kvě čer srp zář říj pro \
+    már ápr máj jún júl sze oca şub nis haz tem ağu eyl eki kas ara";
+const ROMAN_MONTHS: &str = "i ii iii iv v vi vii viii ix x xi xii";
 /// Those that are not three capitals.
 const CURRENCIES: [&str; 7] = ["r", "fr", "sfr", "kr", "zł", "kč", "ft"];
 const TRUE: &str = "true wahr vrai verdadero verdadeiro vero waar sant sann sand tosi prawda pravda igaz doğru истина";
@@ -45,7 +47,11 @@ fn looks_like_a_value(text: &str) -> bool {
         word.len() == 3 && word.bytes().all(|byte| byte.is_ascii_uppercase())
             || CURRENCIES.contains(&&*word.to_lowercase())
     };
-    numbers > 1 || numbers == 1 && words.any(|word| is_month(word) || is_currency(word))
+    numbers > 1
+        || numbers == 1
+            && words.any(|word| {
+                is_month(word) || lists(ROMAN_MONTHS, &word.to_lowercase()) || is_currency(word)
+            })
 }
 
 /// A spreadsheet drops or changes control characters. One that parts cells at semicolons alone takes no

@@ -10,7 +10,6 @@ use clap::Args;
 use worldkeep_admin::ApiError;
 use worldkeep_protocol::{Edit, EditEffect, RowEdit, TableShape};
 use worldkeep_schema::{Codec, RequestId, Schema};
-use worldkeep_state::memory_of_rows;
 
 use super::batches::{Cut, Resumption};
 use super::cells::Origin;
@@ -97,8 +96,7 @@ impl Import {
             ),
             None => refusal(),
         };
-        let file = file::read(&text, table, self.replace, self.origin).with_context(refusal)?;
-        let rows = file.numbered;
+        let rows = file::read(&text, table, self.replace, self.origin).with_context(refusal)?;
         let (sizes, cut) = (file::row_sizes(&text)?, Cut::of(&text));
         drop(text);
 
@@ -127,7 +125,7 @@ impl Import {
             sender.cut.rows_max /= 2;
             sender.found = EditEffect::default();
         }
-        check_room(sender.found, file.overhead_bytes).with_context(refusal)?;
+        check_room(sender.found).with_context(refusal)?;
         if self.editor.dry_run {
             progress(&format!(
                 "nothing was changed, as asked; all {} rows would fit",
@@ -304,13 +302,12 @@ impl Sender<'_> {
 }
 
 /// Each batch is tried alone and undone, so no dry run meets the limit that all of them would.
-fn check_room(found: EditEffect, overhead_bytes: usize) -> Result<()> {
-    let needed = memory_of_rows(found.added_bytes) + found.added_rows * overhead_bytes as i64;
+fn check_room(found: EditEffect) -> Result<()> {
     let mebibytes = |bytes: i64| bytes as f64 / f64::from(1 << 20);
     ensure!(
-        needed <= found.room_bytes,
+        found.added_bytes <= found.room_bytes,
         "the rows need about {:.1} MiB of each voter's memory, and the table has room for {:.1} MiB",
-        mebibytes(needed),
+        mebibytes(found.added_bytes),
         mebibytes(found.room_bytes)
     );
     Ok(())

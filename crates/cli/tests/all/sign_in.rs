@@ -174,7 +174,9 @@ fn a_providers_tokens_are_checked_and_its_keys_rotate() {
         expected
     );
     // A withdrawn key is forgotten. Only the holder of a recent token has a reason to wait for it.
-    assert_eq!(refusal(buy(&with("iat", json!(now + 300)))).0, 503);
+    assert_eq!(refusal(buy(&old.sign(&good))).0, 503);
+    let just_now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() - 60;
+    assert_eq!(refusal(buy(&with("iat", json!(just_now)))).0, 503);
     assert_eq!(refusal(buy(&with("iat", json!(now - 300)))).0, 401);
     assert_eq!(refusal(buy(&with("exp", json!(now - 600)))).0, 401);
 

@@ -1,7 +1,7 @@
 use crate::rig::{ADMIN, Client, Rig, identity, millis, publish};
 use crate::statics::{ENTRIES, RETIRED};
-use worldkeep_protocol::{Action, CloseReason};
-use worldkeep_schema::{Outcome, Refusal};
+use worldkeep_protocol::{Action, CloseReason, Edit, EditEffect, RowEdit, TableShape};
+use worldkeep_schema::{Codec, Outcome, Refusal};
 use worldkeep_state::Input;
 use worldkeep_writer::WriterConfig;
 
@@ -461,6 +461,33 @@ fn with_chores(title_bytes: u32, tidies: bool, jobs: u32) -> Rig {
         assert!(is_committed(&planned));
     }
     rig
+}
+
+#[test]
+fn a_dry_edit_tells_what_it_would_add_with_its_index_keys() {
+    let mut rig = with_chores(200, true, 0);
+    let mut admin = rig.open(ADMIN, false);
+    let table = rig.committed.schema().table_named("note").unwrap().clone();
+    let mut edit = Edit::of(TableShape::whole(&table));
+    edit.rows = vec![RowEdit::Upsert(("y".repeat(900), false).to_bytes())];
+    let dry = Edit {
+        dry_run: true,
+        ..edit.clone()
+    };
+    let Outcome::Refused(Refusal::DryRun(effect)) = rig.ask(&mut admin, Action::Edit(dry.into()))
+    else {
+        panic!("it is not a dry run's outcome");
+    };
+    let size =
+        |rig: &Rig| worldkeep_state::memory_of(rig.committed.table(table.id).unwrap()) as i64;
+    let before = size(&rig);
+    assert!(is_committed(
+        &rig.ask(&mut admin, Action::Edit(edit.into()))
+    ));
+    assert_eq!(
+        EditEffect::parse(&effect).unwrap().added_bytes,
+        size(&rig) - before
+    );
 }
 
 #[test]
