@@ -20,6 +20,13 @@ A game may await a labelled call and never read it. That must not stall the stre
 **Limits.** `client.call` resolves to the bare value, on which nothing can be watched, so there `then` still counts. Such a call has no label and shows no ID, so
 a restarted game could not tell which it was. In Rust and C# the game's own code takes each result, and they have no such gap.
 
+That was looked at again, and left. A restored call has no promise, so a game hears of it only through a listener. A game that keeps its `finished` listener,
+as the manual's does, has had each outcome before any promise does ("a listener has a call's outcome though a `Promise.all` still waits"). One without a
+listener would hear nothing after a restart, whatever the save held. That leaves a game that listens only at its start, and for it the manual says that
+`call` counts once its promise has passed the value on. Two mends were weighed, and not built. Never counting `then` would keep 256 outcomes unacknowledged,
+so that results of 2 KiB would get all later calls refused as `OverBudget`. Waiting for the calls that were pending beside it would still miss a `Promise.all`
+with a timer in it, and would report outcomes again that the game has had.
+
 **Cost.** With `manualAcknowledge`, one more object and promise for each call. An outcome that is awaited but never read is reported again after a restart.
 
 **Tests.** "an outcome that only other promises have had stays in saves" failed before the fix. Two older tests awaited a call without reading it, and now read it.

@@ -14,7 +14,8 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 use std::time::Duration;
 use worldkeep_protocol::{
-    Action, ClientMessage, HistoryMark, Request, Resume, Welcome, WelcomeExtension,
+    Action, CLIENT_HEARTBEAT_PERIOD, ClientMessage, HistoryMark, Request, Resume, Welcome,
+    WelcomeExtension,
 };
 use worldkeep_schema::limits::REQUESTS_IN_FLIGHT_MAX;
 use worldkeep_schema::{
@@ -35,6 +36,8 @@ const SAVE_AGE_MAX: Duration = Duration::from_mins(30);
 /// than its result. That keeps well clear of the window, and of the world's limit on kept outcomes.
 const SPARED_BYTES_MAX: usize = 32 << 10;
 const SPARED_BYTES_EACH: usize = 256;
+/// A world that is short of memory holds a request until earlier outcomes are acknowledged.
+const STALL: Duration = Duration::from_secs(1);
 
 pub(crate) enum Work {
     Call {
@@ -97,6 +100,8 @@ pub(crate) struct Calls {
     settled: u64,
     /// What the world may forget. It follows `settled`, unless the program moves it by hand.
     acknowledged: u64,
+    /// The `acknowledged` that the node has been told.
+    told: u64,
     /// The outcomes from `acknowledged` up to here are spared, or of no call that this process knows.
     /// The program needs none, so they are acknowledged for it once they shut the window.
     forgettable: u64,
@@ -148,6 +153,25 @@ impl Calls {
         let last = self.spared.map_or(seen, |(first, _)| seen.min(first - 1));
         self.acknowledged = self.acknowledged.max(last);
         self.forgettable = self.forgettable.max(seen);
+    }
+
+    /// How long after the last request or acknowledgement an acknowledgement is due.
+    pub fn acknowledgement_delay(&self) -> Option<Duration> {
+        match (self.acknowledged > self.told, self.sent > 0) {
+            (true, true) => Some(STALL),
+            (false, true) if self.forgettable <= self.told => None,
+            (false, false) => None,
+            _ => Some(CLIENT_HEARTBEAT_PERIOD),
+        }
+    }
+
+    /// If requests wait although all else is acknowledged, a twin has had its time.
+    pub fn next_acknowledgement(&mut self) -> ClientMessage {
+        if self.sent > 0 && self.acknowledged == self.told {
+            (self.spared, self.acknowledged) = (None, self.acknowledged.max(self.forgettable));
+        }
+        self.told = self.acknowledged;
+        ClientMessage::Acknowledge(self.told)
     }
 
     /// Goes before a new outcome is settled.
@@ -398,6 +422,7 @@ impl Calls {
         self.token_welcomed = welcome.token.as_ref().unwrap_or(&self.token_sent).clone();
         self.settled = settled;
         self.acknowledged = self.acknowledged.max(welcome.acknowledged);
+        self.told = welcome.acknowledged;
         self.expected = welcome.acknowledged + 1;
 
         let highest = self.pending.iter().rev().find_map(|call| call.sequence);
@@ -472,6 +497,7 @@ impl Calls {
             (Intent::Run, Work::Publish(Some(publish))) => Action::clone(publish),
             _ => Action::Refuse(Refusal::Cancelled),
         };
+        self.told = self.acknowledged;
         let request = Request {
             sequence,
             acknowledged: self.acknowledged,

@@ -200,6 +200,24 @@ namespace Worldkeep.Tests
             Check.Equal("", SavedRequests(node));
         }
 
+        public static void AnInfiniteTimeoutNeverRunsOut()
+        {
+            int polls = 0;
+            Check.Equal(true, new FakeNode().Live().Client.PollUntil(() => ++polls == 3, System.Threading.Timeout.InfiniteTimeSpan));
+        }
+
+        public static void ABusyClientAcknowledgesIfACallWaits()
+        {
+            var node = new FakeNode(new ClientOptions { Tables = Tables.All, SilenceMax = TimeSpan.FromHours(1) }).Live();
+            _ = (Transfer(node, 1), Transfer(node, 2));
+            node.Poll();
+            node.Commit(1, 0);
+            System.Threading.Thread.Sleep(1100);
+            node.Client.Subscribe("SELECT * FROM account");
+            node.Poll();
+            Check.Equal(true, node.Link.Sent.Exists(sent => Hex.Format(sent) == "0201"));
+        }
+
         public static void OnlyAnUnreadOutcomeWithALabelHoldsLaterCallsUp()
         {
             foreach (ulong label in new ulong[] { 0, 1 })

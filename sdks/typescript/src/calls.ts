@@ -15,7 +15,7 @@ import { Deferred } from "./deferred.js";
 import { CallDef } from "./definitions.js";
 import { broken, CallError, type ConnectionError, type Outcome } from "./errors.js";
 import type * as wire from "./protocol.js";
-import { REQUESTS_IN_FLIGHT_MAX } from "./protocol.js";
+import { CLIENT_HEARTBEAT_MS, REQUESTS_IN_FLIGHT_MAX } from "./protocol.js";
 import { type Intent, type Saved, writeSave } from "./saved.js";
 import { isSamePlayer } from "./token.js";
 import { Watched } from "./watched.js";
@@ -39,6 +39,8 @@ const SAVE_AGE_MAX_MS = 30 * 60_000;
  */
 const SPARED_BYTES_MAX = 32 << 10;
 const SPARED_BYTES_EACH = 256;
+/** A world that is short of memory holds a request until earlier outcomes are acknowledged. */
+const STALL_MS = 1000;
 const TEMPORARY: readonly wire.Refusal["tag"][] = [
   "Overloaded",
   "OverBudget",
@@ -202,6 +204,10 @@ export class Calls {
    * for it once they shut the window.
    */
   private forgettable = 0;
+  /** What `acknowledged` would be if nothing were left for a twin. */
+  private unneeded = 0;
+  /** The `acknowledged` that the node has been told. */
+  private told = 0;
   /** The first outcome that is left for a twin, and the bytes from there on. */
   private spared: { readonly first: number; bytes: number } | null = null;
   /** Known once a node has welcomed this process on the stream. */
@@ -268,8 +274,26 @@ export class Calls {
   }
 
   private acknowledgeUpTo(sequence: number): void {
+    this.unneeded = Math.max(this.unneeded, sequence);
     const last = this.spared ? Math.min(sequence, this.spared.first - 1) : sequence;
     this.acknowledged = Math.max(this.acknowledged, last);
+  }
+
+  /** How long after the last request or acknowledgement an acknowledgement is due. */
+  get acknowledgementDelayMs(): number {
+    const isWaiting = this.sent > 0;
+    if (this.acknowledged > this.told) return isWaiting ? STALL_MS : CLIENT_HEARTBEAT_MS;
+    return isWaiting && this.unneeded > this.told ? CLIENT_HEARTBEAT_MS : Number.POSITIVE_INFINITY;
+  }
+
+  /** If requests wait although all else is acknowledged, a twin has had its time. */
+  nextAcknowledgement(): wire.ClientMessage {
+    if (this.sent > 0 && this.acknowledged === this.told) {
+      this.spared = null;
+      this.acknowledgeUpTo(this.unneeded);
+    }
+    this.told = this.acknowledged;
+    return { tag: "Acknowledge", value: this.told };
   }
 
   /** Goes before a new outcome is settled. */
@@ -469,6 +493,7 @@ export class Calls {
     this.tokenWelcomed = welcome.token ?? this.tokenSent;
     this.settled = settled;
     this.acknowledged = Math.max(this.acknowledged, acknowledged);
+    this.told = acknowledged;
     this.expected = acknowledged + 1;
 
     const highest = this.pending.findLast((call) => call.sequence)?.sequence ?? 0;
@@ -509,6 +534,7 @@ export class Calls {
     const call = this.pending[this.sent];
     if (!call?.sequence || !this.makeRoomFor(call.sequence)) return undefined;
     const { acknowledged } = this;
+    this.told = acknowledged;
     this.sent++;
     if (!call.mayHaveRun && call.savedOn === null) this.adapt(call);
     call.mayHaveRun = true;
@@ -589,6 +615,8 @@ export class Calls {
     if (call?.sequence !== sequence) {
       const isNext = sequence === Math.max(this.forgettable, this.acknowledged) + 1;
       if (isNext && !isRepeat) this.forgettable = sequence;
+      if (sequence === Math.max(this.unneeded, this.acknowledged) + 1 && !isRepeat)
+        this.unneeded = sequence;
       return null;
     }
     this.sent--;
@@ -612,6 +640,7 @@ export class Calls {
     }
     this.stream = this.nextSequence = this.spared = null;
     this.sent = this.settled = this.acknowledged = this.forgettable = this.evictions = 0;
+    this.unneeded = 0;
   }
 
   private finishOldest(outcome: Outcome): Finished {

@@ -68,6 +68,8 @@ export class Session {
   private sentAt = 0;
   /** The same by the time of day, which goes on while the machine sleeps. */
   private sentOn = 0;
+  /** When a request or an acknowledgement was last sent. */
+  private acknowledgedAt = 0;
   private timer: ReturnType<typeof setTimeout> | undefined;
   private refusalTimer: ReturnType<typeof setTimeout> | undefined;
 
@@ -228,7 +230,7 @@ export class Session {
     this.mayTimeCall = calls.length === 0;
     this.timedCall = null;
     this.frames = new FrameReader(this.state, offset ?? 0, this.dialer.node);
-    this.heardAt = performance.now();
+    this.heardAt = this.acknowledgedAt = performance.now();
     this.send([{ tag: "ExtendedHello", value: hello }]);
   }
 
@@ -299,7 +301,8 @@ export class Session {
     }
     if (phase === "live" && now - this.sentAt >= wire.CLIENT_HEARTBEAT_MS) {
       if (this.dropIfOfNoUse()) return;
-      this.send([{ tag: "Acknowledge", value: this.state.calls.acknowledged }]);
+      this.send([this.state.calls.nextAcknowledgement()]);
+      this.acknowledgedAt = now;
     }
     const delay =
       left <= 0 ? SECOND_LOOK_MS : Math.min(left, silenceMaxMs, wire.CLIENT_HEARTBEAT_MS);
@@ -318,8 +321,15 @@ export class Session {
     for (const source of calls.isSwitching ? [] : [subscriptions, calls, questions]) {
       for (let message = source.next(); message; message = source.next()) messages.push(message);
     }
+    const hasRequest = messages.some(({ tag }) => tag.endsWith("Request"));
+    const now = performance.now();
+    if (hasRequest) this.acknowledgedAt = now;
+    else if (now - this.acknowledgedAt >= calls.acknowledgementDelayMs) {
+      messages.push(calls.nextAcknowledgement());
+      this.acknowledgedAt = now;
+    }
     if (messages.length > 0) this.send(messages);
-    if (this.mayTimeCall && messages.some(({ tag }) => tag.endsWith("Request"))) {
+    if (this.mayTimeCall && hasRequest) {
       this.mayTimeCall = false;
       this.timedCall = { sentAt: this.sentAt, settled: calls.settled };
     }

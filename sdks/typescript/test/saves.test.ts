@@ -264,6 +264,40 @@ test("a new player's call holds back all that is unsent, and waits for what was 
   assert.notEqual(client.status, "live");
 });
 
+for (const [twins, seconds] of [
+  [0, 1],
+  [1, 15],
+] as const) {
+  test(`a call that waits behind ${twins} of a twin's gets outcomes acknowledged`, async (context) => {
+    let now = Math.ceil(performance.now());
+    context.mock.method(performance, "now", () => now);
+    const { node, client } = start(context);
+    const socket = await connect(node, 2n, twins ? [1n] : []);
+    for (const amount of [1, 2]) client.send(pay, { amount });
+    await actions(socket);
+    socket.receive(new Frame(10).outcome(twins + 1, { tag: "Failed", value: "" }));
+    for (let second = 1; second <= seconds; second++) {
+      await new Promise(setImmediate);
+      assert(socket.sent.splice(0).every(({ tag }) => tag === "Query"));
+      now += 1000;
+      socket.receive(new Frame(10).message({ tag: "Progress", value: 10 }));
+      client.query("SELECT * FROM hero").catch(() => {});
+    }
+    await new Promise(setImmediate);
+    assert.deepEqual(socket.sent.at(-1), { tag: "Acknowledge", value: twins + 1 });
+  });
+}
+
+test("a listener has a call's outcome though a `Promise.all` still waits", async (context) => {
+  const { client, commit, saved } = await awaiting(context);
+  const heard: string[] = [];
+  client.on("finished", ({ request }) => heard.push(request));
+  Promise.all([1, 2].map((amount) => client.call(pay, { amount }))).catch(() => {});
+  assert.equal(saved(), 2);
+  await commit(1);
+  assert.deepEqual([heard, saved()], [["1-1"], 1]);
+});
+
 for (const label of [0, 1]) {
   test(`only an unread outcome with a label holds later calls up: ${label}`, async (context) => {
     const { client, socket, commit } = await awaiting(context);

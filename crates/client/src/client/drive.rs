@@ -75,6 +75,10 @@ pub(super) struct Session {
     patience: Duration,
     /// When to connect, or to send a heartbeat.
     due: Moment,
+    /// When a request or an acknowledgement was last sent.
+    acknowledged_at: Moment,
+    /// [`Client::acknowledgement_due`] as of the last poll, which keeps the common poll short.
+    acknowledgement_due: Moment,
     /// A message that the last one had no room for.
     held_over: Option<Box<[u8]>>,
     pub interruption: Option<Box<Interruption>>,
@@ -97,6 +101,8 @@ impl Session {
             heard_at: Moment(0),
             patience: Duration::ZERO,
             due: Moment(0),
+            acknowledged_at: Moment(0),
+            acknowledgement_due: Moment(0),
             held_over: None,
             interruption: None,
         }
@@ -167,7 +173,8 @@ impl Client {
             Phase::Offline => Some(session.due),
             Phase::Opened => Some(Moment(0)),
             _ if session.may_send => {
-                let due = (session.refusal_due).map_or(session.due, |due| due.min(session.due));
+                let due = session.acknowledgement_due;
+                let due = session.refusal_due.map_or(due, |at| at.min(due));
                 Some(give_up.map_or(due, |at| at.min(due)))
             }
             _ => give_up,
@@ -380,6 +387,7 @@ impl Client {
         self.session.phase = Phase::Greeting;
         self.session.announced = offset.unwrap_or_default();
         self.session.due = now + CLIENT_HEARTBEAT_PERIOD;
+        self.session.acknowledged_at = now;
         let mut extension = HelloExtension {
             history: self.history_mark(),
             settled: self.rest.calls.settled(),
@@ -405,14 +413,23 @@ impl Client {
             }
         }
         self.session.has_work = self.session.held_over.is_some();
-        if bytes.is_empty() && self.session.due <= now {
-            ClientMessage::Acknowledge(self.rest.calls.acknowledged()).encode(&mut bytes);
+        if bytes.is_empty() && self.acknowledgement_due() <= now {
+            self.rest.calls.next_acknowledgement().encode(&mut bytes);
+            self.session.acknowledged_at = now;
         }
-        if bytes.is_empty() {
-            return None;
+        if !bytes.is_empty() {
+            self.session.due = now + CLIENT_HEARTBEAT_PERIOD;
         }
-        self.session.due = now + CLIENT_HEARTBEAT_PERIOD;
-        Some(Effect::Send(bytes))
+        self.session.acknowledgement_due = self.acknowledgement_due();
+        (!bytes.is_empty()).then_some(Effect::Send(bytes))
+    }
+
+    /// A heartbeat is an acknowledgement too.
+    fn acknowledgement_due(&self) -> Moment {
+        let (session, delay) = (&self.session, self.rest.calls.acknowledgement_delay());
+        delay.map_or(session.due, |it| {
+            session.due.min(session.acknowledged_at + it)
+        })
     }
 
     /// Changes of queries go first, so that a call's rows reach a query that was made before it.
@@ -424,7 +441,10 @@ impl Client {
         (rest.queries.next_change().map(ClientMessage::Change))
             .or_else(|| {
                 let request = rest.calls.next_request(rest.catalog.as_deref());
-                request.inspect(|_| rest.link_patience.called(now))
+                request.inspect(|_| {
+                    rest.link_patience.called(now);
+                    self.session.acknowledged_at = now;
+                })
             })
             .or_else(|| rest.questions.next())
     }

@@ -49,6 +49,23 @@ fn resumed() -> ServerMessage {
 }
 
 #[test]
+fn a_busy_client_acknowledges_and_sooner_if_a_call_waits() {
+    for (calls, seconds) in [(2, 1), (1, 15)] {
+        let mut harness = Harness::live(config());
+        pay(&mut harness, calls);
+        harness.sent();
+        harness.receive(Frame::from(10).transaction(1, &[]).committed());
+        harness.client.set_listening(harness.now, false);
+        for second in 1..=seconds + 1 {
+            harness.now = harness.now + std::time::Duration::from_secs(1);
+            harness.client.query("SELECT * FROM hero").unwrap();
+            let has_acknowledged = harness.sent().contains(&ClientMessage::Acknowledge(1));
+            assert_eq!(has_acknowledged, second == seconds);
+        }
+    }
+}
+
+#[test]
 fn only_calls_without_an_outcome_are_sent_again() {
     let mut harness = Harness::live(config());
     let tickets = pay(&mut harness, 4);

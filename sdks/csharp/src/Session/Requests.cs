@@ -23,6 +23,8 @@ namespace Worldkeep
         /// window, and of the world's limit on kept outcomes.
         /// </summary>
         private const int SparedBytesMax = 32 << 10, SparedBytesEach = 256;
+        /// <summary>A world that is short of memory holds a request until earlier outcomes are acknowledged.</summary>
+        private const double Stall = 1000;
         private static readonly byte[] SaveSignature = Reader.Utf8.GetBytes("worldkeep save 2");
 
         public Catalog Catalog;
@@ -42,6 +44,10 @@ namespace Worldkeep
         /// window.
         /// </summary>
         private ulong forgettable;
+        /// <summary>What `Acknowledged` would be if nothing were left for a twin.</summary>
+        private ulong unneeded;
+        /// <summary>The `Acknowledged` that the node has been told.</summary>
+        private ulong told;
         /// <summary>The first outcome that is left for a twin, or 0, and the bytes from there on.</summary>
         private (ulong First, int Bytes) spared;
         private Identity world;
@@ -123,8 +129,27 @@ namespace Worldkeep
             forgettable = LastBeforeUnseen(request => request.MustBeTaken);
         }
 
-        private void AcknowledgeUpTo(ulong sequence) =>
+        private void AcknowledgeUpTo(ulong sequence)
+        {
+            unneeded = Math.Max(unneeded, sequence);
             Acknowledged = Math.Max(Acknowledged, spared.First == 0 ? sequence : Math.Min(sequence, spared.First - 1));
+        }
+
+        /// <summary>How many milliseconds after the last request or acknowledgement an acknowledgement is due.</summary>
+        public double AcknowledgementDelay => Acknowledged > told
+            ? sent > 0 ? Stall : Session.HeartbeatPeriod
+            : sent > 0 && unneeded > told ? Session.HeartbeatPeriod : double.PositiveInfinity;
+
+        /// <summary>If requests wait although all else is acknowledged, a twin has had its time.</summary>
+        public void WriteAcknowledgement(Writer writer)
+        {
+            if (sent > 0 && Acknowledged == told)
+            {
+                spared = default;
+                AcknowledgeUpTo(unneeded);
+            }
+            writer.Start(ClientMessage.Acknowledge).Varint(told = Acknowledged);
+        }
 
         /// <summary>Goes before a new outcome is settled.</summary>
         private void Spare(ulong sequence, WireOutcome outcome)
@@ -258,6 +283,7 @@ namespace Worldkeep
             if (EndFencing()) Evictions = EvictionsMax;
             tokenWelcomed = welcome.Token ?? tokenSent;
             (Settled, Acknowledged, Expected) = (settled, Math.Max(Acknowledged, welcome.Acknowledged), welcome.Acknowledged + 1);
+            told = welcome.Acknowledged;
             (epoch, identity) = (welcome.Epoch, hasSwitched ? null : welcome.Identity);
             nextSequence = Math.Max(welcome.NextSequence, (pending.FindLast(request => request.HasNumber)?.Id.Sequence ?? 0) + 1);
             foreach (var request in pending)
@@ -297,7 +323,7 @@ namespace Worldkeep
             request.MayHaveRun = true;
             bool isMarked = request.Mark != 0 && request.Mark != epoch;
             writer.Start(isMarked ? ClientMessage.MarkedRequest : ClientMessage.Request).Varint(request.Id.Sequence)
-                .Varint(Acknowledged);
+                .Varint(told = Acknowledged);
             if (request.Body == null || request.Intent != Intent.Run)
                 writer.Count((int)RequestAction.Refuse).Count((int)Refusal.Cancelled);
             else if (request.IsPublish) writer.Count((int)RequestAction.PublishWithConsent).Raw(request.Body);
@@ -350,6 +376,7 @@ namespace Worldkeep
             if (Oldest?.Id.Sequence != sequence)
             {
                 if (!isRepeat && sequence == Math.Max(forgettable, Acknowledged) + 1) forgettable = sequence;
+                if (!isRepeat && sequence == Math.Max(unneeded, Acknowledged) + 1) unneeded = sequence;
                 return null;
             }
             sent--;
@@ -368,7 +395,7 @@ namespace Worldkeep
                 request.ReportUnknown();
                 request.Id = default;
             }
-            spared = default;
+            (spared, unneeded) = (default, 0);
             (world, stream, nextSequence, sent, Settled, Acknowledged, forgettable, Evictions) = (default, 0, 0, 0, 0, 0, 0, 0);
         }
 

@@ -21,7 +21,7 @@ namespace Worldkeep
         private const double HandshakesOfPatience = 6, RoundTripsOfPatience = 12, LinkPatienceMax = 6000;
         /// <summary>Keeps a game that calls again on each refusal from spinning.</summary>
         private const double RefusalDelay = 20;
-        private const double HeartbeatPeriod = 15_000;
+        public const double HeartbeatPeriod = 15_000;
         /// <summary>A node drops a client that has sent nothing for this long.</summary>
         private const double ClientSilenceMax = 90_000;
 
@@ -53,6 +53,8 @@ namespace Worldkeep
         /// <summary>Whether the cache holds exactly the results of the standing queries.</summary>
         private bool isResumable;
         private double connectAt, heardAt, sentAt, linkPatience;
+        /// <summary>When a request or an acknowledgement was last sent.</summary>
+        private double acknowledgedAt;
         /// <summary>`sentAt` by the time of day, which goes on while the machine sleeps.</summary>
         private DateTime sentOn;
         private double? overdueSince, refusalDue;
@@ -207,6 +209,7 @@ namespace Worldkeep
             Subscriptions.WriteHelloExtension(HistoryMark.Write(outgoing, History).Varint(Requests.Settled));
             Questions.AskAgain();
             Send(outgoing.Length);
+            acknowledgedAt = sentAt;
             Enter(Phase.Greeting);
         }
 
@@ -267,9 +270,16 @@ namespace Worldkeep
             {
                 if (whole > 0 && outgoing.Length > Wire.MessageBytesMax) Send(whole);
             }
-            if (outgoing.Length == 0 && quiet >= HeartbeatPeriod)
-                outgoing.Start(ClientMessage.Acknowledge).Varint(Requests.Acknowledged);
+            if (outgoing.Length == 0 && quiet >= HeartbeatPeriod) Acknowledge();
             if (outgoing.Length > 0) Send(outgoing.Length);
+            if (Clock.Now - acknowledgedAt >= Requests.AcknowledgementDelay) Acknowledge();
+        }
+
+        private void Acknowledge()
+        {
+            Requests.WriteAcknowledgement(outgoing);
+            Send(outgoing.Length);
+            acknowledgedAt = sentAt;
         }
 
         private bool WriteNext() => Subscriptions.WriteNext(outgoing) || WriteRequest() || Questions.WriteNext(outgoing);
@@ -277,7 +287,8 @@ namespace Worldkeep
         private bool WriteRequest()
         {
             if (!Requests.WriteNext(outgoing)) return false;
-            if (mayTimeCall) (mayTimeCall, calledAt) = (false, Clock.Now);
+            acknowledgedAt = Clock.Now;
+            if (mayTimeCall) (mayTimeCall, calledAt) = (false, acknowledgedAt);
             return true;
         }
 

@@ -1,0 +1,19 @@
+# Calls waited for acknowledgements that never reached the writer
+
+Scripts: `busy-client-never-acknowledges` and `acknowledged-calls-wait-for-ever`. Found by a model that tested the clients.
+
+**How it showed.** A world that is nearly full leaves a request unread until its stream's earlier outcomes are acknowledged. Of 50 calls made at once, 28
+finished, and the rest still waited 70 s later on a live connection.
+
+## In the SDKs
+
+**Cause.** An SDK acknowledged only in a new request or in its heartbeat, and any message put the heartbeat off. Even an idle client stood still for 15 s.
+
+**Fix.** An acknowledgement has its own clock, which only a request or an acknowledgement resets. It is due after 1 s if a request is waiting, and otherwise
+after 15 s. Acknowledging each outcome at once was not tried: it would add a message and a record to each call.
+
+Outcomes that are left for a twin could hold a request up in the same way, by reading. They are now acknowledged once a request has waited 15 s with all else
+acknowledged. A twin that comes later than that is told that its outcome is unknown.
+
+**Tests.** `a_busy_client_acknowledges_and_sooner_if_a_call_waits`, `ABusyClientAcknowledgesIfACallWaits`, and in TypeScript "a call that waits behind … gets
+outcomes acknowledged", which alone covers the twin's. The conformance suite's one world is never short of memory, so it has no scenario for this.
