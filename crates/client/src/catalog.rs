@@ -64,12 +64,15 @@ impl Target {
         }
     }
 
-    /// This call's value or error as bytes of `C`'s types, unless they lack it.
+    /// This call's value or error as bytes of `C`'s types, unless `C` is another call or they lack it.
     pub fn result_for<'a, C: Call>(
         &self,
         bytes: &'a [u8],
         is_error: bool,
     ) -> Option<Cow<'a, [u8]>> {
+        if self.name() != C::NAME {
+            return None;
+        }
         if let Target::Typed { signature, .. } = self
             && std::ptr::fn_addr_eq(*signature, signature_of::<C> as fn() -> [Type; 3])
         {

@@ -104,8 +104,8 @@ impl Finished {
         }
     }
 
-    /// The outcome in the types of `C`, which must be the call that was made. If it was made with
-    /// types that `C` does not fit, its value or error is [`CallError::Undecodable`].
+    /// The outcome in the types of `C`, which must be the call that was made. If it was another, or was
+    /// made with types that `C` does not fit, its value or error is [`CallError::Undecodable`].
     pub fn result<C: Call>(&self) -> Result<C::Value, CallError<C::Error>> {
         self.decode_with(|bytes, is_error| self.target.as_ref()?.result_for::<C>(bytes, is_error))
     }

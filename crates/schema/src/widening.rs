@@ -28,6 +28,28 @@ impl Type {
         self.grew_from(other, Sameness::Values) || other.grew_from(self, Sameness::Values)
     }
 
+    /// This type without the fields of structs, at any depth, that `other` lacks.
+    pub fn trimmed_to(&self, other: &Type) -> Type {
+        use Type::*;
+        let trim = |ours: &Composite, theirs: &Composite, keeps_all: bool| {
+            let mut trimmed = ours.clone();
+            trimmed.fields.retain_mut(|field| {
+                let same = theirs.fields.iter().find(|it| it.name == field.name);
+                same.inspect(|it| field.ty = field.ty.trimmed_to(&it.ty))
+                    .is_some()
+                    || keeps_all
+            });
+            trimmed
+        };
+        match (self, other) {
+            (Option(ours), Option(theirs)) => Option(ours.trimmed_to(theirs).into()),
+            (List(ours), List(theirs)) => List(ours.trimmed_to(theirs).into()),
+            (Struct(ours), Struct(theirs)) => Struct(trim(ours, theirs, false)),
+            (Enum(ours), Enum(theirs)) => Enum(trim(ours, theirs, true)),
+            _ => self.clone(),
+        }
+    }
+
     fn grew_from(&self, older: &Type, sameness: Sameness) -> bool {
         use Type::*;
         let fields_grew = |new: &Composite, old: &Composite| {
@@ -69,7 +91,7 @@ impl Type {
     }
 
     /// Reads a value of this type and writes it as `to`, with which this type must
-    /// [agree](Type::agrees_with). Fails if `to` has no such value.
+    /// [agree](Type::agrees_with), at least once this one is [trimmed](Type::trimmed_to). Fails if `to` has no such value.
     pub fn convert(
         &self,
         to: &Type,
@@ -86,8 +108,12 @@ impl Type {
                 }
             }
             (Type::Struct(from), Type::Struct(to)) => {
-                for (from, to) in from.fields.iter().zip(&to.fields) {
-                    from.ty.convert(&to.ty, reader, out)?;
+                let mut kept = to.fields.iter().peekable();
+                for from in &from.fields {
+                    match kept.next_if(|to| to.name == from.name) {
+                        Some(to) => from.ty.convert(&to.ty, reader, out)?,
+                        None => from.ty.skip(reader)?,
+                    }
                 }
             }
             (Type::Enum(from), Type::Enum(to)) => {

@@ -163,7 +163,8 @@ namespace Worldkeep
         /// </summary>
         public bool PollUntil(Func<bool> isDone, TimeSpan timeout)
         {
-            for (double end = Clock.Now + timeout.TotalMilliseconds; ;)
+            bool isEndless = timeout == System.Threading.Timeout.InfiniteTimeSpan;
+            for (double end = isEndless ? double.PositiveInfinity : Clock.Now + timeout.TotalMilliseconds; ;)
             {
                 Poll(TimeSpan.FromMilliseconds(WaitMax));
                 double left = end - Clock.Now;

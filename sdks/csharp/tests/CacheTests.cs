@@ -73,6 +73,45 @@ namespace Worldkeep.Tests
             Check.Equal(("2 3", "2 4"), (SetFirst(2, 3), SetFirst(2, 4)));
         }
 
+        private static WireType StructOf(params (string, WireType)[] fields) => new WireType(TypeKind.Struct, "", fields);
+
+        public static void AStructThatLacksAFieldIsReadAndSplicedInTheWorldsBytes()
+        {
+            var accounts = Codec.List(Tables.Account.Row);
+            var vaults = new TableDef<(uint Id, Account[] Accounts), uint>("vault", Codec.U32, new[] { "id" },
+                Codec.U32.Field("id", (ref (uint Id, Account[] Accounts) it) => ref it.Id),
+                accounts.Field("accounts", (ref (uint Id, Account[] Accounts) it) => ref it.Accounts));
+            var gained = StructOf(Tables.Account.Row.Type.Fields.Prepend(("luck", Codec.U8.Type)).ToArray());
+            var node = new FakeNode(new ClientOptions { Tables = new[] { vaults } });
+            node.Welcome();
+            node.Block(1, "vault", StructOf(("id", Codec.U32.Type), ("accounts", new WireType(TypeKind.List, gained))),
+                new Writer().Byte((int)ItemKind.Insert).Raw(new byte[] { 1, 2, 7, 1, 0, 0, 7, 2, 0, 0 }));
+            node.Poll();
+            foreach (var (kept, id) in new[] { (6, 9), (2, 8) })
+            {
+                node.Give(node.Transaction().Varint(1 << 19 | (int)ItemKind.Update).Count(1).Byte(0b10)
+                    .Count(1).Count(kept).Count(1).Bytes(new[] { (byte)id }));
+            }
+            node.Client.Cache.Table(vaults).TryGet(1, out var vault);
+            Check.Equal("8 9", string.Join(" ", vault.Accounts.Select(account => account.Id)));
+        }
+
+        public static void WithoutBindingsARowWhoseKeyGetsWiderIsUpdated()
+        {
+            var (node, kinds) = (new FakeNode(new ClientOptions()), new List<ChangeKind>());
+            node.Welcome();
+            node.Block(1, "item", StructOf(("id", Codec.U8.Type)), new Writer().Byte((int)ItemKind.Insert).Byte(200));
+            node.Poll();
+            node.Client.Updated += _ =>
+            {
+                foreach (var change in node.Client.Cache.Dynamic("item").Changes) kinds.Add(change.Kind);
+            };
+            node.Block(2, "item", StructOf(("id", Codec.U32.Type)),
+                new Writer().Byte((int)ItemKind.Insert).Count(200).Byte((int)ItemKind.Insert).Count(456));
+            node.Poll();
+            Check.Equal("Update Insert", string.Join(" ", kinds));
+        }
+
         public static void ASnapshotIsReportedAsItsDifference()
         {
             var (node, changes) = (new FakeNode().Live(Accounts(3)), new List<string>());

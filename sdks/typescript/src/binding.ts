@@ -14,7 +14,7 @@ import { broken, incompatible } from "./errors.js";
 import type { Shape } from "./protocol.js";
 import { spliceToPatch } from "./splice.js";
 import { codecFor, type Field } from "./types.js";
-import { codecAcross, typesAgree } from "./widening.js";
+import { codecAcross, trimmed, typesAgree } from "./widening.js";
 
 export type Row = Record<string, unknown>;
 
@@ -23,6 +23,8 @@ interface Column {
   readonly codec: Codec<unknown>;
   /** False if the program's rows do not have it. */
   readonly kept: boolean;
+  /** If the program's type lacks fields: each row's value as the world encodes it, which a splice edits. */
+  readonly originals: WeakMap<Row, Uint8Array> | null;
 }
 
 const keyWriter = new Writer();
@@ -38,6 +40,7 @@ function span(bytes: Uint8Array, start: number, end: number): Span {
 
 export class Binding {
   private readonly columns: readonly Column[];
+  private readonly trimmedColumns: readonly Column[];
   private readonly empty: Row;
   private readonly copy: (row: Row) => Row;
   private readonly keyColumns: readonly Column[];
@@ -57,11 +60,12 @@ export class Binding {
     const fields = definition?.columns ?? shape.columns;
     for (const field of fields) checkColumn(shape, field);
     const types = new Map(fields);
-    this.columns = shape.columns.map(([name, type]) => ({
-      name,
-      codec: codecAcross(type, types.get(name) ?? type),
-      kept: types.has(name),
-    }));
+    this.columns = shape.columns.map(([name, type]) => {
+      const own = types.get(name) ?? type;
+      const originals = typesAgree(type, own) ? null : new WeakMap();
+      return { name, codec: codecAcross(type, own), kept: types.has(name), originals };
+    });
+    this.trimmedColumns = this.columns.filter((column) => column.originals);
     this.approximate = shape.columns.some(
       ([name, type]) => JSON.stringify(types.get(name) ?? type) !== JSON.stringify(type),
     );
@@ -147,6 +151,7 @@ export class Binding {
     const { mask, columns } = this;
     for (let at = 0; at < mask.length; at++) mask[at] = reader.byte();
     const row = this.copy(old);
+    this.passOriginals(old, row);
     let touched = false;
     for (let at = 0; at < mask.length; at++) {
       for (let bits = mask[at] as number; bits !== 0; bits &= bits - 1) {
@@ -159,11 +164,18 @@ export class Binding {
     return touched ? row : old;
   }
 
+  /** For a row that takes another's place. */
+  passOriginals(from: Row, to: Row): void {
+    for (const { originals } of this.trimmedColumns) {
+      originals?.set(to, originals.get(from) as Uint8Array);
+    }
+  }
+
   /** As `patch`, for a splice. */
   splice(old: Row, reader: Reader): Row {
     const bytes = spliceToPatch(reader, this.columns.length, (at) => {
-      const { name, codec, kept } = this.columns[at] as Column;
-      return kept ? encode(codec, old[name]) : null;
+      const { name, codec, kept, originals } = this.columns[at] as Column;
+      return kept ? (originals?.get(old) ?? encode(codec, old[name])) : null;
     });
     const patch = new Reader(bytes);
     const row = this.patch(old, patch);
@@ -173,7 +185,9 @@ export class Binding {
 
   private readColumn(column: Column, reader: Reader, row: Row): void {
     try {
+      const start = reader.position;
       const value = column.codec.read(reader);
+      column.originals?.set(row, reader.bytes.slice(start, reader.position));
       if (column.kept) row[column.name] = value;
     } catch (error) {
       if (!(this.approximate && error instanceof DecodeError)) throw error;
@@ -205,13 +219,15 @@ function copier(assign: TableDef["assign"]): (row: Row) => Row {
 }
 
 function checkColumn(shape: Shape, [name, type]: Field): void {
-  const theirs = shape.columns.find((column) => column[0] === name)?.[1];
+  const at = shape.columns.findIndex((column) => column[0] === name);
+  const theirs = shape.columns[at]?.[1];
   if (theirs === undefined) {
     throw incompatible(
       `\`${shape.name}\` has no column \`${name}\`, or the queries do not select it`,
     );
   }
-  if (!typesAgree(theirs, type)) {
+  // Without a part of its key, a row could be taken for another.
+  if (!typesAgree(shape.key.includes(at) ? theirs : trimmed(theirs, type), type)) {
     const [is, not] = [JSON.stringify(theirs), JSON.stringify(type)];
     throw incompatible(`\`${shape.name}.${name}\` is ${is}, not ${not}`);
   }

@@ -68,6 +68,14 @@ export interface Cache {
   table(name: string): Table;
 }
 
+/** An integer of any width can be written from a number, but only one of 64 bits from a bigint. */
+function withoutBigints(key: unknown): unknown {
+  if (typeof key === "bigint") return Number.isSafeInteger(Number(key)) ? Number(key) : key;
+  if (Array.isArray(key)) return key.map(withoutBigints);
+  if (typeof key !== "object" || key === null || ArrayBuffer.isView(key)) return key;
+  return Object.fromEntries(Object.entries(key).map(([name, it]) => [name, withoutBigints(it)]));
+}
+
 class Store {
   readonly map = new RowMap<Row>();
   readonly name: string;
@@ -131,9 +139,10 @@ class Store {
     changes.all = changes.all.flatMap((change): Change | [] => {
       if (!heir || !comparable || change.table !== table || change.old) return change;
       const key = heir.binding.keyOf(change.new);
-      const old = this.take(key);
+      const old = this.take(withoutBigints(key));
       if (!old) return change;
       if (!heir.binding.same(change.new, old, this.binding)) return { table, old, new: change.new };
+      heir.binding.passOriginals(change.new, old);
       heir.map.rows[heir.placeOf(key)] = old;
       return [];
     });

@@ -67,7 +67,27 @@ function partsOf(type: Type): readonly Type[] {
   return ("enum" in type ? type.enum : type.struct).map(([, part]) => part);
 }
 
-/** Reads a value as `from` and writes it as `to`. Throws a `DecodeError` if `to` has no such value. */
+/** The world's type without the fields of structs, at any depth, that ours lacks. */
+export function trimmed(worlds: Type, ours: Type): Type {
+  if (typeof worlds === "string" || typeof ours === "string") return worlds;
+  if ("option" in worlds && "option" in ours)
+    return { option: trimmed(worlds.option, ours.option) };
+  if ("list" in worlds && "list" in ours) return { list: trimmed(worlds.list, ours.list) };
+  const trim = ([name, type]: Field, fields: readonly Field[]): Field | undefined => {
+    const own = fields.find((field) => field[0] === name);
+    return own && [name, trimmed(type, own[1])];
+  };
+  if ("enum" in worlds && "enum" in ours) {
+    return { enum: worlds.enum.map((variant) => trim(variant, ours.enum) ?? variant) };
+  }
+  if (!("struct" in worlds && "struct" in ours)) return worlds;
+  return { struct: worlds.struct.map((it) => trim(it, ours.struct)).filter((it) => !!it) };
+}
+
+/**
+ * Reads a value as `from` and writes it as `to`, without the fields that `to` lacks. Throws a
+ * `DecodeError` if `to` has no such value.
+ */
 function copy(from: Type, to: Type, reader: Reader, writer: Writer): void {
   const [fromElement, toElement] = [elementOf(from), elementOf(to)];
   if (fromElement && toElement) {
@@ -87,8 +107,10 @@ function copy(from: Type, to: Type, reader: Reader, writer: Writer): void {
     writer.number(number);
     copy(fromVariant[1], toVariant[1], reader, writer);
   } else if ("struct" in from && "struct" in to) {
-    for (const [at, [, type]] of from.struct.entries()) {
-      copy(type, (to.struct[at] as Field)[1], reader, writer);
+    let at = 0;
+    for (const [name, type] of from.struct) {
+      if (to.struct[at]?.[0] === name) copy(type, (to.struct[at++] as Field)[1], reader, writer);
+      else copy(type, type, reader, new Writer());
     }
   }
 }
@@ -111,7 +133,10 @@ export function convert(from: Type, to: Type, bytes: Uint8Array): Uint8Array {
   return writer.finish();
 }
 
-/** For the program's values of type `ours` in the bytes of `theirs`. The two types must agree. */
+/**
+ * For the program's values of type `ours` in the bytes of `theirs`. The two types must agree, but to
+ * read, it is enough that they do once `theirs` is trimmed.
+ */
 export function codecAcross(theirs: Type, ours: Type): c.Codec<unknown> {
   const codec = codecFor(ours);
   if (JSON.stringify(theirs) === JSON.stringify(ours)) return codec;

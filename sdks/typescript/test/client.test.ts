@@ -138,6 +138,64 @@ test("a splice edits the world's encoding, and passes over unknown columns", asy
   assert.deepEqual(rows(), [hero(1, 201)]);
 });
 
+test("a struct that lacks a field is read, and spliced in the world's bytes", async (context) => {
+  const bags = (...gained: (readonly [string, "u8"])[]) => {
+    const items = { list: { struct: [...gained, ["count", "u8"]] } } as const;
+    return new TableDef(
+      "bag",
+      [
+        ["id", "u32"],
+        ["items", items],
+      ],
+      ["id"],
+    );
+  };
+  const [ours, worlds] = [bags(), bags(["luck", "u8"])];
+  const node = new Scripted({ tables: [ours] });
+  context.after(() => node.stop());
+  const socket = await node.accept();
+  const bag = (...counts: number[]) => ({ id: 1, items: counts.map((count) => ({ count })) });
+  socket.receive(new Frame(0, ours).welcome().snapshot(10, [bag(1, 2)]));
+  const items = bag(1, 2).items.map((item) => ({ luck: 7, ...item }));
+  socket.receive(new Frame(10, worlds).snapshot(11, [{ id: 1, items }]));
+  const frame = new Frame(11, worlds);
+  for (const [kept, count] of [
+    [4, 9],
+    [2, 8],
+  ] as const) {
+    frame.transaction().writer.number(8 * (65_536 + 1) + 2);
+    frame.writer.raw(Uint8Array.of(1, 0b10, 1, kept, 1, 1, count));
+  }
+  socket.receive(frame);
+  assert.deepEqual([...node.client.cache.table(ours)], [bag(8, 9)]);
+});
+
+test("without bindings, a row whose key gets wider is updated", async (context) => {
+  const { socket, updates } = await live(context, { tables: [] });
+  const wide = new TableDef(
+    "hero",
+    [
+      ["id", "u64"],
+      ["gold", "u32"],
+    ],
+    ["id"],
+  );
+  socket.receive(
+    new Frame(10, wide).snapshot(
+      11,
+      [1n, 1n << 40n].map((id) => ({ id, gold: 100 })),
+    ),
+  );
+  assert.deepEqual(
+    updates[0]?.changes.all.map((change) => [change.old?.id, change.new?.id]),
+    [
+      [1, 1n],
+      [undefined, 1n << 40n],
+      [2, undefined],
+    ],
+  );
+});
+
 test("bindings read a table whose integers have 8 bits", async (context) => {
   const { socket, client, endings, rows } = await live(context);
   const columns = heroes.columns.map(

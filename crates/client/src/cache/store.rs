@@ -25,7 +25,7 @@ pub(super) trait Binding: 'static {
     /// Reads a splice of the row, and returns the patch that does the same.
     fn splice_to_patch(&self, row: &Self::Row, reader: &mut Reader<'_>) -> Result<Vec<u8>, Reason>;
     /// Whether a row is sure to give back the bytes that it was read from.
-    fn is_exact() -> bool {
+    fn is_exact(&self) -> bool {
         true
     }
     fn same(left: &Self::Row, right: &Self::Row) -> bool;
@@ -82,10 +82,10 @@ impl<B: Binding> Store<B> {
     pub fn new(binding: B, shape: &TableShape) -> Self {
         Store {
             rows: HashTable::new(),
+            encodings: (!binding.is_exact()).then(|| Box::new(Encodings::new(shape))),
             binding,
             list_hint: 0,
             encoded_shape: shape.to_bytes().into(),
-            encodings: (!B::is_exact()).then(|| Box::new(Encodings::new(shape))),
         }
     }
 

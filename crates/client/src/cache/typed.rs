@@ -115,8 +115,13 @@ impl<R: Row> TypedTable<R> {
 fn find_column(shape: &TableShape, field: &Field) -> Result<usize, Reason> {
     let (table, name) = (&shape.name, &field.name);
     let mut columns = shape.columns.iter().enumerate();
+    // Without a part of its key, a row could be taken for another.
+    let reads = |at: usize, ty: &Type| match shape.key.contains(&(at as u16)) {
+        true => ty.agrees_with(&field.ty),
+        false => ty.trimmed_to(&field.ty).agrees_with(&field.ty),
+    };
     let problem = match columns.find(|(_, column)| column.name == *name) {
-        Some((at, column)) if column.ty.agrees_with(&field.ty) => return Ok(at),
+        Some((at, column)) if reads(at, &column.ty) => return Ok(at),
         Some((_, column)) => format!("`{table}.{name}` is {}, not {}", column.ty, field.ty),
         None => format!("`{table}` has no column `{name}`, or the queries do not select it"),
     };
@@ -275,8 +280,11 @@ impl<R: Row> Binding for TypedTable<R> {
         Ok(splice::to_patch(reader, self.column_count, old_value)?)
     }
 
-    fn is_exact() -> bool {
-        R::is_exact()
+    fn is_exact(&self) -> bool {
+        let has_all_fields = |mapping: &Mapping| {
+            (mapping.fields.iter()).all(|(ty, at)| mapping.layout.column_type(*at).agrees_with(ty))
+        };
+        R::is_exact() && self.mapping.as_deref().is_none_or(has_all_fields)
     }
 
     fn same(left: &R, right: &R) -> bool {

@@ -356,3 +356,50 @@ fn a_splice_edits_the_worlds_encoding_though_a_codec_writes_another() {
     let Sorted(items) = cached.unwrap().items.clone().unwrap();
     assert_eq!(items, (10..80).chain([103]).collect());
 }
+
+#[test]
+fn a_struct_that_lacks_a_field_is_read_and_spliced_in_the_worlds_bytes() {
+    #[derive(Clone, Codec, Typed)]
+    struct Item {
+        luck: Option<u8>,
+        count: u32,
+    }
+    #[derive(Clone, Codec, Typed)]
+    struct OldItem {
+        count: u32,
+    }
+    #[derive(Clone, Codec, Row)]
+    #[row(table = "bag")]
+    struct Bag {
+        #[key]
+        id: u32,
+        items: Vec<Item>,
+    }
+    #[derive(Clone, Codec, Row)]
+    #[row(table = "bag")]
+    struct OldBag {
+        #[key]
+        id: u32,
+        items: Vec<OldItem>,
+    }
+    let bag = |last| {
+        let luck = Some(7);
+        let items = (0..80)
+            .chain([last])
+            .map(|count| Item { luck, count })
+            .collect();
+        Bag { id: 1, items }
+    };
+    let shape = shape::<Bag>(4);
+    let rows = Frame::default().insert(&shape, &bag(100));
+    let mut frame = Frame::from(10).block(11, true, std::slice::from_ref(&shape), rows);
+    for last in [100, 101] {
+        frame = frame.transaction(1, &[]);
+        let (old, new) = (bag(last).to_bytes(), bag(last + 1).to_bytes());
+        ops::write_splice(&mut frame.0, shape.table, &shape.layout(), &old, &new);
+    }
+    let mut harness = Harness::live(config().table::<OldBag>());
+    harness.receive(frame);
+    let cached = harness.client.cache().table::<OldBag>().get(&1).unwrap();
+    assert!((cached.items.iter().map(|item| item.count)).eq((0..80).chain([102])));
+}

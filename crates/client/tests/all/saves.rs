@@ -163,6 +163,26 @@ fn a_result_is_not_read_by_types_that_it_was_not_made_with() {
 }
 
 #[test]
+fn an_outcome_is_not_read_as_another_calls_with_the_same_types() {
+    #[derive(Codec, Typed)]
+    struct Refund {
+        amount: u32,
+    }
+    impl Call for Refund {
+        const NAME: &'static str = "refund";
+        type Value = ();
+        type Error = String;
+    }
+    let mut harness = Harness::live(config());
+    harness.client.call(&Pay { amount: 1 }).unwrap();
+    harness.sent();
+    harness.receive(Frame::from(10).transaction(1, &[]).committed());
+    assert!(only_result(&harness).is_ok());
+    let result = harness.seen.finished[0].result::<Refund>();
+    assert!(matches!(result, Err(CallError::Undecodable(_))));
+}
+
+#[test]
 fn a_call_that_was_cancelled_too_late_has_its_value_after_a_restart() {
     let mut first = paying();
     first.sent();

@@ -24,9 +24,10 @@ namespace Worldkeep
         private readonly Shape shape;
         private readonly TableDef<TRow> table;
         /// <summary>
-        /// For each of the shape's columns: its place in the row type or -1, and whether it has another type there.
+        /// For each of the shape's columns: its place in the row type or -1, whether it has another type there, and whether that
+        /// lacks fields.
         /// </summary>
-        private readonly (WireType Type, int Own, bool Differs)[] columns;
+        private readonly (WireType Type, int Own, bool Differs, bool IsTrimmed)[] columns;
         private readonly Writer converted = new Writer(), old = new Writer(), spliced = new Writer();
         private readonly Reader scratch = new Reader(), oldReader = new Reader();
 
@@ -37,13 +38,16 @@ namespace Worldkeep
             {
                 var theirs = shape.Row.Fields.FirstOrDefault(field => field.Name == own.Name).Type
                     ?? throw Ending.Incompatible($"`{shape.Name}` has no column `{own.Name}`, or the queries do not select it");
-                if (!theirs.AgreesWith(own.Type))
+                // Without a part of its key, a row could be taken for another.
+                bool isKey = shape.Key.Any(at => shape.Row.Fields[at].Name == own.Name);
+                if (!(isKey ? theirs : theirs.TrimmedTo(own.Type)).AgreesWith(own.Type))
                     throw Ending.Incompatible($"`{shape.Name}.{own.Name}` is {theirs}, not {own.Type}");
             }
             columns = shape.Row.Fields.Select(field =>
             {
                 int own = Array.FindIndex(table.Columns, column => column.Name == field.Name);
-                return (field.Type, own, own >= 0 && !field.Type.IsSameAs(table.Columns[own].Type));
+                var ours = own < 0 ? field.Type : table.Columns[own].Type;
+                return (field.Type, own, !field.Type.IsSameAs(ours), !field.Type.AgreesWith(ours));
             }).ToArray();
         }
 
@@ -130,8 +134,8 @@ namespace Worldkeep
         private Reader EncodingOf(int at, ref TRow row, Originals originals)
         {
             var own = table.Columns[columns[at].Own];
-            if (originals[columns[at].Own] is byte[] original) converted.Clear().Raw(original);
-            else own.Write(converted.Clear(), ref row);
+            if (originals[columns[at].Own] is byte[] original) return oldReader.Over(old.Clear().Raw(original));
+            own.Write(converted.Clear(), ref row);
             own.Type.Convert(columns[at].Type, scratch.Over(converted), old.Clear());
             return oldReader.Over(old);
         }
@@ -151,10 +155,11 @@ namespace Worldkeep
         {
             var (own, start) = (columns[at].Own, reader.Position);
             ReadColumn(at, reader, ref row);
-            if (own < 0 || !table.Columns[own].IsMapped) return;
+            if (own < 0 || !(table.Columns[own].IsMapped || columns[at].IsTrimmed)) return;
             // Where the types differ, this has the value in the row type's already.
             if (!columns[at].Differs) converted.Clear().Raw(reader.Buffer, start, reader.Position - start);
-            originals = originals.With(own, WritesBack(table.Columns[own], ref row, converted) ? null : converted.ToArray());
+            bool isExact = !columns[at].IsTrimmed && WritesBack(table.Columns[own], ref row, converted);
+            originals = originals.With(own, isExact ? null : converted.Clear().Raw(reader.Buffer, start, reader.Position - start).ToArray());
         }
 
         private bool WritesBack(Field<TRow> column, ref TRow row, Writer bytes)

@@ -4,8 +4,9 @@ using System.Collections.Generic;
 namespace Worldkeep
 {
     /// <summary>
-    /// The bytes from which a row's columns were read, for those that a <see cref="Codec{T}.Map"/> would write otherwise. A splice
-    /// edits these. Most rows have none, and then it takes no memory.
+    /// The bytes from which a row's columns were read, for those that a <see cref="Codec{T}.Map"/> would write otherwise, or
+    /// whose type lacks fields. A splice edits these.
+    /// Most rows have none, and then it takes no memory.
     /// </summary>
     internal readonly struct Originals
     {

@@ -150,13 +150,16 @@ namespace Worldkeep
             heir = next;
             var (ours, theirs) = (store.Def, next.Def);
             // Rows without bindings take their type from the shape, and under another one the same bytes mean another value.
-            bool hasSameKey = ours != null && theirs != null && KeyType(ours).IsSameAs(KeyType(theirs));
+            bool hasSameKey = ours != null && theirs != null && KeyType(ours).AgreesWith(KeyType(theirs));
             bool hasSameColumns = hasSameKey && ours.Row.Type.IsSameAs(theirs.Row.Type);
+            var (ourKey, theirKey) = hasSameKey && !hasSameColumns ? (KeyType(ours), KeyType(theirs)) : default;
+            var isKept = new bool[store.Count];
             var (left, right) = (new Writer(), new Writer());
             for (int at = 0; at < next.Count; at++)
             {
                 if (at % RowsPerStep == 0) yield return null;
-                int place = hasSameKey ? store.Find(next.Keys[at]) : -1;
+                int place = !hasSameKey ? -1 : hasSameColumns ? store.Find(next.Keys[at]) : Find(next, at, theirKey, ourKey);
+                if (place >= 0) isKept[place] = true;
                 if (place >= 0 && hasSameColumns)
                 {
                     ours.Row.Write(left.Clear(), store.Rows[place]);
@@ -170,8 +173,23 @@ namespace Worldkeep
             for (int at = 0; at < store.Count; at++)
             {
                 if (at % RowsPerStep == 0) yield return null;
-                if (!hasSameKey || next.Find(store.Keys[at]) < 0)
-                    changes.Add(new Change<TRow>(ChangeKind.Delete, store.Rows[at], default));
+                if (!isKept[at]) changes.Add(new Change<TRow>(ChangeKind.Delete, store.Rows[at], default));
+            }
+        }
+
+        /// <summary>The place here of a row of another shape, or -1.</summary>
+        private int Find(RowStore<TRow> other, int place, WireType theirKey, WireType ourKey)
+        {
+            var key = new Writer();
+            foreach (int at in other.Def.Key) other.Def.Columns[at].Write(key, ref other.Rows[place]);
+            try
+            {
+                return store.Find(new RowKey(new Reader(theirKey.Convert(ourKey, key.ToArray()))));
+            }
+            catch (DecodeException)
+            {
+                // The key is too wide for any row here.
+                return -1;
             }
         }
 

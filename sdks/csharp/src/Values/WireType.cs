@@ -83,6 +83,17 @@ namespace Worldkeep
             : Fields.Count > other.Fields.Count
                 || Fields.Zip(other.Fields, (ours, theirs) => ours.Type.HasMoreVariants(theirs.Type)).Any(hasMore => hasMore);
 
+        /// <summary>This type without the fields of structs, at any depth, that the other lacks.</summary>
+        internal WireType TrimmedTo(WireType other)
+        {
+            if (Kind != other.Kind || Kind < TypeKind.Option) return this;
+            if (Inner != null) return new WireType(Kind, Inner.TrimmedTo(other.Inner));
+            return new WireType(Kind, Name, from field in Fields
+                                            let same = other.Fields.FirstOrDefault(it => it.Name == field.Name).Type
+                                            where same != null || Kind == TypeKind.Enum
+                                            select (field.Name, field.Type.TrimmedTo(same ?? field.Type)));
+        }
+
         private bool GrewFrom(WireType older, bool sameBytes)
         {
             if (Element != null && older.Element != null) return Element.GrewFrom(older.Element, sameBytes);
@@ -105,7 +116,9 @@ namespace Worldkeep
             return writer.ToArray();
         }
 
-        /// <summary>Reads a value and writes it as `to`, which must agree. Throws if `to` has no such value.</summary>
+        /// <summary>
+        /// Reads a value and writes it as `to`, which must agree, at least once this type is trimmed. Throws if `to` has no such value.
+        /// </summary>
         internal void Convert(WireType to, Reader reader, Writer writer)
         {
             if (Element != null)
@@ -124,7 +137,12 @@ namespace Worldkeep
                     if (hasValue) Inner.Convert(to.Inner, reader, writer);
                     break;
                 case TypeKind.Struct:
-                    for (int at = 0; at < Fields.Count; at++) Fields[at].Type.Convert(to.Fields[at].Type, reader, writer);
+                    for (int at = 0, kept = 0; at < Fields.Count; at++)
+                    {
+                        var (name, type) = Fields[at];
+                        if (kept < to.Fields.Count && to.Fields[kept].Name == name) type.Convert(to.Fields[kept++].Type, reader, writer);
+                        else type.Convert(type, reader, new Writer());
+                    }
                     break;
                 case TypeKind.Enum:
                     int number = reader.Variant(Math.Min(Fields.Count, to.Fields.Count));
