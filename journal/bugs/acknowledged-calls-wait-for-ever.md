@@ -17,3 +17,13 @@ acknowledged. A twin that comes later than that is told that its outcome is unkn
 
 **Tests.** `a_busy_client_acknowledges_and_sooner_if_a_call_waits`, `ABusyClientAcknowledgesIfACallWaits`, and in TypeScript "a call that waits behind … gets
 outcomes acknowledged", which alone covers the twin's. The conformance suite's one world is never short of memory, so it has no scenario for this.
+
+## In the node
+
+**Cause.** A node noted the `acknowledged` of a later request, and passed it on only inside that request, which the writer dropped as early. It then took each
+heartbeat for a repeat, and sent the waiting request again with its old figure. An `Acknowledge` that was lost in a failover was never sent again either.
+
+**Fix.** Whenever a node sends its oldest request again for want of an answer, the latest acknowledgement goes before it. That covers both ways, and
+adds nothing to a call that is answered in time. The writer records an acknowledgement only if it is news.
+
+**Test.** `a_request_that_is_sent_again_brings_the_latest_acknowledgement`.

@@ -109,6 +109,19 @@ impl Stream {
         self.kept.len() - self.start
     }
 
+    /// The bytes that it would keep if its owner acknowledged this far.
+    #[inline]
+    pub fn kept_bytes_after(&self, acknowledged: u64) -> usize {
+        if acknowledged + 1 >= self.next_sequence {
+            return 0;
+        }
+        let mut reader = Reader::new(&self.kept[self.start..]);
+        for _ in self.acknowledged..acknowledged {
+            reader.bytes().expect("a kept outcome");
+        }
+        reader.rest().len()
+    }
+
     /// How far its owner must acknowledge for it to keep at most this many bytes.
     pub(crate) fn acknowledged_to_keep(&self, bytes_max: usize) -> u64 {
         let (mut reader, mut through) = (Reader::new(&self.kept[self.start..]), self.acknowledged);

@@ -85,7 +85,7 @@ impl Writer {
             && (self.memory).has_room_for_outcome(self.world(), stream, ticket);
         in_turn.then(|| Sender {
             principal: owner_of(session),
-            kept_bytes: stream.kept_bytes(),
+            kept_bytes: stream.kept_bytes_after(ticket.acknowledged),
         })
     }
 

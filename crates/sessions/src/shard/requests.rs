@@ -247,14 +247,17 @@ impl Requests {
             return Ok(Worth::Nothing);
         }
         self.note_acknowledged(through)?;
-        let (stream, epoch) = (self.stream, self.epoch);
+        self.send_acknowledgement(uplink);
+        Ok(Worth::Something)
+    }
+
+    fn send_acknowledgement(&self, uplink: &mut Uplink) {
         Input::Acknowledge {
-            stream,
-            epoch,
-            acknowledged: through,
+            stream: self.stream,
+            epoch: self.epoch,
+            acknowledged: self.acknowledged,
         }
         .encode(uplink.inputs());
-        Ok(Worth::Something)
     }
 
     fn note_acknowledged(&mut self, through: u64) -> Result<(), CloseReason> {
@@ -417,6 +420,11 @@ impl Requests {
         {
             (self.waiting_since, self.is_probing) = (now, true);
             self.doublings = DOUBLINGS_MAX.min(self.doublings + u8::from(is_full));
+            // The writer may be holding it for an acknowledgement that was lost, or that came only
+            // inside a later request.
+            if self.acknowledged > 0 {
+                self.send_acknowledgement(uplink);
+            }
             self.repeat(1, uplink);
         }
         self.throttled = false;

@@ -404,3 +404,22 @@ fn repeats_get_rarer_while_the_uplink_stays_full() {
     rig.run_ms(1_500);
     assert_eq!(rig.heard(peer).outcomes.len(), 1);
 }
+
+#[test]
+fn a_request_that_is_sent_again_brings_the_latest_acknowledgement() {
+    let mut rig = Rig::new(Config::default());
+    let author = rig.join(hello(1, &[]));
+    rig.request(author, rig.writing(1, vec![1]));
+    rig.run_ms(10);
+    rig.has_primary = false;
+    rig.request(author, rig.writing(2, vec![1]));
+    rig.send(author, &ClientMessage::Acknowledge(1));
+    rig.run_ms(10);
+    rig.has_primary = true;
+    rig.run_ms(3_000);
+    let stream = rig
+        .world()
+        .stream(rig.heard(author).welcome().stream)
+        .unwrap();
+    assert_eq!((stream.next_sequence(), stream.acknowledged()), (3, 1));
+}

@@ -150,3 +150,21 @@ fn random_bytes_harm_nobody() {
         Outcome::Committed { .. }
     ));
 }
+
+#[test]
+fn outcomes_that_a_call_acknowledges_do_not_count_against_it() {
+    let (mut rig, _) = Rig::new();
+    let mut client = rig.open(1, false);
+    for _ in 0..33 {
+        let outcome = rig.ask(&mut client, rig.say(&"a".repeat(16_000)));
+        assert!(matches!(outcome, Outcome::Committed { .. }));
+    }
+    let outcome = rig.ask(&mut client, rig.say("too early"));
+    assert_eq!(outcome, Outcome::Refused(Refusal::OverBudget));
+    let (_, mut input) = client.request(rig.say("in time"));
+    if let Input::Request { acknowledged, .. } = &mut input {
+        *acknowledged = 1;
+    }
+    rig.send_and_settle(&input);
+    assert_eq!(rig.notes().last().unwrap(), "in time");
+}
