@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use serde::Deserialize;
 use serde_json::json;
+use worldkeep_auth::random_bytes;
 
 use crate::{Api, ApiError, Role, Status};
 
@@ -197,9 +198,14 @@ impl Fleet {
             .map_err(FleetError::Unsafe)?;
         let world = statuses.first().and_then(|status| status.world.clone());
         let mut waiting = Vec::from_iter(0..self.nodes.len());
+        let run = format!("{:016x}", u64::from_le_bytes(random_bytes()));
+        // The later run wins, since the earlier may be dead, or have begun before the files changed.
+        for claimed in running.ask_all(|node| claim(node, &run, true)) {
+            claimed.map_err(FleetError::of_change)?;
+        }
         loop {
             // Nodes crash and roles move while this runs, so each turn goes by a fresh look at all.
-            let statuses = running.wait_until_steady(progress)?;
+            let (statuses, claims) = running.wait_for_turn(&run, progress)?;
             if statuses.iter().any(|status| status.world != world) {
                 let reason = "another world has taken the place of this one";
                 return Err(FleetError::Interrupted(reason.to_owned()));
@@ -217,8 +223,12 @@ impl Fleet {
                 .map_err(FleetError::Interrupted)?;
             waiting.retain(|node| *node != next);
             let (node, count) = (&running.nodes[next], self.nodes.len());
-            let leaving: Restarting =
-                (node.post("/v1/admin/restart", &json!({}))).map_err(FleetError::of_change)?;
+            let body = match claims[next] {
+                Some(_) => json!({ "run": run }),
+                None => json!({}),
+            };
+            let leaving: Boot =
+                (node.post("/v1/admin/restart", &body)).map_err(FleetError::of_change)?;
             progress(&format!(
                 "restarting {} ({} of {count})",
                 node.url(),
@@ -239,11 +249,35 @@ impl Fleet {
     }
 
     /// Waits until one look at all the nodes finds each of them serving, and none about to stop.
-    fn wait_until_steady(&self, progress: Progress<'_>) -> Result<Vec<Status>, FleetError> {
+    /// That look follows a claim of each for `run`, and the claims come with it.
+    fn wait_for_turn(
+        &self,
+        run: &str,
+        progress: Progress<'_>,
+    ) -> Result<(Vec<Status>, Vec<Option<Boot>>), FleetError> {
         keep_trying(progress, || {
+            let claims = self.ask_all(|node| claim(node, run, false));
+            let claims = claims.into_iter().map(|claim| {
+                claim.map_err(|error| match error {
+                    ApiError::Refused {
+                        status: 409,
+                        message,
+                        ..
+                    } => Setback::Displaced(message),
+                    error => Setback::from(error),
+                })
+            });
+            let claims = claims.collect::<Result<Vec<_>, _>>()?;
             let looks = self.nodes.iter().zip(self.statuses());
             let judged = looks.map(|(node, status)| judge(node, status, unsteady));
-            judged.collect()
+            let statuses = judged.collect::<Result<Vec<_>, _>>()?;
+            let is_lost = |(claim, status): (&Option<Boot>, &Status)| {
+                claim.as_ref().is_some_and(|it| it.boot != status.boot)
+            };
+            match claims.iter().zip(&statuses).any(is_lost) {
+                true => Err(Setback::NotYet("a node has just restarted".to_owned())),
+                false => Ok((statuses, claims)),
+            }
         })
     }
 
@@ -292,17 +326,36 @@ fn clients_left(status: &Status) -> String {
     format!("{} clients left", status.clients)
 }
 
-/// The answer to a request for a restart.
+/// Names the start of the node that took a claim, or a request for a restart.
 #[derive(Deserialize)]
-struct Restarting {
-    /// Of the run that is ending.
+struct Boot {
     boot: u32,
+}
+
+/// Makes the node refuse to restart for any other rolling restart. Earlier releases take no claims.
+fn claim(node: &Api, run: &str, take_over: bool) -> Result<Option<Boot>, ApiError> {
+    let body = json!({ "run": run, "take_over": take_over });
+    match node.post("/v1/admin/restart/claim", &body) {
+        Err(ApiError::Refused { status: 404, .. }) => Ok(None),
+        answer => answer.map(Some),
+    }
 }
 
 /// Why an attempt did not succeed.
 enum Setback {
     NotYet(String),
     Failed(ApiError),
+    /// By another rolling restart.
+    Displaced(String),
+}
+
+impl From<ApiError> for Setback {
+    fn from(error: ApiError) -> Self {
+        match error {
+            ApiError::NoAnswer { .. } => Self::NotYet(error.to_string()),
+            error => Self::Failed(error),
+        }
+    }
 }
 
 fn judge(
@@ -313,8 +366,7 @@ fn judge(
     match status.map(|status| (obstacle(&status), status)) {
         Ok((None, status)) => Ok(status),
         Ok((Some(obstacle), _)) => Err(Setback::NotYet(format!("{}: {obstacle}", node.url()))),
-        Err(error @ ApiError::NoAnswer { .. }) => Err(Setback::NotYet(error.to_string())),
-        Err(error) => Err(Setback::Failed(error)),
+        Err(error) => Err(error.into()),
     }
 }
 
@@ -337,6 +389,7 @@ fn keep_trying<T>(
             Ok(result) => return Ok(result),
             Err(Setback::NotYet(state)) => state,
             Err(Setback::Failed(error)) => return Err(FleetError::Unfinished(error)),
+            Err(Setback::Displaced(reason)) => return Err(FleetError::Interrupted(reason)),
         };
         if start.elapsed() > PATIENCE {
             return Err(FleetError::TimedOut(state));

@@ -116,6 +116,9 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    // A parent that ignores this signal passes that on, and then no child's status can be read.
+    // SAFETY: it installs no handler.
+    unsafe { libc::signal(libc::SIGCHLD, libc::SIG_DFL) };
     let result = match Cli::parse().command {
         Command::CompileForNode { bytes_max } => {
             allocator::stop_when_exhausted("out of memory".to_owned());

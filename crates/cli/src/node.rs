@@ -11,7 +11,7 @@ use tracing::Level;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 use worldkeep_config::{Log, LogFormat, NodeConfig};
-use worldkeep_node::Exit;
+use worldkeep_node::{Exit, Program};
 
 use crate::log_output::LOG_OUTPUT;
 use crate::terminal::error_line;
@@ -45,6 +45,9 @@ impl Node {
             };
             worldkeep_node::check_files(&config, may_be_held)
                 .with_context(|| self.file.display().to_string())?;
+            if config.id.is_some() {
+                worldkeep_node::check_compiler().context("a voter could not run its compiler")?;
+            }
             show!("{} is valid", self.file.display());
             return Ok(());
         }
@@ -79,8 +82,8 @@ impl Node {
                 })?;
         }
         keep_returning_memory()?;
-        let program = worldkeep_node::program_path()?;
-        let successor = program.clone();
+        let program = Program::this()?;
+        let successor = Program::this()?;
         let ports =
             worldkeep_node::listening_addresses(&config).map(|(_, it)| it.port().to_string());
         let ports = Vec::from_iter(ports).join(",");
@@ -93,31 +96,31 @@ impl Node {
             Exit::Restart => {
                 LOG_OUTPUT.flush();
                 let error = this_command(&program).exec();
-                Err(error).with_context(|| format!("cannot run {} again", program.display()))
+                Err(error).with_context(|| format!("cannot run {} again", program.path.display()))
             }
         }
     }
 }
 
-fn this_command(program: &Path) -> Command {
-    let mut command = Command::new(program);
+fn this_command(program: &Program) -> Command {
+    let mut command = program.successor();
     command.args(std::env::args_os().skip(1));
     command
 }
 
 /// Asks the program that is now on disk, since only it knows which keys it accepts.
-fn check_successor(program: &Path, held_ports: &str) -> Result<(), String> {
+fn check_successor(program: &Program, held_ports: &str) -> Result<(), String> {
     let output = (this_command(program)
         .arg("--check")
         .env(HELD_PORTS, held_ports)
         .output())
-    .map_err(|error| format!("cannot run {}: {error}", program.display()))?;
+    .map_err(|error| format!("cannot run {}: {error}", program.path.display()))?;
     let complaint = String::from_utf8_lossy(&output.stderr);
     match complaint.trim().trim_start_matches("error: ") {
         _ if output.status.success() => Ok(()),
         "" => Err(format!(
             "{} ended with {}",
-            program.display(),
+            program.path.display(),
             output.status
         )),
         complaint => Err(complaint.to_owned()),

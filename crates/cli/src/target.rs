@@ -3,10 +3,10 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, FromArgMatches};
 use serde_json::Value;
-use worldkeep_admin::{Api, Fleet, FleetError, LocalCluster};
+use worldkeep_admin::{Api, ApiError, Fleet, FleetError, LocalCluster};
 use worldkeep_auth::{AUTHORITY_CERTIFICATE_FILE, Signer};
 
 pub const DEFAULT_KEYS: &str = ".worldkeep/keys";
@@ -161,11 +161,12 @@ fn check_one_world(fleet: &Fleet) -> Result<(), FleetError> {
 }
 
 /// The first node that commits. With a single node, its own answer to the request says the most.
+/// One that commits but cannot run the module comes last: it serves reads, and the publish that mends it.
 pub fn ready_node(fleet: Fleet) -> Result<Api> {
     if fleet.nodes.len() > 1 {
         check_one_world(&fleet)?;
     }
-    let mut problems = Vec::new();
+    let (mut problems, mut without_module) = (Vec::new(), None);
     for node in &fleet.nodes {
         let probe = || {
             node.with_timeout(Duration::from_secs(5))
@@ -174,11 +175,12 @@ pub fn ready_node(fleet: Fleet) -> Result<Api> {
         };
         match (fleet.nodes.len() > 1).then(probe).flatten() {
             None => return Ok(node.clone()),
-            Some(error @ worldkeep_admin::ApiError::NoAnswer { .. }) => {
-                problems.push(error.to_string())
+            Some(ApiError::Refused { body, .. }) if body["commits"] == true => {
+                without_module.get_or_insert(node);
             }
+            Some(error @ ApiError::NoAnswer { .. }) => problems.push(error.to_string()),
             Some(error) => problems.push(format!("{}: {error}", node.url())),
         }
     }
-    bail!("no node is ready:\n{}", problems.join("\n"))
+    (without_module.cloned()).with_context(|| format!("no node is ready:\n{}", problems.join("\n")))
 }

@@ -3,14 +3,14 @@
 use std::io::{self, Read, Write};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::{Child, ChildStdin, ChildStdout, Command, ExitCode, Stdio};
+use std::process::{Child, ChildStdin, ChildStdout, ExitCode, Stdio};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use worldkeep_logic::{CompileError, Compiler, Logic, WasmCompiler};
 
-use crate::{memory, process};
+use crate::{Program, memory, process};
 
 /// The program must answer this, and a number of bytes, with [`compile_for_node`].
 pub const COMPILE_COMMAND: &str = "compile-for-node";
@@ -32,6 +32,7 @@ const CHECK_PERIOD: Duration = Duration::from_millis(10);
 const IDLE_CHECKS_MAX: u32 = 3000;
 
 pub(crate) struct ConfinedCompiler {
+    program: Program,
     wasm: WasmCompiler,
     new_bytes_max: u64,
 }
@@ -39,7 +40,10 @@ pub(crate) struct ConfinedCompiler {
 impl ConfinedCompiler {
     pub fn new(new_bytes_max: u64) -> Result<Self, CompileError> {
         let wasm = WasmCompiler::new()?;
+        let program = Program::this()
+            .map_err(|error| CompileError::Host(format!("cannot open this program: {error}")))?;
         Ok(Self {
+            program,
             wasm,
             new_bytes_max,
         })
@@ -51,9 +55,10 @@ impl ConfinedCompiler {
         bytes_max: u64,
         time_max: Duration,
     ) -> Result<Box<dyn Logic>, CompileError> {
-        let machine_code = run_compiler(module, bytes_max, time_max).map_err(|error| {
-            CompileError::Host(format!("this voter could not run its compiler: {error}"))
-        })??;
+        let machine_code =
+            run_compiler(&self.program, module, bytes_max, time_max).map_err(|error| {
+                CompileError::Host(format!("this voter could not run its compiler: {error}"))
+            })??;
         // SAFETY: this very program has written it, and then ended with success.
         unsafe { self.wasm.load(&machine_code) }
     }
@@ -85,17 +90,19 @@ impl Compiler for ConfinedCompiler {
     }
 }
 
+/// Fails if this process cannot run a compiler and hear its verdict, whatever that is.
+pub fn check_compiler() -> io::Result<()> {
+    run_compiler(&Program::this()?, &[], u64::MAX, NEW_TIME_MAX).map(drop)
+}
+
 fn run_compiler(
+    program: &Program,
     module: &[u8],
     bytes_max: u64,
     time_max: Duration,
 ) -> io::Result<Result<Vec<u8>, CompileError>> {
-    // An upgrade replaces the program's file while the node runs.
-    let program = match cfg!(target_os = "linux") {
-        true => PathBuf::from("/proc/self/exe"),
-        false => std::env::current_exe()?,
-    };
-    let mut child = Command::new(program)
+    let mut child = program
+        .twin()
         .arg0("worldkeep")
         .args([
             COMPILE_COMMAND,
@@ -223,7 +230,7 @@ mod tests {
 
     #[test]
     fn a_compiler_that_never_ends_is_given_up() {
-        let mut child = Command::new("sh")
+        let mut child = std::process::Command::new("sh")
             .args(["-c", "while :; do :; done"])
             .spawn()
             .unwrap();

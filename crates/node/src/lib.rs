@@ -22,6 +22,7 @@ mod memory;
 mod module_log;
 mod node;
 mod process;
+mod program;
 mod sign_in;
 mod start;
 mod status;
@@ -31,10 +32,11 @@ mod watchdog;
 use std::io;
 use std::net::SocketAddr;
 
-pub use compiler::{COMPILE_COMMAND, compile_for_node};
+pub use compiler::{COMPILE_COMMAND, check_compiler, compile_for_node};
 pub use follow::{Followed, Follower, follow};
 pub use node::Exit;
-pub use process::{least_memory_limit, program_path, resident_bytes};
+pub use process::{least_memory_limit, resident_bytes};
+pub use program::Program;
 pub use start::{check_files, listening_addresses, run};
 
 /// Says why the process that a restart would start cannot run. It may block.

@@ -89,19 +89,6 @@ pub(crate) fn raise_open_files_limit() -> usize {
         .map_or(usize::MAX, |limit| limit as usize)
 }
 
-/// The path by which this program was started. A symbolic link in it is kept, so that a restart
-/// follows the link to wherever it points by then.
-pub fn program_path() -> io::Result<PathBuf> {
-    #[cfg(target_os = "linux")]
-    {
-        use std::os::unix::ffi::OsStrExt;
-        let path = rustix::param::linux_execfn().to_bytes();
-        std::path::absolute(std::ffi::OsStr::from_bytes(path))
-    }
-    #[cfg(not(target_os = "linux"))]
-    std::env::current_exe()
-}
-
 /// Honours CPU affinity and cgroup quotas.
 pub(crate) fn cpu_count() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
-use worldkeep_cluster::{Command, Role};
+use worldkeep_cluster::{Command, CommandError, Role, VoterId};
 use worldkeep_writer::Stats;
 
 use crate::node::Node;
@@ -91,11 +91,25 @@ impl Node {
                 (excuses.migrating, excuses.compiling, excuses.host_failures) = Default::default();
             } else if let Some(trouble) = self.trouble(&mut excuses).await {
                 tracing::error!("handing over, because {trouble}");
-                match self.router.command(Command::HandOver { to: None }).await {
+                match self.pass_the_lead_on().await {
                     Ok(()) => sleep(PAUSE_AFTER_ALARM).await,
                     Err(error) => tracing::warn!(%error, "found no successor"),
                 }
             }
+        }
+    }
+
+    /// Nothing shows whether a standby has the same trouble. So the lead goes round by the voters'
+    /// numbers, and two that have it cannot keep it from the third.
+    async fn pass_the_lead_on(&self) -> Result<(), CommandError> {
+        let voters = self.replica_status().await.voters;
+        let own = self.config.id.map(VoterId);
+        let next =
+            (voters.iter().map(|voter| Some(voter.member.id))).min_by_key(|id| (*id <= own, *id));
+        let hand_over = |to| self.router.command(Command::HandOver { to });
+        match hand_over(next.flatten()).await {
+            Err(CommandError::NoStandby | CommandError::TimedOut) => hand_over(None).await,
+            result => result,
         }
     }
 

@@ -17,13 +17,14 @@ use crate::world::{PROGRAM, SHOP, World, eventually, fails, options, program, re
 
 /// Nodes that start after this shell command.
 fn after(command: &str) -> (TempDir, LocalOptions) {
+    started_by(&format!("{command}\nexec"))
+}
+
+/// Nodes whose command line follows these words in a shell script.
+fn started_by(words: &str) -> (TempDir, LocalOptions) {
     let directory = tempfile::tempdir().unwrap();
     let script = directory.path().join("limited");
-    fs::write(
-        &script,
-        format!("#!/bin/sh\n{command}\nexec '{PROGRAM}' \"$@\"\n"),
-    )
-    .unwrap();
+    fs::write(&script, format!("#!/bin/sh\n{words} '{PROGRAM}' \"$@\"\n")).unwrap();
     fs::set_permissions(&script, fs::Permissions::from_mode(0o755)).unwrap();
     (directory, LocalOptions::new(script).threads(2))
 }
@@ -284,4 +285,59 @@ fn crowds_leave_a_voter_its_files_and_a_refused_connection_is_closed() {
     eventually("the voter to serve", || {
         world.player(0, "ann").call("buy", json!(["stall"])).ok()
     });
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn voters_compile_and_restart_however_they_were_started() {
+    let maps = fs::read_to_string("/proc/self/maps").unwrap();
+    let mut paths = maps.split_whitespace();
+    let loader = paths.find(|path| path.contains("/ld-")).unwrap();
+    for words in [
+        "exec env --ignore-signal=CHLD",
+        &format!("exec {loader} --library-path /nowhere"),
+    ] {
+        let (_script, options) = started_by(words);
+        let world = World::start(options);
+        world.run(&["rolling-restart"]);
+        assert!(publish(&world, &with_function(&SHOP, 1)).starts_with("Ok"));
+        buy(&world);
+    }
+}
+
+#[test]
+fn the_command_publishes_to_voters_that_cannot_compile_the_worlds_module() {
+    let (directory, options) = after(r#"[ ! -e "$0.tight" ] || ulimit -d 262144"#);
+    let mut world = World::start(options.configure(|_, it| it.memory_mib = Some(16 << 10)));
+    assert!(publish(&world, &with_function(&SHOP, 3000)).starts_with("Ok"));
+    fs::write(directory.path().join("limited.tight"), "").unwrap();
+    for node in 0..3 {
+        world.cluster.config_mut(node).memory_mib = None;
+        world.cluster.restart(node).unwrap();
+    }
+    for node in 0..3 {
+        eventually("the compiler to fail", || {
+            let ready = world.stranger(node).get_bytes("/ready");
+            ready.err()?.to_string().contains("compile").then_some(())
+        });
+    }
+    let small = directory.path().join("shop.wasm");
+    fs::write(&small, &*SHOP).unwrap();
+    world.run(&["publish", small.to_str().unwrap()]);
+    buy(&world);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn two_voters_in_trouble_do_not_keep_the_lead_from_the_third() {
+    let mut world = World::without_module(options());
+    assert!(publish(&world, &club()).starts_with("Ok"));
+    world.cluster.wait_until_agreed().unwrap();
+    world.run_once_accepted(&["hand-over", "--to", "3"]);
+    (1..3).for_each(|node| leave_room(&world, node, "VmSize:", 3 << 30));
+    eventually("a commit", || {
+        let answer = world.player(0, "ann").call("resign", json!([1])).ok()?;
+        (answer["outcome"] == "committed").then_some(())
+    });
+    assert_eq!(world.cluster.primary().unwrap(), 0);
 }

@@ -10,7 +10,7 @@ use worldkeep_admin::{Api, Fleet, FleetError, LocalOptions, ReservedPort, Role};
 use crate::load::Load;
 use crate::meddler::{self, Message};
 use crate::rollbacks::empty_all;
-use crate::world::{PROGRAM, World, eventually, fails, options, program};
+use crate::world::{PROGRAM, World, eventually, fails, options, program, refusal};
 
 fn id_of(world: &World, node: usize) -> String {
     world.cluster.config(node).id.unwrap().to_string()
@@ -385,4 +385,31 @@ fn readiness_follows_real_commits() {
     node.get_bytes("/health").unwrap();
     world.cluster.resume(standbys[0]);
     eventually("readiness again", || node.get_bytes("/ready").ok());
+}
+
+#[test]
+fn a_rolling_restart_that_another_has_overtaken_restarts_no_further_node() {
+    let world = World::start(options());
+    let fleet = |nodes| Fleet { nodes };
+    let nodes = Vec::from_iter((0..3).map(|node| world.cluster.admin(node)));
+    let boots = || Vec::from_iter(nodes.iter().map(|node| node.status().unwrap().boot));
+    let mut after_second = None;
+    let first = fleet(nodes.clone()).restart_in_turn(&mut |said| {
+        if said.starts_with("restarting") && after_second.is_none() {
+            world.run_once_accepted(&["rolling-restart"]);
+            after_second = Some(boots());
+            // All have forgotten their claims, so a third run stands for one that is under way.
+            let claim = json!({ "run": "third", "take_over": true });
+            _ = nodes[0].post::<Value>("/v1/admin/restart/claim", &claim);
+        }
+    });
+    assert!(
+        matches!(first, Err(FleetError::Interrupted(_))),
+        "{first:?}"
+    );
+    let late = nodes[0].post("/v1/admin/restart", &json!({ "run": "first" }));
+    assert_eq!(refusal(late), (409, "refused".into()));
+    assert_eq!(Some(boots()), after_second);
+    // A run that has died keeps no other out.
+    world.run(&["rolling-restart"]);
 }

@@ -1,8 +1,5 @@
 //! What only administrators may do.
 
-use std::sync::Arc;
-use std::time::Duration;
-
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -21,9 +18,6 @@ use super::requests::unknown_until_cancelled;
 use super::{Gateway, HttpError, Shared};
 use crate::clock;
 use crate::threads::visit;
-
-/// Lets the answer to a restart leave before the process does.
-const RESTART_DELAY: Duration = Duration::from_millis(100);
 
 pub(super) async fn status(State(gateway): Shared, _: Observer) -> Answer {
     Json::ok(gateway.node.status().await)
@@ -151,25 +145,6 @@ pub(super) async fn drain(
     tracing::info!(draining = !drain.undo, "told to drain");
     gateway.node.set_draining(!drain.undo).await;
     Json::ok(json!({ "clients": gateway.node.client_count() }))
-}
-
-/// Refused if the new program cannot use the new file, since the node would not come back.
-pub(super) async fn restart(State(gateway): Shared, _: Admin, _: JsonBody<Empty>) -> Answer {
-    let checker = Arc::clone(&gateway);
-    tokio::task::spawn_blocking(move || (checker.check_successor)())
-        .await
-        .expect("a panic ends the process")
-        .map_err(|problem| {
-            let message = format!("the node would not start again, so it stays up: {problem}");
-            HttpError::new(StatusCode::CONFLICT, "refused", message)
-        })?;
-    gateway.node.set_leaving();
-    let boot = gateway.node.boot;
-    tokio::spawn(async move {
-        tokio::time::sleep(RESTART_DELAY).await;
-        gateway.node.restart.notify_one();
-    });
-    Json::ok(json!({ "boot": boot }))
 }
 
 #[derive(Deserialize)]

@@ -75,9 +75,10 @@ pub(super) async fn ready(State(gateway): Shared) -> Answer {
 
 pub(super) async fn commit(node: &Node, kept: &mut Option<Session>) -> Result<Duration, HttpError> {
     if node.logic_failed().await {
-        return Err(HttpError::unavailable(
-            "this voter cannot compile the world's module",
-        ));
+        return Err(
+            HttpError::unavailable("this voter cannot compile the world's module")
+                .with("commits", true),
+        );
     }
     round_trip(node, kept, COMMIT_PATIENCE).await
 }

@@ -22,6 +22,7 @@ mod pool;
 mod purge;
 mod queries;
 mod requests;
+mod restart;
 mod session;
 mod timers;
 mod unread_body;
@@ -70,6 +71,7 @@ struct Gateway {
     freshness: Freshness,
     large_answers: LargeAnswers,
     check_successor: SuccessorCheck,
+    restart_claimant: restart::Claimant,
 }
 
 type Shared = axum::extract::State<Arc<Gateway>>;
@@ -86,6 +88,7 @@ pub(crate) async fn serve(
         freshness: Freshness::default(),
         large_answers: LargeAnswers::default(),
         check_successor,
+        restart_claimant: restart::Claimant::default(),
         node,
     });
     let directory = directory::OwnId::beside(&gateway.node.config.keys);
@@ -127,7 +130,8 @@ fn routes() -> Router<Arc<Gateway>> {
         .route("/v1/admin/retry-timer", post(timers::retry))
         .route("/v1/admin/cancel-timer", post(timers::cancel))
         .route("/v1/admin/drain", post(admin::drain))
-        .route("/v1/admin/restart", post(admin::restart))
+        .route("/v1/admin/restart", post(restart::restart))
+        .route("/v1/admin/restart/claim", post(restart::claim))
         .route("/v1/admin/accept-loss", post(admin::accept_loss))
         .route("/v1/admin/hand-over", post(admin::hand_over))
         .route("/v1/admin/replace-voter", post(admin::replace_voter))
