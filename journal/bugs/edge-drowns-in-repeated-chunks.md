@@ -11,6 +11,8 @@ nothing in a gap of up to 2 s while a message is half here: its rest must come, 
 
 Learning the usual gap was considered and not built. A lost request looks like a gap too, so each loss would have doubled the wait.
 
+**Result.** The edge serves after 61 s, on a link that needs 50 s for the checkpoint alone. It carries 3.1 MB.
+
 **A bug of the first fix.** It took a read that found the socket empty for one with no text. But TLS may hold text that came with its handshake, and
 that was dropped. The link then stayed up and delivered nothing, so three voters under TLS could not found a world. The tests of `net` passed; this
 script showed it. `text_that_came_with_the_handshake_is_a_sign_of_life_though_the_socket_is_empty` now does.

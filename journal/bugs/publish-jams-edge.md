@@ -34,6 +34,7 @@ and later calls would have overtaken those. Reading the change showed it; only a
 
 **Result,** on a very busy machine. The module of 4 MB is published in 5.0 s, with 4.2 MB carried, and another player waits 0.2 s at most. With a hand-over,
 12 MB of calls on 20 Mbit/s take under 6 s and 13.8 MB. On 4 Mbit/s nobody is logged out, and the calm player's slowest call takes 2.8 s.
+In the surge the standby always serves, and no calm player is sent away, though one waits 3.1 s.
 
 **Cost.** One connection passes on about 512 KiB in the time of a commit: 6 MB/s at 80 ms. A large request that is lost without a change of route
 is repeated later: 4 MB after 31 s. A standby with a full link now keeps its players and limits the busy ones, where it used to send all elsewhere.

@@ -38,6 +38,8 @@ pub(super) struct Checkpoints {
     writing: Option<Writing>,
     /// The gate's total of bytes when the last image was taken or loaded.
     taken_at_bytes: u64,
+    /// The log between the last two that were taken.
+    last_span_bytes: u64,
     /// What migrations have freed since. It counts as log, since a restart must go through it too.
     freed_bytes: u64,
     /// Keeps a full disk from being tried without rest.
@@ -80,6 +82,7 @@ impl Checkpoints {
             withdrawn: 0,
             writing: None,
             taken_at_bytes: 0,
+            last_span_bytes: 0,
             freed_bytes: 0,
             not_before: Moment::default(),
             next_step: None,
@@ -291,6 +294,7 @@ impl Checkpoints {
         {
             let image = ImageId(cx.token());
             self.freed_bytes = 0;
+            self.last_span_bytes = (release.boundary_bytes()).saturating_sub(self.taken_at_bytes);
             self.taken_at_bytes = release.boundary_bytes();
             let source = Source::Image {
                 image,
@@ -331,9 +335,15 @@ impl Checkpoints {
             return false;
         };
         let threshold = cx.tuning.checkpoint_log_bytes.max(newest.data_bytes);
-        // Two such intervals are kept, and the log grows on while the next checkpoint is written.
-        // All of that must fit the eight that operators plan for.
-        let threshold = threshold.saturating_mul(if in_demand { 3 } else { 1 });
+        // The last span is kept too. On a busy disk the log also grows while a checkpoint is written, and
+        // segments outgrow their size. All of that must fit the eight intervals that operators plan for.
+        let left = threshold
+            .saturating_mul(5)
+            .saturating_sub(self.last_span_bytes);
+        let threshold = match in_demand {
+            true => left.clamp(threshold, threshold.saturating_mul(3)),
+            false => threshold,
+        };
         let entries = (release.boundary().index).saturating_sub(newest.position.index);
         let other_bytes = self.freed_bytes + entries * COMMIT_GROUP_BYTES;
         release.released().is_some()
