@@ -12,6 +12,8 @@ checkpoint, so a peer whose link carries more than the log has time enough for t
 intervals it was 713 and 724 MiB. The listing showed why: the log grows while a checkpoint is written, and segments that waited for their successor had
 grown to 120 MiB instead of 32. A plain limit of two intervals failed `a_slow_backup_holds_nobody_back_and_has_the_log_kept_for_it`.
 
+**Result.** 551 MiB at most, in one run.
+
 **Cost.** An edge or a backup that is slower than the log starts again, where it used to get a checkpoint that it could not catch up from. A backup that
 begins at the older checkpoint needs, by estimate, a link of about one and a half times the log's rate.
 
