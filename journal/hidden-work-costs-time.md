@@ -47,7 +47,8 @@ A player's wait now follows the real work, replays included. That is the only wa
 
 **Time shows more than it did.** Verdicts made a wrong guess take as long as a right one, and now it takes none. So a player with a clock can try values
 that a rule looks up, where many hidden rows have them, as it could in both releases. A snapshot in place of a replay shows the same without a clock. The manual
-lists these, and the two ways in which a long time can still end a request.
+lists these, and the two ways in which a long time could still end a request. One has [gone since](bugs/login-wave-never-clears.md), and
+[the other stays](bugs/reads-begin-again-for-ever.md).
 
 A query that was refused for its hidden work now runs, at 5% of the thread. Four slow reads go on at once, so four players can make a fifth wait for
 minutes. Reads of under 2 million rows do not wait for them.

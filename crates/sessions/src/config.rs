@@ -30,7 +30,7 @@ pub struct Config {
     pub request_bytes_max: usize,
     /// How long to wait for a receipt before sending an input again.
     pub resend_after: Duration,
-    /// From a connection's start to its Welcome.
+    /// From a connection's start until its login has committed.
     pub greeting_max: Duration,
     /// For the node: estimated work on snapshots and queries before live traffic gets its turn.
     pub read_turn: Duration,

@@ -87,6 +87,8 @@ pub(crate) enum Notice {
 }
 
 pub(crate) enum News {
+    /// The login has committed, and its Welcome waits only for its rows.
+    Admitted,
     Welcome {
         welcome: Welcome,
         extension: Option<WelcomeExtension>,

@@ -32,6 +32,9 @@ const KEPT_BYTES_MAX: usize = KEPT_OUTCOME_BYTES_MAX - 2 * RESULT_BYTES_MAX;
 /// Long enough for a failover.
 pub(super) const PATIENCE: Duration = Duration::from_secs(10);
 
+/// A read ends by itself, or its session does. One that was given up would only join the line again.
+const READ_PATIENCE: Duration = Duration::from_secs(u32::MAX as u64);
+
 /// A request that takes longer may be waiting for its stream to keep less.
 const RATION_CHECK_PERIOD: Duration = Duration::from_millis(250);
 
@@ -148,7 +151,9 @@ impl Session {
             HelloExtension::default(),
         ));
         session
-            .wait_for_message(|message| matches!(message, ServerMessage::BlockEnd).then_some(()))
+            .wait_for_message(PATIENCE, |message| {
+                matches!(message, ServerMessage::BlockEnd).then_some(())
+            })
             .await?;
         // The kept outcomes follow, perhaps in later frames. A request must know of them all, to
         // acknowledge enough of them.
@@ -276,7 +281,7 @@ impl Session {
 
     pub async fn look_up(&mut self, request: RequestId) -> Result<(Found, Origin), HttpError> {
         self.send(ClientMessage::ExtendedLookup(request));
-        self.wait_for_message(|message| match message {
+        self.wait_for_message(PATIENCE, |message| match message {
             ServerMessage::ExtendedFound { found, origin, .. } => Some((found, origin)),
             _ => None,
         })
@@ -291,7 +296,7 @@ impl Session {
     /// The outer error is the session's, and the inner one the query's.
     pub async fn query(&mut self, query: Query) -> Result<Result<Rows, HttpError>, HttpError> {
         self.send(ClientMessage::Query { ticket: 0, query });
-        self.wait_for_message(|message| match message {
+        self.wait_for_message(READ_PATIENCE, |message| match message {
             ServerMessage::Rows { rows, .. } => Some(rows.map_err(HttpError::from)),
             _ => None,
         })
@@ -319,9 +324,10 @@ impl Session {
 
     async fn wait_for_message<T>(
         &mut self,
+        patience: Duration,
         pick: impl Fn(ServerMessage) -> Option<T>,
     ) -> Result<T, HttpError> {
-        self.wait_for(PATIENCE, |heard| match heard {
+        self.wait_for(patience, |heard| match heard {
             Heard::Message(message) => pick(*message),
             Heard::Outcome(..) => None,
         })

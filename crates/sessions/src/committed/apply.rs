@@ -4,7 +4,7 @@ use super::Committed;
 use super::history::proved_offset;
 use super::members::Stage;
 use super::turns::Work;
-use crate::messages::Notice;
+use crate::messages::{News, Notice};
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Offset, Outcome, Reader, RequestId, StreamId};
 use worldkeep_state::{Receipt, RecordError};
@@ -147,6 +147,7 @@ impl Committed {
                 }
                 if let Some((viewer, greeting)) = self.members.opened(attachment, stream, epoch) {
                     let principal = greeting.principal;
+                    self.releases.open.tell(viewer, News::Admitted);
                     (self.players).push(self.now, principal, viewer, Work::Welcome(greeting));
                 }
             }

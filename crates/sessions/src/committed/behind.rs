@@ -4,7 +4,7 @@
 //! the last offset that it got, and its outcomes and reads wait until its turn has come.
 
 use super::reads::send_block;
-use super::turns::Work;
+use super::turns::{Task, Work};
 use super::{Committed, Loaded, welcome};
 use crate::messages::{News, Notice};
 use worldkeep_protocol::{CloseReason, QueryId};
@@ -19,7 +19,7 @@ pub(super) struct Behind {
     /// The queries that have overdrawn its player, and are to be suspended.
     costly: Vec<QueryId>,
     outcomes: Vec<(u64, Outcome)>,
-    pub waiting: Vec<Work>,
+    pub waiting: Vec<Task>,
 }
 
 impl Committed {
@@ -54,11 +54,14 @@ impl Committed {
         };
         self.behind.insert(viewer, behind);
         self.releases.open.tell(viewer, News::Behind);
-        if self.has_room_after(self.spent_on_evicted) {
-            let cost = self.do_work(viewer, Work::CatchUp);
+        let principal = self.principal_of(viewer);
+        // A debt that grew with every commit would keep its player's reads waiting for ever.
+        if self.has_room_after(self.spent_on_evicted) && self.players.has_share(self.now, principal)
+        {
+            let cost = self.do_work(viewer, Work::CatchUp.into());
             self.spent_on_evicted += cost;
         } else {
-            (self.players).push(self.now, self.principal_of(viewer), viewer, Work::CatchUp);
+            (self.players).push(self.now, principal, viewer, Work::CatchUp);
         }
     }
 
@@ -134,13 +137,20 @@ impl Committed {
                 }
             }
         }
-        let behind = self.behind.remove(&viewer).expect("only those catch up");
+        Some(())
+    }
+
+    /// Call it once a viewer has caught up, or has been closed. Returns the work that has waited for
+    /// this too often to wait for a turn as well, since the next commit may leave it behind again.
+    pub(super) fn stop_being_behind(&mut self, viewer: Viewer) -> Option<Task> {
+        let mut behind = self.behind.remove(&viewer)?;
         for (sequence, outcome) in behind.outcomes {
             self.tell_outcome(viewer, sequence, outcome);
         }
-        for work in behind.waiting {
-            (self.players).push(self.now, self.principal_of(viewer), viewer, work);
+        let overdue = behind.waiting.extract_if(.., |it| it.is_overdue()).next();
+        for task in behind.waiting {
+            (self.players).push(self.now, self.principal_of(viewer), viewer, task);
         }
-        Some(())
+        overdue
     }
 }

@@ -6,7 +6,7 @@
 //! Administrators take turns too, but have no limits.
 
 use super::members::Member;
-use super::turns::Work;
+use super::turns::Task;
 use crate::messages::{CallWindow, Greeting};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -43,11 +43,13 @@ struct Player {
     connections: u32,
     watching: u32,
     window: CallWindow,
-    queue: VecDeque<(Viewer, Work)>,
+    queue: VecDeque<(Viewer, Task)>,
     /// Reads that turned out not to be brief, and wait for the reserve.
-    long: VecDeque<(Viewer, Work)>,
+    long: VecDeque<(Viewer, Task)>,
     /// Whether one of them is being read in slices.
     is_reading: bool,
+    /// Whether a read was hurried since the last charge.
+    has_hurried: bool,
     account: Account,
     due: Option<Due>,
 }
@@ -155,21 +157,39 @@ impl Players {
         member.has_queries = has_queries;
     }
 
-    pub fn push(&mut self, now: Moment, principal: Principal, viewer: Viewer, work: Work) {
+    pub fn push(
+        &mut self,
+        now: Moment,
+        principal: Principal,
+        viewer: Viewer,
+        work: impl Into<Task>,
+    ) {
         let player = self.player(principal);
-        player.queue.push_back((viewer, work));
+        player.queue.push_back((viewer, work.into()));
         if player.queue.len() == 1 {
             self.schedule(now, principal);
         }
     }
 
     /// Puts aside a read that was not brief. A [`Players::charge`] must follow.
-    pub fn put_aside(&mut self, principal: Principal, viewer: Viewer, work: Work) {
-        self.player(principal).long.push_back((viewer, work));
+    pub fn put_aside(&mut self, principal: Principal, viewer: Viewer, task: Task) {
+        self.player(principal).long.push_back((viewer, task));
     }
 
     pub fn may_be_long(&mut self, now: Moment, principal: Principal) -> bool {
         self.player(principal).may_be_long(now)
+    }
+
+    pub fn has_share(&mut self, now: Moment, principal: Principal) -> bool {
+        self.player(principal).brief_at() <= now
+    }
+
+    pub fn has_reserve(&mut self, now: Moment, principal: Principal) -> bool {
+        self.player(principal).long_at() <= now
+    }
+
+    pub fn is_reading(&mut self, principal: Principal) -> bool {
+        self.player(principal).is_reading
     }
 
     /// When the player's account is next clear.
@@ -183,8 +203,13 @@ impl Players {
         self.player(principal).is_reading = is_reading;
     }
 
+    /// The [`Players::charge`] that must follow then comes out of even an empty reserve.
+    pub fn note_hurried(&mut self, principal: Principal) {
+        self.player(principal).has_hurried = true;
+    }
+
     /// The next work that may start. A [`Players::charge`] must follow.
-    pub fn next(&mut self, now: Moment) -> Option<(Viewer, Work)> {
+    pub fn next(&mut self, now: Moment) -> Option<(Viewer, Task)> {
         while let Some(entry) = self.agenda.first_entry().filter(|e| e.key().0 <= now) {
             let key = entry.remove();
             let player = self.players.get_mut(&key).expect("a scheduled player");
@@ -212,12 +237,15 @@ impl Players {
     /// Also sends the player to the back of the line. Of the `cost`, so much was `held` in one go.
     pub fn charge(&mut self, now: Moment, principal: Principal, cost: Duration, held: Duration) {
         if self.paced && !principal.admin {
-            let account = &mut self.player(principal).account;
+            let player = self.player(principal);
+            let (account, held) = (&mut player.account, held.saturating_sub(ATTEMPT_MAX));
             account.share.spend(now, cost);
-            // An empty reserve always fills, or a client that kept trying would never be served.
-            account
-                .reserve
-                .try_spend(now, held.saturating_sub(ATTEMPT_MAX));
+            if std::mem::take(&mut player.has_hurried) {
+                account.reserve.spend(now, held);
+            } else {
+                // An empty reserve fills, or a client that kept trying would never be served.
+                account.reserve.try_spend(now, held);
+            }
         }
         self.schedule(now, principal);
     }

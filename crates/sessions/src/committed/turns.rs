@@ -3,7 +3,7 @@
 //! Only a bounded amount is done in a turn, so that neither 40,000 logins nor one large read holds
 //! up live traffic.
 
-use super::Committed;
+use super::{Committed, Loaded};
 use crate::messages::{Greeting, Read};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,6 +15,8 @@ use worldkeep_views::{TIME_PER_ROW, Turn, Viewer};
 const COST_PER_REQUEST: Duration = Duration::from_micros(3);
 /// Each holds what it has gathered, and adds a little to every commit. The others wait in line.
 const READING_AT_ONCE_MAX: usize = 4;
+/// A single one is mostly a publish or one large move, and no reason to hold the thread.
+const OVERDUE_SETBACKS: u32 = 2;
 
 pub(super) enum Work {
     Welcome(Box<Greeting>),
@@ -25,12 +27,31 @@ pub(super) enum Work {
     CatchUp,
 }
 
+pub(super) struct Task {
+    work: Work,
+    /// How many times in a row its read has come to nothing, or its viewer has been behind.
+    setbacks: u32,
+}
+
+impl Task {
+    pub fn is_overdue(&self) -> bool {
+        self.setbacks >= OVERDUE_SETBACKS
+    }
+}
+
+impl From<Work> for Task {
+    fn from(work: Work) -> Task {
+        let setbacks = 0;
+        Task { work, setbacks }
+    }
+}
+
 /// The work whose rows are being read in slices. A player has one such at most.
 #[derive(Default)]
 pub(super) struct LongReads {
     /// Indexed by whether they are [slow](worldkeep_views::Views::is_slow). Those go at the pace of
     /// their players' accounts, so they have a line of their own.
-    lines: [VecDeque<(Viewer, Work)>; 2],
+    lines: [VecDeque<(Viewer, Task)>; 2],
 }
 
 impl Committed {
@@ -38,16 +59,16 @@ impl Committed {
         // Some of the turn is always left, so that evictions cannot keep all other work waiting.
         let mut spent = std::mem::take(&mut self.spent_on_evicted).min(self.config.read_turn / 2);
         while self.has_room_after(spent)
-            && let Some((viewer, work)) = self.next_work()
+            && let Some((viewer, task)) = self.next_work()
         {
-            spent += self.start_work(viewer, work);
+            spent += self.start_work(viewer, task);
         }
-        if let Some((viewer, work)) = self.long_reads.lines[0].pop_front() {
-            self.read_slice(viewer, work, false);
+        if let Some((viewer, task)) = self.long_reads.lines[0].pop_front() {
+            self.read_slice(viewer, task, false);
         }
         let due = self.slow_slices_at().position(|at| at <= self.now);
-        if let Some((viewer, work)) = due.and_then(|at| self.long_reads.lines[1].remove(at)) {
-            self.read_slice(viewer, work, true);
+        if let Some((viewer, task)) = due.and_then(|at| self.long_reads.lines[1].remove(at)) {
+            self.read_slice(viewer, task, true);
         }
     }
 
@@ -61,7 +82,7 @@ impl Committed {
         started.map(|(viewer, _)| self.players.clear_at(self.principal_of(*viewer)))
     }
 
-    fn read_slice(&mut self, viewer: Viewer, work: Work, was_slow: bool) {
+    fn read_slice(&mut self, viewer: Viewer, mut task: Task, was_slow: bool) {
         let mut is_ready = false;
         self.on_account_of(viewer, |this, principal| {
             let loaded = this.loaded.as_mut().expect("members need a world");
@@ -69,16 +90,23 @@ impl Committed {
             this.players.set_reading(principal, !is_ready);
         });
         if is_ready {
-            self.do_work(viewer, work);
+            task.setbacks += u32::from(self.views().has_lost_read(viewer));
+            self.do_work(viewer, task);
             return;
         }
         let is_slow = self.views().is_slow(viewer);
-        let line = &mut self.long_reads.lines[usize::from(is_slow)];
         let place = match is_slow == was_slow {
-            true => line.len().min(READING_AT_ONCE_MAX - 1),
-            false => line.len(),
+            true => READING_AT_ONCE_MAX - 1,
+            false => usize::MAX,
         };
-        line.insert(place, (viewer, work));
+        self.line_up(viewer, task, (is_slow, place));
+    }
+
+    /// Puts a read at this place in its line, or at the end.
+    fn line_up(&mut self, viewer: Viewer, task: Task, (is_slow, place): (bool, usize)) {
+        let line = &mut self.long_reads.lines[usize::from(is_slow)];
+        let place = place.min(line.len());
+        line.insert(place, (viewer, task));
         if place >= READING_AT_ONCE_MAX {
             self.views().rest(viewer);
         }
@@ -89,60 +117,91 @@ impl Committed {
         spent < self.config.read_turn && self.releases.open.size() <= self.config.release_bytes_max
     }
 
-    fn next_work(&mut self) -> Option<(Viewer, Work)> {
+    fn next_work(&mut self) -> Option<(Viewer, Task)> {
         self.queue_retry();
         self.players.next(self.now)
     }
 
     /// A viewer's work must wait while it is behind, or has other work under way.
-    fn start_work(&mut self, viewer: Viewer, work: Work) -> Duration {
+    fn start_work(&mut self, viewer: Viewer, mut task: Task) -> Duration {
         let principal = self.principal_of(viewer);
         if self.views().is_reading(viewer) {
-            self.players.put_aside(principal, viewer, work);
+            self.players.put_aside(principal, viewer, task);
         } else if let Some(behind) = self.behind.get_mut(&viewer)
-            && !matches!(work, Work::CatchUp)
+            && !matches!(task.work, Work::CatchUp)
         {
-            behind.waiting.push(work);
+            task.setbacks += 1;
+            behind.waiting.push(task);
         } else {
-            return self.do_work(viewer, work);
+            return self.do_work(viewer, task);
         }
         self.players.schedule(self.now, principal);
         COST_PER_REQUEST
     }
 
     /// Returns what it cost, charged or not.
-    pub(super) fn do_work(&mut self, viewer: Viewer, mut work: Work) -> Duration {
+    pub(super) fn do_work(&mut self, viewer: Viewer, task: Task) -> Duration {
         self.on_account_of(viewer, |this, principal| {
-            let may_be_long = this.players.may_be_long(this.now, principal);
-            this.views().set_turn(Some(Turn {
+            let turn = |may_be_long| Turn {
                 viewer,
                 may_be_long,
-            }));
-            let done = match &mut work {
-                Work::Welcome(greeting) => this.greet(viewer, greeting),
-                Work::Read(_) | Work::DropBySnapshot(_) => {
-                    this.answer(viewer, principal, &mut work)
-                }
-                Work::Restore(id) => this.restore(viewer, principal, *id),
-                Work::CatchUp => this.catch_up(viewer),
             };
-            this.views().set_turn(None);
-            if done.is_some() {
-                // It may have ended before it came to its rows.
-                return this.views().stop_reading(viewer);
-            }
-            if this.views().is_reading(viewer) {
-                this.players.set_reading(principal, true);
-                this.long_reads.lines[0].push_back((viewer, work));
-            } else {
-                this.players.put_aside(principal, viewer, work);
+            let is_catch_up = matches!(task.work, Work::CatchUp);
+            // Catching up may use up the reserve each time, so what waited for it shares its right.
+            let had_reserve =
+                this.views().is_reading(viewer) || this.players.has_reserve(this.now, principal);
+            let may_be_long = this.players.may_be_long(this.now, principal);
+            if this.carry_on(turn(may_be_long), principal, task)
+                && is_catch_up
+                && let Some(overdue) = this.stop_being_behind(viewer)
+            {
+                let may_be_long = had_reserve && !this.players.is_reading(principal);
+                this.carry_on(turn(may_be_long), principal, overdue);
             }
         })
     }
 
+    /// Returns whether the task is done. Otherwise it waits in a line, or for its player's reserve.
+    fn carry_on(&mut self, turn: Turn, principal: Principal, mut task: Task) -> bool {
+        let viewer = turn.viewer;
+        while self.attempt(turn, principal, &mut task.work).is_none() {
+            let Loaded { world, views, .. } = self.loaded.as_mut().expect("members need a world");
+            if !views.is_reading(viewer) {
+                self.players.put_aside(principal, viewer, task);
+                return false;
+            }
+            if task.is_overdue() {
+                self.players.note_hurried(principal);
+            }
+            if !task.is_overdue() || !views.hurry_read(world, viewer, task.setbacks) {
+                self.players.set_reading(principal, true);
+                self.line_up(viewer, task, (false, usize::MAX));
+                return false;
+            }
+            task.setbacks = 0;
+        }
+        // It may have ended before it came to its rows.
+        self.views().stop_reading(viewer);
+        true
+    }
+
+    /// `None` if it was cut short.
+    fn attempt(&mut self, turn: Turn, principal: Principal, work: &mut Work) -> Option<()> {
+        let viewer = turn.viewer;
+        self.views().set_turn(Some(turn));
+        let done = match work {
+            Work::Welcome(greeting) => self.greet(viewer, greeting),
+            Work::Read(_) | Work::DropBySnapshot(_) => self.answer(viewer, principal, work),
+            Work::Restore(id) => self.restore(viewer, principal, *id),
+            Work::CatchUp => self.catch_up(viewer),
+        };
+        self.views().set_turn(None);
+        done
+    }
+
     /// Returns the work that it was for.
-    pub(super) fn stop_reading(&mut self, viewer: Viewer) -> Option<Work> {
-        let (_, work) =
+    pub(super) fn stop_reading(&mut self, viewer: Viewer) -> Option<Task> {
+        let (_, mut task) =
             self.long_reads.lines.iter_mut().find_map(|line| {
                 line.remove(line.iter().position(|(other, _)| *other == viewer)?)
             })?;
@@ -150,7 +209,8 @@ impl Committed {
             this.views().stop_reading(viewer);
             this.players.set_reading(principal, false);
         });
-        Some(work)
+        task.setbacks += 1;
+        Some(task)
     }
 
     fn on_account_of(

@@ -38,7 +38,7 @@ impl Connection {
     fn asked_bytes(&self) -> usize {
         match &self.phase {
             Phase::Live(session) => session.reads.held_bytes(),
-            Phase::Opening => self.hello_bytes,
+            Phase::Opening | Phase::Admitted => self.hello_bytes,
             Phase::Greeting | Phase::Ended => 0,
         }
     }

@@ -51,7 +51,9 @@ impl Shard {
                     self.greet(clock, id.0, hello, extension)?;
                     self.count_held(clock.now, held);
                 }
-                Phase::Opening => return Err(malformed("a message came before the Welcome")),
+                Phase::Opening | Phase::Admitted => {
+                    return Err(malformed("a message came before the Welcome"));
+                }
                 Phase::Live(_) => {
                     let (message, held) = decode(&mut reader)?;
                     self.obey(clock.now, id.0, message, before - reader.rest().len(), held)?;

@@ -171,6 +171,8 @@ struct Blocked {
 enum Phase {
     Greeting,
     Opening,
+    /// Its login has committed, and its rows are being read.
+    Admitted,
     Live(Session),
     #[default]
     Ended,
@@ -327,7 +329,7 @@ impl Shard {
         let connection = &mut self.connections[slot as usize];
         let clean = match std::mem::take(&mut connection.phase) {
             Phase::Ended => return false,
-            Phase::Greeting | Phase::Opening => false,
+            Phase::Greeting | Phase::Opening | Phase::Admitted => false,
             Phase::Live(mut session) => {
                 session.requests.abandon(&mut self.uplink);
                 session.said_goodbye

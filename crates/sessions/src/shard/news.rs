@@ -226,6 +226,10 @@ impl Shard {
         let frame = &mut self.frames[slot as usize];
         let piece_bytes = self.config.frame_bytes();
         match (news, &mut connection.phase) {
+            (News::Admitted, Phase::Opening) => {
+                (connection.phase, connection.written_at) = (Phase::Admitted, now);
+                return false;
+            }
             (
                 News::Welcome {
                     welcome,
@@ -234,8 +238,10 @@ impl Shard {
                     stamp,
                     window,
                 },
-                Phase::Opening,
+                Phase::Admitted,
             ) => {
+                // Its client had to be silent until now.
+                connection.heard_at = now;
                 connection.phase = Phase::Live(Session {
                     requests: Requests::new(welcome, *epoch, *stamp, window.clone()),
                     reads: Reads::default(),
@@ -247,8 +253,10 @@ impl Shard {
                     None => ServerMessage::Welcome(welcome.clone()),
                 });
             }
-            (News::Welcome { .. } | News::Left | News::Close(_), _)
-            | (_, Phase::Greeting | Phase::Opening | Phase::Ended) => return false,
+            (News::Admitted | News::Welcome { .. } | News::Left | News::Close(_), _)
+            | (_, Phase::Greeting | Phase::Opening | Phase::Admitted | Phase::Ended) => {
+                return false;
+            }
             (News::Schema(item), Phase::Live(_)) => {
                 let whole = self.shared.share(item);
                 return self.write_schema(slot as usize, item, &whole);

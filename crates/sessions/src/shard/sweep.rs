@@ -83,6 +83,19 @@ impl Shard {
                     "the primary does not answer".into(),
                 ));
             }
+            Phase::Admitted if *to_drain > 0 => {
+                *to_drain -= 1;
+                return Err(drained());
+            }
+            // A client that gave up would only join the line again, with its read wasted. A frame
+            // without items is all that every release takes before the Welcome.
+            Phase::Admitted => {
+                if !frame.scheduled && now.since(connection.written_at) >= QUIET_MAX {
+                    frame.items();
+                    self.pacer.schedule(now, slot as u32, frame);
+                }
+                return Ok(());
+            }
             Phase::Greeting | Phase::Opening | Phase::Ended => return Ok(()),
         };
         if silence > CLIENT_SILENCE_MAX {
@@ -95,7 +108,7 @@ impl Shard {
                 || now.since(began) >= DRAIN_PATIENCE)
         {
             *to_drain -= 1;
-            return Err(CloseReason::Unavailable("it is being drained".into()));
+            return Err(drained());
         }
         connection.idle_messages = 0;
         session
@@ -113,4 +126,8 @@ impl Shard {
         self.advance_session(slot as u32);
         Ok(())
     }
+}
+
+fn drained() -> CloseReason {
+    CloseReason::Unavailable("it is being drained".into())
 }

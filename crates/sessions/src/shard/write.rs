@@ -63,7 +63,9 @@ impl Shard {
     pub fn writable(&mut self, connection: ConnectionId) {
         let slot = connection.0;
         let connection = &mut self.connections[slot as usize];
-        if connection.blocked.take().is_some() && matches!(connection.phase, Phase::Live(_)) {
+        if connection.blocked.take().is_some()
+            && matches!(connection.phase, Phase::Admitted | Phase::Live(_))
+        {
             self.pacer.hurry(slot, &mut self.frames[slot as usize]);
             self.advance_session(slot);
         }
@@ -95,7 +97,7 @@ impl Shard {
         let frame = &mut self.frames[slot as usize];
         if connection.blocked.is_some()
             || connection.is_in_long_writes
-            || !matches!(connection.phase, Phase::Live(_))
+            || !matches!(connection.phase, Phase::Admitted | Phase::Live(_))
         {
             // Marked as scheduled, it stays out of the pacer's queue until it is writable.
             frame.scheduled = true;

@@ -4,6 +4,7 @@
 mod armoury;
 mod bad_input;
 mod crowds;
+mod endings;
 mod events;
 mod game;
 mod history;

@@ -194,13 +194,22 @@ impl Audience {
         let Err(error) = bound else {
             return false;
         };
+        self.refuse_read(viewer, error);
+        true
+    }
+
+    /// Makes a read ready, with this as its result.
+    pub fn refuse_read(&mut self, viewer: Viewer, error: QueryError) {
         let refused = LongRead {
             is_void: true,
             refusal: Some(error),
             ..LongRead::new(viewer, Rows::Try)
         };
         self.reads.insert(viewer, refused);
-        true
+    }
+
+    pub fn has_lost_read(&self, viewer: Viewer) -> bool {
+        (self.reads.get(&viewer)).is_some_and(|read| read.is_void && read.refusal.is_none())
     }
 
     fn read_on(&mut self, snapshot: Snapshot, read: &mut LongRead, work: usize) -> bool {

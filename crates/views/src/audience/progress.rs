@@ -279,8 +279,11 @@ impl Progress {
                 }
             }
             // Commits meanwhile leave it a little off, which a limit can bear.
-            (Some(_), None) => _ = topics[topic].row_count.get_or_insert(reading.count),
-            (None, _) => {}
+            (Some(_), None) if answer.is_none() => {
+                topics[topic].row_count.get_or_insert(reading.count);
+            }
+            // The count is for the limit on subscriptions, which would evict an answer's shadow.
+            _ => {}
         }
         rows.len()
     }

@@ -2,6 +2,7 @@
 
 mod edits;
 mod events;
+mod lost_reads;
 mod suspension;
 mod turns;
 

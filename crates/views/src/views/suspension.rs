@@ -17,8 +17,8 @@ use worldkeep_state::World;
 /// that passed. They were accepted a change at a time, so together they may need more than one.
 const ROUNDS: usize = 2;
 
-/// Enough to halve the most queries that a client may have until none is left.
-const SPARE_PAUSES: usize = 12;
+/// Enough for a read to be lost until it is [hurried](Views::hurry_read).
+const PAUSES_MAX: usize = 8;
 
 /// The search for the queries that can be served, once they have failed together.
 #[derive(Default)]
@@ -28,7 +28,7 @@ pub(super) struct Trial {
     /// How many have been tried alone, and the work that it took.
     tried: usize,
     work: usize,
-    /// How many times it has been cut short.
+    /// How many times it has been cut short since it last tried a query or left one out.
     pauses: usize,
 }
 
@@ -36,7 +36,11 @@ impl Trial {
     /// Whether it goes on whatever its player's account says, since it would otherwise have to begin
     /// again. One whose reads are always interrupted must not do so for ever.
     pub fn may_go_on(&self) -> bool {
-        self.pauses <= 2 * (self.tried + SPARE_PAUSES)
+        self.pauses <= PAUSES_MAX
+    }
+
+    fn steps(&self) -> usize {
+        self.tried + self.left_out.len()
     }
 }
 
@@ -55,6 +59,9 @@ impl Views {
         deltas: &mut Deltas,
     ) -> WhatFits {
         let all = Wanted::new(viewer, principal, queries, Rows::SendAll);
+        // The read that shows them not to fit may itself have overdrawn their player.
+        let follows_read =
+            self.unfinished.contains_key(&viewer) && !self.trials.contains_key(&viewer);
         let mut trial = match self.trials.remove(&viewer) {
             Some(trial) => trial,
             None => match self.change(world, all, deltas) {
@@ -68,9 +75,14 @@ impl Views {
                 Err(_) => Trial::default(),
             },
         };
+        let steps = trial.steps();
         let Some(snapshot) = self.go_on_with(&mut trial, world, all, deltas) else {
-            if !self.must_be_brief() {
-                trial.pauses += 1;
+            if follows_read || !self.must_be_brief() {
+                trial.pauses = if trial.steps() > steps {
+                    0
+                } else {
+                    trial.pauses + 1
+                };
                 self.trials.insert(viewer, trial);
             }
             return None;

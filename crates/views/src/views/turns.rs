@@ -31,7 +31,7 @@ pub struct Turn {
 
 /// What is kept of a request between its slices.
 pub(super) struct Unfinished {
-    budget: Budget,
+    pub budget: Budget,
     /// What binding it was charged.
     charged: usize,
 }
@@ -102,7 +102,7 @@ impl Views {
         let Some(Unfinished { budget, .. }) = self.unfinished.get(&viewer) else {
             return true;
         };
-        let work = self.limits.brief_work.div_ceil(SLICES_PER_BRIEF_WORK);
+        let work = self.slice_work();
         let (hidden_before, spent_before) = (budget.hidden_work(), budget.spent());
         let is_ready = (self.audience).read_slice(self.past.latest(world, budget), viewer, work);
         // What it is charged comes at its end, so a slice that was long counts here in full.
@@ -117,6 +117,10 @@ impl Views {
             }
         }
         is_ready
+    }
+
+    pub(super) fn slice_work(&self) -> usize {
+        self.limits.brief_work.div_ceil(SLICES_PER_BRIEF_WORK)
     }
 
     /// Whether a read has passed so many hidden rows that it must not keep the others waiting.

@@ -1,0 +1,270 @@
+//! Every read and login ends while the load that delays it lasts.
+
+use crate::game::Fill;
+use crate::rig::{Peer, Rig, hello};
+use std::time::Duration;
+use worldkeep_protocol::*;
+use worldkeep_schema::Codec;
+use worldkeep_sessions::{Config, ViewsConfig};
+
+const ADMIN: u32 = 0;
+const NOTES: u32 = 20_000;
+/// Moves over every note when the first one changes.
+const FOLLOWER: &str = "SELECT n.* FROM note n JOIN note me ON n.text < me.text WHERE me.id = 0";
+const SCAN: &str = "SELECT * FROM note WHERE text = X'07'";
+
+#[derive(Clone, Copy, Debug)]
+enum Load {
+    Inserts,
+    /// Of the note that [`FOLLOWER`] follows.
+    Moves,
+}
+
+/// A world under a load that never stops.
+struct Busy {
+    rig: Rig,
+    author: Peer,
+    load: Load,
+    requests: u32,
+}
+
+fn rig_with(notes: u32, views: ViewsConfig) -> Rig {
+    let mut rig = Rig::with_views(Config::default(), views);
+    let author = rig.join(hello(ADMIN, &[]));
+    let call = rig.world().schema().call_named("fill").unwrap().id;
+    for first in (0..notes).step_by(1000) {
+        let arguments = Fill { first, count: 1000 }.to_bytes();
+        rig.request(author, Action::Call { call, arguments });
+        rig.run_ms(1);
+    }
+    assert_eq!(rig.rows("note"), notes as usize);
+    rig
+}
+
+fn join(rig: &mut Rig, player: u32, queries: &[&str]) -> Peer {
+    let peer = rig.connect();
+    let hello = ClientMessage::ExtendedHello(hello(player, queries), HelloExtension::default());
+    rig.send(peer, &hello);
+    peer
+}
+
+fn count(rig: &Rig, peer: Peer, is_wanted: impl Fn(&ServerMessage) -> bool) -> usize {
+    let heard = rig.heard(peer);
+    assert_eq!(heard.close_reason(), None);
+    heard.messages.iter().filter(|it| is_wanted(it)).count()
+}
+
+fn is_in(rig: &Rig, peer: Peer) -> bool {
+    count(rig, peer, |it| *it == ServerMessage::BlockEnd) > 0
+}
+
+impl Busy {
+    fn new(load: Load, views: ViewsConfig) -> Busy {
+        let mut rig = rig_with(NOTES, views);
+        let author = rig.join(hello(ADMIN, &[]));
+        let requests = 0;
+        Busy {
+            rig,
+            author,
+            load,
+            requests,
+        }
+    }
+
+    /// Takes a millisecond.
+    fn step(&mut self) {
+        let (rig, is_odd) = (&mut self.rig, self.requests % 2 == 1);
+        let action = match self.load {
+            Load::Inserts => rig.writing(NOTES + self.requests, vec![0]),
+            Load::Moves => rig.writing(0, vec![u8::from(!is_odd)]),
+        };
+        rig.request(self.author, action);
+        rig.run_ms(1);
+        self.requests += 1;
+        if self.requests.is_multiple_of(100) {
+            let through = rig.heard(self.author).outcomes.len() as u64;
+            rig.send(self.author, &ClientMessage::Acknowledge(through));
+        }
+    }
+
+    fn until<T>(&mut self, what: &str, ended: impl Fn(&Rig) -> Option<T>) -> T {
+        for _ in 0..120 {
+            (0..250).for_each(|_| self.step());
+            if let Some(result) = ended(&self.rig) {
+                return result;
+            }
+        }
+        panic!("{what} does not end under {:?}", self.load);
+    }
+
+    /// The number of rows, or the reason for the refusal.
+    fn ask(&mut self, peer: Peer, text: &str) -> Result<u64, String> {
+        let (ticket, query) = (self.requests, Query::new(text));
+        self.rig.send(peer, &ClientMessage::Query { ticket, query });
+        self.until(text, |rig| {
+            let mut parts = Parts::default();
+            let whole = |message| match message {
+                ServerMessage::Part { bytes, is_last } => parts.add(&bytes, is_last).unwrap(),
+                other => Some(other),
+            };
+            let mut messages = rig.heard(peer).messages.into_iter().filter_map(whole);
+            messages.find_map(|message| match message {
+                ServerMessage::Rows { ticket: of, rows } if of == ticket => {
+                    Some(rows.map(|rows| rows.count).map_err(|error| error.reason))
+                }
+                _ => None,
+            })
+        })
+    }
+
+    fn log_in(&mut self, player: u32, queries: &[&str]) -> Peer {
+        let peer = join(&mut self.rig, player, queries);
+        self.until("a login", |rig| is_in(rig, peer).then_some(peer))
+    }
+}
+
+/// A read takes many turns, and no view can be moved over all the notes.
+fn tight() -> ViewsConfig {
+    ViewsConfig {
+        brief_work: 2000,
+        commit_work_max: 1000,
+        ..ViewsConfig::default()
+    }
+}
+
+#[test]
+fn every_kind_of_read_is_answered_under_every_kind_of_load() {
+    for load in [Load::Inserts, Load::Moves] {
+        for text in [
+            SCAN,
+            FOLLOWER,
+            &format!("{FOLLOWER} ORDER BY n.text LIMIT 5"),
+        ] {
+            for player in [ADMIN, 1] {
+                let mut busy = Busy::new(load, tight());
+                let peer = busy.log_in(player, &[]);
+                let answer = busy.ask(peer, text);
+                assert!(answer.is_ok(), "{load:?}, {player}, {text}: {answer:?}");
+
+                let set = vec![(QueryId(0), text.into())];
+                let drop = Vec::new();
+                (busy.rig).send(peer, &ClientMessage::Change(QueryChange { drop, set }));
+                let is_added =
+                    |it: &ServerMessage| matches!(it, ServerMessage::BlockStart(it) if !it.reset);
+                busy.until(text, |rig| (count(rig, peer, is_added) > 0).then_some(()));
+                busy.rig.hang_up(peer);
+
+                busy.log_in(2 * player, &[text]);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_client_that_every_commit_leaves_behind_gets_its_answers() {
+    // Catching up takes all of its share, in slices or at once.
+    for brief_work in [2000, 100_000] {
+        let views = ViewsConfig {
+            brief_work,
+            commit_work_max: 100,
+            ..ViewsConfig::default()
+        };
+        let mut busy = Busy::new(Load::Moves, views);
+        let peer = busy.log_in(1, &[FOLLOWER]);
+        (0..250).for_each(|_| busy.step());
+        assert_eq!(busy.ask(peer, "SELECT * FROM note WHERE id = 5"), Ok(1));
+        assert_eq!(busy.ask(peer, SCAN), Ok(0));
+        let twice = format!("{SCAN} OR text > X'08' OR id > 99999");
+        assert_eq!(busy.ask(peer, &twice), Ok(0));
+        let is_suspension = |it: &ServerMessage| matches!(it, ServerMessage::QueriesSuspended(_));
+        assert_eq!(count(&busy.rig, peer, is_suspension), 0);
+    }
+}
+
+#[test]
+fn an_administrators_read_that_is_too_long_to_hurry_is_refused() {
+    let views = ViewsConfig {
+        request_work_max: 10_000,
+        ..tight()
+    };
+    let mut busy = Busy::new(Load::Moves, views);
+    let peer = busy.log_in(ADMIN, &[]);
+    let text = FOLLOWER.replace('<', ">");
+    let refusal = busy.ask(peer, &text).unwrap_err();
+    assert!(refusal.contains("change faster"), "{refusal}");
+}
+
+#[test]
+fn an_answer_may_have_more_rows_under_a_key_than_a_subscription() {
+    let views = ViewsConfig {
+        rows_max: 1000,
+        request_work_max: 10_000,
+        ..tight()
+    };
+    let mut busy = Busy::new(Load::Inserts, views);
+    let peer = busy.log_in(ADMIN, &[]);
+    for range in ["id < 10000 OR id > 10000", "id > 10000 OR text = X'00'"] {
+        let count = busy.ask(peer, &format!("SELECT id FROM note WHERE {range}"));
+        assert!(count.unwrap() >= u64::from(NOTES) - 1);
+    }
+}
+
+#[test]
+fn queries_that_overdraw_their_player_by_not_fitting_together_are_tried_apart() {
+    let views = ViewsConfig {
+        ordered_rows_max: 0,
+        ..ViewsConfig::default()
+    };
+    let mut rig = rig_with(220_000, views);
+    let top = "SELECT * FROM note ORDER BY text DESC LIMIT 10";
+    let peer = join(&mut rig, 1, &[SCAN, top]);
+    rig.run_ms(1000);
+    assert!(is_in(&rig, peer));
+}
+
+#[test]
+fn a_login_that_waits_in_line_hears_from_its_node_and_keeps_its_place() {
+    let views = ViewsConfig {
+        brief_work: 40,
+        ..ViewsConfig::default()
+    };
+    let mut rig = rig_with(NOTES, views);
+    let began = rig.clock.now;
+    let peers = Vec::from_iter((1..=160).map(|player| join(&mut rig, player, &[SCAN])));
+    let last = peers[peers.len() - 1];
+    while !is_in(&rig, last) {
+        rig.run_ms(1000);
+        for &peer in &peers {
+            if is_in(&rig, peer) {
+                rig.send(peer, &ClientMessage::Acknowledge(0));
+            }
+        }
+    }
+    assert!(rig.clock.now.since(began) > CLIENT_SILENCE_MAX + Duration::from_secs(1));
+    let times = Vec::from_iter(
+        [began]
+            .into_iter()
+            .chain(rig.wire(last).frames.iter().map(|it| it.0)),
+    );
+    assert!((times.windows(2)).all(|pair| pair[1].since(pair[0]) <= HEARTBEAT_PERIOD));
+    assert_eq!(rig.heard(last).welcome().next_sequence, 1);
+    assert!(peers.iter().all(|&peer| is_in(&rig, peer)));
+}
+
+#[test]
+fn a_drain_sends_away_the_logins_that_wait() {
+    let views = ViewsConfig {
+        brief_work: 4,
+        ..ViewsConfig::default()
+    };
+    let mut rig = rig_with(NOTES, views);
+    let peer = join(&mut rig, 1, &[SCAN]);
+    rig.run_ms(100);
+    rig.shard.set_draining(true);
+    rig.run_ms(200);
+    let heard = rig.heard(peer).messages;
+    assert!(matches!(
+        heard[..],
+        [ServerMessage::Close(CloseReason::Unavailable(_))]
+    ));
+}

@@ -1,0 +1,47 @@
+//! Brings to an end a read that commits keep making begin again.
+//!
+//! Its slices are done one after the other, with no commit between them. They are the same slices
+//! as ever, so hidden rows, which may have caused that, change neither its result nor its charge.
+
+use super::Views;
+use crate::Viewer;
+use worldkeep_query::too_large;
+use worldkeep_state::World;
+
+/// An administrator's read may be too long to be hurried through. No row is hidden from it, so it
+/// can be refused for the time that it takes.
+const ADMIN_LOSSES_MAX: u32 = 8;
+
+impl Views {
+    /// Whether a read that is ready has no result, so that its request will begin again.
+    pub fn has_lost_read(&self, viewer: Viewer) -> bool {
+        self.audience.has_lost_read(viewer)
+    }
+
+    /// Call it when a read has just begun, with how many its request has lost in a row. Returns
+    /// what [`Views::read_slice`] does.
+    pub fn hurry_read(&mut self, world: &World, viewer: Viewer, lost: u32) -> bool {
+        let Some(unfinished) = self.unfinished.get(&viewer) else {
+            return false;
+        };
+        let (budget, slice) = (&unfinished.budget, self.slice_work());
+        let (is_admin, most) = (budget.hidden.is_none(), self.limits.request_work_max);
+        // A player's own limit bounds the rest.
+        let unbounded = || match is_admin {
+            true => budget.spent(),
+            false => budget.hidden_work(),
+        };
+        let (until, mut is_ready) = (unbounded().saturating_add(most), false);
+        while !is_ready && unbounded() <= until {
+            let before = budget.spent();
+            is_ready = (self.audience).read_slice(self.past.latest(world, budget), viewer, slice);
+            self.uncharged += slice.max(budget.spent().saturating_sub(before));
+        }
+        if !is_ready && is_admin && lost >= ADMIN_LOSSES_MAX {
+            let reason = "the query's rows change faster than they can be read; narrow the query";
+            self.audience.refuse_read(viewer, too_large(reason));
+            return true;
+        }
+        is_ready
+    }
+}

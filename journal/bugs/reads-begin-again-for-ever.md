@@ -1,0 +1,34 @@
+# Commits could keep any long read from ending
+
+Found by the model that mended [the busy summary](busy-summary-never-ends.md), which looked for the same mistake elsewhere and wrote a general test.
+
+**How it showed.** In that test a load goes on for ever, and three things never ended.
+
+1. A query, a subscription or a login whose view moved over many rows in every commit. Each move made its read begin again, and nothing counted that.
+2. A read of a client that every commit left behind, even of one row. It waited for the catch-up, then for its turn, and by then the client was behind again.
+3. A brief catch-up was done at once whatever its player's account said, so the debt could grow faster than the share paid it. This is from reading the
+   code after the test of 2 had failed, and both were mended together.
+
+**The fix.** A request counts its setbacks: reads that came to nothing, and times that its client was behind. After two it is overdue. It then runs straight
+after its client's catch-up, and its read is *hurried*: the slices follow each other with no commit between them. A player's limit bounds that, and all of
+it comes out of the reserve. An administrator's read may be ten times as long, so it is hurried only as far as a player's, and refused after eight setbacks.
+A catch-up waits for the share like any other work.
+
+**Options that were not built.**
+
+- Refusing at the third setback. [Hidden rows](../hidden-work-costs-time.md) decide how long a read lasts, and so how many it meets. It would also
+  refuse queries that take a few milliseconds.
+- Doing the last try by the path of brief reads, which is quicker. That path charges a little less than slices do, so near the limit hidden rows would choose
+  between an answer and a refusal.
+
+**What is left.** Two cases, both of a player's read that passes over 400,000 rows which may be hidden, and that commits disturb on every try.
+If they change what it must search for 12 times, it is refused, as before. If they void it in another way, it goes on trying at its player's pace.
+Such a read can end in three ways: by holding the thread for as long as the hidden rows take, by a refusal that those rows decide, or by reading at a fixed
+offset while commits go on. The first lets a player stop a node, and the history reaches back too little for the third. Removing the refusal would turn it into
+a wait without end, which tells the same. So it stays, and no other was added.
+
+**Cost.** A hurried read holds the thread for up to about 100 ms, by the count of its rows, where the longest hold was 20 ms. The reserve then takes 50 s
+to fill. A player who is over its share and is left behind now waits for it.
+
+**Tests.** `every_kind_of_read_is_answered_under_every_kind_of_load`, `a_client_that_every_commit_leaves_behind_gets_its_answers` and
+`an_administrators_read_that_is_too_long_to_hurry_is_refused`, in the sessions' `endings.rs`. The second passed at first, because its catch-ups were too cheap to use up the share.
