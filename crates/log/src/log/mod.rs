@@ -167,12 +167,14 @@ impl<D: Disk> Log<D> {
                 other => panic!("the log lane was given {other:?}"),
             }
         }
-        // No sync need come in an idle world, so the new segment must not wait for one.
-        if self.owes_segment_ended {
-            self.roll_if_due()?;
-        }
         let is_awaited = !self.waiting_syncs.is_empty() || self.owes_segment_ended;
         if is_awaited || self.group.len() > GROUP_BYTES_KEPT || self.stalled {
+            self.flush(output)?;
+        }
+        // Nothing more need come in an idle world, so the new segment must not wait for a job. It
+        // can only begin once the old one's last group is written.
+        if self.owes_segment_ended {
+            self.roll_if_due()?;
             self.flush(output)?;
         }
         self.report_segment_ended(output);

@@ -2,7 +2,7 @@
 
 use worldkeep_log::{Disk, Done, Job, MemoryDisk, Output, Position, Storage};
 
-use crate::harness::{SMALL, append, checkpoint_jobs, disk_with_entries, run};
+use crate::harness::{SMALL, append, checkpoint_jobs, disk_with_entries, entry, run};
 
 const END: Position = Position { term: 1, index: 31 };
 
@@ -95,4 +95,16 @@ fn a_chunk_waits_for_no_scrub_and_steps_that_pile_up_count_once() {
     assert!(matches!(output.done[..], [Done::Chunk { .. }]));
     let done = run(&mut storage, output.jobs).unwrap();
     assert!(matches!(done[..], [Done::Scrubbed { bytes: 200.., .. }]));
+}
+
+#[test]
+fn a_segment_ends_with_no_later_job_if_an_append_shares_its_group() {
+    // Some of these have their next segment prepared already.
+    for count in 1..20 {
+        let (_disk, mut storage) = disk_with_entries(count);
+        let index = count + 1;
+        let jobs = vec![Job::Append(vec![entry(1, index)]), Job::EndSegment];
+        let done = run(&mut storage, jobs).unwrap();
+        assert_eq!(done, [Done::SegmentEnded { index }]);
+    }
 }
