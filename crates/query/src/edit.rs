@@ -172,6 +172,15 @@ impl<'c> EditStatement<'c> {
     }
 
     pub fn edit(&self, found: Option<&Rows>) -> Result<Edit> {
+        self.edit_with(found, &|problem| problem)
+    }
+
+    /// The same, with an error that may be kept, since it has no value that came from a row.
+    pub fn edit_without_quoting(&self, found: Option<&Rows>) -> Result<Edit> {
+        self.edit_with(found, &|_| "a row's new value would not fit".into())
+    }
+
+    fn edit_with(&self, found: Option<&Rows>, reword: &dyn Fn(String) -> String) -> Result<Edit> {
         let mut edit = Edit::of(TableShape::whole(self.table.definition()));
         let (layout, mut old_rows) = (self.table.layout(), Vec::new());
         if let Some(found) = found {
@@ -205,13 +214,13 @@ impl<'c> EditStatement<'c> {
         match &self.kind {
             Kind::Insert(rows) => {
                 for values in rows {
-                    let row = self.row(None, values)?;
+                    let row = self.row(None, values, reword)?;
                     push(&mut edit, RowEdit::Insert(row))?;
                 }
             }
             Kind::Update(changes) => {
                 for old in old_rows {
-                    let (old, new) = (old.to_vec(), self.row(Some(old), changes)?);
+                    let (old, new) = (old.to_vec(), self.row(Some(old), changes, reword)?);
                     push(&mut edit, RowEdit::Update { old, new })?;
                 }
             }
@@ -225,7 +234,12 @@ impl<'c> EditStatement<'c> {
         Ok(edit)
     }
 
-    fn row(&self, old: Option<&[u8]>, assignments: &[Assignment]) -> Result<Vec<u8>> {
+    fn row(
+        &self,
+        old: Option<&[u8]>,
+        assignments: &[Assignment],
+        reword: &dyn Fn(String) -> String,
+    ) -> Result<Vec<u8>> {
         let mut row = Vec::new();
         for (position, column) in self.table.definition().columns.iter().enumerate() {
             let (name, ty) = (&column.name, &column.ty);
@@ -233,7 +247,7 @@ impl<'c> EditStatement<'c> {
                 (Some(it), _) => {
                     let column = |column| self.table.value(old.unwrap_or_default(), column);
                     it.write(ty, &column, &mut row).map_err(|problem| {
-                        invalid(format!("`{name}` is of type {ty}, and {problem}"))
+                        invalid(format!("`{name}` is of type {ty}, and {}", reword(problem)))
                     })?
                 }
                 (None, Some(old)) => {

@@ -21,6 +21,7 @@ mod load;
 mod memory;
 mod modules;
 mod publish;
+mod purge;
 mod reserve;
 mod runs;
 mod sessions;
@@ -35,6 +36,7 @@ mod window;
 
 pub use config::WriterConfig;
 pub use publish::with_wait_on_node;
+pub use purge::PURGE_MARK;
 pub use stats::{CallCost, Stats};
 pub use timer_errors::TimerErrors;
 

@@ -140,6 +140,8 @@ impl Writer {
             Failure::Rejected => run.timer.next_tick(run.started),
             Failure::Failed(_) | Failure::Host(_) => run.timer.tick_after(now + FAILURE_PAUSE),
         };
+        // A failure is kept for good, and the last step may have deleted its rows.
+        self.leave_erased_row(&mut run);
         let (id, dropped) = self.record_timers(call, |change| change.fail_run(run, next));
         let mut text = format!("the failure is kept in $failures with the id {id}");
         if let Some(dropped) = dropped {

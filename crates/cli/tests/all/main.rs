@@ -24,6 +24,7 @@ mod outcomes;
 mod output;
 mod previous_module;
 mod proxies;
+mod purge;
 mod reads;
 mod request_ids;
 mod rollbacks;

@@ -131,6 +131,31 @@ fn the_older_checkpoint_is_still_offered_after_a_power_cut() {
 }
 
 #[test]
+fn a_purge_deletes_the_older_checkpoint_that_a_restart_has_kept() {
+    let mut cluster = Cluster::new(1, tiny(), 0);
+    cluster.run_loaded(ms(3_000));
+    cluster.settle();
+    for voter in cluster.roles() {
+        cluster.cut_power(voter);
+        cluster.start(voter);
+        cluster.settle();
+        let disk = cluster.machine(voter).disk.clone();
+        let checkpoints = || {
+            let names = disk.list().unwrap().into_iter();
+            Vec::from_iter(names.filter(|name| name.starts_with("checkpoint-")))
+        };
+        let before = checkpoints();
+        assert!(before.len() >= 2, "{before:?}");
+        cluster.command(voter, Command::Purge).unwrap();
+        let after = checkpoints();
+        assert!(after.len() == 1 && after[0] > before[0], "{after:?}");
+    }
+    let newest = newest_checkpoints(&cluster);
+    let start = start_reader(&mut cluster);
+    assert!(newest.iter().any(|&index| start >= index));
+}
+
+#[test]
 fn a_reader_of_the_past_takes_the_log_that_only_a_far_or_lagging_voter_has() {
     for (round_trip, is_cut_off) in [(220, false), (600, false), (1, true)] {
         let mut cluster = Cluster::new(1, Tuning::default(), 0);

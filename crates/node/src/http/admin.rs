@@ -102,8 +102,13 @@ async fn send_publish(
     let id = session.next_request();
     let outcome = session.request(action, Api::PUBLISH_PATIENCE).await;
     let outcome = outcome.map_err(|error| unknown_until_cancelled(id, &error))?;
-    // A long plan would leave the stream no room for the outcomes of later calls.
-    if outcome.to_bytes().len() <= RESULT_BYTES_MAX {
+    let is_reusable = match outcome {
+        // It may name a row, which the operator is then likely to erase.
+        Outcome::Refused(Refusal::BadModule(_)) => session.acknowledge_all().await.is_ok(),
+        // A long plan would leave the stream no room for the outcomes of later calls.
+        _ => outcome.to_bytes().len() <= RESULT_BYTES_MAX,
+    };
+    if is_reusable {
         gateway.pool.put(&caller, None, session);
     }
     match outcome {

@@ -198,6 +198,16 @@ impl Session {
         Ok(())
     }
 
+    /// Takes the outcomes so far out of the world, up to any that is an SDK's.
+    pub async fn acknowledge_all(&mut self) -> Result<(), HttpError> {
+        while self.kept.pop_front_if(|kept| !kept.is_an_sdks).is_some() {
+            self.acknowledged += 1;
+        }
+        // Only a request tells when its acknowledgement has been committed.
+        let cancel = Action::Refuse(Refusal::Cancelled);
+        self.request(cancel, PATIENCE).await.map(drop)
+    }
+
     /// A cancellation may be of an SDK's saved call, so it lets go of no more than it must.
     fn make_room_for(&mut self, action: &Action) {
         let (count_max, bytes_max) = match action {

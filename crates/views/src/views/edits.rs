@@ -30,7 +30,9 @@ impl Views {
             }
         };
         let statement = contain_panic(|| EditStatement::parse(catalog, statement))?;
-        contain_panic(|| statement.edit(statement.rows_query().map(read).transpose()?.as_ref()))
+        contain_panic(|| {
+            statement.edit_without_quoting(statement.rows_query().map(read).transpose()?.as_ref())
+        })
     }
 
     /// The changes of a commit, under today's schema. `None` once the history has let go of them.

@@ -388,3 +388,14 @@ fn an_edit_finds_its_rows_by_the_indexes_that_rules_need() {
     let statement = Query::new("DELETE FROM ban WHERE hero IN (:heroes)").bind("heroes", heroes);
     Views::edit_of(&stage.world, principal(ADMIN), &statement).unwrap();
 }
+
+/// The writer keeps the error as an outcome, which may outlast the row.
+#[test]
+fn an_edit_that_the_writer_rejects_quotes_no_row() {
+    let mut stage = Stage::new(schema([numbers("purse", "id gold")]));
+    stage.fill("purse", 1, |n| row![n, 987_654_321u32]);
+    let statement = Query::new("UPDATE purse SET gold = gold * 10 WHERE TRUE");
+    let error = Views::edit_of(&stage.world, principal(ADMIN), &statement).unwrap_err();
+    let text = error.to_string();
+    assert!(text.contains("`gold`") && !text.contains("987"), "{text}");
+}

@@ -7,6 +7,7 @@ mod memory;
 mod migrations;
 mod outages;
 mod publishing;
+mod purge;
 mod requests;
 mod rig;
 mod runs;

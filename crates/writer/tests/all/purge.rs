@@ -1,0 +1,42 @@
+//! Which outcomes a purge takes from their streams.
+
+use crate::rig::{Client, Rig};
+use worldkeep_protocol::{Action, Publish};
+use worldkeep_schema::{Outcome, Refusal};
+use worldkeep_state::Input;
+use worldkeep_writer::PURGE_MARK;
+
+fn purge(rig: &mut Rig, client: &mut Client) {
+    let (_, mut input) = client.request(Action::Refuse(Refusal::Cancelled));
+    if let Input::Request { mark, .. } = &mut input {
+        *mark = PURGE_MARK;
+    }
+    rig.send_and_settle(&input);
+}
+
+fn fail_to_publish(rig: &mut Rig, admin: &mut Client) {
+    let publish = Publish {
+        module: b"no module".to_vec(),
+        allow_data_loss: false,
+        dry_run: false,
+    };
+    let outcome = rig.ask(admin, Action::Publish(publish));
+    assert!(matches!(outcome, Outcome::Refused(Refusal::BadModule(_))));
+}
+
+#[test]
+fn an_administrators_purge_drops_a_failed_publish_but_no_outcome_of_an_sdks_call() {
+    let (mut rig, mut admin) = Rig::new();
+    let mut player = rig.open(1, false);
+    let stream = admin.stream;
+    let acknowledged = |rig: &Rig| rig.committed.stream(stream).unwrap().acknowledged();
+    fail_to_publish(&mut rig, &mut admin);
+    let first = admin.next_sequence - 1;
+    rig.ask(&mut admin, rig.say("kept"));
+    fail_to_publish(&mut rig, &mut admin);
+
+    purge(&mut rig, &mut player);
+    assert_eq!(acknowledged(&rig), 0);
+    purge(&mut rig, &mut admin);
+    assert_eq!(acknowledged(&rig), first);
+}
