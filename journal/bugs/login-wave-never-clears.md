@@ -13,6 +13,8 @@ and nor could such a query over HTTP.
 The SDKs of both releases take such a frame before the Welcome, where `Progress` would be an error. A drain sends those who wait elsewhere. A query over HTTP waits until it
 ends, its session does, or its caller leaves.
 
+With that, on a node that read 28 a second, all 1,695 were in after 60 s, with no disconnection and 1,798 streams.
+
 Two other ways were thought through, and not built. Serving the newest first wastes no read, but the others still come back every few seconds, each with a
 commit and a stream, and a login of over 10 s still never ends. Refusing logins when the line is long breaks the promise that they wait.
 
