@@ -201,11 +201,19 @@ impl Fleet {
         let run = format!("{:016x}", u64::from_le_bytes(random_bytes()));
         // The later run wins, since the earlier may be dead, or have begun before the files changed.
         for claimed in running.ask_all(|node| claim(node, &run, true)) {
-            claimed.map_err(FleetError::of_change)?;
+            match claimed {
+                // The earlier run is restarting it, and it comes back unclaimed.
+                Ok(_)
+                | Err(ApiError::NoAnswer {
+                    was_sent: false, ..
+                }) => {}
+                Err(error) => return Err(FleetError::of_change(error)),
+            }
         }
+        let mut last = None;
         loop {
             // Nodes crash and roles move while this runs, so each turn goes by a fresh look at all.
-            let (statuses, claims) = running.wait_for_turn(&run, progress)?;
+            let (statuses, claims) = running.wait_for_turn(&run, last, progress)?;
             if statuses.iter().any(|status| status.world != world) {
                 let reason = "another world has taken the place of this one";
                 return Err(FleetError::Interrupted(reason.to_owned()));
@@ -245,6 +253,7 @@ impl Fleet {
                 restarted?;
             }
             running.nodes[next] = self.nodes[next].clone();
+            last = Some(next);
         }
     }
 
@@ -253,12 +262,15 @@ impl Fleet {
     fn wait_for_turn(
         &self,
         run: &str,
+        last_restarted: Option<usize>,
         progress: Progress<'_>,
     ) -> Result<(Vec<Status>, Vec<Option<Boot>>), FleetError> {
         keep_trying(progress, || {
-            let claims = self.ask_all(|node| claim(node, run, false));
-            let claims = claims.into_iter().map(|claim| {
-                claim.map_err(|error| match error {
+            // A run that has lost the others must not take that one, or it would stop its successor.
+            let is_last =
+                |node: &Api| last_restarted.is_some_and(|it| std::ptr::eq(node, &self.nodes[it]));
+            let claim_node = |node: &Api| {
+                claim(node, run, false).map_err(|error| match error {
                     ApiError::Refused {
                         status: 409,
                         message,
@@ -266,8 +278,18 @@ impl Fleet {
                     } => Setback::Displaced(message),
                     error => Setback::from(error),
                 })
+            };
+            let claims = self.ask_all(|node| {
+                if is_last(node) {
+                    Ok(None)
+                } else {
+                    claim_node(node)
+                }
             });
-            let claims = claims.collect::<Result<Vec<_>, _>>()?;
+            let mut claims = claims.into_iter().collect::<Result<Vec<_>, _>>()?;
+            if let Some(last) = last_restarted {
+                claims[last] = claim_node(&self.nodes[last])?;
+            }
             let looks = self.nodes.iter().zip(self.statuses());
             let judged = looks.map(|(node, status)| judge(node, status, unsteady));
             let statuses = judged.collect::<Result<Vec<_>, _>>()?;

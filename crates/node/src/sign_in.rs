@@ -17,6 +17,7 @@ pub(crate) struct Doorkeeper {
     verifier: Verifier,
     guests: Option<Signer>,
     probes: Signer,
+    probe_subject: [u8; 8],
 }
 
 impl Doorkeeper {
@@ -26,6 +27,7 @@ impl Doorkeeper {
         Self {
             guests: (config.guests).then(|| Signer::for_guests(keys).with_clock(clock)),
             probes: Signer::for_probes(keys).with_clock(clock),
+            probe_subject: random_bytes(),
             verifier,
         }
     }
@@ -43,8 +45,9 @@ impl Doorkeeper {
         self.verifier.holder(token).map_err(close_reason)
     }
 
+    /// Of one identity for as long as the node runs.
     pub fn probe_token(&self) -> String {
-        self.own_token(&random_bytes::<8>())
+        self.own_token(&self.probe_subject)
     }
 
     /// Always of the same identity for one holder, so that its streams can be used again.

@@ -1,5 +1,9 @@
 //! What a read over HTTP accepts, and how far behind it may be.
 
+use std::io::Write;
+use std::net::TcpStream;
+use std::time::{Duration, Instant};
+
 use serde_json::json;
 
 use crate::world::{World, eventually, fails, options, refusal};
@@ -90,4 +94,59 @@ fn a_number_is_not_rounded_into_the_range_of_an_integer() {
     world.run(&["query", text, r#"{"least": -9223372036854775808}"#]);
     let below = ["query", text, r#"{"least": -9223372036854775809}"#];
     fails(&mut world.command(&below), "out of range");
+}
+
+#[test]
+fn a_players_read_on_a_paused_node_shows_what_was_confirmed_meanwhile() {
+    let mut world = World::start(options().edges(1));
+    let (voter, edge) = (world.cluster.admin(0), world.player(3, "ann"));
+    for sales in 1..=40 {
+        world.cluster.pause(3);
+        voter.call_as(None, "buy", json!(["stall"])).unwrap();
+        let answer = std::thread::scope(|scope| {
+            let reader = scope.spawn(|| edge.query(TILLS, json!({})));
+            std::thread::sleep(Duration::from_millis(5));
+            world.cluster.resume(3);
+            reader.join().unwrap()
+        });
+        assert_eq!(answer.unwrap()["rows"][0]["sales"], sales);
+    }
+}
+
+#[test]
+fn callers_who_hang_up_leave_no_streams_and_no_answers_behind() {
+    let world = World::start(options());
+    let (admin, address) = (
+        world.cluster.admin(0),
+        world.cluster.config(0).clients.listen,
+    );
+    let query = json!({ "query": "SELECT * FROM wallet" }).to_string();
+    let requests = [
+        ("POST /v1/query", &query[..]),
+        ("POST /v1/call/buy", r#"{"arguments":["stall"]}"#),
+        ("GET /v1/schema", ""),
+        ("GET /ready", ""),
+    ];
+    for caller in [&admin, &world.player(0, "ann")] {
+        let (token, before) = (caller.token().unwrap(), admin.status().unwrap().streams);
+        for round in 0..100 {
+            let began = Instant::now();
+            caller.call_as(None, "buy", json!(["stall"])).unwrap();
+            let call_time = began.elapsed();
+            for (line, body) in requests {
+                let (mut link, length) = (TcpStream::connect(address).unwrap(), body.len());
+                let request = format!(
+                    "{line} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {token}\r\n\
+                     Content-Length: {length}\r\n\r\n{body}"
+                );
+                link.write_all(request.as_bytes()).unwrap();
+                std::thread::sleep(call_time * (round % 10 + 1) / 8);
+            }
+            let answer = caller.query(TILLS, json!({})).unwrap();
+            assert_eq!(answer["columns"], json!(["name", "sales"]));
+        }
+        // Requests that overlap need a stream each.
+        let left = admin.status().unwrap().streams - before;
+        assert!(left < 20, "{left} streams");
+    }
 }

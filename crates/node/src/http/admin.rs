@@ -99,6 +99,8 @@ async fn send_publish(
         None => Action::PublishWithConsent(publish, consent),
     };
     let mut session = gateway.pool.take(&caller, None).await?;
+    // Its outcome may take hours, and be too long to keep.
+    session.stay_out();
     let id = session.next_request();
     let outcome = session.request(action, Api::PUBLISH_PATIENCE).await;
     let outcome = outcome.map_err(|error| unknown_until_cancelled(id, &error))?;

@@ -3,6 +3,7 @@
 //! A node cannot tell from what it has received that nothing more is on its way. But once a request
 //! of its own has committed and come back, it has every commit from before that request was sent.
 
+use std::sync::{Arc, MutexGuard};
 use std::time::Duration;
 
 use tokio::sync::Mutex;
@@ -10,8 +11,8 @@ use tokio::time::timeout;
 use worldkeep_schema::Moment;
 
 use super::HttpError;
-use super::health::round_trip;
-use super::session::{PATIENCE, Session};
+use super::round_trip::RoundTrips;
+use super::session::PATIENCE;
 use crate::clock;
 use crate::node::Node;
 
@@ -21,33 +22,42 @@ pub(super) const READ_AGE_MAX: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct Freshness {
-    /// This node has every commit from before this moment. It has a lock of its own, so that a read
-    /// that needs no round trip waits for none.
-    complete_until: std::sync::Mutex<Option<Moment>>,
-    session: Mutex<Option<Session>>,
+    complete_until: Arc<CompleteUntil>,
+    round_trips: Arc<Mutex<RoundTrips>>,
+}
+
+/// This node has every commit from before this moment. It has a lock of its own, so that a read
+/// that needs no round trip waits for none.
+#[derive(Default)]
+struct CompleteUntil(std::sync::Mutex<Option<Moment>>);
+
+impl CompleteUntil {
+    fn lock(&self) -> MutexGuard<'_, Option<Moment>> {
+        self.0.lock().expect("a panic ends the process")
+    }
 }
 
 impl Freshness {
     /// Returns once this node has every commit that is now older than `age`.
-    pub async fn wait(&self, node: &Node, age: Duration) -> Result<(), HttpError> {
+    pub async fn wait(&self, node: &Arc<Node>, age: Duration) -> Result<(), HttpError> {
         let asked = clock::now();
-        let complete_until = || {
-            self.complete_until
-                .lock()
-                .expect("a panic ends the process")
-        };
-        let is_fresh = || complete_until().is_some_and(|until| until + age >= asked);
+        let is_fresh = || (self.complete_until.lock()).is_some_and(|until| until + age >= asked);
         if is_fresh() {
             return Ok(());
         }
         let catching_up = async {
-            let mut session = self.session.lock().await;
-            if !is_fresh() {
-                let sent = clock::now();
-                round_trip(node, &mut session, PATIENCE).await?;
-                *complete_until() = Some(sent);
+            let mut round_trips = Arc::clone(&self.round_trips).lock_owned().await;
+            if is_fresh() {
+                return Ok(());
             }
-            Ok(())
+            let (node, complete_until) = (Arc::clone(node), Arc::clone(&self.complete_until));
+            let trip = tokio::spawn(async move {
+                let sent = clock::now();
+                round_trips.make(&node, PATIENCE).await?;
+                *complete_until.lock() = Some(sent);
+                Ok(())
+            });
+            trip.await.expect("a panic ends the process")
         };
         let behind = "this node is behind, or cannot reach the primary; try another";
         (timeout(PATIENCE, catching_up).await)

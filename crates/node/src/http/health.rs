@@ -1,17 +1,16 @@
 //! Whether to restart this node, and whether to send it clients. Both are open to anyone.
 
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::State;
 use serde_json::json;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
-use worldkeep_protocol::Action;
 use worldkeep_schema::Moment;
-use worldkeep_schema::Refusal;
 
 use super::error::{Answer, Json};
-use super::session::Session;
+use super::round_trip::RoundTrips;
 use super::{HttpError, Shared};
 use crate::clock;
 use crate::node::Node;
@@ -25,12 +24,12 @@ const VERDICT_KEPT: Duration = Duration::from_millis(500);
 #[derive(Default)]
 pub(super) struct Probe {
     alive: Mutex<Option<(Moment, bool)>>,
-    commits: Mutex<Commits>,
+    commits: Arc<Mutex<Commits>>,
 }
 
 #[derive(Default)]
 struct Commits {
-    session: Option<Session>,
+    round_trips: Arc<Mutex<RoundTrips>>,
     verdict: Option<(Moment, Result<Duration, HttpError>)>,
 }
 
@@ -59,47 +58,35 @@ pub(super) async fn ready(State(gateway): Shared) -> Answer {
     if gateway.node.is_draining() {
         return Err(HttpError::unavailable("this node is being drained"));
     }
-    let mut commits = gateway.probe.commits.lock().await;
-    let verdict = match &commits.verdict {
-        Some((at, verdict)) if clock::now().since(*at) < VERDICT_KEPT => verdict.clone(),
-        _ => {
-            let verdict =
-                timeout(COMMIT_PATIENCE, commit(&gateway.node, &mut commits.session)).await;
-            let verdict =
-                verdict.unwrap_or_else(|_| Err(HttpError::unavailable("a commit took too long")));
-            commits.verdict.insert((clock::now(), verdict)).1.clone()
+    let mut commits = Arc::clone(&gateway.probe.commits).lock_owned().await;
+    let judging = tokio::spawn(async move {
+        match &commits.verdict {
+            Some((at, verdict)) if clock::now().since(*at) < VERDICT_KEPT => verdict.clone(),
+            _ => {
+                let verdict = judge(&gateway.node, &commits.round_trips).await;
+                commits.verdict.insert((clock::now(), verdict)).1.clone()
+            }
         }
-    };
-    Json::ok(json!({ "ready": true, "commit_seconds": verdict?.as_secs_f64() }))
+    });
+    let commit_time = judging.await.expect("a panic ends the process")?;
+    Json::ok(json!({ "ready": true, "commit_seconds": commit_time.as_secs_f64() }))
 }
 
-pub(super) async fn commit(node: &Node, kept: &mut Option<Session>) -> Result<Duration, HttpError> {
-    if node.logic_failed().await {
-        return Err(
-            HttpError::unavailable("this voter cannot compile the world's module")
-                .with("commits", true),
-        );
-    }
-    round_trip(node, kept, COMMIT_PATIENCE).await
-}
-
-/// Commits a cancelled request, which runs no logic and takes no offset.
-pub(super) async fn round_trip(
-    node: &Node,
-    kept: &mut Option<Session>,
-    patience: Duration,
+async fn judge(
+    node: &Arc<Node>,
+    round_trips: &Arc<Mutex<RoundTrips>>,
 ) -> Result<Duration, HttpError> {
-    let mut session = match kept
-        .take()
-        .and_then(|mut session| session.catch_up().then_some(session))
-    {
-        Some(session) => session,
-        None => Session::open(node, &node.doorkeeper.probe_token(), None).await?,
+    let judging = async {
+        let mut round_trips = Arc::clone(round_trips).lock_owned().await;
+        let sender = Arc::clone(node);
+        let trip = tokio::spawn(async move { round_trips.make(&sender, COMMIT_PATIENCE).await });
+        let commit_time = trip.await.expect("a panic ends the process")?;
+        if node.logic_failed().await {
+            let error = HttpError::unavailable("this voter cannot compile the world's module");
+            return Err(error.with("commits", true));
+        }
+        Ok(commit_time)
     };
-    let start = Instant::now();
-    session
-        .request(Action::Refuse(Refusal::Cancelled), patience)
-        .await?;
-    *kept = Some(session);
-    Ok(start.elapsed())
+    (timeout(COMMIT_PATIENCE, judging).await)
+        .unwrap_or_else(|_| Err(HttpError::unavailable("a commit took too long")))
 }

@@ -14,6 +14,7 @@ use worldkeep_state::{Input, is_early_stream};
 
 use super::HttpError;
 use super::extract::Caller;
+use super::lease::{Lease, WayBack};
 use super::session::Session;
 use crate::node::Node;
 use crate::threads::visit;
@@ -32,7 +33,7 @@ type Key = (Identity, bool, Option<StreamId>);
 
 pub(super) struct Pool {
     node: Arc<Node>,
-    idle: Mutex<Idle>,
+    idle: Arc<Mutex<Idle>>,
     spares: Spares,
 }
 
@@ -68,6 +69,20 @@ struct Idle {
 }
 
 impl Idle {
+    /// In a full pool it takes the place of the one that has been idle longest, so that a crowd of
+    /// visitors cannot keep a busy caller out.
+    fn insert(&mut self, key: Key, session: Session) {
+        self.last_number += 1;
+        let number = self.last_number;
+        self.sessions.insert(number, (key, session, Instant::now()));
+        self.numbers.insert((key, number));
+        if self.sessions.len() > IDLE_SESSIONS_MAX
+            && let Some(&oldest) = self.sessions.keys().next()
+        {
+            self.remove(oldest);
+        }
+    }
+
     fn remove(&mut self, number: u64) -> Option<Session> {
         let (key, session, _) = self.sessions.remove(&number)?;
         self.numbers.remove(&(key, number));
@@ -79,7 +94,7 @@ impl Pool {
     pub fn new(node: &Arc<Node>) -> Self {
         Self {
             node: Arc::clone(node),
-            idle: Mutex::default(),
+            idle: Arc::default(),
             spares: Spares::default(),
         }
     }
@@ -89,7 +104,7 @@ impl Pool {
         &self,
         caller: &Caller,
         stream: Option<StreamId>,
-    ) -> Result<Session, HttpError> {
+    ) -> Result<Lease, HttpError> {
         let key = key(caller, stream);
         let mut idle = std::iter::from_fn(|| self.take_idle(key))
             // A draining node is about to close it, perhaps with a request under way.
@@ -97,7 +112,9 @@ impl Pool {
                 (session.catch_up() && !self.node.is_draining()).then_some(session)
             });
         match idle {
-            Some(session) if caller.principal.admin => Ok(session),
+            Some(session) if caller.principal.admin => {
+                Ok(Lease::new(session, self.way_back(caller, key), false))
+            }
             // Only opening a session runs the connect hook, which may have banned its player since.
             Some(ref mut session) => {
                 session.if_unused = None;
@@ -122,10 +139,11 @@ impl Pool {
         key: Key,
         stream: Option<StreamId>,
         is_unused: bool,
-    ) -> Result<Session, HttpError> {
+    ) -> Result<Lease, HttpError> {
         let (node, token) = (Arc::clone(&self.node), caller.token.clone());
         let spares = key.2.is_none().then(|| self.spares.clone());
         let unused = spares.clone().filter(|_| is_unused);
+        let way_back = self.way_back(caller, key);
         let opening = tokio::spawn(async move {
             let opened = Session::open(&node, &token, stream).await;
             // The world still has the stream of a caller who was turned away.
@@ -136,22 +154,41 @@ impl Pool {
             }
             let mut session = opened?;
             session.if_unused = spares.map(|spares| Box::new(move |it| spares.put(key, it)) as _);
-            Ok(session)
+            Ok(Lease::new(session, way_back, true))
         });
         opening.await.expect("a panic ends the process")
     }
 
+    /// Takes a stream that the caller numbers over afresh, through the primary.
+    pub async fn reopen(&self, caller: &Caller, stream: StreamId) -> Result<Lease, HttpError> {
+        let stream = Some(stream);
+        self.open(caller, key(caller, stream), stream, false).await
+    }
+
+    /// A stream that the caller numbers needs none, since the next request names it.
+    fn way_back(&self, caller: &Caller, key: Key) -> Option<WayBack> {
+        let idle = Arc::clone(&self.idle);
+        key.2.is_none().then(|| WayBack {
+            node: Arc::clone(&self.node),
+            token: caller.token.clone(),
+            put: Box::new(move |session| lock(&idle).insert(key, session)),
+        })
+    }
+
     /// A session for a request whose caller gave no ID, and will be told one.
-    pub async fn take_unique(&self, caller: &Caller) -> Result<Session, HttpError> {
+    pub async fn take_unique(&self, caller: &Caller) -> Result<Lease, HttpError> {
         match self.take(caller, None).await? {
-            session if is_early_stream(session.stream) => self.open_unique(caller).await,
+            mut session if is_early_stream(session.stream) => {
+                session.stay_out();
+                self.open_unique(caller).await
+            }
             session => Ok(session),
         }
     }
 
     /// A new stream whose ID a world that is founded in this one's place will not issue. HTTP names
     /// no world, so the caller could not tell the two apart.
-    pub async fn open_unique(&self, caller: &Caller) -> Result<Session, HttpError> {
+    pub async fn open_unique(&self, caller: &Caller) -> Result<Lease, HttpError> {
         let mut tries_left = 2;
         loop {
             let is_early = visit(&self.node.router.committed, |committed| {
@@ -160,28 +197,24 @@ impl Pool {
             if is_early.await {
                 self.node.router.send_to_writer(&Input::SkipStreams);
             }
-            let session = Session::open(&self.node, &caller.token, None).await?;
+            let mut session = self.open(caller, key(caller, None), None, true).await?;
             // The input may have been lost, or else the skip is a short one, which is as good.
             if !is_early_stream(session.stream) || tries_left == 0 {
                 return Ok(session);
             }
+            session.stay_out();
             tries_left -= 1;
         }
     }
 
-    /// Only for a session with nothing under way. In a full pool it takes the place of the one
-    /// that has been idle longest, so that a crowd of visitors cannot keep a busy caller out.
-    pub fn put(&self, caller: &Caller, stream: Option<StreamId>, session: Session) {
-        let (mut idle, key) = (self.idle(), key(caller, stream));
-        idle.last_number += 1;
-        let number = idle.last_number;
-        idle.sessions.insert(number, (key, session, Instant::now()));
-        idle.numbers.insert((key, number));
-        if idle.sessions.len() > IDLE_SESSIONS_MAX
-            && let Some(&oldest) = idle.sessions.keys().next()
-        {
-            idle.remove(oldest);
+    /// Only for a session with nothing under way.
+    pub fn put(&self, caller: &Caller, stream: Option<StreamId>, mut session: Lease) {
+        if stream.is_some() {
+            // The caller knows its IDs.
+            session.stay_out();
         }
+        self.idle()
+            .insert(key(caller, stream), session.into_session());
     }
 
     pub async fn keep_sweeping(&self) {
@@ -203,8 +236,12 @@ impl Pool {
     }
 
     fn idle(&self) -> MutexGuard<'_, Idle> {
-        self.idle.lock().expect("a panic ends the process")
+        lock(&self.idle)
     }
+}
+
+fn lock(idle: &Mutex<Idle>) -> MutexGuard<'_, Idle> {
+    idle.lock().expect("a panic ends the process")
 }
 
 fn key(caller: &Caller, stream: Option<StreamId>) -> Key {

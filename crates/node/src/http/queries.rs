@@ -18,6 +18,7 @@ use super::error::Json;
 use super::extract::{Caller, Empty, JSON_BYTES_MAX, JsonBody, Options, Viewer};
 use super::freshness::READ_AGE_MAX;
 use super::large_answers::Text;
+use super::lease::Lease;
 use super::{Gateway, HttpError, Shared};
 
 /// Larger results are turned into JSON off the threads that answer handshakes.
@@ -102,9 +103,7 @@ async fn read(
     (query, summary): (&Query, Option<&Summary>),
     age: Duration,
 ) -> Result<Result<Rows, HttpError>, HttpError> {
-    // The session comes first, so that a player who is turned away causes no further commit.
-    let mut session = gateway.pool.take(caller, None).await?;
-    gateway.freshness.wait(&gateway.node, age).await?;
+    let mut session = session_to_read(gateway, caller, age).await?;
     let mut query = query.clone();
     if let Some(summary) = summary {
         query.text = summary.rows_query(&session.schema);
@@ -112,6 +111,19 @@ async fn read(
     let rows = session.query(query).await?;
     gateway.pool.put(caller, None, session);
     Ok(rows)
+}
+
+/// What it reads follows every commit that is older than `age`.
+async fn session_to_read(
+    gateway: &Gateway,
+    caller: &Caller,
+    age: Duration,
+) -> Result<Lease, HttpError> {
+    let session = gateway.pool.take(caller, None).await?;
+    if !session.is_fresh {
+        gateway.freshness.wait(&gateway.node, age).await?;
+    }
+    Ok(session)
 }
 
 /// JSON has too few types, so the others are named: `{"identity": "..."}`. Any other object is a
@@ -205,11 +217,7 @@ pub(super) async fn schema(
     Options(options): Options<SchemaOptions>,
     _: JsonBody<Empty>,
 ) -> Result<Response, HttpError> {
-    gateway
-        .freshness
-        .wait(&gateway.node, Duration::ZERO)
-        .await?;
-    let mut session = gateway.pool.take(&caller, None).await?;
+    let mut session = session_to_read(&gateway, &caller, Duration::ZERO).await?;
     session.refresh_schema().await?;
     let response = match options.binary {
         true => session.schema.to_bytes().into_response(),

@@ -13,6 +13,7 @@ use worldkeep_state::{Stream, is_early_stream};
 
 use super::error::{Answer, Json};
 use super::extract::Caller;
+use super::lease::Lease;
 use super::session::Session;
 use super::{Gateway, HttpError};
 use crate::node::Node;
@@ -64,7 +65,7 @@ impl Gateway {
         if session.was_superseded && stream.is_some() {
             // The first attempt may have run, so only an outcome is certain from here on.
             let in_doubt = |error| unknown(id, &error);
-            session = match Session::open(&self.node, &caller.token, stream).await {
+            session = match self.pool.reopen(caller, id.stream).await {
                 Ok(session) => session,
                 Err(error) => {
                     return (self.without_stream(caller, id, request, error).await)
@@ -83,7 +84,7 @@ impl Gateway {
         caller: &Caller,
         id: RequestId,
         request: &impl Request,
-    ) -> Result<Session, HttpError> {
+    ) -> Result<Lease, HttpError> {
         let session = self.pool.take(caller, Some(id.stream)).await?;
         // Another node may have served the stream since, and this one not have heard yet. So the
         // caller is told that the ID is unused only after asking the primary.
@@ -91,7 +92,7 @@ impl Gateway {
         if id.sequence > session.next_sequence
             || is_next && (session.is_full() || request.leaves_id_unused(&session.schema))
         {
-            return Session::open(&self.node, &caller.token, Some(id.stream)).await;
+            return self.pool.reopen(caller, id.stream).await;
         }
         Ok(session)
     }

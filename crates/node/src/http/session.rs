@@ -61,8 +61,17 @@ pub(super) struct Session {
     pub was_superseded: bool,
     /// The stream takes no more requests.
     pub has_ended: bool,
+    pub last_wait: Wait,
     /// Gets the stream when the session ends, if no request has been made on it.
     pub if_unused: Option<Box<dyn FnOnce(StreamId) + Send + Sync>>,
+}
+
+/// How far a session got in waiting for an answer.
+#[derive(Clone, Copy)]
+pub(super) enum Wait {
+    Unfinished,
+    Ended,
+    Failed,
 }
 
 struct Kept {
@@ -105,6 +114,7 @@ impl Session {
             next_sequence: 0,
             was_superseded: false,
             has_ended: false,
+            last_wait: Wait::Ended,
             if_unused: None,
         }
     }
@@ -157,10 +167,15 @@ impl Session {
             .await?;
         // The kept outcomes follow, perhaps in later frames. A request must know of them all, to
         // acknowledge enough of them.
-        while session.awaits_outcome() {
-            session.wait_for(PATIENCE, Some).await?;
-        }
+        session.await_outcomes().await?;
         Ok(session)
+    }
+
+    pub async fn await_outcomes(&mut self) -> Result<(), HttpError> {
+        while self.awaits_outcome() {
+            self.wait_for(PATIENCE, Some).await?;
+        }
+        Ok(())
     }
 
     /// The ID that the next request will have.
@@ -247,7 +262,7 @@ impl Session {
         self.acknowledged > before
     }
 
-    fn awaits_outcome(&self) -> bool {
+    pub fn awaits_outcome(&self) -> bool {
         self.acknowledged + (self.kept.len() as u64) + 1 < self.next_sequence
     }
 
@@ -345,6 +360,17 @@ impl Session {
     }
 
     async fn wait_for<T>(
+        &mut self,
+        patience: Duration,
+        pick: impl Fn(Heard) -> Option<T>,
+    ) -> Result<T, HttpError> {
+        self.last_wait = Wait::Unfinished;
+        let picked = self.listen_for(patience, pick).await;
+        self.last_wait = picked.as_ref().map_or(Wait::Failed, |_| Wait::Ended);
+        picked
+    }
+
+    async fn listen_for<T>(
         &mut self,
         patience: Duration,
         pick: impl Fn(Heard) -> Option<T>,
