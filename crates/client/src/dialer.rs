@@ -19,6 +19,8 @@ const PATIENCE_MAX: u32 = 4;
 pub(crate) struct Dialer {
     pub node: usize,
     pub preferred: Option<usize>,
+    /// Whether the last connection ended by its node's fault before it was live.
+    pub was_turned_away: bool,
     node_count: usize,
     failures: u32,
     timeouts: u32,
@@ -41,6 +43,7 @@ impl Dialer {
         Dialer {
             node: start % node_count,
             preferred: config.preferred_node,
+            was_turned_away: false,
             node_count,
             failures: 0,
             timeouts: 0,
@@ -81,6 +84,7 @@ impl Dialer {
 
     /// Picks the next node, and returns when to try it.
     pub fn lost(&mut self, now: Moment, node_at_fault: bool) -> Moment {
+        self.was_turned_away = node_at_fault && self.live_since.is_none();
         if (self.live_since.take()).is_some_and(|since| now.since(since) >= STABLE_AFTER) {
             self.forget_failures();
         }

@@ -82,7 +82,24 @@ namespace Worldkeep.Tests
             node.Client.Disconnected += error => endings.Add(error.Reason);
             node.Client.PollUntil(() => dials.Count == 3, Patience);
             Check.Equal("NodeSilent Network NodeSilent", string.Join(" ", endings));
-            Check.Equal("b0 a0 b1", string.Join(" ", dials.Select(dial => dial.Address.Host + dial.Unaccepted)));
+            Check.Equal("b0 a0 b1", string.Join(" ", dials.Select(dial => dial.Address.Host + dial.Unserved)));
+        }
+
+        public static void AnAddressThatOpensAndTurnsTheClientAwayIsFollowedByTheNext()
+        {
+            var (starts, link) = (new List<int>(), (FakeNode.FakeLink)null);
+            var options = new ClientOptions { Nodes = new[] { "a" }, SilenceMax = Patience };
+            options.OpenLink = (dial, _, decoder, arrival) =>
+            {
+                starts.Add(dial.Unserved);
+                return link = new FakeNode.FakeLink(decoder, arrival);
+            };
+            using var client = new Client(options);
+            client.PollUntil(() => link?.Sent.Count == 1, Patience);
+            link.Give(new Writer().Varint(0).Byte((int)ItemKind.Message).Count((int)ServerMessage.Close)
+                .Count((int)EndReason.Unavailable).String("it is being drained"));
+            client.PollUntil(() => starts.Count == 2, Patience);
+            Check.Equal("0 1", string.Join(" ", starts));
         }
     }
 }

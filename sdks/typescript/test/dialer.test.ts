@@ -1,10 +1,41 @@
 import assert from "node:assert/strict";
+import dns from "node:dns";
+import { once } from "node:events";
+import type { AddressInfo } from "node:net";
 import { test } from "node:test";
+import { WebSocketServer } from "ws";
 import { Dialer } from "../dist/dialer.js";
+import { Client } from "../dist/node.js";
 
 test("a scheme means the same in capitals", () => {
   const url = (address: string) => new Dialer([address], 0, 1000).url;
   for (const scheme of ["HTTPS", "Https", "WSS"])
     assert.equal(url(`${scheme}://a`), url("wss://a"));
   assert.equal(url("HTTP://a"), url("ws://a"));
+});
+
+test("in Node, an address that opens and does not serve is followed by the name's next", async (t) => {
+  const hosts = ["127.0.0.1", "127.0.0.2"];
+  const found = hosts.map((address) => ({ address, family: 4 }));
+  type Answer = (error: null, addresses: typeof found) => void;
+  const lookUp = dns.lookup as (host: string, options: object, answer: Answer) => void;
+  t.mock.method(dns, "lookup", (host: string, options: object, answer: Answer) =>
+    host === "play.test" ? process.nextTick(answer, null, found) : lookUp(host, options, answer),
+  );
+  const reached: string[] = [];
+  let port = 0;
+  for (const host of hosts) {
+    const server = new WebSocketServer({ host, port });
+    t.after(() => server.close());
+    server.on("connection", (socket) => {
+      reached.push(host);
+      socket.close();
+    });
+    await once(server, "listening");
+    ({ port } = server.address() as AddressInfo);
+  }
+  const client = new Client({ nodes: [`play.test:${port}`] });
+  await new Promise((done) => client.on("disconnected", () => reached.length === 3 && done(null)));
+  await client.close();
+  assert.deepEqual(reached, [...hosts, hosts[0]]);
 });

@@ -182,6 +182,12 @@ impl Client {
         self.rest.dialer.node
     }
 
+    /// Whether the last connection ended by its node's fault before it was live.
+    #[cfg(feature = "net")]
+    pub(crate) fn was_turned_away(&self) -> bool {
+        self.rest.dialer.was_turned_away
+    }
+
     /// Known from the first welcome on.
     pub fn identity(&self) -> Option<Identity> {
         self.rest.identity

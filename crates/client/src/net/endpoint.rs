@@ -120,6 +120,17 @@ impl Resolver {
             self.addresses.rotate_left(1);
         }
     }
+
+    /// The same for a node that answers but does not serve. An address of the other family is
+    /// likely that very node's, or one where nothing listens, whose error would hide the node's.
+    pub fn turned_away(&mut self, address: SocketAddr) {
+        let is_alike = |other: &SocketAddr| other.is_ipv6() == address.is_ipv6();
+        if self.addresses.first() == Some(&address)
+            && let Some(between) = self.addresses[1..].iter().position(is_alike)
+        {
+            self.addresses.rotate_left(between + 1);
+        }
+    }
 }
 
 #[cfg(test)]
@@ -152,6 +163,19 @@ mod tests {
         let mut answers = std::iter::repeat_with(|| resolver.address(Instant::now()).unwrap());
         assert_eq!(answers.next(), Some(None));
         assert_eq!(answers.flatten().next(), "127.0.0.1:7".parse().ok());
+    }
+
+    #[test]
+    fn a_client_that_is_turned_away_goes_round_the_addresses_of_one_family() {
+        let all = ["127.0.0.1:7", "127.0.0.2:7", "[::1]:7"].map(|it| it.parse().unwrap());
+        let mut resolver = Resolver::new("play.test:7".parse().unwrap());
+        let now = Instant::now();
+        (resolver.addresses, resolver.resolved_at) = (all.to_vec(), Some(now));
+        // The second time is another client of the pool, which was at the same address.
+        for (from, to) in [(0, 1), (0, 1), (1, 0)] {
+            resolver.turned_away(all[from]);
+            assert_eq!(resolver.address(now).unwrap(), Some(all[to]));
+        }
     }
 
     #[test]

@@ -114,6 +114,7 @@ impl Pool {
                 resolvers,
                 unresolved: None,
                 dialled: None,
+                opened: None,
             }),
         });
         self.touch(id);

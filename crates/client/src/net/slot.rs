@@ -70,6 +70,8 @@ pub(super) struct Setup {
     pub unresolved: Option<usize>,
     /// Where the socket is connecting to, until it is open.
     pub dialled: Option<(usize, SocketAddr)>,
+    /// Where the latest socket went, if it opened.
+    pub opened: Option<(usize, SocketAddr)>,
 }
 
 impl Slot {
@@ -188,7 +190,7 @@ impl Slot {
             Incoming::Message(frame) => take(client, frame, changes),
             Incoming::Ping(ping) => socket::encode_pong(ping, output),
             Incoming::Opened => {
-                setup.dialled = None;
+                setup.opened = setup.dialled.take();
                 client.connected(*now);
             }
         })?;
@@ -221,6 +223,11 @@ impl Slot {
             }
             Effect::Disconnect => self.hang_up(shared),
             Effect::Connect { node } => {
+                if let Some((at, address)) = self.setup.opened.take()
+                    && self.client.was_turned_away()
+                {
+                    shared.resolvers[at].turned_away(address);
+                }
                 let at = self.setup.resolvers[node];
                 let resolver = &mut shared.resolvers[at];
                 let Some(address) = resolver.address(shared.instant)? else {

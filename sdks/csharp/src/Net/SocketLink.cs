@@ -108,7 +108,7 @@ namespace Worldkeep
             var hosts = Dns.GetHostAddresses(address.IdnHost);
             for (int tried = 0; tried < hosts.Length; tried++)
             {
-                var host = hosts[(dial.Unaccepted + tried) % hosts.Length];
+                var host = hosts[(dial.Unserved + tried) % hosts.Length];
                 DialledAt = Clock.Now;
                 try
                 {

@@ -8,8 +8,8 @@ namespace Worldkeep
     internal struct Dial
     {
         public Uri Address;
-        /// <summary>How many earlier attempts no machine accepted. Each starts at the next of the host's addresses.</summary>
-        public int Unaccepted;
+        /// <summary>How many earlier attempts the node did not serve. Each moves the start to the host's next address.</summary>
+        public int Unserved;
     }
 
     /// <summary>Which node to try next, and when. Times are in milliseconds.</summary>
@@ -63,8 +63,6 @@ namespace Worldkeep
         /// </summary>
         public void FellSilent(double roundTrip) => acceptPatience = AcceptPatienceMin + 3 * roundTrip;
 
-        public void Unaccepted() => dials[Node].Unaccepted++;
-
         public void TimedOut() => timeouts++;
 
         public void ForgetFailures() => failures = timeouts = 0;
@@ -72,6 +70,7 @@ namespace Worldkeep
         /// <summary>Picks the next node, and returns when to try it.</summary>
         public double Lost(double now, bool isNodeAtFault)
         {
+            if (isNodeAtFault && liveSince == null) dials[Node].Unserved++;
             if (now - liveSince >= StableAfter) ForgetFailures();
             liveSince = null;
             int step = failures == 0 ? 1 + random.Next(dials.Length - 1) : 1;

@@ -220,13 +220,11 @@ namespace Worldkeep
             if (phase != Phase.Closing) heardAt = HasSteps || link.IsDecoding ? now : Math.Max(heardAt, link.HeardAt);
             // A Welcome takes a commit, which may have to wait for an election.
             int patience = phase >= Phase.Live ? 1 : Dialer.Patience * (phase == Phase.Greeting ? 2 : 1);
-            double dialledAt = link.DialledAt;
-            bool isPassedOver = now >= dialledAt + Dialer.AcceptPatience;
+            bool isPassedOver = now >= link.DialledAt + Dialer.AcceptPatience;
             if (!isPassedOver && now < heardAt + patience * options.SilenceMax.TotalMilliseconds + linkPatience)
                 overdueSince = null;
             else if (now >= (overdueSince ??= now) + SecondLook)
             {
-                if (!double.IsInfinity(dialledAt)) Dialer.Unaccepted();
                 if (phase == Phase.Live) Dialer.FellSilent(linkPatience / RoundTripsOfPatience);
                 if (!isPassedOver) Dialer.TimedOut();
                 Lose(isPassedOver
