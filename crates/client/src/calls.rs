@@ -28,6 +28,9 @@ const NO_SUCH_CALL: CallId = CallId(u32::MAX);
 const NO_STREAM: StreamId = StreamId(0);
 /// One eviction may be by a late copy of this client's own Hello. Two mean another client.
 const EVICTIONS_MAX: u8 = 2;
+/// A client without presence cannot take a stream from one that is online. So many attempts outlast
+/// a holder that has crashed, after which the calls on the stream can still be settled.
+const SHUT_OUTS_MAX: u8 = 16;
 /// A stream is kept for an hour after its last use. So if it has expired this soon after a save, no
 /// other client with that save has run a call on it.
 const SAVE_AGE_MAX: Duration = Duration::from_mins(30);
@@ -90,6 +93,8 @@ pub(crate) struct Calls {
     unfenced: Vec<(String, (WorldId, StreamId))>,
     /// How often another connection has taken the stream over.
     evictions: u8,
+    /// The evictions since the last Welcome.
+    shut_outs: u8,
     /// While so many calls are pending, new ones get no number.
     limit: Option<u32>,
     /// Those that have a number come first.
@@ -292,8 +297,11 @@ impl Calls {
         self.is_switching() && self.sent == 0
     }
 
-    pub fn evicted(&mut self) {
+    /// Returns whether the stream is to be given up, although calls may depend on it.
+    pub fn evicted(&mut self) -> bool {
         self.evictions = self.evictions.saturating_add(1);
+        self.shut_outs = (self.shut_outs + 1) % SHUT_OUTS_MAX;
+        self.shut_outs == 0
     }
 
     /// Whether the stream is to be left to another client, so that new calls wait for a new one.
@@ -375,12 +383,13 @@ impl Calls {
         (self.unfenced.iter()).position(|(token, _)| is_same_player(token, &self.token_sent))
     }
 
-    /// A node has said that the Hello's stream is gone, as it also does to another player. It is
-    /// given up before any call is reported, so that no handler saves it or makes a call on it.
-    pub fn stream_refused(&mut self, now: Moment, is_same_world: bool) {
+    /// The Hello's stream cannot be had. `is_gone` if a node has said so, as it also does to another
+    /// player. It is given up before any call is reported, so that no handler saves it or makes a
+    /// call on it.
+    pub fn stream_refused(&mut self, now: Moment, is_gone: bool) {
         // Unless the stream has expired, a twin may have run a saved call, however new the save is.
         if let Some((_, stream)) = self.stream
-            && (!is_same_world || self.identity.is_none())
+            && (!is_gone || self.identity.is_none())
         {
             (self.pending.iter_mut())
                 .filter(|call| !call.may_have_run && call.saved_since.get().is_some())
@@ -419,6 +428,7 @@ impl Calls {
             self.unfenced.remove(at);
             self.evictions = EVICTIONS_MAX;
         }
+        self.shut_outs = 0;
         self.token_welcomed = welcome.token.as_ref().unwrap_or(&self.token_sent).clone();
         self.settled = settled;
         self.acknowledged = self.acknowledged.max(welcome.acknowledged);

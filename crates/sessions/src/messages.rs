@@ -5,10 +5,11 @@ use bytes::Bytes;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
+use std::time::Duration;
 use worldkeep_protocol::{
     Block, CloseReason, Hello, HelloExtension, Query, QueryChange, Welcome, WelcomeExtension,
 };
-use worldkeep_schema::{Offset, Outcome, Principal, RequestId};
+use worldkeep_schema::{Moment, Offset, Outcome, Principal, RequestId};
 use worldkeep_views::{Deltas, Steps, Viewer};
 
 /// From a shard. A viewer is not reused until its `Leave` has been answered.
@@ -35,6 +36,9 @@ pub(crate) struct Greeting {
     pub extension: Option<HelloExtension>,
     pub principal: Principal,
     pub new_token: Option<String>,
+    /// When the connection began, and how much later its Hello came.
+    pub accepted_at: Moment,
+    pub came_after: Duration,
 }
 
 #[derive(Debug)]

@@ -80,6 +80,7 @@ namespace Worldkeep.Tests
                 FreshToken = options.Get("fresh_token") is true ? AskForToken : null,
                 PreferredNode = (int?)(decimal?)options.Get("node"),
                 Saved = options.Get("saved") is string saved ? Hex.Parse(saved) : null,
+                Presence = options.Get("presence") is not false,
                 ManualAcknowledge = options.Get("manual_acknowledge") is true,
                 Tables = bindings switch { "none" => new TableDef[0], "gold_only" => new TableDef[] { Purses }, _ => Tables.All },
             });

@@ -28,6 +28,11 @@ const NO_STREAM = { world: "00".repeat(16), stream: 0n };
 /** One eviction may be by a late copy of this client's own Hello. Two mean another client. */
 const EVICTIONS_MAX = 2;
 /**
+ * A client without presence cannot take a stream from one that is online. So many attempts outlast a
+ * holder that has crashed, after which the calls on the stream can still be settled.
+ */
+const SHUT_OUTS_MAX = 16;
+/**
  * A stream is kept for an hour after its last use. So if it has expired this soon after a save, no other
  * client with that save has run a call on it.
  */
@@ -166,7 +171,9 @@ export class Calls {
   expected = 1;
   stream: Stream | null = null;
   /** How often another connection has taken the stream over. */
-  evictions = 0;
+  private evictions = 0;
+  /** The evictions since the last Welcome. */
+  private shutOuts = 0;
   /**
    * While so many calls are pending, new ones get no number. They can then be refused here, which
    * costs the world nothing.
@@ -226,6 +233,13 @@ export class Calls {
 
   get length(): number {
     return this.pending.length;
+  }
+
+  /** Returns whether the stream is to be given up, although calls may depend on it. */
+  evicted(): boolean {
+    this.evictions++;
+    this.shutOuts = (this.shutOuts + 1) % SHUT_OUTS_MAX;
+    return this.shutOuts === 0;
   }
 
   /** Whether the stream is to be left to another client, so that new calls wait for a new one. */
@@ -460,12 +474,12 @@ export class Calls {
   }
 
   /**
-   * A node has said that the Hello's stream is gone, as it also does to another player. It is given
-   * up before any call is reported, so that no listener saves it or makes a call on it.
+   * The Hello's stream cannot be had. `isGone` if a node has said so, as it also does to another player.
+   * It is given up before any call is reported, so that no listener saves it or makes a call on it.
    */
-  streamRefused(isSameWorld: boolean): void {
+  streamRefused(isGone: boolean): void {
     // Unless the stream has expired, a twin may have run a saved call, however new the save is.
-    for (const call of isSameWorld && this.identity !== null ? [] : this.pending) {
+    for (const call of isGone && this.identity !== null ? [] : this.pending) {
       if (!call.mayHaveRun && call.savedOn !== null) call.reportUnknown();
     }
     if (this.fencing) this.unfenced.delete(this.fencing);
@@ -490,6 +504,7 @@ export class Calls {
       throw broken("the Welcome is for another stream, or has forgotten outcomes");
     }
     if (this.fencing && this.unfenced.delete(this.fencing)) this.evictions = EVICTIONS_MAX;
+    this.shutOuts = 0;
     this.tokenWelcomed = welcome.token ?? this.tokenSent;
     this.settled = settled;
     this.acknowledged = Math.max(this.acknowledged, acknowledged);

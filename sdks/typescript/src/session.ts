@@ -449,6 +449,13 @@ export class Session {
     events.emit("stopped", reason);
   }
 
+  private giveUpStream(isGone: boolean): void {
+    const { state } = this;
+    state.resumable = false;
+    state.calls.streamRefused(isGone);
+    for (const call of state.calls.inDoubt()) report(state, call);
+  }
+
   /** `here` means that the node was not at fault. */
   private recover({ kind, close }: ConnectionError): "here" | "elsewhere" | "stop" {
     const { state } = this;
@@ -457,7 +464,7 @@ export class Session {
         state.resumable = false;
         return "elsewhere";
       case "Superseded":
-        state.calls.evictions++;
+        if (state.calls.evicted()) this.giveUpStream(false);
         return "elsewhere";
       case "network":
       case "silent":
@@ -474,9 +481,7 @@ export class Session {
           state.cache.offset = 0;
           state.history.forget();
         }
-        state.resumable = false;
-        state.calls.streamRefused(close?.tag === "StreamGone");
-        for (const call of state.calls.inDoubt()) report(state, call);
+        this.giveUpStream(close?.tag === "StreamGone");
         return "here";
       default:
         return close?.tag === "BadQuery" && state.subscriptions.blameHello() ? "here" : "stop";

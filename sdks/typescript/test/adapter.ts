@@ -23,6 +23,7 @@ interface Options {
   node?: number;
   saved?: string;
   manual_acknowledge?: boolean;
+  presence?: boolean;
   fresh_token?: boolean;
   save_in_updates?: boolean;
   save_on?: "finished" | "connected";
@@ -68,6 +69,7 @@ class Adapter {
       freshToken: options.fresh_token ? freshToken : undefined,
       preferredNode: options.node,
       saved: options.saved,
+      presence: options.presence ?? true,
       manualAcknowledge: options.manual_acknowledge ?? false,
       tables: options.bindings ? bindings[options.bindings] : tables,
     });

@@ -497,6 +497,14 @@ impl Client {
         }
     }
 
+    fn give_up_stream(&mut self, now: Moment, is_gone: bool, handler: &mut impl Handler) {
+        self.rest.resumable = false;
+        self.rest.calls.stream_refused(now, is_gone);
+        while let Some(lost) = self.rest.calls.next_in_doubt() {
+            self.report(&lost, handler);
+        }
+    }
+
     fn recover(&mut self, now: Moment, reason: &Reason, handler: &mut impl Handler) -> Recovery {
         match reason {
             Reason::Network(_) | Reason::Silent => Recovery::Elsewhere,
@@ -512,18 +520,16 @@ impl Client {
                 if !is_same_world {
                     (self.cache.offset, self.rest.history) = (Offset(0), None);
                 }
-                self.rest.resumable = false;
-                self.rest.calls.stream_refused(now, is_same_world);
-                while let Some(lost) = self.rest.calls.next_in_doubt() {
-                    self.report(&lost, handler);
-                }
+                self.give_up_stream(now, is_same_world, handler);
                 Recovery::Here
             }
             Reason::Node(CloseReason::BadQuery(_)) if self.rest.queries.blame_hello() => {
                 Recovery::Here
             }
             Reason::Node(CloseReason::Superseded) => {
-                self.rest.calls.evicted();
+                if self.rest.calls.evicted() {
+                    self.give_up_stream(now, false, handler);
+                }
                 Recovery::Elsewhere
             }
             Reason::Node(CloseReason::Unauthenticated(_))

@@ -1,13 +1,13 @@
 //! Applies durable records one at a time, and writes what each means for clients into the release.
 
-use super::Committed;
 use super::history::proved_offset;
 use super::members::Stage;
 use super::turns::Work;
-use crate::messages::{News, Notice};
+use super::{Committed, overtaken};
+use crate::messages::{Greeting, News, Notice};
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Offset, Outcome, Reader, RequestId, StreamId};
-use worldkeep_state::{Receipt, RecordError};
+use worldkeep_state::{Receipt, RecordError, Status, World};
 use worldkeep_views::Viewer;
 
 /// A release takes no further record past this share of what all together may hold.
@@ -140,6 +140,10 @@ impl Committed {
                 epoch,
                 ..
             } => {
+                let world = &self.loaded.as_ref().expect("a record was applied").world;
+                if let Some(opened) = world.stream(stream) {
+                    self.recent_logins.note(opened.session());
+                }
                 match self.holder(stream) {
                     Some((_, held)) if held == epoch => return,
                     Some((viewer, _)) => self.close(viewer, CloseReason::Superseded),
@@ -153,9 +157,19 @@ impl Committed {
             }
             Receipt::OpenRefused { attachment, reason } => {
                 let world = &self.loaded.as_ref().expect("a record was applied").world;
-                if reason == CloseReason::Superseded {
-                    self.members.open_again(attachment, world);
-                } else if let Some((viewer, greeting)) = self.members.opener(attachment) {
+                if let Some((viewer, greeting)) = self.members.opener(attachment) {
+                    let reason = match reason {
+                        CloseReason::Superseded if self.recent_logins.have_overtaken(greeting) => {
+                            overtaken()
+                        }
+                        CloseReason::Superseded => {
+                            return self.members.open_again(attachment, world);
+                        }
+                        CloseReason::Unavailable(_) if is_shut_out(world, greeting) => {
+                            CloseReason::Superseded
+                        }
+                        reason => reason,
+                    };
                     // A stream of another history is gone too, but that is the lesser news.
                     let reason = proved_offset(world, greeting).err().unwrap_or(reason);
                     self.close(viewer, reason);
@@ -182,4 +196,14 @@ impl Committed {
             Stage::Opening { .. } => None,
         }
     }
+}
+
+/// Whether a client without presence wants a stream on which another client keeps the player online.
+/// Waiting would not help, so it is told what makes twins part.
+fn is_shut_out(world: &World, greeting: &Greeting) -> bool {
+    let stream = (greeting.hello.resume.as_ref()).and_then(|resume| world.stream(resume.stream));
+    let is_in_use = stream
+        .map(|stream| stream.session())
+        .is_some_and(|session| session.presence && session.status == Status::Attached);
+    is_in_use && !greeting.hello.presence && !world.is_held()
 }

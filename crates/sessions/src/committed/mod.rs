@@ -3,6 +3,7 @@
 mod apply;
 mod behind;
 mod history;
+mod late_hellos;
 mod members;
 mod players;
 mod reads;
@@ -19,6 +20,7 @@ use crate::messages::{Ask, Greeting, News, Notice, Question, Release};
 use crate::{Config, ViewsConfig};
 use behind::Behind;
 use bytes::Bytes;
+use late_hellos::RecentLogins;
 use members::Members;
 use players::{LOGINS_AT_ONCE, LOGINS_PER_SECOND, Players};
 use releases::Releases;
@@ -42,6 +44,7 @@ pub struct Committed {
     loaded: Option<Loaded>,
     serving: bool,
     members: Members,
+    recent_logins: RecentLogins,
     /// With their snapshots and queries, which take turns with live traffic.
     players: Players,
     long_reads: LongReads,
@@ -95,6 +98,7 @@ impl Committed {
     pub fn new(config: Config, views_config: ViewsConfig, boot: u64) -> Self {
         Committed {
             members: Members::new(boot, config.resend_after),
+            recent_logins: RecentLogins::new(config.greeting_max),
             config,
             views_config,
             loaded: None,
@@ -202,6 +206,7 @@ impl Committed {
     /// Does a turn's work, and returns when there will be more.
     pub fn poll(&mut self, now: Moment, output: &mut CommittedOutput) -> Option<Moment> {
         self.now = now;
+        self.recent_logins.poll(now);
         if let Some(time) = (self.world().map(World::time)).filter(|&t| t != self.world_time.0) {
             self.world_time = (time, now);
         }
@@ -253,6 +258,9 @@ impl Committed {
         if (greeting.hello.resume.as_ref()).is_some_and(|resume| resume.world != loaded.id) {
             return Err(CloseReason::OtherWorld);
         }
+        if self.recent_logins.have_overtaken(greeting) {
+            return Err(overtaken());
+        }
         if !self.players.admit(self.now, greeting) {
             return Err(CloseReason::OverLimit(format!(
                 "a player may connect to a node {LOGINS_AT_ONCE} times at once, \
@@ -282,6 +290,10 @@ impl Committed {
             (release.notices).extend((!steps.is_empty()).then_some(Notice::Watching(steps)));
         }
     }
+}
+
+fn overtaken() -> CloseReason {
+    CloseReason::Unavailable("the Hello was held up, and a later login came first".into())
 }
 
 fn not_serving() -> CloseReason {

@@ -63,19 +63,18 @@ impl Committed {
             stamp = EpochStamp::new(hello, epoch);
             withheld = last_outcome_of_another(hello, stream).unwrap_or(0);
         }
-        let asked = Asked::new(&hello.queries, extension)?;
-        let start = asked.start(
-            views,
-            (world, from),
-            (viewer, principal),
-            &mut release.deltas,
-        )?;
-        let Some(start) = start else { return Ok(None) };
-        views.suspend(viewer, &asked.suspended);
-        for (id, _) in &asked.suspended {
-            self.retries.schedule(self.now, viewer, *id);
-        }
-        self.players.set_has_queries(member, has_queries);
+        let started = Asked::new(&hello.queries, extension).and_then(|asked| {
+            let start = asked.start(
+                views,
+                (world, from),
+                (viewer, principal),
+                &mut release.deltas,
+            )?;
+            Ok(start.map(|start| (asked, start)))
+        });
+        let Some(started) = started.transpose() else {
+            return Ok(None);
+        };
 
         let acknowledged = acknowledged.max(stream.acknowledged()).max(withheld);
         let welcome = Welcome {
@@ -104,6 +103,14 @@ impl Committed {
         if schema.hash != hello.schema_hash || stamp.is_some() {
             release.tell(viewer, News::Schema(schema.item.clone()));
         }
+        // The login has committed even if its queries are refused. A client that did not hear of
+        // its stream and token would log in a second time, and could never log the first one out.
+        let (asked, start) = started?;
+        views.suspend(viewer, &asked.suspended);
+        for (id, _) in &asked.suspended {
+            self.retries.schedule(self.now, viewer, *id);
+        }
+        self.players.set_has_queries(member, has_queries);
         let mut outcomes = stream
             .outcomes()
             .skip_while(|(sequence, _)| *sequence <= acknowledged)

@@ -91,6 +91,8 @@ impl Shard {
             extension,
             principal: signed_in.principal,
             new_token: signed_in.new_token,
+            accepted_at: connection.heard_at,
+            came_after: clock.now.since(connection.heard_at),
         };
         self.ask(slot, Question::Open(Box::new(greeting)));
         Ok(())

@@ -250,9 +250,10 @@ impl Shard {
         self.status.dropped_for_lagging += u64::from(reason == CloseReason::Lagging);
         let sealed = &mut self.connections[slot as usize].sealed;
         let frame = &mut self.frames[slot as usize];
-        // A client that the game has thrown out does not come back for its last outcomes.
+        // A client that the game has thrown out does not come back for its last outcomes. One
+        // whose queries are refused needs its Welcome, to come back on the same stream.
         match reason {
-            CloseReason::Denied(_)
+            CloseReason::Denied(_) | CloseReason::BadQuery(_)
                 if sealed.bytes() + frame.len() <= self.config.outbox_bytes_max =>
             {
                 frame.end_with_close(sealed, reason)

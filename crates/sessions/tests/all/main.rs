@@ -8,6 +8,7 @@ mod endings;
 mod events;
 mod game;
 mod history;
+mod logins;
 mod long_reads;
 mod outboxes;
 mod players;

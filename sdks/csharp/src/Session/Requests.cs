@@ -18,6 +18,11 @@ namespace Worldkeep
         /// <summary>One eviction may be by a late copy of this client's own Hello. Two mean another client.</summary>
         private const int EvictionsMax = 2;
         /// <summary>
+        /// A client without presence cannot take a stream from one that is online. So many attempts outlast a holder that has
+        /// crashed, after which the calls on the stream can still be settled.
+        /// </summary>
+        private const int ShutOutsMax = 16;
+        /// <summary>
         /// An outcome that is not this client's may be a twin's, which will soon come for it. So it is left unacknowledged until it
         /// and the later ones come to this many bytes, each counting for some more than its result. That keeps well clear of the
         /// window, and of the world's limit on kept outcomes.
@@ -29,7 +34,9 @@ namespace Worldkeep
 
         public Catalog Catalog;
         /// <summary>How often another connection has taken the stream over.</summary>
-        public int Evictions;
+        private int evictions;
+        /// <summary>The evictions since the last Welcome.</summary>
+        private int shutOuts;
         private readonly bool manualAcknowledge;
         /// <summary>Those that have a number come first.</summary>
         private readonly List<Request> pending = new List<Request>();
@@ -95,8 +102,15 @@ namespace Worldkeep
         /// </summary>
         public uint? Limit { get; private set; }
 
+        /// <summary>Returns whether the stream is to be given up, although calls may depend on it.</summary>
+        public bool Evicted()
+        {
+            (evictions, shutOuts) = (evictions + 1, (shutOuts + 1) % ShutOutsMax);
+            return shutOuts == 0;
+        }
+
         /// <summary>Whether the stream is to be left to another client, so that new calls wait for a new one.</summary>
-        private bool IsLeaving => Evictions >= EvictionsMax;
+        private bool IsLeaving => evictions >= EvictionsMax;
 
         /// <summary>Whether it is leaving, and no call depends on the stream any more.</summary>
         public bool MustLeaveNow => IsLeaving && Oldest?.HasNumber != true;
@@ -253,15 +267,15 @@ namespace Worldkeep
         private bool EndFencing() => unfenced.RemoveAll(left => left.Stream == fencing.Stream && left.World == fencing.World) > 0;
 
         /// <summary>
-        /// A node has said that the Hello's stream is gone, as it also does to another player. It is given up before any call is
-        /// reported, so that no handler saves it or makes a call on it.
+        /// The Hello's stream cannot be had. `isGone` if a node has said so, as it also does to another player. It is given up
+        /// before any call is reported, so that no handler saves it or makes a call on it.
         /// </summary>
-        public void StreamRefused(bool isSameWorld)
+        public void StreamRefused(bool isGone)
         {
             // Unless the stream has expired, a twin may have run a saved call, however new the save is.
             foreach (var request in pending.Where(request => !request.MayHaveRun && request.SavedOn != null))
             {
-                if (!isSameWorld || identity == null) request.ReportUnknown();
+                if (!isGone || identity == null) request.ReportUnknown();
             }
             EndFencing();
             // A process that has only loaded a save does not know whose the stream is.
@@ -280,8 +294,8 @@ namespace Worldkeep
             ulong settled = Math.Max(Settled, welcome.Acknowledged);
             if (world != welcome.World || stream != welcome.Stream || welcome.NextSequence <= settled)
                 throw Ending.Broken("the Welcome is for another stream, or has forgotten outcomes");
-            if (EndFencing()) Evictions = EvictionsMax;
-            tokenWelcomed = welcome.Token ?? tokenSent;
+            if (EndFencing()) evictions = EvictionsMax;
+            (tokenWelcomed, shutOuts) = (welcome.Token ?? tokenSent, 0);
             (Settled, Acknowledged, Expected) = (settled, Math.Max(Acknowledged, welcome.Acknowledged), welcome.Acknowledged + 1);
             told = welcome.Acknowledged;
             (epoch, identity) = (welcome.Epoch, hasSwitched ? null : welcome.Identity);
@@ -396,7 +410,7 @@ namespace Worldkeep
                 request.Id = default;
             }
             (spared, unneeded) = (default, 0);
-            (world, stream, nextSequence, sent, Settled, Acknowledged, forgettable, Evictions) = (default, 0, 0, 0, 0, 0, 0, 0);
+            (world, stream, nextSequence, sent, Settled, Acknowledged, forgettable, evictions) = (default, 0, 0, 0, 0, 0, 0, 0);
         }
 
         private Outcome FinishOldest(WireOutcome outcome)

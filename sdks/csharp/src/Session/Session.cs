@@ -329,6 +329,13 @@ namespace Worldkeep
             Questions.Stop(reason);
         }
 
+        private void GiveUpStream(bool isGone)
+        {
+            isResumable = false;
+            Requests.StreamRefused(isGone);
+            while (Report(Requests.NextInDoubt())) { }
+        }
+
         /// <summary>`Here` means that the node was not at fault.</summary>
         private Recovery Recover(EndReason reason)
         {
@@ -338,7 +345,7 @@ namespace Worldkeep
                     isResumable = false;
                     return Recovery.Elsewhere;
                 case EndReason.Superseded:
-                    Requests.Evictions++;
+                    if (Requests.Evicted()) GiveUpStream(false);
                     return Recovery.Elsewhere;
                 case EndReason.Network or EndReason.NodeSilent or EndReason.OverLimit or EndReason.Unavailable:
                     return Recovery.Elsewhere;
@@ -347,9 +354,7 @@ namespace Worldkeep
                     return Recovery.Here;
                 case EndReason.OtherWorld or EndReason.StreamGone:
                     if (reason == EndReason.OtherWorld) (Cache.Offset, history) = (0, null);
-                    isResumable = false;
-                    Requests.StreamRefused(reason == EndReason.StreamGone);
-                    while (Report(Requests.NextInDoubt())) { }
+                    GiveUpStream(reason == EndReason.StreamGone);
                     return Recovery.Here;
                 case EndReason.Unauthenticated when token != tokenSent:
                     return Recovery.SameNode;

@@ -85,6 +85,7 @@ fn configure(options: &Json) -> Result<Config> {
     let nodes: Vec<String> = serde_json::from_value(options["nodes"].clone())?;
     let mut config = Config::new(nodes).token(text(&options["token"])?);
     config.preferred_node = options["node"].as_u64().map(|node| node as usize);
+    config.presence = options["presence"] != false;
     config.manual_acknowledge = options["manual_acknowledge"] == true;
     if let Some(saved) = options["saved"].as_str() {
         config.saved = Some(Saved::from_bytes(&hex::decode(saved)?)?);

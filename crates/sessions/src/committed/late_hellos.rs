@@ -1,0 +1,75 @@
+//! Tells a Hello that was held up on its way from one whose client still waits for the answer.
+//!
+//! A client has one connection at a time. So if it has logged in since this connection was accepted,
+//! it has given this one up. The login may also have been a twin's or another device's. The client
+//! then connects again, which costs it one attempt.
+
+use crate::messages::Greeting;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+use worldkeep_schema::{Identity, Moment, StreamId};
+use worldkeep_state::Session;
+
+/// A Hello that comes sooner is never late, so that a player's clients can log in side by side.
+const PROMPT: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
+enum Login {
+    OfStream(StreamId),
+    /// With presence, on any stream.
+    OfPlayer(Identity),
+}
+
+/// When this node applied the world's latest logins.
+pub(super) struct RecentLogins {
+    kept_for: Duration,
+    latest: BTreeMap<Login, Moment>,
+    in_order: VecDeque<(Moment, Login)>,
+    /// Records are applied without a clock, so these wait for the next poll.
+    undated: Vec<Login>,
+}
+
+impl RecentLogins {
+    pub fn new(greeting_max: Duration) -> Self {
+        RecentLogins {
+            // A connection is closed at the first sweep after its time is up.
+            kept_for: 2 * greeting_max,
+            latest: BTreeMap::new(),
+            in_order: VecDeque::new(),
+            undated: Vec::new(),
+        }
+    }
+
+    pub fn note(&mut self, session: &Session) {
+        let of_stream = (session.epoch > 1).then_some(Login::OfStream(session.stream));
+        let of_player = session.presence.then_some(Login::OfPlayer(session.owner));
+        self.undated.extend(of_stream.into_iter().chain(of_player));
+    }
+
+    pub fn poll(&mut self, now: Moment) {
+        while let Some(&(at, login)) = self.in_order.front()
+            && now.since(at) > self.kept_for
+        {
+            self.in_order.pop_front();
+            if self.latest.get(&login) == Some(&at) {
+                self.latest.remove(&login);
+            }
+        }
+        for login in self.undated.drain(..) {
+            self.latest.insert(login, now);
+            self.in_order.push_back((now, login));
+        }
+    }
+
+    pub fn have_overtaken(&self, greeting: &Greeting) -> bool {
+        let hello = &greeting.hello;
+        let login = match &hello.resume {
+            Some(resume) => Login::OfStream(resume.stream),
+            None if hello.presence => Login::OfPlayer(greeting.principal.identity),
+            None => return false,
+        };
+        let is_since = |&at: &Moment| at >= greeting.accepted_at;
+        greeting.came_after >= PROMPT
+            && (self.latest.get(&login).is_some_and(is_since) || self.undated.contains(&login))
+    }
+}

@@ -1,0 +1,100 @@
+//! Logins that come late, are refused, or want a stream that is in use.
+
+use crate::rig::{Peer, Rig, WORLD, hello};
+use worldkeep_protocol::*;
+use worldkeep_sessions::Config;
+
+fn on_stream_of(rig: &Rig, peer: Peer) -> Hello {
+    let resume = Some(Resume {
+        world: WORLD,
+        stream: rig.heard(peer).welcome().stream,
+        acknowledged: 0,
+        offset: None,
+    });
+    Hello {
+        resume,
+        ..hello(1, &[])
+    }
+}
+
+/// Returns whether it was turned away without a Welcome.
+fn deliver(rig: &mut Rig, peer: Peer, hello: Hello) -> bool {
+    rig.send(peer, &ClientMessage::Hello(hello));
+    rig.run_ms(3);
+    let messages = rig.heard(peer).messages;
+    matches!(
+        messages[..],
+        [ServerMessage::Close(CloseReason::Unavailable(_))]
+    )
+}
+
+#[test]
+fn a_late_hello_does_not_close_the_connection_that_followed_it() {
+    let mut rig = Rig::new(Config::default());
+    let first = rig.join(hello(1, &[]));
+    let (late, again) = (rig.connect(), on_stream_of(&rig, first));
+    rig.run_ms(3000);
+    let next = rig.join(again.clone());
+    assert!(deliver(&mut rig, late, again));
+    assert!(!rig.wire(next).closed);
+}
+
+#[test]
+fn a_late_hello_does_not_log_in_a_player_who_has_left() {
+    for has_stream in [false, true] {
+        let mut rig = Rig::new(Config::default());
+        let mut again = hello(1, &[]);
+        if has_stream {
+            let first = rig.join(again);
+            again = on_stream_of(&rig, first);
+        }
+        let late = rig.connect();
+        rig.run_ms(3000);
+        let next = rig.join(again.clone());
+        rig.send(next, &ClientMessage::Goodbye);
+        rig.run_ms(1000);
+        assert!(deliver(&mut rig, late, again));
+    }
+}
+
+#[test]
+fn a_slow_hello_gets_in_after_earlier_logins_and_other_players_and_a_prompt_one_always() {
+    let mut rig = Rig::new(Config::default());
+    rig.join(hello(1, &[]));
+    let slow = rig.connect();
+    rig.join(hello(2, &[]));
+    rig.run_ms(3000);
+    let prompt = rig.connect();
+    assert!(!deliver(&mut rig, slow, hello(1, &[])));
+    assert!(!deliver(&mut rig, prompt, hello(1, &[])));
+}
+
+#[test]
+fn a_client_whose_first_query_is_refused_is_told_its_stream() {
+    let mut rig = Rig::new(Config::default());
+    let refused = rig.join(hello(1, &["SELECT * FROM nowhere"]));
+    let heard = rig.heard(refused);
+    assert!(matches!(
+        heard.close_reason(),
+        Some(CloseReason::BadQuery(_))
+    ));
+    let back = rig.join(on_stream_of(&rig, refused));
+    assert_eq!(rig.heard(back).welcome().stream, heard.welcome().stream);
+}
+
+#[test]
+fn a_client_without_presence_is_superseded_by_a_holder_but_waits_for_one_that_has_gone() {
+    let mut rig = Rig::new(Config::default());
+    let game = rig.join(hello(1, &[]));
+    let mut companion = on_stream_of(&rig, game);
+    companion.presence = false;
+    let shut_out = rig.join(companion.clone());
+    let heard = rig.heard(shut_out);
+    assert_eq!(heard.close_reason(), Some(&CloseReason::Superseded));
+    assert!(!rig.wire(game).closed);
+
+    rig.hang_up(game);
+    rig.run_ms(3);
+    let waiting = rig.connect();
+    assert!(deliver(&mut rig, waiting, companion));
+}
