@@ -64,8 +64,7 @@ pub(crate) struct Accounts {
 /// What a player had used in the period in which it ran out.
 pub(crate) struct Bill {
     pub total: usize,
-    /// On no meter.
-    pub own: usize,
+    pub period: u32,
     by_meter: HashMap<Meter, usize, FixedState>,
 }
 
@@ -136,6 +135,12 @@ impl Accounts {
     #[inline]
     pub fn now(&self) -> Moment {
         self.now
+    }
+
+    /// Tells the present period from others. It wraps after years.
+    #[inline]
+    pub fn period(&self) -> u32 {
+        self.period.number as u32
     }
 
     #[inline]
@@ -406,12 +411,10 @@ impl Accounts {
                 let rate = self.rate(meter, *self.holds.get(&(meter, player))?);
                 Some((meter, rate as usize * reading / PARTS))
             });
-        let by_meter = HashMap::from_iter(by_meter);
-        let own = total.saturating_sub(by_meter.values().sum());
         Bill {
             total,
-            own,
-            by_meter,
+            period: self.period(),
+            by_meter: HashMap::from_iter(by_meter),
         }
     }
 

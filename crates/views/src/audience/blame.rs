@@ -4,14 +4,34 @@ use super::long_read::shadow_of;
 use super::{Audience, Subscription, WatcherId};
 use crate::Viewer;
 use crate::accounts::Bill;
-use crate::deltas::TopicId;
 use crate::meter::Meter;
-use crate::topics::Role;
 use worldkeep_protocol::QueryId;
 use worldkeep_store::SlotId;
 
 /// As many as a player may have with subscriptions, so that one of them has this part of its bill.
 const CONNECTIONS_MAX: usize = 16;
+/// No query is blamed beside one that costs over this many times as much.
+const SPREAD_MAX: usize = 8;
+
+/// What one query's moves were billed, in the last period in which it had any.
+#[derive(Clone, Copy, Default)]
+pub(super) struct MoveBill {
+    period: u32,
+    work: u32,
+}
+
+impl MoveBill {
+    #[inline]
+    pub fn add(&mut self, period: u32, work: usize) {
+        let work = u32::try_from(self.during(period) + work).unwrap_or(u32::MAX);
+        *self = MoveBill { period, work };
+    }
+
+    #[inline]
+    fn during(self, period: u32) -> usize {
+        usize::from(self.period == period) * self.work as usize
+    }
+}
 
 impl Audience {
     /// The queries that were found too costly since this was last asked.
@@ -29,17 +49,15 @@ impl Audience {
         self.costly.insert(watcher.viewer, costly);
     }
 
-    /// Those with half of the mean cost or more, which have over half of the whole.
+    /// Those with half of the mean cost or more, unless another far outweighs them.
     fn costly_queries(&self, id: WatcherId, bill: &Bill) -> Vec<QueryId> {
         let all = &self.watchers[SlotId(id)].subscriptions;
-        // No meter tells whose moves they were, or whose forms each written row was tried against.
-        let is_followed = |&topic: &TopicId| matches!(self.topics.role(topic), Role::Anchor { .. });
-        let moves = |it: &Subscription| usize::from(it.topics.iter().any(is_followed));
+        // No meter tells whose forms each written row was tried against.
         let tries = |it: &Subscription| {
             let tries = it.tries().iter().map(|tries| 1 + tries.count as usize);
             it.forms_max() + tries.sum::<usize>()
         };
-        let [all_moves, all_tries] = [all.iter().map(moves).sum(), all.iter().map(tries).sum()];
+        let all_tries = all.iter().map(tries).sum();
         let cost = |it: &Subscription| {
             let mut meters = Vec::new();
             for &topic in &it.topics {
@@ -48,7 +66,7 @@ impl Audience {
             meters.sort_unstable();
             meters.dedup();
             meters.into_iter().map(|it| bill.on(it)).sum::<usize>()
-                + (bill.own * moves(it)).div_ceil(usize::max(all_moves, 1))
+                + it.moves.during(bill.period)
                 + (bill.on(Meter::WrittenRows) * tries(it)).div_ceil(usize::max(all_tries, 1))
         };
         let costs = Vec::from_iter(all.iter().map(|it| (it.id, cost(it))));
@@ -56,7 +74,9 @@ impl Audience {
             costs.iter().map(|it| it.1).sum(),
             bill.total / CONNECTIONS_MAX,
         );
-        let costly = (costs.into_iter()).filter(|(_, cost)| 2 * all.len() * cost >= total.max(1));
+        let most = costs.iter().map(|it| it.1).max().unwrap_or(0);
+        let costly = (costs.into_iter())
+            .filter(|(_, cost)| 2 * all.len() * cost >= total.max(1) && SPREAD_MAX * cost >= most);
         costly.map(|(id, _)| id).collect()
     }
 }

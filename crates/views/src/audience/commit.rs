@@ -5,12 +5,12 @@ use super::matching::{Matched, Matching, report};
 use super::routing::{Hit, Router, merge};
 use super::shift::{HiddenTables, Shift};
 use super::subscription::distinct;
-use super::{Audience, TopicIds, Watcher, WatcherId, held};
+use super::{Audience, TopicIds, Watcher, WatcherId, held, lacking};
 use crate::budget::{Budget, work};
 use crate::deltas::{Sides, Span, Step, TopicId};
 use crate::meter::Meter;
 use crate::read::Snapshot;
-use crate::topics::{GroupId, Subject};
+use crate::topics::{GroupId, Subject, Topics};
 use crate::{Deltas, Eviction};
 use smallvec::SmallVec;
 use worldkeep_query::{Catalog, too_large};
@@ -23,7 +23,9 @@ use worldkeep_store::{CacheLine, SlotId};
 /// it moves takes its own view along, however many they are.
 const MOVE_WORK_PER_WRITTEN_ROW: usize = 2048;
 
-type Shifts = Vec<(WatcherId, Shift)>;
+type Shifts = Vec<(WatcherId, Shift, Movers)>;
+/// A watcher's queries that were bound again: each one's position, and the rows of the topics that it left.
+type Movers = SmallVec<[(usize, usize); 4]>;
 /// Watchers, each with an anchor of its own that changed.
 type Disturbed = SmallVec<[(WatcherId, TopicId); 4]>;
 
@@ -87,7 +89,7 @@ impl Audience {
             self.delay_holders(router.hidden_readings.take(), deltas);
         }
         let oversized = matched.may_be_oversized(&self.limits).then(|| {
-            let moved = shifts.iter().map(|(id, _)| *id);
+            let moved = shifts.iter().map(|(id, ..)| *id);
             self.evict_oversized((after.catalog, &matched), moved, deltas)
         });
         if !shifts.is_empty() {
@@ -98,7 +100,7 @@ impl Audience {
             );
         }
         if !self.started_reads.is_empty() {
-            let shifted = shifts.iter().map(|(id, _)| *id);
+            let shifted = shifts.iter().map(|(id, ..)| *id);
             for late in self.fold_into_reads((after, &matched), changes, shifted) {
                 self.evict(late, Eviction::Postponed, deltas);
             }
@@ -192,7 +194,7 @@ impl Audience {
         after: Snapshot,
         anchors: &[(WatcherId, TopicId)],
         deltas: &mut Deltas,
-    ) -> Option<(WatcherId, Shift)> {
+    ) -> Option<(WatcherId, Shift, Movers)> {
         let id = anchors[0].0;
         let watcher = &mut self.watchers[SlotId(id)];
         let payer = watcher.payer();
@@ -204,7 +206,8 @@ impl Audience {
         // They arrive while the queries are bound.
         old.iter().for_each(|&topic| self.topics.prefetch(topic));
         let (mut hidden, mut billed, mut bound) = (HiddenTables::default(), 0, Ok(()));
-        for subscription in &mut watcher.subscriptions {
+        let (mut movers, period) = (Movers::new(), self.accounts.period());
+        for (position, subscription) in watcher.subscriptions.iter_mut().enumerate() {
             let is_disturbed = |&topic: &TopicId| anchors.binary_search(&(id, topic)).is_ok();
             let is_disturbed = subscription.topics.iter().any(is_disturbed) && bound.is_ok();
             hidden.add(subscription);
@@ -217,14 +220,17 @@ impl Audience {
             );
             // What a request could bind must not fail because a hidden row has it bound again.
             let budget = Budget::new(before.map_or(work_left, |_| self.limits.request_work_max));
-            let after = after.spending(&budget);
+            let (after, had) = (after.spending(&budget), subscription.topics.clone());
             bound = subscription
                 .bind(after, &mut self.topics, (watcher.principal.identity, &old))
                 .map(drop);
             self.work += budget.spent();
+            let left = lacking(&had, &subscription.topics);
+            movers.push((position, rows_in(&self.topics, left)));
             let mut unbilled = budget.spent();
             if before.is_none() || before != subscription.fingerprint() || bound.is_err() {
                 billed += budget.charge();
+                subscription.moves.add(period, budget.charge());
                 bound = bound.and(Budget::check_work(billed, self.limits.commit_work_max));
                 unbilled = budget.uncharged();
             }
@@ -241,6 +247,10 @@ impl Audience {
         self.tried += holding;
         if let (Some(payer), 1..) = (payer, billed) {
             self.accounts.charge(payer, billed + holding);
+            // Each query adds to the work of keeping them all.
+            for it in &mut self.watchers[SlotId(id)].subscriptions {
+                it.moves.add(period, it.topic_count() * work::HELD_TOPIC);
+            }
         }
         if let Err(error) = checked {
             self.evict(id, Eviction::TooLarge(error), deltas);
@@ -256,7 +266,21 @@ impl Audience {
                 hidden,
                 shuffle,
             },
+            movers,
         ))
+    }
+
+    /// Divides what a shift was billed among its queries, by the rows that each has left and entered.
+    fn note_move(&mut self, id: WatcherId, (shift, movers): (&Shift, &Movers), work: usize) {
+        let all = &mut self.watchers[SlotId(id)].subscriptions;
+        let rows = movers.iter().map(|&(position, left)| {
+            1 + left + rows_in(&self.topics, lacking(&all[position].topics, &shift.old))
+        });
+        let rows = SmallVec::<[usize; 4]>::from_iter(rows);
+        let (total, period) = (rows.iter().sum::<usize>(), self.accounts.period());
+        for (&(position, _), rows) in movers.iter().zip(rows) {
+            all[position].moves.add(period, work * rows / total);
+        }
     }
 
     /// Keeps the selections' row counts, and drops their encoded rows. Returns whether one grew past the limit.
@@ -315,10 +339,10 @@ impl Audience {
                 (watcher.subscriptions.iter()).any(|s| s.topics.iter().any(is_broken))
             }));
         }
-        let leaving = (shifts.iter()).filter(|(id, shift)| {
+        let leaving = (shifts.iter()).filter(|(id, shift, _)| {
             !self.watchers[SlotId(*id)].evicted && shift.old.iter().any(is_broken)
         });
-        broken.extend(leaving.map(|(id, _)| id));
+        broken.extend(leaving.map(|(id, ..)| id));
         for id in distinct::<[_; 1]>(broken.into()) {
             let eviction = match self.is_overdrawn(&self.watchers[SlotId(id)]) {
                 true => Eviction::Overdrawn,
@@ -345,7 +369,7 @@ impl Audience {
             .iter()
             .filter_map(|row| Some((row.table, row.new?)));
         let touched: SmallVec<[(TableId, &[u8]); 4]> = distinct(touched.collect());
-        for &(id, ref shift) in shifts {
+        for &(id, ref shift, ref movers) in shifts {
             let watcher = &self.watchers[SlotId(id)];
             let (viewer, principal, payer) = (watcher.viewer, watcher.principal, watcher.payer());
             if is_shadow(viewer) || !self.has_time_for(id, until, deltas) {
@@ -375,6 +399,7 @@ impl Audience {
             self.tried += copying;
             if let Some(payer) = payer {
                 self.accounts.charge(payer, budget.charge() + copying);
+                self.note_move(id, (shift, movers), budget.charge() + copying);
                 self.delays
                     .spend(payer, self.accounts.now(), budget.uncharged());
             }
@@ -462,6 +487,14 @@ impl Audience {
             }
         }
     }
+}
+
+/// As far as they have been counted.
+#[inline]
+fn rows_in(topics: &Topics, ids: impl Iterator<Item = TopicId>) -> usize {
+    (ids.filter_map(|id| topics[id].row_count)
+        .map(|count| count as usize))
+    .sum()
 }
 
 /// The rows that the old topics had and that the new ones have, sorted by row.

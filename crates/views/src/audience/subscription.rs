@@ -1,6 +1,7 @@
 //! One standing query of one viewer, and the topics that it comes to.
 
 use super::TopicIds;
+use super::blame::MoveBill;
 use super::tries::Tries;
 use crate::budget::work;
 use crate::deltas::TopicId;
@@ -37,6 +38,7 @@ pub(crate) struct Subscription {
     /// A one-off query applies its `LIMIT` by itself, and needs no ranking.
     pub is_one_off: bool,
     guarded: Option<Box<Guarded>>,
+    pub(super) moves: MoveBill,
 }
 
 /// What stands for the topics of a query that reads a table with a rule, which are hidden.
@@ -73,6 +75,7 @@ impl Subscription {
             forms_max: 0,
             is_one_off: false,
             guarded: None,
+            moves: MoveBill::default(),
         }
     }
 

@@ -296,6 +296,24 @@ fn only_the_query_that_overdraws_a_player_is_blamed() {
 }
 
 #[test]
+fn a_cheap_query_that_follows_a_row_is_not_blamed_for_anothers_moves() {
+    // One follows a row that rests, and one the very row that the costly view follows.
+    for cheap in [
+        "SELECT u.* FROM unit u JOIN unit me ON u.id = me.y WHERE me.id = 10",
+        "SELECT u.* FROM unit u JOIN unit me ON u.id = me.y WHERE me.id = 0",
+    ] {
+        let mut stage = stage(Limits::default());
+        for (id, text) in (0..).zip([cheap, WIDE_VIEW]) {
+            stage.set(ABUSER, id, text).unwrap();
+        }
+        stage.set(ABUSER + SAME_PLAYER, 0, cheap).unwrap();
+        play(&mut stage, 5000).unwrap();
+        let blamed = [ABUSER, ABUSER + SAME_PLAYER].map(|it| stage.views.take_costly(viewer(it)));
+        assert_eq!(blamed, [vec![QueryId(1)], vec![]], "{cheap}");
+    }
+}
+
+#[test]
 fn a_crowd_stays_with_a_busy_queue() {
     let mut stage = crowded("SELECT * FROM line ORDER BY id LIMIT 5");
     stage.fill("line", 4000, |n| row![n, 0]);
