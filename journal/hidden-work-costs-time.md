@@ -40,13 +40,13 @@ A player's wait now follows the real work, replays included. That is the only wa
 | The work of working out a rule | Its searches cost only time. The number of values that it yields is still charged roughly, since copying them cannot be sliced. No query bears on it. |
 | Permissions that keep changing; a long join or `LIMIT` in a commit; the tries of a read that is in slices | No longer billed. They leave a view behind. |
 | The limit on a client's rows counted a row once for each branch of its rule | Such rows no longer count toward it. A request's limits and the limit for one topic still hold. |
-| A hidden row that is written thousands of times, in a replay | Open. It decides between a replay and a snapshot. A replay cannot go in slices, and hidden commits also push others out of the history. |
+| A hidden row that is written thousands of times, in a replay | Left open at first, and one narrow row turned out to be enough. A [forecast](bugs/resume-reads-a-hidden-rows-value.md) now decides. |
 | How many keys a rule opens; what others ask | Unchanged. They give no row's value. |
 
 ## What it costs
 
 **Time shows more than it did.** Verdicts made a wrong guess take as long as a right one, and now it takes none. So a player with a clock can try values
-that a rule looks up, where many hidden rows have them, as it could in both releases. A snapshot in place of a replay shows the same without a clock. The manual
+that a rule looks up, where many hidden rows have them, as it could in both releases. A snapshot in place of a move shows the same without a clock. The manual
 lists these, and the two ways in which a long time could still end a request. One has [gone since](bugs/login-wave-never-clears.md), and
 [the other stays](bugs/reads-begin-again-for-ever.md).
 

@@ -34,6 +34,8 @@ pub(crate) struct History {
     bytes_max: usize,
     /// The oldest offset that has been read since the last block was opened.
     wanted: Cell<Option<Offset>>,
+    /// The work of building chains so far.
+    pub chain_work: Cell<usize>,
 }
 
 #[derive(Default)]
@@ -43,6 +45,8 @@ struct Block {
     entries: Vec<Entry>,
     bytes: Vec<u8>,
     chains: RefCell<Vec<Chains>>,
+    /// For each table that was asked about, its changes among so many entries.
+    counts: RefCell<Vec<(TableId, usize, usize)>>,
 }
 
 struct Commit {
@@ -79,6 +83,7 @@ impl History {
             blocks: VecDeque::new(),
             bytes_max,
             wanted: Cell::new(None),
+            chain_work: Cell::new(0),
         }
     }
 
@@ -151,6 +156,7 @@ impl History {
         block.entries.clear();
         block.bytes.clear();
         block.chains.take();
+        block.counts.take();
         self.blocks.push_back(block);
     }
 
@@ -175,6 +181,13 @@ impl History {
             }
         });
         (&tag[1..=tag[0].into()], changes)
+    }
+
+    /// The changes to a table after `offset`.
+    pub fn count_changes(&self, offset: Offset, table: TableId) -> usize {
+        let from = offset.next();
+        let blocks = self.blocks.iter().rev().take_while(|b| b.end() > from);
+        blocks.map(|block| block.count_changes(from, table)).sum()
     }
 
     /// Visits, newest first, the changes after `offset` whose old or new row has `filter`'s key,
@@ -207,7 +220,8 @@ impl History {
                 let recent = block.entries[entries].iter().rev();
                 recent.filter(|e| e.table == filter.table).all(&mut found);
             } else {
-                block.follow_chain((table, filter), entries, budget, found);
+                let work = block.follow_chain((table, filter), entries, budget, found);
+                self.chain_work.update(|all| all + work);
             }
         }
     }
@@ -247,18 +261,32 @@ impl Block {
         (entry.lengths).map(|length| rest.split_off(..length.checked_sub(1)? as usize))
     }
 
+    fn count_changes(&self, from: Offset, table: TableId) -> usize {
+        let count = |entries: &[Entry]| entries.iter().filter(|it| it.table == table).count();
+        if from > self.first {
+            return count(&self.entries[self.first_entry(from)..]);
+        }
+        let mut counts = self.counts.borrow_mut();
+        let (_, found, seen) = match counts.iter().position(|it| it.0 == table) {
+            Some(known) => &mut counts[known],
+            None => counts.push_mut((table, 0, 0)),
+        };
+        *found += count(&self.entries[std::mem::replace(seen, self.entries.len())..]);
+        *found
+    }
+
+    /// Returns the work of building it.
     fn follow_chain(
         &self,
         (table, filter): (&Table, &Filter),
         entries: Range<usize>,
         budget: &Budget,
         mut found: impl FnMut(&Entry) -> bool,
-    ) {
+    ) -> usize {
         let mut all = self.chains.borrow_mut();
         let chains = Chains::find_or_add(&mut all, filter);
-        if chains.entries_seen < self.entries.len() {
-            budget.spend(chains.catch_up(self, table));
-        }
+        let work = chains.catch_up(self, table);
+        budget.spend(work);
         let mut link = chains.heads.get(&hash(&filter.key)).copied();
         while let Some(&(entry, next)) = link.and_then(|link| chains.links.get(link as usize))
             && entries.contains(&(entry as usize))
@@ -266,6 +294,7 @@ impl Block {
         {
             link = Some(next);
         }
+        work
     }
 }
 

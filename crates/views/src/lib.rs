@@ -18,6 +18,7 @@ mod encoder;
 mod explain;
 mod fanout;
 mod flat_map;
+mod forecast;
 mod gathered;
 mod history;
 mod meter;

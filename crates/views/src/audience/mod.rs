@@ -23,6 +23,7 @@ use crate::alterations::{Alterations, Effect};
 use crate::budget::work;
 use crate::crowds::{Source, TextId};
 use crate::deltas::TopicId;
+use crate::forecast::Forecast;
 use crate::plans::Prepared;
 use crate::read::Snapshot;
 use crate::topics::{Role, Topics};
@@ -296,9 +297,25 @@ impl Audience {
             at_most(after, limit, "bytes of queries and their parameters")?;
         }
         let shapes = shapes_of(snapshot.catalog, &subscriptions)?;
+        // A resume that is cut becomes a snapshot, which hidden rows must not decide.
+        let work_max = snapshot.budget.limit().min(self.limits.resume_work_max);
+        let mut forecast =
+            (request.rows == Rows::Count).then(|| Forecast::new(snapshot.offset, work_max));
         for next in kept..subscriptions.len() {
             let viewer = (request.principal.identity, &old[..]);
-            limit = subscriptions[next].bind(snapshot, &mut self.topics, viewer)?;
+            let subscription = &mut subscriptions[next];
+            limit = match forecast {
+                Some(_) if subscription.prepared.plan.has_rules() => {
+                    self.topics.forecast = forecast;
+                    let bound = subscription.bind(snapshot, &mut self.topics, viewer);
+                    forecast = self.topics.forecast.take();
+                    if forecast.as_ref().is_some_and(|it| it.is_exceeded()) {
+                        snapshot.cut();
+                    }
+                    bound?
+                }
+                _ => subscription.bind(snapshot, &mut self.topics, viewer)?,
+            };
             hidden.add(&subscriptions[next]);
             self.check_bytes(held_bytes(&subscriptions[..=next]) + suspended_bytes)?;
         }

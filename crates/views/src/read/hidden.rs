@@ -12,7 +12,7 @@ use worldkeep_protocol::QueryError;
 use worldkeep_query::{AnchorRows, HiddenSearch, Key, Meter, Order, Selection, too_large};
 
 /// More work than can be done, with room to add to it.
-const UNLIMITED: usize = usize::MAX >> 16;
+pub(crate) const UNLIMITED: usize = usize::MAX >> 16;
 /// Of each selection. It covers making its topic, which mostly exists already.
 const SELECTION_PRICE: usize = work::LOOKUP + 4;
 /// Of binding a rule, unless that handles more values than the second.
@@ -40,6 +40,8 @@ pub(crate) struct HiddenWork {
     /// How much more searching can be done at once.
     left: Cell<usize>,
     done: Cell<usize>,
+    /// See [`Budget::spend_unseen`].
+    unseen: Cell<usize>,
     /// What was spent openly without being work.
     prepaid: Cell<usize>,
     /// What was charged for work that other viewers' topics saved.
@@ -132,6 +134,25 @@ impl Budget {
             });
         }
         self.check()
+    }
+
+    /// Runs `work` with no limit on its searches, for which a [forecast](crate::forecast) answers.
+    pub fn uncut<T>(&self, work: impl FnOnce() -> T) -> T {
+        let left = (self.hidden.as_ref()).map(|it| (it, it.left.replace(UNLIMITED)));
+        let result = work();
+        left.inspect(|(hidden, left)| hidden.left.set(*left));
+        result
+    }
+
+    /// Notes work that hidden rows had a say in, and on which nothing but time may depend.
+    pub fn spend_unseen(&self, work: usize) {
+        self.spend_on(Meter::Hidden, work);
+        (self.hidden.iter()).for_each(|hidden| hidden.unseen.update(|unseen| unseen + work));
+    }
+
+    /// All other work.
+    pub fn seen_work(&self) -> usize {
+        self.spent() - self.hidden.as_ref().map_or(0, |it| it.unseen.get())
     }
 
     /// Runs the binding of a long read, which may search for `at_once` besides what was `found`.
@@ -249,7 +270,7 @@ impl<'a> Snapshot<'a, '_> {
         (result, is_over || !apart.is_exhausted())
     }
 
-    fn cut(self) {
+    pub fn cut(self) {
         if let Some(hidden) = &self.budget.hidden {
             hidden.is_cut.set(true);
             self.budget.prepay(self.budget.left() + 1);
@@ -261,8 +282,7 @@ impl<'a> Snapshot<'a, '_> {
         let count = search.filters.len() * search.copies;
         (self.budget).prepay(count * (SELECTION_PRICE + search.links.len() * work::LOOKUP));
         let crowded = search.links[search.rule_links..].iter().filter(|it| !it.1);
-        let sizes = crowded
-            .map(|&(far, _)| (self.stored(self.catalog.table(far)).len()).next_power_of_two());
+        let sizes = crowded.map(|&(far, _)| self.rough_size(far));
         let largest = sizes.clone().max().unwrap_or(0);
         if sizes.sum::<usize>() > PARTNERS_MAX.max(PARTNER_TABLES_MAX * largest) {
             return Err(too_large(format!(

@@ -7,7 +7,7 @@ mod ordered;
 mod pass;
 mod path;
 
-pub(crate) use hidden::{Found, HiddenWork, Scouting, Search, conceal_order};
+pub(crate) use hidden::{Found, HiddenWork, Scouting, Search, UNLIMITED, conceal_order};
 pub(crate) use ordered::{Place, Start};
 pub(crate) use pass::Pass;
 
@@ -19,7 +19,7 @@ use path::Stored;
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use worldkeep_query::{AnchorRows, Catalog, Filter, Link, Selection, Table};
-use worldkeep_schema::{ColumnMask, Offset};
+use worldkeep_schema::{ColumnMask, Offset, TableId};
 use worldkeep_state::World;
 
 /// The world at one offset. What it reads is incomplete once the budget is exhausted.
@@ -180,6 +180,22 @@ impl<'a, 'b> Snapshot<'a, 'b> {
             && !self.catalog.table(filter.table).holds_events()
             && filter.tests.is_empty()
             && path::is_keyed(self.catalog.table(filter.table), filter)
+    }
+
+    /// Whether one look-up finds the rows that have given values in `columns`, and no others.
+    pub fn has_index_on(self, table: &Table, columns: ColumnMask) -> bool {
+        let filter = Filter {
+            table: table.id(),
+            equal: columns,
+            key: Default::default(),
+            tests: Box::default(),
+        };
+        path::is_keyed(table, &filter)
+    }
+
+    /// What any player may find out of how many rows a table has.
+    pub fn rough_size(self, table: TableId) -> usize {
+        (self.stored(self.catalog.table(table)).len()).next_power_of_two()
     }
 
     /// Whether trying one row against `selection` may pass over many partners.

@@ -16,6 +16,7 @@ pub(crate) use ranking::{Boundary, Contest, Field, Move, QUICK_WORK_PER_ROW, Ran
 use crate::Limits;
 use crate::budget::work;
 use crate::deltas::TopicId;
+use crate::forecast::Forecast;
 use crate::meter::Meter;
 use crate::read::Snapshot;
 use encoded::{Encoded, Freshness};
@@ -44,6 +45,8 @@ pub(crate) struct Topics {
     freshness: Freshness,
     /// How many more rows rankings may keep in order.
     ordered_room: usize,
+    /// Set while it judges the bindings of a resume.
+    pub forecast: Option<Box<Forecast>>,
 }
 
 type TopicHash = [u8; 8];

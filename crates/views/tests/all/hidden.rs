@@ -1,5 +1,6 @@
 //! Queries that are built to find out about a hidden row learn nothing of it.
 
+use crate::resumes::resume_after;
 use crate::row;
 use crate::stage::{Stage, identity, principal};
 use crate::tables::{Table, numbers, schema, table};
@@ -659,9 +660,7 @@ fn a_join_of_two_small_tables_with_rules_is_answered() {
     }
 }
 
-/// A known bug: see journal/hidden-work-costs-time.md.
 #[test]
-#[should_panic(expected = "a snapshot for one guess")]
 fn a_hidden_row_that_was_written_very_often_does_not_decide_whether_a_client_resumes() {
     let spy = numbers("spy", "id pin step").rule("id NOT IN (SELECT id FROM cloak)");
     let mut stage = Stage::new(schema([numbers("cloak", "id").private(), spy]));
@@ -674,4 +673,153 @@ fn a_hidden_row_that_was_written_very_often_does_not_decide_whether_a_client_res
         resumed.unwrap().is_some()
     });
     assert_eq!(right, wrong, "a snapshot for one guess");
+}
+
+/// Many bids that all may see, and a sealed one at 104,711.
+fn auction(bids: u32) -> Stage {
+    let bid = numbers("bid", "id gold round").ordered("gold");
+    let mut stage = Stage::new(schema([bid.rule("round < 5"), numbers("lot", "id steps")]));
+    stage.fill("bid", bids, |n| row![n, n, 1]);
+    stage.put("bid", row![999_999, 104_711, 5]);
+    stage.put("lot", row![0, 0]);
+    stage
+}
+
+/// Passes the bids below `:pad` 16 times and one at `:guess` 100 times, and finds none.
+fn padded_search() -> String {
+    let ors =
+        |count| Vec::from_iter((0..count).map(|n| format!("round <> {}", 10 + n))).join(" OR ");
+    let (pad, guess) = (ors(16), ors(100));
+    format!(
+        "FROM bid WHERE id > 1000000 AND (gold < :pad AND ({pad}) OR gold = :guess AND ({guess}))"
+    )
+}
+
+/// For a right guess and a wrong one, the least padding with which `passes` fails.
+fn edges(bids: u32, text: &str, mut passes: impl FnMut(Query) -> bool) -> [usize; 2] {
+    [104_711u32, 104_712].map(|guess| {
+        let query = |pad| Query::new(text).bind("pad", pad).bind("guess", guess);
+        Vec::from_iter(0..bids).partition_point(|&pad| passes(query(pad)))
+    })
+}
+
+#[test]
+fn a_query_that_is_padded_to_the_limit_of_a_resume_learns_nothing() {
+    let rows = padded_search();
+    let followed = format!("SELECT * FROM lot WHERE id = 1 AND id IN (SELECT id + 1 {rows})");
+    let ranked = format!("SELECT * {rows} ORDER BY round LIMIT 1");
+    for text in [followed, ranked] {
+        for (bids, gap) in [(100, 1), (30_000, 0), (30_000, 1)] {
+            let mut stage = auction(bids);
+            let [right, wrong] = edges(bids, &text, |query| {
+                let step = |stage: &mut Stage| (0..gap).for_each(|_| stage.put("lot", row![0, 2]));
+                resume_after(&mut stage, &[query], step)
+                    .0
+                    .unwrap()
+                    .is_some()
+            });
+            assert_eq!(right, wrong, "{bids} bids, {gap} commits: {text}");
+        }
+    }
+}
+
+/// A known bug: see journal/bugs/resume-reads-a-hidden-rows-value.md.
+#[test]
+#[should_panic(expected = "a snapshot for one guess")]
+fn a_query_that_is_padded_to_the_limit_of_a_move_learns_nothing() {
+    let rows =
+        padded_search().replacen("FROM bid", "FROM bid b JOIN lot l ON b.round <> l.steps", 1);
+    let text = format!("SELECT b.* {rows} AND l.id = 0").replace("WHERE id", "WHERE b.id");
+    let mut stage = auction(30_000);
+    let [right, wrong] = edges(30_000, &text, |query| {
+        stage.pass(Duration::from_secs(60));
+        stage.put("lot", row![0, 7]);
+        stage.set(1, 0, query).unwrap();
+        stage.put("lot", row![0, 8]);
+        let has_moved = stage.evicted.is_empty();
+        stage.disconnect(1);
+        has_moved
+    });
+    assert_eq!(right, wrong, "a snapshot for one guess");
+}
+
+#[test]
+fn a_replay_that_is_admitted_is_short_however_many_hidden_rows_fit() {
+    for (cards, writes) in [(100, 100), (3000, 3000), (100, 100_000), (100_000, 10)] {
+        let card = numbers("card", "id pin shown").rule("shown > 0");
+        let mut stage = Stage::new(schema([card, numbers("tree", "id height")]));
+        stage.fill("card", cards, |n| row![n, 5, 0]);
+        stage.put("tree", row![0, 0]);
+        let mut replays = 0;
+        for ors in [1, 8, 200] {
+            let ors = Vec::from_iter((0..ors).map(|n| format!("pin <> {}", n + 10))).join(" OR ");
+            for text in [
+                format!("SELECT * FROM card WHERE {ors}"),
+                format!("SELECT * FROM card WHERE {ors} ORDER BY pin LIMIT 3"),
+                format!("SELECT * FROM tree WHERE id IN (SELECT id + 1 FROM card WHERE {ors})"),
+                format!(
+                    "SELECT c.* FROM card c JOIN tree t ON c.pin > t.height WHERE t.id = 0 AND ({ors})"
+                ),
+            ] {
+                let (resumed, _, work) = resume_after(&mut stage, &[Query::new(&text)], |stage| {
+                    for step in 0..writes / cards.min(writes) {
+                        stage.fill("card", cards.min(writes), |n| row![n, 5 + step % 2, 0]);
+                        stage.put("tree", row![0, (step + 1) % 2]);
+                    }
+                });
+                replays += usize::from(resumed.unwrap().is_some());
+                assert!(
+                    work < 17 * Limits::default().resume_work_max,
+                    "{work}: {text}"
+                );
+            }
+        }
+        assert!(
+            replays > 0 || writes > 3000,
+            "{cards} cards, {writes} writes"
+        );
+    }
+}
+
+#[test]
+fn queries_on_a_players_own_keys_resume_in_a_large_and_busy_world() {
+    const MINE: &str = "IN (SELECT character FROM player WHERE who = :viewer)";
+    const MY_GUILD: &str = "IN (SELECT c.guild FROM character c \
+        JOIN player p ON c.id = p.character WHERE p.who = :viewer)";
+    let optional = Type::Option(Box::new(Type::U32));
+    let columns = [("id", Type::U32), ("gold", Type::U32), ("guild", optional)];
+    let character = table("character", &columns).hashed("guild");
+    let offer = numbers("offer", "id seller buyer").hashed("seller");
+    let mut stage = Stage::new(schema([
+        table(
+            "player",
+            &[("who", Type::Identity), ("character", Type::U32)],
+        )
+        .private(),
+        character.rule(&format!("id {MINE} OR guild {MY_GUILD}")),
+        numbers("guild", "id bank").rule(&format!("id {MY_GUILD}")),
+        (numbers("item", "id owner count").hashed("owner")).rule(&format!("owner {MINE}")),
+        (offer.hashed("buyer")).rule(&format!("seller {MINE} OR buyer {MINE}")),
+    ]));
+    let play = |stage: &mut Stage, round: u32| {
+        stage.fill("character", 40_000, |n| {
+            row![n, round, Some((n + round * 50) / 50)]
+        });
+        stage.fill("guild", 1000, |n| row![n, round]);
+        stage.fill("item", 100_000, |n| row![n, n % 40_000, round]);
+        stage.fill("offer", 40_000, |n| row![n, n, n + round]);
+    };
+    stage.put("player", row![identity(1), 7]);
+    play(&mut stage, 0);
+    let queries = [
+        "SELECT * FROM character WHERE id = :me",
+        "SELECT c.* FROM character c JOIN character me ON c.guild = me.guild WHERE me.id = :me",
+        "SELECT g.* FROM guild g JOIN character me ON g.id = me.guild WHERE me.id = :me",
+        "SELECT * FROM item WHERE owner = :me",
+        "SELECT * FROM offer WHERE seller = :me OR buyer = :me",
+    ]
+    .map(|text| Query::new(text).bind("me", 7u32));
+    // Its guild changes too.
+    let (resumed, ..) = resume_after(&mut stage, &queries, |stage| play(stage, 1));
+    assert!(resumed.unwrap().is_some_and(|count| count > 0));
 }

@@ -12,6 +12,7 @@ mod oracle;
 mod publishing;
 mod rankings;
 mod refusals;
+mod resumes;
 mod stage;
 mod stories;
 mod subqueries;

@@ -4,6 +4,7 @@
 
 use super::two_worlds::{PLAYER, ask_and_subscribe};
 use super::{Tally, seeds};
+use crate::resumes::{Replayed, resume_after};
 use crate::row;
 use crate::stage::{Stage, identity};
 use crate::tables::{numbers, schema, table};
@@ -121,6 +122,15 @@ fn probe(rng: &mut Rng) -> Query {
         .bind("long", "x".repeat(rng.choice([1, 1000, 100_000]).unwrap()))
 }
 
+/// What a player sees of a resume, after a commit that moves what its query may follow.
+fn resume(stage: &mut Stage, query: &Query) -> (Replayed, usize) {
+    let (replayed, charged, _) = resume_after(stage, std::slice::from_ref(query), |stage| {
+        stage.put("sign", row![99, 12, 1, identity(1), ""]);
+        stage.commit(|writes| writes.delete("sign", 99));
+    });
+    (replayed, charged)
+}
+
 #[test]
 fn no_guess_shows_through_repeated_subqueries_or_long_parameters() {
     let mut tally = Tally::new();
@@ -137,6 +147,9 @@ fn no_guess_shows_through_repeated_subqueries_or_long_parameters() {
                 "seed {seed}: {} {guess:?}\n{schema:?}",
                 query.text
             );
+            let [resumed, other] = worlds.each_mut().map(|it| resume(it, &query));
+            assert_eq!(resumed, other, "a resume, seed {seed}: {}", query.text);
+            *tally.entry("replays").or_default() += usize::from(matches!(resumed.0, Ok(Some(_))));
             *tally
                 .entry(seen[0].0.as_ref().map_or("refused", |_| "answered"))
                 .or_default() += 1;
@@ -144,7 +157,7 @@ fn no_guess_shows_through_repeated_subqueries_or_long_parameters() {
     }
     let least = 3 * seeds(60).count();
     assert!(
-        tally["answered"] > least && tally["refused"] > least,
+        tally["answered"] > least && tally["refused"] > least && tally["replays"] > least,
         "{tally:?}"
     );
 }
@@ -219,6 +232,8 @@ fn very_many_hidden_rows_change_no_answer_refusal_or_charge() {
                     "{seen:?} against {other:?}, {context}"
                 );
             }
+            let [resumed, other] = worlds.each_mut().map(|it| resume(it, &query));
+            assert_eq!(resumed, other, "a resume, {context}");
             let is_lopsided = work.abs_diff(other_work) > 2 * Limits::default().request_work_max;
             *tally.entry("lopsided").or_default() += usize::from(is_lopsided && seen[1].0.is_ok());
         }

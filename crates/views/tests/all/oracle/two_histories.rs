@@ -217,16 +217,13 @@ fn play(seed: u64, tally: &mut Tally) {
         offsets.push(worlds[0].stage.world.offset());
         if let Some(query) = standing.clone().filter(|_| rng.u8(..4) == 0) {
             let (set, from) = ([(QueryId(0), query)], *rng.choice(&offsets).unwrap());
-            let mut is_too_long = false;
             let [left, right] = worlds.each_mut().map(|World { stage, .. }| {
                 if stage.caches.contains_key(&PLAYER) {
                     stage.disconnect(PLAYER);
                 }
-                let (before, done_before) = (stage.views.charged(), stage.views.work());
+                let before = stage.views.charged();
                 let resumed = stage.resume(PLAYER, &set, from);
                 let work = stage.views.charged() - before;
-                is_too_long |= matches!(resumed, Ok(None))
-                    && stage.views.work() - done_before > limits.resume_work_max;
                 stage.caches.insert(PLAYER, Default::default());
                 stage.disconnect(PLAYER);
                 let offsets = |r: worldkeep_views::Resumed| {
@@ -234,10 +231,6 @@ fn play(seed: u64, tally: &mut Tally) {
                 };
                 (resumed.map(|resumed| resumed.map(offsets)), work)
             });
-            // Hidden rows can still decide that, as a test in hidden.rs shows.
-            if is_too_long && left != right {
-                return *tally.entry("replays too long in one").or_default() += 1;
-            }
             assert_eq!(left, right, "a resume, {context}");
             *tally.entry("resumes").or_default() += usize::from(matches!(left.0, Ok(Some(_))));
         }
@@ -264,8 +257,6 @@ fn hidden_writes_change_no_answer_order_bill_or_resume() {
     let mut tally = Tally::new();
     seeds(200).for_each(|seed| play(seed, &mut tally));
     println!("{tally:#?}");
-    let too_long = tally.get("replays too long in one").unwrap_or(&0);
-    assert!(*too_long <= seeds(200).count() / 100);
     for what in ["hidden writes", "resumes", "answered", "refused"] {
         assert!(tally[what] > seeds(200).count() / 2, "too few {what}");
     }

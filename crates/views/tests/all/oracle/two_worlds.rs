@@ -3,6 +3,7 @@
 use super::generate::{self, Select};
 use super::sqlite::Sqlite;
 use super::{Tally, seeds};
+use crate::resumes::resume_after;
 use crate::stage::{Stage, principal};
 use crate::tables::encode;
 use fastrand::Rng;
@@ -111,6 +112,7 @@ fn hidden_rows_change_no_answer_refusal_or_charge() {
         let shared = rng.u64(..);
         let [(mut left, added), (mut right, _)] =
             [(); 2].map(|()| world(&schema, limits, shared, rng.u64(..)));
+        let mut queries = Vec::new();
         for _ in 0..if added > 0 { 60 } else { 0 } {
             let query = generate::select(&mut rng, &schema, |_| None).query();
             let seen = ask_and_subscribe(&mut left, &query);
@@ -122,6 +124,14 @@ fn hidden_rows_change_no_answer_refusal_or_charge() {
                 Err(_) => "refused",
             };
             *tally.entry(what).or_default() += 1;
+            queries.push(query);
+        }
+        for query in queries.chunks(1).step_by(4) {
+            let [seen, other] = [&mut left, &mut right].map(|stage| {
+                let (replayed, charged, _) = resume_after(stage, query, |it| it.commit(|_| {}));
+                (replayed, charged)
+            });
+            assert_eq!(seen, other, "a resume, seed {seed}: {query:?}\n{schema:?}");
         }
     }
     let least = seeds(600).count() / 2;
