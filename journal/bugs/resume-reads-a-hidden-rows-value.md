@@ -32,7 +32,10 @@ It needs moves that go in slices.
 
 **Cost.** Queries whose worst case is long get a snapshot where their replay would have been short, also when a commit has left them behind.
 A replay that is admitted may take 80 ms rather than 10, for which its player waits. A rule's own joins, a row's width, and a player's own row that is
-written very often are not fully in the forecast. In the benchmark of a game, all 13,000 clients resume after a gap of a second. It was not timed on a quiet machine.
+written very often are not fully in the forecast. In the benchmark of a game, as many of 13,000 clients resume as before:
+13,000 after a gap of 1 s, 12,999 after 2 s and 12,997 after 4 s. Side by side, in debug builds on a busy machine, one took 315 µs against 342 after 1 s, and 307 against 246 after 100 ms.
+
+It first took 3 ms. I had dropped the check that a history block's chain is complete, and skipping the entries that it has seen takes a step for each.
 
 **Tests.** In the views' `hidden.rs`: `a_query_that_is_padded_to_the_limit_of_a_resume_learns_nothing`,
 `a_hidden_row_that_was_written_very_often_does_not_decide_whether_a_client_resumes`, `a_replay_that_is_admitted_is_short_however_many_hidden_rows_fit` and

@@ -285,7 +285,10 @@ impl Block {
     ) -> usize {
         let mut all = self.chains.borrow_mut();
         let chains = Chains::find_or_add(&mut all, filter);
-        let work = chains.catch_up(self, table);
+        let work = match chains.entries_seen < self.entries.len() {
+            true => chains.catch_up(self, table),
+            false => 0,
+        };
         budget.spend(work);
         let mut link = chains.heads.get(&hash(&filter.key)).copied();
         while let Some(&(entry, next)) = link.and_then(|link| chains.links.get(link as usize))
