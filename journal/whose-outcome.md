@@ -49,7 +49,7 @@ would break the promise that the cache shows a call when it returns.
 **Under load.** Up to 30 TypeScript clients of 12 players made 148,687 calls in about half a minute, while pages were
 duplicated, reloaded and reconnected 400 times and the primary was paused four times. In that one run no call ran twice or
 was told a wrong outcome, and the 531 evictions ended with the faults. 117 calls finished as `id_taken`, and 909 as unknown.
-A twin acknowledges outcomes that it does not need, so the other page cannot always have them. It now [leaves them for a while](bugs/twin-acknowledges-anothers-outcome.md).
+A twin acknowledges outcomes that it does not need, so the other page cannot always have them. [Leaving them for a while](bugs/twin-acknowledges-anothers-outcome.md) was tried, and taken back.
 
 **Twins of 0.1.0** read no marks, and do not send a call again that the Welcome counts as run, so the node has nothing to compare.
 With that release's TypeScript SDK, two tabs that bought for 15 s took each other's outcome in 2 of 1,191 calls.

@@ -13,7 +13,7 @@ finished, and the rest still waited 70 s later on a live connection.
 after 15 s. Acknowledging each outcome at once was not tried: it would add a message and a record to each call.
 
 Outcomes that are left for a twin could hold a request up in the same way, by reading. They are now acknowledged once a request has waited 15 s with all else
-acknowledged. A twin that comes later than that is told that its outcome is unknown.
+acknowledged. A twin that comes later than that is told that its outcome is unknown. Later, [nothing was left for twins](reloaded-client-waits-for-its-own-acknowledgement.md) any more.
 
 **Tests.** `a_busy_client_acknowledges_and_sooner_if_a_call_waits`, `ABusyClientAcknowledgesIfACallWaits`, and in TypeScript "a call that waits behind … gets
 outcomes acknowledged", which alone covers the twin's. The conformance suite's one world is never short of memory, so it has no scenario for this.

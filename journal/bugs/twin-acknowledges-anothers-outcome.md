@@ -22,6 +22,9 @@ that the save counts as settled.
 
 **Test.** The scenario `09-twins-outcomes`, which failed in TypeScript before the fix.
 
+**Taken back.** In a full world that cost was [a hang](reloaded-client-waits-for-its-own-acknowledgement.md), so the mend and its scenario are gone. A twin may again be told
+that its outcome is unknown.
+
 ## Other ways to lose an outcome, which stay
 
 These were judged by reading. None gives a wrong answer, and each says what it does not know.

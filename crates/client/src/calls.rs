@@ -19,7 +19,7 @@ use worldkeep_protocol::{
 };
 use worldkeep_schema::limits::REQUESTS_IN_FLIGHT_MAX;
 use worldkeep_schema::{
-    CallId, Codec, Identity, Moment, Offset, Outcome, Refusal, RequestId, StreamId, WorldId,
+    CallId, Identity, Moment, Offset, Outcome, Refusal, RequestId, StreamId, WorldId,
 };
 
 /// No module has this call, so the world refuses it, and that refusal is the request's fence.
@@ -34,11 +34,6 @@ const SHUT_OUTS_MAX: u8 = 16;
 /// A stream is kept for an hour after its last use. So if it has expired this soon after a save, no
 /// other client with that save has run a call on it.
 const SAVE_AGE_MAX: Duration = Duration::from_mins(30);
-/// An outcome that is not this client's may be a twin's, which will soon come for it. So it is left
-/// unacknowledged until it and the later ones come to this many bytes, each counting for some more
-/// than its result. That keeps well clear of the window, and of the world's limit on kept outcomes.
-const SPARED_BYTES_MAX: usize = 32 << 10;
-const SPARED_BYTES_EACH: usize = 256;
 /// A world that is short of memory holds a request until earlier outcomes are acknowledged.
 const STALL: Duration = Duration::from_secs(1);
 
@@ -107,11 +102,9 @@ pub(crate) struct Calls {
     acknowledged: u64,
     /// The `acknowledged` that the node has been told.
     told: u64,
-    /// The outcomes from `acknowledged` up to here are spared, or of no call that this process knows.
-    /// The program needs none, so they are acknowledged for it once they shut the window.
+    /// The outcomes from `acknowledged` up to here are of no call that this process knows. The
+    /// program hears of none, so they are acknowledged for it once they hold a request up.
     forgettable: u64,
-    /// The first outcome that is left for a twin, and the bytes from there on.
-    spared: Option<(u64, usize)>,
     manual_acknowledge: bool,
     /// The outcome that this connection brings next.
     expected: u64,
@@ -154,10 +147,7 @@ impl Calls {
     }
 
     pub fn acknowledge(&mut self) {
-        let seen = self.seen();
-        let last = self.spared.map_or(seen, |(first, _)| seen.min(first - 1));
-        self.acknowledged = self.acknowledged.max(last);
-        self.forgettable = self.forgettable.max(seen);
+        self.acknowledged = self.acknowledged.max(self.seen());
     }
 
     /// How long after the last request or acknowledgement an acknowledgement is due.
@@ -170,25 +160,13 @@ impl Calls {
         }
     }
 
-    /// If requests wait although all else is acknowledged, a twin has had its time.
+    /// Requests that wait although all else is acknowledged may be waiting for what is forgettable.
     pub fn next_acknowledgement(&mut self) -> ClientMessage {
         if self.sent > 0 && self.acknowledged == self.told {
-            (self.spared, self.acknowledged) = (None, self.acknowledged.max(self.forgettable));
+            self.acknowledged = self.acknowledged.max(self.forgettable);
         }
         self.told = self.acknowledged;
         ClientMessage::Acknowledge(self.told)
-    }
-
-    /// Goes before a new outcome is settled.
-    fn spare(&mut self, sequence: u64, outcome: &Outcome) {
-        let oldest = self.pending.front();
-        if oldest.is_none_or(|call| call.sequence != Some(sequence) || call.id_taken) {
-            self.spared.get_or_insert((sequence, 0));
-        }
-        self.spared.take_if(|(_, bytes)| {
-            *bytes += SPARED_BYTES_EACH + outcome.to_bytes().len();
-            *bytes > SPARED_BYTES_MAX
-        });
     }
 
     /// The program has had every outcome up to here.
@@ -534,9 +512,6 @@ impl Calls {
         self.expected += 1;
         let is_repeat = sequence <= self.settled;
         self.settled = self.settled.max(sequence);
-        if !is_repeat {
-            self.spare(sequence, &outcome);
-        }
         if !self.manual_acknowledge {
             self.acknowledge();
         }

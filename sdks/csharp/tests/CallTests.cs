@@ -218,6 +218,23 @@ namespace Worldkeep.Tests
             Check.Equal(true, node.Link.Sent.Exists(sent => Hex.Format(sent) == "0201"));
         }
 
+        public static void UnreadOutcomesAreAcknowledgedBeforeTheyGetCallsRefused()
+        {
+            var node = Awaiting();
+            for (ulong sequence = 1; sequence <= 100; sequence++)
+            {
+                node.Link.Sent.Clear();
+                Transfer(node, 0);
+                node.Client.Save();
+                node.Poll();
+                var request = node.Link.Sent.ConvertAll(sent => new Reader(sent))
+                    .Find(sent => (ClientMessage)sent.Int() == ClientMessage.Request);
+                Check.Equal((sequence, sequence - Math.Min(sequence, 65)), (request.Varint(), request.Varint()));
+                node.Give(node.Frame().Varint(sequence << 3 | (int)ItemKind.Outcome).Byte((byte)OutcomeKind.Failed).Bytes(new byte[4096]));
+                node.Client.Acknowledge();
+            }
+        }
+
         public static void OnlyAnUnreadOutcomeWithALabelHoldsLaterCallsUp()
         {
             foreach (ulong label in new ulong[] { 0, 1 })

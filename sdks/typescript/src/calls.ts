@@ -37,13 +37,8 @@ const SHUT_OUTS_MAX = 16;
  * client with that save has run a call on it.
  */
 const SAVE_AGE_MAX_MS = 30 * 60_000;
-/**
- * An outcome that is not this client's may be a twin's, which will soon come for it. So it is left
- * unacknowledged until it and the later ones come to this many bytes, each counting for some more than
- * its result. That keeps well clear of the window, and of the world's limit on kept outcomes.
- */
-const SPARED_BYTES_MAX = 32 << 10;
-const SPARED_BYTES_EACH = 256;
+/** Half of the outcomes' bytes at which the world refuses a stream's calls. */
+const KEPT_BYTES_MAX = 256 << 10;
 /** A world that is short of memory holds a request until earlier outcomes are acknowledged. */
 const STALL_MS = 1000;
 const TEMPORARY: readonly wire.Refusal["tag"][] = [
@@ -208,15 +203,13 @@ export class Calls {
   private readonly unseen = new Map<Finished, Pending>();
   /**
    * The program may never take the outcomes from `acknowledged` up to here, so they are acknowledged
-   * for it once they shut the window.
+   * for it once they hold a request up, or would get it refused.
    */
   private forgettable = 0;
-  /** What `acknowledged` would be if nothing were left for a twin. */
-  private unneeded = 0;
+  /** The sizes of the unacknowledged outcomes, by sequence, if the program acknowledges by hand. */
+  private readonly kept = new Map<number, number>();
   /** The `acknowledged` that the node has been told. */
   private told = 0;
-  /** The first outcome that is left for a twin, and the bytes from there on. */
-  private spared: { readonly first: number; bytes: number } | null = null;
   /** Known once a node has welcomed this process on the stream. */
   private nextSequence: number | null = null;
   /** How many of `pending` need no sending on this connection. */
@@ -283,42 +276,27 @@ export class Calls {
   }
 
   acknowledge(): void {
-    this.acknowledgeUpTo(this.lastBeforeUnseen());
+    const isKept = (call: Pending) => (call.sequence ?? 0) > this.acknowledged;
+    this.acknowledged = Math.max(this.acknowledged, this.lastBeforeUnseen(isKept));
     this.forgettable = this.lastBeforeUnseen((call) => call.mustBeTaken);
-  }
-
-  private acknowledgeUpTo(sequence: number): void {
-    this.unneeded = Math.max(this.unneeded, sequence);
-    const last = this.spared ? Math.min(sequence, this.spared.first - 1) : sequence;
-    this.acknowledged = Math.max(this.acknowledged, last);
   }
 
   /** How long after the last request or acknowledgement an acknowledgement is due. */
   get acknowledgementDelayMs(): number {
     const isWaiting = this.sent > 0;
     if (this.acknowledged > this.told) return isWaiting ? STALL_MS : CLIENT_HEARTBEAT_MS;
-    return isWaiting && this.unneeded > this.told ? CLIENT_HEARTBEAT_MS : Number.POSITIVE_INFINITY;
+    return isWaiting && this.forgettable > this.told
+      ? CLIENT_HEARTBEAT_MS
+      : Number.POSITIVE_INFINITY;
   }
 
-  /** If requests wait although all else is acknowledged, a twin has had its time. */
+  /** Requests that wait although all else is acknowledged may be waiting for what is forgettable. */
   nextAcknowledgement(): wire.ClientMessage {
     if (this.sent > 0 && this.acknowledged === this.told) {
-      this.spared = null;
-      this.acknowledgeUpTo(this.unneeded);
+      this.acknowledged = Math.max(this.acknowledged, this.forgettable);
     }
     this.told = this.acknowledged;
     return { tag: "Acknowledge", value: this.told };
-  }
-
-  /** Goes before a new outcome is settled. */
-  private spare(sequence: number, outcome: wire.WireOutcome): void {
-    const call = this.pending[0];
-    if (call?.sequence !== sequence || call.idTaken) this.spared ??= { first: sequence, bytes: 0 };
-    if (!this.spared) return;
-    this.spared.bytes += SPARED_BYTES_EACH;
-    if (outcome.tag === "Committed") this.spared.bytes += outcome.value.value.length;
-    else if (outcome.tag !== "Refused") this.spared.bytes += outcome.value.length;
-    if (this.spared.bytes > SPARED_BYTES_MAX) this.spared = null;
   }
 
   private lastBeforeUnseen(counts = (_: Pending) => true): number {
@@ -560,13 +538,32 @@ export class Calls {
   }
 
   private makeRoomFor(sequence: number): boolean {
-    if (sequence <= this.acknowledged + REQUESTS_IN_FLIGHT_MAX) return true;
-    if (sequence > this.forgettable + REQUESTS_IN_FLIGHT_MAX) return false;
-    this.acknowledged = sequence - REQUESTS_IN_FLIGHT_MAX;
+    const least = sequence - REQUESTS_IN_FLIGHT_MAX;
+    if (least > Math.max(this.acknowledged, this.forgettable)) return false;
+    this.acknowledged = Math.max(this.acknowledged, least);
+    this.makeRoomForResults();
+    // Until now saves have kept them, so that a restart could at least report them as unknown.
+    if (least <= this.lastBeforeUnseen()) return true;
     for (const [finished, call] of this.unseen) {
-      if (!call.mustBeTaken && (call.sequence ?? 0) <= this.acknowledged) this.handOver(finished);
+      if (!call.mustBeTaken && (call.sequence ?? 0) <= least) this.handOver(finished);
     }
     return true;
+  }
+
+  /** Acknowledges what is forgettable, as far as the world would otherwise soon refuse calls. */
+  private makeRoomForResults(): void {
+    let [bytes, largest] = [0, 0];
+    for (const [sequence, size] of this.kept) {
+      if (sequence <= this.acknowledged) this.kept.delete(sequence);
+      else [bytes, largest] = [bytes + size, Math.max(largest, size)];
+    }
+    // The results that are on their way may be as large.
+    bytes += this.sent * largest;
+    for (const [sequence, size] of this.kept) {
+      if (bytes <= KEPT_BYTES_MAX || sequence > this.forgettable) break;
+      this.acknowledged = sequence;
+      bytes -= size;
+    }
   }
 
   private action({ work, definition, intent }: Pending): wire.Action {
@@ -624,14 +621,12 @@ export class Calls {
     this.expected++;
     const isRepeat = sequence <= this.settled;
     this.settled = Math.max(this.settled, sequence);
-    if (!isRepeat) this.spare(sequence, outcome);
-    if (!this.manualAcknowledge) this.acknowledgeUpTo(this.settled);
+    if (!this.manualAcknowledge) this.acknowledged = this.settled;
+    else if (!isRepeat) this.kept.set(sequence, keptBytes(outcome));
     const call = this.pending[0];
     if (call?.sequence !== sequence) {
       const isNext = sequence === Math.max(this.forgettable, this.acknowledged) + 1;
       if (isNext && !isRepeat) this.forgettable = sequence;
-      if (sequence === Math.max(this.unneeded, this.acknowledged) + 1 && !isRepeat)
-        this.unneeded = sequence;
       return null;
     }
     this.sent--;
@@ -653,9 +648,9 @@ export class Calls {
       call.reportUnknown();
       call.sequence = null;
     }
-    this.stream = this.nextSequence = this.spared = null;
+    this.stream = this.nextSequence = null;
     this.sent = this.settled = this.acknowledged = this.forgettable = this.evictions = 0;
-    this.unneeded = 0;
+    this.kept.clear();
   }
 
   private finishOldest(outcome: Outcome): Finished {
@@ -680,6 +675,12 @@ export class Calls {
       call.done.reject(error);
     }
   }
+}
+
+/** A full world has room for far less, so its refusal counts as more than may be kept. */
+function keptBytes(outcome: wire.WireOutcome): number {
+  if (outcome.tag === "Refused") return outcome.value.tag === "MemoryFull" ? KEPT_BYTES_MAX + 1 : 0;
+  return (outcome.tag === "Committed" ? outcome.value.value : outcome.value).length;
 }
 
 /** In place of types that a result was not written in, which might read it as another value. */

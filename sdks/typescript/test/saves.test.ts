@@ -264,10 +264,7 @@ test("a new player's call holds back all that is unsent, and waits for what was 
   assert.notEqual(client.status, "live");
 });
 
-for (const [twins, seconds] of [
-  [0, 1],
-  [1, 15],
-] as const) {
+for (const twins of [0, 1]) {
   test(`a call that waits behind ${twins} of a twin's gets outcomes acknowledged`, async (context) => {
     let now = Math.ceil(performance.now());
     context.mock.method(performance, "now", () => now);
@@ -276,17 +273,53 @@ for (const [twins, seconds] of [
     for (const amount of [1, 2]) client.send(pay, { amount });
     await actions(socket);
     socket.receive(new Frame(10).outcome(twins + 1, { tag: "Failed", value: "" }));
-    for (let second = 1; second <= seconds; second++) {
-      await new Promise(setImmediate);
-      assert(socket.sent.splice(0).every(({ tag }) => tag === "Query"));
-      now += 1000;
-      socket.receive(new Frame(10).message({ tag: "Progress", value: 10 }));
-      client.query("SELECT * FROM hero").catch(() => {});
-    }
+    await new Promise(setImmediate);
+    assert.deepEqual(socket.sent, []);
+    now += 1000;
+    socket.receive(new Frame(10).message({ tag: "Progress", value: 10 }));
+    client.query("SELECT * FROM hero").catch(() => {});
     await new Promise(setImmediate);
     assert.deepEqual(socket.sent.at(-1), { tag: "Acknowledge", value: twins + 1 });
   });
 }
+
+for (const [outcome, most] of [
+  [{ tag: "Failed", value: "x".repeat(4096) }, 64],
+  [{ tag: "Refused", value: { tag: "MemoryFull", value: "the streams of requests" } }, 0],
+] as const) {
+  test(`unread outcomes are acknowledged before they get calls refused: ${outcome.tag}`, async (context) => {
+    const { client, socket, saved } = await awaiting(context);
+    for (let sequence = 1; sequence <= 300; sequence++) {
+      const { finished } = client.send(pay, { amount: 1 }, sequence);
+      await new Promise(setImmediate);
+      const request = socket.sent.findLast((sent) => sent.tag === "Request");
+      assert.equal(request?.value.acknowledged, Math.max(0, sequence - 1 - most));
+      socket.receive(new Frame(10).outcome(sequence, outcome));
+      await finished;
+      client.acknowledge();
+    }
+    assert.equal(saved(), 256);
+  });
+}
+
+test("an unread outcome is acknowledged once a call has waited 15 s", async (context) => {
+  let now = Math.ceil(performance.now());
+  context.mock.method(performance, "now", () => now);
+  const { client, socket, commit, saved } = await awaiting(context);
+  const { finished } = client.send(pay, { amount: 1 }, 1);
+  client.send(pay, { amount: 2 }, 2);
+  await commit(1);
+  await finished;
+  client.acknowledge();
+  for (let second = 1; second <= 15; second++) {
+    assert(socket.sent.splice(0).every(({ tag }) => tag === "Query"));
+    now += 1000;
+    socket.receive(new Frame(10).message({ tag: "Progress", value: 10 }));
+    client.query("SELECT * FROM hero").catch(() => {});
+    await new Promise(setImmediate);
+  }
+  assert.deepEqual([socket.sent.at(-1), saved()], [{ tag: "Acknowledge", value: 1 }, 2]);
+});
 
 test("a listener has a call's outcome though a `Promise.all` still waits", async (context) => {
   const { client, commit, saved } = await awaiting(context);

@@ -22,12 +22,8 @@ namespace Worldkeep
         /// crashed, after which the calls on the stream can still be settled.
         /// </summary>
         private const int ShutOutsMax = 16;
-        /// <summary>
-        /// An outcome that is not this client's may be a twin's, which will soon come for it. So it is left unacknowledged until it
-        /// and the later ones come to this many bytes, each counting for some more than its result. That keeps well clear of the
-        /// window, and of the world's limit on kept outcomes.
-        /// </summary>
-        private const int SparedBytesMax = 32 << 10, SparedBytesEach = 256;
+        /// <summary>Half of the outcomes' bytes at which the world refuses a stream's calls.</summary>
+        private const int KeptBytesMax = 256 << 10;
         /// <summary>A world that is short of memory holds a request until earlier outcomes are acknowledged.</summary>
         private const double Stall = 1000;
         private static readonly byte[] SaveSignature = Reader.Utf8.GetBytes("worldkeep save 2");
@@ -47,16 +43,14 @@ namespace Worldkeep
         private readonly List<Request> unseen = new List<Request>();
         private Request lastFinished;
         /// <summary>
-        /// The game may never take the outcomes from `Acknowledged` up to here, so they are acknowledged for it once they shut the
-        /// window.
+        /// The game may never take the outcomes from `Acknowledged` up to here, so they are acknowledged for it once they hold a
+        /// request up, or would get it refused.
         /// </summary>
         private ulong forgettable;
-        /// <summary>What `Acknowledged` would be if nothing were left for a twin.</summary>
-        private ulong unneeded;
+        /// <summary>The sizes of the unacknowledged outcomes, if the game acknowledges by hand.</summary>
+        private readonly Queue<(ulong Sequence, int Bytes)> kept = new Queue<(ulong, int)>();
         /// <summary>The `Acknowledged` that the node has been told.</summary>
         private ulong told;
-        /// <summary>The first outcome that is left for a twin, or 0, and the bytes from there on.</summary>
-        private (ulong First, int Bytes) spared;
         private Identity world;
         /// <summary>0 for none.</summary>
         private ulong stream;
@@ -139,39 +133,20 @@ namespace Worldkeep
         public void Acknowledge()
         {
             DropTaken();
-            AcknowledgeUpTo(LastBeforeUnseen(_ => true));
+            Acknowledged = Math.Max(Acknowledged, LastBeforeUnseen(request => request.Id.Sequence > Acknowledged));
             forgettable = LastBeforeUnseen(request => request.MustBeTaken);
-        }
-
-        private void AcknowledgeUpTo(ulong sequence)
-        {
-            unneeded = Math.Max(unneeded, sequence);
-            Acknowledged = Math.Max(Acknowledged, spared.First == 0 ? sequence : Math.Min(sequence, spared.First - 1));
         }
 
         /// <summary>How many milliseconds after the last request or acknowledgement an acknowledgement is due.</summary>
         public double AcknowledgementDelay => Acknowledged > told
             ? sent > 0 ? Stall : Session.HeartbeatPeriod
-            : sent > 0 && unneeded > told ? Session.HeartbeatPeriod : double.PositiveInfinity;
+            : sent > 0 && forgettable > told ? Session.HeartbeatPeriod : double.PositiveInfinity;
 
-        /// <summary>If requests wait although all else is acknowledged, a twin has had its time.</summary>
+        /// <summary>Requests that wait although all else is acknowledged may be waiting for what is forgettable.</summary>
         public void WriteAcknowledgement(Writer writer)
         {
-            if (sent > 0 && Acknowledged == told)
-            {
-                spared = default;
-                AcknowledgeUpTo(unneeded);
-            }
+            if (sent > 0 && Acknowledged == told) Acknowledged = Math.Max(Acknowledged, forgettable);
             writer.Start(ClientMessage.Acknowledge).Varint(told = Acknowledged);
-        }
-
-        /// <summary>Goes before a new outcome is settled.</summary>
-        private void Spare(ulong sequence, WireOutcome outcome)
-        {
-            if (spared.First == 0 && (Oldest?.Id.Sequence != sequence || Oldest.IsIdTaken)) spared = (sequence, 0);
-            if (spared.First == 0) return;
-            spared.Bytes += SparedBytesEach + (outcome.Result?.Length ?? outcome.Message.Length);
-            if (spared.Bytes > SparedBytesMax) spared = default;
         }
 
         private void DropTaken() => unseen.RemoveAll(request => request.IsTaken);
@@ -350,12 +325,34 @@ namespace Worldkeep
 
         private bool MakeRoomFor(ulong sequence)
         {
-            if (sequence <= Acknowledged + Wire.RequestsInFlightMax) return true;
-            if (sequence > forgettable + Wire.RequestsInFlightMax) return false;
-            Acknowledged = sequence - Wire.RequestsInFlightMax;
-            unseen.RemoveAll(request => !request.MustBeTaken && request.Id.Sequence <= Acknowledged);
+            ulong least = sequence - Math.Min(sequence, Wire.RequestsInFlightMax);
+            if (least > Math.Max(Acknowledged, forgettable)) return false;
+            Acknowledged = Math.Max(Acknowledged, least);
+            MakeRoomForResults();
+            // Until now saves have kept them, so that a restart could at least report them as unknown.
+            if (unseen.Count > 0 && least > LastBeforeUnseen(_ => true)) DropUnseen(least);
             return true;
         }
+
+        private void DropUnseen(ulong last) => unseen.RemoveAll(request => !request.MustBeTaken && request.Id.Sequence <= last);
+
+        /// <summary>Acknowledges what is forgettable, as far as the world would otherwise soon refuse calls.</summary>
+        private void MakeRoomForResults()
+        {
+            while (kept.Count > 0 && kept.Peek().Sequence <= Acknowledged) kept.Dequeue();
+            if (kept.Count == 0 || forgettable <= Acknowledged) return;
+            // The results that are on their way may be as large.
+            long bytes = kept.Sum(it => (long)it.Bytes) + (long)sent * kept.Max(it => it.Bytes);
+            while (bytes > KeptBytesMax && kept.Count > 0 && kept.Peek().Sequence <= forgettable)
+            {
+                Acknowledged = kept.Peek().Sequence;
+                bytes -= kept.Dequeue().Bytes;
+            }
+        }
+
+        /// <summary>A full world has room for far less, so its refusal counts as more than may be kept.</summary>
+        private static int KeptBytes(WireOutcome outcome) =>
+            outcome.Refusal == Refusal.MemoryFull ? KeptBytesMax + 1 : outcome.Result?.Length ?? outcome.Message.Length;
 
         /// <summary>Its outcome, and a save, then name the types that it ran with.</summary>
         private void Adapt(Request request)
@@ -385,12 +382,11 @@ namespace Worldkeep
             CheckTurn(sequence);
             bool isRepeat = sequence <= Settled;
             (Expected, Settled) = (sequence + 1, Math.Max(Settled, sequence));
-            if (!isRepeat) Spare(sequence, outcome);
-            if (!manualAcknowledge) AcknowledgeUpTo(Settled);
+            if (!manualAcknowledge) Acknowledged = Settled;
+            else if (!isRepeat) kept.Enqueue((sequence, KeptBytes(outcome)));
             if (Oldest?.Id.Sequence != sequence)
             {
                 if (!isRepeat && sequence == Math.Max(forgettable, Acknowledged) + 1) forgettable = sequence;
-                if (!isRepeat && sequence == Math.Max(unneeded, Acknowledged) + 1) unneeded = sequence;
                 return null;
             }
             sent--;
@@ -409,7 +405,7 @@ namespace Worldkeep
                 request.ReportUnknown();
                 request.Id = default;
             }
-            (spared, unneeded) = (default, 0);
+            kept.Clear();
             (world, stream, nextSequence, sent, Settled, Acknowledged, forgettable, evictions) = (default, 0, 0, 0, 0, 0, 0, 0);
         }
 
