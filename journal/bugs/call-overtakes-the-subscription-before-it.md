@@ -16,4 +16,6 @@ writes and the next deletes would not, and the shard would have to know the sche
 **Cost.** A call straight after a subscription waits for it: one turn of the views' thread, or as long as a large one takes, with any
 one-off query ahead of it.
 
+That was wrong: a change can wait seconds for its player's share. Calls are now held [only behind queries on events](turning-a-page-freezes-the-players-calls.md).
+
 **Test.** `a_call_waits_for_the_subscriptions_that_were_made_before_it`, which was seen to fail without the fix.

@@ -8,6 +8,7 @@
 mod committed;
 mod config;
 mod epoch_stamp;
+mod event_tables;
 mod messages;
 mod shard;
 

@@ -1,6 +1,7 @@
 //! What shards and committed state say to each other.
 
 use crate::epoch_stamp::EpochStamp;
+use crate::event_tables::EventTables;
 use bytes::Bytes;
 use std::ops::Range;
 use std::sync::Arc;
@@ -80,11 +81,8 @@ pub(crate) enum Notice {
     },
     /// Changes in who watches what, with no rows.
     Watching(Steps),
-    /// Encoded `Schema` messages for everyone who is live.
-    Schema {
-        players: Bytes,
-        admins: Bytes,
-    },
+    /// For everyone who is live: the encoded `Schema` message of players, and that of administrators.
+    Schema(Box<[(Bytes, EventTables); 2]>),
     /// A new primary has begun to write.
     Term(u64),
     For(Viewer, Box<News>),
@@ -99,6 +97,7 @@ pub(crate) enum News {
         epoch: u64,
         stamp: Option<EpochStamp>,
         window: Option<CallWindow>,
+        event_tables: EventTables,
     },
     /// An encoded `Schema` message.
     Schema(Bytes),

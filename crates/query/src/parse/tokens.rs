@@ -111,6 +111,31 @@ pub fn has_engine_name(text: &str) -> bool {
         && tokens().is_ok_and(|tokens| tokens.iter().any(is_such))
 }
 
+/// Among these names is that of the event table that the query reads, if it reads one.
+pub fn possible_event_sources(text: &str) -> Vec<String> {
+    let (mut names, mut is_past_from, mut may_be_table) = (Vec::new(), false, false);
+    let mut follows_order = false;
+    for next in tokens(text.trim_start_matches('\u{feff}')).unwrap_or_default() {
+        let is_order = matches!(&next.token, Token::Word(word) if word.keyword == Keyword::ORDER);
+        let was_order = std::mem::replace(&mut follows_order, is_order);
+        may_be_table = match next.token {
+            Token::Word(Word { value, .. }) | Token::SingleQuotedString(value) if may_be_table => {
+                names.push(value);
+                false
+            }
+            Token::Word(word) => match word.keyword {
+                // The commas from here on are between columns.
+                Keyword::BY if was_order => break,
+                keyword => matches!(keyword, Keyword::FROM | Keyword::JOIN),
+            },
+            Token::Comma => is_past_from,
+            _ => false,
+        };
+        is_past_from |= may_be_table;
+    }
+    names
+}
+
 fn tokens(text: &str) -> Result<Vec<TokenWithSpan>> {
     let all = Tokenizer::new(&Plain, text).tokenize_with_location();
     let mut kept: Vec<TokenWithSpan> = Vec::new();

@@ -102,8 +102,7 @@ impl Committed {
             self.retries.hurry_all(self.now);
             let schemas = &mut loaded.schemas;
             if schemas.change_to(loaded.world.schema()) {
-                let (players, admins) = (schemas.players.item.clone(), schemas.admins.item.clone());
-                release.notices.push(Notice::Schema { players, admins });
+                release.notices.push(schemas.notice());
             }
         }
         for (viewer, eviction) in evicted {

@@ -1,5 +1,7 @@
 //! The schema as players and administrators receive it, encoded once.
 
+use crate::event_tables::EventTables;
+use crate::messages::Notice;
 use bytes::Bytes;
 use worldkeep_protocol::{ServerMessage, ops};
 use worldkeep_schema::{Codec, Schema};
@@ -12,6 +14,7 @@ pub(super) struct Schemas {
 pub(super) struct EncodedSchema {
     pub hash: u64,
     pub item: Bytes,
+    pub event_tables: EventTables,
 }
 
 impl Schemas {
@@ -20,6 +23,13 @@ impl Schemas {
             players: encode(schema.for_players()),
             admins: encode(schema.clone()),
         }
+    }
+
+    pub fn notice(&self) -> Notice {
+        let both = [&self.players, &self.admins];
+        Notice::Schema(Box::new(
+            both.map(|it| (it.item.clone(), it.event_tables.clone())),
+        ))
     }
 
     /// Returns whether `schema` is another than the current one.
@@ -36,10 +46,12 @@ impl Schemas {
 fn encode(schema: Schema) -> EncodedSchema {
     // A Hello uses 0 for no schema at all.
     let hash = xxhash_rust::xxh3::xxh3_64(&schema.to_bytes()).max(1);
+    let event_tables = EventTables::of(&schema);
     let mut item = Vec::new();
     ops::write_message(&mut item, &ServerMessage::Schema { hash, schema });
     EncodedSchema {
         hash,
         item: item.into(),
+        event_tables,
     }
 }

@@ -98,6 +98,7 @@ impl Committed {
                 epoch,
                 stamp,
                 window,
+                event_tables: schema.event_tables.clone(),
             },
         );
         if schema.hash != hello.schema_hash || stamp.is_some() {

@@ -22,7 +22,7 @@ pub(super) struct Held {
     uncounted: usize,
     /// In outboxes whose sockets have room, without what is shared.
     unwritten: usize,
-    /// In Hellos and queries.
+    /// In Hellos, queries and the requests that wait for those.
     asked: usize,
     /// Whether those that were spared keep the shard past its bound.
     is_over: bool,
@@ -37,7 +37,7 @@ impl Held {
 impl Connection {
     fn asked_bytes(&self) -> usize {
         match &self.phase {
-            Phase::Live(session) => session.reads.held_bytes(),
+            Phase::Live(session) => session.reads.held_bytes() + session.requests.parked_bytes(),
             Phase::Opening | Phase::Admitted => self.hello_bytes,
             Phase::Greeting | Phase::Ended => 0,
         }

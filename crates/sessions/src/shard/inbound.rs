@@ -122,12 +122,15 @@ impl Shard {
         let mut held_for_reads = 0;
         let mut read = |read: Read| {
             held_for_reads = held;
-            if read.holds_up_calls() {
+            // Rows need no such care, since the query's block brings them as they are by then.
+            let is_awaited =
+                matches!(&read, Read::Change(it) if session.event_tables.may_be_watched_by(it));
+            if is_awaited {
                 session.requests.await_change();
             }
             session
                 .reads
-                .push(read, bytes, held)
+                .push(read, bytes, held, is_awaited)
                 .map(|()| Worth::Something)
         };
         let mark = match message {
@@ -150,6 +153,7 @@ impl Shard {
                 request.action = screen(request.action, connection.admin, has_room)?;
                 self.status.requests += 1;
                 let worth = (session.requests).accept(now, request, mark, &mut self.uplink)?;
+                held_for_reads = session.requests.parked_bytes().min(bytes);
                 let frame = &mut self.frames[slot as usize];
                 if session.tell_limit(frame) {
                     self.pacer.hurry(slot, frame);

@@ -19,6 +19,7 @@ mod write;
 pub use shared::SharedFrame;
 
 use crate::Config;
+use crate::event_tables::EventTables;
 use crate::messages::{Ask, Question};
 use backlog::Backlog;
 use bytes::Bytes;
@@ -181,6 +182,7 @@ enum Phase {
 struct Session {
     requests: Requests,
     reads: Reads,
+    event_tables: EventTables,
     said_goodbye: bool,
     /// Whether the client sent an `ExtendedHello`.
     is_extended: bool,

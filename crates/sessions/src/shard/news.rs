@@ -6,7 +6,9 @@ use super::reads::Reads;
 use super::requests::Requests;
 use super::shared::Portion;
 use super::{ConnectionId, Phase, Session, Shard};
+use crate::event_tables::EventTables;
 use crate::messages::{News, Notice, Release};
+use bytes::Bytes;
 use worldkeep_protocol::{ServerMessage, ops};
 use worldkeep_schema::{Moment, Offset, Outcome, Refusal};
 use worldkeep_store::CacheLine;
@@ -62,7 +64,7 @@ impl Shard {
                     unreachable!("rows travel in transactions and blocks")
                 }),
                 Notice::Term(term) => self.announce_term(now, *term),
-                Notice::Schema { players, admins } => self.announce_schema(now, [players, admins]),
+                Notice::Schema(schemas) => self.announce_schema(now, schemas),
             }
         }
         self.seal_overflowed(now);
@@ -70,12 +72,16 @@ impl Shard {
         release.notices.len()
     }
 
-    fn announce_schema(&mut self, now: Moment, items: [&[u8]; 2]) {
-        let portions = items.map(|item| self.shared.share(item));
+    fn announce_schema(&mut self, now: Moment, schemas: &[(Bytes, EventTables); 2]) {
+        let portions = schemas.each_ref().map(|(item, _)| self.shared.share(item));
         for slot in 0..self.connections.len() {
             let kind = usize::from(self.connections[slot].admin);
+            let (item, event_tables) = &schemas[kind];
+            if let Phase::Live(session) = &mut self.connections[slot].phase {
+                session.event_tables = event_tables.clone();
+            }
             self.add_news(now, slot as u32, |shard| {
-                shard.write_schema(slot, items[kind], &portions[kind])
+                shard.write_schema(slot, item, &portions[kind])
             });
         }
     }
@@ -237,6 +243,7 @@ impl Shard {
                     epoch,
                     stamp,
                     window,
+                    event_tables,
                 },
                 Phase::Admitted,
             ) => {
@@ -245,6 +252,7 @@ impl Shard {
                 connection.phase = Phase::Live(Session {
                     requests: Requests::new(welcome, *epoch, *stamp, window.clone()),
                     reads: Reads::default(),
+                    event_tables: event_tables.clone(),
                     said_goodbye: false,
                     is_extended: extension.is_some(),
                 });

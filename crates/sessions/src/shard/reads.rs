@@ -15,7 +15,7 @@ pub(super) struct Reads {
     held_bytes: usize,
     /// Its part of `held_bytes`.
     under_way: Option<usize>,
-    /// Whether that one [holds up calls](Read::holds_up_calls).
+    /// Whether later requests wait for that one.
     is_awaited: bool,
 }
 
@@ -23,17 +23,23 @@ struct Waiting {
     read: Read,
     bytes: usize,
     held: usize,
-}
-
-impl Read {
-    pub(super) fn holds_up_calls(&self) -> bool {
-        matches!(self, Read::Change(change) if !change.set.is_empty())
-    }
+    is_awaited: bool,
 }
 
 impl Reads {
-    pub fn push(&mut self, read: Read, bytes: usize, held: usize) -> Result<(), CloseReason> {
-        self.waiting.push_back(Waiting { read, bytes, held });
+    pub fn push(
+        &mut self,
+        read: Read,
+        bytes: usize,
+        held: usize,
+        is_awaited: bool,
+    ) -> Result<(), CloseReason> {
+        self.waiting.push_back(Waiting {
+            read,
+            bytes,
+            held,
+            is_awaited,
+        });
         self.held_bytes += held;
         self.waiting_bytes += bytes;
         if self.waiting.len() > UNANSWERED_MAX || self.waiting_bytes > UNANSWERED_BYTES_MAX {
@@ -53,9 +59,14 @@ impl Reads {
         if self.under_way.is_some() {
             return None;
         }
-        let Waiting { read, bytes, held } = self.waiting.pop_front()?;
+        let Waiting {
+            read,
+            bytes,
+            held,
+            is_awaited,
+        } = self.waiting.pop_front()?;
         self.waiting_bytes -= bytes;
-        (self.under_way, self.is_awaited) = (Some(held), read.holds_up_calls());
+        (self.under_way, self.is_awaited) = (Some(held), is_awaited);
         Some(read)
     }
 

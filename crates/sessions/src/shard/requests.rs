@@ -40,7 +40,7 @@ pub(super) struct Uplink {
     /// Encoded inputs for the writer: the pieces that are full, and the one being filled.
     pieces: Vec<Bytes>,
     open_piece: Vec<u8>,
-    /// The size of all requests without an outcome.
+    /// The size of all requests without an outcome, but for those that are parked.
     pub pending_bytes: usize,
     /// When a player's call was last refused for want of room, or the uplink had none.
     refused_at: Moment,
@@ -54,14 +54,21 @@ pub(super) struct Requests {
     /// Every request up to this one has an outcome.
     settled: u64,
     acknowledged: u64,
+    /// Whether that is in no input yet, or only in a [probe](Requests::probe).
+    owes_acknowledgement: bool,
     /// The encoded inputs of the requests after `settled`, back to back, and their sizes.
     pending: VecDeque<u8>,
     sizes: VecDeque<u32>,
     /// How many of them have been passed on, and their bytes. The rest wait for the window.
     sent: usize,
     sent_bytes: usize,
-    /// For each unanswered change that adds queries, the first request that came after it.
+    /// For each unanswered change that asks for events, the first request that came after it.
     after_changes: VecDeque<u64>,
+    /// Set from when a request has to wait for such a change until all have been passed on. A player
+    /// can make that last, so meanwhile they count as the connection's own memory, like its queries.
+    is_parked: bool,
+    /// Its part of [`Uplink::pending_bytes`].
+    counted_bytes: usize,
     /// `None` for an administrator.
     window: Option<CallWindow>,
     /// When the oldest pending request was last sent, or became the oldest.
@@ -134,11 +141,14 @@ impl Requests {
             stamp,
             settled: welcome.next_sequence - 1,
             acknowledged: 0,
+            owes_acknowledgement: false,
             pending: VecDeque::new(),
             sizes: VecDeque::new(),
             sent: 0,
             sent_bytes: 0,
             after_changes: VecDeque::new(),
+            is_parked: false,
+            counted_bytes: 0,
             window,
             waiting_since: Moment(0),
             throttled: false,
@@ -165,6 +175,18 @@ impl Requests {
     /// Later requests wait for a change of queries, which would otherwise miss their events.
     pub fn await_change(&mut self) {
         self.after_changes.push_back(self.next_sequence());
+    }
+
+    pub fn parked_bytes(&self) -> usize {
+        (self.pending.len() - self.sent_bytes) * usize::from(self.is_parked)
+    }
+
+    #[inline]
+    fn recount(&mut self, uplink: &mut Uplink) {
+        self.is_parked &= self.sent < self.sizes.len();
+        let bytes = self.pending.len() - self.parked_bytes();
+        uplink.pending_bytes = uplink.pending_bytes + bytes - self.counted_bytes;
+        self.counted_bytes = bytes;
     }
 
     /// For the oldest change that is awaited.
@@ -204,6 +226,7 @@ impl Requests {
         if self.is_idle() {
             self.waiting_since = now;
         }
+        self.owes_acknowledgement = false;
         let (stream, epoch, acknowledged) = (self.stream, self.epoch, self.acknowledged);
         let inputs = uplink.inputs();
         let start = inputs.len();
@@ -227,7 +250,8 @@ impl Requests {
             inputs.truncate(start);
             uplink.push_request(&self.pending, self.sent_bytes - size..self.sent_bytes);
         }
-        uplink.pending_bytes += size;
+        self.is_parked |= !self.after_changes.is_empty();
+        self.recount(uplink);
         // No refusal comes from a full link, so a call that joins others on it counts as one.
         if now < uplink.full_until && self.sizes.len() > 1 && self.window.is_some() {
             let seed = self.seed(sequence);
@@ -247,11 +271,17 @@ impl Requests {
             return Ok(Worth::Nothing);
         }
         self.note_acknowledged(through)?;
-        self.send_acknowledgement(uplink);
+        self.owes_acknowledgement = true;
+        self.pass_on_acknowledgement(uplink);
         Ok(Worth::Something)
     }
 
-    fn send_acknowledgement(&self, uplink: &mut Uplink) {
+    /// Not while a request is on its way. Clients acknowledge when they have waited, so a writer that
+    /// is behind would get one more input from each. If the request waits for it, a probe brings it.
+    fn pass_on_acknowledgement(&mut self, uplink: &mut Uplink) {
+        if self.sent > 0 || !std::mem::take(&mut self.owes_acknowledgement) {
+            return;
+        }
         Input::Acknowledge {
             stream: self.stream,
             epoch: self.epoch,
@@ -317,7 +347,6 @@ impl Requests {
             .pop_front()
             .expect("only this connection has the stream's epoch");
         self.pending.drain(..size as usize);
-        uplink.pending_bytes -= size as usize;
         self.settled = sequence;
         self.waiting_since = now;
         (self.sent, self.sent_bytes) = (self.sent - 1, self.sent_bytes - size as usize);
@@ -333,7 +362,7 @@ impl Requests {
         self.settled + self.sent as u64 + 1
     }
 
-    fn refuse_overdue(&mut self, now: Moment, uplink: &mut Uplink) {
+    fn refuse_overdue(&mut self, now: Moment) {
         let is_limited = self.limit.is_reached(self.sizes.len());
         let held = (self.sizes.len() - self.sent) * usize::from(is_limited);
         let first = self.first_held();
@@ -346,7 +375,6 @@ impl Requests {
         for size in self.sizes.range_mut(self.sent..).take(count) {
             let request = rest.split_off(..*size as usize).expect("it has its bytes");
             let refused = overdue::refused(request);
-            uplink.pending_bytes = uplink.pending_bytes + refused.len() - request.len();
             *size = refused.len() as u32;
             self.pending.extend(refused);
         }
@@ -390,6 +418,20 @@ impl Requests {
             uplink.push_request(&self.pending, start..self.sent_bytes);
             start = self.sent_bytes;
         }
+        self.recount(uplink);
+    }
+
+    /// Sends the oldest request again, with the latest acknowledgement. The writer may be holding it
+    /// for one that was lost, or that came only inside a later request. An input of its own would
+    /// double what a writer that is behind has to read.
+    fn probe(&self, uplink: &mut Uplink) {
+        let oldest = Vec::from_iter(self.pending.range(..self.sizes[0] as usize).copied());
+        let mut input = Input::from_bytes(&oldest).expect("this node encoded it");
+        if let Input::Request { acknowledged, .. } = &mut input {
+            *acknowledged = self.acknowledged;
+        }
+        let encoded = VecDeque::from(input.to_bytes());
+        uplink.push_request(&encoded, 0..encoded.len());
     }
 
     /// Sends so many of the oldest requests again.
@@ -420,16 +462,12 @@ impl Requests {
         {
             (self.waiting_since, self.is_probing) = (now, true);
             self.doublings = DOUBLINGS_MAX.min(self.doublings + u8::from(is_full));
-            // The writer may be holding it for an acknowledgement that was lost, or that came only
-            // inside a later request.
-            if self.acknowledged > 0 {
-                self.send_acknowledgement(uplink);
-            }
-            self.repeat(1, uplink);
+            self.probe(uplink);
         }
         self.throttled = false;
-        self.refuse_overdue(now, uplink);
+        self.refuse_overdue(now);
         self.send_held(uplink);
+        self.pass_on_acknowledgement(uplink);
         if self.is_idle() {
             self.pending.shrink_to(256);
             self.after_changes.shrink_to(4);
@@ -444,7 +482,7 @@ impl Requests {
     }
 
     pub fn abandon(&mut self, uplink: &mut Uplink) {
-        uplink.pending_bytes -= self.pending.len();
+        uplink.pending_bytes -= std::mem::take(&mut self.counted_bytes);
         self.free_places(self.sent.saturating_sub(1));
         self.pending.clear();
         self.sizes.clear();

@@ -5,7 +5,7 @@ use crate::players::rig_with_notes;
 use crate::rig::{Peer, Rig, hello};
 use worldkeep_logic::native_module;
 use worldkeep_protocol::*;
-use worldkeep_schema::Codec;
+use worldkeep_schema::{Codec, Outcome};
 use worldkeep_sessions::Config;
 
 fn join(rig: &mut Rig, queries: &[&str]) -> Peer {
@@ -20,7 +20,13 @@ fn join(rig: &mut Rig, queries: &[&str]) -> Peer {
 
 #[test]
 fn a_call_waits_for_the_subscriptions_that_were_made_before_it() {
-    for last in ["SELECT * FROM shout", "nonsense"] {
+    for last in [
+        "SELECT * FROM shout",
+        "SELECT nonsense FROM shout",
+        "select * from /* where */ SHOUT",
+        "\u{feff}SELECT s.* FROM item i, \"shout\" s WHERE i.id = 1",
+        "SELECT s.* FROM item i JOIN shout s ON i.id = 1",
+    ] {
         let mut rig = Rig::new(Config::default());
         rig.publish(native_module(&armoury::shouting::MODULE).to_vec());
         let peer = join(&mut rig, &[]);
@@ -56,6 +62,69 @@ fn a_call_waits_for_the_subscriptions_that_were_made_before_it() {
         }
         rig.run_ms(1);
         assert_eq!(rig.heard(peer).outcomes.len(), 1);
+    }
+}
+
+fn rig_with_shouts(config: Config) -> (Rig, Peer) {
+    let mut rig = Rig::new(config);
+    // Before the publish, which is how this connection's shard learns of the events.
+    let peer = join(&mut rig, &[]);
+    rig.publish(native_module(&armoury::shouting::MODULE).to_vec());
+    shout(&mut rig, peer, (0u64, 20_000u32).to_bytes());
+    rig.run_ms(100);
+    (rig, peer)
+}
+
+fn shout(rig: &mut Rig, peer: Peer, arguments: Vec<u8>) {
+    let schema = rig.world().schema();
+    let call = schema.call_named("shout_and_fill").unwrap().id;
+    rig.request(peer, Action::Call { call, arguments });
+}
+
+/// Ends with `last`, after enough to use up the player's share for seconds.
+fn turn_pages(rig: &mut Rig, peer: Peer, last: &str) {
+    let page = |n| format!("SELECT * FROM note ORDER BY text LIMIT {n}");
+    for text in (1..100).map(page).chain([last.into()]) {
+        let (drop, set) = (Vec::new(), vec![(QueryId(0), Query::new(text))]);
+        rig.send(peer, &ClientMessage::Change(QueryChange { drop, set }));
+    }
+}
+
+#[test]
+fn a_call_waits_only_for_a_query_on_events() {
+    for (last, outcomes) in [
+        ("SELECT * FROM shout", 1),
+        ("SELECT * FROM item", 2),
+        ("SELECT id, shout FROM item WHERE shout = 'shout'", 2),
+        ("SELECT * FROM item shout ORDER BY id, shout", 2),
+    ] {
+        let (mut rig, peer) = rig_with_shouts(Config::default());
+        turn_pages(&mut rig, peer, last);
+        shout(&mut rig, peer, (7u64, 0u32).to_bytes());
+        rig.run_ms(20);
+        assert_eq!(rig.heard(peer).outcomes.len(), outcomes, "{last}");
+    }
+}
+
+#[test]
+fn calls_that_wait_for_a_query_take_nobody_elses_room() {
+    let (mut rig, hog) = rig_with_shouts(Config {
+        request_bytes_max: 10_000,
+        queued_bytes_max: 2 << 20,
+        ..Config::default()
+    });
+    let other = rig.join(hello(2, &[]));
+    turn_pages(&mut rig, hog, "SELECT * FROM shout");
+    for (calls, reason) in [(3, None), (60, Some(&CloseReason::Lagging))] {
+        (0..calls).for_each(|_| shout(&mut rig, hog, vec![0; 60_000]));
+        (0..2).for_each(|_| shout(&mut rig, other, (7u64, 0u32).to_bytes()));
+        rig.run_ms(20);
+        let outcomes = rig.heard(other).outcomes;
+        assert!(matches!(
+            outcomes[..],
+            [.., Outcome::Committed { .. }, Outcome::Committed { .. }]
+        ));
+        assert_eq!(rig.heard(hog).close_reason(), reason);
     }
 }
 
