@@ -18,5 +18,7 @@ Script: `banned-player-calls-on-trust`, from a model that wrote scripts for the 
 As on a WebSocket, a request that had passed its check before the ban may still commit after it, unless the ban also calls `end_sessions`.
 
 **Cost.** Each of a player's HTTP requests waits for one more commit, and adds a session's record to the log. Administrators pay nothing.
+In three runs of `./bench http` each, in turn with 38d519f, one caller fell from 801 to 1,031 calls a second to 429 to 443, and 64 callers from 30,100 to 34,700 to 12,600 to 13,200.
+Look-ups by 64 callers fell from 51,500 to 59,800 to 14,700 to 15,600.
 
 **Tests.** `a_ban_stops_a_busy_callers_very_next_request` and `the_checks_of_a_players_requests_do_not_count_as_logins`.

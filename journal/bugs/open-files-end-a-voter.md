@@ -11,6 +11,8 @@ the lowest free number, which tells how many files are open. Clients are turned 
 Those last numbers are left for the log. A first version cut the three reserves under a limit of 1,024. That broke the manual's "512", on which
 `full-node-refuses-forever` counts, and was taken out.
 
+That left a node with 256 files running and deaf, as `low-file-limit-makes-a-node-deaf` showed, from a model that tested this mend. So the start and the check refuse a limit under 576.
+
 **Cost.** A node whose limit is tight takes fewer clients, by as many files as it holds itself. The check is one system call or two for each connection.
 
-**Test.** `crowds_leave_a_voter_its_files_and_a_refused_connection_is_closed`.
+**Tests.** `crowds_leave_a_voter_its_files_and_a_refused_connection_is_closed` and `a_limit_on_files_that_leaves_none_for_clients_is_refused`.

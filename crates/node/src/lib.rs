@@ -67,6 +67,10 @@ pub enum NodeError {
         "this process's limit on {0} is too low for a voter with {1} session threads; raise it to at least {2} MiB, or lower `clients.threads`"
     )]
     MemoryLimit(&'static str, usize, u64),
+    #[error(
+        "this process may open {0} files, and a node needs {1} and one for each client; raise `ulimit -n`"
+    )]
+    OpenFiles(usize, usize),
     #[error("key `data`: {0}")]
     Disk(worldkeep_log::Error),
     #[error(transparent)]

@@ -26,6 +26,8 @@ use crate::threads::tunnels::Tunnels;
 use crate::threads::{self, Router, VoterAddresses};
 use crate::{NodeError, SuccessorCheck, http};
 
+/// The node's own files and those that clients must leave take about this many.
+const OPEN_FILES_MIN: usize = FileUse::Client as usize + 64;
 const SESSION_THREADS_MAX: usize = 16;
 const HTTP_THREADS_MAX: usize = 4;
 
@@ -36,7 +38,7 @@ pub fn run(config: NodeConfig, check_successor: SuccessorCheck) -> Result<Exit, 
     watch.spawn(|| memory::keep_watching_use())?;
     let (keys, tls) = credentials(&config)?;
     let listener = listen("clients.listen", config.clients.listen)?;
-    let admission = admission(&config);
+    let admission = admission(&config)?;
     let doorkeeper = Arc::new(Doorkeeper::new(&keys, &config.sign_in));
     let udp = listen_for_datagrams(&config, listener.local_addr()?);
     let takes_datagrams = !udp.is_empty();
@@ -78,6 +80,7 @@ pub fn check_files(
     may_be_held: impl Fn(u16) -> bool,
 ) -> Result<(), NodeError> {
     credentials(config)?;
+    admission(config)?;
     for (key, address) in listening_addresses(config) {
         match listen(key, address) {
             Err(NodeError::Listen { cause, .. })
@@ -176,18 +179,21 @@ fn open_xdp(config: &NodeConfig) -> Result<Vec<XdpSender>, NodeError> {
     (0..session_threads(config) as u32).map(open).collect()
 }
 
-fn admission(config: &NodeConfig) -> Arc<Admission> {
+fn admission(config: &NodeConfig) -> Result<Arc<Admission>, NodeError> {
     let files = process::raise_open_files_limit();
+    if files < OPEN_FILES_MIN {
+        return Err(NodeError::OpenFiles(files, OPEN_FILES_MIN));
+    }
     if FileUse::Client.files_max() < config.clients.connections_max as u64 {
         tracing::warn!(
             files,
             "the limit on open files is below `clients.connections_max`"
         );
     }
-    Admission::new(
+    Ok(Admission::new(
         config.clients.connections_max,
         config.clients.connections_per_address_max,
-    )
+    ))
 }
 
 /// Leaves CPUs for the threads that every call passes through: two on an edge, four on a voter.

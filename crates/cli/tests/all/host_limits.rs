@@ -341,3 +341,14 @@ fn two_voters_in_trouble_do_not_keep_the_lead_from_the_third() {
     });
     assert_eq!(world.cluster.primary().unwrap(), 0);
 }
+
+#[test]
+fn a_limit_on_files_that_leaves_none_for_clients_is_refused() {
+    let world = World::without_module(options());
+    let (script, _) = after("ulimit -n 256");
+    let mut check = std::process::Command::new(script.path().join("limited"));
+    check
+        .arg("node")
+        .arg(world.cluster.node_directory(0).join("node.toml"));
+    fails(check.arg("--check"), "may open 256 files");
+}
