@@ -17,3 +17,6 @@ process without a seat, with which any stray disk could stop a restart. That was
 **Cost.** Such a process stops up to half a second later.
 
 **Test.** `a_displaced_holder_with_commits_that_the_others_lack_is_not_told_to_empty_its_disk`, running and restarted, which failed before.
+
+That the voters do not wait is shown by `a_displaced_holder_that_is_heard_before_the_restarts_end_loses_no_commit`, in the cluster's `twins.rs`, which is expected to fail. The holder is paused,
+and slow disks keep the twin and the voter with the old disk from finishing their restarts until it has been back for a second. A term then begins without its last commit.

@@ -216,3 +216,37 @@ fn a_displaced_holder_with_commits_that_the_others_lack_is_not_told_to_empty_its
         assert_eq!(*fatal, Some(Fatal::DiskOfOtherHistory));
     }
 }
+
+/// An open bug: journal/bugs/displaced-holder-is-told-to-empty-its-disk.md. The voters should keep
+/// the holder's last commit, or wait for consent. The referee sees them lead without it.
+#[test]
+#[should_panic(expected = "began without all durable records")]
+fn a_displaced_holder_that_is_heard_before_the_restarts_end_loses_no_commit() {
+    let mut cluster = Cluster::new(11, tiny(), 0);
+    let [holder, forgetful, behind] = cluster.roles();
+    cluster.run(ms(500));
+    let old = cluster.machine(forgetful).disk.copy();
+    cluster.isolate(behind);
+    cluster.round_trip(holder);
+    cluster.run(ms(500));
+    cluster.machine(holder).may_stop = true;
+    cluster.pause(holder, cluster.now + ms(1_500));
+    cluster.network.cuts.clear();
+
+    // Slow disks keep both restarts from ending until the holder has been back for a second.
+    cluster.cut_power(forgetful);
+    cluster.machine(forgetful).disk = old;
+    for name in [forgetful, holder + TWIN] {
+        cluster.machine(name).disk_stalled_until = cluster.now + ms(2_600);
+    }
+    cluster.start(forgetful);
+    let twin = start_twin(&mut cluster, holder, MemoryDisk::default());
+    let terms = cluster.referee.terms_led();
+    cluster.run(ms(2_500));
+    for name in [holder, twin, forgetful] {
+        assert_eq!(cluster.status(name).role, Role::Recovering, "{name}");
+    }
+    assert_eq!(cluster.referee.terms_led(), terms);
+
+    cluster.run(ms(5_000));
+}
