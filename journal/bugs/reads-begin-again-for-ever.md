@@ -32,3 +32,7 @@ to fill. A player who is over its share and is left behind now waits for it.
 
 **Tests.** `every_kind_of_read_is_answered_under_every_kind_of_load`, `a_client_that_every_commit_leaves_behind_gets_its_answers` and
 `an_administrators_read_that_is_too_long_to_hurry_is_refused`, in the sessions' `endings.rs`. The second passed at first, because its catch-ups were too cheap to use up the share.
+
+The read that goes on trying is shown there by `a_players_read_over_too_many_hidden_rows_to_hurry_ends_while_commits_void_it`, which is expected to fail. To be quick it has
+20,000 hidden rows and a limit of 10,000 in place of 400,000. No answer comes in 30 simulated seconds. With the default limit, or with commits that leave the read alone, it is answered:
+`a_players_read_over_hidden_rows_ends_if_it_is_undisturbed_or_can_be_hurried`. These two do not cover the refusal after 12 changes.

@@ -3,6 +3,7 @@
 use crate::game::Fill;
 use crate::rig::{Peer, Rig, hello};
 use std::time::Duration;
+use worldkeep_logic::native_module;
 use worldkeep_protocol::*;
 use worldkeep_schema::Codec;
 use worldkeep_sessions::{Config, ViewsConfig};
@@ -267,4 +268,93 @@ fn a_drain_sends_away_the_logins_that_wait() {
         heard[..],
         [ServerMessage::Close(CloseReason::Unavailable(_))]
     ));
+}
+
+/// The game's notes, and cards that players cannot see.
+pub mod hidden_cards {
+    use worldkeep_module::prelude::*;
+
+    #[table(public)]
+    pub struct Note {
+        #[key]
+        pub id: u32,
+        pub text: Vec<u8>,
+    }
+
+    #[table(rule = "shown > 0")]
+    pub struct Card {
+        #[key]
+        pub id: u32,
+        pub text: Vec<u8>,
+        pub shown: u32,
+    }
+
+    #[call]
+    pub fn write(cx: &Context, id: u32, text: Vec<u8>) {
+        cx.upsert(&Note { id, text });
+    }
+
+    #[call]
+    pub fn deal(cx: &Context) {
+        for id in 0..super::NOTES {
+            let (text, shown) = (vec![0], 0);
+            cx.insert(&Card { id, text, shown });
+        }
+    }
+
+    module! { tables: [Note, Card], calls: [Write, Deal] }
+}
+
+fn among_hidden_cards(load: Load, request_work_max: usize) -> Busy {
+    let views = ViewsConfig {
+        request_work_max,
+        ..tight()
+    };
+    let mut rig = rig_with(0, views);
+    let author = rig.join(hello(ADMIN, &[]));
+    let publish = Publish {
+        module: native_module(&hidden_cards::MODULE).to_vec(),
+        allow_data_loss: true,
+        dry_run: false,
+    };
+    rig.request(author, Action::Publish(publish));
+    rig.run_ms(10);
+    let call = rig.world().schema().call_named("deal").unwrap().id;
+    let arguments = Vec::new();
+    rig.request(author, Action::Call { call, arguments });
+    rig.request(author, rig.writing(0, vec![1]));
+    rig.run_ms(10);
+    assert_eq!(rig.rows("card"), NOTES as usize);
+    let requests = 0;
+    Busy {
+        rig,
+        author,
+        load,
+        requests,
+    }
+}
+
+/// Passes over every card or none, by the note that [`Load::Moves`] changes.
+const MATCHING_CARDS: &str =
+    "SELECT c.* FROM card c JOIN note me ON c.text = me.text WHERE me.id = 0";
+/// Stands for the default of 400,000, so that [`NOTES`] cards are too many to hurry through.
+const SMALL_WORK_MAX: usize = 10_000;
+
+#[test]
+fn a_players_read_over_hidden_rows_ends_if_it_is_undisturbed_or_can_be_hurried() {
+    let default = ViewsConfig::default().request_work_max;
+    for (load, work_max) in [(Load::Inserts, SMALL_WORK_MAX), (Load::Moves, default)] {
+        let mut busy = among_hidden_cards(load, work_max);
+        let peer = busy.log_in(1, &[]);
+        assert_eq!(busy.ask(peer, MATCHING_CARDS), Ok(0));
+    }
+}
+
+/// An open bug: journal/bugs/reads-begin-again-for-ever.md.
+#[test]
+#[should_panic(expected = "WHERE me.id = 0 does not end under Moves")]
+fn a_players_read_over_too_many_hidden_rows_to_hurry_ends_while_commits_void_it() {
+    let mut busy = among_hidden_cards(Load::Moves, SMALL_WORK_MAX);
+    let peer = busy.log_in(1, &[]);
+    assert_eq!(busy.ask(peer, MATCHING_CARDS), Ok(0));
 }
