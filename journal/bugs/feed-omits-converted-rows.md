@@ -15,8 +15,8 @@ schema, and an error in that was swallowed.
 | Have replay hand over the tables that it replaces | Only reasoned about. It changes the path of every node, and misses renames. |
 | Copy the shown rows just before a publish, and compare | Chosen. It needs only the command, and works on logs and backups of earlier releases. |
 
-Old and new rows are paired by key, and the key's columns by name. The log does not say which columns were renamed, so a name that has gone is
-taken for the new one in its place. A wrong guess there pairs other rows, but the changes still lead to the same table. One row's key is carried
+Old and new rows are paired by key, and the key's columns by name. Renames were at first guessed from the names, which
+[went wrong](feed-of-a-row-jumps-to-another.md). One row's key is carried
 over by the same rule, and where that cannot be done the command fails and says where to go on. A conversion that gives rows other keys shows as
 changes of those keys, since the log does not tell which row became which.
 

@@ -1,5 +1,6 @@
 //! `worldkeep changes`: one line of JSON for each commit.
 
+mod key_change;
 mod selection;
 
 use std::io::{self, BufWriter, Write};
@@ -58,7 +59,7 @@ impl Changes {
             table: self.table.as_deref(),
             key: self.key.as_deref(),
         };
-        let mut selection = Selection::new(request, replay.world().schema());
+        let mut selection = Selection::new(request, replay.world());
         let mut unproven = (self.term).map(|term| HistoryMark {
             term,
             offset: after,
@@ -86,7 +87,7 @@ impl Changes {
                         refuse(unproven)?;
                     }
                     if let Some(published) = &applied.published {
-                        let next = selection.after_publish(world, is_shown)?;
+                        let next = selection.after_publish(world, published, is_shown)?;
                         if let Some(old_rows) = &old_rows {
                             let line = publish_json(world, applied, published, selection.schema());
                             let changes = next.changes_since(
@@ -112,7 +113,7 @@ impl Changes {
                         "the changes after offset {last} are missing; the next start is --after {resumes}"
                     );
                     if gap.after < after {
-                        selection = Selection::new(request, world.schema());
+                        selection = Selection::new(request, world);
                     }
                 }
                 Step::Current | Step::End => {

@@ -264,3 +264,32 @@ fn a_row_is_followed_to_a_new_form_of_its_key_or_the_feed_says_where_to_go_on() 
     let mut lost = following(&world, &["changes", "badge", "1"]);
     fails(&mut lost, "the row's new key and --after 8");
 }
+
+#[test]
+fn a_key_that_moves_under_a_new_name_is_told_from_one_that_is_renamed() {
+    let modules = ["grid", "grid-next"].map(guild::build);
+    let world = World::without_module(options());
+    let admin = world.cluster.admin(0);
+    admin.publish(&modules[0], Default::default()).unwrap();
+    for rows in [
+        "pet (id, owner) VALUES (1, 2), (2, 1)",
+        "mount (id, owner) VALUES (1, 2), (2, 1)",
+        "chest (id, item) VALUES (1, 'sword'), (2, 'stick')",
+        "hero (id, gold) VALUES (1, 7)",
+    ] {
+        world.run(&["edit", &format!("INSERT INTO {rows}")]);
+    }
+    let options = worldkeep_admin::PublishOptions {
+        consent: vec!["pet.id".into()],
+        dry_run: false,
+    };
+    admin.publish(&modules[1], options).unwrap();
+    world.run(&["edit", "UPDATE chest SET item = 'blunt' WHERE number = 1"]);
+    for table in ["pet", "mount"] {
+        let mut lost = following(&world, &["changes", table, "1"]);
+        fails(&mut lost, "the row's new key and --after 6");
+    }
+    let changes = changes_of(&world, &["chest", "1"]).into_iter();
+    let items: Value = changes.map(|it| it["after"]["item"].clone()).collect();
+    assert_eq!(items, json!(["sword", "sword", "blunt"]));
+}

@@ -22,6 +22,7 @@ mod visibility;
 pub use chained_jobs::{describe_new, describe_running};
 pub use preparation::{Preparation, Records};
 pub use report::Step;
+pub use tables::former_columns;
 
 use crate::{Context, Description, Entry, Failure, Hook, Logic, limits};
 use remembered::Fact;

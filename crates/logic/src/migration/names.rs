@@ -102,7 +102,10 @@ fn repeated_renames<'a>(
     repeated.map(|(name, was)| (name.current, was)).collect()
 }
 
-fn match_names(running: &[Name<'_>], new: &[Name<'_>]) -> Result<Vec<Option<usize>>, String> {
+pub(super) fn match_names(
+    running: &[Name<'_>],
+    new: &[Name<'_>],
+) -> Result<Vec<Option<usize>>, String> {
     let old = Vec::from_iter(running.iter().map(|name| name.current));
     let positions: BTreeMap<&str, usize> = old.iter().copied().zip(0..).collect();
     let mut unclaimed = positions.clone();

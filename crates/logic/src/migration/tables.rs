@@ -1,6 +1,6 @@
 //! Matches new tables with old ones, and works out what becomes of their rows.
 
-use super::names::{Name, Scope};
+use super::names::{Name, Scope, match_names};
 use super::recode::{Recode, Source};
 use super::{Plan, conversions, visibility};
 use crate::{Description, Logic};
@@ -70,6 +70,15 @@ pub(super) fn plan(
         }
     }
     Ok(())
+}
+
+/// The position that each of a table's columns had before a publish, as its plan matched them.
+/// `None` if such a publish would be refused.
+pub fn former_columns(
+    (running, old): (&Description, &TableDef),
+    (module, new): (&Description, &TableDef),
+) -> Option<Vec<Option<usize>>> {
+    match_names(&column_names(running, old), &column_names(module, new)).ok()
 }
 
 /// Ids go round, so that one is reused as late as possible, and never within one publish.

@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use serde_json::{Value as Json, json};
-use worldkeep_schema::{Field, Reader, RowLayout, Schema, TableDef, TableId, Type, Value};
-use worldkeep_state::{Applied, Published, World};
+use worldkeep_schema::{Reader, RowLayout, Schema, TableDef, TableId, Type, Value};
+use worldkeep_state::{Applied, Module, Published, World};
 
+use super::key_change::{KeyChange, Publish, key_columns};
 use crate::data::table_named;
 use crate::terminal::{printable_line, progress};
 
@@ -22,6 +23,7 @@ pub struct Request<'a> {
 pub struct Selection<'a> {
     request: Request<'a>,
     schema: Arc<Schema>,
+    module: Option<Module>,
     tables: BTreeMap<TableId, Shown>,
     /// Why nothing is, unless an earlier schema had it.
     problem: Option<anyhow::Error>,
@@ -32,30 +34,34 @@ struct Shown {
     row_type: Type,
     layout: RowLayout,
     key: Option<Vec<u8>>,
+    /// From the selection before, if that showed this table with a key of the same columns.
+    key_change: Option<KeyChange>,
 }
 
 /// The rows that were shown just before a publish, end to end for each table.
 pub struct OldRows(BTreeMap<TableId, Vec<u8>>);
 
 impl<'a> Selection<'a> {
-    pub fn new(request: Request<'a>, schema: &Arc<Schema>) -> Self {
+    pub fn new(request: Request<'a>, world: &World) -> Self {
+        let schema = world.schema();
         let chosen = match request.table {
             None => Ok(Vec::from_iter(&schema.tables)),
             Some(name) => table_named(schema, name).map(|table| vec![table]),
         };
         let show = |table| Ok(Shown::new(table, request.key_in(table)?));
         let shown = chosen.and_then(|chosen| chosen.into_iter().map(show).collect());
-        Self::of(request, schema, shown)
+        Self::of(request, world, shown)
     }
 
-    fn of(request: Request<'a>, schema: &Arc<Schema>, shown: Result<Vec<Shown>>) -> Self {
+    fn of(request: Request<'a>, world: &World, shown: Result<Vec<Shown>>) -> Self {
         let (shown, problem) = match shown {
             Ok(shown) => (shown, None),
             Err(problem) => (Vec::new(), Some(problem)),
         };
         Self {
             request,
-            schema: Arc::clone(schema),
+            schema: Arc::clone(world.schema()),
+            module: world.module().cloned(),
             tables: shown.into_iter().map(|it| (it.def.id, it)).collect(),
             problem,
         }
@@ -72,21 +78,38 @@ impl<'a> Selection<'a> {
 
     /// Follows the table to a new name, and the row to a new form of its key. `has_begun`: the
     /// publish is in the feed, so the key's text has been read for good.
-    pub fn after_publish(&mut self, world: &World, has_begun: bool) -> Result<Self> {
+    pub fn after_publish(
+        &mut self,
+        world: &World,
+        published: &Published,
+        has_begun: bool,
+    ) -> Result<Self> {
         let (request, schema, offset) = (self.request, world.schema(), world.offset());
+        let modules = self.module.as_ref().zip(world.module());
+        let mut publish = modules.map(|modules| Publish::new(published, modules.into()));
+        let mut key_change = |old: Option<&Shown>, new: &TableDef| match (old, &mut publish) {
+            (Some(old), Some(publish)) if has_begun || old.key.is_some() => {
+                publish.key_change(&old.def, new)
+            }
+            _ => Ok(None),
+        };
         let Some(name) = request.table else {
-            return Ok(Self::new(request, schema));
+            let mut next = Self::new(request, world);
+            for (id, shown) in &mut next.tables {
+                shown.key_change = key_change(self.tables.get(id), &shown.def)?;
+            }
+            return Ok(next);
         };
         let old = self.tables.values().next();
         let renamed = old.and_then(|old| schema.table(old.def.id));
         let Some(table) = table_named(schema, name).ok().or(renamed) else {
-            let mut next = Self::of(request, schema, Ok(Vec::new()));
+            let mut next = Self::of(request, world, Ok(Vec::new()));
             next.problem = self.problem.take();
             return Ok(next);
         };
         let same = old.filter(|old| old.def.id == table.id);
-        let carried =
-            same.and_then(|old| KeyChange::between(&old.def, table)?.apply(old.key.as_ref()?));
+        let key_change = key_change(same, table)?;
+        let carried = same.and_then(|old| key_change.as_ref()?.apply(old.key.as_ref()?));
         let key = match (request.key_in(table), carried) {
             (Ok(None), _) => Ok(None),
             (Ok(read), _) if !has_begun || same.is_none() => Ok(read),
@@ -104,8 +127,13 @@ impl<'a> Selection<'a> {
                 table.name
             ),
         };
-        let shown = key.map(|key| vec![Shown::new(table, key)]);
-        Ok(Self::of(request, schema, shown))
+        let shown = key.map(|key| {
+            vec![Shown {
+                key_change,
+                ..Shown::new(table, key)
+            }]
+        });
+        Ok(Self::of(request, world, shown))
     }
 
     pub fn copy_rows(&self, world: &World) -> OldRows {
@@ -198,6 +226,7 @@ impl Shown {
             row_type: table.row_type(),
             layout: table.layout(),
             key,
+            key_change: None,
         }
     }
 
@@ -226,9 +255,9 @@ impl Shown {
         let table = world.table(self.def.id).expect("a table of the schema");
         let (mut deleted, mut updated, mut kept) = (Vec::new(), Vec::new(), HashSet::new());
         if let Some(old) = old {
-            let key_change = KeyChange::between(&old.def, &self.def);
             for row in old_rows.of(old) {
-                let key = (key_change.as_ref()).and_then(|change| change.apply(&old.key_of(row)));
+                let key =
+                    (self.key_change.as_ref()).and_then(|change| change.apply(&old.key_of(row)));
                 let new = key.and_then(|key| table.get(&key));
                 match new.filter(|new| kept.insert(*new)) {
                     Some(new) => updated.push((&old.row_type, Some(row), Some(new))),
@@ -254,55 +283,6 @@ impl OldRows {
             (!rows.is_empty()).then(|| table.layout.read_row(&mut rows).expect("it was stored"))
         })
     }
-}
-
-/// How a table's key is written after a publish.
-struct KeyChange {
-    old: RowLayout,
-    /// For each column of the new key, its type and its place in the old key.
-    new: Vec<(Type, usize)>,
-}
-
-impl KeyChange {
-    /// `None` if the key is of other columns now. The log does not name the columns that were
-    /// renamed, so a name that has gone is taken for the new one in its place.
-    fn between(old: &TableDef, new: &TableDef) -> Option<Self> {
-        let (old_key, new_key) = (key_columns(old), key_columns(new));
-        let has = |table: &TableDef, name: &str| table.columns.iter().any(|it| it.name == name);
-        let source = |(place, column): (usize, &Field)| {
-            let is_renamed = !has(old, &column.name) && !has(new, &old_key.get(place)?.name);
-            let named = old_key.iter().position(|it| it.name == column.name);
-            Some((column.ty.clone(), named.or(is_renamed.then_some(place))?))
-        };
-        let sources = new_key.iter().enumerate().map(source);
-        (old_key.len() == new_key.len()).then_some(KeyChange {
-            old: RowLayout::new(&old_key, &[]),
-            new: sources.collect::<Option<_>>()?,
-        })
-    }
-
-    /// `None` if the new types have no such value.
-    fn apply(&self, old_key: &[u8]) -> Option<Vec<u8>> {
-        let mut key = Vec::new();
-        for (ty, place) in &self.new {
-            let (old_type, bytes) = (
-                self.old.column_type(*place),
-                self.old.column(old_key, *place),
-            );
-            if ty.reads(old_type) {
-                key.extend_from_slice(bytes);
-            } else {
-                let value = Value::from_json(&old_type.json_of(bytes), ty).ok()?;
-                value.write(ty, &mut key).ok()?;
-            }
-        }
-        Some(key)
-    }
-}
-
-fn key_columns(table: &TableDef) -> Vec<Field> {
-    let columns = table.key.iter();
-    (columns.map(|&column| table.columns[usize::from(column)].clone())).collect()
 }
 
 fn key_type(table: &TableDef) -> Result<Type> {

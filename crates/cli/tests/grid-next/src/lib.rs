@@ -53,6 +53,30 @@ pub struct East {
     pub id: u32,
 }
 
+#[table]
+pub struct Pet {
+    #[key]
+    #[was("owner")]
+    pub owner_id: u32,
+}
+
+#[table]
+pub struct Mount {
+    #[was("id")]
+    pub former_id: u32,
+    #[key]
+    #[was("owner")]
+    pub id: u32,
+}
+
+#[table]
+pub struct Chest {
+    #[key]
+    #[was("id")]
+    pub number: u64,
+    pub item: String,
+}
+
 fn to_copper(old: OldHero) -> Hero {
     Hero {
         id: old.id + 1,
@@ -66,7 +90,7 @@ fn migrate(cx: &Context) -> Result<()> {
 }
 
 module! {
-    tables: [Hero, Slot, Cell, Badge, FarEast, East],
+    tables: [Hero, Slot, Cell, Badge, FarEast, East, Pet, Mount, Chest],
     conversions: [to_copper],
     migrate: migrate,
 }

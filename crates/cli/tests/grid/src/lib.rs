@@ -46,6 +46,27 @@ pub struct West {
     pub id: u32,
 }
 
+#[table]
+pub struct Pet {
+    #[key]
+    pub id: u32,
+    pub owner: u32,
+}
+
+#[table]
+pub struct Mount {
+    #[key]
+    pub id: u32,
+    pub owner: u32,
+}
+
+#[table]
+pub struct Chest {
+    #[key]
+    pub id: u32,
+    pub item: String,
+}
+
 module! {
-    tables: [Hero, Slot, Cell, Badge, East, West],
+    tables: [Hero, Slot, Cell, Badge, East, West, Pet, Mount, Chest],
 }
