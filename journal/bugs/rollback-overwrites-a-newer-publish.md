@@ -14,6 +14,7 @@ Script: `rollback-overwrites-a-newer-publish`. Found by a model that tested the 
 
 The number goes in the URL's path, since a proxy may drop its query. Of two rollbacks at once, the second is now refused too, where it published the same module again.
 
-**Cost.** A new action in the protocol, `PublishAfter`, which is never logged. `rollback` needs its node and the primary to be of this release.
+**Cost.** `rollback` needs its node to be of this release. The number first went to the primary in a new action, which
+[hung in an upgrade](rollback-in-an-upgrade-hangs-and-fires-later.md).
 
 **Test.** `a_rollback_is_refused_if_another_publish_overtakes_it`, in `crates/cli/tests/all/previous_module.rs`.

@@ -104,8 +104,6 @@ pub enum Action {
         by: String,
         dry_run: bool,
     },
-    /// Like `PublishWithConsent`, but refused unless this number still names the world's last publish.
-    PublishAfter(Publish, Vec<String>, u64),
 }
 
 #[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]

@@ -144,13 +144,10 @@ impl Writer {
             } => self.edit_by_statement(ticket, sender, &statement, (by, dry_run)),
             Action::Timer(command) => self.command_timer(ticket, sender, command),
             Action::Publish(publish) => {
-                self.begin_publish(ticket, sender.principal, publish, Vec::new(), None)
+                self.begin_publish(ticket, sender.principal, publish, Vec::new())
             }
             Action::PublishWithConsent(publish, consent) => {
-                self.begin_publish(ticket, sender.principal, publish, consent, None)
-            }
-            Action::PublishAfter(publish, consent, last) => {
-                self.begin_publish(ticket, sender.principal, publish, consent, Some(last))
+                self.begin_publish(ticket, sender.principal, publish, consent)
             }
         }
         self.charge(payer_of(sender.principal, ticket.request.stream));

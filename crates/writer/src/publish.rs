@@ -91,14 +91,12 @@ impl Publishing {
 }
 
 impl Writer {
-    /// `after` is the publish that must still be the last, if the publisher counts on one.
     pub(crate) fn begin_publish(
         &mut self,
         ticket: Ticket,
         publisher: Principal,
         publish: Publish,
         consent: Vec<String>,
-        after: Option<u64>,
     ) {
         match self.lead.publishing.as_ref().map(|current| current.ticket) {
             Some(current) if (current.request, current.epoch) == (ticket.request, ticket.epoch) => {
@@ -107,7 +105,7 @@ impl Writer {
             Some(current) if self.sender_in_turn(current).is_none() => self.end_publish(),
             _ => {}
         }
-        if let Err(refusal) = self.admit_publish(publisher, &publish, after) {
+        if let Err(refusal) = self.admit_publish(publisher, &publish, &consent) {
             return self.refuse(ticket, None, refusal);
         }
         let Publish {
@@ -135,7 +133,7 @@ impl Writer {
         &self,
         publisher: Principal,
         publish: &Publish,
-        after: Option<u64>,
+        names: &[String],
     ) -> Result<(), Refusal> {
         let last = migration::last_publish(self.world()).unwrap_or(0);
         check_size(publish.module.len(), MODULE_BYTES_MAX)?;
@@ -143,7 +141,7 @@ impl Writer {
             () if !publisher.admin => Err(Refusal::Forbidden),
             () if self.disk_full => Err(Refusal::DiskFull),
             () if self.lead.publishing.is_some() => Err(Refusal::PublishUnderWay),
-            () if after.is_some_and(|after| after != last) => Err(Refusal::BadModule(
+            () if consent::is_overtaken(names, last) => Err(Refusal::BadModule(
                 "another publish came after the one that it was to undo".into(),
             )),
             () => Ok(()),

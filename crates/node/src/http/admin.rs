@@ -7,7 +7,7 @@ use serde::Deserialize;
 use serde_json::json;
 use worldkeep_admin::Api;
 use worldkeep_cluster::{Command, Member, VoterId};
-use worldkeep_protocol::{Action, Publish};
+use worldkeep_protocol::{Action, Publish, consent};
 use worldkeep_schema::limits::{MODULE_BYTES_MAX, RESULT_BYTES_MAX};
 use worldkeep_schema::{Codec, Outcome, Refusal};
 
@@ -87,17 +87,14 @@ async fn send_publish(
     after: Option<u64>,
 ) -> Answer {
     let module = read_body(body, MODULE_BYTES_MAX).await?.into();
-    let consent = options.allow_data_loss.split_terminator(',');
+    let names = options.allow_data_loss.split_terminator(',');
     let publish = Publish {
         module,
         allow_data_loss: false,
         dry_run: options.dry_run,
     };
-    let consent = consent.map(String::from).collect();
-    let action = match after {
-        Some(last) => Action::PublishAfter(publish, consent, last),
-        None => Action::PublishWithConsent(publish, consent),
-    };
+    let names = (names.map(String::from)).chain(after.map(consent::only_after));
+    let action = Action::PublishWithConsent(publish, names.collect());
     let mut session = gateway.pool.take(&caller, None).await?;
     // Its outcome may take hours, and be too long to keep.
     session.stay_out();

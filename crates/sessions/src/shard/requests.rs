@@ -500,7 +500,6 @@ pub(super) fn screen(action: Action, admin: bool, has_room: bool) -> Result<Acti
         }
         Action::Publish(_)
         | Action::PublishWithConsent(..)
-        | Action::PublishAfter(..)
         | Action::Timer(_)
         | Action::Edit(_)
         | Action::Statement { .. }
@@ -510,9 +509,9 @@ pub(super) fn screen(action: Action, admin: bool, has_room: bool) -> Result<Acti
         }
         Action::Timer(_) => return Ok(action),
         Action::Edit(_) | Action::Statement { .. } => (action.to_bytes().len(), Edit::BYTES_MAX),
-        Action::Publish(publish)
-        | Action::PublishWithConsent(publish, _)
-        | Action::PublishAfter(publish, ..) => (publish.module.len(), MODULE_BYTES_MAX),
+        Action::Publish(publish) | Action::PublishWithConsent(publish, _) => {
+            (publish.module.len(), MODULE_BYTES_MAX)
+        }
         Action::Call { arguments, .. } => (arguments.len(), ARGUMENT_BYTES_MAX),
     };
     Ok(if bytes > limit {

@@ -278,9 +278,7 @@ impl Simulation {
                         step,
                     }
                 }
-                Action::Publish(publish)
-                | Action::PublishWithConsent(publish, _)
-                | Action::PublishAfter(publish, ..) => {
+                Action::Publish(publish) | Action::PublishWithConsent(publish, _) => {
                     let is_it =
                         |edition: &Edition| native_module(edition.module()) == publish.module;
                     Ask::Publish(Edition::ALL.into_iter().find(is_it).expect("an edition"))
