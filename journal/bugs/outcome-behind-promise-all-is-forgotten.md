@@ -30,3 +30,4 @@ with a timer in it, and would report outcomes again that the game has had.
 **Cost.** With `manualAcknowledge`, one more object and promise for each call. An outcome that is awaited but never read is reported again after a restart.
 
 **Tests.** "an outcome that only other promises have had stays in saves" failed before the fix. Two older tests awaited a call without reading it, and now read it.
+What is left is shown by "expected to fail: a call's value that only a `Promise.all` has stays in saves", in `saves.test.ts`: the save holds one call of two.

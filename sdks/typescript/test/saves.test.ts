@@ -331,6 +331,17 @@ test("a listener has a call's outcome though a `Promise.all` still waits", async
   assert.deepEqual([heard, saved()], [["1-1"], 1]);
 });
 
+test("expected to fail: a call's value that only a `Promise.all` has stays in saves", async (context) => {
+  const { client, commit, saved } = await awaiting(context);
+  Promise.all([1, 2].map((amount) => client.call(pay, { amount }))).catch(() => {});
+  assert.equal(saved(), 2);
+  await commit(1);
+  await new Promise(setImmediate);
+  const kept = saved();
+  // An open bug: see journal/bugs/outcome-behind-promise-all-is-forgotten.md.
+  assert.throws(() => assert.equal(kept, 2), { actual: 1, expected: 2 });
+});
+
 for (const label of [0, 1]) {
   test(`only an unread outcome with a label holds later calls up: ${label}`, async (context) => {
     const { client, socket, commit } = await awaiting(context);
