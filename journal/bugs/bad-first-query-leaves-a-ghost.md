@@ -23,3 +23,4 @@ so `BadQuery` now keeps that, as `Denied` does.
 **What is left.** A Hello past the limit on one player's watching connections is still closed without a Welcome. That player has those other connections.
 
 **Tests.** `a_client_whose_first_query_is_refused_is_told_its_stream`. The scenario `05-bad-queries` has each SDK make a bad change before its first connection.
+What is left is shown by `a_client_past_the_limit_on_watching_connections_is_told_its_stream`, which is expected to fail.

@@ -26,3 +26,4 @@ logs in meanwhile.
 without a stream at a node that has yet to apply the later login. Such a session ends after the grace period, like any lost connection's.
 
 **Tests.** The first three in `crates/sessions/tests/all/logins.rs`. The mend is in the node alone, so the conformance suite has no scenario.
+`a_late_hello_does_not_log_in_a_player_who_gave_up_without_a_later_login` shows one of the cases that are left, and is expected to fail.

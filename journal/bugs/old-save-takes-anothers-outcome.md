@@ -63,7 +63,8 @@ if it asked for a snapshot.
 acknowledges. Clients that only reconnect, and those with an `ExtendedHello`, lose nothing.
 
 **What is left.** Rust clients of 0.1.0 that are made from one `Config` share the newest hash. Twins in one process can thus show each other's stamp, and
-look like a client that has reconnected. That is from reading, and was not run.
+look like a client that has reconnected. `a_rust_client_is_not_given_the_outcome_of_a_twin_that_shares_its_config` shows it, and is expected to fail.
+It sends the Hellos that the source of 0.1.0 would; that client itself was not run.
 
 **The outside check.** Every second player now sends an `ExtendedHello` in all chapters, and must be sent every outcome, restarted or not. So must a plain
 player that has not just restarted. One that has may be denied outcomes, and looks them up. So every call still needs its true outcome, and no verdict changed.

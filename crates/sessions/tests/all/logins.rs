@@ -98,3 +98,40 @@ fn a_client_without_presence_is_superseded_by_a_holder_but_waits_for_one_that_ha
     let waiting = rig.connect();
     assert!(deliver(&mut rig, waiting, companion));
 }
+
+/// An open bug: see journal/bugs/bad-first-query-leaves-a-ghost.md.
+#[test]
+#[should_panic(expected = "the login committed, but its client was not told its stream")]
+fn a_client_past_the_limit_on_watching_connections_is_told_its_stream() {
+    let mut rig = Rig::new(Config::default());
+    let watching = hello(1, &["SELECT * FROM note"]);
+    for _ in 0..16 {
+        rig.join(watching.clone());
+    }
+    let streams = rig.world().stream_count();
+    let refused = rig.join(watching);
+    let heard = rig.heard(refused);
+    assert!(matches!(
+        heard.close_reason(),
+        Some(CloseReason::OverLimit(_))
+    ));
+    let is_welcome = |message| matches!(message, &ServerMessage::Welcome(_));
+    assert!(
+        rig.world().stream_count() == streams || heard.messages.iter().any(is_welcome),
+        "the login committed, but its client was not told its stream"
+    );
+}
+
+/// An open bug: see journal/bugs/late-hello-after-logout.md.
+#[test]
+#[should_panic(expected = "a player who has left is online")]
+fn a_late_hello_does_not_log_in_a_player_who_gave_up_without_a_later_login() {
+    let mut rig = Rig::new(Config::default());
+    let late = rig.connect();
+    rig.run_ms(3000);
+    // The link delivers the Hello and the close that it has held.
+    rig.send(late, &ClientMessage::Hello(hello(1, &[])));
+    rig.hang_up(late);
+    rig.run_ms(1000);
+    assert_eq!(rig.rows("online"), 0, "a player who has left is online");
+}

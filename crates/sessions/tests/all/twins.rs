@@ -5,8 +5,7 @@ use worldkeep_protocol::*;
 use worldkeep_schema::Offset;
 use worldkeep_sessions::Config;
 
-/// As the client of `peer` comes back if it has had no outcome.
-fn come_back(rig: &mut Rig, peer: Peer) -> Peer {
+fn last_hash(rig: &Rig, peer: Peer) -> u64 {
     let heard = rig.heard(peer);
     let hash = heard
         .messages
@@ -16,7 +15,13 @@ fn come_back(rig: &mut Rig, peer: Peer) -> Peer {
             ServerMessage::Schema { hash, .. } => Some(*hash),
             _ => None,
         });
-    join(rig, peer, hash.unwrap(), Some(heard.offset))
+    hash.unwrap()
+}
+
+/// As the client of `peer` comes back if it has had no outcome.
+fn come_back(rig: &mut Rig, peer: Peer) -> Peer {
+    let (hash, offset) = (last_hash(rig, peer), rig.heard(peer).offset);
+    join(rig, peer, hash, Some(offset))
 }
 
 fn load_save_of(rig: &mut Rig, peer: Peer) -> Peer {
@@ -71,6 +76,23 @@ fn a_reloaded_tab_is_not_given_the_outcome_of_its_twins_call() {
         assert_eq!(rig.heard(tab).welcome().acknowledged, 1);
         assert_eq!(rig.heard(tab).outcomes, []);
     }
+}
+
+/// An open bug: see journal/bugs/old-save-takes-anothers-outcome.md.
+#[test]
+#[should_panic(expected = "it was given its twin's outcome")]
+fn a_rust_client_is_not_given_the_outcome_of_a_twin_that_shares_its_config() {
+    let mut rig = Rig::new(Config::default());
+    let first = rig.join(hello(1, &[]));
+    // A new client starts with the newest hash that any client of its `Config` was sent.
+    let shared_hash = last_hash(&rig, first);
+    let twin = join(&mut rig, first, shared_hash, None);
+    call(&mut rig, twin);
+    assert_eq!(rig.heard(twin).outcomes.len(), 1);
+    let shared_hash = last_hash(&rig, twin);
+    let reloaded = join(&mut rig, first, shared_hash, None);
+    let outcomes = rig.heard(reloaded).outcomes;
+    assert_eq!(outcomes, [], "it was given its twin's outcome");
 }
 
 #[test]
