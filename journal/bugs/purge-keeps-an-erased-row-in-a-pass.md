@@ -37,3 +37,4 @@ afterwards, nor can the earlier ones of its stream, which were all answered.
 **Tests.** `no_copy_of_an_erased_row_outlasts_a_purge` searches all files and a backup, and `a_failed_publish_or_pass_leaves_no_erased_row_for_a_backup`
 does without the purge; both are in `crates/cli/tests/all/purge.rs`. Smaller ones are `an_administrators_purge_drops_a_failed_publish_but_no_outcome_of_an_sdks_call`,
 `an_edit_that_the_writer_rejects_quotes_no_row`, and `a_purge_deletes_the_older_checkpoint_that_a_restart_has_kept`, which needed no fix.
+`no_erased_value_in_an_unacknowledged_outcome_outlasts_a_purge` shows that a call's value stays, and is expected to fail.

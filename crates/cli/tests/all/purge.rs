@@ -103,6 +103,21 @@ fn no_copy_of_an_erased_row_outlasts_a_purge() {
     assert_eq!(visited(), [json!({ "id": 1 }), json!({ "id": 5 })]);
 }
 
+/// An open bug: see journal/bugs/purge-keeps-an-erased-row-in-a-pass.md.
+#[test]
+#[should_panic(expected = "an erased value outlasted the purge")]
+fn no_erased_value_in_an_unacknowledged_outcome_outlasts_a_purge() {
+    let world = World::start(options());
+    world.run(&["call", "buy", r#"["ann@erased"]"#]);
+    let answer = world.player(0, "ann").call("echo", json!(["ann@erased"]));
+    assert_eq!(answer.unwrap()["value"], "ann@erased");
+    world.run(&["call", "close", r#"["ann@erased"]"#]);
+    world.run(&["purge"]);
+    let left = erased_values_on_disks(&world);
+    drop(world);
+    assert_eq!(left, [""; 0], "an erased value outlasted the purge");
+}
+
 #[test]
 fn a_failed_publish_or_pass_leaves_no_erased_row_for_a_backup() {
     let (world, next) = with_loan();
