@@ -293,3 +293,26 @@ fn a_key_that_moves_under_a_new_name_is_told_from_one_that_is_renamed() {
     let items: Value = changes.map(|it| it["after"]["item"].clone()).collect();
     assert_eq!(items, json!(["sword", "sword", "blunt"]));
 }
+
+#[test]
+fn a_key_is_retyped_in_the_feed_as_the_publish_retyped_it() {
+    let modules = ["grid", "grid-next"].map(guild::build);
+    let world = World::without_module(options());
+    let publish = |module| world.cluster.admin(0).publish(module, Default::default());
+    publish(&modules[0]).unwrap();
+    // The second name, read as hex, is the first one's bytes.
+    let rows = "('ann', 'sword'), ('616e6e', 'stick')";
+    world.run(&[
+        "edit",
+        &format!("INSERT INTO shop (name, item) VALUES {rows}"),
+    ]);
+    world.run(&["edit", "INSERT INTO hero (id, gold) VALUES (1, 7)"]);
+    publish(&modules[1]).unwrap();
+    world.run(&["edit", "UPDATE shop SET item = 'club' WHERE item = 'stick'"]);
+    let items = |key: &str| -> Value {
+        let changes = changes_of(&world, &["shop", key, "--after", "1"]).into_iter();
+        (changes.map(|change| change["after"]["item"].clone())).collect()
+    };
+    assert_eq!(items("616e6e"), json!(["stick", "stick", "club"]));
+    assert_eq!(items("ann"), json!(["sword", "sword"]));
+}

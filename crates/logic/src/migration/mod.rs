@@ -21,6 +21,7 @@ mod visibility;
 
 pub use chained_jobs::{describe_new, describe_running};
 pub use preparation::{Preparation, Records};
+pub use recode::Retype;
 pub use report::Step;
 pub use tables::former_columns;
 

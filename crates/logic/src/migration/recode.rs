@@ -2,6 +2,21 @@
 
 use worldkeep_schema::{Codec, DecodeError, Field, Reader, Type, Value, write_varint};
 
+/// What a publish does to a column's values when only its type changes.
+pub struct Retype(Recode);
+
+impl Retype {
+    /// `None` if that needs code.
+    pub fn between(old: &Type, new: &Type) -> Option<Self> {
+        Recode::between(old, new, &mut Vec::new()).ok().map(Self)
+    }
+
+    /// Appends the new form of a stored value, or says why the new type has none.
+    pub fn apply(&self, old: &[u8], out: &mut Vec<u8>) -> Result<(), String> {
+        self.0.apply(&mut Reader::new(old), out)
+    }
+}
+
 /// Turns an encoded value of one type into the same value of another.
 #[derive(Debug)]
 pub(super) enum Recode {

@@ -1,9 +1,9 @@
 //! What a publish did to a table's key.
 
 use anyhow::{Context, Result};
-use worldkeep_logic::migration::former_columns;
+use worldkeep_logic::migration::{Retype, former_columns};
 use worldkeep_logic::{Compiler, Description, WasmCompiler};
-use worldkeep_schema::{Field, RowLayout, TableDef, Type, Value};
+use worldkeep_schema::{Field, RowLayout, TableDef};
 use worldkeep_state::{Module, Published};
 
 /// One publish of the log.
@@ -23,7 +23,7 @@ impl<'a> Publish<'a> {
         }
     }
 
-    /// `None` if the key is of other columns now.
+    /// `None` if the key is of other columns now, or of types that only the module's code can give.
     pub fn key_change(&mut self, old: &TableDef, new: &TableDef) -> Result<Option<KeyChange>> {
         if old.key.len() != new.key.len() {
             return Ok(None);
@@ -47,10 +47,12 @@ impl<'a> Publish<'a> {
             };
             new.key.iter().map(place).collect()
         };
-        Ok(places.map(|places| KeyChange {
-            old: RowLayout::new(&old_key, &[]),
-            new: new_key.into_iter().map(|it| it.ty).zip(places).collect(),
-        }))
+        let retype = |(column, place): (&Field, usize)| {
+            Some((Retype::between(&old_key[place].ty, &column.ty)?, place))
+        };
+        let new = places.and_then(|places| new_key.iter().zip(places).map(retype).collect());
+        let old = RowLayout::new(&old_key, &[]);
+        Ok(new.map(|new| KeyChange { old, new }))
     }
 
     /// This can take seconds, since the modules must be compiled.
@@ -79,25 +81,17 @@ fn describe(module: &Module) -> Result<Description> {
 /// How a table's key is written after a publish.
 pub struct KeyChange {
     old: RowLayout,
-    /// For each column of the new key, its type and its place in the old key.
-    new: Vec<(Type, usize)>,
+    /// For each column of the new key, what became of its values, and its place in the old key.
+    new: Vec<(Retype, usize)>,
 }
 
 impl KeyChange {
     /// `None` if the new types have no such value.
     pub fn apply(&self, old_key: &[u8]) -> Option<Vec<u8>> {
         let mut key = Vec::new();
-        for (ty, place) in &self.new {
-            let (old_type, bytes) = (
-                self.old.column_type(*place),
-                self.old.column(old_key, *place),
-            );
-            if ty.reads(old_type) {
-                key.extend_from_slice(bytes);
-            } else {
-                let value = Value::from_json(&old_type.json_of(bytes), ty).ok()?;
-                value.write(ty, &mut key).ok()?;
-            }
+        for (retype, place) in &self.new {
+            let value = self.old.column(old_key, *place);
+            retype.apply(value, &mut key).ok()?;
         }
         Some(key)
     }

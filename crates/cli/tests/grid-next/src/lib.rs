@@ -77,6 +77,13 @@ pub struct Chest {
     pub item: String,
 }
 
+#[table]
+pub struct Shop {
+    #[key]
+    pub name: Vec<u8>,
+    pub item: String,
+}
+
 fn to_copper(old: OldHero) -> Hero {
     Hero {
         id: old.id + 1,
@@ -90,7 +97,7 @@ fn migrate(cx: &Context) -> Result<()> {
 }
 
 module! {
-    tables: [Hero, Slot, Cell, Badge, FarEast, East, Pet, Mount, Chest],
+    tables: [Hero, Slot, Cell, Badge, FarEast, East, Pet, Mount, Chest, Shop],
     conversions: [to_copper],
     migrate: migrate,
 }

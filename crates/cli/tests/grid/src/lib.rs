@@ -67,6 +67,13 @@ pub struct Chest {
     pub item: String,
 }
 
+#[table]
+pub struct Shop {
+    #[key]
+    pub name: String,
+    pub item: String,
+}
+
 module! {
-    tables: [Hero, Slot, Cell, Badge, East, West, Pet, Mount, Chest],
+    tables: [Hero, Slot, Cell, Badge, East, West, Pet, Mount, Chest, Shop],
 }
