@@ -1,9 +1,29 @@
-# A large publish starts over whenever an edge's sources change places
+# A large publish started over whenever an edge's sources changed places
 
-**Open.** Script: `publish-starts-over-at-each-hiccup`, from a model that tested the mend of `publish-jams-edge`.
+Found by a model that tested the mend of `publish-jams-edge` (`publish-starts-over-at-each-hiccup`).
 
-**How it shows.** A module of 6 MB goes through an edge at 8 Mbit/s, which takes 7 to 8 s. If the standbys stand still for 150 ms every 4 s, it has not ended after 52 s and 52 MB, in 3 runs of 3. It ends when the pauses do.
+A module of 6 MB went through an edge at 8 Mbit/s, which takes 7 to 8 s. If the standbys stood still for 150 ms every 4 s, it had not ended after
+52 s and 52 MB, in 3 runs of 3.
 
-**Cause, by reading.** A swap of the edge's two sources counts as a change of route. `route_changed` in `crates/cluster/src/inputs.rs` drops the parts that are on their way, and the session sends the request again from its first byte.
+**Cause.** A swap of the edge's two sources is a change of route. That dropped the parts that were on their way, and the session sent the request
+again from its first byte. A standby and a relay did the same at each change of their own route. And one lost part spoiled the whole in silence:
+the sender went on to the end, and the session waited a second for each 128 KiB before it tried again.
 
-**Tried.** Nothing yet. The parts could keep their link while it stands, whichever source is the main one.
+| Option | Verdict |
+| --- | --- |
+| Parts keep their link while it stands, whichever source is the main one | Only reasoned about. An edge drops a source after about 0.6 s of silence, so longer stalls would still have undone everything |
+| Keep sending after a change of route, without waiting for the session | Only reasoned about. Inputs are dropped there on purpose, since the next node may have another history |
+| Name a request by a hash, and ask the receiver where to go on | Only reasoned about. It costs a round trip at each swap, and a pass over 32 MB |
+| The sender remembers how much each peer was sent, and the receiver reports gaps | Chosen. Progress is never undone, whatever the pattern of stalls |
+
+**Fix.** A request that has begun is put aside at a change of route, and goes on only if the session repeats the same bytes within 30 s. A receiver
+keeps each unfinished request for 30 s after its last part. It answers a part that follows a gap with `PartsMissing`, and the sender goes back there.
+
+**Result.** With the stalls the script's publish ends after 7 s and 6.5 MB, and without them after 7 s and 6.2 MB.
+
+**Cost.** A request may cross the link once for each voter that becomes the main source meanwhile. Both ends may hold an abandoned one for 30 s.
+
+**Messages.** `PartsMissing` is new. It goes only to a node that has sent a part, which none of the last release does.
+
+**Tests.** `a_large_request_goes_on_where_it_was_after_each_stall` and `a_large_request_survives_the_loss_of_some_parts` failed first.
+`an_interrupted_whole_goes_on_only_when_it_is_repeated` was written with the fix.

@@ -99,10 +99,19 @@ impl Inputs {
         }
     }
 
-    pub fn push_part(&mut self, cx: &Context, from: Peer, part: Part, data: &[u8]) {
+    pub fn push_part(&mut self, cx: &mut Context, from: Peer, part: Part, data: &[u8]) {
         if let Some(whole) = self.incoming.add(cx, from, part, data) {
             self.push(whole);
         }
+    }
+
+    pub fn parts_missing(&mut self, at: Peer, name: u64, offset: u64) {
+        self.outgoing.go_back(at, name, offset);
+    }
+
+    fn expire_parts(&mut self, cx: &Context) {
+        self.incoming.expire(cx);
+        self.outgoing.expire(cx);
     }
 
     pub fn push_from_standby(&mut self, contents: Vec<(Option<Label>, u64)>, mut payload: Bytes) {
@@ -116,7 +125,7 @@ impl Inputs {
 
     /// On the primary: passes what waits to the writer.
     pub fn deliver(&mut self, cx: &mut Context) {
-        self.incoming.expire(cx);
+        self.expire_parts(cx);
         while let Some(Piece { label, inputs, .. }) = self.waiting.pop_front() {
             self.arrived_bytes += inputs.len() as u64;
             if label.is_none_or(|label| self.is_first(cx, label)) {
@@ -147,7 +156,7 @@ impl Inputs {
     /// Drops what has nowhere to go. Sessions send it again when the route changes.
     pub fn discard(&mut self) {
         self.waiting.clear();
-        self.outgoing = Outgoing::default();
+        self.outgoing.interrupt();
         (self.held_since, self.is_full) = (None, false);
     }
 
@@ -187,7 +196,7 @@ impl Inputs {
     /// Takes what waits, unless the last was taken under `interval` ago. The last piece that is
     /// taken may go past `room`.
     pub fn take_due(&mut self, cx: &mut Context, to: Peer, interval: Duration, room: usize) -> Due {
-        self.incoming.expire(cx);
+        self.expire_parts(cx);
         let mut due = Due::default();
         if (self.waiting.is_empty() && self.outgoing.is_empty())
             || self.sent_at.is_some_and(|at| !cx.is_due(at + interval))
@@ -202,9 +211,9 @@ impl Inputs {
         while total < room {
             self.sent_at = Some(cx.now);
             if let Some(large) = self.waiting.pop_front_if(|it| it.is_large && takes_parts) {
-                self.outgoing.push(large.inputs);
+                self.outgoing.push(cx, large.inputs);
             } else if (self.parts_ahead == 0 || self.waiting.is_empty())
-                && let Some(part) = self.outgoing.take(cx, part_bytes)
+                && let Some(part) = self.outgoing.take(cx, to, part_bytes)
             {
                 total += part.1.len();
                 self.parts_ahead = part.1.len();

@@ -123,6 +123,11 @@ pub(crate) enum Message {
 
     /// Payload: some of a large piece of inputs, on its way to the primary.
     Part(Part),
+    /// Answers a part that came after a gap, which begins at `offset`.
+    PartsMissing {
+        name: u64,
+        offset: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Codec)]

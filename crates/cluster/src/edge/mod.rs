@@ -210,6 +210,9 @@ impl Edge {
                     source.uplink.receipt(cx, total, round_trip);
                 }
             }
+            (_, Message::PartsMissing { name, offset }) => {
+                self.inputs.parts_missing(from, name, offset)
+            }
             (_, Message::TooOld) => self.upstream.abandon(cx, from),
             (
                 Peer::Edge(edge),

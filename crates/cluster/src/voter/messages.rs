@@ -177,6 +177,9 @@ impl Voter {
             (Message::Part(part), Phase::Running(consensus)) if consensus.primary().is_some() => {
                 self.inputs.push_part(cx, from.into(), part, &payload)
             }
+            (Message::PartsMissing { name, offset }, _) => {
+                self.inputs.parts_missing(from.into(), name, offset)
+            }
             (Message::Progress(progress), Phase::Running(consensus))
                 if consensus.primary().is_some() =>
             {

@@ -614,6 +614,41 @@ fn a_large_request_crosses_a_narrow_link_once_while_calls_and_the_feed_go_on() {
     }
 }
 
+/// Alone it takes 10 s, and the standbys stand still in turn every 3 s.
+#[test]
+fn a_large_request_goes_on_where_it_was_after_each_stall() {
+    for (is_edge, stall) in [(true, 150), (true, 900), (false, 150), (false, 600)] {
+        let (mut cluster, node) = narrow_way_up(is_edge, 200_000);
+        cluster.submit_large(node, 2_000_000);
+        let deadline = cluster.now + ms(30_000);
+        while cluster.process(node).large.is_some() {
+            assert!(cluster.now < deadline, "{stall} ms, on an edge: {is_edge}");
+            cluster.run(ms(2_600 - 2 * stall));
+            for standby in &cluster.roles()[1..] {
+                cluster.pause(*standby, cluster.now + ms(stall));
+                cluster.run(ms(stall + 200));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_large_request_survives_the_loss_of_some_parts() {
+    for is_edge in [true, false] {
+        let (mut cluster, node) = narrow_way_up(is_edge, 200_000);
+        cluster.submit_large(node, 2_000_000);
+        for _ in 0..3 {
+            cluster.run(ms(2_000));
+            (cluster.network.bulk_cuts).extend(VOTERS.map(|voter| (node, voter)));
+            cluster.run(ms(60));
+            cluster.network.bulk_cuts.clear();
+        }
+        cluster.run_until(ms(8_000), "the request", |cluster| {
+            cluster.process(node).large.is_none()
+        });
+    }
+}
+
 #[test]
 fn a_large_request_reaches_the_writer_through_a_relay_and_a_standby() {
     let mut cluster = Cluster::new(32, deep_tree(), 8);

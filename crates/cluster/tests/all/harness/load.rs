@@ -33,12 +33,13 @@ impl Cluster {
         self.inject(name, Event::Inputs(one.repeat(bytes / one.len()).into()));
     }
 
-    /// Sends so many bytes at once, which leave one record. They are never sent again.
+    /// Sends so many bytes at once, which leave one record. They are sent again only on a new route.
     pub fn submit_large(&mut self, name: Name, bytes: usize) {
         self.serial += 1;
         let [filler, last] = [REPEAT, self.serial].map(|id| Input { id, bytes: 0 }.to_bytes());
-        let inputs = [filler.repeat(bytes / filler.len()), last].concat();
-        self.inject(name, Event::Inputs(inputs.into()));
+        let inputs = bytes::Bytes::from([filler.repeat(bytes / filler.len()), last].concat());
+        self.process(name).large = Some((self.serial, inputs.clone()));
+        self.inject(name, Event::Inputs(inputs));
     }
 
     /// Runs for a while, with an input on some serving node every two milliseconds.

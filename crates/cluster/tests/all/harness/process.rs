@@ -30,6 +30,8 @@ pub struct Process {
     pub records_at_start: u64,
     pub time_bounds: Option<TimeBounds>,
     pub uplink_full_count: u32,
+    /// The last input of a large request that has not come back yet, and all its bytes.
+    pub large: Option<(u64, bytes::Bytes)>,
     pub uptake: Option<Uptake>,
     wake: Option<Moment>,
     /// For each lane: the jobs that wait, and whether its worker is busy.
@@ -59,6 +61,7 @@ impl Process {
             records_at_start: 0,
             time_bounds: None,
             uplink_full_count: 0,
+            large: None,
             uptake: None,
             wake: None,
             lanes: Default::default(),
@@ -147,6 +150,7 @@ impl Cluster {
             Effect::Durable(batch) => {
                 process.released_bytes += batch.records().len();
                 for input in app.apply(&batch, &mut self.referee) {
+                    process.large.take_if(|(last, _)| *last == input);
                     if let Some((_, submitted, _)) = process.unconfirmed.remove(&input) {
                         self.latencies.push(self.now.since(submitted));
                     }
@@ -195,7 +199,12 @@ impl Cluster {
                 (self.process(name).heard_at).extend(boots.into_iter().map(|boot| (boot, now)));
             }
             Effect::UplinkFull => self.process(name).uplink_full_count += 1,
-            Effect::RouteChanged => self.resend(name, Duration::ZERO),
+            Effect::RouteChanged => {
+                if let Some((_, inputs)) = process.large.clone() {
+                    self.schedule(self.now, name, Happening::Event(Event::Inputs(inputs)));
+                }
+                self.resend(name, Duration::ZERO)
+            }
             Effect::Serving(serving) => {
                 assert!(app.committed.is_some() || !serving, "served without state");
                 let is_current = app
