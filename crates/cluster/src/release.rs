@@ -93,6 +93,11 @@ impl Release {
         self.serving
     }
 
+    /// Whether an image, or the log that a restart has to apply after it, has yet to pass.
+    pub fn is_loading(&self) -> bool {
+        self.released.is_none() || self.boundary < self.floor
+    }
+
     pub fn has_room(&self, cx: &Context) -> bool {
         self.emitted - self.reached < cx.tuning.window_bytes as u64
     }

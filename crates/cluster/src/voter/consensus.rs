@@ -41,6 +41,8 @@ pub(super) struct Consensus {
     has_fresh_heartbeat: bool,
     /// The last term whose primary, heard during this run, told this voter to take over.
     handed_over_in: Option<u64>,
+    /// The commit in the last heartbeat, if that primary took no inputs.
+    idle_commit: Option<Position>,
 }
 
 #[derive(Clone, Copy)]
@@ -65,6 +67,7 @@ impl Consensus {
             contact: None,
             has_fresh_heartbeat: false,
             handed_over_in: None,
+            idle_commit: None,
         }
     }
 
@@ -98,6 +101,18 @@ impl Consensus {
 
     pub fn set_health(&mut self, health: Health) {
         self.health = health;
+    }
+
+    /// How far this term's primary has committed, if that covers all earlier terms and it does not lead.
+    pub fn commit_of_waiting_primary(&self, store: &Store) -> Option<u64> {
+        let commit = self.idle_commit.filter(|it| it.term == store.term())?;
+        Some(commit.index)
+    }
+
+    pub fn hand_over_while_loading(&mut self, cx: &mut Context) {
+        if let Some(primary) = &mut self.primary {
+            primary.hand_over_while_loading(cx, &self.library);
+        }
     }
 
     pub fn link_down(&mut self, cx: &Context, peer: Seat) {
@@ -237,6 +252,7 @@ impl Consensus {
             } => {
                 self.timer.heard_primary(cx, from, self.health.fit);
                 self.library.learn_commit(&store.log, commit.0);
+                self.idle_commit = (!takes_inputs).then_some(commit.0);
                 let is_late = |last: Contact| {
                     last.term == store.term() && !cx.is_recent(Some(last.at), cx.tuning.patience())
                 };

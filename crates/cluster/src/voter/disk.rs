@@ -38,6 +38,7 @@ impl Voter {
             Done::CheckpointSaved(checkpoint) => self.checkpoint_saved(cx, checkpoint),
             Done::CheckpointFailed { position, reason } => {
                 self.checkpoints.failed(cx, position, &reason);
+                self.store.is_beyond_repair = self.repairs.is_under_way();
                 self.purges.checkpoint_failed(cx, &reason);
                 self.founding_failed(cx, reason);
             }

@@ -339,12 +339,19 @@ impl Voter {
         if let Phase::Running(consensus) = &mut self.phase {
             let disk_low = self.store.disk_low;
             let disk_stalled = self.store.is_stalled(cx) || self.store.are_uploads_stalled(cx);
-            let is_current = self.release.is_serving() && !self.release.is_lagging(cx);
+            let is_current = match consensus.commit_of_waiting_primary(&self.store) {
+                // Nobody serves until a primary leads.
+                Some(commit) => self.release.released() >= Some(commit),
+                None => self.release.is_serving() && !self.release.is_lagging(cx),
+            };
             consensus.set_health(Health {
-                fit: is_current && !disk_low && !disk_stalled,
+                fit: is_current && !disk_low && !disk_stalled && !self.store.is_beyond_repair,
                 disk_low,
                 disk_stalled,
             });
+            if self.release.is_loading() {
+                consensus.hand_over_while_loading(cx);
+            }
             let checkpoint = self.checkpoints.manifest(cx);
             consensus.advance(cx, &mut self.store, checkpoint, &self.commit_times);
         }

@@ -259,6 +259,18 @@ impl Primary {
         )
     }
 
+    /// A voter may have to win with the only whole log, long before it has loaded its state. It has
+    /// done its part once a standby has applied that log.
+    pub fn hand_over_while_loading(&mut self, cx: &mut Context, library: &Library) {
+        if matches!(self.duty, Duty::Waiting)
+            && cx.is_due(self.elected_at + cx.tuning.election_timeout)
+            && let Some(successor) = self.best_successor(cx, library)
+        {
+            tracing::info!("handing over, because this voter is still loading the world");
+            self.hand_over(cx, successor);
+        }
+    }
+
     /// No commit can do without this disk, so when it is stuck or full, the other two take over.
     pub fn hand_over_if_unfit(
         &mut self,
@@ -267,7 +279,8 @@ impl Primary {
         library: &Library,
         times: &CommitTimes,
     ) {
-        let (is_stalled, cannot_upload) = (store.is_stalled(cx), store.are_uploads_stalled(cx));
+        let is_stalled = store.is_stalled(cx);
+        let cannot_upload = store.are_uploads_stalled(cx) || store.is_beyond_repair;
         if !(is_stalled || cannot_upload || store.disk_low)
             || matches!(self.duty, Duty::HandingOver { .. })
         {
@@ -299,7 +312,7 @@ impl Primary {
         if let Some(successor) = successor {
             tracing::warn!(
                 disk_low = store.disk_low,
-                "handing over, because this disk is full or stalled"
+                "handing over, because this disk is full, stalled or unreadable"
             );
             self.hand_over(cx, successor);
         }

@@ -43,6 +43,10 @@ impl Repairs {
         repairs
     }
 
+    pub fn is_under_way(&self) -> bool {
+        !self.prune_through.is_empty()
+    }
+
     pub fn segment_damaged(&mut self, cx: &mut Context, finding: &str) {
         found(cx, finding);
         self.awaits_segment_end = true;
@@ -102,6 +106,7 @@ impl Voter {
             && !repairs.prune_through.iter().all(is_unsaved)
         {
             self.store.prune(cx, saved);
+            self.store.is_beyond_repair = false;
             repairs.prune_through.retain(is_unsaved);
             if repairs.prune_through.is_empty() && !repairs.awaits_segment_end {
                 cx.counters.damage_repaired = cx.counters.damage_found;

@@ -135,6 +135,8 @@ struct Sync {
 pub(super) struct Store {
     pub log: Log,
     pub disk_low: bool,
+    /// The disk is damaged, and the checkpoint that would have repaired it has failed.
+    pub is_beyond_repair: bool,
     metadata: Metadata,
     /// From when the latest landmark goes with a sync, if the disk lacks it.
     landmark_due: Option<Moment>,
@@ -212,6 +214,7 @@ impl Store {
             lost_through: disk.lost_through,
             stranded: Stranded::new(&disk.stranded),
             disk_low: false,
+            is_beyond_repair: false,
             metadata,
             latest: Ticket::default(),
             requested: Ticket::default(),

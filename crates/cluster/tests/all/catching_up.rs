@@ -182,6 +182,57 @@ fn a_primary_that_cannot_read_the_checkpoint_for_a_standby_hands_over() {
 }
 
 #[test]
+fn a_primary_whose_reads_all_fail_hands_over_for_a_standby_that_needs_them() {
+    // The standby needs a checkpoint, or entries that are only on the disk.
+    for checkpoint_log_bytes in [32 << 10, 1 << 20] {
+        let tuning = Tuning {
+            checkpoint_log_bytes,
+            ..tiny()
+        };
+        let mut cluster = Cluster::new(6, tuning, 0);
+        let [primary, standby, behind] = cluster.roles();
+        cluster.isolate(behind);
+        for _ in 0..5 {
+            cluster.submit(primary, 40_000);
+            cluster.run(ms(1_000));
+        }
+        cluster.machine(primary).disk.fail_reads();
+        // It stops if it comes to need an entry from its disk itself.
+        cluster.machine(primary).may_stop = true;
+        cluster.network.cuts.clear();
+        await_serving(&mut cluster, behind, ms(5_000));
+        let terms = cluster.referee.terms_led();
+        cluster.run_loaded(ms(5_000));
+        assert_eq!(cluster.leader(), Some(standby));
+        assert_eq!(cluster.referee.terms_led(), terms);
+    }
+}
+
+#[test]
+fn a_winner_that_is_still_loading_its_checkpoint_hands_over() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::new(seed, tiny(), 0);
+        purge(&mut cluster, 8);
+        let [primary, loading, behind] = cluster.roles();
+        cluster.kill(loading);
+        cluster.machine(loading).app_stalled_until = cluster.now + FOR_GOOD;
+        cluster.start(loading);
+        cluster.run(ms(500));
+        let waits_for = cluster.status(loading).waiting_for;
+        assert_eq!(waits_for.unwrap(), "a checkpoint to load");
+
+        // Only the voter that loads has the log with which to win.
+        cluster.isolate(behind);
+        cluster.round_trip(primary);
+        cluster.run(ms(seed * 500));
+        cluster.kill(primary);
+        cluster.network.cuts.clear();
+        cluster.run_until(ms(2_000), "a primary", |cluster| cluster.leader().is_some());
+        assert!(cluster.round_trip(behind) < ms(1_000));
+    }
+}
+
+#[test]
 fn a_new_edge_turns_from_the_nearest_voter_if_no_chunk_comes_from_there() {
     for is_hung in [true, false] {
         let mut cluster = Cluster::new(7, tiny(), 0);

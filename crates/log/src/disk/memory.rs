@@ -36,6 +36,7 @@ struct State {
     fails_at: Option<u64>,
     /// The file whose sync was the first operation to fail.
     failed_sync: Option<usize>,
+    are_reads_failing: bool,
 }
 
 #[derive(Clone, Default)]
@@ -143,6 +144,11 @@ impl MemoryDisk {
         let mut state = self.state();
         let inode = state.names[name];
         state.inodes[inode].unreadable = Some(offset);
+    }
+
+    /// Makes every read fail, of later files too, while writes go on working.
+    pub fn fail_reads(&self) {
+        self.state().are_reads_failing = true;
     }
 
     fn relink(&self, from: &str, to: Option<&str>) -> io::Result<()> {
@@ -300,7 +306,7 @@ impl DiskFile for MemoryFile {
         let state = self.disk.state();
         let range = offset as usize..offset as usize + buffer.len();
         let content = &state.inodes[self.inode];
-        if content.unreadable.is_some_and(|bad| range.contains(&bad)) {
+        if state.are_reads_failing || content.unreadable.is_some_and(|bad| range.contains(&bad)) {
             return Err(io::Error::other("simulated bad sector"));
         }
         let data = content.current.get(range);
