@@ -20,7 +20,7 @@ Both stay. `remove-voter` is the operator's word for which story is true. The ma
 
 | Case | Verdict |
 | --- | --- |
-| A twin starts while the holder is unheard | The others cannot tell a silent holder from a dead one. But the holder can tell afterwards, and [now does](bugs/displaced-holder-is-told-to-empty-its-disk.md). If it is heard before the restarts end, the voters could tell too, and still go on: `a_displaced_holder_that_is_heard_before_the_restarts_end_loses_no_commit` shows that, and is expected to fail. |
+| A twin starts while the holder is unheard | The others cannot tell a silent holder from a dead one. But the holder can tell afterwards, and [now does](bugs/displaced-holder-is-told-to-empty-its-disk.md). If it is heard before the restarts end, the voters can tell too, and [now wait](bugs/voters-go-on-without-a-commit-they-heard-of.md). |
 | All disks go back | Every voter is in a state that it once had after a power cut. Edges, backups and clients can tell, and stop or start afresh. The voters cannot wait for their word, since none of them need exist. |
 | `remove-voter` or `accept-loss` gives up calls | Both need `--accept-risk`. What a node can get wrong is the advice, and one such case is [mended](bugs/upgraded-voter-passes-for-a-newcomer.md). |
 | A very old disk and configuration join two replaced machines | Those three disks and their configurations are a whole cluster of an earlier day, so this is all disks going back. A successor that reaches any of them passes on the roster. |

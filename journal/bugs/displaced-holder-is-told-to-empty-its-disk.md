@@ -12,11 +12,8 @@ that, and stops as a disk of another history, which is to be moved aside. Stayin
 then hold it without ever serving. A fresh clone does not wait for that answer, since each repeated question would give it another chance at the seat.
 
 **Left.** The voters do not wait for consent, even if the holder is heard again in the moment before the twin and the other voter pass the restart rule. They would have to act on the word of a
-process without a seat, with which any stray disk could stop a restart. That was not built. A holder that is turned away before the new history has a commit is still told that it is a twin.
+process without a seat, with which any stray disk could stop a restart. That was not built. A holder that is turned away before the new history has a commit is still told that it is a twin. Both were [mended later](voters-go-on-without-a-commit-they-heard-of.md).
 
 **Cost.** Such a process stops up to half a second later.
 
 **Test.** `a_displaced_holder_with_commits_that_the_others_lack_is_not_told_to_empty_its_disk`, running and restarted, which failed before.
-
-That the voters do not wait is shown by `a_displaced_holder_that_is_heard_before_the_restarts_end_loses_no_commit`, in the cluster's `twins.rs`, which is expected to fail. The holder is paused,
-and slow disks keep the twin and the voter with the old disk from finishing their restarts until it has been back for a second. A term then begins without its last commit.

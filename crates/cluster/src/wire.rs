@@ -27,6 +27,7 @@ pub(crate) enum Message {
         is_restart: bool,
         roster: Option<Roster>,
     },
+    /// Payload: the landmarks of a commit that the sender has only heard of, if there is one.
     Answer(Answer),
     /// Step 3 of the restart rule: asks for the entries that follow `after`.
     Copy {

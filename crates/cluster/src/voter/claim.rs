@@ -38,7 +38,8 @@ pub(super) struct Claims {
     unconfirmed: BTreeSet<VoterId>,
     /// When a voter last showed that it hears another process in this one's seat.
     rival_heard_at: Option<Moment>,
-    /// The voters that have answered since step 1 began, and whether their commits contradict this disk's.
+    /// The voters that have answered since step 1 began, and whether their commits contradict this
+    /// disk's. One that lacks them, and has no others yet, shows nothing.
     contradicts: BTreeMap<VoterId, bool>,
     banned_at: Option<Moment>,
 }
@@ -139,6 +140,10 @@ impl Voter {
                     return reply(cx, Claim::Free { nonce, out });
                 }
                 reply(cx, Claim::Probe { nonce });
+                // A displaced holder may have commits that no disk in a seat has.
+                if predecessor != known.of(from) {
+                    self.next_query = cx.now;
+                }
                 // Unless the disk was copied, its lock shows that the holder has ended.
                 let is_new = (claims.heirs.get(&from)).is_none_or(|(asked, _)| *asked != nonce);
                 if predecessor == known.of(from) && is_new {
@@ -180,7 +185,11 @@ impl Voter {
         let commits = answer.outline.up_to(answer.committed.0);
         let mut commits = commits.positions().chain([answer.committed.0]);
         let contradicts = commits.any(|theirs| self.store.is_contradicted_by(theirs));
-        self.claims.contradicts.insert(from, contradicts);
+        if contradicts || !answer.outline.rule_out(self.store.committed()) {
+            self.claims.contradicts.insert(from, contradicts);
+        } else {
+            self.claims.contradicts.remove(&from);
+        }
     }
 
     /// If the seat has passed on since this disk was written, and another disk was lost meanwhile,

@@ -100,6 +100,7 @@ impl Voter {
             return Err(CommandError::NoLoss);
         };
         recovery.accept_loss(cx, &mut self.store)?;
+        self.hearsay.give_up();
         Ok(Awaited::Synced(self.store.ticket()))
     }
 

@@ -135,6 +135,7 @@ mod tests {
             term: log.end().term,
             end: log.end(),
             lost_through: Position::default(),
+            is_loss_certain: false,
             committed: entries[entries.len() - 1 - open],
             outline: Landmarks::default().outline(&log),
             is_checked: false,

@@ -79,6 +79,13 @@ impl Landmarks {
         ))
     }
 
+    /// Those before `commit`, and that one.
+    pub fn ending_at(&self, commit: Position) -> Landmarks {
+        let mut commits = self.up_to(commit);
+        commits.push(commit);
+        commits
+    }
+
     /// These, and the like for the rest of `log` whether committed or not, and its end.
     pub fn outline(&self, log: &Log) -> Landmarks {
         let mut outline = self.clone();

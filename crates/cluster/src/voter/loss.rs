@@ -2,7 +2,8 @@
 //!
 //! A commit is on two disks. So one voter may have lost any part of its log, and the best log still
 //! has every commit. If two know of entries that they had beyond the best log, nobody can tell that
-//! those were not confirmed, and the voters wait for an operator.
+//! those were not confirmed, and the voters wait for an operator. So does one that has
+//! [heard of a commit](super::hearsay) beyond it.
 
 use worldkeep_log::Position;
 
@@ -19,6 +20,8 @@ pub(super) struct Holding {
     pub term: u64,
     pub end: Position,
     pub lost_through: Position,
+    /// Known only of a voter's own disk.
+    pub is_loss_certain: bool,
     /// The last entry that it knows to be committed.
     pub committed: Position,
     pub outline: Landmarks,
@@ -35,6 +38,7 @@ impl Holding {
             term: store.term(),
             end: store.log.end(),
             lost_through: store.lost_through(),
+            is_loss_certain: store.is_loss_certain,
             committed: store.committed(),
             outline: store.outline(),
             is_checked: false,
@@ -48,6 +52,7 @@ impl Holding {
             term: answer.term,
             end: answer.end.0,
             lost_through: answer.lost_through.0,
+            is_loss_certain: false,
             committed: answer.committed.0,
             outline: answer.outline.clone(),
             is_checked: answer.testimony.is_checked,
@@ -70,8 +75,9 @@ impl Holding {
 pub(super) struct Loss {
     /// The end of the best log.
     pub kept: Position,
-    /// The two or three that had more, each with how much.
+    /// Those that know of more, each with how much.
     voters: Vec<(VoterId, Position)>,
+    is_certain: bool,
     /// Whether they all have the best log, so that copying it can mend nothing more.
     pub is_final: bool,
     /// Whether the best log may be of another history than some voter's commits.
@@ -84,9 +90,11 @@ impl Loss {
         let short = || holdings.iter().filter(|it| it.lost_through > kept);
         let mut voters = Vec::from_iter(short().map(|it| (it.voter, it.lost_through)));
         voters.sort();
-        (voters.len() >= 2).then(|| Loss {
+        let is_certain = short().any(|holding| holding.is_loss_certain);
+        (voters.len() >= 2 || is_certain).then(|| Loss {
             kept,
             voters,
+            is_certain,
             is_final: short().all(|holding| holding.end == kept),
             is_forked: Fork::find(holdings).is_some(),
         })
@@ -113,11 +121,16 @@ impl Loss {
     pub fn describe(&self) -> String {
         let one = |&(voter, through): &(VoterId, Position)| match through {
             Position::UNKNOWN => format!("{voter} has lost its log or the end of it"),
+            _ if self.is_certain => format!("{voter} knows of entries up to {}", through.index),
             _ => format!("{voter} had entries up to {}", through.index),
+        };
+        let twin = match self.is_certain {
+            true => "stop any process that has taken the seat of another with its number, ",
+            false => "",
         };
         format!(
             "an operator: confirmed calls may be lost, since the best log ends at entry {}, but {}; \
-             put a lost disk back, restore a backup whose offset is past these voters', or run \
+             {twin}put a lost disk back, restore a backup whose offset is past these voters', or run \
              `worldkeep accept-loss`",
             self.kept.index,
             Vec::from_iter(self.voters.iter().map(one)).join(" and "),

@@ -10,7 +10,7 @@ use super::supply::CopyRequest;
 use super::{Phase, Testimony, Voter};
 use crate::context::Context;
 use crate::roster::Roster;
-use crate::wire::{self, Answer, Message, Place, Raft, Received};
+use crate::wire::{self, Answer, Message, Payload, Place, Raft, Received};
 use crate::{Fatal, Peer, VoterId};
 
 impl Voter {
@@ -85,6 +85,7 @@ impl Voter {
             let is_from_holder = stamp.is_from_holder(from, self.store.incarnations());
             self.note_report(from, answer, is_from_holder);
             self.compare_commits(from, answer);
+            self.hear_of_commits(cx, from, is_from_holder, answer, &payload)?;
         }
         // These count before the seats are claimed, which a voter that is gone can hold up.
         match message {
@@ -248,6 +249,9 @@ impl Voter {
         let (Phase::Running(consensus), Some(seat)) = (&mut self.phase, seat) else {
             return Ok(());
         };
+        if self.hearsay.screen(&self.store, message) {
+            return Ok(());
+        }
         let entries = match message {
             Raft::Append { after, .. } => wire::decode_entries(payload, after.0, term)?,
             _ => Vec::new(),
@@ -285,7 +289,7 @@ impl Voter {
                 continue;
             }
             let (roster, end) = (self.store.roster().cloned(), Place(self.store.log.end()));
-            cx.send(
+            cx.send_with(
                 voter,
                 Message::Answer(Answer {
                     nonce,
@@ -300,6 +304,7 @@ impl Voter {
                         is_checked: self.phase.consensus().is_some(),
                     },
                 }),
+                Payload::Joined(self.hearsay.to_tell(&self.store).as_slice()),
             );
         }
     }

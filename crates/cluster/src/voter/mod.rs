@@ -15,6 +15,7 @@ mod edges;
 mod election;
 mod fork;
 mod founding;
+mod hearsay;
 mod joining;
 mod landmarks;
 mod library;
@@ -100,6 +101,7 @@ pub(crate) struct Voter {
     commit_times: CommitTimes,
     placement: Placement,
     denials: other_history::Denials,
+    hearsay: hearsay::Hearsay,
     joining: joining::Joining,
     started_at: Moment,
     heard_at: BTreeMap<VoterId, Moment>,
@@ -178,6 +180,7 @@ impl Voter {
             commit_times: CommitTimes::default(),
             placement: Placement::default(),
             denials: BTreeMap::new(),
+            hearsay: Default::default(),
             joining: Default::default(),
             started_at: cx.now,
             heard_at: BTreeMap::new(),
@@ -295,6 +298,7 @@ impl Voter {
         }
         self.advance_command(cx);
         self.advance_claims(cx);
+        self.look_for_missing_commit(cx);
         self.place_primary(cx);
         self.agree(cx);
         self.track_absences(cx);

@@ -104,6 +104,10 @@ impl Recovery {
         self.nobody_has_a_world
     }
 
+    pub fn has_found_fork(&self) -> bool {
+        self.fork.is_some()
+    }
+
     /// A loss that has lasted, so that no voter is still mending its log.
     fn settled_loss(&self, cx: &Context) -> Option<&Loss> {
         let (loss, since) = self.loss.as_ref()?;

@@ -137,6 +137,8 @@ pub(super) struct Store {
     pub disk_low: bool,
     /// The disk is damaged, and the checkpoint that would have repaired it has failed.
     pub is_beyond_repair: bool,
+    /// What it has lost is [known to be committed](super::hearsay), so no second voter need say so.
+    pub is_loss_certain: bool,
     metadata: Metadata,
     /// From when the latest landmark goes with a sync, if the disk lacks it.
     landmark_due: Option<Moment>,
@@ -215,6 +217,7 @@ impl Store {
             stranded: Stranded::new(&disk.stranded),
             disk_low: false,
             is_beyond_repair: false,
+            is_loss_certain: false,
             metadata,
             latest: Ticket::default(),
             requested: Ticket::default(),
@@ -460,7 +463,7 @@ impl Store {
     }
 
     /// Like a roster, it is told to nobody until [`Self::is_lineage_synced`].
-    fn set_lost_through(&mut self, cx: &mut Context, end: Position) {
+    pub fn set_lost_through(&mut self, cx: &mut Context, end: Position) {
         self.lost_through = end;
         self.lineage_ticket = self.change(cx, Job::LostThrough(end));
     }

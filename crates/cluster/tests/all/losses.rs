@@ -29,7 +29,7 @@ fn empty(voter: Name) -> (Name, MemoryDisk) {
 }
 
 #[track_caller]
-fn assert_waits_for_operator(cluster: &mut Cluster, voters: &[Name]) {
+pub fn assert_waits_for_operator(cluster: &mut Cluster, voters: &[Name]) {
     cluster.run(ms(5_000));
     for &voter in voters {
         let status = cluster.status(voter);
@@ -199,6 +199,24 @@ fn a_voter_keeps_the_commits_that_two_old_disks_have_gone_on_without() {
             cluster.cut_power(3);
             cluster.start(3);
         }
+    }
+}
+
+#[test]
+fn a_voter_that_has_only_heard_of_a_commit_keeps_two_old_disks_from_going_on() {
+    for seed in 0..4 {
+        let mut cluster = Cluster::new(seed, tiny(), 0);
+        let [primary, standby, behind] = cluster.roles();
+        let old = copies(&mut cluster, [primary, standby]);
+        cluster.network.bulk_cuts.insert((primary, behind));
+        cluster.round_trip(primary);
+        cluster.run(ms(100));
+        let whole = copies(&mut cluster, [standby]);
+        restart_from(&mut cluster, old);
+        cluster.network.bulk_cuts.clear();
+        assert_waits_for_operator(&mut cluster, &VOTERS);
+        restart_from(&mut cluster, whole);
+        cluster.settle();
     }
 }
 

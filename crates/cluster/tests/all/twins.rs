@@ -1,9 +1,10 @@
 //! Two processes with one voter's number.
 
-use worldkeep_cluster::{Fatal, Role, VoterId};
+use worldkeep_cluster::{Command, Fatal, Role, VoterId};
 use worldkeep_log::MemoryDisk;
 
 use crate::harness::{Cluster, Name, TWIN, ms, tiny};
+use crate::losses::assert_waits_for_operator;
 
 fn start_twin(cluster: &mut Cluster, voter: Name, disk: MemoryDisk) -> Name {
     let twin = cluster.machine(voter + TWIN);
@@ -217,15 +218,20 @@ fn a_displaced_holder_with_commits_that_the_others_lack_is_not_told_to_empty_its
     }
 }
 
-/// An open bug: journal/bugs/displaced-holder-is-told-to-empty-its-disk.md. The voters should keep
-/// the holder's last commit, or wait for consent. The referee sees them lead without it.
-#[test]
-#[should_panic(expected = "began without all durable records")]
-fn a_displaced_holder_that_is_heard_before_the_restarts_end_loses_no_commit() {
-    let mut cluster = Cluster::new(11, tiny(), 0);
+/// The holder's last commit is on one other disk, which goes back while the holder is paused and a
+/// twin takes its seat. Returns the holder, that voter and the third, and the records before that commit.
+fn with_paused_holder(seed: u64, is_clone: bool) -> (Cluster, [Name; 3], u64) {
+    let mut cluster = Cluster::new(seed, tiny(), 0);
     let [holder, forgetful, behind] = cluster.roles();
     cluster.run(ms(500));
-    let old = cluster.machine(forgetful).disk.copy();
+    let (old, records) = (
+        cluster.machine(forgetful).disk.copy(),
+        cluster.referee.records(),
+    );
+    let twins_disk = match is_clone {
+        true => cluster.machine(holder).disk.copy(),
+        false => MemoryDisk::default(),
+    };
     cluster.isolate(behind);
     cluster.round_trip(holder);
     cluster.run(ms(500));
@@ -240,13 +246,124 @@ fn a_displaced_holder_that_is_heard_before_the_restarts_end_loses_no_commit() {
         cluster.machine(name).disk_stalled_until = cluster.now + ms(2_600);
     }
     cluster.start(forgetful);
-    let twin = start_twin(&mut cluster, holder, MemoryDisk::default());
-    let terms = cluster.referee.terms_led();
+    start_twin(&mut cluster, holder, twins_disk);
+    (cluster, [holder, forgetful, behind], records)
+}
+
+#[test]
+fn a_displaced_holder_that_is_heard_before_the_restarts_end_loses_no_commit() {
+    let (mut cluster, [holder, forgetful, behind], _) = with_paused_holder(11, false);
+    let (twin, terms) = (holder + TWIN, cluster.referee.terms_led());
     cluster.run(ms(2_500));
     for name in [holder, twin, forgetful] {
         assert_eq!(cluster.status(name).role, Role::Recovering, "{name}");
     }
     assert_eq!(cluster.referee.terms_led(), terms);
 
-    cluster.run(ms(5_000));
+    assert_waits_for_operator(&mut cluster, &[twin, forgetful, behind]);
+    cluster.kill(twin);
+    cluster.settle();
+    assert!(cluster.is_serving(holder));
+}
+
+#[test]
+fn one_voter_that_hears_a_displaced_holder_is_enough() {
+    for seed in 0..24 {
+        let (is_clone, deaf, holder_dies) = (seed % 2 == 0, seed / 2 % 2, seed / 4 % 2 == 0);
+        let (mut cluster, [holder, others @ ..], _) = with_paused_holder(seed, is_clone);
+        let deaf = others[deaf as usize];
+        cluster.network.cuts = [(holder, deaf), (deaf, holder)].into();
+        cluster.run(ms(2_500));
+        if holder_dies {
+            cluster.kill(holder);
+        }
+        assert_waits_for_operator(&mut cluster, &[holder + TWIN, others[0], others[1]]);
+
+        cluster.kill(holder + TWIN);
+        cluster.network.cuts.clear();
+        if holder_dies {
+            cluster.start(holder);
+        }
+        cluster.settle();
+    }
+}
+
+/// The holder comes back at each moment of the restarts and the election that follows them.
+#[test]
+fn a_displaced_holder_is_never_told_to_empty_the_only_copy_of_a_commit() {
+    let (mut waited, mut went_on) = (0, 0);
+    for moment in (2_500..3_200).step_by(5) {
+        let (mut cluster, [holder, _, behind], records) = with_paused_holder(moment, false);
+        cluster.pause(holder, cluster.now + ms(moment));
+        // The referee is to allow the loss that nobody could know of.
+        cluster.referee.accept_loss_after(records);
+        for voter in cluster.up() {
+            cluster.process(voter).records_at_start = records;
+        }
+        let terms = cluster.referee.terms_led();
+        cluster.run(ms(moment + 5));
+        let twins = [holder + TWIN, holder % 3 + 1, (holder + 1) % 3 + 1];
+        let has_begun = (twins.iter()).any(|it| cluster.status(*it).role == Role::Primary);
+        cluster.run(ms(3_000));
+        if cluster.referee.terms_led() == terms {
+            assert_waits_for_operator(&mut cluster, &[behind]);
+            assert!(cluster.is_up(holder));
+            waited += 1;
+        } else {
+            assert!(has_begun, "{moment}");
+            let fatal = &cluster.machine(holder).fatal;
+            assert_eq!(*fatal, Some(Fatal::DiskOfOtherHistory), "{moment}");
+            went_on += 1;
+        }
+    }
+    assert!(waited > 20 && went_on > 20, "{waited} {went_on}");
+}
+
+#[test]
+fn the_voters_go_on_without_a_displaced_holders_commit_once_an_operator_consents() {
+    for seed in 0..8 {
+        let (mut cluster, [holder, forgetful, behind], records) =
+            with_paused_holder(seed, seed % 2 == 0);
+        let voters = [holder + TWIN, forgetful, behind];
+        cluster.run(ms(2_500));
+        assert_waits_for_operator(&mut cluster, &voters);
+        cluster.referee.accept_loss_after(records);
+        for voter in voters {
+            cluster.process(voter).records_at_start = records;
+            assert_eq!(cluster.command(voter, Command::AcceptLoss), Ok(()));
+        }
+        cluster.run(ms(3_000));
+        let fatal = &cluster.machine(holder).fatal;
+        assert_eq!(*fatal, Some(Fatal::DiskOfOtherHistory));
+        cluster.settle();
+        cluster.kill(behind);
+        cluster.start(behind);
+        cluster.settle();
+    }
+}
+
+/// The referee sees that no record changes, and that the clone serves only once it has them all.
+#[test]
+fn a_clone_that_displaces_a_stalled_holder_loses_no_commit() {
+    let mut displaced = 0;
+    for seed in 0..120 {
+        let mut cluster = Cluster::new(seed, tiny(), 0);
+        let roles = cluster.roles();
+        let (holder, behind) = (roles[seed as usize % 2], roles[2]);
+        let disk = cluster.machine(holder).disk.copy();
+        // The latest commits are on the holder's disk and one other.
+        cluster.isolate(behind);
+        cluster.run_loaded(ms(100 + seed));
+        cluster.machine(holder).may_stop = true;
+        cluster.pause(holder, cluster.now + ms(20 + 5 * seed));
+        cluster.network.cuts.clear();
+        let twin = start_twin(&mut cluster, holder, disk);
+        cluster.run_loaded(ms(3_000));
+        assert_ne!(cluster.is_up(holder), cluster.is_up(twin));
+        let loser = if cluster.is_up(twin) { holder } else { twin };
+        assert_lost(&mut cluster, loser);
+        displaced += u32::from(loser == holder);
+        cluster.settle();
+    }
+    assert!(displaced > 20, "{displaced}");
 }

@@ -1,0 +1,37 @@
+# The voters went on without a commit that they had heard of
+
+Found by a model that checked the manual's list of what no node can tell. It has no script, and had been [left open](displaced-holder-is-told-to-empty-its-disk.md) with a test that was expected to fail.
+
+**How it showed.** The primary commits with one standby, and is paused. A twin takes its seat, and that standby's disk goes back. The old primary wakes, and both other voters hear it for a
+second before the restarts end. A term still began without its last commit, and nobody was asked.
+
+**Cause.** The restart rule weighs the three disks in the seats, and nothing else that a voter knows. Looking for the same mistake found a case with no twin: a standby whose entries are held up hears of a commit in a heartbeat, both other
+disks go back, and it helped them to go on.
+
+**Fix.** `voter/hearsay.rs`. A voter remembers the latest commit beyond its own log that any process has told it of, in an answer or a heartbeat.
+
+1. It gives no vote to a log that ends before that commit, and takes none for its own. Within the promises no such log can win, so this costs nothing.
+2. It passes the word on in its answers, since a twin never hears the process that it has displaced.
+3. Once both other holders have answered that they lack the commit, it records a loss on its disk and goes back to the restart rule, where the usual status and `accept-loss` apply. If the twin is stopped
+   instead, the old holder takes its seat back, and nothing is lost.
+
+A displaced holder that was turned away before the new history had a commit was still told to empty its disk. It now waits until the voter that turns it away either holds its commits or contradicts them.
+
+**The earlier objection** was that any stray disk could then stop a restart. So the word carries the landmarks of its history, and is dropped as soon as a voter in a seat shows a commit that is at odds with them.
+A stray disk that no commit contradicts does hold commits that the voters have lost.
+
+**Options that I only thought through.**
+- Having the twin give the seat back while it is unchecked would need no operator. But it does nothing once the twin has passed the restart rule and only the election is left, nor for the case with no twin.
+- Recording a loss as soon as a commit is heard of would send every lagging standby through the restart rule when its primary restarts, and so make it need all three voters.
+- A new message would not be read by voters of the last release. The word is the payload of an answer, which they ignore.
+
+**What failed.** The first version broke `voters_wait_for_an_operator_if_a_disk_is_too_many_terms_ahead_to_be_checked`. The operator moved the erased disk aside as told, and the voters then asked for consent to the loss of its commits.
+A voter that has found two histories now drops what it has heard, since the operator is being asked already.
+
+**Left.** Word that first comes after a primary was elected is too late, and the holder then stops as a disk of another history. Word is kept in memory until step 3.
+
+**Cost.** A query to both other voters for each question from a process with another disk than the holder's, and up to about 1 KiB in the answers of a voter that lags.
+
+**Tests.** In `twins.rs`, `a_displaced_holder_that_is_heard_before_the_restarts_end_loses_no_commit`, `one_voter_that_hears_a_displaced_holder_is_enough` and
+`the_voters_go_on_without_a_displaced_holders_commit_once_an_operator_consents`. In `losses.rs`, `a_voter_that_has_only_heard_of_a_commit_keeps_two_old_disks_from_going_on`. All four failed before.
+`a_displaced_holder_is_never_told_to_empty_the_only_copy_of_a_commit` wakes the holder at 140 moments around the election.
