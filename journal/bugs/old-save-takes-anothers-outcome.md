@@ -56,18 +56,22 @@ any phone's game does. A stream can have a twin only once somebody has loaded a 
 the stream's *founder*: it showed the previous epoch at every connection. A founder's requests get the mark 1, which the node and today's SDKs already take
 for certain. Nothing new is stored. A Hello that never got its Welcome ends that status, which errs toward "unknown".
 
-A client that shows a hash but no stamp has had a connection, so it still gets the outcomes that nodes of 0.1.0 wrote without a mark. 5e06522 withheld those
-if it asked for a snapshot.
-
 **Cost.** A client of 0.1.0 that has been reloaded, and is reloaded again with a call unsettled, is told "unknown". It can still look the ID up until it
 acknowledges. Clients that only reconnect, and those with an `ExtendedHello`, lose nothing.
 
-**What is left.** Rust clients of 0.1.0 that are made from one `Config` share the newest hash. Twins in one process can thus show each other's stamp, and
-look like a client that has reconnected. `a_rust_client_is_not_given_the_outcome_of_a_twin_that_shares_its_config` shows it, and is expected to fail.
-It sends the Hellos that the source of 0.1.0 would; that client itself was not run.
+**Rust twins in one process.** That fix took any hash for proof that its client had had a connection. But Rust clients of 0.1.0 that are made from one `Config`
+start with the newest hash that any of them was sent. So a client that had only loaded a save showed its twin's stamp, and was given its outcome. The model that
+wrote the fix saw this by reading, and left a test that was expected to fail.
 
-**The outside check.** Every second player now sends an `ExtendedHello` in all chapters, and must be sent every outcome, restarted or not. So must a plain
-player that has not just restarted. One that has may be denied outcomes, and looks them up. So every call still needs its true outcome, and no verdict changed.
+A stamp now counts only in a Hello with an offset. By the source of 0.1.0, a client has one only once it has been live, and by then it has been sent a stamp of its own.
+That also stops the node from trusting a hash for outcomes without a mark. The cost is small: those SDKs drop their offset only after a breach of the protocol, a refused
+query or a lost stream. A client that does so counts as reloaded. `a_rust_client_is_not_given_the_outcome_of_a_twin_that_shares_its_config` sends the Hellos that
+the source of 0.1.0 would; that client itself was not run.
+
+**The outside check.** Every second player now sends an `ExtendedHello` in all chapters, and must be sent every outcome, restarted or not. At first the check let a node
+withhold any outcome from a plain player that had restarted, which was more than the manual allows. It now keeps its own account of when a twin can first have existed.
+A Welcome may pass over outcomes only if its Hello had no offset, and the last of them ran after that point and is no cancellation. The player looks those up, so every
+call still needs its true outcome.
 
 **Tests.** Those in the sessions' `twins.rs`. `a_reloaded_tab_is_not_given_the_outcome_of_its_twins_call` had been expected to fail.
 `a_lone_client_that_is_reloaded_twice_gets_its_outcome` asked for the opposite from the same bytes, and is gone.

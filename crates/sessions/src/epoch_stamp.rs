@@ -66,7 +66,9 @@ fn shown(hello: &Hello, resume: &Resume) -> u32 {
 /// be sure only of the stream's first, since any twin came later.
 pub(crate) fn last_outcome_of_another(hello: &Hello, stream: &Stream) -> Option<u64> {
     let resume = hello.resume.as_ref()?;
-    let has_only_a_save = hello.schema_hash == 0;
+    // The hash alone proves nothing: a Rust client starts with the newest that any client of its
+    // `Config` was sent. One with an offset has been live, and so has been sent its own.
+    let has_only_a_save = resume.offset.is_none();
     let own_epoch = Some(u64::from(shown(hello, resume) & !FOUNDER))
         .filter(|epoch| !has_only_a_save && *epoch < stream.epoch())
         .unwrap_or(1);

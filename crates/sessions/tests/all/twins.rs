@@ -78,9 +78,7 @@ fn a_reloaded_tab_is_not_given_the_outcome_of_its_twins_call() {
     }
 }
 
-/// An open bug: see journal/bugs/old-save-takes-anothers-outcome.md.
 #[test]
-#[should_panic(expected = "it was given its twin's outcome")]
 fn a_rust_client_is_not_given_the_outcome_of_a_twin_that_shares_its_config() {
     let mut rig = Rig::new(Config::default());
     let first = rig.join(hello(1, &[]));

@@ -36,6 +36,13 @@ pub struct Player {
     tests_extensions: bool,
     /// For each call that has been sent, the epoch in which it first was.
     marks: Vec<u64>,
+    /// Whether a Hello on its stream had no offset, or may have been taken without the client's
+    /// hearing of it. Until then no twin can exist.
+    may_have_a_twin: bool,
+    /// The first call to run on a connection that was opened after that.
+    first_in_doubt: Option<u64>,
+    /// For each Welcome that passed outcomes over, the last of them.
+    last_withheld: Vec<u64>,
     token: String,
     shared: Arc<Shared>,
     rng: Rng,
@@ -58,6 +65,9 @@ pub struct Player {
 struct Link {
     /// The cache has been resumed or replaced.
     ready: bool,
+    has_schema: bool,
+    /// Whether the Hello had an offset.
+    had_offset: bool,
     last_sent: u64,
     last_outcome: u64,
     /// Calls whose outcomes the Welcome passed over, and that have yet to be looked up.
@@ -96,6 +106,9 @@ impl Player {
             is_extended,
             tests_extensions,
             marks: Vec::new(),
+            may_have_a_twin: false,
+            first_in_doubt: None,
+            last_withheld: Vec::new(),
             token: target.token(&name),
             shared,
             rng,
@@ -127,6 +140,8 @@ impl Player {
                 continue;
             };
             let ending = self.converse(&mut socket);
+            // The schema's hash is how such a client shows that it had a connection.
+            self.may_have_a_twin |= self.welcome.is_some() && !self.link.has_schema;
             self.history.splices += std::mem::take(&mut self.cache.splices);
             self.set_call_limit(None);
             self.history
@@ -149,6 +164,14 @@ impl Player {
                 }
             }
             sleep(Duration::from_millis(self.rng.u64(..40)));
+        }
+        // A cancellation holds for the number, whoever sent it, so it is no reason to withhold any.
+        let cancelled = Outcome::Refused("cancelled".into());
+        for sequence in self.last_withheld {
+            if self.history.calls[sequence as usize - 1].outcome() == Some(&cancelled) {
+                let complaint = format!("outcomes were withheld for the cancellation {sequence}");
+                self.history.complaints.push(complaint);
+            }
         }
         self.history
     }
@@ -189,6 +212,7 @@ impl Player {
             acknowledged: self.acknowledged,
             offset: self.cache.offset,
         });
+        self.may_have_a_twin |= resume.is_some() && self.cache.offset.is_none();
         self.cache.is_extended = self.is_extended;
         let seen = self.history.steps.last().map_or(0, |step| step.offset);
         Hello {
@@ -208,6 +232,7 @@ impl Player {
     fn converse(&mut self, socket: &mut Socket) -> Result<String> {
         self.link = Link {
             outbox: self.hello().encode(),
+            had_offset: self.cache.offset.is_some(),
             ..Link::default()
         };
         let mut turn = Instant::now();
@@ -363,7 +388,9 @@ impl Player {
                 self.on_outcome(due, outcome, Some(cache_offset))?;
             }
             Heard::Message(Message::Welcome(welcome)) => self.on_welcome(welcome)?,
-            Heard::Message(Message::Schema(schema)) => self.schema = schema,
+            Heard::Message(Message::Schema(schema)) => {
+                (self.schema, self.link.has_schema) = (schema, true);
+            }
             Heard::Message(Message::Term(term)) => {
                 self.welcome
                     .as_mut()
@@ -398,16 +425,23 @@ impl Player {
             same_stream && Some(welcome.identity) == self.history.who,
             "welcomed as another: {welcome:?}"
         );
-        // A client of 0.1.0 that has restarted cannot be told from a twin, so it may be denied
-        // outcomes. It looks them up instead, and all the checks of outcomes still apply.
-        let may_be_a_twin = !self.is_extended && self.schema.hash == 0;
-        let passed_over_max = match may_be_a_twin {
-            true => welcome.next_sequence - 1,
-            false => self.acknowledged,
-        };
+        if self.may_have_a_twin {
+            self.first_in_doubt.get_or_insert(welcome.next_sequence);
+        }
+        // A client of 0.1.0 that has restarted is denied the outcomes up to the last that could be
+        // a twin's. It looks them up instead, and all the checks of outcomes still apply.
+        let is_excused = !self.is_extended
+            && !self.link.had_offset
+            && (self.first_in_doubt).is_some_and(|first| {
+                (first..welcome.next_sequence).contains(&welcome.acknowledged)
+            });
+        if is_excused && welcome.acknowledged > self.acknowledged {
+            self.last_withheld.push(welcome.acknowledged);
+        }
         ensure!(
             (self.settled + 1..=made + 1).contains(&welcome.next_sequence)
-                && (self.acknowledged..=passed_over_max).contains(&welcome.acknowledged),
+                && (welcome.acknowledged == self.acknowledged
+                    || is_excused && welcome.acknowledged > self.acknowledged),
             "{welcome:?}, with {made} calls made, {} settled and {} acknowledged",
             self.settled,
             self.acknowledged
