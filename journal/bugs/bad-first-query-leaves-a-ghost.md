@@ -20,7 +20,8 @@ its stream nor its token, and logged in anew.
 **Fix.** The Welcome goes first, and the client comes back on that stream. Writing it was not enough: a `Close` replaces what is waiting in the outbox,
 so `BadQuery` now keeps that, as `Denied` does.
 
-**What is left.** A Hello past the limit on one player's watching connections is still closed without a Welcome. That player has those other connections.
+**The same with `OverLimit`.** At first a Hello was still closed without a Welcome if its player watched on too many connections, or had used up its share. Each
+attempt then left a stream, and a session in its grace period. That refusal now takes the same way, and keeps the outbox too.
 
 **Tests.** `a_client_whose_first_query_is_refused_is_told_its_stream`. The scenario `05-bad-queries` has each SDK make a bad change before its first connection.
-What is left is shown by `a_client_past_the_limit_on_watching_connections_is_told_its_stream`, which is expected to fail.
+`a_client_past_the_limit_on_watching_connections_is_told_its_stream` had been expected to fail.

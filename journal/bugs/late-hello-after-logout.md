@@ -22,8 +22,13 @@ The check is made again when the writer calls the `Open` outdated, since the nod
 **Cost.** A node keeps two small entries for each of the world's logins of the last 20 s. A slow client loses one attempt if the same player
 logs in meanwhile.
 
-**What is left.** A Hello that is held for less than 250 ms is taken. So is one whose client gave up without any later login, and one
-without a stream at a node that has yet to apply the later login. Such a session ends after the grace period, like any lost connection's.
+**With no later login** the node cannot know at the Hello that its client has gone, and the player stayed online for the grace period. But the close comes
+right behind such a Hello. So if a late Hello's connection ends before its login commits, the node ends the session as if by a `Goodbye`. Both hooks run.
+A session that was in its grace period keeps one, since its client may be trying elsewhere. Doing this for prompt Hellos too was not built: in a wave of logins
+it would add a disconnect hook to every attempt that times out.
+
+**What is left.** A Hello that is held for less than 250 ms is taken, and so is one whose close comes only after its login has committed. Such a session
+ends after the grace period, like any lost connection's.
 
 **Tests.** The first three in `crates/sessions/tests/all/logins.rs`. The mend is in the node alone, so the conformance suite has no scenario.
-`a_late_hello_does_not_log_in_a_player_who_gave_up_without_a_later_login` shows one of the cases that are left, and is expected to fail.
+`a_late_hello_does_not_log_in_a_player_who_gave_up_without_a_later_login` had been expected to fail, and the test after it has a Hello with a stream.

@@ -11,7 +11,7 @@ use worldkeep_schema::{Identity, Moment, StreamId};
 use worldkeep_state::Session;
 
 /// A Hello that comes sooner is never late, so that a player's clients can log in side by side.
-const PROMPT: Duration = Duration::from_millis(250);
+pub(super) const PROMPT: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
 enum Login {

@@ -3,21 +3,26 @@
 //! An `Open` or a `Detach` is sent until committed state shows its effect. If the node dies first,
 //! its lease runs out and the primary ends its sessions, so none is ever left behind.
 
+use super::late_hellos::PROMPT;
 use crate::messages::Greeting;
 use bytes::Bytes;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use worldkeep_schema::{Codec, Moment, Principal, StreamId};
 use worldkeep_state::{Attachment, Input, Seen, Status, World};
 use worldkeep_views::{FlatMap, Viewer};
 
 const LEASE_RENEWAL: Duration = Duration::from_secs(1);
+/// An `Open` may be lost, so nothing else bounds these. One that is forgotten gets the grace period.
+const GIVEN_UP_MAX: usize = 4096;
 
 pub(super) struct Members {
     node_boot: u64,
     connections: u64,
     members: BTreeMap<Viewer, Member>,
     opening: BTreeMap<u64, Opening>,
+    /// Connections that have gone before their `Open` committed, and whose sessions end at once.
+    given_up: BTreeSet<u64>,
     by_stream: FlatMap<Viewer>,
     /// Keyed by stream and epoch. The value says whether the client said goodbye.
     detaching: BTreeMap<(StreamId, u64), bool>,
@@ -46,6 +51,9 @@ struct Opening {
     viewer: Viewer,
     greeting: Box<Greeting>,
     since: Moment,
+    /// Whether its Hello was held up, and starts a session. If its connection has gone too, the
+    /// client gave up long ago, and a grace period would keep a player online who has left.
+    may_be_given_up: bool,
 }
 
 impl Opening {
@@ -75,6 +83,7 @@ impl Members {
             connections: 0,
             members: BTreeMap::new(),
             opening: BTreeMap::new(),
+            given_up: BTreeSet::new(),
             by_stream: FlatMap::default(),
             detaching: BTreeMap::new(),
             inputs: Vec::new(),
@@ -141,7 +150,11 @@ impl Members {
             self.members.insert(viewer, member).is_none(),
             "a viewer was reused early"
         );
+        let has_session = (greeting.hello.resume.as_ref())
+            .and_then(|resume| world.stream(resume.stream))
+            .is_some_and(|stream| stream.session().keeps_online());
         let opening = Opening {
+            may_be_given_up: greeting.came_after >= PROMPT && !has_session,
             viewer,
             greeting,
             since: now,
@@ -187,7 +200,8 @@ impl Members {
             viewer, greeting, ..
         }) = self.opening.remove(&attachment.connection)
         else {
-            self.detach(stream, epoch, false);
+            let clean = self.given_up.remove(&attachment.connection);
+            self.detach(stream, epoch, clean);
             return None;
         };
         self.members
@@ -201,7 +215,15 @@ impl Members {
     pub fn remove(&mut self, viewer: Viewer, clean: bool) -> Option<Member> {
         let member = self.members.remove(&viewer)?;
         match member.stage {
-            Stage::Opening { connection } => drop(self.opening.remove(&connection)),
+            Stage::Opening { connection } => {
+                let opening = self.opening.remove(&connection);
+                if opening.is_some_and(|opening| opening.may_be_given_up) {
+                    self.given_up.insert(connection);
+                }
+                if self.given_up.len() > GIVEN_UP_MAX {
+                    self.given_up.pop_first();
+                }
+            }
             Stage::Attached { stream, epoch } => {
                 self.by_stream.remove(stream.0);
                 self.detach(stream, epoch, clean);

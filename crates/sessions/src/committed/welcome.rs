@@ -24,9 +24,10 @@ impl Committed {
     fn welcome(&mut self, viewer: Viewer, greeting: &Greeting) -> Result<Option<()>, CloseReason> {
         let from = proved_offset(self.world().expect("members need a world"), greeting)?;
         let has_queries = !greeting.hello.queries.is_empty();
-        if has_queries {
-            (self.check_may_watch(viewer)).map_err(CloseReason::OverLimit)?;
-        }
+        let may_watch = match has_queries {
+            true => self.check_may_watch(viewer).map_err(CloseReason::OverLimit),
+            false => Ok(()),
+        };
         let (hello, extension) = (&greeting.hello, greeting.extension.as_ref());
         let principal = greeting.principal;
         let Loaded {
@@ -63,7 +64,8 @@ impl Committed {
             stamp = EpochStamp::new(hello, epoch);
             withheld = last_outcome_of_another(hello, stream).unwrap_or(0);
         }
-        let started = Asked::new(&hello.queries, extension).and_then(|asked| {
+        let asked = may_watch.and_then(|()| Asked::new(&hello.queries, extension));
+        let started = asked.and_then(|asked| {
             let start = asked.start(
                 views,
                 (world, from),

@@ -255,7 +255,7 @@ impl Shard {
         // A client that the game has thrown out does not come back for its last outcomes. One
         // whose queries are refused needs its Welcome, to come back on the same stream.
         match reason {
-            CloseReason::Denied(_) | CloseReason::BadQuery(_)
+            CloseReason::Denied(_) | CloseReason::BadQuery(_) | CloseReason::OverLimit(_)
                 if sealed.bytes() + frame.len() <= self.config.outbox_bytes_max =>
             {
                 frame.end_with_close(sealed, reason)

@@ -99,9 +99,7 @@ fn a_client_without_presence_is_superseded_by_a_holder_but_waits_for_one_that_ha
     assert!(deliver(&mut rig, waiting, companion));
 }
 
-/// An open bug: see journal/bugs/bad-first-query-leaves-a-ghost.md.
 #[test]
-#[should_panic(expected = "the login committed, but its client was not told its stream")]
 fn a_client_past_the_limit_on_watching_connections_is_told_its_stream() {
     let mut rig = Rig::new(Config::default());
     let watching = hello(1, &["SELECT * FROM note"]);
@@ -122,9 +120,7 @@ fn a_client_past_the_limit_on_watching_connections_is_told_its_stream() {
     );
 }
 
-/// An open bug: see journal/bugs/late-hello-after-logout.md.
 #[test]
-#[should_panic(expected = "a player who has left is online")]
 fn a_late_hello_does_not_log_in_a_player_who_gave_up_without_a_later_login() {
     let mut rig = Rig::new(Config::default());
     let late = rig.connect();
@@ -134,4 +130,22 @@ fn a_late_hello_does_not_log_in_a_player_who_gave_up_without_a_later_login() {
     rig.hang_up(late);
     rig.run_ms(1000);
     assert_eq!(rig.rows("online"), 0, "a player who has left is online");
+}
+
+#[test]
+fn a_late_hello_that_was_given_up_ends_no_grace_period_and_starts_none() {
+    for has_left in [false, true] {
+        let mut rig = Rig::new(Config::default());
+        let first = rig.join(hello(1, &[]));
+        if has_left {
+            rig.send(first, &ClientMessage::Goodbye);
+        }
+        rig.hang_up(first);
+        let late = rig.connect();
+        rig.run_ms(3000);
+        rig.send(late, &ClientMessage::Hello(on_stream_of(&rig, first)));
+        rig.hang_up(late);
+        rig.run_ms(1000);
+        assert_eq!(rig.rows("online"), usize::from(!has_left));
+    }
 }
