@@ -20,4 +20,7 @@ still gets no answer, but is never read.
 **Cost.** An open connection delays a stop by 250 ms, and a stalled request by up to 10 s. The drain and the hand-over have 19 s and not 20, so that the whole stays within 20.
 Each request registers for one wake-up; that was not timed.
 
+**A lead that did not hold.** By reading, that last answer names no request ID, though a call may have run. But the drain closes every session within about 2 s, and a call
+then answers with its ID. With two voters paused and the third told to stop under 40 callers, all 17 calls that ended as unknown had theirs. That was one run, and nothing was changed.
+
 **Test.** `a_request_that_a_stopping_node_has_taken_is_answered`, which fails against the last release's nodes.

@@ -376,7 +376,7 @@ impl Session {
         pick: impl Fn(Heard) -> Option<T>,
     ) -> Result<T, HttpError> {
         let start = tokio::time::Instant::now();
-        let (deadline, mut heartbeat) = (start + patience, start + CLIENT_HEARTBEAT_PERIOD);
+        let (mut deadline, mut heartbeat) = (start + patience, start + CLIENT_HEARTBEAT_PERIOD);
         let mut check = start + RATION_CHECK_PERIOD;
         loop {
             while let Some(heard) = self.heard.pop_front() {
@@ -392,7 +392,15 @@ impl Session {
             }
             let wake = deadline.min(heartbeat).min(check);
             match tokio::time::timeout_at(wake, self.frames.recv()).await {
-                Ok(Some(frame)) => self.read(&frame),
+                Ok(Some(frame)) => {
+                    // Frames before the Welcome say that the login has committed, and waits behind
+                    // its player's reads. Giving up would leave a stream that nobody knows.
+                    if self.stream == StreamId(0) {
+                        let now = tokio::time::Instant::now();
+                        (deadline, heartbeat) = (now + patience, now + CLIENT_HEARTBEAT_PERIOD);
+                    }
+                    self.read(&frame);
+                }
                 Ok(None) => return Err(HttpError::unavailable("the session ended")),
                 Err(_) if check < deadline.min(heartbeat) => {
                     if self.awaits_outcome() && self.keep_to_ration().await {
@@ -500,5 +508,21 @@ mod tests {
         ops::write_message(&mut frame, &ServerMessage::Close(CloseReason::Superseded));
         thread.send(frame).unwrap();
         assert!(!session.catch_up());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_login_that_has_committed_waits_for_its_turn_but_not_for_a_silent_thread() {
+        let (thread, frames) = mpsc::unbounded_channel();
+        let mut session = Session::new(Mailbox::new(), Mailbox::new(), 0, frames);
+        let began = tokio::time::Instant::now();
+        let heartbeats = async {
+            for _ in 0..60 {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                thread.send(Offset(0).to_bytes()).unwrap();
+            }
+        };
+        let (heard, ()) = tokio::join!(session.wait_for(PATIENCE, Some), heartbeats);
+        assert!(heard.is_err());
+        assert_eq!(began.elapsed(), Duration::from_secs(60) + PATIENCE);
     }
 }
