@@ -27,7 +27,19 @@ listener would hear nothing after a restart, whatever the save held. That leaves
 so that results of 2 KiB would get all later calls refused as `OverBudget`. Waiting for the calls that were pending beside it would still miss a `Promise.all`
 with a timer in it, and would report outcomes again that the game has had.
 
+**`client.call`, in part.** A later attempt found no exact mend either. `Promise.all(items.map(async ...))` and a few separate `async` functions do the same things to
+the call's promise. So the SDK must risk either losing an outcome or reporting it again.
+
+| Option | Trouble |
+| --- | --- |
+| Never count `then`, now that unread outcomes get no calls refused | Each restart reports up to 256 calls again, some of them as unknown |
+| Wait for all calls that are pending beside it | A game that also sends moves would nearly always save a purchase that it has had |
+| Wait for the other `call`s of the same run of the game's code | Chosen. That is how a `Promise.all` gets its calls, with or without wrappers |
+
+If the game awaits such calls one by one, a save between their outcomes still holds the first, and a restart reports it again. A `Promise.all` that waits for anything
+else, such as a timer, and a race that is over, still count as the game. `send` has no such gap.
+
 **Cost.** With `manualAcknowledge`, one more object and promise for each call. An outcome that is awaited but never read is reported again after a restart.
 
 **Tests.** "an outcome that only other promises have had stays in saves" failed before the fix. Two older tests awaited a call without reading it, and now read it.
-What is left is shown by "expected to fail: a call's value that only a `Promise.all` has stays in saves", in `saves.test.ts`: the save holds one call of two.
+"a call's value that only a `Promise.all` has stays in saves" had been expected to fail. What is left is shown by "expected to fail: a call's value that waits for a timer stays in saves".

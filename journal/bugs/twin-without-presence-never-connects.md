@@ -19,6 +19,6 @@ Found by a model that tested the clients and connectors, with `twin-without-pres
 waiting helps. After 16 evictions without a Welcome an SDK gives the stream up, and reports its saved calls as unknown. With the default delays that
 takes about 15 s, which outlasts the lease of a node that has died with the holder.
 
-**Cost.** Those calls end as unknown though the holder has their outcomes. An HTTP request on such a stream is still 503, but with the words of `Superseded`.
+**Cost.** Those calls ended as unknown though the holder had their outcomes, until they [were looked up](dead-holder-costs-a-saved-purchase-its-outcome.md). An HTTP request on such a stream is still 503, but with the words of `Superseded`.
 
 **Tests.** The scenario `09-twin-without-presence`, and the last test in `crates/sessions/tests/all/logins.rs`.

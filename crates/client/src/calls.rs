@@ -8,18 +8,19 @@
 //! the epoch of the connection that numbered it, and takes only an outcome with that mark.
 
 use crate::catalog::{Catalog, Target};
+use crate::queries::Questions;
 use crate::token::is_same_player;
 use crate::{Finished, Intent, Reason, Saved, SavedCall, SavedRequest, Ticket};
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::time::Duration;
 use worldkeep_protocol::{
-    Action, CLIENT_HEARTBEAT_PERIOD, ClientMessage, HistoryMark, Request, Resume, Welcome,
-    WelcomeExtension,
+    Action, CLIENT_HEARTBEAT_PERIOD, ClientMessage, Found, HistoryMark, Origin, Request, Resume,
+    Welcome, WelcomeExtension,
 };
-use worldkeep_schema::limits::REQUESTS_IN_FLIGHT_MAX;
+use worldkeep_schema::limits::{KEPT_OUTCOME_BYTES_MAX, REQUESTS_IN_FLIGHT_MAX, RESULT_BYTES_MAX};
 use worldkeep_schema::{
-    CallId, Identity, Moment, Offset, Outcome, Refusal, RequestId, StreamId, WorldId,
+    CallId, Codec, Identity, Moment, Offset, Outcome, Refusal, RequestId, StreamId, WorldId,
 };
 
 /// No module has this call, so the world refuses it, and that refusal is the request's fence.
@@ -29,8 +30,12 @@ const NO_STREAM: StreamId = StreamId(0);
 /// One eviction may be by a late copy of this client's own Hello. Two mean another client.
 const EVICTIONS_MAX: u8 = 2;
 /// A client without presence cannot take a stream from one that is online. So many attempts outlast
-/// a holder that has crashed, after which the calls on the stream can still be settled.
+/// a holder whose socket has closed. After them its calls can only be looked up, from another stream.
 const SHUT_OUTS_MAX: u8 = 16;
+/// The outcomes' bytes past which forgettable ones are acknowledged.
+const KEPT_BYTES_MAX: usize = KEPT_OUTCOME_BYTES_MAX / 2;
+/// The results that surely get no call refused. The world counts a little more for each.
+const ROOM_FOR_RESULTS: usize = KEPT_OUTCOME_BYTES_MAX - 2 * RESULT_BYTES_MAX;
 /// A stream is kept for an hour after its last use. So if it has expired this soon after a save, no
 /// other client with that save has run a call on it.
 const SAVE_AGE_MAX: Duration = Duration::from_mins(30);
@@ -63,8 +68,17 @@ struct Pending {
     barred_by_limit: Cell<bool>,
     /// The outcome under its number is another request's, or may be if it has no mark.
     id_taken: bool,
+    /// Set if its stream was left to another client.
+    lookup: Option<Box<Lookup>>,
     intent: Intent,
     work: Work,
+}
+
+/// Tells what a call did on a stream that was left. It is asked under the call's own ticket.
+enum Lookup {
+    Due { mark: u64 },
+    Asked { mark: u64 },
+    Answered(Option<Outcome>),
 }
 
 #[derive(Default)]
@@ -105,6 +119,8 @@ pub(crate) struct Calls {
     /// The outcomes from `acknowledged` up to here are of no call that this process knows. The
     /// program hears of none, so they are acknowledged for it once they hold a request up.
     forgettable: u64,
+    /// The sequences and sizes of the unacknowledged outcomes, if the program acknowledges by hand.
+    kept: VecDeque<(u64, usize)>,
     manual_acknowledge: bool,
     /// The outcome that this connection brings next.
     expected: u64,
@@ -213,6 +229,7 @@ impl Calls {
             saved_since: Cell::new(None),
             barred_by_limit: Cell::new(false),
             id_taken: false,
+            lookup: None,
             intent: Intent::Run,
             work,
         });
@@ -279,7 +296,42 @@ impl Calls {
     pub fn evicted(&mut self) -> bool {
         self.evictions = self.evictions.saturating_add(1);
         self.shut_outs = (self.shut_outs + 1) % SHUT_OUTS_MAX;
-        self.shut_outs == 0
+        if self.shut_outs > 0 {
+            return false;
+        }
+        for call in (self.pending.iter_mut()).filter(|call| call.sequence.is_some()) {
+            call.may_have_run |= call.saved_since.get().is_some();
+            if call.may_have_run && call.unknown_as().is_none() && !call.id_taken {
+                call.lookup = Some(Box::new(Lookup::Due { mark: call.mark }));
+            }
+        }
+        true
+    }
+
+    /// After a Welcome. Each of those calls keeps its place by a cancellation, once it has its answer.
+    pub fn look_up_left(&mut self, questions: &mut Questions) {
+        for call in &mut self.pending {
+            if let Some(&Lookup::Due { mark }) = call.lookup.as_deref()
+                && let Some(request) = call.unknown_as()
+            {
+                questions.push(call.ticket, ClientMessage::ExtendedLookup(request));
+                call.lookup = Some(Box::new(Lookup::Asked { mark }));
+            }
+        }
+    }
+
+    /// Returns false if it was the program that asked.
+    pub fn take_found(&mut self, ticket: Ticket, found: &Found, origin: Origin) -> bool {
+        let lookup = (self.position(ticket)).and_then(|at| self.pending[at].lookup.as_deref_mut());
+        let Some(lookup @ &mut Lookup::Asked { mark }) = lookup else {
+            return false;
+        };
+        *lookup = Lookup::Answered(match found {
+            // Release 0.1.0 saved no mark, and any twin's connection came after the stream's first.
+            Found::Outcome(outcome) if origin.mark == mark.max(1) => Some(outcome.clone()),
+            _ => None,
+        });
+        true
     }
 
     /// Whether the stream is to be left to another client, so that new calls wait for a new one.
@@ -461,14 +513,18 @@ impl Calls {
 
     /// The next request that the window has room for.
     pub fn next_request(&mut self, catalog: Option<&Catalog>) -> Option<ClientMessage> {
-        let call = self.pending.get_mut(self.sent)?;
-        let sequence = call.sequence?;
+        let call = self.pending.get(self.sent)?;
+        let sequence = call.sequence.filter(|_| !call.awaits_lookup())?;
         if sequence > self.acknowledged + REQUESTS_IN_FLIGHT_MAX {
             if sequence > self.forgettable + REQUESTS_IN_FLIGHT_MAX {
                 return None;
             }
             self.acknowledged = self.forgettable;
         }
+        if !self.make_room_for_results(sequence) {
+            return None;
+        }
+        let call = &mut self.pending[self.sent];
         self.sent += 1;
         if let (Work::Call { target, arguments }, Some(catalog)) = (&mut call.work, catalog)
             && !call.may_have_run
@@ -497,6 +553,25 @@ impl Calls {
         })
     }
 
+    /// What is forgettable must get no call refused. So the oldest of it is acknowledged, and for
+    /// the rest a request waits until the results before it would fit at their largest.
+    fn make_room_for_results(&mut self, sequence: u64) -> bool {
+        while (self.kept.pop_front_if(|(at, _)| *at <= self.acknowledged)).is_some() {}
+        // Those beyond `sent` are of calls that this process does not know.
+        let to_come = (sequence - 1).saturating_sub(self.settled) as usize;
+        let has_forgettable = |it: &Self| it.forgettable > it.acknowledged || to_come > it.sent;
+        if !has_forgettable(self) {
+            return true;
+        }
+        let mut bytes: usize = self.kept.iter().map(|(_, size)| size).sum();
+        while bytes > KEPT_BYTES_MAX
+            && let Some((at, size)) = self.kept.pop_front_if(|(at, _)| *at <= self.forgettable)
+        {
+            (self.acknowledged, bytes) = (at, bytes - size);
+        }
+        !has_forgettable(self) || bytes + to_come * RESULT_BYTES_MAX <= ROOM_FOR_RESULTS
+    }
+
     pub fn expected(&self) -> u64 {
         self.expected
     }
@@ -514,6 +589,8 @@ impl Calls {
         self.settled = self.settled.max(sequence);
         if !self.manual_acknowledge {
             self.acknowledge();
+        } else if !is_repeat {
+            self.kept.push_back((sequence, outcome.to_bytes().len()));
         }
         let Some(call) = self
             .pending
@@ -530,7 +607,8 @@ impl Calls {
 
     /// After [`Calls::stream_refused`]: the next request that may have run on the stream.
     pub fn next_in_doubt(&mut self) -> Option<Finished> {
-        let call = self.pending.pop_front_if(|call| call.may_have_run)?;
+        let call =
+            (self.pending).pop_front_if(|call| call.may_have_run && !call.awaits_lookup())?;
         Some(self.finish(call, None))
     }
 
@@ -581,7 +659,12 @@ impl Calls {
             *refusal = Refusal::Overloaded;
         }
         if let Some(request) = call.unknown_as() {
-            (finished.request, finished.outcome, finished.id_taken) = (request, None, false);
+            let found = match call.lookup.as_deref() {
+                // If this stream is gone too, the world may have been rolled back since the look-up.
+                Some(Lookup::Answered(found)) if finished.outcome.is_some() => found.clone(),
+                _ => None,
+            };
+            (finished.request, finished.outcome, finished.id_taken) = (request, found, false);
         }
         finished.outcome.take_if(|_| finished.id_taken);
         finished.id_taken &= call.mark != 0;
@@ -601,6 +684,10 @@ impl Pending {
         if self.intent == Intent::Run {
             self.intent = Intent::Cancel;
         }
+    }
+
+    fn awaits_lookup(&self) -> bool {
+        (self.lookup.as_deref()).is_some_and(|lookup| !matches!(lookup, Lookup::Answered(_)))
     }
 
     /// Whether it may have run on a stream that is now gone.
@@ -673,6 +760,7 @@ impl Pending {
             saved_since: Cell::new(None),
             barred_by_limit: Cell::new(false),
             id_taken: false,
+            lookup: None,
             intent: match (sequence, saved.intent) {
                 (None, Intent::Run) => Intent::ReportUnknown,
                 (_, intent) => intent,

@@ -1,4 +1,5 @@
 using System;
+using System.Collections.Generic;
 using System.Linq;
 using System.Threading.Tasks;
 using Bindings;
@@ -231,6 +232,32 @@ namespace Worldkeep.Tests
                     .Find(sent => (ClientMessage)sent.Int() == ClientMessage.Request);
                 Check.Equal((sequence, sequence - Math.Min(sequence, 65)), (request.Varint(), request.Varint()));
                 node.Give(node.Frame().Varint(sequence << 3 | (int)ItemKind.Outcome).Byte((byte)OutcomeKind.Failed).Bytes(new byte[4096]));
+                node.Client.Acknowledge();
+            }
+        }
+
+        public static void UnreadOutcomesGetNoLaterCallsRefusedHoweverLargeTheirResults()
+        {
+            var (node, sizes) = (Awaiting(), new List<int>());
+            foreach (var (calls, size) in Enumerable.Repeat((1, 2000), 120).Append((24, 16000)))
+            {
+                for (int call = 0; call < calls; call++) Transfer(node, 0);
+                node.Client.Save();
+                for (int total = sizes.Count + calls; sizes.Count < total;)
+                {
+                    node.Poll();
+                    var acknowledged = new List<ulong>();
+                    node.TakeRequests(acknowledged);
+                    Check.Equal(true, acknowledged.Count > 0);
+                    var frame = node.Frame();
+                    foreach (ulong through in acknowledged)
+                    {
+                        Check.Equal(true, sizes.Skip((int)through).Sum() <= 512 << 10);
+                        sizes.Add(size);
+                        frame.Count(sizes.Count << 3 | (int)ItemKind.Outcome).Byte((byte)OutcomeKind.Failed).Bytes(new byte[size]);
+                    }
+                    node.Give(frame);
+                }
                 node.Client.Acknowledge();
             }
         }

@@ -122,14 +122,15 @@ namespace Worldkeep.Tests
             Give(Frame().Varint(sequence << 3 | (int)ItemKind.Outcome).Byte(0).Varint(Offset).Bytes(Codec.I64.Encode(value)));
 
         /// <summary>The requests that this connection has brought since the last look, as their numbers and actions.</summary>
-        public string TakeRequests()
+        public string TakeRequests(List<ulong> acknowledged = null)
         {
             var requests = new List<string>();
             foreach (var reader in Link.Sent.Select(message => new Reader(message)))
             {
                 while (reader.Left > 0 && (ClientMessage)reader.Int() is ClientMessage.Request)
                 {
-                    var (sequence, _, action, id) = (reader.Varint(), reader.Varint(), (RequestAction)reader.Int(), reader.U32());
+                    var (sequence, through, action, id) = (reader.Varint(), reader.Varint(), (RequestAction)reader.Int(), reader.U32());
+                    acknowledged?.Add(through);
                     requests.Add(action == RequestAction.Call ? $"{sequence}:{id}({Hex.Format(reader.Bytes())})" : $"{sequence}:{(Refusal)id}");
                 }
             }

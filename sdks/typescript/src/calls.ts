@@ -17,6 +17,7 @@ import { broken, CallError, type ConnectionError, type Outcome } from "./errors.
 import type * as wire from "./protocol.js";
 import { CLIENT_HEARTBEAT_MS, REQUESTS_IN_FLIGHT_MAX } from "./protocol.js";
 import { type Intent, type Saved, writeSave } from "./saved.js";
+import type { Answer, Questions } from "./subscriptions.js";
 import { isSamePlayer } from "./token.js";
 import { Watched } from "./watched.js";
 import { convert, fits } from "./widening.js";
@@ -29,7 +30,7 @@ const NO_STREAM = { world: "00".repeat(16), stream: 0n };
 const EVICTIONS_MAX = 2;
 /**
  * A client without presence cannot take a stream from one that is online. So many attempts outlast a
- * holder that has crashed, after which the calls on the stream can still be settled.
+ * holder whose socket has closed. After them its calls can only be looked up, from another stream.
  */
 const SHUT_OUTS_MAX = 16;
 /**
@@ -39,6 +40,9 @@ const SHUT_OUTS_MAX = 16;
 const SAVE_AGE_MAX_MS = 30 * 60_000;
 /** Half of the outcomes' bytes at which the world refuses a stream's calls. */
 const KEPT_BYTES_MAX = 256 << 10;
+/** The results that surely get no call refused. The world counts a little more for each. */
+const ROOM_FOR_RESULTS = 480 << 10;
+const RESULT_BYTES_MAX = 16 << 10;
 /** A world that is short of memory holds a request until earlier outcomes are acknowledged. */
 const STALL_MS = 1000;
 const TEMPORARY: readonly wire.Refusal["tag"][] = [
@@ -94,6 +98,11 @@ class Pending implements PendingCall {
   idTaken = false;
   /** The ID under which a twin may have run it, on a stream that is gone. */
   formerId: wire.RequestId | null = null;
+  /** Set from when its stream is left to another client until a look-up has told what it did there. */
+  lookup: { readonly request: wire.RequestId; readonly mark: bigint; isAsked: boolean } | null =
+    null;
+  /** Its own outcome on that stream. */
+  found: wire.WireOutcome | null = null;
   intent: Intent = "Run";
   readonly done = new Deferred<Finished>();
   finished = this.done.promise;
@@ -139,7 +148,13 @@ class Pending implements PendingCall {
     // A cancellation is of the ID, whoever sent it.
     const isCancelled = outcome.kind === "refused" && outcome.refusal.tag === "Cancelled";
     if (this.intent === "ReportUnknown") {
-      finished = { request: this.formerId ?? "0-0", label, outcome: { kind: "unknown" } };
+      // If this stream is gone too, the world may have been rolled back since the look-up.
+      const found = outcome.kind === "unknown" ? null : this.found;
+      finished = {
+        request: this.formerId ?? "0-0",
+        label,
+        outcome: found ? decodeOutcome(found, this.definition.codecs) : { kind: "unknown" },
+      };
     } else if (this.barredByLimit && isCancelled && this.sequence === null) {
       // Once it has a number, the log and saves know it as a cancellation under that ID.
       const refusal = { tag: "Overloaded" } as const;
@@ -208,6 +223,8 @@ export class Calls {
   private forgettable = 0;
   /** The sizes of the unacknowledged outcomes, by sequence, if the program acknowledges by hand. */
   private readonly kept = new Map<number, number>();
+  /** Of the calls for a value that this run of the program's code has made, if it acknowledges by hand. */
+  private batch: { last: Pending } | null = null;
   /** The `acknowledged` that the node has been told. */
   private told = 0;
   /** Known once a node has welcomed this process on the stream. */
@@ -232,7 +249,33 @@ export class Calls {
   evicted(): boolean {
     this.evictions++;
     this.shutOuts = (this.shutOuts + 1) % SHUT_OUTS_MAX;
-    return this.shutOuts === 0;
+    if (this.shutOuts > 0) return false;
+    for (const call of this.pending) {
+      const { request, mark } = call;
+      call.mayHaveRun ||= call.savedOn !== null;
+      if (request && call.mayHaveRun && call.intent !== "ReportUnknown" && !call.idTaken) {
+        call.lookup = { request, mark, isAsked: false };
+      }
+    }
+    return true;
+  }
+
+  /** After a Welcome. Each of those calls keeps its place by a cancellation, once it has its answer. */
+  lookUpLeft(questions: Questions): void {
+    for (const call of this.pending) {
+      const { lookup } = call;
+      if (!lookup || lookup.isAsked) continue;
+      lookup.isAsked = true;
+      questions.push({ tag: "ExtendedLookup", value: lookup.request }).then(
+        (answer) => {
+          call.found = ownOutcome(answer, lookup.mark);
+          call.lookup = null;
+        },
+        () => {
+          lookup.isAsked = false;
+        },
+      );
+    }
   }
 
   /** Whether the stream is to be left to another client, so that new calls wait for a new one. */
@@ -318,7 +361,27 @@ export class Calls {
       if (outcome.kind !== "committed") throw new CallError(request, outcome);
       return outcome.value as V;
     });
-    return this.manualAcknowledge ? new Watched(value, () => this.handOverCall(call)) : value;
+    return this.manualAcknowledge ? this.watchValue(call, value) : value;
+  }
+
+  /**
+   * A bare value cannot show that it was read. Calls that are made together may be in one
+   * `Promise.all`, so the program has had none of their values until the last has finished.
+   */
+  private watchValue<V>(call: Pending, value: Promise<V>): Promise<V> {
+    if (!this.batch) {
+      this.batch = { last: call };
+      queueMicrotask(() => {
+        this.batch = null;
+      });
+    }
+    const { batch } = this;
+    batch.last = call;
+    const handOver = () => this.handOverCall(call);
+    return new Watched(value, () => {
+      if (!this.pending.includes(batch.last)) handOver();
+      else batch.last.done.promise.then(handOver, () => {});
+    });
   }
 
   private handOverCall(call: Pending): void {
@@ -525,7 +588,7 @@ export class Calls {
   /** The next request that the window has room for. */
   next(): wire.ClientMessage | undefined {
     const call = this.pending[this.sent];
-    if (!call?.sequence || !this.makeRoomFor(call.sequence)) return undefined;
+    if (!call?.sequence || call.lookup || !this.makeRoomFor(call.sequence)) return undefined;
     const { acknowledged } = this;
     this.told = acknowledged;
     this.sent++;
@@ -541,7 +604,7 @@ export class Calls {
     const least = sequence - REQUESTS_IN_FLIGHT_MAX;
     if (least > Math.max(this.acknowledged, this.forgettable)) return false;
     this.acknowledged = Math.max(this.acknowledged, least);
-    this.makeRoomForResults();
+    if (!this.makeRoomForResults(sequence)) return false;
     // Until now saves have kept them, so that a restart could at least report them as unknown.
     if (least <= this.lastBeforeUnseen()) return true;
     for (const [finished, call] of this.unseen) {
@@ -550,20 +613,25 @@ export class Calls {
     return true;
   }
 
-  /** Acknowledges what is forgettable, as far as the world would otherwise soon refuse calls. */
-  private makeRoomForResults(): void {
-    let [bytes, largest] = [0, 0];
+  /**
+   * What is forgettable must get no call refused. So the oldest of it is acknowledged, and for the
+   * rest a request waits until the results before it would fit at their largest.
+   */
+  private makeRoomForResults(request: number): boolean {
+    let bytes = 0;
     for (const [sequence, size] of this.kept) {
       if (sequence <= this.acknowledged) this.kept.delete(sequence);
-      else [bytes, largest] = [bytes + size, Math.max(largest, size)];
+      else bytes += size;
     }
-    // The results that are on their way may be as large.
-    bytes += this.sent * largest;
     for (const [sequence, size] of this.kept) {
       if (bytes <= KEPT_BYTES_MAX || sequence > this.forgettable) break;
       this.acknowledged = sequence;
       bytes -= size;
     }
+    // Those beyond `sent` are of calls that this process does not know.
+    const toCome = request - 1 - this.settled;
+    const hasForgettable = this.forgettable > this.acknowledged || toCome > this.sent;
+    return !hasForgettable || bytes + toCome * RESULT_BYTES_MAX <= ROOM_FOR_RESULTS;
   }
 
   private action({ work, definition, intent }: Pending): wire.Action {
@@ -635,7 +703,9 @@ export class Calls {
 
   /** After `streamRefused`: the requests that may have run on the stream. */
   *inDoubt(): Generator<Finished> {
-    while (this.pending[0]?.mayHaveRun) yield this.finishOldest({ kind: "unknown" });
+    while (this.pending[0]?.mayHaveRun && !this.pending[0].lookup) {
+      yield this.finishOldest({ kind: "unknown" });
+    }
   }
 
   /** Gives the stream up. The requests wait for a new one. */
@@ -675,6 +745,12 @@ export class Calls {
       call.done.reject(error);
     }
   }
+}
+
+/** Release 0.1.0 saved no mark, and any twin's connection came after the stream's first. */
+function ownOutcome(answer: Answer, mark: bigint): wire.WireOutcome | null {
+  if (answer.tag !== "ExtendedFound" || answer.value.found.tag !== "Outcome") return null;
+  return answer.value.mark === (mark || 1n) ? answer.value.found.value : null;
 }
 
 /** A full world has room for far less, so its refusal counts as more than may be kept. */

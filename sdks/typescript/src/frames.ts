@@ -225,6 +225,7 @@ export class FrameReader {
   private welcome(welcome: wire.Welcome): void {
     const { state } = this;
     state.calls.welcomed(welcome);
+    state.calls.lookUpLeft(state.questions);
     state.history.enterTerm(welcome.term);
     state.identity = welcome.identity;
     if (state.token === this.tokenSent) state.token = welcome.token ?? state.token;

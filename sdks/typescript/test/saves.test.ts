@@ -302,6 +302,52 @@ for (const [outcome, most] of [
   });
 }
 
+test("unread outcomes get no later calls refused, however large their results", async (context) => {
+  const { client, socket } = await awaiting(context);
+  const sizes: number[] = [];
+  for (const [calls, size] of [...Array(120).fill([1, 2000]), [24, 16_000]]) {
+    for (let call = 0; call < calls; call++) client.send(pay, { amount: 1 });
+    client.save();
+    for (const total = sizes.length + calls; sizes.length < total; ) {
+      await new Promise(setImmediate);
+      const requests = socket.sent.splice(0).filter((sent) => sent.tag === "Request");
+      assert.notEqual(requests.length, 0);
+      for (const { value } of requests) {
+        assert(sizes.slice(value.acknowledged).reduce((sum, it) => sum + it, 0) <= 512 << 10);
+        const outcome = { tag: "Failed", value: "x".repeat(size) } as const;
+        socket.receive(new Frame(10).outcome(sizes.push(size), outcome));
+      }
+    }
+    client.acknowledge();
+  }
+});
+
+for (const [mark, kind] of [
+  [1n, "committed"],
+  [2n, "unknown"],
+] as const) {
+  test(`a client that is shut out looks its call up, and meets the mark ${mark}`, async (context) => {
+    const node = new Scripted({ saved: FIRST_RELEASE_SAVE, retryDelayMaxMs: 0 });
+    context.after(() => node.stop());
+    const finished = new Promise<Finished>((resolve) => node.client.on("finished", resolve));
+    for (let attempt = 0; attempt < 16; attempt++) {
+      const socket = await node.accept();
+      socket.receive(new Frame(0).message({ tag: "Close", value: { tag: "Superseded" } }));
+    }
+    const socket = await node.accept();
+    socket.receive(new Frame(0).welcome(2n).snapshot(10, []));
+    await new Promise(setImmediate);
+    assert.deepEqual(socket.sent.splice(0).slice(1), [{ tag: "ExtendedLookup", value: "1-1" }]);
+    const value = { tag: "Committed", value: { offset: 5, value: new Uint8Array() } } as const;
+    const found = { request: "1-1", found: { tag: "Outcome", value }, call: 0, mark } as const;
+    socket.receive(new Frame(10).message({ tag: "ExtendedFound", value: found }));
+    assert.deepEqual(await actions(socket), ["Refuse"]);
+    socket.receive(new Frame(10).outcome(1, { tag: "Refused", value: { tag: "Cancelled" } }));
+    const { request, label, outcome } = await finished;
+    assert.deepEqual([request, label, outcome.kind], ["1-1", 9, kind]);
+  });
+}
+
 test("an unread outcome is acknowledged once a call has waited 15 s", async (context) => {
   let now = Math.ceil(performance.now());
   context.mock.method(performance, "now", () => now);
@@ -331,15 +377,42 @@ test("a listener has a call's outcome though a `Promise.all` still waits", async
   assert.deepEqual([heard, saved()], [["1-1"], 1]);
 });
 
-test("expected to fail: a call's value that only a `Promise.all` has stays in saves", async (context) => {
+for (const isWrapped of [false, true]) {
+  test(`a call's value that only a \`Promise.all\` has stays in saves: ${isWrapped}`, async (context) => {
+    const { client, commit, saved } = await awaiting(context);
+    const direct = (amount: number) => client.call(pay, { amount });
+    const wrapped = async (amount: number) => await direct(await amount);
+    const both = Promise.all([1, 2].map(isWrapped ? wrapped : direct)).then(saved);
+    await new Promise(setImmediate);
+    assert.equal(saved(), 2);
+    await commit(1);
+    await new Promise(setImmediate);
+    assert.equal(saved(), 2);
+    await commit(2);
+    assert.equal(await both, 0);
+  });
+}
+
+test("a call's value does not stay in saves for a later call, or for a `send`", async (context) => {
   const { client, commit, saved } = await awaiting(context);
-  Promise.all([1, 2].map((amount) => client.call(pay, { amount }))).catch(() => {});
-  assert.equal(saved(), 2);
+  const first = client.call(pay, { amount: 1 }).then(saved);
+  client.send(pay, { amount: 2 });
+  await new Promise(setImmediate);
+  client.call(pay, { amount: 3 }).catch(() => {});
+  assert.equal(saved(), 3);
+  await commit(1);
+  assert.equal(await first, 2);
+});
+
+test("expected to fail: a call's value that waits for a timer stays in saves", async (context) => {
+  const { client, commit, saved } = await awaiting(context);
+  Promise.all([client.call(pay, { amount: 1 }), new Promise(() => {})]).catch(() => {});
+  assert.equal(saved(), 1);
   await commit(1);
   await new Promise(setImmediate);
   const kept = saved();
   // An open bug: see journal/bugs/outcome-behind-promise-all-is-forgotten.md.
-  assert.throws(() => assert.equal(kept, 2), { actual: 1, expected: 2 });
+  assert.throws(() => assert.equal(kept, 1), { actual: 0, expected: 1 });
 });
 
 for (const label of [0, 1]) {

@@ -90,9 +90,19 @@ impl Client {
             (ServerMessage::Found { .. }, _) => {
                 return Err(broken("an answer lacks its extension"));
             }
-            (ServerMessage::ExtendedFound { request, found, .. }, _) => {
+            (
+                ServerMessage::ExtendedFound {
+                    request,
+                    found,
+                    origin,
+                },
+                _,
+            ) => {
                 let question = ClientMessage::ExtendedLookup(request);
                 let ticket = self.rest.questions.answer(|asked| *asked == question)?;
+                if self.rest.calls.take_found(ticket, &found, origin) {
+                    return Ok(());
+                }
                 self.tell(
                     handler,
                     Event::Found {
@@ -116,6 +126,7 @@ impl Client {
         handler: &mut impl Handler,
     ) -> Result<(), Reason> {
         self.rest.calls.welcomed(&welcome, extension)?;
+        self.rest.calls.look_up_left(&mut self.rest.questions);
         self.enter_term(extension.term);
         self.rest.identity = Some(welcome.identity);
         self.rest.renewal.start_afresh();

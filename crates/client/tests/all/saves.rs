@@ -3,7 +3,7 @@
 use crate::frames::{Frame, welcome};
 use crate::harness::{Harness, Pay, config, schema};
 use std::time::Duration;
-use worldkeep_client::protocol::{Action, ClientMessage, ServerMessage};
+use worldkeep_client::protocol::{Action, ClientMessage, Found, Origin, ServerMessage};
 use worldkeep_client::schema::{
     Call, Codec, Identity, Offset, Outcome, Refusal, StreamId, Type, Typed, WorldId,
 };
@@ -141,6 +141,62 @@ fn a_client_that_is_evicted_twice_settles_its_calls_and_takes_a_new_stream() {
     );
     assert_eq!(harness.client.request_id(later).unwrap().to_string(), "2-1");
     assert!(matches!(only_result(&harness), Err(CallError::Failed(_))));
+}
+
+#[test]
+fn a_client_that_is_shut_out_looks_its_call_up_and_takes_only_its_own_outcome() {
+    for mark in [1, 2] {
+        let mut harness = restarted(&paying());
+        for _ in 0..16 {
+            harness.greet();
+            harness.receive(Frame::from(0).message(ServerMessage::Close(CloseReason::Superseded)));
+        }
+        let stream = 2;
+        assert_eq!(Greeting { stream, ..epoch(1) }.meet(&mut harness), None);
+        let [ClientMessage::ExtendedLookup(request)] = harness.sent()[..] else {
+            panic!("it did not wait for a look-up");
+        };
+        harness.receive(Frame::from(10).message(ServerMessage::ExtendedFound {
+            request,
+            found: Found::Outcome(Outcome::Failed("no".into())),
+            origin: Origin { call: None, mark },
+        }));
+        assert_eq!(actions(&mut harness), [CANCEL]);
+        harness.receive(Frame::from(10).outcome(1, Outcome::Refused(Refusal::Cancelled)));
+        assert_eq!(harness.seen.finished[0].request.to_string(), "1-1");
+        assert!(matches!(
+            (mark, only_result(&harness)),
+            (1, Err(CallError::Failed(_))) | (2, Err(CallError::Unknown(_)))
+        ));
+    }
+}
+
+#[test]
+fn outcomes_that_are_newer_than_the_save_get_no_calls_refused() {
+    let mut harness = Harness::new(config());
+    epoch(1).meet(&mut harness);
+    let mut config = config();
+    (config.saved, config.manual_acknowledge) = (harness.client.save(), true);
+    let mut harness = Harness::new(config);
+    let earlier = (0..120).fold(epoch(2), |it, _| it.keeping(1, &[0; 2000]));
+    earlier.meet(&mut harness);
+    let mut sizes = vec![2000; 120];
+    for _ in 0..24 {
+        harness.client.call(&Pay { amount: 1 }).unwrap();
+    }
+    while sizes.len() < 144 {
+        let sent = harness.sent();
+        assert_ne!(sent, []);
+        for message in sent {
+            let ClientMessage::Request(request) = message else {
+                panic!("unexpected {message:?}");
+            };
+            assert!(sizes[request.acknowledged as usize..].iter().sum::<usize>() <= 512 << 10);
+            sizes.push(16_000);
+            let outcome = Outcome::Failed("x".repeat(16_000));
+            harness.receive(Frame::from(10).outcome(request.sequence, outcome));
+        }
+    }
 }
 
 #[test]

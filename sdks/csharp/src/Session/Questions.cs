@@ -58,6 +58,10 @@ namespace Worldkeep
             (call, mark) = (reader.Bool() ? reader.U32() : (uint?)null, reader.Varint());
         }
 
+        /// <summary>Null for none. Release 0.1.0 saved no mark, and any twin's connection came after the stream's first.</summary>
+        public WireOutcome OutcomeMarked(ulong own) =>
+            outcome.Kind is not (OutcomeKind.Pending or OutcomeKind.Gone) && mark == Math.Max(own, 1) ? outcome : null;
+
         /// <summary>Gives the result these types only if it was written in them.</summary>
         public Outcome Read(Catalog catalog, Signature signature)
         {
@@ -104,11 +108,23 @@ namespace Worldkeep
                 rows => rows.Error == null ? rows.Read(def(rows.Shape)) : throw rows.Error);
         }
 
-        public void LookUp<T>(RequestId request, Func<FoundAnswer, T> read, Pending<T> pending) => Push(
-            new Writer().Start(ClientMessage.ExtendedLookup).Varint(request.Stream).Varint(request.Sequence),
-            pending,
-            found => found.Request.Equals(request),
-            read);
+        public void LookUp<T>(RequestId request, Func<FoundAnswer, T> read, Pending<T> pending) =>
+            Push(LookupOf(request), pending, found => found.Request.Equals(request), read);
+
+        /// <summary>The client's own look-up, which no game waits for.</summary>
+        public void LookUp(RequestId request, Action<FoundAnswer> take, Action<Exception> fail)
+        {
+            bool Take(object given)
+            {
+                if (!(given is FoundAnswer found && found.Request.Equals(request))) return false;
+                take(found);
+                return true;
+            }
+            open.Add((LookupOf(request).ToArray(), Take, fail));
+        }
+
+        private static Writer LookupOf(RequestId request) =>
+            new Writer().Start(ClientMessage.ExtendedLookup).Varint(request.Stream).Varint(request.Sequence);
 
         private void Push<TAnswer, T>(Writer message, Pending<T> pending, Func<TAnswer, bool> fits, Func<TAnswer, T> read)
         {

@@ -50,6 +50,11 @@ namespace Worldkeep
         public bool IsIdTaken;
         /// <summary>The ID under which a twin may have run it, on a stream that is gone.</summary>
         public RequestId FormerId;
+        /// <summary>Set from when its stream is left to another client until a look-up has told what it did there.</summary>
+        public ulong? MarkToLookUp;
+        public bool IsLookupAsked;
+        /// <summary>Its own outcome on that stream.</summary>
+        public WireOutcome Found;
         public Intent Intent;
         /// <summary>Null if it comes from a save, so that nobody waits for it.</summary>
         public Action<Outcome, Exception> Settle;
@@ -81,7 +86,8 @@ namespace Worldkeep
         {
             // A cancellation is of the ID, whoever sent it.
             bool isCancelled = wire.Refusal == Refusal.Cancelled;
-            if (Intent == Intent.ReportUnknown) (Id, wire) = (default, WireOutcome.Unknown);
+            // If this stream is gone too, the world may have been rolled back since the look-up.
+            if (Intent == Intent.ReportUnknown) (Id, wire) = (default, wire == WireOutcome.Unknown ? wire : Found ?? WireOutcome.Unknown);
             // Once it has a number, the log and saves know it as a cancellation under that ID.
             else if (IsBarredByLimit && isCancelled && !HasNumber) wire = WireOutcome.Refused(Refusal.Overloaded);
             else if (IsIdTaken && !isCancelled) wire = Mark == 0 ? WireOutcome.Unknown : WireOutcome.IdTaken;

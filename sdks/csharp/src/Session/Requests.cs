@@ -18,12 +18,15 @@ namespace Worldkeep
         /// <summary>One eviction may be by a late copy of this client's own Hello. Two mean another client.</summary>
         private const int EvictionsMax = 2;
         /// <summary>
-        /// A client without presence cannot take a stream from one that is online. So many attempts outlast a holder that has
-        /// crashed, after which the calls on the stream can still be settled.
+        /// A client without presence cannot take a stream from one that is online. So many attempts outlast a holder whose
+        /// socket has closed. After them its calls can only be looked up, from another stream.
         /// </summary>
         private const int ShutOutsMax = 16;
         /// <summary>Half of the outcomes' bytes at which the world refuses a stream's calls.</summary>
         private const int KeptBytesMax = 256 << 10;
+        /// <summary>The results that surely get no call refused. The world counts a little more for each.</summary>
+        private const int RoomForResults = 480 << 10;
+        private const int ResultBytesMax = 16 << 10;
         /// <summary>A world that is short of memory holds a request until earlier outcomes are acknowledged.</summary>
         private const double Stall = 1000;
         private static readonly byte[] SaveSignature = Reader.Utf8.GetBytes("worldkeep save 2");
@@ -100,7 +103,27 @@ namespace Worldkeep
         public bool Evicted()
         {
             (evictions, shutOuts) = (evictions + 1, (shutOuts + 1) % ShutOutsMax);
-            return shutOuts == 0;
+            if (shutOuts > 0) return false;
+            foreach (var request in pending.Where(request => request.HasNumber))
+            {
+                request.MayHaveRun |= request.SavedOn != null;
+                if (request.MayHaveRun && request.Intent != Intent.ReportUnknown && !request.IsIdTaken)
+                    request.MarkToLookUp = request.Mark;
+            }
+            return true;
+        }
+
+        /// <summary>After a Welcome. Each of those calls keeps its place by a cancellation, once it has its answer.</summary>
+        public void LookUpLeft(Questions questions)
+        {
+            foreach (var request in pending.Where(request => request.MarkToLookUp != null && !request.IsLookupAsked))
+            {
+                request.IsLookupAsked = true;
+                questions.LookUp(
+                    request.FormerId,
+                    found => (request.Found, request.MarkToLookUp) = (found.OutcomeMarked(request.MarkToLookUp.Value), null),
+                    _ => request.IsLookupAsked = false);
+            }
         }
 
         /// <summary>Whether the stream is to be left to another client, so that new calls wait for a new one.</summary>
@@ -306,7 +329,7 @@ namespace Worldkeep
         public bool WriteNext(Writer writer)
         {
             var request = sent < pending.Count ? pending[sent] : null;
-            if (request?.HasNumber != true || !MakeRoomFor(request.Id.Sequence)) return false;
+            if (request?.HasNumber != true || request.MarkToLookUp != null || !MakeRoomFor(request.Id.Sequence)) return false;
             sent++;
             if (!request.MayHaveRun && request.SavedOn == null) Adapt(request);
             request.MayHaveRun = true;
@@ -328,7 +351,7 @@ namespace Worldkeep
             ulong least = sequence - Math.Min(sequence, Wire.RequestsInFlightMax);
             if (least > Math.Max(Acknowledged, forgettable)) return false;
             Acknowledged = Math.Max(Acknowledged, least);
-            MakeRoomForResults();
+            if (!MakeRoomForResults(sequence)) return false;
             // Until now saves have kept them, so that a restart could at least report them as unknown.
             if (unseen.Count > 0 && least > LastBeforeUnseen(_ => true)) DropUnseen(least);
             return true;
@@ -336,18 +359,24 @@ namespace Worldkeep
 
         private void DropUnseen(ulong last) => unseen.RemoveAll(request => !request.MustBeTaken && request.Id.Sequence <= last);
 
-        /// <summary>Acknowledges what is forgettable, as far as the world would otherwise soon refuse calls.</summary>
-        private void MakeRoomForResults()
+        /// <summary>
+        /// What is forgettable must get no call refused. So the oldest of it is acknowledged, and for the rest a request waits
+        /// until the results before it would fit at their largest.
+        /// </summary>
+        private bool MakeRoomForResults(ulong sequence)
         {
             while (kept.Count > 0 && kept.Peek().Sequence <= Acknowledged) kept.Dequeue();
-            if (kept.Count == 0 || forgettable <= Acknowledged) return;
-            // The results that are on their way may be as large.
-            long bytes = kept.Sum(it => (long)it.Bytes) + (long)sent * kept.Max(it => it.Bytes);
+            // Those beyond `sent` are of calls that this process does not know.
+            long toCome = (long)(sequence - 1 - Settled);
+            bool HasForgettable() => forgettable > Acknowledged || toCome > sent;
+            if (!HasForgettable()) return true;
+            long bytes = kept.Sum(it => (long)it.Bytes);
             while (bytes > KeptBytesMax && kept.Count > 0 && kept.Peek().Sequence <= forgettable)
             {
                 Acknowledged = kept.Peek().Sequence;
                 bytes -= kept.Dequeue().Bytes;
             }
+            return !HasForgettable() || bytes + toCome * ResultBytesMax <= RoomForResults;
         }
 
         /// <summary>A full world has room for far less, so its refusal counts as more than may be kept.</summary>
@@ -394,7 +423,8 @@ namespace Worldkeep
         }
 
         /// <summary>After `StreamRefused`: the next request that may have run on the stream.</summary>
-        public Outcome NextInDoubt() => Oldest?.MayHaveRun == true ? FinishOldest(WireOutcome.Unknown) : null;
+        public Outcome NextInDoubt() =>
+            Oldest?.MayHaveRun == true && Oldest.MarkToLookUp == null ? FinishOldest(WireOutcome.Unknown) : null;
 
         /// <summary>Gives the stream up. The requests wait for a new one.</summary>
         public void LoseStream()

@@ -107,6 +107,7 @@ namespace Worldkeep
         public void Welcomed(Welcome welcome)
         {
             Requests.Welcomed(welcome);
+            Requests.LookUpLeft(Questions);
             EnterTerm(welcome.Term);
             (Identity, hasAskedForToken) = (welcome.Identity, false);
             if (token == tokenSent) token = welcome.Token ?? token;
