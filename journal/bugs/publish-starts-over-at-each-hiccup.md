@@ -23,7 +23,12 @@ keeps each unfinished request for 30 s after its last part. It answers a part th
 
 **Cost.** A request may cross the link once for each voter that becomes the main source meanwhile. Both ends may hold an abandoned one for 30 s.
 
+**A request that is lost whole.** The same model read that 32 MB would be repeated only after 4 minutes, but could not make one get lost. A loss of
+its last parts would still do that. The first repeat now comes after 15 s at most, and later ones after twice as long each. A node drops the repeat
+of what it is still sending. If the request has just left, it crosses the link once more for nothing, and so it does behind a node of the last release.
+
 **Messages.** `PartsMissing` is new. It goes only to a node that has sent a part, which none of the last release does.
 
 **Tests.** `a_large_request_goes_on_where_it_was_after_each_stall` and `a_large_request_survives_the_loss_of_some_parts` failed first.
-`an_interrupted_whole_goes_on_only_when_it_is_repeated` was written with the fix.
+`an_interrupted_whole_goes_on_only_when_it_is_repeated` was written with the fix. In `sessions`,
+`a_lost_request_of_any_size_is_repeated_within_seconds_and_then_more_rarely` fails without its change.

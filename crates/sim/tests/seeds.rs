@@ -77,6 +77,17 @@ fn clusters_recover_from_random_surges() {
     assert!(tally.0.get("calls refused in a surge") > Some(&0));
 }
 
+/// Expected to fail, as the README's known issues say. About a third of these seeds do.
+#[test]
+#[should_panic(expected = "had outcomes later than 500 ms")]
+fn outcomes_come_within_500_ms_in_random_surges() {
+    for seed in FIRST_SURGE_SEED..FIRST_SURGE_SEED + 75 {
+        let tally = run_seed(seed, false).tally;
+        let late = tally.0.get("surges with outcomes later than 500 ms");
+        assert!(late <= Some(&0), "{seed} had outcomes later than 500 ms");
+    }
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     run_seeds(0..60, 2, |report| {

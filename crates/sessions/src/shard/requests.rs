@@ -27,6 +27,9 @@ const PIECE_BYTES: usize = 16 << 10;
 const SENT_BYTES_MAX: usize = 512 << 10;
 /// A request is given as long again for each so many bytes before it is repeated.
 const BYTES_IN_ONE_WAIT: u32 = 128 << 10;
+/// But its first repeat comes after so many waits at most, and each later one after twice as many.
+/// A node drops the repeat of a large request that it is still sending.
+const FIRST_WAITS_MAX: u32 = 15;
 /// How often the wait before a repeat may double while the uplink is full.
 const DOUBLINGS_MAX: u8 = 4;
 /// How long word of a full uplink holds, unless it is repeated.
@@ -45,6 +48,9 @@ pub(super) struct Uplink {
     /// When a player's call was last refused for want of room, or the uplink had none.
     refused_at: Moment,
     full_until: Moment,
+    /// The refusals of overdue calls that are on their way, and how many stop further ones.
+    overdue_count: usize,
+    pub overdue_max: usize,
 }
 
 pub(super) struct Requests {
@@ -69,6 +75,8 @@ pub(super) struct Requests {
     is_parked: bool,
     /// Its part of [`Uplink::pending_bytes`].
     counted_bytes: usize,
+    /// And of [`Uplink::overdue_count`].
+    counted_overdue: usize,
     /// `None` for an administrator.
     window: Option<CallWindow>,
     /// When the oldest pending request was last sent, or became the oldest.
@@ -78,6 +86,8 @@ pub(super) struct Requests {
     throttled: bool,
     /// Whether the oldest request was sent again alone. The others follow once it has had its turn.
     is_probing: bool,
+    /// How many waits the oldest request is given at most.
+    waits_max: u32,
     /// How often it has repeated a request since the uplink filled.
     doublings: u8,
     limit: CallLimit,
@@ -149,10 +159,12 @@ impl Requests {
             after_changes: VecDeque::new(),
             is_parked: false,
             counted_bytes: 0,
+            counted_overdue: 0,
             window,
             waiting_since: Moment(0),
             throttled: false,
             is_probing: false,
+            waits_max: FIRST_WAITS_MAX,
             doublings: 0,
             limit: CallLimit::default(),
             overdue: Overdue::default(),
@@ -187,6 +199,9 @@ impl Requests {
         let bytes = self.pending.len() - self.parked_bytes();
         uplink.pending_bytes = uplink.pending_bytes + bytes - self.counted_bytes;
         self.counted_bytes = bytes;
+        let overdue = self.overdue.count_from(self.settled + 1).min(self.sent);
+        uplink.overdue_count = uplink.overdue_count + overdue - self.counted_overdue;
+        self.counted_overdue = overdue;
     }
 
     /// For the oldest change that is awaited.
@@ -347,7 +362,7 @@ impl Requests {
             .pop_front()
             .expect("only this connection has the stream's epoch");
         self.pending.drain(..size as usize);
-        self.settled = sequence;
+        (self.settled, self.waits_max) = (sequence, FIRST_WAITS_MAX);
         self.waiting_since = now;
         (self.sent, self.sent_bytes) = (self.sent - 1, self.sent_bytes - size as usize);
         self.free_places(self.sent.min(1));
@@ -362,11 +377,11 @@ impl Requests {
         self.settled + self.sent as u64 + 1
     }
 
-    fn refuse_overdue(&mut self, now: Moment) {
+    fn refuse_overdue(&mut self, now: Moment, has_room: bool) {
         let is_limited = self.limit.is_reached(self.sizes.len());
         let held = (self.sizes.len() - self.sent) * usize::from(is_limited);
         let first = self.first_held();
-        let count = self.overdue.advance(now, first..first + held as u64);
+        let count = (self.overdue).advance(now, first..first + held as u64, has_room);
         if count == 0 {
             return;
         }
@@ -457,15 +472,15 @@ impl Requests {
         self.doublings *= u8::from(is_full);
         let after = after * if is_full { 4 << self.doublings } else { 1 };
         // If all were sent again, a writer that is behind would soon do nothing but read copies.
-        if self.sent > 0
-            && now.since(self.waiting_since) >= after * (1 + self.sizes[0] / BYTES_IN_ONE_WAIT)
-        {
+        let waits = |size: u32| self.waits_max.min(1 + size / BYTES_IN_ONE_WAIT);
+        if self.sent > 0 && now.since(self.waiting_since) >= after * waits(self.sizes[0]) {
+            self.waits_max = self.waits_max.saturating_mul(2);
             (self.waiting_since, self.is_probing) = (now, true);
             self.doublings = DOUBLINGS_MAX.min(self.doublings + u8::from(is_full));
             self.probe(uplink);
         }
         self.throttled = false;
-        self.refuse_overdue(now);
+        self.refuse_overdue(now, uplink.overdue_count < uplink.overdue_max);
         self.send_held(uplink);
         self.pass_on_acknowledgement(uplink);
         if self.is_idle() {
@@ -483,6 +498,7 @@ impl Requests {
 
     pub fn abandon(&mut self, uplink: &mut Uplink) {
         uplink.pending_bytes -= std::mem::take(&mut self.counted_bytes);
+        uplink.overdue_count -= std::mem::take(&mut self.counted_overdue);
         self.free_places(self.sent.saturating_sub(1));
         self.pending.clear();
         self.sizes.clear();

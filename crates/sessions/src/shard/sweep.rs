@@ -1,7 +1,7 @@
 //! Visits every connection a few times a second, a slice at a time, for all that depends on time:
 //! heartbeats, timeouts, retries, draining, and the bound on all outboxes together.
 
-use super::{ConnectionId, Phase, Shard};
+use super::{ConnectionId, Phase, Shard, overdue};
 use std::time::Duration;
 use worldkeep_protocol::{CLIENT_SILENCE_MAX, CloseReason, HEARTBEAT_PERIOD};
 use worldkeep_schema::Moment;
@@ -52,6 +52,7 @@ impl Shard {
             self.sweep.high_water = [0, self.sweep.high_water[0]];
             self.sweep.high_water_since = now;
         }
+        self.uplink.overdue_max = overdue::refusals_max(self.status.connections);
         let slice = (self.sweep.slice + 1) % SLICES;
         let per_slice = DRAINED_PER_SLICE.max(self.status.connections.div_ceil(DRAIN_SLICES_MAX));
         let drain = self.sweep.drain.unwrap_or((now, per_slice));

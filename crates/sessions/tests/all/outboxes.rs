@@ -50,12 +50,13 @@ fn over_the_budget_frames_grow_and_none_waits_past_the_limit() {
 #[test]
 fn the_budget_follows_what_a_frame_costs() {
     // 1,000 frames a second for each watcher would show each transaction at once.
-    for (count, cost_micros, frames_expected) in [
-        (9, 15, 990..1001),
-        (9, 50, 400..800),
-        (100, 1, 240..400),
-        (100, 10, 160..230),
-        (100, 40, 100..150),
+    // A watcher's place in the queue moves its count by up to a quarter, so the mean is checked too.
+    for (count, cost_micros, frames_expected, mean_expected) in [
+        (9, 15, 990..1001, 990..1001),
+        (9, 50, 440..680, 500..570),
+        (100, 1, 240..400, 300..345),
+        (100, 10, 160..220, 185..215),
+        (100, 40, 110..145, 120..137),
     ] {
         let mut rig = Rig::new(Config {
             frames_per_second: u64::MAX,
@@ -65,14 +66,18 @@ fn the_budget_follows_what_a_frame_costs() {
         let (author, watchers) = (rig.join(hello(1, &[])), watchers(&mut rig, count));
         (0..1000).for_each(|_| rig.write(author, 1, 8));
         rig.run_ms(36);
-        for watcher in watchers {
+        let mut total = 0;
+        for &watcher in &watchers {
             assert_eq!(rig.heard(watcher).transactions.len(), 1000);
             let frames = rig.wire(watcher).frames.len() - 2;
+            total += frames;
             assert!(
                 frames_expected.contains(&frames),
                 "{frames} frames for {count} at {cost_micros} µs"
             );
         }
+        let mean = total / watchers.len();
+        assert!(mean_expected.contains(&mean), "{mean} at {cost_micros} µs");
     }
 }
 

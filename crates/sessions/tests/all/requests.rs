@@ -386,6 +386,28 @@ fn a_large_request_travels_alone_and_is_given_time_before_it_is_repeated() {
 }
 
 #[test]
+fn a_lost_request_of_any_size_is_repeated_within_seconds_and_then_more_rarely() {
+    let mut rig = Rig::new(Config {
+        resend_after: std::time::Duration::from_millis(100),
+        ..Config::default()
+    });
+    let admin = rig.join(hello(0, &[]));
+    rig.has_primary = false;
+    rig.pieces.clear();
+    let publish = Publish {
+        module: vec![0; 16 << 20],
+        allow_data_loss: false,
+        dry_run: true,
+    };
+    rig.request(admin, Action::Publish(publish));
+    // After about 1.5 and 4.5 s.
+    for (millis, pieces) in [(1_400, 1), (400, 2), (2_500, 2), (700, 3)] {
+        rig.run_ms(millis);
+        assert_eq!(rig.pieces.len(), pieces);
+    }
+}
+
+#[test]
 fn repeats_get_rarer_while_the_uplink_stays_full() {
     let mut rig = Rig::new(Config {
         resend_after: std::time::Duration::from_millis(200),

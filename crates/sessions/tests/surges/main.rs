@@ -3,6 +3,7 @@
 //! `SURGES=25 cargo test -p worldkeep-sessions --test surges -- --nocapture` plays more of them.
 
 mod game;
+mod misses;
 mod rig;
 mod way;
 
@@ -106,6 +107,12 @@ struct Surge {
     standstill: Duration,
     /// For how long it does so at most, at random, about five times a second throughout.
     stutter: Duration,
+    /// The time of a sync and the feed's delay from a second into the surge, if they change.
+    later_sync_and_distance: Option<[Duration; 2]>,
+    /// Whether the players who join the surge never hear of a limit.
+    ignores_limits: bool,
+    /// So many more seconds are played at the end.
+    longer_recovery: usize,
 }
 
 #[derive(Clone, Default)]
@@ -119,10 +126,26 @@ struct Second {
     waits: Vec<Duration>,
 }
 
+fn is_calm(player: usize) -> bool {
+    player.is_multiple_of(10)
+}
+
 impl Surge {
     fn draw(crowd: Crowd, narrow: Narrow, random: &mut Rng) -> Self {
-        let room = crowd.players() as f64 * crowd.mean_rate() * crowd.draw_room(narrow, random);
-        let text_bytes = random.usize(100..400);
+        Self::draw_with(crowd, narrow, None, None, random)
+    }
+
+    /// What is given takes the place of what is drawn. `room` is in terms of the usual calls.
+    fn draw_with(
+        crowd: Crowd,
+        narrow: Narrow,
+        room: Option<f64>,
+        text_bytes: Option<usize>,
+        random: &mut Rng,
+    ) -> Self {
+        let room = room.unwrap_or(crowd.draw_room(narrow, random));
+        let room = crowd.players() as f64 * crowd.mean_rate() * room;
+        let text_bytes = text_bytes.unwrap_or(random.usize(100..400));
         let per_commit = Duration::from_secs_f64(1.0 / room);
         let per_byte = per_commit / (text_bytes + RECORD_BYTES) as u32;
         let [mut disk, mut feed, mut views] = [Speed::default(); 3];
@@ -150,12 +173,16 @@ impl Surge {
     /// Calls count for the second in which they were made.
     fn play(&self, random: &mut Rng) -> Vec<Second> {
         let (players, mean_rate) = (self.crowd.players(), self.crowd.mean_rate());
-        let mut rig = Rig::new(players, self.speeds);
+        let ignores_limit: fn(usize) -> bool = match self.ignores_limits {
+            true => |player| !is_calm(player),
+            false => |_| false,
+        };
+        let mut rig = Rig::new(players, self.speeds, ignores_limit);
         LAP.set(self.reading);
         let rates = Vec::from_iter((0..=players).map(|_| mean_rate * self.crowd.draw_rate(random)));
         let before = self.crowd.before();
-        let is_calm = |player: usize| player.is_multiple_of(10);
-        let mut seconds = vec![Second::default(); before + self.seconds + RECOVERY + 2];
+        let mut seconds =
+            vec![Second::default(); before + self.seconds + RECOVERY + 2 + self.longer_recovery];
         let (start, mut pending) = (rig.now, 0);
         let second_of = |time: Moment| time.since(start).as_secs() as usize;
         while second_of(rig.now) < seconds.len() || pending > 0 {
@@ -186,6 +213,7 @@ impl Surge {
             }
             if rig.now.since(start).as_millis() == (before as u128 + 1) * 1000 {
                 rig.feed.stand_still_until(rig.now + self.standstill);
+                self.later_sync_and_distance.inspect(|it| rig.lengthen(*it));
             }
             if !self.stutter.is_zero() && random.u32(..200) == 0 {
                 (rig.feed).stand_still_until(rig.now + self.stutter.mul_f64(random.f64()));
@@ -217,33 +245,66 @@ fn p99(seconds: &[Second]) -> Duration {
     *waits[waits.len() * 99 / 100]
 }
 
+/// The share of the calm players' calls.
+fn calm_refused(seconds: &[Second]) -> f64 {
+    let sum = |count: fn(&Second) -> usize| seconds.iter().map(count).sum::<usize>() as f64;
+    sum(|it| it.calm_refused) / sum(|it| it.calm_calls)
+}
+
+fn meets_aims(surge: &Surge, random: &mut Rng, name: &str) -> bool {
+    let seconds = surge.play(random);
+    let (before, rest) = seconds.split_at(surge.crowd.before());
+    let (during, rest) = rest.split_at(surge.seconds);
+    let after = &rest[RECOVERY..];
+    let commits: u64 = during.iter().map(|second| second.commits).sum();
+    let room_used = commits as f64 / (surge.room * surge.seconds as f64);
+    let calm_refused = calm_refused(during);
+    let [p99_before, p99_during, p99_after] = [before, during, after].map(p99);
+    println!(
+        "{name}: {room_used:.2} of the room used, {calm_refused:.3} of calm calls refused, p99 \
+         {p99_before:?}, {p99_during:?}, {p99_after:?}"
+    );
+    let has_recovered = before.iter().chain(after).all(|second| second.refused == 0)
+        && p99_after <= (p99_before * 5 / 4).max(p99_before + Duration::from_millis(5));
+    has_recovered
+        && room_used >= 0.8
+        && calm_refused <= 0.05
+        && p99_during <= Duration::from_millis(500)
+}
+
+/// Returns the surge if it misses an aim.
+fn play_seed(crowd: Crowd, narrow: Narrow, seed: u64) -> Option<(u64, Surge)> {
+    let random = &mut Rng::with_seed(4 * seed + narrow as u64);
+    let surge = Surge::draw(crowd, narrow, random);
+    let is_met = meets_aims(&surge, random, &format!("{crowd:?} {narrow:?} {seed}"));
+    (!is_met).then_some((seed, surge))
+}
+
 fn recovers(crowd: Crowd, narrow: Narrow) {
     let seeds = std::env::var("SURGES").map_or(3, |count| count.parse().unwrap());
-    let mut missed = Vec::new();
-    for seed in 0..seeds {
-        let random = &mut Rng::with_seed(4 * seed + narrow as u64);
-        let surge = Surge::draw(crowd, narrow, random);
-        let seconds = surge.play(random);
-        let (before, rest) = seconds.split_at(crowd.before());
-        let (during, rest) = rest.split_at(surge.seconds);
-        let after = &rest[RECOVERY..];
-        let sum = |count: fn(&Second) -> usize| during.iter().map(count).sum::<usize>() as f64;
-        let room_used = sum(|it| it.commits as usize) / (surge.room * surge.seconds as f64);
-        let calm_refused = sum(|it| it.calm_refused) / sum(|it| it.calm_calls);
-        let [p99_before, p99_during, p99_after] = [before, during, after].map(p99);
-        println!(
-            "{crowd:?} {narrow:?} {seed}: {room_used:.2} of the room used, {calm_refused:.3} of calm calls \
-             refused, p99 {p99_before:?}, {p99_during:?}, {p99_after:?}"
-        );
-        let has_recovered = before.iter().chain(after).all(|second| second.refused == 0)
-            && p99_after <= (p99_before * 5 / 4).max(p99_before + Duration::from_millis(5));
-        let is_met = has_recovered
-            && room_used >= 0.8
-            && calm_refused <= 0.05
-            && p99_during <= Duration::from_millis(500);
-        missed.extend((!is_met).then_some((seed, surge)));
-    }
+    let missed = Vec::from_iter((0..seeds).filter_map(|seed| play_seed(crowd, narrow, seed)));
     assert!(missed.is_empty(), "{missed:?}");
+}
+
+/// A skewed crowd, and room for so many times its usual calls.
+fn recovers_with_little_room(narrow: Narrow, room: f64) {
+    let crowd = Crowd::Skewed;
+    for seed in 0..3 {
+        let random = &mut Rng::with_seed(4 * seed + narrow as u64);
+        let surge = Surge::draw_with(crowd, narrow, Some(room), None, random);
+        let is_met = meets_aims(&surge, random, &format!("{narrow:?} {seed}"));
+        assert!(is_met, "{surge:?} misses an aim with little room");
+    }
+}
+
+#[test]
+fn a_writer_that_has_hardly_room_for_the_usual_calls_spares_calm_players() {
+    recovers_with_little_room(Narrow::Writer, 1.05);
+}
+
+#[test]
+fn views_that_have_hardly_room_for_the_usual_calls_spare_calm_players() {
+    recovers_with_little_room(Narrow::Views, 1.05);
 }
 
 #[test]
@@ -335,18 +396,22 @@ fn a_feed_that_stutters_gets_nobody_refused_while_there_is_room() {
     assert_eq!(refusals, [0; 3]);
 }
 
+/// The surge brings a call every 30 µs.
+fn surge_for_slow_reader(reading_micros: u64) -> Surge {
+    Surge {
+        seconds: 4,
+        times: 8.0,
+        text_bytes: 100,
+        call_micros: 30,
+        reading: Duration::from_micros(reading_micros),
+        ..Surge::default()
+    }
+}
+
 #[test]
 fn a_writer_that_cannot_even_read_a_surge_recovers() {
-    // The surge brings a call every 30 µs.
     for reading_micros in [20, 30, 40] {
-        let surge = Surge {
-            seconds: 4,
-            times: 8.0,
-            text_bytes: 100,
-            call_micros: 30,
-            reading: Duration::from_micros(reading_micros),
-            ..Surge::default()
-        };
+        let surge = surge_for_slow_reader(reading_micros);
         let seconds = surge.play(&mut Rng::with_seed(reading_micros));
         let after = &seconds[surge.crowd.before() + surge.seconds + RECOVERY..];
         assert!(after.iter().all(|second| second.refused == 0));
@@ -382,4 +447,33 @@ fn a_backlog_of_cheap_calls_clears_on_a_writer_that_is_nine_tenths_busy() {
     let last = surge.crowd.before() + surge.seconds - 1;
     let p99 = p99(&seconds[last..=last]);
     assert!(p99 <= Duration::from_millis(10), "{p99:?}");
+}
+
+/// Their records are so small that refusing every call would take most of the feed.
+fn surge_that_ignores_limits(narrow: Narrow) -> Surge {
+    let random = &mut Rng::with_seed(2);
+    Surge {
+        seconds: 6,
+        times: 8.0,
+        ignores_limits: true,
+        longer_recovery: 12,
+        ..Surge::draw_with(Crowd::Even, narrow, Some(1.5), Some(USUAL_BYTES), random)
+    }
+}
+
+#[test]
+fn clients_that_ignore_their_limit_leave_a_narrow_way_to_the_others() {
+    for narrow in [Narrow::Feed, Narrow::Disk] {
+        let surge = surge_that_ignores_limits(narrow);
+        let seconds = surge.play(&mut Rng::with_seed(2));
+        // The calls that came before any limit have been refused by then.
+        let rest = &seconds[surge.crowd.before() + 3..];
+        let fewest = rest.iter().map(|second| second.commits).min().unwrap();
+        assert!(fewest as f64 >= surge.room / 2.0, "{narrow:?}: {fewest}");
+        let refused = calm_refused(&rest[..3]);
+        assert!(refused <= 0.05, "{narrow:?}: {refused}");
+        let after = &seconds[seconds.len() - 2..];
+        assert!(after.iter().all(|second| second.refused == 0));
+        assert!(p99(after) <= Duration::from_millis(50), "{:?}", p99(after));
+    }
 }

@@ -8,8 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 use worldkeep_client::{Client, CloseReason, Effect as ClientEffect, Event, Finished};
 use worldkeep_logic::{Compiler, NativeCompiler, native_module};
-use worldkeep_protocol::Publish;
-use worldkeep_schema::{Clock, Identity, Moment, Principal, Timestamp, WorldId};
+use worldkeep_protocol::ops::{Item, read_item};
+use worldkeep_protocol::{Publish, ServerMessage};
+use worldkeep_schema::{Clock, Identity, Moment, Principal, Reader, Timestamp, WorldId};
 use worldkeep_sessions::{
     Authenticator, Committed, CommittedOutput, Config, ConnectionId, Sent, Shard, ShardOutput,
     SignedIn, Sockets, ViewsConfig,
@@ -31,6 +32,8 @@ pub struct Rig {
     /// By connection. The first is the administrator.
     pub clients: Vec<Client>,
     pub finished: Vec<(usize, Finished)>,
+    /// Which clients never hear of a limit on their calls, like those of 0.1.0.
+    ignores_limit: fn(usize) -> bool,
     writer: Writer,
     writer_free_at: Moment,
     committed: Committed,
@@ -39,6 +42,8 @@ pub struct Rig {
     pub feed: Part,
     views: Part,
     distance: Duration,
+    /// Nodes go by the shortest round trip of the last 10 s: this one, until then.
+    earlier_distance: (Duration, Moment),
     proposed: u64,
     applied: u64,
     reports: VecDeque<(Moment, u64)>,
@@ -83,8 +88,27 @@ fn noting(position: usize, all: &mut Vec<(usize, Finished)>) -> impl FnMut(&mut 
     }
 }
 
+/// Nobody here watches rows, so every item can be read without a schema.
+fn without_limits(frame: &[u8]) -> Vec<u8> {
+    let mut reader = Reader::new(frame);
+    reader.varint().unwrap();
+    let mut kept = reader.read_since(frame).to_vec();
+    while !reader.is_empty() {
+        let start = reader.rest();
+        let item = read_item(&mut reader).unwrap();
+        if !matches!(item, Item::Message(it) if matches!(*it, ServerMessage::CallLimit(_))) {
+            kept.extend(reader.read_since(start));
+        }
+    }
+    kept
+}
+
 impl Rig {
-    pub fn new(players: usize, [disk, feed, views]: [Speed; 3]) -> Self {
+    pub fn new(
+        players: usize,
+        [disk, feed, views]: [Speed; 3],
+        ignores_limit: fn(usize) -> bool,
+    ) -> Self {
         let client = |position: usize| {
             Client::new(worldkeep_client::Config::new(["node"]).token(position.to_string()))
         };
@@ -92,6 +116,7 @@ impl Rig {
             now: Moment(0),
             clients: (0..=players).map(client).collect(),
             finished: Vec::new(),
+            ignores_limit,
             writer: Writer::new(WriterConfig {
                 stopwatch: Some(|| {
                     SPENT.set(SPENT.get() + LAP.get());
@@ -107,6 +132,7 @@ impl Rig {
             feed: Part::new(feed),
             views: Part::new(views),
             distance: feed.delay,
+            earlier_distance: (feed.delay, Moment(0)),
             proposed: 0,
             applied: 0,
             reports: VecDeque::new(),
@@ -125,6 +151,13 @@ impl Rig {
         }
         rig.finished.clear();
         rig
+    }
+
+    /// From now on each sync takes so long, and so do the feed and the way back.
+    pub fn lengthen(&mut self, [sync, distance]: [Duration; 2]) {
+        self.disk.speed.per_round = sync;
+        self.earlier_distance = (self.distance, self.now + Duration::from_secs(10));
+        (self.feed.speed.delay, self.distance) = (distance, distance);
     }
 
     pub fn commits(&self) -> u64 {
@@ -155,7 +188,9 @@ impl Rig {
             self.reports.push_back((now + self.distance, self.applied));
         }
         while let Some((_, index)) = self.reports.pop_front_if(|report| report.0 <= now) {
-            self.writer.applied_at(now, index, 2 * self.distance);
+            let (earlier, until) = self.earlier_distance;
+            let measured = if now < until { earlier } else { self.distance };
+            self.writer.applied_at(now, index, 2 * measured);
         }
 
         self.committed.poll(now, &mut from_committed);
@@ -171,7 +206,10 @@ impl Rig {
             self.shard.flush(now, &mut frames);
             frames.0.len() > before
         } {}
-        for (ConnectionId(slot), frame) in frames.0 {
+        for (ConnectionId(slot), mut frame) in frames.0 {
+            if (self.ignores_limit)(slot as usize) {
+                frame = without_limits(&frame);
+            }
             let mut handler = noting(slot as usize, &mut self.finished);
             self.clients[slot as usize].received(now, &frame, &mut handler);
         }

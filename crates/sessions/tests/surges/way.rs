@@ -22,7 +22,7 @@ pub struct Batch {
 }
 
 pub struct Part {
-    speed: Speed,
+    pub speed: Speed,
     waiting: VecDeque<Batch>,
     free_at: Moment,
     done: VecDeque<(Moment, Batch)>,
