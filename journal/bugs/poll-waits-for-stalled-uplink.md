@@ -1,11 +1,23 @@
-# The C# client freezes, spins or drops its connection
+# The C# client froze, spun or dropped its connection
 
-**Open.** Scripts: `poll-waits-for-stalled-uplink`, `closed-udp-port-burns-a-core` and `busy-thread-pool-cuts-tls`, from a model that tested the C# SDK.
+Scripts: `poll-waits-for-stalled-uplink`, `closed-udp-port-burns-a-core` and `busy-thread-pool-cuts-tls`, from a model that tested the C# SDK.
+Each came from a call that does not do what its name suggests on one of the runtimes.
 
-| How it shows | Cause, in `Net/SocketLink.cs` |
-| --- | --- |
-| On Mono, one `Poll` takes up to 3.1 s while the uplink stalls | Mono's `Socket.Send` loops on `WouldBlock`, and it is called on the game's thread |
-| An idle client uses 12 s of CPU in 26 s if its UDP port is closed | With an error pending, the socket's `Poll` returns at once, and the read that would clear it is skipped |
-| On Mono with TLS, the game's own tasks disconnect it | Mono's `SslStream` reads and writes on the shared pool of threads |
+| How it showed | Cause | Fix | Now |
+| --- | --- | --- | --- |
+| On Mono, one `Poll` took up to 3.1 s while the uplink stalled | Mono's `Socket.Send` loops on `WouldBlock`, and the game's thread called it | A datagram is dropped unless the socket says that it has room | 15 ms at most |
+| On .NET, an idle client used 12 s of CPU in 26 s if its UDP port was closed | With an error pending, the socket's `Poll` returns false at once, and the read that would clear it was skipped | The read is always made | 0.4 s |
+| On Mono with TLS, the game's own tasks disconnected it | Mono's `SslStream` runs blocking calls on the shared pool of threads | The link makes asynchronous calls, and the stream below finishes them on the link's own thread | No disconnection |
 
-**Tried.** Nothing yet.
+The timer that repeats datagrams and closes the sockets was on that pool too, in both runtimes. It is now a fourth thread.
+
+**Options.** A thread that sends the datagrams would also have freed the game, but it adds a wake-up to each call, and a queue of stale datagrams. The
+thread that reads them could have kept the time, but it waits in the socket's `Poll`, and the game's thread cannot wake it for an earlier time. Neither was built.
+
+**The other SDKs**, by reading. Rust's UDP socket never blocks and is not connected, and its TLS runs on the caller's thread. A browser queues datagrams
+without waiting, and drops them after 200 ms.
+
+**Cost.** One more system call for each datagram, and one more thread for each connection.
+
+**Tests.** `SocketTests.cs`. Without the fixes, the one for a full socket fails only on Mono, and the one for a closed port only on .NET. The load over TLS
+first connects with the pool full.

@@ -4,8 +4,14 @@ Script: `tls-on-a-thin-link-never-loads`. Found by a model that tested the C# SD
 
 **How it showed.** At 64 kbit/s a subscription of 60 KB had no rows after 40 s, and 24 disconnections, though bytes came every 175 ms.
 
-**Cause.** The SDK hears from a node only when `SslStream` returns, which takes a whole record of up to 16 KiB.
+**Cause.** The SDK heard from a node only when `SslStream` returned, which takes a whole record of up to 16 KiB.
 
-**Not mended, though the script passes.** With the same SDK it fails on bb8e745's nodes, and has passed 4 of 4 times on today's. Nobody changed that code.
-My guess, not checked, is that the node's new way of writing [shared frames](one-commit-kills-all-voters.md) makes smaller records. A larger record or a
-thinner link should bring it back. The mend is still to count any byte below TLS as life, and belongs with the other thin links in the README's known issues.
+**It was hidden for a while.** The script began to pass with no change to the SDK. The node's new way of writing [shared frames](one-commit-kills-all-voters.md)
+encrypts 8 KiB at a time, which takes 1 s on that link. Any other long frame, or a proxy's TLS, would still have made whole records.
+
+**Fix.** `SocketStream` lies below TLS, and reports every read. The script now passes on nodes of bb8e745 too, in 8 s on .NET and on Mono. The node
+also [keeps its records short](narrow-link-reconnects-forever.md), for browsers and for the SDK's earlier release.
+
+**Cost.** One more lock for each read.
+
+**Test.** `PartOfATlsRecordIsASignOfLife`.

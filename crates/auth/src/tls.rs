@@ -110,6 +110,9 @@ pub fn for_clients(keys: &WorldKeys, clients: &Clients) -> Result<Arc<ServerConf
         .with_single_cert(chain, key)?;
     // A client that reconnects usually lands on another node, where a ticket is of no use.
     config.send_tls13_tickets = 0;
+    // A browser sees nothing of a record until it is whole, and 16 KiB take 2 s at 64 kbit/s. The
+    // figure includes a header of 5 bytes.
+    config.max_fragment_size = Some((4 << 10) + 5);
     Ok(Arc::new(config))
 }
 

@@ -24,7 +24,7 @@ pub struct Config {
     pub queued_bytes_max: usize,
     /// A client whose socket takes nothing for this long is dropped.
     pub stall_max: Duration,
-    /// The size of a snapshot's pieces.
+    /// The size of a full frame of live traffic. A snapshot's pieces are no larger.
     pub piece_bytes: usize,
     /// Arguments kept for requests that have no outcome yet. Past it, new ones are refused.
     pub request_bytes_max: usize,
@@ -62,6 +62,12 @@ impl Config {
     /// A frame is sealed once it is larger.
     pub(crate) fn frame_bytes(&self) -> usize {
         self.piece_bytes.min(self.outbox_bytes_max / 2)
+    }
+
+    /// The same for snapshots, answers and replays, which a client would ask for again after each
+    /// reconnect. It takes a second at 64 kbit/s, and some clients see only whole frames.
+    pub(crate) fn asked_frame_bytes(&self) -> usize {
+        self.frame_bytes().min(8 * KIB)
     }
 
     /// Fewer bytes than this are cheaper to copy than to share.

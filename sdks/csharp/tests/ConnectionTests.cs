@@ -4,6 +4,7 @@ using System.IO;
 using System.Linq;
 using System.Net;
 using System.Net.Sockets;
+using System.Reflection;
 using System.Security.Cryptography;
 using System.Text;
 using System.Threading;
@@ -37,25 +38,49 @@ namespace Worldkeep.Tests
             client.Flush();
             using var stream = listener.AcceptTcpClient().GetStream();
             listener.Stop();
+            byte[] bytes = answer(ReadUpgrade(stream)).ToArray();
+            stream.Write(bytes, 0, bytes.Length);
+            Check.Equal(true, client.PollUntil(() => ending != null, Patience));
+            return ending;
+        }
+
+        /// <summary>Returns the key that accepts it.</summary>
+        internal static string ReadUpgrade(Stream stream)
+        {
             string key = null;
             for (var request = new StreamReader(stream); request.ReadLine() is { Length: > 0 } line;)
             {
                 if (line.StartsWith("Sec-WebSocket-Key: ")) key = line.Split(' ')[1];
             }
             byte[] hash = SHA1.Create().ComputeHash(Encoding.ASCII.GetBytes(key + "258EAFA5-E914-47DA-95CA-C5AB0DC85B11"));
-            byte[] bytes = answer(Convert.ToBase64String(hash)).ToArray();
-            stream.Write(bytes, 0, bytes.Length);
-            Check.Equal(true, client.PollUntil(() => ending != null, Patience));
-            return ending;
+            return Convert.ToBase64String(hash);
         }
 
-        private static IEnumerable<byte> Upgraded(string accept, string hex) =>
+        internal static IEnumerable<byte> Upgraded(string accept, string hex) =>
             Encoding.ASCII.GetBytes($"HTTP/1.1 101 OK\r\nsec-websocket-accept: {accept}\r\n\r\n")
                 .Concat(Hex.Parse(hex.Replace(" ", "")));
 
         public static void AFrameMayComeInFragmentsAroundAPing()
         {
             Check.Equal("Denied: no", EndingOf(accept => Upgraded(accept, "0202 0007  8901 ff  8005 0104026e6f")).Message);
+        }
+
+        public static void HeartbeatsGoOnThroughALongFirstSnapshot()
+        {
+            const BindingFlags hidden = BindingFlags.Instance | BindingFlags.NonPublic;
+            var node = new FakeNode();
+            object session = typeof(Client).GetField("session", hidden).GetValue(node.Client);
+            string SentAfter(double quiet)
+            {
+                node.Link.Sent.Clear();
+                typeof(Session).GetField("sentAt", hidden).SetValue(session, Clock.Now - quiet);
+                node.Poll();
+                return string.Join(" ", node.Link.Sent.Select(message => (ClientMessage)message[0]));
+            }
+            Check.Equal("", SentAfter(Session.HeartbeatPeriod));
+            node.Welcome();
+            Check.Equal("Acknowledge", SentAfter(Session.HeartbeatPeriod));
+            Check.Equal("", SentAfter(100_000));
         }
 
         public static void AWrongServerIsNamed()

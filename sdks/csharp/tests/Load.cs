@@ -23,6 +23,7 @@ namespace Worldkeep.Tests
         public static void Run(string[] nodes, string[] tokens)
         {
             CheckThatAStrangeCertificateIsRefused(nodes, tokens[0]);
+            CheckThatABusyPoolHoldsNothingUp(nodes, tokens[0]);
             var players = tokens.Select((token, at) => new Load(nodes, token, at)).ToArray();
             players[0].Fill();
             var threads = players.Select(player => new Thread(() => player.Play(players.Length))).ToList();
@@ -50,6 +51,13 @@ namespace Worldkeep.Tests
             Check.Equal(true, client.PollUntil(() => isRefused || client.Identity != null, Patience));
             Check.Equal(null, client.Identity);
         }
+
+        private static void CheckThatABusyPoolHoldsNothingUp(string[] nodes, string token) => SocketTests.WithPoolFull(() =>
+        {
+            var options = new ClientOptions { Nodes = nodes, Token = token, ValidateCertificate = (_, _, _, _) => true };
+            using var client = new Client(options);
+            client.Wait(client.Query("SELECT * FROM account"), Patience);
+        });
 
         private Load(string[] nodes, string token, int at)
         {

@@ -5,8 +5,10 @@ import type { Dialer } from "./dialer.js";
 import { broken, ConnectionError, closedBy, incompatible } from "./errors.js";
 import { FrameReader, report, type State } from "./frames.js";
 import { Pacer } from "./pacer.js";
+import { LivePatience } from "./patience.js";
 import * as wire from "./protocol.js";
 import { isArrayBuffer, isBytes } from "./realms.js";
+import { askForSlices, Slices } from "./slices.js";
 import { isSamePlayer } from "./token.js";
 
 /** The part of a browser's `WebSocket` that is used. */
@@ -20,6 +22,8 @@ export interface Socket {
   /** Closes without the handshake, where that is possible. */
   terminate?(): void;
   readonly usesDatagrams?: boolean;
+  /** When part of a message last came, by `performance.now()`, if it joins slices itself. */
+  readonly slicedAt?: number;
 }
 
 /** `offline`: between connections, with the cache still exact for its offset. */
@@ -49,6 +53,8 @@ export class Session {
   bytesReceived = 0;
   private socket: Socket | null = null;
   private frames: FrameReader | null = null;
+  private slices = new Slices();
+  private readonly livePatience = new LivePatience();
   private readonly pacer: Pacer | null;
   private closing = false;
   private flushQueued = false;
@@ -167,7 +173,7 @@ export class Session {
   private connect(): void {
     let socket: Socket;
     try {
-      socket = this.options.openSocket(this.dialer.url);
+      socket = this.options.openSocket(askForSlices(this.dialer.url));
     } catch (error) {
       // Such as a browser's ban on ws:// from a secure page, which no retry will lift.
       this.stop(new ConnectionError("network", String(error)));
@@ -187,6 +193,7 @@ export class Session {
       });
     });
     this.socket = socket;
+    this.slices = new Slices();
     // Node's sockets would copy each message to make an `ArrayBuffer` of it.
     if (socket.binaryType !== "nodebuffer") socket.binaryType = "arraybuffer";
     socket.addEventListener(
@@ -236,13 +243,29 @@ export class Session {
 
   private receive(data: unknown): void {
     const { frames } = this;
-    const frame = bytesOf(data);
-    if (!frames || !frame) {
+    const bytes = bytesOf(data);
+    if (!frames || !bytes) {
       this.lose(broken("it sent text"));
       return;
     }
-    this.bytesReceived += frame.length;
-    this.inTurn(frame.length, (deadline) => this.apply(frames, frame, deadline));
+    let frame: Uint8Array | null;
+    try {
+      frame = this.slices.join(bytes);
+    } catch (error) {
+      if (!(error instanceof DecodeError)) throw error;
+      this.lose(broken(error.message));
+      return;
+    }
+    this.bytesReceived += bytes.length;
+    this.hear(performance.now());
+    if (frame) this.inTurn(frame.length, (deadline) => this.apply(frames, frame, deadline));
+  }
+
+  private hear(at: number): void {
+    if (at <= this.heardAt) return;
+    const isLate = at - this.heardAt > this.options.silenceMaxMs + this.linkPatienceMs;
+    this.livePatience.heard(at, isLate);
+    this.heardAt = at;
   }
 
   private inTurn(bytes: number, work: (deadline: number) => boolean): void {
@@ -289,17 +312,26 @@ export class Session {
   /** Notices a silent node, and keeps up the client's own heartbeat. */
   private watch(secondLook = false): void {
     const { silenceMaxMs } = this.options;
+    this.hear(this.socket?.slicedAt ?? 0);
     const phase = this.frames?.phase;
     // A Welcome takes a commit, which may have to wait for an election.
-    const patience = phase === "live" ? 1 : this.dialer.patience * (phase === "greeting" ? 2 : 1);
+    const patience =
+      phase === "live"
+        ? this.livePatience.factor
+        : this.dialer.patience * (phase === "greeting" ? 2 : 1);
     const now = performance.now();
     const left = this.heardAt + patience * silenceMaxMs + this.linkPatienceMs - now;
     if (left <= 0 && secondLook) {
       this.dialer.timedOut();
+      if (phase === "live") this.livePatience.fellSilent(now);
       this.lose(new ConnectionError("silent", "the node did not answer in time"));
       return;
     }
-    if (phase === "live" && now - this.sentAt >= wire.CLIENT_HEARTBEAT_MS) {
+    const isHeartbeatDue = now - this.sentAt >= wire.CLIENT_HEARTBEAT_MS;
+    if (phase === "syncing" && isHeartbeatDue && !this.hasPausedTooLong) {
+      // The rows may take long on a narrow link. The node has yet to repeat the outcomes.
+      this.send([{ tag: "Acknowledge", value: 0 }]);
+    } else if (phase === "live" && isHeartbeatDue) {
       if (this.dropIfOfNoUse()) return;
       this.send([this.state.calls.nextAcknowledgement()]);
       this.acknowledgedAt = now;
@@ -355,9 +387,13 @@ export class Session {
    * After a long pause the node has dropped the connection, whatever frames are still to be read.
    * A call that was written into it would be in doubt for nothing.
    */
-  private dropIfOfNoUse(): boolean {
+  private get hasPausedTooLong(): boolean {
     const pauseMs = Math.max(performance.now() - this.sentAt, Date.now() - this.sentOn);
-    if (pauseMs > CLIENT_SILENCE_MAX_MS) this.lose(closedBy({ tag: "Silent" }));
+    return pauseMs > CLIENT_SILENCE_MAX_MS;
+  }
+
+  private dropIfOfNoUse(): boolean {
+    if (this.hasPausedTooLong) this.lose(closedBy({ tag: "Silent" }));
     else if (this.state.calls.mustLeaveNow) this.lose(closedBy({ tag: "Superseded" }));
     else if (this.state.calls.mustSwitchNow) this.lose(dropped());
     else return false;

@@ -18,6 +18,7 @@ mod load;
 mod lost_answers;
 mod meddler;
 mod memory;
+mod narrow_links;
 mod operations;
 mod other_worlds;
 mod outcomes;

@@ -75,6 +75,8 @@ pub(super) struct Session {
     patience: Duration,
     /// When to connect, or to send a heartbeat.
     due: Moment,
+    /// When to send one between the Welcome and the rows, which may be long on a narrow link.
+    early_heartbeat: Option<Moment>,
     /// When a request or an acknowledgement was last sent.
     acknowledged_at: Moment,
     /// [`Client::acknowledgement_due`] as of the last poll, which keeps the common poll short.
@@ -101,6 +103,7 @@ impl Session {
             heard_at: Moment(0),
             patience: Duration::ZERO,
             due: Moment(0),
+            early_heartbeat: None,
             acknowledged_at: Moment(0),
             acknowledgement_due: Moment(0),
             held_over: None,
@@ -110,6 +113,10 @@ impl Session {
 
     pub fn is_connected(&self) -> bool {
         !matches!(self.phase, Phase::Offline | Phase::Stopped)
+    }
+
+    fn has_paused_too_long(&self, now: Moment) -> bool {
+        now.since(self.due) + CLIENT_HEARTBEAT_PERIOD > CLIENT_SILENCE_MAX
     }
 }
 
@@ -177,6 +184,7 @@ impl Client {
                 let due = session.refusal_due.map_or(due, |at| at.min(due));
                 Some(give_up.map_or(due, |at| at.min(due)))
             }
+            Phase::Syncing => give_up.into_iter().chain(session.early_heartbeat).min(),
             _ => give_up,
         }
     }
@@ -273,7 +281,7 @@ impl Client {
         if self.session.may_send {
             // After a long pause the node has dropped the connection, whatever frames are still
             // to be read. A call that was written into it would be in doubt for nothing.
-            if now.since(self.session.due) + CLIENT_HEARTBEAT_PERIOD > CLIENT_SILENCE_MAX {
+            if self.session.has_paused_too_long(now) {
                 self.lose(now, Reason::Node(CloseReason::Silent), handler);
             } else if self.rest.calls.must_leave_now() {
                 self.lose(now, Reason::Node(CloseReason::Superseded), handler);
@@ -323,6 +331,7 @@ impl Client {
                 Some(Effect::Connect { node: self.node() })
             }
             Phase::Opened => Some(self.hello(now)),
+            Phase::Syncing => self.early_heartbeat(now),
             _ if self.session.may_send => self.next_message(now),
             _ => None,
         }
@@ -387,6 +396,7 @@ impl Client {
         self.session.phase = Phase::Greeting;
         self.session.announced = offset.unwrap_or_default();
         self.session.due = now + CLIENT_HEARTBEAT_PERIOD;
+        self.session.early_heartbeat = Some(self.session.due);
         self.session.acknowledged_at = now;
         let mut extension = HelloExtension {
             history: self.history_mark(),
@@ -395,6 +405,19 @@ impl Client {
         };
         self.rest.queries.describe_hello(&mut extension);
         Effect::Send(ClientMessage::ExtendedHello(hello, extension).to_bytes())
+    }
+
+    /// It acknowledges nothing, since the node has yet to repeat the outcomes. None follows a pause
+    /// that may have ended the connection, so that this is still known once the client is live.
+    fn early_heartbeat(&mut self, now: Moment) -> Option<Effect> {
+        let session = &mut self.session;
+        session.early_heartbeat.take_if(|due| *due <= now)?;
+        if session.has_paused_too_long(now) {
+            return None;
+        }
+        session.due = now + CLIENT_HEARTBEAT_PERIOD;
+        session.early_heartbeat = Some(session.due);
+        Some(Effect::Send(ClientMessage::Acknowledge(0).to_bytes()))
     }
 
     /// Packs what is waiting into one WebSocket message.

@@ -94,6 +94,24 @@ fn a_client_that_is_not_reading_keeps_its_node_and_its_heartbeat() {
 }
 
 #[test]
+fn heartbeats_go_on_through_a_long_first_snapshot_unless_a_pause_has_ended_the_connection() {
+    for (period_s, is_kept) in [(15, true), (100, false)] {
+        let mut harness = Harness::new(config());
+        harness.greet();
+        harness.receive(Frame::from(0).message(welcome(1, 1, 0)));
+        for _ in 0..10 {
+            harness.now = harness.now + Duration::from_secs(period_s);
+            harness.client.heard(harness.now);
+            let heartbeat = is_kept.then_some(ClientMessage::Acknowledge(0));
+            assert_eq!(harness.sent(), heartbeat.as_slice());
+        }
+        harness.receive(Frame::from(0).block(10, true, &[heroes()], Frame::default()));
+        harness.effects();
+        assert_eq!(harness.seen.endings.is_empty(), is_kept);
+    }
+}
+
+#[test]
 fn unanswered_changes_and_questions_are_asked_again_after_a_resume() {
     let mut harness = Harness::live(config());
     harness.client.subscribe("standing").unwrap();

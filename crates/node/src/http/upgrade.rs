@@ -14,7 +14,7 @@ use super::{HttpError, Shared};
 use crate::admission::Ticket;
 use crate::node::Node;
 use crate::threads::Letter;
-use crate::threads::sessions::{Carrier, NewSocket, ToSessions};
+use crate::threads::sessions::{Carrier, Framing, NewSocket, SLICES_QUERY, ToSessions};
 
 pub(super) async fn connect(
     State(gateway): Shared,
@@ -26,6 +26,10 @@ pub(super) async fn connect(
             HttpError::bad_request(format!("this path takes WebSocket connections: {error}"))
         })?;
     let mut query = request.uri().query().unwrap_or_default().split('&');
+    let framing = match query.clone().any(|part| part == SLICES_QUERY) {
+        true => Framing::Sliced,
+        false => Framing::Whole,
+    };
     let carrier = query.find_map(|part| match part {
         worldkeep_datagram::QUERY => Some(Carrier::Udp),
         worldkeep_webtransport::QUERY => Some(Carrier::Tunnel),
@@ -33,7 +37,8 @@ pub(super) async fn connect(
     });
     let upgrade = hyper::upgrade::on(&mut request);
     tokio::spawn(async move {
-        if let Err(error) = hand_to_sessions(&gateway.node, upgrade, ticket, carrier).await {
+        if let Err(error) = hand_to_sessions(&gateway.node, upgrade, ticket, carrier, framing).await
+        {
             tracing::debug!(%error, "a WebSocket broke in its handshake");
         }
     });
@@ -45,6 +50,7 @@ async fn hand_to_sessions(
     upgrade: OnUpgrade,
     ticket: Arc<Ticket>,
     carrier: Option<Carrier>,
+    framing: Framing,
 ) -> io::Result<()> {
     let parts = upgrade
         .await
@@ -64,6 +70,7 @@ async fn hand_to_sessions(
         ticket,
         seat: seat.clone(),
         carrier,
+        framing,
     };
     thread.send(Letter::Local(ToSessions::Socket(Box::new(socket))));
     Ok(())

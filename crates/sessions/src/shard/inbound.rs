@@ -22,6 +22,14 @@ impl Shard {
         }
     }
 
+    /// A client that has been welcomed is not silent, though no whole message has come.
+    pub fn heard(&mut self, now: Moment, connection: ConnectionId) {
+        let connection = &mut self.connections[connection.0 as usize];
+        if matches!(connection.phase, Phase::Live(_)) {
+            connection.heard_at = now;
+        }
+    }
+
     fn read_messages(
         &mut self,
         clock: Clock,

@@ -94,7 +94,7 @@ impl Shard {
         let (frame, stamp) = (&mut self.frames[slot], session.requests.epoch_stamp());
         let out = frame.items();
         let written = stamp.map_or(0, |stamp| stamp.write_schema_start(item, out));
-        frame.share(whole.after(written));
+        frame.share(whole.part(written..whole.len()));
         true
     }
 
@@ -218,7 +218,7 @@ impl Shard {
         let frame = &mut self.frames[slot as usize];
         // What a client asked for, or missed, is bounded by other limits, and must not count as
         // lag: it would be dropped again at every reconnect.
-        if frame.len() > self.config.frame_bytes() && connection.blocked.is_none() {
+        if frame.len() > self.config.asked_frame_bytes() && connection.blocked.is_none() {
             frame.seal(&mut connection.sealed);
         }
         self.send_soon(slot);
@@ -230,7 +230,7 @@ impl Shard {
     fn write_news(&mut self, now: Moment, slot: u32, news: &News) -> bool {
         let connection = &mut self.connections[slot as usize];
         let frame = &mut self.frames[slot as usize];
-        let piece_bytes = self.config.frame_bytes();
+        let piece_bytes = self.config.asked_frame_bytes();
         match (news, &mut connection.phase) {
             (News::Admitted, Phase::Opening) => {
                 (connection.phase, connection.written_at) = (Phase::Admitted, now);
@@ -291,7 +291,7 @@ impl Shard {
                     (&mut connection.sealed, &mut self.shared),
                     (block, *has_all_events),
                     ops,
-                    piece_bytes,
+                    (self.config.frame_bytes(), piece_bytes),
                 );
             }
             (

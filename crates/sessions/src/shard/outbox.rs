@@ -179,31 +179,35 @@ impl OpenFrame {
     }
 
     /// Queues a block. Its last piece stays in the open frame, where live traffic can join it.
-    /// Players who log in together, or after a publish, mostly get the same pieces.
+    /// Players who log in together, or after a publish, mostly get the same pieces, which are
+    /// held once, in buffers of `held_bytes`.
     pub fn block(
         &mut self,
         (sealed, shared): (&mut SealedFrames, &mut Shared),
         (block, has_all_events): (&Block, bool),
         ops: &[u8],
-        piece_bytes: usize,
+        (held_bytes, piece_bytes): (usize, usize),
     ) {
         self.message(&ServerMessage::BlockStart(block.clone()));
         // It says so in a way that clients of earlier releases pass over.
         if has_all_events {
             self.message(&ServerMessage::Piece(Vec::new()));
         }
-        for (number, piece) in ops.chunks(piece_bytes).enumerate() {
-            if number > 0 {
-                self.seal(sealed);
-            }
-            if piece.len() < SHARED_PIECE_BYTES_MIN {
-                self.message(&ServerMessage::Piece(piece.to_vec()));
-            } else {
+        for (number, held) in ops.chunks(held_bytes).enumerate() {
+            let buffer = (held.len() >= SHARED_PIECE_BYTES_MIN).then(|| shared.share(held));
+            for (start, piece) in (0..).step_by(piece_bytes).zip(held.chunks(piece_bytes)) {
+                if number > 0 || start > 0 {
+                    self.seal(sealed);
+                }
+                let Some(buffer) = &buffer else {
+                    self.message(&ServerMessage::Piece(piece.to_vec()));
+                    continue;
+                };
                 // The message ends with the length of its bytes, and then has those.
                 self.message(&ServerMessage::Piece(Vec::new()));
                 self.bytes.pop();
                 write_varint(&mut self.bytes, piece.len() as u64);
-                self.share(shared.share(piece));
+                self.share(buffer.part(start..start + piece.len()));
             }
         }
         self.message(&ServerMessage::BlockEnd);

@@ -155,11 +155,11 @@ impl Portion {
         Portion { buffer, spans, len }
     }
 
-    /// Without the first bytes of what [`Shared::share`] returned.
-    pub fn after(&self, bytes: usize) -> Portion {
+    /// Some of what [`Shared::share`] returned.
+    pub fn part(&self, range: Range<usize>) -> Portion {
         Portion::new(
             self.buffer.clone(),
-            Spans::One(bytes as u32..self.len as u32),
+            Spans::One(range.start as u32..range.end as u32),
         )
     }
 
@@ -210,6 +210,22 @@ impl SharedFrame {
     pub fn into_bytes(mut self) -> Bytes {
         self.copy_to_bytes(self.remaining)
     }
+
+    /// What is unread, in order.
+    pub fn chunks(&self) -> impl Iterator<Item = &[u8]> {
+        let (mut spans_read, mut bytes_read) = self.read;
+        let chunks = self.pieces.iter().flat_map(move |(bytes, spans)| {
+            let unread = &spans.all()[std::mem::take(&mut spans_read)..];
+            unread.iter().map(move |span| at(bytes, span))
+        });
+        chunks.map(move |chunk| &chunk[std::mem::take(&mut bytes_read)..])
+    }
+}
+
+impl From<Bytes> for SharedFrame {
+    fn from(bytes: Bytes) -> Self {
+        SharedFrame::new(bytes, &[])
+    }
 }
 
 impl Buf for SharedFrame {
@@ -225,14 +241,9 @@ impl Buf for SharedFrame {
     }
 
     fn chunks_vectored<'a>(&'a self, slices: &mut [IoSlice<'a>]) -> usize {
-        let (mut spans_read, mut bytes_read) = self.read;
-        let chunks = self.pieces.iter().flat_map(|(bytes, spans)| {
-            let unread = &spans.all()[std::mem::take(&mut spans_read)..];
-            unread.iter().map(move |span| at(bytes, span))
-        });
         let mut count = 0;
-        for (slice, chunk) in slices.iter_mut().zip(chunks) {
-            *slice = IoSlice::new(&chunk[std::mem::take(&mut bytes_read)..]);
+        for (slice, chunk) in slices.iter_mut().zip(self.chunks()) {
+            *slice = IoSlice::new(chunk);
             count += 1;
         }
         count

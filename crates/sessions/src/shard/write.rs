@@ -152,6 +152,10 @@ impl Shard {
     ) -> Sent {
         let (id, own_bytes, live_bytes) =
             (ConnectionId(slot), frame.own_bytes(), frame.live_bytes());
+        // A client of an earlier release says nothing until it has read its first snapshot.
+        if frame.live_since.is_none() {
+            self.heard(now, id);
+        }
         let shared = |bytes: Vec<u8>| SharedFrame::new(bytes.into(), &frame.portions);
         let (sent, kept_bytes, portions) = if frame.portions.is_empty() {
             (sockets.send(id, &frame.bytes), frame.len, Vec::new())

@@ -225,6 +225,11 @@ impl Rig {
         self.shard.took_some(self.clock.now, id);
     }
 
+    pub fn send_part_of_a_message(&mut self, peer: Peer) {
+        let id = ConnectionId(self.wire(peer).id);
+        self.shard.heard(self.clock.now, id);
+    }
+
     pub fn send(&mut self, peer: Peer, message: &ClientMessage) {
         self.send_bytes(peer, &message.to_bytes());
     }

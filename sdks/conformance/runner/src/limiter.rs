@@ -74,8 +74,10 @@ impl Limiter {
         node.set_nodelay(true)?;
         let mut from_client = BufReader::new(client.try_clone()?);
         let mut from_node = BufReader::new(node.try_clone()?);
-        // Frames that went by datagram would be sealed.
-        let request = read_head(&mut from_client)?.replace("datagrams=1", "datagrams=0");
+        // Frames that went by datagram would be sealed, and those in slices cut up.
+        let request = read_head(&mut from_client)?
+            .replace("datagrams=1", "datagrams=0")
+            .replace("slices=1", "slices=0");
         node.write_all(request.as_bytes())?;
         client.write_all(read_head(&mut from_node)?.as_bytes())?;
         let limiter = self.clone();

@@ -157,11 +157,14 @@ namespace Worldkeep
             else (acks.Due, acks.Position) = (Never, incoming.Position);
         }
 
+        /// <summary>Bytes have come by the WebSocket, if only part of a message.</summary>
+        public void HeardWebSocket() => check.Misses = 0;
+
         public void ReceiveReliable(double now, Reader message)
         {
             long position = ReadPosition(message);
             if (position > incoming.Position) throw new DecodeException("a piece on the WebSocket leaves a gap");
-            check.Misses = 0;
+            HeardWebSocket();
             TakePiece(now, position, message);
         }
 

@@ -8,8 +8,8 @@ using System.Threading;
 namespace Worldkeep
 {
     /// <summary>
-    /// A WebSocket with datagrams beside it. One thread reads each socket and a third writes to the WebSocket, so the game
-    /// never waits for the network.
+    /// A WebSocket with datagrams beside it. One thread reads each socket, a third writes to the WebSocket and a fourth keeps
+    /// time. So the game never waits for the network, and the link never waits for the game's pool of threads.
     /// </summary>
     internal sealed class SocketLink : Link, ICarriers
     {
@@ -23,13 +23,13 @@ namespace Worldkeep
 
         /// <summary>Guards the fields below. Nothing that may wait is done under it.</summary>
         private readonly object gate = new object();
-        private readonly Timer timer;
+        private readonly Alarm alarm = new Alarm();
         private Socket tcp, udp;
         private WebSocket webSocket;
         private DatagramPath path;
         /// <summary>It goes as on a plain connection, since the node may not have answered yet.</summary>
         private bool hasSentHello;
-        private double timerDue = double.PositiveInfinity;
+        private double closeSocketsAt = double.PositiveInfinity;
         private Writer output = new Writer();
         /// <summary>The frames that the path has delivered, each after its length.</summary>
         private Writer inbox = new Writer();
@@ -40,7 +40,7 @@ namespace Worldkeep
         public SocketLink(Dial dial, ClientOptions options, FrameDecoder decoder, ManualResetEventSlim arrival)
             : base(decoder, arrival)
         {
-            timer = new Timer(_ => Wake());
+            Start("timer", KeepTime);
             Start("socket", () => ReadWebSocket(dial, options));
         }
 
@@ -64,19 +64,20 @@ namespace Worldkeep
                 path?.Finish(Clock.Now);
                 base.Close();
                 Monitor.PulseAll(gate);
-                timer.Change(webSocket == null ? 0 : LingerMax, Timeout.Infinite);
+                CloseSocketsIn(webSocket == null ? 0 : LingerMax);
             }
         }
 
         /// <summary>Closing a socket may wait for its readers, so the game's thread never does it.</summary>
-        private void CloseSockets()
+        private void CloseSocketsIn(double delay)
         {
-            tcp?.Close();
-            udp?.Close();
-            timer.Dispose();
+            lock (gate) alarm.RingBy(closeSocketsAt = Math.Min(closeSocketsAt, Clock.Now + delay));
         }
 
-        private void Start(string name, Action run) => new Thread(() =>
+        private void Start(string name, Action run) =>
+            new Thread(() => ReportErrorOf(run)) { Name = $"worldkeep {name}", IsBackground = true }.Start();
+
+        private void ReportErrorOf(Action run)
         {
             try
             {
@@ -87,8 +88,7 @@ namespace Worldkeep
                 // On a thread of its own, any exception would end the game's process.
                 if (!IsClosed) End(error);
             }
-        })
-        { Name = $"worldkeep {name}", IsBackground = true }.Start();
+        }
 
         private Socket Keep(ref Socket field, Socket socket)
         {
@@ -122,19 +122,26 @@ namespace Worldkeep
                     continue;
                 }
                 DialledAt = double.PositiveInfinity;
-                if (!isSecure) return new NetworkStream(tcp);
-                var secure = new SslStream(new NetworkStream(tcp), false, options.ValidateCertificate);
-                secure.AuthenticateAsClient(address.IdnHost);
+                var plain = new SocketStream(tcp, HeardWebSocket);
+                if (!isSecure) return plain;
+                var secure = new SslStream(plain, false, options.ValidateCertificate);
+                secure.AuthenticateAsClientAsync(address.IdnHost).GetAwaiter().GetResult();
                 return secure;
             }
             throw failure;
+        }
+
+        private void HeardWebSocket()
+        {
+            Heard();
+            lock (gate) path?.HeardWebSocket();
         }
 
         private void ReadWebSocket(Dial dial, ClientOptions options)
         {
             double started = Clock.Now;
             var stream = Connect(dial, options);
-            var socket = new WebSocket(stream, Heard, payload => Write(WebSocket.Pong, payload, payload.Length));
+            var socket = new WebSocket(stream, payload => Write(WebSocket.Pong, payload, payload.Length));
             string ask = options.WebSocketOnly ? "" : (dial.Address.Query == "" ? "?" : "&") + AskForDatagrams;
             socket.Upgrade(new Uri(dial.Address.AbsoluteUri + ask));
             lock (gate) webSocket = socket;
@@ -165,9 +172,9 @@ namespace Worldkeep
                         (writing, output) = (output, writing);
                     }
                     if (writing.Length == 0) break;
-                    stream.Write(writing.Buffer, 0, writing.Length);
+                    stream.WriteHere(writing.Buffer, writing.Length);
                 }
-                CloseSockets();
+                CloseSocketsIn(0);
             }
             catch (IOException)
             {
@@ -186,7 +193,13 @@ namespace Worldkeep
 
         public void SendReliably(byte[] bytes, int count) => Write(WebSocket.Binary, bytes, count);
 
-        public void SendDatagram(byte[] bytes, int count) => udp?.Send(bytes, 0, count, SocketFlags.None, out _);
+        public void SendDatagram(byte[] bytes, int count) => SendOrDrop(udp, bytes, count);
+
+        /// <summary>Mono's `Send` tries again without end while a socket is full, even one that does not block.</summary>
+        internal static void SendOrDrop(Socket socket, byte[] bytes, int count)
+        {
+            if (socket?.Poll(0, SelectMode.SelectWrite) == true) socket.Send(bytes, 0, count, SocketFlags.None, out _);
+        }
 
         public void Deliver(byte[] bytes, int start, int count) => inbox.Count(count).Raw(bytes, start, count);
 
@@ -217,11 +230,12 @@ namespace Worldkeep
             var (datagram, reader) = (new byte[2 * Policy.DatagramBytesMax], new Reader());
             while (!IsClosed)
             {
-                if (!udp.Poll(waitMicros, SelectMode.SelectRead)) continue;
+                // On .NET a pending error ends the wait with `false`, and only a read clears it.
+                udp.Poll(waitMicros, SelectMode.SelectRead);
                 int count = udp.Receive(datagram, 0, datagram.Length, SocketFlags.None, out var error);
                 if (error == SocketError.Success) Receive(reader.Over(datagram, 0, count), isDatagram: true);
                 // Such as a closed port, which the probes find out about. The pause keeps a lasting error from spinning.
-                else Thread.Sleep(1);
+                else if (error != SocketError.WouldBlock) Thread.Sleep(1);
             }
         }
 
@@ -246,15 +260,25 @@ namespace Worldkeep
             if (path?.HasWebSocketDied == true) throw new IOException("the WebSocket has died, though datagrams still pass");
         }
 
-        private void Wake()
+        private void KeepTime()
+        {
+            Action poll = () =>
+            {
+                lock (gate) PollPath();
+            };
+            // The thread goes on after an error, since it has yet to close the sockets.
+            for (alarm.Wait(); !MustCloseSockets(); alarm.Wait()) ReportErrorOf(poll);
+            tcp?.Close();
+            udp?.Close();
+        }
+
+        private bool MustCloseSockets()
         {
             lock (gate)
             {
-                timerDue = double.PositiveInfinity;
-                PollPath();
-                if (!IsClosed) return;
+                alarm.RingBy(closeSocketsAt);
+                return Clock.Now >= closeSocketsAt;
             }
-            CloseSockets();
         }
 
         private void PollPath()
@@ -262,11 +286,7 @@ namespace Worldkeep
             if (path == null || IsClosed) return;
             double now = Clock.Now;
             if (path.NextWake <= now) path.Poll(now);
-            // A timer that comes early costs less than setting one for each datagram.
-            double due = path.NextWake;
-            if (due >= timerDue) return;
-            timerDue = due;
-            timer.Change((int)Math.Ceiling(Math.Max(due - now, 0)), Timeout.Infinite);
+            alarm.RingBy(path.NextWake);
         }
     }
 }

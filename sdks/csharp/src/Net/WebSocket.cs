@@ -19,13 +19,11 @@ namespace Worldkeep
         private static readonly RandomNumberGenerator Random = RandomNumberGenerator.Create();
 
         private readonly Stream stream;
-        private readonly Action heard;
         private readonly Action<byte[]> pinged;
         private readonly byte[] input = new byte[16 << 10], mask = new byte[4];
         private int inputStart, inputEnd;
 
-        public WebSocket(Stream stream, Action heard, Action<byte[]> pinged) =>
-            (this.stream, this.heard, this.pinged) = (stream, heard, pinged);
+        public WebSocket(Stream stream, Action<byte[]> pinged) => (this.stream, this.pinged) = (stream, pinged);
 
         public void Upgrade(Uri address)
         {
@@ -35,7 +33,7 @@ namespace Worldkeep
             byte[] request = Reader.Utf8.GetBytes(
                 $"GET {address.PathAndQuery} HTTP/1.1\r\nHost: {address.Authority}\r\nConnection: Upgrade\r\n"
                 + $"Upgrade: websocket\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: {key}\r\n\r\n");
-            stream.Write(request, 0, request.Length);
+            stream.WriteHere(request, request.Length);
 
             var head = new StringBuilder();
             while (head.Length < 4 || head.ToString(head.Length - 4, 4) != "\r\n\r\n")
@@ -104,9 +102,8 @@ namespace Worldkeep
         private int Fill()
         {
             if (inputStart < inputEnd) return inputEnd - inputStart;
-            (inputStart, inputEnd) = (0, stream.Read(input, 0, input.Length));
+            (inputStart, inputEnd) = (0, stream.ReadHere(input));
             if (inputEnd == 0) throw new IOException("the connection closed");
-            heard();
             return inputEnd;
         }
     }

@@ -249,11 +249,17 @@ namespace Worldkeep
         /// <summary>Changes of queries go first, so that a call's rows reach a query that was made before it.</summary>
         public void Flush()
         {
-            if (phase != Phase.Live || wish == Wish.Reconnect) return;
+            if (phase is not (Phase.Syncing or Phase.Live) || wish == Wish.Reconnect) return;
             double quiet = Clock.Now - sentAt;
             // After a long pause the node has dropped the connection, whatever frames are still to be read. A call that was
             // written into it would be in doubt for nothing.
             bool isDropped = Math.Max(quiet, (DateTime.UtcNow - sentOn).TotalMilliseconds) > ClientSilenceMax;
+            if (phase == Phase.Syncing)
+            {
+                // The rows may take long on a narrow link. Nothing is acknowledged until the node has repeated the outcomes.
+                if (!isDropped && quiet >= HeartbeatPeriod) Send(outgoing.Start(ClientMessage.Acknowledge).Varint(0).Length);
+                return;
+            }
             if (isDropped || Requests.MustLeaveNow)
             {
                 Lose(new ConnectionException(isDropped ? EndReason.Silent : EndReason.Superseded, ""));

@@ -69,6 +69,7 @@ impl Inbound {
             ping: None,
             other_frames: 0,
         };
+        let has_bytes = !bytes.is_empty();
         let ending = decoder.feed(bytes, &mut delivery).err();
         let is_player = delivery.shard.message_bytes_max(self.connection) <= MESSAGE_BYTES_MAX;
         let heard = Heard {
@@ -90,6 +91,9 @@ impl Inbound {
             }
             Some(Ending::Closed(_)) | None => {
                 *all_held += held;
+                if held > 0 && has_bytes {
+                    shard.heard(clock.now, self.connection);
+                }
                 return heard;
             }
         };

@@ -1,0 +1,146 @@
+/** A narrow link is not taken for a dead one, and a dead one is still given up in time. */
+
+import assert from "node:assert/strict";
+import { type TestContext, test } from "node:test";
+import type { Socket } from "worldkeep";
+import { Writer } from "../dist/binary.js";
+import { Client } from "../dist/client.js";
+import { FakeSocket, Frame, heroes } from "./frames.js";
+
+const SILENCE_MS = 1500;
+const STEP_MS = 50;
+
+/** Also stands in for a browser's own WebSocket. */
+class Dialled extends FakeSocket {
+  static all: Dialled[] = [];
+  onopen?: () => void;
+  onmessage?: (event: Event) => void;
+
+  constructor(readonly url: string) {
+    super();
+    Dialled.all.push(this);
+    this.addEventListener("open", () => this.onopen?.());
+    this.addEventListener("message", (event) => this.onmessage?.(event));
+  }
+}
+
+function NoTransport(): never {
+  throw new Error("no tunnel opens");
+}
+
+/** A client whose time is in the test's hands. */
+function start(context: TestContext, isBrowser = false) {
+  let now = 0;
+  const timers = new Set<{ due: number; act: () => void }>();
+  context.mock.method(globalThis, "setTimeout", (act: () => void, ms: number) => {
+    const timer = { due: now + ms, act };
+    timers.add(timer);
+    return timer;
+  });
+  context.mock.method(globalThis, "clearTimeout", (timer: never) => timers.delete(timer));
+  context.mock.method(performance, "now", () => now);
+  const pass = (ms: number) => {
+    assert(now < 1e6, "it has waited in vain");
+    for (const end = now + ms; now < end; ) {
+      now += STEP_MS;
+      for (const timer of [...timers]) if (timer.due <= now && timers.delete(timer)) timer.act();
+    }
+  };
+  Dialled.all = [];
+  if (isBrowser) Object.assign(globalThis, { WebSocket: Dialled, WebTransport: NoTransport });
+  const openSocket = (url: string) => new Dialled(url) as unknown as Socket;
+  const client = new Client({ nodes: ["a"], tables: [heroes], ...(!isBrowser && { openSocket }) });
+  const endings: string[] = [];
+  client.on("disconnected", ({ reason }) => endings.push(reason.kind));
+  const accept = () => {
+    while (Dialled.all.length === 0) pass(STEP_MS);
+    const socket = Dialled.all.pop() as Dialled;
+    socket.dispatchEvent(new Event("open"));
+    return socket;
+  };
+  const silenceBorne = () => {
+    const [began, before] = [now, endings.length];
+    while (endings.length === before) pass(STEP_MS);
+    return now - began - STEP_MS;
+  };
+  return { client, endings, pass, accept, silenceBorne };
+}
+
+function slicesOf(message: Uint8Array): Uint8Array[] {
+  const first = new Writer();
+  first.raw(Uint8Array.of(0x81, 0));
+  first.number(message.length);
+  first.raw(message.subarray(0, 1));
+  return [first.finish(), ...[...message.subarray(1)].map((byte) => Uint8Array.of(byte))];
+}
+
+const greeting = (from = 0) => new Frame(from).welcome().snapshot(10, []);
+
+for (const carrier of ["a given socket", "a browser's", "a browser's with datagrams"]) {
+  test(`each slice of a long transaction is a sign of life, on ${carrier}`, (context) => {
+    const { client, endings, pass, accept, silenceBorne } = start(
+      context,
+      carrier.includes("browser"),
+    );
+    const socket = accept();
+    assert.match(socket.url, /\?slices=1/);
+    const hasPath = carrier.includes("datagrams");
+    if (hasPath) {
+      socket.send = () => {};
+      socket.receive(Uint8Array.of(0x80, 0, ...new Uint8Array(4 + 4 * 32)));
+    }
+    const stream = new Writer();
+    const carried = (frame: Frame) => {
+      const [bytes, piece] = [frame.writer.finish(), new Writer()];
+      if (!hasPath) return bytes;
+      piece.number(stream.length);
+      for (const writer of [piece, stream]) {
+        writer.number(bytes.length);
+        writer.raw(bytes);
+      }
+      return piece.finish();
+    };
+    socket.receive(carried(greeting()));
+    for (const slice of slicesOf(carried(new Frame(10).transaction().insert({ id: 1, gold: 5 })))) {
+      pass(SILENCE_MS - STEP_MS);
+      socket.receive(slice);
+    }
+    assert.deepEqual([endings, [...client.cache.table(heroes)]], [[], [{ id: 1, gold: 5 }]]);
+    assert.equal(silenceBorne(), SILENCE_MS);
+  });
+}
+
+test("slices that do not add up end the connection", (context) => {
+  const { endings, accept } = start(context);
+  accept().receive(Uint8Array.of(0x81, 0, 1, 0, 0));
+  accept().receive(Uint8Array.of(0x81, 0, 0xff, 0xff, 0xff, 0x7f));
+  assert.deepEqual(endings, ["protocol", "protocol"]);
+});
+
+test("patience grows while silences repeat, and returns once frames are prompt", (context) => {
+  const { client, pass, accept, silenceBorne } = start(context);
+  const borneAfter = (promptSeconds: number) => {
+    const socket = accept();
+    socket.receive(greeting(client.cache.offset));
+    for (let second = 0; second < promptSeconds; second++) {
+      pass(1000);
+      socket.receive(new Frame(10).message({ tag: "Progress", value: 10 }));
+    }
+    return silenceBorne() / SILENCE_MS;
+  };
+  assert.deepEqual([0, 0, 0, 0, 11, 0].map(borneAfter), [1, 1, 2, 4, 1, 1]);
+});
+
+test("heartbeats go on through a long first snapshot", (context) => {
+  const { client, endings, pass, accept } = start(context);
+  const socket = accept();
+  socket.receive(new Frame(0).welcome());
+  for (let second = 0; second < 100; second++) {
+    pass(1000);
+    socket.receive(new Frame(0));
+  }
+  socket.receive(new Frame(0).snapshot(10, []));
+  assert.deepEqual(socket.sent.slice(1), Array(6).fill({ tag: "Acknowledge", value: 0 }));
+  pass(1000);
+  assert.deepEqual([endings, client.status], [[], "live"]);
+});
