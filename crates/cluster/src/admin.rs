@@ -43,6 +43,10 @@ pub enum CommandError {
     NotPrimary(Option<VoterId>),
     #[error("these voters already hold a world")]
     AlreadyFounded,
+    #[error(
+        "another world still serves, and its {0} calls these voters as its own; stop that world's nodes first"
+    )]
+    OtherWorldServes(VoterId),
     #[error("this voter holds no world yet")]
     NoWorld,
     #[error("{0} is not another voter of this world")]

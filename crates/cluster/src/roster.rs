@@ -8,7 +8,7 @@
 
 use std::collections::BTreeMap;
 
-use worldkeep_schema::Codec;
+use worldkeep_schema::{Codec, Moment};
 
 use crate::context::Context;
 use crate::{Effect, Member, VOTERS, VoterId};
@@ -152,6 +152,8 @@ pub(crate) struct Contacts {
     configured: Vec<Member>,
     members: Vec<Member>,
     dialled: BTreeMap<VoterId, String>,
+    /// Machines that have lost their seats, and until when they are still dialled to be told so.
+    former: Vec<(Member, Moment)>,
 }
 
 impl Contacts {
@@ -160,6 +162,7 @@ impl Contacts {
             configured: configured.to_vec(),
             members: configured.to_vec(),
             dialled: BTreeMap::new(),
+            former: Vec::new(),
         }
     }
 
@@ -169,6 +172,23 @@ impl Contacts {
 
     pub fn members(&self) -> &[Member] {
         &self.members
+    }
+
+    pub fn former(&self) -> impl Iterator<Item = VoterId> {
+        self.former.iter().map(|(member, _)| member.id)
+    }
+
+    /// One machine that is shut out cannot serve, and so dials until it learns why. Two would go on
+    /// as a world of their own. Returns whether there are two.
+    pub fn keep_shut_out_pair(&mut self, cx: &Context, roster: &Roster) -> bool {
+        let until = cx.now + 5 * cx.tuning.patience();
+        let former = self.members.iter().filter(|it| roster.shuts_out(it.id));
+        let former = Vec::from_iter(former.map(|member| (member.clone(), until)));
+        let is_pair = former.len() > 1;
+        if is_pair {
+            self.former = former;
+        }
+        is_pair
     }
 
     /// Follows the roster, if there is one, and keeps links to the voters that `dials` picks.
@@ -190,8 +210,10 @@ impl Contacts {
                 .map(|member| configured(member.id).unwrap_or(member))
                 .collect();
         }
+        self.former.retain(|(_, until)| cx.now < *until);
         let wanted = self.members.iter().filter(|member| dials(member.id));
         let wanted: BTreeMap<_, _> = wanted
+            .chain(self.former.iter().map(|(member, _)| member))
             .map(|member| (member.id, member.address.clone()))
             .collect();
         for id in self.dialled.keys().filter(|id| !wanted.contains_key(id)) {

@@ -60,7 +60,10 @@ impl Voter {
                 let voters = self.contacts.members().iter().map(|member| member.id);
                 let others = voters.filter(|id| *id != self.store.id()).collect();
                 let poll = Poll::new(cx, Change::Found, others);
-                Ok(Awaited::NoWorld { world, image, poll })
+                match self.voter_of_live_world(cx).filter(|_| cx.world.is_none()) {
+                    Some(voter) => Err(CommandError::OtherWorldServes(voter)),
+                    None => Ok(Awaited::NoWorld { world, image, poll }),
+                }
             }
             Command::HandOver { to } => self.hand_over(cx, to),
             Command::Replace { old, new } => self.replace(cx, old, new),

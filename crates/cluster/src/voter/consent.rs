@@ -45,6 +45,9 @@ impl Poll {
         objection: Option<Objection>,
     ) -> Result<(), CommandError> {
         if nonce == self.nonce {
+            if let (Change::Found, Some(Objection::Hears(voter))) = (self.change, objection) {
+                return Err(CommandError::OtherWorldServes(voter));
+            }
             objection.map_or(Ok(()), Err)?;
             self.undecided.retain(|voter| *voter != from);
         }
@@ -67,7 +70,8 @@ impl Voter {
     pub(super) fn give_consent(&self, cx: &mut Context, to: VoterId, nonce: u64, change: Change) {
         let objection = match change {
             Change::Found if cx.world.is_some() => Some(Objection::HasWorld),
-            Change::Found => self.is_founding().then_some(Objection::IsFounding),
+            Change::Found if self.is_founding() => Some(Objection::IsFounding),
+            Change::Found => self.voter_of_live_world(cx).map(Objection::Hears),
             Change::Remove(gone) => match self.objection_to_removal(cx, gone) {
                 // This run is too young to tell. The question will be repeated.
                 None if !self.is_silent(cx, gone) => return,

@@ -4,6 +4,7 @@
 //! like any other. Only the configuration tells an empty voter who is meant. So it dials both others,
 //! and takes a world only from a process that it has reached, and only if they do not hold two.
 //! A world that is being founded with this voter's consent is no old one, and may come from anywhere.
+//! A stranger whose world has a working primary shows that a founding would make a second live one.
 
 use std::collections::BTreeMap;
 
@@ -22,6 +23,8 @@ pub(super) struct Joining {
     worlds: BTreeMap<VoterId, Option<WorldId>>,
     /// The last other one that spoke of a world.
     stranger: Option<(VoterId, Moment)>,
+    /// The last of those that had a working primary.
+    live_stranger: Option<(VoterId, Moment)>,
     /// The voter that last asked for consent to a founding.
     founder: Option<VoterId>,
 }
@@ -34,7 +37,10 @@ impl Voter {
         from: VoterId,
         is_dialled: bool,
         &Received {
-            world, ref message, ..
+            world,
+            ref message,
+            ref payload,
+            ..
         }: &Received,
     ) -> bool {
         if self.store.lineage().is_some() {
@@ -54,9 +60,17 @@ impl Voter {
             self.heard_at.insert(from, cx.now);
         } else if world.is_some() {
             self.joining.stranger = Some((from, cx.now));
+            if matches!(message, Message::Query { .. }) && !payload.is_empty() {
+                self.joining.live_stranger = Some((from, cx.now));
+            }
             return true;
         }
         world.is_some() && !self.may_take_world(cx)
+    }
+
+    pub(super) fn voter_of_live_world(&self, cx: &Context) -> Option<VoterId> {
+        let (stranger, heard_at) = self.joining.live_stranger?;
+        (cx.is_recent(Some(heard_at), cx.tuning.patience())).then_some(stranger)
     }
 
     fn listed_others(&self) -> impl Iterator<Item = VoterId> {

@@ -39,6 +39,7 @@ mod translate;
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use worldkeep_log::Recovered;
 use worldkeep_schema::Moment;
 
@@ -49,7 +50,7 @@ use crate::release::Release;
 use crate::roster::{Contacts, Roster, Seat};
 use crate::uplink::Uplink;
 use crate::uptake::{Reporter, Tally};
-use crate::wire::{Health, Message};
+use crate::wire::{Health, Message, Payload};
 use crate::{Config, ConfigError, Event, Fatal, Peer, Role, Status, VOTERS, VoterId, VoterStatus};
 use absence::Absence;
 pub(crate) use absence::{Standing, Testimony};
@@ -207,8 +208,10 @@ impl Voter {
         match event {
             Event::LinkUp(Peer::Voter(voter)) => {
                 self.claims.link_up(cx);
-                if let Phase::Recovering(recovery) = &mut self.phase {
-                    recovery.link_up(cx);
+                match &mut self.phase {
+                    Phase::Recovering(recovery) => recovery.link_up(cx),
+                    // It may be restarting from a disk with an old roster.
+                    Phase::Running(_) => self.next_query = cx.now,
                 }
                 if self.primary_id(cx) == Some(voter) {
                     self.route = None;
@@ -247,6 +250,9 @@ impl Voter {
             return cx.stop(Fatal::Removed(id));
         }
         let before = self.store.roster().cloned();
+        if before.is_some() && self.contacts.keep_shut_out_pair(cx, &lineage.roster) {
+            self.next_query = cx.now;
+        }
         self.store.learn(cx, lineage);
         if let (Phase::Running(consensus), Some(before), Some(after)) =
             (&mut self.phase, before, self.store.roster())
@@ -401,26 +407,31 @@ impl Voter {
         self.answer_queries(cx);
         self.copy_requests
             .retain(|to, request| !request.answer(cx, &self.store, &self.checkpoints, *to));
-        let period = if self.awaits_roster() {
+        let period = if self.awaits_roster() || self.contacts.former().next().is_some() {
             cx.tuning.heartbeat
         } else {
             cx.tuning.patience() / 2
         };
         if cx.tick(&mut self.next_query, period) {
             self.keep_links(cx);
+            for voter in self.contacts.former() {
+                self.queries.entry(voter).or_default();
+            }
+            let has_primary = self.primary_id(cx).map(|_| Bytes::from_static(&[1]));
             for member in self
                 .contacts
                 .members()
                 .iter()
                 .filter(|member| member.id != self.store.id())
             {
-                cx.send(
+                cx.send_with(
                     member.id,
                     Message::Query {
                         nonce: self.challenge_for(member.id),
                         is_restart: false,
                         roster: self.store.roster().cloned(),
                     },
+                    Payload::Joined(has_primary.as_slice()),
                 );
             }
         }

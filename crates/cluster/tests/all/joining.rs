@@ -1,6 +1,6 @@
 //! Which world an empty voter takes, while machines of an earlier one still run.
 
-use worldkeep_cluster::{Command, VoterId};
+use worldkeep_cluster::{Command, CommandError, VoterId};
 use worldkeep_log::MemoryDisk;
 use worldkeep_schema::WorldId;
 
@@ -64,6 +64,33 @@ fn an_emptied_voter_does_not_complete_the_cluster_from_before_a_restore() {
         cluster.network.cuts.clear();
         wait_until_restored_world_serves(&mut cluster);
         assert!(!cluster.is_serving(2) && !cluster.is_serving(3));
+    }
+}
+
+#[test]
+fn no_world_is_restored_on_a_machine_of_one_that_still_serves() {
+    // The old world may have put that machine out by then.
+    for (founder, waited) in [(1, 2_000), (4, 2_000), (1, 35_000)] {
+        let mut cluster = Cluster::new(1, tiny(), 0);
+        cluster.voters = vec![1, 4, 5];
+        for voter in [1, 4, 5] {
+            start_empty(&mut cluster, voter);
+        }
+        cluster.run(ms(waited));
+        cluster.round_trip(2);
+        let (world, image) = (RESTORED, State::default().image());
+        let result = cluster.command(founder, Command::Found { world, image });
+        let is_refused = matches!(result, Err(CommandError::OtherWorldServes(VoterId(2 | 3))));
+        assert!(is_refused, "{result:?}");
+
+        // One old voter alone commits nothing, and may be out of the operator's reach.
+        cluster.cut_power(2);
+        cluster.run(ms(2_000));
+        cluster.referee = Default::default();
+        for voter in [1, 4, 5] {
+            cluster.process(voter).records_at_start = 0;
+        }
+        restore(&mut cluster);
     }
 }
 

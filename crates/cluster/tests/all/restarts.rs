@@ -3,7 +3,7 @@
 use worldkeep_cluster::{Command, Event, Role, Tuning, VoterId, term_count};
 use worldkeep_log::MemoryDisk;
 
-use crate::harness::{Cluster, Name, ms, tiny};
+use crate::harness::{Cluster, Name, Referee, ms, tiny};
 use crate::operations::replace;
 
 /// Has the primary hand over to `voter`, and returns as soon as that stands.
@@ -255,10 +255,11 @@ fn late_word_of_a_sync_on_a_disk_that_was_lost_since_commits_nothing() {
     cluster.settle();
 }
 
-#[test]
-fn an_old_disk_does_not_join_machines_that_were_replaced_since() {
-    let mut cluster = idle_cluster(8);
+/// Voters 4 and 5 have replaced 1 and 2. Those and voter 3 are down, with their disks from before that.
+fn with_old_disks(seed: u64) -> (Cluster, Referee) {
+    let mut cluster = idle_cluster(seed);
     let old_disks = [1, 2, 3].map(|voter| cluster.machine(voter).disk.copy());
+    let old_referee = cluster.referee.clone();
     for (old, new) in [(1, 4), (2, 5)] {
         cluster.cut_power(old);
         cluster.run_loaded(ms(1_500));
@@ -269,6 +270,12 @@ fn an_old_disk_does_not_join_machines_that_were_replaced_since() {
     (1..=3)
         .zip(old_disks)
         .for_each(|(voter, disk)| cluster.machine(voter).disk = disk);
+    (cluster, old_referee)
+}
+
+#[test]
+fn an_old_disk_does_not_join_machines_that_were_replaced_since() {
+    let (mut cluster, _) = with_old_disks(8);
     [4, 5].into_iter().for_each(|voter| cluster.isolate(voter));
     cluster.start(3);
     let voters = std::mem::replace(&mut cluster.voters, vec![1, 2, 3]);
@@ -282,6 +289,38 @@ fn an_old_disk_does_not_join_machines_that_were_replaced_since() {
     cluster.run(ms(2_000));
     cluster.settle();
     assert_eq!(cluster.up(), [3, 4, 5]);
+}
+
+/// The files are as old as the disks, so the three would pass for a whole cluster.
+#[test]
+fn old_machines_elect_nobody_if_their_successors_reach_one_of_them() {
+    for seed in 0..10 {
+        let (mut cluster, _) = with_old_disks(seed);
+        cluster.run(ms(1_000 + 50 * seed));
+        cluster.voters = vec![1, 2, 3];
+        (1..=3).for_each(|voter| cluster.start(voter));
+        cluster.run(ms(3_000));
+        cluster.settle();
+        assert_eq!(cluster.up(), [3, 4, 5]);
+    }
+}
+
+#[test]
+fn old_machines_that_serve_again_stop_once_their_successors_reach_the_third() {
+    for seed in 0..10 {
+        let (mut cluster, old_referee) = with_old_disks(seed);
+        [4, 5].into_iter().for_each(|voter| cluster.isolate(voter));
+        cluster.run(ms(1_000));
+        (cluster.voters, cluster.referee) = (vec![1, 2, 3], old_referee);
+        (1..=3).for_each(|voter| cluster.start(voter));
+        cluster.round_trip(1);
+        // The successors still do not hear each other, since one referee cannot judge two histories.
+        cluster.network.cuts = [(4, 5), (5, 4)].into();
+        cluster.machine(3).may_stop = true;
+        cluster.run_until(ms(1_000), "the old machines stop", |cluster| {
+            !cluster.is_up(1) && !cluster.is_up(2)
+        });
+    }
 }
 
 /// Only one disk is short at a time, yet neither answer would name the last commit.

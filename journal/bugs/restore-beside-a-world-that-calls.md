@@ -1,0 +1,17 @@
+# A restore made a second live world on a machine of the first
+
+Found by a model that checked the [argument](../what-voters-cannot-tell.md) that the new voters cannot know of the old cluster. It has no script.
+
+**How it showed.** In a test, voter 1 is emptied and given two new partners, while the old voters 2 and 3 go on committing. They dial voter 1 all the while, and its status even names them. The restore succeeded, so players
+with the old list of addresses would have been spread over two worlds.
+
+**Cause.** A voter consented to a founding if it held no world itself. What it had heard from processes that it does not trust counted for nothing.
+
+**Fix.** A voter's routine query says whether it has a working primary. An empty voter that has had such a query from a stranger in the last second refuses `found` and `restore`, and objects if another voter is given them.
+
+**Options that I only thought through.** Refusing whenever a stranger has a world would block the usual restore after two machines are lost, for as long as the third runs. Going by the primary's heartbeats would miss a machine that
+is out, which is sent none. Having the old world stop when it hears of the new one would let a trial restore end the real world.
+
+**Left.** Old voters that call none of the new ones stay unknown, as do those of the last release, and an old world that comes back to life after the restore.
+
+**Cost.** One byte in a query, and a restore in the second after the old world has stopped may have to be repeated. **Test.** `no_world_is_restored_on_a_machine_of_one_that_still_serves`, which failed before.
