@@ -1,14 +1,15 @@
 # What the voters cannot tell
 
 Several losses had been excused because "no node can tell", and then turned out to happen where one could. So a model went through the other excuses again. Each
-argument below names two stories that look the same to every voter that can act. They are arguments, and only the named tests were run.
+argument below names two stories that look the same to every voter that can act. They are arguments, and only the named tests were run. A second model later wrote
+tests for them, and found three of the losses below to be partly within a voter's knowledge.
 
 ## Two healthy voters stand still
 
 **One is down, and another restarts before the first is out.** A runs, B has restarted, and C is silent. In one story B has its own disk. In the other, A was cut off for a moment,
 B and C elected a primary and confirmed a call, C died, and B came back with yesterday's disk. A has heard the same in both, and B's disk is a valid one in both. Going on would lose
 that call with only one disk lost. A lease would not help, since B may have run on for any time after A last heard it. A mark of a clean stop would be on the old disk too. Only a store that
-cannot go back could tell the stories apart, and the product assumes none.
+cannot go back could tell the stories apart, and the product assumes none. `an_old_or_empty_disk_cannot_elect_a_voter_that_lacks_a_commit` plays the second story.
 
 **One is out, and one of the pair is lost.** A runs, C is back, and B is silent. B's disk says that C is out, so B may restart on A's word alone. If A and C committed without B, and A's
 disk then went back to the time of the pair, A and B would go on without that commit, again with one disk lost. So B must first record that it needs C, and B is not there.
@@ -21,11 +22,11 @@ Both stay. `remove-voter` is the operator's word for which story is true. The ma
 | Case | Verdict |
 | --- | --- |
 | A twin starts while the holder is unheard | The others cannot tell a silent holder from a dead one. But the holder can tell afterwards, and [now does](bugs/displaced-holder-is-told-to-empty-its-disk.md). If it is heard before the restarts end, the voters can tell too, and [now wait](bugs/voters-go-on-without-a-commit-they-heard-of.md). |
-| All disks go back | Every voter is in a state that it once had after a power cut. Edges, backups and clients can tell, and stop or start afresh. The voters cannot wait for their word, since none of them need exist. |
-| `remove-voter` or `accept-loss` gives up calls | Both need `--accept-risk`. What a node can get wrong is the advice, and one such case is [mended](bugs/upgraded-voter-passes-for-a-newcomer.md). |
-| A very old disk and configuration join two replaced machines | Those three disks and their configurations are a whole cluster of an earlier day, so this is all disks going back. A successor that reaches any of them passes on the roster. |
+| All disks go back | Every voter is in a state that it once had after a power cut. Edges, backups and clients can tell, and stop or start afresh. The voters cannot wait for their word, since none of them need exist. They could heed an edge that happens to call before the election, and do so [if one voter has kept running](bugs/voters-go-on-without-a-commit-they-heard-of.md). After all have restarted they do not, and that is a choice: `edge-outlives-rollback` requires that they serve unasked beside such an edge. It was not tried. `an_edge_stops_rather_than_join_two_histories` holds what the edge does. |
+| `remove-voter` or `accept-loss` gives up calls | Both need `--accept-risk`, and `after_two_lost_disks_an_operator_can_go_on_from_the_survivor` holds the wait before it. What a node can get wrong is the advice, and one such case is [mended](bugs/upgraded-voter-passes-for-a-newcomer.md). |
+| A very old disk and configuration join two replaced machines | Those three disks and their configurations are a whole cluster of an earlier day, so this is all disks going back. A successor that reaches voter 3 passes on the roster, but that came too late and [did not stop the other two](bugs/replaced-pair-serves-an-old-world.md). It now does. |
 | 0.1.0 lost a last segment, or ended a backup early | The files are those of a shorter log, byte for byte. One such disk is mended by the restart rule, as any old one is. |
-| The old cluster still runs after a restore | The new voters know no address of the old ones, and a restore beside a running world is how a backup is tried out. The worlds have different ids, neither loses a call of its own, and an SDK that changes between them is told. |
+| The old cluster still runs after a restore | A new voter that the old ones call can tell, and [now refuses](bugs/restore-beside-a-world-that-calls.md). Otherwise the new voters know no address of the old ones, and a restore beside a running world is how a backup is tried out. The worlds have different ids, neither loses a call of its own, and an SDK that changes between them is told. |
 
 ## Two that were no loss
 

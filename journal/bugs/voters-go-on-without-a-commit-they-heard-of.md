@@ -17,6 +17,11 @@ disks go back, and it helped them to go on.
 
 A displaced holder that was turned away before the new history had a commit was still told to empty its disk. It now waits until the voter that turns it away either holds its commits or contradicts them.
 
+An edge has every commit too, and may be the only one left to say so. It names the end of its log when it looks for a source. A voter heeds that only if it has served since its start, and has reached that term. An edge that outlives a
+[rollback of all disks](../what-voters-cannot-tell.md) would otherwise stop the voters, or a later election of the new history.
+
+On real processes, the build before served gold 1 where 100 was confirmed, and told the holder to empty its disk. This one waited. It had 100 once the twin was stopped, and went on with 1 after `accept-loss`.
+
 **The earlier objection** was that any stray disk could then stop a restart. So the word carries the landmarks of its history, and is dropped as soon as a voter in a seat shows a commit that is at odds with them.
 A stray disk that no commit contradicts does hold commits that the voters have lost.
 
@@ -28,10 +33,13 @@ A stray disk that no commit contradicts does hold commits that the voters have l
 **What failed.** The first version broke `voters_wait_for_an_operator_if_a_disk_is_too_many_terms_ahead_to_be_checked`. The operator moved the erased disk aside as told, and the voters then asked for consent to the loss of its commits.
 A voter that has found two histories now drops what it has heard, since the operator is being asked already.
 
+At first a voter also ignored edges while it had heard a primary in the last 200 ms. A broken link starts an election sooner than that, and the edge's test failed when another change moved its timing.
+
 **Left.** Word that first comes after a primary was elected is too late, and the holder then stops as a disk of another history. Word is kept in memory until step 3.
 
 **Cost.** A query to both other voters for each question from a process with another disk than the holder's, and up to about 1 KiB in the answers of a voter that lags.
 
 **Tests.** In `twins.rs`, `a_displaced_holder_that_is_heard_before_the_restarts_end_loses_no_commit`, `one_voter_that_hears_a_displaced_holder_is_enough` and
-`the_voters_go_on_without_a_displaced_holders_commit_once_an_operator_consents`. In `losses.rs`, `a_voter_that_has_only_heard_of_a_commit_keeps_two_old_disks_from_going_on`. All four failed before.
+`the_voters_go_on_without_a_displaced_holders_commit_once_an_operator_consents`. In `losses.rs`, `a_voter_that_has_only_heard_of_a_commit_keeps_two_old_disks_from_going_on` and
+`an_edge_with_a_commit_keeps_two_old_disks_and_a_voter_that_was_cut_off_from_going_on`. All five failed before.
 `a_displaced_holder_is_never_told_to_empty_the_only_copy_of_a_commit` wakes the holder at 140 moments around the election.

@@ -22,6 +22,7 @@ const NUMBER_LIMIT: u64 = 1 << 62;
 #[derive(Clone, Debug, Codec)]
 pub(crate) enum Message {
     /// Step 1 of the restart rule. Voters also ask it now and then, to compare rosters.
+    /// Payload: one byte, if the sender has a working primary.
     Query {
         nonce: u64,
         is_restart: bool,
@@ -61,7 +62,7 @@ pub(crate) enum Message {
         found: bool,
     },
 
-    /// An edge looks for a source.
+    /// An edge looks for a source. Payload: the [`Place`] where its log ends.
     Seek,
     Offer(Offer),
     /// Starts a feed behind this index.

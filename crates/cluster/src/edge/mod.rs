@@ -111,7 +111,7 @@ impl Edge {
 
     pub fn handle(&mut self, cx: &mut Context, event: Event) {
         match event {
-            Event::LinkUp(peer) => self.upstream.link_up(cx, peer, self.log.end().index),
+            Event::LinkUp(peer) => self.upstream.link_up(cx, peer, self.log.end()),
             Event::LinkDown(peer) => {
                 self.upstream.link_down(peer);
                 if let Peer::Edge(edge) = peer {
@@ -382,7 +382,7 @@ impl Edge {
                 &self.contacts,
                 self.roster.as_ref().map_or(0, Roster::version),
                 Duration::from_millis(self.release.alone_millis(cx).into()),
-                end,
+                self.log.end(),
             );
         }
         if self.upstream.take_route_change(cx) {

@@ -7,12 +7,13 @@
 
 use std::time::Duration;
 
-use worldkeep_schema::Moment;
+use worldkeep_log::Position;
+use worldkeep_schema::{Codec, Moment};
 
 use super::source::{DISTANCE_MARGIN, Source, distance};
 use crate::context::Context;
 use crate::roster::Contacts;
-use crate::wire::{Beacon, Message, Offer};
+use crate::wire::{Beacon, Message, Offer, Payload, Place};
 use crate::{EdgeId, Effect, Peer, VoterId};
 
 /// An edge this far down starts again from a voter.
@@ -164,7 +165,7 @@ impl Upstream {
         contacts: &Contacts,
         roster_version: u64,
         alone: Duration,
-        end: u64,
+        end: Position,
     ) {
         self.order_sources(cx);
         let is_searching = self.is_searching(cx);
@@ -195,16 +196,14 @@ impl Upstream {
             // The first standby to answer is taken, so the order spreads the edges over them.
             let mut voters: Vec<_> = contacts.members().iter().map(|member| member.id).collect();
             cx.rng.shuffle(&mut voters);
-            voters
-                .into_iter()
-                .for_each(|voter| cx.send(voter, Message::Seek));
+            (voters.into_iter()).for_each(|voter| seek(cx, voter.into(), end));
         }
         if let Some(invitation) = &mut self.invitation {
             let edge = invitation.edge;
             if cx.now >= invitation.expires {
                 self.withdraw(cx);
             } else if cx.tick(&mut invitation.next_ask, cx.tuning.heartbeat) {
-                self.ask(cx, edge.into(), end);
+                self.ask(cx, edge.into(), end.index);
             }
         }
     }
@@ -373,12 +372,12 @@ impl Upstream {
             .is_some_and(|(peer, _)| Some(peer) == self.main())
     }
 
-    pub fn link_up(&mut self, cx: &mut Context, peer: Peer, end: u64) {
+    pub fn link_up(&mut self, cx: &mut Context, peer: Peer, end: Position) {
         self.announced.take_if(|(main, _)| *main == peer);
         if self.source(peer).is_some() || self.is_invited_by(peer) {
-            self.ask(cx, peer, end);
+            self.ask(cx, peer, end.index);
         } else if matches!(peer, Peer::Voter(_)) && self.is_searching(cx) {
-            cx.send(peer, Message::Seek);
+            seek(cx, peer, end);
         }
     }
 
@@ -409,4 +408,9 @@ fn part_from(cx: &mut Context, peer: Peer) {
     if let Peer::Edge(_) = peer {
         cx.emit(Effect::HangUp(peer));
     }
+}
+
+fn seek(cx: &mut Context, voter: Peer, end: Position) {
+    let end = [Place(end).to_bytes().into()];
+    cx.send_with(voter, Message::Seek, Payload::Joined(&end));
 }

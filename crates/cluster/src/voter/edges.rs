@@ -129,7 +129,10 @@ impl Voter {
 
     pub(super) fn hear_edge(&mut self, cx: &mut Context, edge: EdgeId, received: Received) {
         match received.message {
-            Message::Seek => self.offer(cx, edge),
+            Message::Seek => {
+                self.hear_of_edges_log(&received.payload);
+                self.offer(cx, edge);
+            }
             Message::AskTime(question) => cx.send(edge, Message::Time(question, cx.clock().wall)),
             Message::AskExtent { nonce } => self.tell_extent(cx, edge, nonce),
             Message::AskChecksums(places) => self.release.checksums.answer(cx, edge.into(), places),

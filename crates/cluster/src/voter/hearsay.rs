@@ -17,9 +17,9 @@ use worldkeep_schema::{Codec, DecodeError};
 use super::landmarks::{Landmarks, are_at_odds};
 use super::store::Store;
 use super::{Phase, Voter};
-use crate::VoterId;
 use crate::context::Context;
-use crate::wire::{Answer, Raft};
+use crate::wire::{Answer, Place, Raft};
+use crate::{Role, VoterId};
 
 #[derive(Default)]
 pub(super) struct Hearsay {
@@ -27,8 +27,11 @@ pub(super) struct Hearsay {
     commits: Landmarks,
     /// The voters that have answered since, with a log that ends before it.
     lacking: BTreeSet<VoterId>,
+    is_told: bool,
     /// Whoever holds this one will go on telling of it.
     given_up: Position,
+    /// This run has served, so not all disks have gone back since it began.
+    has_served: bool,
 }
 
 impl Hearsay {
@@ -36,17 +39,15 @@ impl Hearsay {
         Some(self.commits.last()).filter(|commit| *commit > store.log.end())
     }
 
-    /// Returns whether that was news.
-    fn hear(&mut self, store: &Store, commits: Landmarks) -> bool {
+    fn hear(&mut self, store: &Store, commits: Landmarks) {
         let commit = commits.last();
         let is_news = commit > self.commits.last().max(store.log.end())
             && (commit.term != self.given_up.term || commit > self.given_up)
             && !commits.positions().any(|it| store.is_contradicted_by(it));
         if is_news {
-            self.commits = commits;
+            (self.commits, self.is_told) = (commits, false);
             self.lacking.clear();
         }
-        is_news
     }
 
     pub fn give_up(&mut self) {
@@ -55,10 +56,8 @@ impl Hearsay {
         }
     }
 
-    fn give_up_if_at_odds(&mut self, commit: Position) {
-        if self.commits.positions().any(|it| are_at_odds(it, commit)) {
-            self.give_up();
-        }
+    fn is_at_odds_with(&self, commit: Position) -> bool {
+        self.commits.positions().any(|it| are_at_odds(it, commit))
     }
 
     /// Learns from a heartbeat. Returns whether the message would help to elect a log without the commit.
@@ -83,54 +82,68 @@ impl Hearsay {
 impl Voter {
     pub(super) fn hear_of_commits(
         &mut self,
-        cx: &Context,
         from: VoterId,
         is_from_holder: bool,
         answer: &Answer,
         payload: &[u8],
     ) -> Result<(), DecodeError> {
         let (hearsay, committed) = (&mut self.hearsay, answer.committed.0);
-        let mut is_urgent =
-            hearsay.hear(&self.store, answer.outline.ending_at(committed)) && !is_from_holder;
+        hearsay.hear(&self.store, answer.outline.ending_at(committed));
         if !payload.is_empty() {
-            is_urgent |= hearsay.hear(&self.store, Landmarks::from_bytes(payload)?);
+            hearsay.hear(&self.store, Landmarks::from_bytes(payload)?);
         }
         if is_from_holder {
-            hearsay.give_up_if_at_odds(committed);
+            if hearsay.is_at_odds_with(committed) {
+                hearsay.give_up();
+            }
             if answer.end.0 < hearsay.commits.last() {
                 hearsay.lacking.insert(from);
             } else {
                 hearsay.lacking.remove(&from);
             }
         }
-        // The other two may be about to elect a primary, so they are answered before they ask.
-        if is_urgent && hearsay.missing(&self.store).is_some() {
-            for voter in self.other_voters() {
-                self.queries.entry(voter).or_default();
-            }
-            self.next_query = cx.now;
-        }
         Ok(())
     }
 
-    fn other_voters(&self) -> Vec<VoterId> {
-        let members = self.contacts.members().iter().map(|member| member.id);
-        members.filter(|id| *id != self.store.id()).collect()
+    /// An edge may have outlived a rollback of all disks, after which it is the edge that stops. A
+    /// voter that has served since has a log that ends in a later term, or has not reached the edge's.
+    pub(super) fn hear_of_edges_log(&mut self, payload: &[u8]) {
+        if let Ok(Place(end)) = Place::from_bytes(payload)
+            && self.hearsay.has_served
+            && end.term <= self.store.term()
+        {
+            (self.hearsay).hear(&self.store, Landmarks::default().ending_at(end));
+        }
     }
 
     pub(super) fn look_for_missing_commit(&mut self, cx: &mut Context) {
-        self.hearsay.give_up_if_at_odds(self.store.committed());
-        // An operator says which history stays, by moving a disk aside.
-        if matches!(&self.phase, Phase::Recovering(recovery) if recovery.has_found_fork()) {
-            self.hearsay.give_up();
+        self.store.is_loss_certain = false;
+        self.hearsay.has_served |= self.release.is_serving();
+        let Some(commit) = self.hearsay.missing(&self.store) else {
+            return;
+        };
+        // Of two histories, an operator says which stays, by moving a disk aside.
+        let is_forked = matches!(&self.phase, Phase::Recovering(it) if it.has_found_fork());
+        if is_forked || self.hearsay.is_at_odds_with(self.store.committed()) {
+            return self.hearsay.give_up();
         }
-        let lost = self.hearsay.missing(&self.store).filter(|_| {
-            let lacks =
-                |id| self.hearsay.lacking.contains(&id) || self.voter_that_is_out() == Some(id);
-            self.primary_id(cx).is_none() && self.other_voters().into_iter().all(lacks)
-        });
-        self.store.is_loss_certain = lost.is_some();
-        if let Some(commit) = lost.filter(|commit| *commit > self.store.lost_through()) {
+        let is_standing = (self.phase.consensus()).is_some_and(|it| it.role() == Role::Candidate);
+        if self.primary_id(cx).is_some() && !is_standing {
+            return;
+        }
+        let members = self.contacts.members().iter().map(|member| member.id);
+        let others = Vec::from_iter(members.filter(|id| *id != self.store.id()));
+        // They may be about to elect a primary, so they are answered before they ask.
+        if !std::mem::replace(&mut self.hearsay.is_told, true) {
+            for voter in &others {
+                self.queries.entry(*voter).or_default();
+            }
+            self.next_query = cx.now;
+        }
+        let out = self.voter_that_is_out();
+        self.store.is_loss_certain =
+            (others.iter()).all(|id| self.hearsay.lacking.contains(id) || out == Some(*id));
+        if self.store.is_loss_certain && commit > self.store.lost_through() {
             tracing::error!(
                 index = commit.index,
                 "an entry was committed that no voter in a seat holds"

@@ -85,7 +85,7 @@ impl Voter {
             let is_from_holder = stamp.is_from_holder(from, self.store.incarnations());
             self.note_report(from, answer, is_from_holder);
             self.compare_commits(from, answer);
-            self.hear_of_commits(cx, from, is_from_holder, answer, &payload)?;
+            self.hear_of_commits(from, is_from_holder, answer, &payload)?;
         }
         // These count before the seats are claimed, which a voter that is gone can hold up.
         match message {

@@ -5,7 +5,7 @@ use worldkeep_log::{Disk, MemoryDisk};
 use worldkeep_schema::WorldId;
 
 use crate::absence::has_out;
-use crate::harness::{Cluster, Name, Referee, State, WORLD, ms, tiny};
+use crate::harness::{Cluster, FIRST_EDGE, Name, Referee, State, WORLD, ms, tiny};
 
 const VOTERS: [Name; 3] = [1, 2, 3];
 
@@ -214,6 +214,23 @@ fn a_voter_that_has_only_heard_of_a_commit_keeps_two_old_disks_from_going_on() {
         let whole = copies(&mut cluster, [standby]);
         restart_from(&mut cluster, old);
         cluster.network.bulk_cuts.clear();
+        assert_waits_for_operator(&mut cluster, &VOTERS);
+        restart_from(&mut cluster, whole);
+        cluster.settle();
+    }
+}
+
+#[test]
+fn an_edge_with_a_commit_keeps_two_old_disks_and_a_voter_that_was_cut_off_from_going_on() {
+    for seed in 0..60 {
+        let mut cluster = Cluster::new(seed, tiny(), 1);
+        let [primary, standby, behind] = cluster.roles();
+        let old = copies(&mut cluster, [primary, standby]);
+        cluster.isolate(behind);
+        cluster.round_trip(FIRST_EDGE);
+        let whole = copies(&mut cluster, [standby]);
+        restart_from(&mut cluster, old);
+        cluster.network.cuts.clear();
         assert_waits_for_operator(&mut cluster, &VOTERS);
         restart_from(&mut cluster, whole);
         cluster.settle();
