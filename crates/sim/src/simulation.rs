@@ -58,8 +58,6 @@ pub(crate) struct Simulation {
     pub post: Post,
     /// The offset that all nodes and caches must reach, once the players are done.
     pub goal: Option<Offset>,
-    /// A voter that both others were seen to refuse while it did not serve, until neither does.
-    pub away: Option<usize>,
 }
 
 impl Simulation {
@@ -85,7 +83,6 @@ impl Simulation {
             operator: Operator::new(),
             post: Post::new(),
             goal: None,
-            away: None,
             agenda,
             scenario,
         }
