@@ -14,4 +14,5 @@ also [keeps its records short](narrow-link-reconnects-forever.md), for browsers 
 
 **Cost.** One more lock for each read.
 
-**Test.** `PartOfATlsRecordIsASignOfLife`.
+**Test.** `CheckThatPartOfATlsRecordIsASignOfLife`, before the load over TLS. As a unit test it hung where Mono runs without its JIT, since Mono's own TLS
+cannot start there.

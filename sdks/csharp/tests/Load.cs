@@ -24,6 +24,7 @@ namespace Worldkeep.Tests
         {
             CheckThatAStrangeCertificateIsRefused(nodes, tokens[0]);
             CheckThatABusyPoolHoldsNothingUp(nodes, tokens[0]);
+            SocketTests.CheckThatPartOfATlsRecordIsASignOfLife();
             var players = tokens.Select((token, at) => new Load(nodes, token, at)).ToArray();
             players[0].Fill();
             var threads = players.Select(player => new Thread(() => player.Play(players.Length))).ToList();

@@ -29,6 +29,7 @@ namespace Worldkeep.Tests
                 var decoder = new FrameDecoder(new Cache(Array.Empty<TableDef>()));
                 Link = new SocketLink(dial, new ClientOptions(), decoder, new ManualResetEventSlim());
                 Node = listener.AcceptTcpClient().GetStream();
+                Node.ReadTimeout = PatienceMs;
                 listener.Stop();
             }
 
@@ -96,7 +97,8 @@ namespace Worldkeep.Tests
             }
         }
 
-        public static void PartOfATlsRecordIsASignOfLife()
+        /// <summary>It runs with the load, since the unit tests also run without a JIT, which Mono's TLS needs.</summary>
+        internal static void CheckThatPartOfATlsRecordIsASignOfLife()
         {
             using var ends = new Ends("wss");
             ends.Node.ReadByte();
