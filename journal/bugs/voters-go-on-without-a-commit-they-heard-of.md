@@ -35,9 +35,13 @@ A voter that has found two histories now drops what it has heard, since the oper
 
 At first a voter also ignored edges while it had heard a primary in the last 200 ms. A broken link starts an election sooner than that, and the edge's test failed when another change moved its timing.
 
+The first version also took any answer as proof that its sender lacks the commit. After 4,000 simulator seeds had passed, 8 of 10,600 others failed. In the five that I traced, old messages were being delivered again. A standby that only lagged took
+two old answers for a loss and went back to the restart rule, which then needed a voter that was down. An answer now counts only if it echoes a nonce that was drawn after the word came.
+`old_answers_do_not_make_a_voter_that_lags_suspect_a_loss` failed before that.
+
 **Left.** Word that first comes after a primary was elected is too late, and the holder then stops as a disk of another history. Word is kept in memory until step 3.
 
-**Cost.** A query to both other voters for each question from a process with another disk than the holder's, and up to about 1 KiB in the answers of a voter that lags.
+**Cost.** A query to both other voters when a voter that lags loses its primary, and for each question from a process with another disk than the holder's, and up to about 1 KiB in the answers of a voter that lags.
 
 **Tests.** In `twins.rs`, `a_displaced_holder_that_is_heard_before_the_restarts_end_loses_no_commit`, `one_voter_that_hears_a_displaced_holder_is_enough` and
 `the_voters_go_on_without_a_displaced_holders_commit_once_an_operator_consents`. In `losses.rs`, `a_voter_that_has_only_heard_of_a_commit_keeps_two_old_disks_from_going_on` and

@@ -25,9 +25,10 @@ use crate::{Role, VoterId};
 pub(super) struct Hearsay {
     /// They end at the commit, and tell its history from others.
     commits: Landmarks,
-    /// The voters that have answered since, with a log that ends before it.
+    /// Drawn once there is no primary to send it. An answer without this may be older than the commit.
+    nonce: Option<u64>,
+    /// The voters that have answered to that, with a log that ends before the commit.
     lacking: BTreeSet<VoterId>,
-    is_told: bool,
     /// Whoever holds this one will go on telling of it.
     given_up: Position,
     /// This run has served, so not all disks have gone back since it began.
@@ -45,7 +46,7 @@ impl Hearsay {
             && (commit.term != self.given_up.term || commit > self.given_up)
             && !commits.positions().any(|it| store.is_contradicted_by(it));
         if is_news {
-            (self.commits, self.is_told) = (commits, false);
+            (self.commits, self.nonce) = (commits, None);
             self.lacking.clear();
         }
     }
@@ -73,6 +74,11 @@ impl Hearsay {
         }
     }
 
+    /// For a routine query, while it is open whether that voter lacks the commit.
+    pub fn nonce_for(&self, store: &Store, voter: VoterId) -> Option<u64> {
+        (self.nonce).filter(|_| self.missing(store).is_some() && !self.lacking.contains(&voter))
+    }
+
     /// The payload of this voter's answers.
     pub fn to_tell(&self, store: &Store) -> Option<Bytes> {
         self.missing(store).map(|_| self.commits.to_bytes().into())
@@ -96,10 +102,10 @@ impl Voter {
             if hearsay.is_at_odds_with(committed) {
                 hearsay.give_up();
             }
-            if answer.end.0 < hearsay.commits.last() {
-                hearsay.lacking.insert(from);
-            } else {
+            if answer.end.0 >= hearsay.commits.last() {
                 hearsay.lacking.remove(&from);
+            } else if hearsay.nonce == Some(answer.nonce) {
+                hearsay.lacking.insert(from);
             }
         }
         Ok(())
@@ -129,12 +135,14 @@ impl Voter {
         }
         let is_standing = (self.phase.consensus()).is_some_and(|it| it.role() == Role::Candidate);
         if self.primary_id(cx).is_some() && !is_standing {
+            self.hearsay.nonce = None;
             return;
         }
         let members = self.contacts.members().iter().map(|member| member.id);
         let others = Vec::from_iter(members.filter(|id| *id != self.store.id()));
         // They may be about to elect a primary, so they are answered before they ask.
-        if !std::mem::replace(&mut self.hearsay.is_told, true) {
+        if self.hearsay.nonce.is_none() {
+            self.hearsay.nonce = Some(cx.rng.u64(1..));
             for voter in &others {
                 self.queries.entry(*voter).or_default();
             }

@@ -427,7 +427,8 @@ impl Voter {
                 cx.send_with(
                     member.id,
                     Message::Query {
-                        nonce: self.challenge_for(member.id),
+                        nonce: (self.hearsay.nonce_for(&self.store, member.id))
+                            .unwrap_or_else(|| self.challenge_for(member.id)),
                         is_restart: false,
                         roster: self.store.roster().cloned(),
                     },

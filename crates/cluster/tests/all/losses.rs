@@ -221,6 +221,25 @@ fn a_voter_that_has_only_heard_of_a_commit_keeps_two_old_disks_from_going_on() {
 }
 
 #[test]
+fn old_answers_do_not_make_a_voter_that_lags_suspect_a_loss() {
+    for seed in 0..8 {
+        let mut cluster = Cluster::new(seed, tiny(), 0);
+        let [primary, standby, behind] = cluster.roles();
+        let old = cluster.record(|cluster| cluster.run(ms(600)));
+        cluster.network.bulk_cuts.insert((primary, behind));
+        cluster.round_trip(primary);
+        cluster.run(ms(100));
+        cluster.cut_power(primary);
+        cluster.isolate(standby);
+        cluster.run(ms(1_000));
+        cluster.replay(&old, behind);
+        cluster.run(ms(1_000));
+        cluster.network.cuts.clear();
+        cluster.settle();
+    }
+}
+
+#[test]
 fn an_edge_with_a_commit_keeps_two_old_disks_and_a_voter_that_was_cut_off_from_going_on() {
     for seed in 0..60 {
         let mut cluster = Cluster::new(seed, tiny(), 1);
