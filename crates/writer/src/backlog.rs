@@ -32,6 +32,7 @@ pub(crate) enum Backlog {
 pub(crate) struct Firing {
     /// The inputs that wait for it.
     held: Vec<u8>,
+    has_dropped_inputs: bool,
     /// The worst outage since the round began.
     outage: Option<Outage>,
     /// Set once the backlog has begun anew.
@@ -148,13 +149,13 @@ impl Writer {
     }
 
     fn end_backlog(&mut self, next: Backlog) {
-        if let Backlog::Firing(Firing { held, .. }) =
-            std::mem::replace(&mut self.lead.backlog, next)
-        {
-            // No session could be resumed meanwhile, so each gets its whole grace period from now.
-            self.lead.sessions.give_grace_from(self.ledger.now);
+        if let Backlog::Firing(firing) = std::mem::replace(&mut self.lead.backlog, next) {
+            // What was held is read before a session can expire. What was dropped may have been its return.
+            if firing.has_dropped_inputs {
+                self.lead.sessions.give_grace_from(self.ledger.now);
+            }
             self.lead.intake.push_front(Waiting {
-                inputs: held.into(),
+                inputs: firing.held.into(),
                 since: self.lead.load.clock(),
             });
             self.excuse_pile();
@@ -181,6 +182,7 @@ impl Writer {
                     firing.held.extend_from_slice(encoded);
                 } else {
                     self.stats.inputs_dropped += 1;
+                    firing.has_dropped_inputs = true;
                     break;
                 }
             }
@@ -193,6 +195,8 @@ impl Writer {
             Input::Open {
                 admin, presence, ..
             } => admin && !presence,
+            // It runs no logic, and a node's lease goes on meanwhile.
+            Input::Alive { .. } => true,
             // This is how a publish is cancelled.
             Input::Detach { stream, .. } => self.is_publisher(stream),
             Input::Request {

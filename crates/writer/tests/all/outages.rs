@@ -1,7 +1,7 @@
 //! Nothing runs ahead of the timers that fell due in an outage, and their backlog harms nothing else.
 
 use crate::games::{first, second};
-use crate::rig::{Client, HOOK_TIME, Rig, millis, publish};
+use crate::rig::{Client, HOOK_TIME, NODE, Rig, millis, publish};
 use std::time::Duration;
 use worldkeep_protocol::{Action, CloseReason};
 use worldkeep_state::Input;
@@ -104,6 +104,55 @@ fn a_player_who_came_back_while_the_writer_waited_for_the_log_stays_online() {
     rig.log_runs = true;
     rig.run_seconds(2);
     assert_eq!(rig.notes()[2..], ["hang", "bye 2 false"]);
+}
+
+#[test]
+fn short_backlogs_keep_no_player_online_who_has_gone() {
+    for node_lives in [true, false] {
+        let (mut rig, mut admin) = Rig::new();
+        for _ in 0..500 {
+            let timer = ("walk".to_owned(), millis(1000), Some(millis(1000)), false);
+            rig.ask(&mut admin, rig.call("remind", timer));
+        }
+        let gone = rig.open(1, true);
+        if node_lives {
+            rig.send(&gone.detach(false));
+        }
+        rig.node_lives = node_lives;
+        for _ in 0..4 {
+            rig.pass(millis(1400));
+            rig.run_seconds(5);
+        }
+        assert_eq!(rig.committed.online_count(), 0);
+    }
+}
+
+#[test]
+fn a_long_backlog_logs_out_nobody_whose_word_waited_for_it() {
+    // The smaller queue has no room for all that comes meanwhile.
+    for queue_bytes_max in [WriterConfig::default().queue_bytes_max, 4096] {
+        let (mut rig, mut admin) = Rig::with_config(WriterConfig {
+            queue_bytes_max,
+            ..WriterConfig::default()
+        });
+        let (mut stays, back) = (rig.open(1, true), rig.open(2, true));
+        rig.send(&back.detach(false));
+        set_raids(&mut rig, &mut admin, 6000);
+        rig.pass(Duration::from_secs(2));
+        let hello = rig.open_input(2, true, Some(back.stream));
+        for turn in 0..40 {
+            rig.start(&mut stays, rig.say(&"x".repeat(200)));
+            if turn == 30 {
+                rig.send(&hello);
+            }
+            rig.send(&Input::Alive { node_boot: NODE });
+            rig.pass(millis(400));
+            rig.poll();
+        }
+        assert!(rig.notes().len() < 6000, "the backlog is over too soon");
+        rig.run_seconds(2);
+        assert_eq!(rig.committed.online_count(), 2);
+    }
 }
 
 #[test]
