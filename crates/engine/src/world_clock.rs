@@ -8,8 +8,9 @@ use std::time::Duration;
 use worldkeep_cluster::TimeBounds;
 use worldkeep_schema::{Moment, Timestamp};
 
-/// While it is ahead of two clocks, world time loses one part in this many.
-const SLEW: u32 = 16;
+/// While it is ahead of two clocks, world time loses one part in this many. That must outweigh the
+/// tenth by which Linux lets a time daemon speed up the monotonic clock.
+const SLEW: u32 = 8;
 /// A longer step of the monotonic clock may be a pause or a fault, which only other clocks can tell.
 const STEP_MAX: Duration = Duration::from_secs(1);
 /// World time has caught up once two clocks allow no more than this beyond it.
@@ -144,7 +145,22 @@ mod tests {
         vouch(&mut clock, 0, 1_000, 1_000);
         vouch(&mut clock, 0, 998, 998);
         let read = [0, 16, 32, 48].map(|now| run(&mut clock, now));
-        assert_eq!(read, [1_000, 1_015, 1_030, 1_046].map(time));
+        assert_eq!(read, [1_000, 1_014, 1_030, 1_046].map(time));
+    }
+
+    #[test]
+    fn it_stays_with_two_clocks_while_its_own_is_slewed_as_fast_as_linux_can() {
+        let mut clock = WorldClock::default();
+        for tenth in 0..10_000 {
+            let (at, time) = (Moment(tenth * 110_000), Timestamp(tenth as i64 * 100_000));
+            let bounds = TimeBounds {
+                at,
+                earliest: time,
+                latest: time,
+            };
+            clock.set_bounds(at, Some(bounds));
+            assert!(clock.read(at).since(time) < Duration::from_millis(50));
+        }
     }
 
     #[test]
