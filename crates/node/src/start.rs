@@ -26,8 +26,10 @@ use crate::threads::tunnels::Tunnels;
 use crate::threads::{self, Router, VoterAddresses};
 use crate::{NodeError, SuccessorCheck, http};
 
-/// The node's own files and those that clients must leave take about this many.
+/// What clients must leave, and the node's own files but for its session threads'.
 const OPEN_FILES_MIN: usize = FileUse::Client as usize + 64;
+/// Its polls, wakers and UDP sockets, with those of its tunnels.
+const FILES_PER_SESSION_THREAD: usize = 8;
 const SESSION_THREADS_MAX: usize = 16;
 const HTTP_THREADS_MAX: usize = 4;
 
@@ -181,8 +183,9 @@ fn open_xdp(config: &NodeConfig) -> Result<Vec<XdpSender>, NodeError> {
 
 fn admission(config: &NodeConfig) -> Result<Arc<Admission>, NodeError> {
     let files = process::raise_open_files_limit();
-    if files < OPEN_FILES_MIN {
-        return Err(NodeError::OpenFiles(files, OPEN_FILES_MIN));
+    let files_min = OPEN_FILES_MIN + FILES_PER_SESSION_THREAD * session_threads(config);
+    if files < files_min {
+        return Err(NodeError::OpenFiles(files, files_min));
     }
     if FileUse::Client.files_max() < config.clients.connections_max as u64 {
         tracing::warn!(

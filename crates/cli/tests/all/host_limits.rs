@@ -352,3 +352,21 @@ fn a_limit_on_files_that_leaves_none_for_clients_is_refused() {
         .arg(world.cluster.node_directory(0).join("node.toml"));
     fails(check.arg("--check"), "may open 256 files");
 }
+
+#[test]
+fn the_lowest_limit_on_files_that_is_accepted_lets_a_player_in() {
+    let world = World::without_module(options().threads(16));
+    let (script, _) = after("ulimit -n 256");
+    let mut check = std::process::Command::new(script.path().join("limited"));
+    let file = world.cluster.node_directory(0).join("node.toml");
+    let said = check.arg("node").arg(file).arg("--check").output().unwrap();
+    let said = String::from_utf8(said.stderr).unwrap();
+    let (_, needs) = said.split_once("needs ").unwrap();
+    let files = needs.split(' ').next().unwrap();
+    drop(world);
+
+    let (_script, limited) = after(&format!("ulimit -n {files}"));
+    let world = World::start(limited.threads(16));
+    let token = world.cluster.player_token("ann");
+    (0..3).for_each(|node| drop(world.connect(node, &token).unwrap()));
+}
