@@ -11,9 +11,6 @@ where the publish had kept the text's four bytes.
 **Fix.** That second way is deleted, and the command uses the planner's own, `Retype`. Where the planner has none, only the module's code made the key, so
 the command fails and says where to go on. A special case for text and bytes was the other option; it would have left the same fault inside lists and structs.
 
-**Not changed.** A conversion may give rows other values in a key of the same type. The command then stays with the key, as it does when a call moves a row,
-and each line is true of that key. To follow the row it would have to run the conversion, and the log does not say which one ran. The manual now says which it follows.
-
 **Cost.** Where a conversion turns a key of text into numbers, the JSON happened to fit. The feed of one row now stops there, and that of a table
 lists a deletion and an insertion for each row in place of an update.
 

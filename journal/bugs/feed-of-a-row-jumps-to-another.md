@@ -17,6 +17,6 @@ The modules are not read where the log says enough: a table that was not rewritt
 
 **Cost.** At other publishes that rewrite a shown table, the command compiles both modules, once. That was not timed.
 
-**Left as it was.** A conversion that gives rows other values in the same key columns shows as changes of those keys.
+A conversion that gives rows other values in the same key columns was [mended later](feed-of-a-row-jumps-in-a-conversion.md).
 
 **Test.** `a_key_that_moves_under_a_new_name_is_told_from_one_that_is_renamed`, in `crates/cli/tests/all/changes.rs`. It also has a key whose name passes to another column.

@@ -87,7 +87,7 @@ impl Changes {
                         refuse(unproven)?;
                     }
                     if let Some(published) = &applied.published {
-                        let next = selection.after_publish(world, published, is_shown)?;
+                        let next = selection.after_publish(world, published, old_rows.as_ref())?;
                         if let Some(old_rows) = &old_rows {
                             let line = publish_json(world, applied, published, selection.schema());
                             let changes = next.changes_since(

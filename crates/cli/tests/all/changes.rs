@@ -266,6 +266,16 @@ fn a_row_is_followed_to_a_new_form_of_its_key_or_the_feed_says_where_to_go_on() 
 }
 
 #[test]
+fn no_row_turns_into_another_when_a_conversion_changes_their_keys() {
+    let world = migrated_grid();
+    let mut lost = following(&world, &["changes", "hero", "3"]);
+    fails(&mut lost, "the row's new key and --after 8");
+    for change in changes_of(&world, &["hero"]) {
+        assert!(change["before"].is_null() || change["after"].is_null());
+    }
+}
+
+#[test]
 fn a_key_that_moves_under_a_new_name_is_told_from_one_that_is_renamed() {
     let modules = ["grid", "grid-next"].map(guild::build);
     let world = World::without_module(options());

@@ -1,9 +1,11 @@
 //! What a publish did to a table's key.
 
+use std::collections::HashSet;
+
 use anyhow::{Context, Result};
 use worldkeep_logic::migration::{Retype, former_columns};
-use worldkeep_logic::{Compiler, Description, WasmCompiler};
-use worldkeep_schema::{Field, RowLayout, TableDef};
+use worldkeep_logic::{Compiler, Logic, WasmCompiler};
+use worldkeep_schema::{Field, RowLayout, TableDef, Type};
 use worldkeep_state::{Module, Published};
 
 /// One publish of the log.
@@ -11,7 +13,7 @@ pub struct Publish<'a> {
     published: &'a Published,
     /// The module that it replaced, and the new one.
     modules: [&'a Module; 2],
-    descriptions: Option<[Description; 2]>,
+    compiled: Option<[Box<dyn Logic>; 2]>,
 }
 
 impl<'a> Publish<'a> {
@@ -19,12 +21,17 @@ impl<'a> Publish<'a> {
         Self {
             published,
             modules,
-            descriptions: None,
+            compiled: None,
         }
     }
 
     /// `None` if the key is of other columns now, or of types that only the module's code can give.
-    pub fn key_change(&mut self, old: &TableDef, new: &TableDef) -> Result<Option<KeyChange>> {
+    pub fn key_change(
+        &mut self,
+        old: &TableDef,
+        new: &TableDef,
+        old_rows: &[&[u8]],
+    ) -> Result<Option<KeyChange>> {
         if old.key.len() != new.key.len() {
             return Ok(None);
         }
@@ -32,14 +39,16 @@ impl<'a> Publish<'a> {
         let mut kept = self.published.kept_columns.iter();
         let kept = kept.find_map(|(id, names)| (*id == new.id).then_some(names));
         let is_kept = |column: &Field| kept.is_some_and(|names| names.contains(&column.name));
-        let places: Option<Vec<usize>> = if !self.published.rewritten.contains(&new.id) {
+        let is_rewritten = self.published.rewritten.contains(&new.id);
+        let is_copied = !is_rewritten || new_key.iter().all(is_kept);
+        let places: Option<Vec<usize>> = if !is_rewritten {
             Some((0..new_key.len()).collect())
-        } else if new_key.iter().all(is_kept) {
+        } else if is_copied {
             let place = |column: &Field| old_key.iter().position(|it| it.name == column.name);
             new_key.iter().map(place).collect()
         } else {
             // Only the modules say which columns were renamed.
-            let [running, module] = self.descriptions()?;
+            let [running, module] = self.compiled()?.each_ref().map(|it| it.description());
             let former = former_columns((running, old), (module, new));
             let place = |&column: &u16| {
                 let former = former.as_ref()?[usize::from(column)]?;
@@ -50,32 +59,44 @@ impl<'a> Publish<'a> {
         let retype = |(column, place): (&Field, usize)| {
             Some((Retype::between(&old_key[place].ty, &column.ty)?, place))
         };
-        let new = places.and_then(|places| new_key.iter().zip(places).map(retype).collect());
-        let old = RowLayout::new(&old_key, &[]);
-        Ok(new.map(|new| KeyChange { old, new }))
+        let columns = places.and_then(|places| new_key.iter().zip(places).map(retype).collect());
+        let Some(columns) = columns else {
+            return Ok(None);
+        };
+        let mut change = KeyChange {
+            old: RowLayout::new(&old_key, &[]),
+            new: columns,
+            moved: HashSet::new(),
+        };
+        if !is_copied {
+            let [_, module] = self.compiled()?;
+            let find = || change.find_moved(&mut **module, old, new, old_rows);
+            change.moved = with_stack_for_modules(find)?;
+        }
+        Ok(Some(change))
     }
 
-    /// This can take seconds, since the modules must be compiled.
-    fn descriptions(&mut self) -> Result<&[Description; 2]> {
-        if self.descriptions.is_none() {
-            let [running, module] = self.modules.map(describe);
-            self.descriptions = Some([running?, module?]);
+    /// This can take seconds.
+    fn compiled(&mut self) -> Result<&mut [Box<dyn Logic>; 2]> {
+        if self.compiled.is_none() {
+            let [running, module] = self.modules.map(compile);
+            self.compiled = Some([running?, module?]);
         }
-        Ok(self.descriptions.as_ref().expect("they were just read"))
+        Ok(self.compiled.as_mut().expect("they were just compiled"))
     }
 }
 
-fn describe(module: &Module) -> Result<Description> {
-    let read = || -> Result<Description> {
-        let logic = WasmCompiler::new()?.compile_in_force(module.bytes())?;
-        Ok(logic.description().clone())
-    };
+fn compile(module: &Module) -> Result<Box<dyn Logic>> {
+    with_stack_for_modules(|| Ok(WasmCompiler::new()?.compile_in_force(module.bytes())?))
+        .context("cannot read a published module's renames")
+}
+
+fn with_stack_for_modules<T: Send>(work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
     std::thread::scope(|scope| {
         let thread = std::thread::Builder::new().stack_size(WasmCompiler::THREAD_STACK_BYTES);
-        let reading = thread.spawn_scoped(scope, read)?;
-        reading.join().expect("compiling does not panic")
+        let working = thread.spawn_scoped(scope, work)?;
+        working.join().expect("a module's faults are errors")
     })
-    .context("cannot read a published module's renames")
 }
 
 /// How a table's key is written after a publish.
@@ -83,17 +104,51 @@ pub struct KeyChange {
     old: RowLayout,
     /// For each column of the new key, what became of its values, and its place in the old key.
     new: Vec<(Retype, usize)>,
+    /// The old keys of the rows to which a conversion gave other values there.
+    moved: HashSet<Vec<u8>>,
 }
 
 impl KeyChange {
-    /// `None` if the new types have no such value.
+    /// `None` if the row has another key now, or the new types have no such value.
     pub fn apply(&self, old_key: &[u8]) -> Option<Vec<u8>> {
+        if self.moved.contains(old_key) {
+            return None;
+        }
         let mut key = Vec::new();
         for (retype, place) in &self.new {
             let value = self.old.column(old_key, *place);
             retype.apply(value, &mut key).ok()?;
         }
         Some(key)
+    }
+
+    /// The log does not say which conversion ran, so a row stays only if each that could have run keeps its key.
+    fn find_moved(
+        &self,
+        module: &mut dyn Logic,
+        old: &TableDef,
+        new: &TableDef,
+        old_rows: &[&[u8]],
+    ) -> Result<HashSet<Vec<u8>>> {
+        let conversions = (0..).zip(&module.description().conversions);
+        let able = conversions.filter(|(_, it)| {
+            it.table == new.name && Type::structure("", it.from.clone()).reads(&old.row_type())
+        });
+        let (old_layout, new_layout) = (old.layout(), new.layout());
+        let mut moved = HashSet::new();
+        for conversion in Vec::from_iter(able.map(|(position, _)| position)) {
+            for old_row in old_rows {
+                let (mut old_key, mut row) = (Vec::new(), Vec::new());
+                old_layout.write_key(old_row, &mut old_key);
+                let stays = module.convert(conversion, old_row, &mut row).is_ok()
+                    && new_layout.check(&row).is_ok()
+                    && (self.apply(&old_key)).is_some_and(|key| new_layout.has_key(&row, &key));
+                if !stays {
+                    moved.insert(old_key);
+                }
+            }
+        }
+        Ok(moved)
     }
 }
 

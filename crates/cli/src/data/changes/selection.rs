@@ -76,20 +76,22 @@ impl<'a> Selection<'a> {
         self.problem.take().map_or(Ok(()), Err)
     }
 
-    /// Follows the table to a new name, and the row to a new form of its key. `has_begun`: the
-    /// publish is in the feed, so the key's text has been read for good.
+    /// Follows the table to a new name, and the row to a new form of its key. `old_rows` are
+    /// given if the publish is in the feed, so that the key's text has been read for good.
     pub fn after_publish(
         &mut self,
         world: &World,
         published: &Published,
-        has_begun: bool,
+        old_rows: Option<&OldRows>,
     ) -> Result<Self> {
+        let has_begun = old_rows.is_some();
         let (request, schema, offset) = (self.request, world.schema(), world.offset());
         let modules = self.module.as_ref().zip(world.module());
         let mut publish = modules.map(|modules| Publish::new(published, modules.into()));
         let mut key_change = |old: Option<&Shown>, new: &TableDef| match (old, &mut publish) {
             (Some(old), Some(publish)) if has_begun || old.key.is_some() => {
-                publish.key_change(&old.def, new)
+                let rows = old_rows.into_iter().flat_map(|rows| rows.of(old));
+                publish.key_change(&old.def, new, &Vec::from_iter(rows))
             }
             _ => Ok(None),
         };
