@@ -13,7 +13,7 @@ use crate::{Lane, Peer};
 /// A peer that is heard is pinged this often at most.
 const PING_PERIOD: Duration = Duration::from_millis(500);
 /// How long a measurement counts, and how long a silent peer is remembered.
-const MEMORY: Duration = Duration::from_secs(10);
+pub(crate) const MEMORY: Duration = Duration::from_secs(10);
 /// A peer is far if it is this much further away than the nearest voter.
 const FAR_MIN: Duration = Duration::from_millis(10);
 

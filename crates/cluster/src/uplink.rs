@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use worldkeep_schema::Moment;
 
-use crate::Peer;
 use crate::context::Context;
 use crate::feed::SecondCopy;
 use crate::throughput::Throughput;
+use crate::{Peer, peers};
 
 #[derive(Default)]
 pub(crate) struct Uplink {
@@ -24,6 +24,11 @@ pub(crate) struct Uplink {
     awaited: VecDeque<(Moment, u64)>,
     /// When the latest receipt came, if it showed a queue.
     queued_at: Option<Moment>,
+    /// When one last did.
+    last_queue_at: Option<Moment>,
+    /// The time that receipts have taken since they began to be late, and when that was. It is
+    /// forgotten once they take much longer.
+    longer: Option<(Duration, Moment)>,
     arrivals: Throughput,
     window: u64,
     second_copy: SecondCopy,
@@ -31,6 +36,11 @@ pub(crate) struct Uplink {
 
 fn least_window(cx: &Context) -> u64 {
     cx.tuning.entry_bytes_max as u64 / 8
+}
+
+/// Less delay than this is no sign of a full link.
+fn least_queue(cx: &Context) -> Duration {
+    2 * cx.tuning.heartbeat
 }
 
 impl Uplink {
@@ -79,15 +89,34 @@ impl Uplink {
         let Some(at) = self.awaited.iter().position(|(_, asked)| *asked == total) else {
             return;
         };
-        let queue = cx.now.since(self.awaited[at].0).saturating_sub(round_trip);
+        let took = cx.now.since(self.awaited[at].0);
         self.awaited.drain(..=at);
-        self.second_copy.acknowledged(cx, queue, round_trip);
+        // In doubt the second copy gives way, since it may be what fills the link.
+        (self.second_copy).acknowledged(cx, took.saturating_sub(round_trip), round_trip);
+        let round_trip = self.length(cx, took, round_trip);
+        let queue = took.saturating_sub(round_trip);
         self.arrivals.add(cx.now, total - self.arrived);
         self.arrived = total;
-        // Less may be a link that has grown longer, which its round trip shows only seconds later.
-        self.queued_at = (queue >= 2 * cx.tuning.heartbeat).then_some(cx.now);
+        self.queued_at = (queue >= least_queue(cx)).then_some(cx.now);
+        self.last_queue_at = self.last_queue_at.max(self.queued_at);
         // A source that pauses loses its place before this closes, so the second copy goes on.
         let span = 4 * round_trip + 3 * cx.tuning.heartbeat;
         self.window = self.arrivals.within(cx.now, span);
+    }
+
+    /// The link's round trip, given that a receipt `took` so long.
+    ///
+    /// The `measured` one takes seconds to show that a link has grown longer, which meanwhile looks
+    /// like a queue. So a new delay counts as length, and that opens the window. Only a queue grows then.
+    fn length(&mut self, cx: &Context, took: Duration, measured: Duration) -> Duration {
+        if took < measured + least_queue(cx) {
+            self.longer = None;
+        } else if let Some((length, since)) = self.longer {
+            let holds = took <= length * 3 / 2 && cx.is_recent(Some(since), 2 * peers::MEMORY);
+            self.longer = holds.then_some((length.min(took), since));
+        } else if !cx.is_recent(self.last_queue_at, cx.tuning.contact_timeout) {
+            self.longer = Some((took, cx.now));
+        }
+        self.longer.map_or(measured, |(length, _)| length)
     }
 }

@@ -22,6 +22,11 @@ const WIDENED_BYTES: u64 = 4 << 20;
 const LATE: Duration = Duration::from_millis(20);
 /// or a standstill, if nothing at all was applied for this long.
 const STANDSTILL: Duration = Duration::from_millis(100);
+/// A way that seems to have grown longer is believed for good after so many trips.
+const TRIAL_TRIPS: u32 = 8;
+/// No trial begins for this long after another, or after a queue. A narrow way that also stutters
+/// would have its delay raised again and again.
+const TRIAL_REST: Duration = Duration::from_secs(2);
 /// A crowded writer fills half of the window at most in this time. If it filled all at once, one sync
 /// would take all, and the disk would then rest until the writer had heard of it.
 const HALF_TIME: Duration = Duration::from_millis(10);
@@ -45,11 +50,22 @@ pub(crate) struct Window {
     /// From writing to hearing that it is applied, with no queue on the way.
     delay: Option<Duration>,
     delay_rose_at: Moment,
+    trial: Option<Trial>,
+    no_trial_until: Moment,
+    /// About the largest of the last steps that were on time.
+    usual_step_bytes: u64,
     round_trip: Duration,
     was_late: bool,
     has_queue: bool,
     /// Adds [`WIDENED_BYTES`].
     pub(crate) is_widened: bool,
+}
+
+/// While the way seems to have grown longer.
+struct Trial {
+    earlier_delay: Duration,
+    began: Moment,
+    until: Moment,
 }
 
 struct Step {
@@ -116,6 +132,7 @@ impl Window {
             return;
         };
         let took = now.since(at);
+        self.try_longer_way(start..now, took, self.applied - before);
         // A slow way can only be told from a narrow one while it is nearly empty. The least time
         // would not do: behind nodes that often stall, the window would be far too small.
         let delay = self.delay.unwrap_or(took);
@@ -135,6 +152,43 @@ impl Window {
         }
         let was_late = std::mem::replace(&mut self.was_late, is_late);
         self.has_queue = is_late && (was_late || now.since(start) < STANDSTILL);
+        if self.has_queue {
+            self.no_trial_until = now + TRIAL_REST;
+        }
+    }
+
+    /// A busy way is never empty, so its delay could not rise, and the window would close as if for a
+    /// queue. So if it is late from one step to the next, with no more to carry, that counts as length
+    /// at once. If it was a queue after all, the wider window makes that grow.
+    fn try_longer_way(&mut self, step: Range<Moment>, took: Duration, bytes: u64) {
+        let (Some(delay), now) = (self.delay, step.end) else {
+            return;
+        };
+        self.trial.take_if(|trial| now >= trial.until);
+        let is_usual = bytes <= ALONE_BYTES.max(2 * self.usual_step_bytes);
+        let has_jumped = is_usual && now.since(step.start) > LATE && took > delay + LATE;
+        let until = now + took * TRIAL_TRIPS;
+        match &mut self.trial {
+            None if has_jumped && now >= self.no_trial_until => {
+                (self.delay, self.no_trial_until) = (Some(took), now + TRIAL_REST);
+                self.trial = Some(Trial {
+                    earlier_delay: delay,
+                    began: now,
+                    until,
+                });
+            }
+            // The way there and the way back show their change one after the other.
+            Some(trial) if has_jumped && took > now.since(trial.began) => {
+                (self.delay, trial.until) = (Some(took), until);
+            }
+            Some(trial) if took > delay * 3 / 2 + LATE => {
+                (self.delay, self.trial) = (Some(delay.min(trial.earlier_delay)), None);
+            }
+            _ if took <= delay + LATE => {
+                self.usual_step_bytes = bytes.max(self.usual_step_bytes * 7 / 8);
+            }
+            _ => {}
+        }
     }
 
     /// Without one, a full window only has yet to grow, or waits out a standstill. Neither is load.

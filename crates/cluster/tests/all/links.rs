@@ -649,6 +649,21 @@ fn a_large_request_survives_the_loss_of_some_parts() {
     }
 }
 
+/// 400 kB/s, which is over what the least window carries on the longer link.
+#[test]
+fn a_wide_way_up_that_grows_longer_is_not_full() {
+    for (is_edge, round_trip) in [(true, 120), (true, 250), (false, 120)] {
+        let (mut cluster, node) = narrow_way_up(is_edge, 100_000_000);
+        assert_eq!(flood_upward(&mut cluster, node, 4_000), 0);
+        cluster.network.separate(&VOTERS, &[node], ms(round_trip));
+        for _ in 0..3 {
+            flood_upward(&mut cluster, node, 4_000);
+        }
+        let count = cluster.process(node).uplink_full_count;
+        assert_eq!(count, 0, "{round_trip} ms, on an edge: {is_edge}");
+    }
+}
+
 #[test]
 fn a_large_request_reaches_the_writer_through_a_relay_and_a_standby() {
     let mut cluster = Cluster::new(32, deep_tree(), 8);

@@ -379,6 +379,41 @@ fn slow_syncs_long_links_and_standstills_get_nobody_refused_while_there_is_room(
 }
 
 #[test]
+fn a_way_that_grows_longer_gets_nobody_refused_while_there_is_room() {
+    let cases = [
+        (1.0, [0, 25]),
+        (8.0, [0, 25]),
+        (8.0, [0, 125]),
+        (1.0, [100, 0]),
+        (8.0, [40, 0]),
+    ];
+    let refusals = cases.map(|(times, later)| {
+        let surge = Surge {
+            seconds: 4,
+            times,
+            text_bytes: 100,
+            call_micros: 3,
+            later_sync_and_distance: Some(later.map(Duration::from_millis)),
+            ..Surge::default()
+        };
+        let seconds = surge.play(&mut Rng::with_seed(1));
+        seconds.iter().map(|second| second.refused).sum::<usize>()
+    });
+    assert_eq!(refusals, [0; 5]);
+}
+
+#[test]
+fn a_narrow_feed_that_stutters_does_not_pass_for_an_ever_longer_one() {
+    let random = &mut Rng::with_seed(1);
+    let surge = Surge {
+        stutter: Duration::from_millis(200),
+        ..Surge::draw(Crowd::Even, Narrow::Feed, random)
+    };
+    let p99 = p99(&surge.play(random)[surge.crowd.before()..][..surge.seconds]);
+    assert!(p99 <= Duration::from_millis(800), "{p99:?}");
+}
+
+#[test]
 fn a_feed_that_stutters_gets_nobody_refused_while_there_is_room() {
     let refusals = [80, 200, 400].map(|millis| {
         let surge = Surge {
