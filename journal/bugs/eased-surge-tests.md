@@ -5,7 +5,7 @@ that mended narrow links put the strict forms back. The aims are 500 ms to an ou
 
 | Strict form | Result | Test |
 | --- | --- | --- |
-| The simulator's surges are held to 500 ms | 13 of 50 runs without faults miss it | `outcomes_come_within_500_ms_in_random_surges`, expected to fail |
+| The simulator's surges are held to 500 ms | 13 of 50 runs without faults missed it, and 20 do after [a later mend](longer-link-passes-for-full.md) | `outcomes_come_within_500_ms_in_random_surges`, expected to fail |
 | A writer that needs 20, 30 or 40 µs to read a call meets both aims | p99 is 0.56, 0.89 and 2.1 s, with 6, 15 and 23% refused | `a_writer_that_cannot_even_read_a_surge_meets_every_aim`, expected to fail |
 | A skewed crowd has room for 0.8 of its usual calls on a disk or a feed | 4.2 to 8.8% are refused, and 4 of 6 seeds miss | `a_disk_with_room_for_fewer_than_the_usual_calls_spares_calm_players` and its twin for the feed, expected to fail |
 | The same with a narrow writer or views, and room for 1.05 | 1.5 to 4.3% are refused | Two new tests, which pass. With less than 1 the crowd would be overload before any surge |

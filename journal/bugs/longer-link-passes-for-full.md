@@ -33,7 +33,8 @@ usual, which also covers disks that suddenly sync slowly. In both tests nothing 
 a run refused none for 20 s after the surge and its 4 s of draining, and then 2,620 in its last 6 s, on a very busy machine. So the limits do end. That later spell was
 not traced. Two runs with the first version of the change on the way up refused none in those 30 s. No client was dropped in the three, and the audits were clean.
 
-**Cost.** A true queue that begins suddenly is noticed a round trip or two later, once.
+**Cost.** A true queue that begins suddenly is noticed a round trip or two later, once. Of the simulator's first 50 surges without faults, 20 have a
+p99 over 500 ms, and 13 without the writer's trial. So few runs do not show whether that is chance.
 
 **Open.** A feed that grows longer while it is full gets no trial. In the rig commits fall from 6,760 a second to 304, until the round trip is measured anew.
 `a_full_feed_that_grows_longer_stays_in_use` is expected to fail. No real link was made longer in mid-run.
