@@ -40,7 +40,7 @@ A player's wait now follows the real work, replays included. That is the only wa
 | The work of working out a rule | Its searches cost only time. The number of values that it yields is still charged roughly, since copying them cannot be sliced. No query bears on it. |
 | Permissions that keep changing; a long join or `LIMIT` in a commit; the tries of a read that is in slices | No longer billed. They leave a view behind. |
 | The limit on a client's rows counted a row once for each branch of its rule | Such rows no longer count toward it. A request's limits and the limit for one topic still hold. |
-| A hidden row that is written thousands of times, in a replay | Left open at first, and one narrow row turned out to be enough. A [forecast](bugs/resume-reads-a-hidden-rows-value.md) now decides. |
+| A hidden row that is written thousands of times, in a replay | Left open at first, and one narrow row turned out to be enough. A [forecast](bugs/resume-reads-a-hidden-rows-value.md) decided for a while, and replays now [go in slices](replays-in-slices.md). |
 | How many keys a rule opens; what others ask | Unchanged. They give no row's value. |
 
 ## What it costs

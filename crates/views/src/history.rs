@@ -45,8 +45,6 @@ struct Block {
     entries: Vec<Entry>,
     bytes: Vec<u8>,
     chains: RefCell<Vec<Chains>>,
-    /// For each table that was asked about, its changes among so many entries.
-    counts: RefCell<Vec<(TableId, usize, usize)>>,
 }
 
 struct Commit {
@@ -99,6 +97,18 @@ impl History {
         *self = History::new(start, self.bytes_max);
     }
 
+    /// Has the commits after `offset` outlast the next block's opening, as far as the history may grow.
+    pub fn keep_after(&self, offset: Offset) {
+        let from = offset.next();
+        (self.wanted).set(Some(self.wanted.get().map_or(from, |it| it.min(from))));
+    }
+
+    /// Whether the next commit opens a block, and so may make it forget.
+    #[inline]
+    pub fn is_block_full(&self) -> bool {
+        (self.blocks.back()).is_none_or(|block| block.is_full(self.bytes_max))
+    }
+
     /// Events count as inserts. The latest commit is kept whatever its size.
     #[inline]
     pub fn append<'a>(
@@ -107,7 +117,7 @@ impl History {
         tag: &[u8],
         changes: impl Iterator<Item = Change<'a>>,
     ) {
-        if (self.blocks.back()).is_none_or(|block| block.is_full(self.bytes_max)) {
+        if self.is_block_full() {
             self.open_block(offset);
         }
         let block = self.blocks.back_mut().expect("an open block");
@@ -156,7 +166,6 @@ impl History {
         block.entries.clear();
         block.bytes.clear();
         block.chains.take();
-        block.counts.take();
         self.blocks.push_back(block);
     }
 
@@ -166,7 +175,7 @@ impl History {
         offset: Offset,
         catalog: &'a Catalog,
     ) -> (&'a [u8], impl Iterator<Item = Change<'a>> + Clone) {
-        let block = &self.blocks[self.blocks.partition_point(|block| block.end() <= offset)];
+        let block = &self.blocks[self.place_of(offset)];
         let tag = &block.bytes[block.commits[(offset.0 - block.first.0) as usize].tag as usize..];
         let entries = block.first_entry(offset)..block.first_entry(offset.next());
         let changes = block.entries[entries].iter().map(|entry| {
@@ -183,37 +192,52 @@ impl History {
         (&tag[1..=tag[0].into()], changes)
     }
 
-    /// The changes to a table after `offset`.
-    pub fn count_changes(&self, offset: Offset, table: TableId) -> usize {
-        let from = offset.next();
-        let blocks = self.blocks.iter().rev().take_while(|b| b.end() > from);
-        blocks.map(|block| block.count_changes(from, table)).sum()
+    /// The last offset of the block that has the commit after `offset`.
+    pub fn end_of_block(&self, offset: Offset) -> Offset {
+        Offset(self.blocks[self.place_of(offset.next())].end().0 - 1)
     }
 
-    /// Visits, newest first, the changes after `offset` whose old or new row has `filter`'s key,
-    /// and perhaps a few others to the same table.
-    pub fn changes_after<'a>(
+    /// A row with `filter`'s key as it was at `offset`, if a small commit wrote it then or next.
+    pub fn row_written_at(&self, offset: Offset, keyed: (&Table, &Filter)) -> Option<&[u8]> {
+        let image = |offset: Offset, side: usize| {
+            let block = &self.blocks[self.place_of(offset)];
+            let entries = block.first_entry(offset)..block.first_entry(offset.next());
+            let entries = block.entries[entries].iter().take(UNCHAINED_MAX);
+            let own = entries.filter(|entry| entry.table == keyed.1.table);
+            (own.filter_map(|entry| block.images(entry)[side]))
+                .find(|row| keyed.1.matches_key(keyed.0, row))
+        };
+        let written = (offset > self.start).then(|| image(offset, 1));
+        written.flatten().or_else(|| image(offset.next(), 0))
+    }
+
+    fn place_of(&self, offset: Offset) -> usize {
+        self.blocks.partition_point(|block| block.end() <= offset)
+    }
+
+    /// Visits, newest first, the changes after `offset` and up to `until` whose old or new row has
+    /// `filter`'s key, and perhaps a few others to the same table.
+    pub fn changes_between<'a>(
         &'a self,
-        offset: Offset,
+        (offset, until): (Offset, Offset),
         (table, filter): (&Table, &Filter),
         budget: &Budget,
         mut visit: impl FnMut(Offset, Images<'a>),
     ) {
         assert!(offset >= self.start, "offset {offset} is forgotten");
         let from = offset.next();
-        (self.wanted).set(Some(
-            self.wanted.get().map_or(from, |wanted| wanted.min(from)),
-        ));
-        for block in self.blocks.iter().rev().take_while(|b| b.end() > from) {
+        self.keep_after(offset);
+        let blocks = self.blocks.range(..=self.place_of(until)).rev();
+        for block in blocks.take_while(|b| b.end() > from) {
             if !budget.spend(1) {
                 return;
             }
             let entries = block.first_entry(from)..block.entries.len();
             let mut found = |entry: &Entry| {
-                visit(
-                    Offset(block.first.0 + u64::from(entry.commit)),
-                    block.images(entry),
-                );
+                let offset = Offset(block.first.0 + u64::from(entry.commit));
+                if offset <= until {
+                    visit(offset, block.images(entry));
+                }
                 budget.spend(1)
             };
             if entries.len() <= UNCHAINED_MAX {
@@ -259,20 +283,6 @@ impl Block {
     fn images(&self, entry: &Entry) -> Images<'_> {
         let mut rest = &self.bytes[entry.start as usize..];
         (entry.lengths).map(|length| rest.split_off(..length.checked_sub(1)? as usize))
-    }
-
-    fn count_changes(&self, from: Offset, table: TableId) -> usize {
-        let count = |entries: &[Entry]| entries.iter().filter(|it| it.table == table).count();
-        if from > self.first {
-            return count(&self.entries[self.first_entry(from)..]);
-        }
-        let mut counts = self.counts.borrow_mut();
-        let (_, found, seen) = match counts.iter().position(|it| it.0 == table) {
-            Some(known) => &mut counts[known],
-            None => counts.push_mut((table, 0, 0)),
-        };
-        *found += count(&self.entries[std::mem::replace(seen, self.entries.len())..]);
-        *found
     }
 
     /// Returns the work of building it.

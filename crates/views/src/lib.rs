@@ -18,14 +18,13 @@ mod encoder;
 mod explain;
 mod fanout;
 mod flat_map;
-mod forecast;
 mod gathered;
 mod history;
 mod meter;
 mod once;
 mod plans;
 mod read;
-mod resume;
+mod replay;
 mod timer_tables;
 mod topics;
 mod views;
@@ -36,5 +35,7 @@ pub use budget::{Limits, TIME_PER_ROW};
 pub use deltas::{Deltas, Steps, Viewer};
 pub use fanout::Fanout;
 pub use flat_map::FlatMap;
-pub use resume::Transaction;
-pub use views::{Eviction, Gap, Resumed, Statistics, Subscribed, Turn, Views};
+pub use replay::Transaction;
+pub use views::{
+    CatchUp, Eviction, Gap, REPLAY_TIME_MAX, Resumed, Statistics, Subscribed, Turn, Views,
+};

@@ -254,10 +254,26 @@ impl Domains<'_> {
 
     /// `to_be_listed` are columns that will be fixed later, each taken as having one value.
     pub fn settle(&mut self, to_be_listed: ColumnMask) {
+        self.settle_without(to_be_listed, ColumnMask(0));
+    }
+
+    /// The same for what a rule opens. A column of which it only excludes values is not listed, or
+    /// one looked-up value would turn one range into every other value of an optional byte.
+    pub fn settle_permit(&mut self, to_be_listed: ColumnMask) {
+        let only_excludes = |it: &Domain| {
+            let is_whole = it.low == Excluded(Scalar::Null) && it.high == Unbounded;
+            is_whole && it.listed.is_none() && !it.excluded.is_empty()
+        };
+        let excluding = self.columns.iter().filter(|it| only_excludes(&it.1));
+        let unlisted = excluding.fold(0, |mask, (column, _)| mask | 1 << column);
+        self.settle_without(to_be_listed, ColumnMask(unlisted));
+    }
+
+    fn settle_without(&mut self, to_be_listed: ColumnMask, unlisted: ColumnMask) {
         for (column, domain) in &mut self.columns {
             domain.settle(self.table.column_type(*column));
         }
-        self.list_windows(ColumnMask(self.listed().0 | to_be_listed.0));
+        self.list_windows(ColumnMask(self.listed().0 | to_be_listed.0), unlisted);
     }
 
     /// How many filters these make at most, and roughly the bytes of the largest.
@@ -322,7 +338,7 @@ impl Domains<'_> {
     }
 
     /// Turns narrow ranges of integers into lists, if that lets an index find them as cells.
-    fn list_windows(&mut self, listed: ColumnMask) {
+    fn list_windows(&mut self, listed: ColumnMask, unlisted: ColumnMask) {
         if self
             .columns
             .iter()
@@ -331,7 +347,7 @@ impl Domains<'_> {
         {
             return;
         }
-        let paths = self.table.paths().iter();
+        let paths = (self.table.paths().iter()).filter(|path| !path.mask.intersects(unlisted));
         let usable = paths.filter(|path| self.is_worth_listing(path, listed));
         let Some(path) = usable.max_by_key(|path| path.columns.len()) else {
             return;

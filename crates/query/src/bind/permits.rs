@@ -124,7 +124,7 @@ impl<'a> Binder<'a, '_, '_> {
             own.domains.settle(shape.equal);
             permits
                 .iter_mut()
-                .for_each(|permit| permit.domains.settle(listed));
+                .for_each(|permit| permit.domains.settle_permit(listed));
             let opened = Opened::new(shape, &permits);
             let selected = self.price(own, (shape, opened), purpose)?;
             let mut made = 0;

@@ -8,12 +8,13 @@ use super::turns::{Task, Work};
 use super::{Committed, Loaded, welcome};
 use crate::messages::{News, Notice};
 use worldkeep_protocol::{CloseReason, QueryId};
-use worldkeep_schema::{Offset, Outcome};
-use worldkeep_views::{Eviction, Subscribed, Viewer};
+use worldkeep_schema::{Moment, Offset, Outcome};
+use worldkeep_views::{CatchUp, Eviction, REPLAY_TIME_MAX, Subscribed, Viewer};
 
 pub(super) struct Behind {
     /// The last offset that it got.
     offset: Offset,
+    since: Moment,
     /// Where to try to replay from, and whether it needs a snapshot there.
     replay: Option<(Offset, bool)>,
     /// The queries that have overdrawn its player, and are to be suspended.
@@ -41,11 +42,14 @@ impl Committed {
         }
         let behind = Behind {
             offset: Offset(offset.0 - 1),
+            since: self.now,
             replay: match eviction {
                 Eviction::Postponed | Eviction::Overdrawn => Some((Offset(offset.0 - 1), false)),
                 // It takes several times as long as a later snapshot, which has the events meanwhile
                 // for any client but one of release 0.1.0.
-                Eviction::SchemaChanged if !self.may_suspend(viewer) => Some((offset, true)),
+                Eviction::SchemaChanged | Eviction::TooLarge(_) if !self.may_suspend(viewer) => {
+                    Some((offset, true))
+                }
                 _ => None,
             },
             costly: Vec::new(),
@@ -92,12 +96,20 @@ impl Committed {
             behind.costly.extend(costly);
             behind.replay = None;
         }
-        let (from, replay, costly) = (behind.offset, behind.replay.take(), behind.costly.clone());
+        let (from, costly) = (behind.offset, behind.costly.clone());
         let release = &mut self.releases.open;
-        if let Some((offset, with_snapshot)) = replay
-            && let Some(resumed) =
-                views.catch_up(world, viewer, (offset, with_snapshot), &mut release.deltas)
-        {
+        let mut replayed = None;
+        if let Some((from, with_snapshot)) = behind.replay {
+            let terms = CatchUp {
+                from,
+                with_snapshot,
+                is_late: self.now.since(behind.since) >= REPLAY_TIME_MAX,
+            };
+            let resumed = views.catch_up(world, viewer, terms, &mut release.deltas);
+            (!views.was_cut_short()).then_some(())?;
+            replayed = behind.replay.take().zip(resumed);
+        }
+        if let Some(((offset, with_snapshot), resumed)) = replayed {
             let (steps, ops, shapes) = (resumed.steps, resumed.snapshot, resumed.shapes);
             if with_snapshot {
                 self.snapshots += 1;
@@ -125,6 +137,13 @@ impl Committed {
             let reason = Eviction::Overdrawn.to_string();
             self.send_what_fits(viewer, (&costly, &reason), Some(from))?;
         } else {
+            // Such a client takes no events in a snapshot, and expects to lose them only by a reconnect.
+            views.keep_events_after(world, (viewer, &[]), from)?;
+            if views.may_have_missed_events(viewer) {
+                let reason = "the client has missed events that cannot be replayed to it";
+                self.close(viewer, CloseReason::Unavailable(reason.into()));
+                return Some(());
+            }
             match views.resnapshot(world, viewer, &mut release.deltas) {
                 Ok(snapshot) => {
                     self.snapshots += 1;

@@ -50,11 +50,12 @@ impl<'h> Asked<'h> {
         deltas: &mut Deltas,
     ) -> Result<Option<Start>, CloseReason> {
         let queries = &self.wanted;
-        let resumed = (from.filter(|_| !views.is_reading(viewer)))
-            .map(|from| views.resume(world, viewer, principal, queries, from, deltas));
+        let resumed =
+            from.map(|from| views.resume(world, viewer, principal, queries, from, deltas));
         let started = match resumed.transpose().map(Option::flatten) {
             Ok(Some(resumed)) => Ok(Start::Resumed(resumed)),
-            Err(error) if !self.may_suspend || views.was_cut_short() => Err(error),
+            _ if views.was_cut_short() => return Ok(None),
+            Err(error) if !self.may_suspend => Err(error),
             _ if self.may_suspend => {
                 if let Some(after) = from {
                     let is_connected = false;
@@ -67,7 +68,7 @@ impl<'h> Asked<'h> {
                 }
                 let snapshot = views.snapshot_what_fits(world, viewer, principal, queries, deltas);
                 return Ok(snapshot.map(|(mut rows, left_out)| {
-                    from.inspect(|_| views.add_kept_events(world, viewer, &mut rows));
+                    from.inspect(|_| views.add_kept_events(viewer, &mut rows));
                     Start::Snapshot(rows, left_out)
                 }));
             }

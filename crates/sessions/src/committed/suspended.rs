@@ -147,7 +147,7 @@ impl Committed {
         let (mut rows, left_out) =
             views.resnapshot_what_fits(world, viewer, unwanted, &mut release.deltas)?;
         match missed_after {
-            Some(_) => views.add_kept_events(world, viewer, &mut rows),
+            Some(_) => views.add_kept_events(viewer, &mut rows),
             None => rows.has_all_events = true,
         }
         self.retries.announce(self.now, release, viewer, left_out);

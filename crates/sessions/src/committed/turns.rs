@@ -49,9 +49,25 @@ impl From<Work> for Task {
 /// The work whose rows are being read in slices. A player has one such at most.
 #[derive(Default)]
 pub(super) struct LongReads {
-    /// Indexed by whether they are [slow](worldkeep_views::Views::is_slow). Those go at the pace of
-    /// their players' accounts, so they have a line of their own.
-    lines: [VecDeque<(Viewer, Task)>; 2],
+    lines: [VecDeque<(Viewer, Task)>; 4],
+}
+
+#[derive(Clone, Copy, Eq, PartialEq)]
+struct Line {
+    /// A storm of replays must not keep other reads waiting.
+    is_replay: bool,
+    /// [Slow](worldkeep_views::Views::is_slow) ones go at the pace of their players' accounts.
+    is_slow: bool,
+}
+
+impl Line {
+    fn both(is_slow: bool) -> [Line; 2] {
+        [false, true].map(|is_replay| Line { is_replay, is_slow })
+    }
+
+    fn index(self) -> usize {
+        2 * usize::from(self.is_replay) + usize::from(self.is_slow)
+    }
 }
 
 impl Committed {
@@ -63,29 +79,39 @@ impl Committed {
         {
             spent += self.start_work(viewer, task);
         }
-        if let Some((viewer, task)) = self.long_reads.lines[0].pop_front() {
-            self.read_slice(viewer, task, false);
+        for line in Line::both(false) {
+            if let Some((viewer, task)) = self.long_reads.lines[line.index()].pop_front() {
+                self.read_slice(viewer, task, line);
+            }
         }
-        let due = self.slow_slices_at().position(|at| at <= self.now);
-        if let Some((viewer, task)) = due.and_then(|at| self.long_reads.lines[1].remove(at)) {
-            self.read_slice(viewer, task, true);
+        for line in Line::both(true) {
+            let due = self.slow_slices_at(line).position(|at| at <= self.now);
+            let reads = &mut self.long_reads.lines[line.index()];
+            if let Some((viewer, task)) = due.and_then(|at| reads.remove(at)) {
+                self.read_slice(viewer, task, line);
+            }
         }
     }
 
     pub(super) fn next_slice_at(&self, now: Moment) -> Option<Moment> {
-        let at_once = self.long_reads.lines[0].front().map(|_| now);
-        at_once.or_else(|| self.slow_slices_at().min())
+        let has_any = |line: Line| !self.long_reads.lines[line.index()].is_empty();
+        let slow = Line::both(true).map(|line| self.slow_slices_at(line));
+        match Line::both(false).into_iter().any(has_any) {
+            true => Some(now),
+            false => slow.into_iter().flatten().min(),
+        }
     }
 
-    fn slow_slices_at(&self) -> impl Iterator<Item = Moment> {
-        let started = self.long_reads.lines[1].iter().take(READING_AT_ONCE_MAX);
+    fn slow_slices_at(&self, line: Line) -> impl Iterator<Item = Moment> {
+        let started = (self.long_reads.lines[line.index()].iter()).take(READING_AT_ONCE_MAX);
         started.map(|(viewer, _)| self.players.clear_at(self.principal_of(*viewer)))
     }
 
-    fn read_slice(&mut self, viewer: Viewer, mut task: Task, was_slow: bool) {
+    fn read_slice(&mut self, viewer: Viewer, mut task: Task, line: Line) {
         let mut is_ready = false;
         self.on_account_of(viewer, |this, principal| {
             let loaded = this.loaded.as_mut().expect("members need a world");
+            loaded.views.time_replay(viewer, this.now);
             is_ready = loaded.views.read_slice(&loaded.world, viewer);
             this.players.set_reading(principal, !is_ready);
         });
@@ -95,16 +121,16 @@ impl Committed {
             return;
         }
         let is_slow = self.views().is_slow(viewer);
-        let place = match is_slow == was_slow {
+        let place = match is_slow == line.is_slow {
             true => READING_AT_ONCE_MAX - 1,
             false => usize::MAX,
         };
-        self.line_up(viewer, task, (is_slow, place));
+        self.line_up(viewer, task, (Line { is_slow, ..line }, place));
     }
 
     /// Puts a read at this place in its line, or at the end.
-    fn line_up(&mut self, viewer: Viewer, task: Task, (is_slow, place): (bool, usize)) {
-        let line = &mut self.long_reads.lines[usize::from(is_slow)];
+    fn line_up(&mut self, viewer: Viewer, task: Task, (line, place): (Line, usize)) {
+        let line = &mut self.long_reads.lines[line.index()];
         let place = place.min(line.len());
         line.insert(place, (viewer, task));
         if place >= READING_AT_ONCE_MAX {
@@ -174,8 +200,13 @@ impl Committed {
                 self.players.note_hurried(principal);
             }
             if !task.is_overdue() || !views.hurry_read(world, viewer, task.setbacks) {
+                views.time_replay(viewer, self.now);
+                let line = Line {
+                    is_replay: views.is_replaying(viewer),
+                    is_slow: false,
+                };
                 self.players.set_reading(principal, true);
-                self.line_up(viewer, task, (false, usize::MAX));
+                self.line_up(viewer, task, (line, usize::MAX));
                 return false;
             }
             task.setbacks = 0;

@@ -47,7 +47,7 @@ fn others_get_their_commits_while_a_large_snapshot_is_read() {
 }
 
 #[test]
-fn a_client_that_waits_for_a_snapshot_hears_of_no_later_offset_or_outcome() {
+fn a_client_that_is_behind_hears_of_no_later_offset_or_outcome() {
     const FOLLOWER: &str =
         "SELECT n.* FROM note n JOIN note me ON n.text > me.text WHERE me.id = 0";
     // The view cannot be moved in a commit, and reading it again takes very many turns.
@@ -78,7 +78,9 @@ fn a_client_that_waits_for_a_snapshot_hears_of_no_later_offset_or_outcome() {
     assert!(rig.wire(viewer).frames.len() > frames, "heartbeats go on");
     assert!(heard.offset <= before && heard.outcomes.is_empty());
     rig.run_ms(30_000);
-    assert_eq!(blocks(&rig, viewer)[1].offset, rig.world().offset());
+    let heard = rig.heard(viewer);
+    assert_eq!(heard.offset, rig.world().offset());
+    assert_eq!(heard.own_transactions, [heard.offset]);
     let outcomes = rig.heard(viewer).outcomes;
     assert!(matches!(
         outcomes[..],
@@ -199,4 +201,37 @@ fn slow_reads_end_at_their_players_pace_and_keep_no_other_read_waiting() {
     assert!(!slow.iter().any(|&peer| is_answered(&rig, peer)));
     rig.run_ms(6000);
     assert!(slow.iter().all(|&peer| is_answered(&rig, peer)));
+}
+
+#[test]
+fn a_storm_of_long_replays_ends_in_time_and_keeps_no_other_read_waiting() {
+    const FOLLOWER: &str =
+        "SELECT n.* FROM note n JOIN note me ON n.text > me.text WHERE me.id = 0";
+    let views = ViewsConfig {
+        commit_work_max: 10,
+        brief_work: 400,
+        ..ViewsConfig::default()
+    };
+    let mut rig = Rig::with_views(Config::default(), views);
+    let author = rig.join(hello(0, &[]));
+    rig.write(author, 0, 1);
+    let followers = Vec::from_iter((2..102).map(|player| rig.join(hello(player, &[FOLLOWER]))));
+    let call = rig.world().schema().call_named("fill").unwrap().id;
+    let (first, count) = (1, 2000);
+    let arguments = Fill { first, count }.to_bytes();
+    rig.request(author, Action::Call { call, arguments });
+    rig.run_ms(100);
+    let before = rig.world().offset();
+    for step in 0..20 {
+        rig.request(author, rig.writing(0, vec![2 + step]));
+    }
+    let reader = rig.join(hello(1, &[NOTES]));
+    rig.run_ms(100);
+    assert_eq!(blocks(&rig, reader).len(), 1);
+    assert!(followers.iter().all(|&it| rig.heard(it).offset <= before));
+    rig.run_ms(8000);
+    let latest = rig.world().offset();
+    assert!(followers.iter().all(|&it| rig.heard(it).offset == latest));
+    let were_replayed = followers.iter().filter(|&&it| blocks(&rig, it).len() == 1);
+    assert!((4..100).contains(&were_replayed.count()));
 }

@@ -277,3 +277,16 @@ fn an_old_client_may_give_a_variant_only_by_name() {
         assert_eq!(story(&rig, peer), [expected]);
     }
 }
+
+#[test]
+fn an_old_client_is_disconnected_rather_than_miss_events_in_silence() {
+    let mut rig = shouting();
+    let [loud, quiet] = [(3, "> 5"), (4, "< 5")].map(|(player, loudness)| {
+        let shouts = format!("{SHOUTS} WHERE loudness {loudness}");
+        rig.join(hello(player, &[NOTES, &shouts]))
+    });
+    shout(&mut rig, 7, 11);
+    let [loud, quiet] = [loud, quiet].map(|peer| rig.heard(peer).close_reason().cloned());
+    assert!(matches!(loud, Some(CloseReason::Unavailable(_))));
+    assert!(matches!(quiet, Some(CloseReason::BadQuery(_))));
+}

@@ -9,7 +9,7 @@ use super::{Audience, TopicIds, Watcher, WatcherId, held, lacking};
 use crate::budget::{Budget, work};
 use crate::deltas::{Sides, Span, Step, TopicId};
 use crate::meter::Meter;
-use crate::read::Snapshot;
+use crate::read::{HiddenWork, Snapshot};
 use crate::topics::{GroupId, Subject, Topics};
 use crate::{Deltas, Eviction};
 use smallvec::SmallVec;
@@ -25,6 +25,7 @@ const MOVE_WORK_PER_WRITTEN_ROW: usize = 2048;
 
 type Shifts = Vec<(WatcherId, Shift, Movers)>;
 /// A watcher's queries that were bound again: each one's position, and the rows of the topics that it left.
+/// There are none if only its permissions changed.
 type Movers = SmallVec<[(usize, usize); 4]>;
 /// Watchers, each with an anchor of its own that changed.
 type Disturbed = SmallVec<[(WatcherId, TopicId); 4]>;
@@ -207,6 +208,8 @@ impl Audience {
         old.iter().for_each(|&topic| self.topics.prefetch(topic));
         let (mut hidden, mut billed, mut bound) = (HiddenTables::default(), 0, Ok(()));
         let (mut movers, period) = (Movers::new(), self.accounts.period());
+        let mut hidden_left = self.limits.request_work_max.saturating_mul(2);
+        let mut is_too_long = false;
         for (position, subscription) in watcher.subscriptions.iter_mut().enumerate() {
             let is_disturbed = |&topic: &TopicId| anchors.binary_search(&(id, topic)).is_ok();
             let is_disturbed = subscription.topics.iter().any(is_disturbed) && bound.is_ok();
@@ -219,12 +222,14 @@ impl Audience {
                 self.limits.commit_work_max - billed,
             );
             // What a request could bind must not fail because a hidden row has it bound again.
-            let budget = Budget::new(before.map_or(work_left, |_| self.limits.request_work_max));
+            let limit = before.map_or(work_left, |_| self.limits.request_work_max);
+            let budget = Budget::with(limit, Some(HiddenWork::new(hidden_left)));
             let (after, had) = (after.spending(&budget), subscription.topics.clone());
             bound = subscription
                 .bind(after, &mut self.topics, (watcher.principal.identity, &old))
                 .map(drop);
             self.work += budget.spent();
+            hidden_left = hidden_left.saturating_sub(budget.hidden_work());
             let left = lacking(&had, &subscription.topics);
             movers.push((position, rows_in(&self.topics, left)));
             let mut unbilled = budget.spent();
@@ -234,9 +239,13 @@ impl Audience {
                 bound = bound.and(Budget::check_work(billed, self.limits.commit_work_max));
                 unbilled = budget.uncharged();
             }
+            is_too_long = budget.is_exhausted() || billed > self.limits.commit_work_max;
             payer.inspect(|&it| _ = self.delays.spend(it, self.accounts.now(), unbilled));
         }
         self.bindings += 1;
+        if billed == 0 {
+            movers.clear();
+        }
         let new = held(&watcher.subscriptions);
         self.rehold(id, &old, &new, deltas);
         let subscriptions = &self.watchers[SlotId(id)].subscriptions;
@@ -253,7 +262,11 @@ impl Audience {
             }
         }
         if let Err(error) = checked {
-            self.evict(id, Eviction::TooLarge(error), deltas);
+            let eviction = match is_too_long {
+                true => Eviction::Postponed,
+                false => Eviction::TooLarge(error),
+            };
+            self.evict(id, eviction, deltas);
             return None;
         }
         let [old, new]: [TopicIds; 2] = [old, new].map(|held| self.watched(&held).collect());
@@ -324,11 +337,15 @@ impl Audience {
                 .for_each_meter(*id, |it| is_incomplete |= meters.binary_search(&it).is_ok());
             is_incomplete || !topic.listed
         };
+        let rows_max = self.limits.rows_max;
+        let is_overgrown = |topics: &Topics, id: TopicId| {
+            (topics[id].row_count).is_some_and(|count| count as usize > rows_max)
+        };
         let is_broken = |id: &TopicId| {
             let topic = &self.topics[*id];
             is_incomplete(id)
                 || (topic.ranking()).is_some_and(|r| r.contest.feeds.iter().any(is_incomplete))
-                || (topic.row_count).is_some_and(|count| count as usize > self.limits.rows_max)
+                || is_overgrown(&self.topics, *id)
         };
         let mut broken = self.watchers_with(|watcher| {
             self.is_overdrawn(watcher) && !watcher.subscriptions.is_empty()
@@ -344,11 +361,14 @@ impl Audience {
         });
         broken.extend(leaving.map(|(id, ..)| id));
         for id in distinct::<[_; 1]>(broken.into()) {
-            let eviction = match self.is_overdrawn(&self.watchers[SlotId(id)]) {
-                true => Eviction::Overdrawn,
-                false => Eviction::TooLarge(too_large(
-                    "the view has too many rows, or one commit moved too many",
-                )),
+            let watcher = &self.watchers[SlotId(id)];
+            let mut topics = watcher.subscriptions.iter().flat_map(|it| &it.topics);
+            let eviction = if self.is_overdrawn(watcher) {
+                Eviction::Overdrawn
+            } else if topics.any(|&topic| is_overgrown(&self.topics, topic)) {
+                Eviction::TooLarge(too_large("the view has too many rows"))
+            } else {
+                Eviction::Postponed
             };
             self.evict(id, eviction, deltas);
         }
@@ -376,8 +396,7 @@ impl Audience {
                 continue;
             }
             if deltas.ops.len() > self.limits.deltas_bytes_max {
-                let error = too_large("too many large views moved at once");
-                self.evict(id, Eviction::TooLarge(error), deltas);
+                self.evict(id, Eviction::Postponed, deltas);
                 continue;
             }
             let budget = Budget::new(self.limits.commit_work_max);
@@ -398,17 +417,18 @@ impl Audience {
             self.work += budget.spent();
             self.tried += copying;
             if let Some(payer) = payer {
-                self.accounts.charge(payer, budget.charge() + copying);
-                self.note_move(id, (shift, movers), budget.charge() + copying);
-                self.delays
-                    .spend(payer, self.accounts.now(), budget.uncharged());
+                // Hidden rows decide whether a change of permissions shifts any topic.
+                let billed = usize::from(!movers.is_empty()) * (budget.charge() + copying);
+                self.accounts.charge(payer, billed);
+                self.note_move(id, (shift, movers), billed);
+                let unbilled = budget.spent().max(budget.charge()) + copying - billed;
+                self.delays.spend(payer, self.accounts.now(), unbilled);
             }
             self.accounts.find_overdrawn();
             let bytes = deltas.ops.len() - start;
-            let checked =
-                (budget.check()).and_then(|()| self.check_size(principal, &shift.new, bytes));
-            let eviction = match checked {
+            let eviction = match self.check_size(principal, &shift.new, bytes) {
                 _ if self.is_overdrawn(&self.watchers[SlotId(id)]) => Eviction::Overdrawn,
+                _ if budget.is_exhausted() => Eviction::Postponed,
                 Err(error) => Eviction::TooLarge(error),
                 Ok(()) => {
                     let ops = Span::since(start, &deltas.ops);

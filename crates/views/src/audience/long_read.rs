@@ -8,7 +8,7 @@
 use super::matching::Matched;
 use super::progress::{Answer, Progress};
 use super::scouts::Scouts;
-use super::shift::HiddenTables;
+use super::shift::{HiddenTables, Shift};
 use super::tries::rate_of;
 use super::{
     Audience, PlannedChange, Request, Rows, Shapes, TopicIds, Watcher, WatcherId, at_most, held,
@@ -19,8 +19,8 @@ use crate::{Deltas, Eviction, Viewer};
 use hashbrown::HashSet;
 use worldkeep_protocol::QueryError;
 use worldkeep_query::too_large;
-use worldkeep_schema::TableId;
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
+use worldkeep_schema::{Principal, TableId};
 use worldkeep_state::Change;
 
 /// A read whose view moves by more than this small a part of what a move may take begins again.
@@ -177,7 +177,8 @@ impl Audience {
     pub fn read_slice(&mut self, snapshot: Snapshot, viewer: Viewer, work: usize) -> bool {
         let mut read = self.reads.remove(&viewer).expect("a read that was begun");
         if read.is_void || read.scouts.is_none() {
-            let is_ready = read.is_void || self.read_on(snapshot, &mut read, work);
+            let needs_rows = !read.is_void && read.rows != Rows::Count;
+            let is_ready = !needs_rows || self.read_on(snapshot, &mut read, work);
             self.reads.insert(viewer, read);
             return is_ready;
         }
@@ -241,13 +242,54 @@ impl Audience {
             return read.refusal.map(Err);
         }
         let mut watcher = self.watcher(shadow_of(viewer)).expect("its shadow").clone();
+        watcher.viewer = viewer;
+        let rows = read.rows;
+        let finished = match rows {
+            Rows::Count => self.count_read(snapshot, watcher.principal, read),
+            _ => self.take_rows(snapshot, watcher.principal, read),
+        };
+        if finished.is_ok() && rows != Rows::Try {
+            self.install(watcher, deltas);
+        }
+        self.abandon_read(viewer);
+        Some(finished)
+    }
+
+    /// For a viewer that has the rows, and only needed its queries bound.
+    fn count_read(
+        &mut self,
+        snapshot: Snapshot,
+        principal: Principal,
+        read: LongRead,
+    ) -> Result<ReadRows, QueryError> {
+        let [old, new] = self.topics_of(&read);
+        let shift = Shift {
+            old,
+            new,
+            hidden: read.hidden,
+            shuffle: 0,
+        };
+        self.count_rows(snapshot, principal, &shift)?;
+        Ok(ReadRows {
+            bytes: Vec::new(),
+            count: 0,
+            shapes: read.shapes,
+        })
+    }
+
+    fn take_rows(
+        &self,
+        snapshot: Snapshot,
+        principal: Principal,
+        read: LongRead,
+    ) -> Result<ReadRows, QueryError> {
         let (gathered, new) = read.progress.expect("a read that is ready").finish();
         let limit = read
             .answer
             .as_ref()
             .map_or(usize::MAX, |answer| answer.limit);
         let count = gathered.len().min(limit);
-        let finished = snapshot.budget.check().and_then(|()| {
+        snapshot.budget.check().and_then(|()| {
             if gathered.bytes() > Answer::bytes_max(read.answer.as_ref()) {
                 at_most(gathered.bytes(), SNAPSHOT_BYTES_MAX, "bytes at once")?;
             }
@@ -255,20 +297,14 @@ impl Audience {
             snapshot.budget.spend(bytes.len() / work::BYTES_PER_ROW);
             snapshot.budget.check()?;
             let watched = if read.answer.is_some() { &[] } else { &new[..] };
-            self.check_size(watcher.principal, watched, bytes.len())?;
+            self.check_size(principal, watched, bytes.len())?;
             let shapes = read.shapes;
             Ok(ReadRows {
                 bytes,
                 count,
                 shapes,
             })
-        });
-        if finished.is_ok() && read.rows != Rows::Try {
-            watcher.viewer = viewer;
-            self.install(watcher, deltas);
-        }
-        self.abandon_read(viewer);
-        Some(finished)
+        })
     }
 
     pub fn abandon_read(&mut self, viewer: Viewer) {

@@ -23,7 +23,6 @@ use crate::alterations::{Alterations, Effect};
 use crate::budget::work;
 use crate::crowds::{Source, TextId};
 use crate::deltas::TopicId;
-use crate::forecast::Forecast;
 use crate::plans::Prepared;
 use crate::read::Snapshot;
 use crate::topics::{Role, Topics};
@@ -241,12 +240,7 @@ impl Audience {
             let out = (&mut ops, snapshot.budget.bytes_max());
             match rows {
                 Rows::Ignore => {}
-                // Queries were admitted a change at a time, so together they may cost more than a
-                // request may. The rest then stay uncounted, which is no reason to refuse them.
-                Rows::Count => {
-                    let counted = shift.count_rows(snapshot, &mut self.topics);
-                    self.check_size(change.watcher.principal, &counted, 0)?;
-                }
+                Rows::Count => self.count_rows(snapshot, change.watcher.principal, &shift)?,
                 _ => {
                     shift.write_moved_rows(snapshot, &mut self.topics, &[], out);
                     snapshot.budget.spend(ops.len() / work::BYTES_PER_ROW);
@@ -261,6 +255,18 @@ impl Audience {
         });
         self.topics.sweep();
         result
+    }
+
+    /// Queries were admitted a change at a time, so together they may cost more than a request may.
+    /// The rest then stay uncounted, which is no reason to refuse them.
+    fn count_rows(
+        &mut self,
+        snapshot: Snapshot,
+        principal: Principal,
+        shift: &Shift,
+    ) -> Result<(), QueryError> {
+        let counted = shift.count_rows(snapshot, &mut self.topics, self.limits.brief_work);
+        self.check_size(principal, &counted, 0)
     }
 
     /// The topics that it makes must be held or swept next.
@@ -297,25 +303,9 @@ impl Audience {
             at_most(after, limit, "bytes of queries and their parameters")?;
         }
         let shapes = shapes_of(snapshot.catalog, &subscriptions)?;
-        // A resume that is cut becomes a snapshot, which hidden rows must not decide.
-        let work_max = snapshot.budget.limit().min(self.limits.resume_work_max);
-        let mut forecast =
-            (request.rows == Rows::Count).then(|| Forecast::new(snapshot.offset, work_max));
         for next in kept..subscriptions.len() {
             let viewer = (request.principal.identity, &old[..]);
-            let subscription = &mut subscriptions[next];
-            limit = match forecast {
-                Some(_) if subscription.prepared.plan.has_rules() => {
-                    self.topics.forecast = forecast;
-                    let bound = subscription.bind(snapshot, &mut self.topics, viewer);
-                    forecast = self.topics.forecast.take();
-                    if forecast.as_ref().is_some_and(|it| it.is_exceeded()) {
-                        snapshot.cut();
-                    }
-                    bound?
-                }
-                _ => subscription.bind(snapshot, &mut self.topics, viewer)?,
-            };
+            limit = subscriptions[next].bind(snapshot, &mut self.topics, viewer)?;
             hidden.add(&subscriptions[next]);
             self.check_bytes(held_bytes(&subscriptions[..=next]) + suspended_bytes)?;
         }
@@ -386,11 +376,6 @@ impl Audience {
     fn next_shuffle(&mut self, snapshot: Snapshot) -> u64 {
         self.shuffles += 1;
         fastrand::Rng::with_seed(snapshot.world.checksum() ^ self.shuffles).u64(..)
-    }
-
-    /// What a viewer's queries cost for each written row.
-    pub fn rate(&self, viewer: Viewer) -> usize {
-        (self.watcher(viewer)).map_or(0, |watcher| rate_of(&watcher.subscriptions, &self.topics))
     }
 
     fn watcher(&self, viewer: Viewer) -> Option<&Watcher> {

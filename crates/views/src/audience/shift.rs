@@ -213,40 +213,43 @@ impl Shift {
         written
     }
 
-    /// Counts the rows of the new topics. Returns those for which the budget was enough.
-    pub fn count_rows(&self, snapshot: Snapshot, topics: &mut Topics) -> TopicIds {
-        let meter_of = |topic| self.hidden.meter(topics.group_of(topic).form.table);
-        let mut all = Vec::from_iter(self.new.iter().map(|&topic| (topic, meter_of(topic))));
-        // Hidden rows must not decide how many of the others are counted.
-        all.sort_by_key(|(_, meter)| *meter != Meter::Open);
-        let count_one = |&(topic, meter): &(TopicId, Meter)| {
+    /// Counts the rows of the new topics. Returns those for which the budget was enough. Those that
+    /// depend on hidden rows have `hidden_work` instead.
+    pub fn count_rows(
+        &self,
+        snapshot: Snapshot,
+        topics: &mut Topics,
+        hidden_work: usize,
+    ) -> TopicIds {
+        let apart = Budget::with(hidden_work, None);
+        let count_one = |&topic: &TopicId| {
+            let snapshot = match self.hidden.meter(topics.group_of(topic).form.table) {
+                Meter::Hidden if snapshot.budget.hidden.is_some() => snapshot.spending(&apart),
+                _ => snapshot,
+            };
+            if snapshot.budget.is_exhausted() {
+                return false;
+            }
             let mut count = 0;
-            snapshot.on(meter, |snapshot| {
-                match (&topics[topic].subject, topics[topic].row_count) {
-                    (Subject::Selection(selection), Some(known))
-                        if snapshot.is_direct(selection) =>
-                    {
-                        count = known;
-                        snapshot
-                            .budget
-                            .charge_as_unshared(work::LOOKUP + known as usize);
-                    }
-                    _ => for_each_row(snapshot, topics, topic, |_| {
-                        count += 1;
-                        true
-                    }),
+            match (&topics[topic].subject, topics[topic].row_count) {
+                (Subject::Selection(selection), Some(known)) if snapshot.is_direct(selection) => {
+                    count = known;
+                    (snapshot.budget).charge_as_unshared(work::LOOKUP + known as usize);
                 }
-            });
+                _ => for_each_row(snapshot, topics, topic, |_| {
+                    count += 1;
+                    true
+                }),
+            }
             let is_counted = !snapshot.budget.is_exhausted();
             if is_counted {
                 topics[topic].row_count = Some(count);
             }
             is_counted
         };
-        all.into_iter()
-            .take_while(count_one)
-            .map(|(topic, _)| topic)
-            .collect()
+        let counted = self.new.iter().copied().filter(count_one).collect();
+        snapshot.budget.spend_on(Meter::Hidden, apart.spent());
+        counted
     }
 }
 

@@ -156,25 +156,6 @@ impl Subscription {
         &mut self,
         snapshot: Snapshot,
         topics: &mut Topics,
-        viewer: (Identity, &[TopicId]),
-    ) -> Result<Option<(usize, Order)>, QueryError> {
-        if topics.forecast.is_none() {
-            return self.replace_topics(snapshot, topics, viewer);
-        }
-        let (budget, before) = (snapshot.budget, self.fingerprint());
-        let charged_before = budget.open_spent();
-        let limit = budget.uncut(|| self.replace_topics(snapshot, topics, viewer))?;
-        let is_repeat = before.is_some() && before == self.fingerprint();
-        let forecast = topics.forecast.as_mut().expect("just seen");
-        let charged = budget.open_spent() - charged_before;
-        forecast.settle(snapshot, (self.id, charged), is_repeat)?;
-        Ok(limit)
-    }
-
-    fn replace_topics(
-        &mut self,
-        snapshot: Snapshot,
-        topics: &mut Topics,
         (viewer, held): (Identity, &[TopicId]),
     ) -> Result<Option<(usize, Order)>, QueryError> {
         let mut follower = Follower {
@@ -216,12 +197,6 @@ impl Subscription {
         } else {
             Meter::Open
         };
-        if let Some(forecast) = &mut follower.topics.forecast {
-            for selection in selections.iter().filter(|_| meter == Meter::Open) {
-                forecast.add_open(snapshot, selection, limit.is_some());
-            }
-            forecast.admit()?;
-        }
         let first = follower.found.len();
         let add_all = |role| {
             snapshot.paid_on(meter, |snapshot| {
@@ -331,10 +306,7 @@ impl<'a> Anchors<'a> for Follower<'a, '_, '_> {
         used: ColumnMask,
         meter: Meter,
     ) -> Result<AnchorRows<'a>, QueryError> {
-        let rows = match &mut self.topics.forecast {
-            None => self.snapshot.followed_rows(&selections, meter),
-            Some(forecast) => forecast.follow(self.snapshot, &selections, meter)?,
-        };
+        let rows = self.snapshot.followed_rows(&selections, meter);
         let visible = LazyCell::new(|| HashSet::<&[u8]>::from_iter(rows.iter().copied()));
         self.snapshot.paid_on(meter, |snapshot| {
             for mut selection in selections {
@@ -390,9 +362,6 @@ impl<'a> Anchors<'a> for Follower<'a, '_, '_> {
                 key: hasher.hash_one(&filter.key) as u32,
                 count: if is_exact { 0 } else { search.copies as u32 },
             });
-        }
-        if let Some(forecast) = &mut self.topics.forecast {
-            forecast.add_hidden(self.snapshot, search);
         }
         self.snapshot.prepay(search)
     }

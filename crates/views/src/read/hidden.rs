@@ -40,8 +40,6 @@ pub(crate) struct HiddenWork {
     /// How much more searching can be done at once.
     left: Cell<usize>,
     done: Cell<usize>,
-    /// See [`Budget::spend_unseen`].
-    unseen: Cell<usize>,
     /// What was spent openly without being work.
     prepaid: Cell<usize>,
     /// What was charged for work that other viewers' topics saved.
@@ -136,25 +134,6 @@ impl Budget {
         self.check()
     }
 
-    /// Runs `work` with no limit on its searches, for which a [forecast](crate::forecast) answers.
-    pub fn uncut<T>(&self, work: impl FnOnce() -> T) -> T {
-        let left = (self.hidden.as_ref()).map(|it| (it, it.left.replace(UNLIMITED)));
-        let result = work();
-        left.inspect(|(hidden, left)| hidden.left.set(*left));
-        result
-    }
-
-    /// Notes work that hidden rows had a say in, and on which nothing but time may depend.
-    pub fn spend_unseen(&self, work: usize) {
-        self.spend_on(Meter::Hidden, work);
-        (self.hidden.iter()).for_each(|hidden| hidden.unseen.update(|unseen| unseen + work));
-    }
-
-    /// All other work.
-    pub fn seen_work(&self) -> usize {
-        self.spent() - self.hidden.as_ref().map_or(0, |it| it.unseen.get())
-    }
-
     /// Runs the binding of a long read, which may search for `at_once` besides what was `found`.
     /// If it wants any more searches, none of it is charged.
     pub fn scouting<T>(
@@ -215,6 +194,9 @@ impl<'a> Snapshot<'a, '_> {
         search: impl Fn() -> Search,
         read: impl FnOnce(Snapshot<'a, '_>, Option<&[&'a [u8]]>) -> T,
     ) -> Option<T> {
+        if let Some(recall) = self.recall {
+            return recall.search(self, search, read);
+        }
         let hidden = self.budget.hidden.as_ref().filter(|_| meter != Meter::Open);
         let mut scouting = hidden.map(|hidden| hidden.scouting.borrow_mut());
         let mut scouting = scouting.as_mut().and_then(|it| it.as_deref_mut());
@@ -270,7 +252,7 @@ impl<'a> Snapshot<'a, '_> {
         (result, is_over || !apart.is_exhausted())
     }
 
-    pub fn cut(self) {
+    fn cut(self) {
         if let Some(hidden) = &self.budget.hidden {
             hidden.is_cut.set(true);
             self.budget.prepay(self.budget.left() + 1);

@@ -6,10 +6,12 @@ mod links;
 mod ordered;
 mod pass;
 mod path;
+mod recollection;
 
 pub(crate) use hidden::{Found, HiddenWork, Scouting, Search, UNLIMITED, conceal_order};
 pub(crate) use ordered::{Place, Start};
 pub(crate) use pass::Pass;
+pub(crate) use recollection::{Recall, Recalled, Recollection, kept_bytes, primary_key};
 
 use crate::budget::{Budget, work};
 use crate::history::History;
@@ -30,6 +32,8 @@ pub(crate) struct Snapshot<'a, 'b> {
     pub history: &'a History,
     pub offset: Offset,
     pub budget: &'b Budget,
+    /// Set while a replay binds its queries.
+    pub recall: Option<&'a Recall>,
 }
 
 /// The rows that pass a filter, and a second one if it is given.
@@ -59,6 +63,7 @@ impl<'a, 'b> Snapshot<'a, 'b> {
             history: self.history,
             offset: self.offset,
             budget,
+            recall: self.recall,
         }
     }
 
@@ -135,7 +140,7 @@ impl<'a, 'b> Snapshot<'a, 'b> {
             budget: self.budget,
         };
         if self.offset < self.world.offset() && !scan.table.holds_events() {
-            scan.rewind(self.history, self.offset);
+            scan.rewind(self);
         }
         scan
     }
@@ -182,17 +187,6 @@ impl<'a, 'b> Snapshot<'a, 'b> {
             && path::is_keyed(self.catalog.table(filter.table), filter)
     }
 
-    /// Whether one look-up finds the rows that have given values in `columns`, and no others.
-    pub fn has_index_on(self, table: &Table, columns: ColumnMask) -> bool {
-        let filter = Filter {
-            table: table.id(),
-            equal: columns,
-            key: Default::default(),
-            tests: Box::default(),
-        };
-        path::is_keyed(table, &filter)
-    }
-
     /// What any player may find out of how many rows a table has.
     pub fn rough_size(self, table: TableId) -> usize {
         (self.stored(self.catalog.table(table)).len()).next_power_of_two()
@@ -230,9 +224,20 @@ impl<'a, 'b> Snapshot<'a, 'b> {
 
 impl<'a> Scan<'a, '_> {
     /// A row's bytes include its key, so the oldest change that mentions them says it all.
-    fn rewind(&mut self, history: &'a History, offset: Offset) {
+    fn rewind(&mut self, snapshot: Snapshot<'a, '_>) {
+        let (history, offset) = (snapshot.history, snapshot.offset);
         let (table, filter) = (self.table, self.filters.0);
-        history.changes_after(offset, (table, filter), self.budget, |_, [old, new]| {
+        // A view that follows one row would otherwise pass all its later changes at each of them.
+        if offset.next() < snapshot.world.offset()
+            && recollection::key_columns(table).0 & !filter.equal.0 == 0
+            && let Some(row) = history.row_written_at(offset, (table, filter))
+        {
+            self.stored = Stored::One(None);
+            self.restored.extend(self.passes(row, true).then_some(row));
+            return;
+        }
+        let offsets = (offset, snapshot.world.offset());
+        history.changes_between(offsets, (table, filter), self.budget, |_, [old, new]| {
             self.rewritten.extend(new.map(|row| (row, false)));
             self.rewritten.extend(old.map(|row| (row, true)));
         });

@@ -87,6 +87,11 @@ impl Pass {
         self.walk.as_ref()?.last.as_deref()
     }
 
+    /// What it starts from, if that is the far side of a link.
+    pub fn partner_filter(&self) -> Option<&Filter> {
+        self.partners.as_ref().map(|partners| &partners.link.filter)
+    }
+
     /// A row may keep its place through a partner that was written behind the cursor.
     pub fn note_change(&mut self, catalog: &Catalog, selection: &Selection, change: &Change) {
         if let (Some(partners), Some(row)) = (&mut self.partners, change.new)

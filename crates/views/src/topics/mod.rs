@@ -16,7 +16,6 @@ pub(crate) use ranking::{Boundary, Contest, Field, Move, QUICK_WORK_PER_ROW, Ran
 use crate::Limits;
 use crate::budget::work;
 use crate::deltas::TopicId;
-use crate::forecast::Forecast;
 use crate::meter::Meter;
 use crate::read::Snapshot;
 use encoded::{Encoded, Freshness};
@@ -45,8 +44,6 @@ pub(crate) struct Topics {
     freshness: Freshness,
     /// How many more rows rankings may keep in order.
     ordered_room: usize,
-    /// Set while it judges the bindings of a resume.
-    pub forecast: Option<Box<Forecast>>,
 }
 
 type TopicHash = [u8; 8];
@@ -141,6 +138,10 @@ impl Topics {
 
     pub fn iter(&self) -> impl Iterator<Item = &Topic> {
         self.topics.iter().map(|(_, topic)| topic)
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = TopicId> {
+        self.topics.iter().map(|(slot, _)| TopicId(slot.0))
     }
 
     #[inline]

@@ -112,7 +112,8 @@ impl<'a> Field<'a, '_, '_> {
             budget.charge_as_unshared(price);
             return None;
         }
-        budget.spend(price).then_some(())?;
+        // Nothing is read if the price is too high, so the rest of it must not count as work.
+        (budget.spend(price.min(budget.left() + 1))).then_some(())?;
         let covered = WORK_PER_PRICE * (price + KeptOrder::capacity_for(0, price) * work::LOOKUP);
         let apart = Budget::with(covered.saturating_add(budget.left()), None);
         let opened = Standing::open(&Field {

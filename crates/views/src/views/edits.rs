@@ -16,6 +16,7 @@ impl Views {
     pub fn edit_of(world: &World, admin: Principal, statement: &Query) -> Result<Edit, QueryError> {
         let catalog = &catalog_of(world);
         let snapshot = Snapshot {
+            recall: None,
             catalog,
             world,
             history: &History::new(world.offset(), 0),

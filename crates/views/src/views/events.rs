@@ -5,7 +5,7 @@
 //! reach the offset at which that began.
 
 use super::turns::Wanted;
-use super::{Subscribed, Views};
+use super::{CatchUp, Subscribed, Views};
 use crate::audience::{Rows, Subscription};
 use crate::budget::Budget;
 use crate::plans::Prepared;
@@ -113,20 +113,37 @@ impl Views {
         queries: &[(QueryId, Query)],
         gap: Gap,
     ) -> Option<()> {
-        let slot = match self.listeners.by_viewer.get(&viewer) {
-            Some(&slot) => slot,
-            None => {
-                let queries = self.request(principal, |views, budget| {
-                    views.on_events(principal, queries, budget)
-                });
-                (!self.cut_short).then_some(())?;
-                self.listeners.add((viewer, principal), queries, gap)
-            }
+        if !self.listeners.by_viewer.contains_key(&viewer) {
+            let queries = self.request(principal, |views, budget| {
+                views.on_events(principal, queries, budget)
+            });
+            (!self.cut_short).then_some(())?;
+            self.listeners.add((viewer, principal), queries, gap);
+        }
+        self.keep_events_of(world, viewer, queries)
+    }
+
+    /// Has the viewer's listener, if any, go on with only those of its queries that are `served`. The
+    /// client must get no event of one that is suspended. `None` if it was cut short.
+    pub(super) fn keep_events_of(
+        &mut self,
+        world: &World,
+        viewer: Viewer,
+        served: &[(QueryId, Query)],
+    ) -> Option<()> {
+        let Some(mut slot) = self.listeners.by_viewer.get(&viewer).copied() else {
+            return Some(());
         };
+        let is_served = |query: &(QueryId, Query)| served.iter().any(|(id, _)| *id == query.0);
+        if !self.listeners.all[slot].queries.iter().all(is_served) {
+            let mut kept = self.take_listener(viewer).expect("just seen");
+            kept.queries.retain(is_served);
+            self.replays.remove(&viewer);
+            slot = (self.listeners).add((viewer, kept.principal), kept.queries, kept.gap);
+        }
+        let principal = self.listeners.all[slot].principal;
         if let State::StoppedAt(offset) = self.listeners.all[slot].state {
-            // A snapshot that is being read must not be held up.
-            let may_wait = self.must_be_brief() && !self.is_reading(viewer);
-            self.replay_events(world, slot, offset, may_wait)?;
+            self.replay_events(world, (viewer, slot), offset)?;
             self.apart(|views, deltas| {
                 let listen = |views: &mut Views, budget: &Budget| {
                     views.listen(world, slot, budget, deltas);
@@ -157,21 +174,21 @@ impl Views {
     }
 
     /// Adds what [`Views::keep_events`] has kept to the viewer's fresh snapshot.
-    pub fn add_kept_events(&mut self, world: &World, viewer: Viewer, snapshot: &mut Subscribed) {
-        let mut kept = self.take_listener(viewer).expect("its events were kept");
-        let served = self.event_queries_of(viewer);
-        if served != kept.queries {
-            // The snapshot has suspended one, and the client must get none of that one's events.
-            let slot = (self.listeners).add((viewer, kept.principal), served, kept.gap);
-            if self.listeners.all[slot].state != State::Done {
-                self.replay_events(world, slot, kept.gap.after, false);
-            }
-            kept = self.take_listener(viewer).expect("just added");
-        }
+    pub fn add_kept_events(&mut self, viewer: Viewer, snapshot: &mut Subscribed) {
+        let kept = self.take_listener(viewer).expect("its events were kept");
+        // An earlier attempt may have left out one that this one serves.
+        let is_kept = |query: &(QueryId, Query)| kept.queries.iter().any(|(id, _)| *id == query.0);
+        let are_all_kept = self.event_queries_of(viewer).iter().all(is_kept);
         if snapshot.ops.len() + kept.events.len() <= FRAME_BYTES_MAX {
             snapshot.ops.extend(kept.events);
-            snapshot.has_all_events = !kept.has_lost_some;
+            snapshot.has_all_events = are_all_kept && !kept.has_lost_some;
         }
+    }
+
+    /// Whether a snapshot without what [`Views::keep_events`] has kept could lack any.
+    pub fn may_have_missed_events(&self, viewer: Viewer) -> bool {
+        let kept = &self.listeners.all[self.listeners.by_viewer[&viewer]];
+        kept.has_lost_some || !kept.events.is_empty()
     }
 
     /// For a viewer that is brought up to date without them.
@@ -279,38 +296,33 @@ impl Views {
         set.filter(|set| set.iter().all(|it| self.selects_events(&it.prepared)))
     }
 
-    /// `None` if it `may_wait`, and a request that need not be brief could do better.
+    /// `None` if it was cut short.
     fn replay_events(
         &mut self,
         world: &World,
-        slot: SlotId,
+        (viewer, slot): (Viewer, SlotId),
         after: Offset,
-        may_wait: bool,
     ) -> Option<()> {
         let Listener { principal, gap, .. } = self.listeners.all[slot];
         let from = match gap.is_connected {
             true => after.max(self.past.history.start()),
             false => after,
         };
-        let mut set = self.request(principal, |views, budget| {
+        let set = self.request(principal, |views, budget| {
             views.prepare_listener(slot, budget)
         });
-        let terms = (may_wait, !gap.is_connected);
-        let replay = |views: &mut Views, set: &[_]| {
-            Some((views.replay(world, principal, set, (from, Rows::Ignore), terms))?.1)
-        };
-        let mut missed = set.as_ref().and_then(|set| replay(self, set));
-        let is_whole = missed.is_some() && from == after;
-        self.cut_short = may_wait && missed.is_none() && from >= self.past.history.start();
+        // A snapshot that is being read must not be held up.
+        self.cut_short &= !self.is_reading(viewer);
         (!self.cut_short).then_some(())?;
-        // One of these may be at fault itself. Finding it is cheap only for a single commit.
-        if let Some(set) = set.as_mut().filter(|set| set.len() > 1)
-            && missed.is_none()
-            && from.next() == world.offset()
-        {
-            set.retain(|one| replay(self, std::slice::from_ref(one)).is_some());
-            missed = replay(self, set);
-        }
+        let terms = CatchUp {
+            from,
+            with_snapshot: false,
+            is_late: !gap.is_connected,
+        };
+        let missed =
+            set.and_then(|set| self.replay_in_turns(world, (viewer, principal), set, terms));
+        (!self.cut_short).then_some(())?;
+        let is_whole = missed.is_some() && from == after;
         let listener = &mut self.listeners.all[slot];
         for (.., ops) in missed.into_iter().flatten() {
             self.listeners.bytes += ops.len();

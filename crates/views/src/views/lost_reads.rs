@@ -21,7 +21,9 @@ impl Views {
     /// Call it when a read has just begun, with how many its request has lost in a row. Returns
     /// what [`Views::read_slice`] does.
     pub fn hurry_read(&mut self, world: &World, viewer: Viewer, lost: u32) -> bool {
-        let Some(unfinished) = self.unfinished.get(&viewer) else {
+        // A replay of its events has to end first.
+        let is_free = !self.is_replaying(viewer) || self.is_resuming(viewer);
+        let Some(unfinished) = self.unfinished.get(&viewer).filter(|_| is_free) else {
             return false;
         };
         let (budget, slice) = (&unfinished.budget, self.slice_work());

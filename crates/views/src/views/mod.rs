@@ -3,10 +3,12 @@
 mod edits;
 mod events;
 mod lost_reads;
+mod replays;
 mod suspension;
 mod turns;
 
 pub use events::Gap;
+pub use replays::{CatchUp, REPLAY_TIME_MAX};
 pub use turns::Turn;
 
 use crate::alterations::Alterations;
@@ -15,10 +17,11 @@ use crate::budget::Budget;
 use crate::history::History;
 use crate::plans::Plans;
 use crate::read::Snapshot;
-use crate::resume::{self, StormBudget, Transaction};
+use crate::replay::{StormBudget, Transaction};
 use crate::{Deltas, Limits, Steps, Viewer};
 use events::Listeners;
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
+use replays::Underway;
 use std::fmt;
 use std::time::Duration;
 use suspension::Trial;
@@ -39,6 +42,9 @@ pub struct Views {
     cut_short: bool,
     unfinished: HashMap<Viewer, Unfinished>,
     trials: HashMap<Viewer, Trial>,
+    replays: HashMap<Viewer, Underway>,
+    /// Those whose resume failed in slices. It is not tried again while they wait for a snapshot.
+    unresumed: HashSet<Viewer>,
     listeners: Listeners,
     work: usize,
     /// See [`Views::uncharged`] and [`Views::sliced`].
@@ -84,7 +90,7 @@ pub enum Eviction {
     TooLarge(QueryError),
     /// Its player's standing queries cost too much. See [`Views::barred_for`].
     Overdrawn,
-    /// The commit had no time left to move its view, or its queries must only be planned again.
+    /// Its view would have taken the commit too long, or its queries must only be planned again.
     /// See [`Views::catch_up`].
     Postponed,
 }
@@ -109,6 +115,7 @@ impl Past {
             history: &self.history,
             offset: world.offset(),
             budget,
+            recall: None,
         }
     }
 }
@@ -147,6 +154,8 @@ impl Views {
             cut_short: false,
             unfinished: HashMap::new(),
             trials: HashMap::new(),
+            replays: HashMap::new(),
+            unresumed: HashSet::new(),
             listeners: Listeners::default(),
             work: 0,
             sliced: 0,
@@ -171,6 +180,9 @@ impl Views {
 
     #[inline]
     fn write_commit(&mut self, world: &World, applied: &Applied, deltas: &mut Deltas) {
+        if !self.replays.is_empty() && self.past.history.is_block_full() {
+            self.keep_history_for_replays();
+        }
         (self.past.history).append(world.offset(), applied.tag(), changes_of(applied));
         self.audience.accounts.set_time(world.time());
         if self.audience.is_empty() {
@@ -219,6 +231,7 @@ impl Views {
         }
         self.audience.evict_altered(alterations, deltas);
         self.audience.void_reads();
+        self.void_replays();
         self.trials
             .values_mut()
             .for_each(|trial| *trial = Trial::default());
@@ -270,63 +283,6 @@ impl Views {
         )
     }
 
-    /// Adds a viewer whose cache holds the result of `queries` at the offset `from`.
-    /// `None` if what it missed is forgotten or too costly to replay; it is not added then.
-    pub fn resume(
-        &mut self,
-        world: &World,
-        viewer: Viewer,
-        principal: Principal,
-        queries: &[(QueryId, Query)],
-        from: Offset,
-        deltas: &mut Deltas,
-    ) -> Result<Option<Resumed>, QueryError> {
-        if from < self.past.schema_since {
-            return Ok(None);
-        }
-        self.resume_from(
-            world,
-            (viewer, principal),
-            queries,
-            (from, Rows::Ignore),
-            deltas,
-        )
-    }
-
-    fn resume_from(
-        &mut self,
-        world: &World,
-        (viewer, principal): (Viewer, Principal),
-        queries: &[(QueryId, Query)],
-        from: (Offset, Rows),
-        deltas: &mut Deltas,
-    ) -> Result<Option<Resumed>, QueryError> {
-        self.request(principal, |views, budget| {
-            let set = views.prepare(principal, queries, budget)?;
-            let terms = (views.must_be_brief(), true);
-            let Some((ops, transactions)) = views.replay(world, principal, &set, from, terms)
-            else {
-                return Ok(None);
-            };
-            let request = Wanted::new(viewer, principal, queries, Rows::Count).request(set);
-            let snapshot = views.past.latest(world, budget);
-            let (steps, changed) =
-                deltas.record(|deltas| views.audience.change(snapshot, request, deltas));
-            // A snapshot can do its searches in slices.
-            if changed.is_err() && budget.is_cut() {
-                return Ok(None);
-            }
-            let shapes = views.describe(&changed?.1);
-            views.forget_events(viewer);
-            Ok(Some(Resumed {
-                steps,
-                shapes,
-                snapshot: ops,
-                transactions,
-            }))
-        })
-    }
-
     /// Plans a viewer's queries afresh, and returns all their rows. On an error a viewer that was
     /// evicted stays so, and is to be removed; any other is left as it was.
     pub fn resnapshot(
@@ -339,40 +295,15 @@ impl Views {
             .audience
             .queries_of(viewer)
             .expect("a viewer that was added");
+        let snapshot = self.snapshot(world, viewer, principal, &queries, deltas)?;
         self.forget_events(viewer);
-        self.snapshot(world, viewer, principal, &queries, deltas)
-    }
-
-    /// Resumes an evicted viewer from the last offset that it got, or `with_snapshot` from a snapshot
-    /// at an earlier offset than the latest. `None` leaves it evicted.
-    pub fn catch_up(
-        &mut self,
-        world: &World,
-        viewer: Viewer,
-        (from, with_snapshot): (Offset, bool),
-        deltas: &mut Deltas,
-    ) -> Option<Resumed> {
-        // The history has the rows before a publish as the new schema and its rules would show them.
-        if with_snapshot && from < self.past.schema_since {
-            return None;
-        }
-        let rows = if with_snapshot {
-            Rows::SendAll
-        } else {
-            Rows::Ignore
-        };
-        let (principal, queries) = self
-            .audience
-            .queries_of(viewer)
-            .expect("a viewer that was added");
-        let suspended = self.audience.suspended(viewer, |_| true);
-        let resumed = self.resume_from(world, (viewer, principal), &queries, (from, rows), deltas);
-        resumed.ok()?.inspect(|_| self.suspend(viewer, &suspended))
+        Ok(snapshot)
     }
 
     /// A viewer that is not here is ignored.
     pub fn remove(&mut self, viewer: Viewer, deltas: &mut Deltas) -> Steps {
         self.stop_reading(viewer);
+        self.unresumed.remove(&viewer);
         self.forget_events(viewer);
         deltas
             .record(|deltas| self.audience.remove(viewer, deltas))
@@ -473,34 +404,6 @@ impl Views {
     fn describe(&self, shapes: &Shapes) -> Vec<TableShape> {
         let shape = |(&table, &columns)| self.past.catalog.table(table).shape(columns);
         shapes.iter().map(shape).collect()
-    }
-
-    fn replay(
-        &mut self,
-        world: &World,
-        principal: Principal,
-        set: &[Subscription],
-        (from, rows): (Offset, Rows),
-        (is_brief, may_be_in_storm): (bool, bool),
-    ) -> Option<(Vec<u8>, Vec<Transaction>)> {
-        if !(self.past.history.start()..world.offset()).contains(&from) {
-            return (from == world.offset() && rows == Rows::Ignore).then(Default::default);
-        }
-        let work_max = match is_brief {
-            true => self.limits.brief_work.min(self.limits.resume_work_max),
-            false => self.limits.resume_work_max,
-        };
-        let mut attempt = |budget: &Budget| {
-            let start = self.past.latest(world, budget).at(from);
-            let missed = resume::replay(start, self.limits, principal, (set.to_vec(), rows));
-            self.work += budget.charge();
-            self.uncharged += budget.uncharged();
-            missed
-        };
-        match may_be_in_storm {
-            true => self.storm_budget.spend(world.offset(), work_max, attempt),
-            false => attempt(&Budget::new(work_max)),
-        }
     }
 }
 

@@ -159,6 +159,7 @@ impl Views {
             }
             let ids = ids_of(&trial.left_out);
             let set = &Vec::from_iter(all.set.iter().filter(|(id, _)| !ids.contains(id)).cloned());
+            self.keep_events_of(world, all.viewer, set)?;
             match self.change(
                 world,
                 Wanted {

@@ -80,6 +80,7 @@ impl Views {
     pub fn set_turn(&mut self, turn: Option<Turn>) {
         let in_trial = |turn: Turn| Turn {
             may_be_long: turn.may_be_long
+                || self.is_replaying(turn.viewer)
                 || (self.trials.get(&turn.viewer)).is_some_and(Trial::may_go_on),
             ..turn
         };
@@ -94,11 +95,16 @@ impl Views {
 
     /// Until its request has a result, a viewer that is reading must make no other.
     pub fn is_reading(&self, viewer: Viewer) -> bool {
-        self.unfinished.contains_key(&viewer) || self.trials.contains_key(&viewer)
+        self.unfinished.contains_key(&viewer)
+            || self.trials.contains_key(&viewer)
+            || self.is_replaying(viewer)
     }
 
     /// Returns whether to make the request again, which must then come before the next commit.
     pub fn read_slice(&mut self, world: &World, viewer: Viewer) -> bool {
+        if let Some(is_ready) = self.replay_slice(world, viewer) {
+            return is_ready;
+        }
         let Some(Unfinished { budget, .. }) = self.unfinished.get(&viewer) else {
             return true;
         };
@@ -127,16 +133,21 @@ impl Views {
     pub fn is_slow(&self, viewer: Viewer) -> bool {
         let most = (self.limits.request_work_max).saturating_mul(SLOW_REQUESTS_MIN);
         (self.unfinished.get(&viewer)).is_some_and(|it| it.budget.hidden_work() > most)
+            || self.replays.get(&viewer).is_some_and(|it| it.work > most)
     }
 
     /// Lets a read that has to wait hold no rows meanwhile.
     pub fn rest(&mut self, viewer: Viewer) {
         self.audience.rest_read(viewer);
+        if let Some(underway) = self.replays.get_mut(&viewer) {
+            underway.rest();
+        }
     }
 
     /// Gives up the viewer's request, if it is reading. What that took is charged.
     pub fn stop_reading(&mut self, viewer: Viewer) {
         self.trials.remove(&viewer);
+        self.replays.remove(&viewer);
         if let Some(unfinished) = self.unfinished.remove(&viewer) {
             self.audience.abandon_read(viewer);
             self.charge_slices(&unfinished);
@@ -267,7 +278,7 @@ impl Views {
         self.limits.request_work_max.saturating_mul(factor)
     }
 
-    fn budget(&self, principal: Principal, requests: usize, is_brief: bool) -> Budget {
+    pub(super) fn budget(&self, principal: Principal, requests: usize, is_brief: bool) -> Budget {
         let limit = self.work_max(principal).saturating_mul(requests);
         let limit = limit.min(if is_brief {
             self.limits.brief_work
@@ -280,7 +291,7 @@ impl Views {
         Budget::with(limit, (!principal.admin).then(|| HiddenWork::new(at_once)))
     }
 
-    fn charge(&mut self, budget: &Budget) {
+    pub(super) fn charge(&mut self, budget: &Budget) {
         self.work += budget.charge();
         self.uncharged += budget.uncharged();
         self.saved += budget.saved().min(budget.charge());
@@ -317,7 +328,7 @@ impl Views {
     }
 
     /// Returns why the request has no result.
-    fn begin(
+    pub(super) fn begin(
         &mut self,
         (turn, principal): (Turn, Principal),
         requests: usize,
@@ -339,7 +350,7 @@ impl Views {
     }
 
     /// `None` unless this turn's viewer has a read that is ready.
-    fn finish(
+    pub(super) fn finish(
         &mut self,
         world: &World,
         deltas: &mut Deltas,

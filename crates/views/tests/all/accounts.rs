@@ -202,10 +202,7 @@ fn one_players_join_that_is_too_wide_does_not_break_the_others() {
         writes.put("zone", row![0, 1]);
         writes.put("zone", row![1, 2]);
     });
-    assert!(matches!(
-        stage.evicted[..],
-        [(ABUSER, Eviction::TooLarge(_))]
-    ));
+    assert_eq!(stage.evicted, [(ABUSER, Eviction::Postponed)]);
     assert_eq!(stage.told(3), "+unit 1 1 6 1");
 }
 

@@ -17,7 +17,7 @@ fn tables(hero: &str, hit: &str) -> Schema {
     schema([numbers("hero", hero), numbers("hit", hit).events()])
 }
 
-/// No replay can pass more than a few commits.
+/// No resume can pass more than a few commits.
 fn arena(queries: &[&str], limits: Limits) -> Stage {
     let limits = Limits {
         resume_work_max: 200,
@@ -50,7 +50,7 @@ fn snapshot(stage: &mut Stage, after: Offset) -> (usize, bool) {
     let (mut rows, _) = views
         .resnapshot_what_fits(world, viewer(1), (&[], ""), deltas)
         .unwrap();
-    views.add_kept_events(world, viewer(1), &mut rows);
+    views.add_kept_events(viewer(1), &mut rows);
     assert_eq!(views.statistics().viewers, 1, "a listener is left");
     let mut cache = Cache::default();
     cache.reshape(rows.shapes);
@@ -91,7 +91,7 @@ fn a_second_publish_loses_only_the_events_whose_shape_it_changes() {
 
 #[test]
 fn events_are_kept_from_the_first_attempt_at_a_snapshot_however_long_it_takes() {
-    for (before_attempt, expected) in [(1, (501, true)), (100, (500, false))] {
+    for (before_attempt, expected) in [(1, (501, true)), (100, (600, true))] {
         let limits = Limits {
             rows_max: 10,
             ..Limits::default()
@@ -132,14 +132,16 @@ fn a_replay_that_is_not_brief_waits_for_its_players_reserve() {
     };
     strike(&mut stage, 2000);
     let (viewer, queries) = (viewer(1), [(QueryId(0), Query::new(HITS))]);
-    let kept = [false, true].map(|may_be_long| {
-        stage.views.set_turn(Some(Turn {
-            viewer,
-            may_be_long,
-        }));
+    let keep = |stage: &mut Stage| {
         (stage.views).keep_events(&stage.world, (viewer, principal(1)), &queries, gap)
-    });
-    assert_eq!(kept, [None, Some(())]);
+    };
+    stage.views.set_turn(Some(Turn {
+        viewer,
+        may_be_long: false,
+    }));
+    assert_eq!(keep(&mut stage), None);
+    assert!(!stage.views.is_reading(viewer));
+    assert_eq!(stage.in_slices(1, keep, |_| {}), Some(()));
     stage.set(1, 0, HITS).unwrap();
     assert_eq!(snapshot(&mut stage, gap.after), (2000, true));
 }

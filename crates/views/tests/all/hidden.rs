@@ -1,6 +1,6 @@
 //! Queries that are built to find out about a hidden row learn nothing of it.
 
-use crate::resumes::resume_after;
+use crate::resumes::{resume_after, resume_in_time};
 use crate::row;
 use crate::stage::{Stage, identity, principal};
 use crate::tables::{Table, numbers, schema, table};
@@ -723,28 +723,29 @@ fn a_query_that_is_padded_to_the_limit_of_a_resume_learns_nothing() {
     }
 }
 
-/// A known bug: see journal/bugs/resume-reads-a-hidden-rows-value.md.
 #[test]
-#[should_panic(expected = "a snapshot for one guess")]
 fn a_query_that_is_padded_to_the_limit_of_a_move_learns_nothing() {
     let rows =
         padded_search().replacen("FROM bid", "FROM bid b JOIN lot l ON b.round <> l.steps", 1);
     let text = format!("SELECT b.* {rows} AND l.id = 0").replace("WHERE id", "WHERE b.id");
     let mut stage = auction(30_000);
+    let mut left_behind = 0;
     let [right, wrong] = edges(30_000, &text, |query| {
         stage.pass(Duration::from_secs(60));
         stage.put("lot", row![0, 7]);
         stage.set(1, 0, query).unwrap();
         stage.put("lot", row![0, 8]);
+        left_behind += stage.catch_up();
         let has_moved = stage.evicted.is_empty();
         stage.disconnect(1);
         has_moved
     });
     assert_eq!(right, wrong, "a snapshot for one guess");
+    assert!(right == 30_000 && left_behind > 0);
 }
 
 #[test]
-fn a_replay_that_is_admitted_is_short_however_many_hidden_rows_fit() {
+fn a_replay_goes_in_short_slices_however_many_hidden_rows_fit() {
     for (cards, writes) in [(100, 100), (3000, 3000), (100, 100_000), (100_000, 10)] {
         let card = numbers("card", "id pin shown").rule("shown > 0");
         let mut stage = Stage::new(schema([card, numbers("tree", "id height")]));
@@ -761,23 +762,18 @@ fn a_replay_that_is_admitted_is_short_however_many_hidden_rows_fit() {
                     "SELECT c.* FROM card c JOIN tree t ON c.pin > t.height WHERE t.id = 0 AND ({ors})"
                 ),
             ] {
-                let (resumed, _, work) = resume_after(&mut stage, &[Query::new(&text)], |stage| {
+                let terms = (&[Query::new(&text)][..], Duration::from_millis(10));
+                let (resumed, _, work) = resume_in_time(&mut stage, terms, |stage| {
                     for step in 0..writes / cards.min(writes) {
                         stage.fill("card", cards.min(writes), |n| row![n, 5 + step % 2, 0]);
                         stage.put("tree", row![0, (step + 1) % 2]);
                     }
                 });
                 replays += usize::from(resumed.unwrap().is_some());
-                assert!(
-                    work < 17 * Limits::default().resume_work_max,
-                    "{work}: {text}"
-                );
+                assert!(work < 8 * Limits::default().brief_work, "{work}: {text}");
             }
         }
-        assert!(
-            replays > 0 || writes > 3000,
-            "{cards} cards, {writes} writes"
-        );
+        assert!(replays > 0, "{cards} cards, {writes} writes");
     }
 }
 

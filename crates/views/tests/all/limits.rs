@@ -172,14 +172,14 @@ fn a_row_that_two_queries_share_counts_once_whatever_others_get() {
 }
 
 #[test]
-fn a_move_that_is_too_large_for_a_commit_becomes_a_snapshot() {
+fn a_move_that_is_too_large_for_a_commit_is_replayed() {
     let mut stage = limited(|limits| limits.commit_work_max = 500);
     stage.fill("monster", 1000, |n| row![n, 20, 20, 1]);
     stage.put("avatar", row![1, 5, 5, 1]);
     stage.set(1, 0, around("monster", 1)).unwrap();
     stage.put("avatar", row![1, 20, 20, 1]);
-    assert!(matches!(stage.evicted[..], [(1, Eviction::TooLarge(_))]));
-    stage.resnapshot(1).unwrap();
+    assert_eq!(stage.evicted, [(1, Eviction::Postponed)]);
+    assert_eq!(stage.catch_up(), 1);
     assert_eq!(stage.caches[&1].rows().len(), 1000);
 }
 
@@ -208,7 +208,15 @@ fn a_view_that_leaves_a_join_in_the_commit_that_breaks_it_is_evicted() {
             writes.delete("pass", 1);
             writes.put("club", row![1, 8]);
         });
-        assert!(stage.evicted.iter().map(|(client, _)| *client).eq(clients));
+        assert!(
+            stage
+                .evicted
+                .iter()
+                .map(|(client, _)| *client)
+                .eq(clients.clone())
+        );
+        assert_eq!(stage.catch_up(), clients.len());
+        assert!(stage.caches.values().all(|cache| cache.rows().is_empty()));
     }
 }
 

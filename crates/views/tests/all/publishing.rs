@@ -2,13 +2,20 @@
 
 use crate::cache::Cache;
 use crate::row;
-use crate::stage::{Stage, identity};
+use crate::stage::{Stage, catch_up_from, identity};
 use crate::stories::guildmates;
 use crate::tables::{encode, game, numbers, schema};
 use worldkeep_protocol::{Query, QueryId};
-use worldkeep_schema::{Schema, TableDef, TableId, Visibility};
+use worldkeep_schema::{Offset, Schema, TableDef, TableId, Visibility};
 use worldkeep_state::Migration;
-use worldkeep_views::{Deltas, Eviction, Viewer};
+use worldkeep_views::{CatchUp, Deltas, Eviction, Viewer};
+
+fn snapshot_at(offset: Offset) -> CatchUp {
+    CatchUp {
+        with_snapshot: true,
+        ..catch_up_from(offset)
+    }
+}
 
 fn altered(name: &str, alter: impl FnOnce(&mut TableDef)) -> Schema {
     let mut schema = game();
@@ -159,7 +166,7 @@ fn a_rewrite_sends_no_snapshot_to_those_whose_rows_stay_the_same() {
     assert_eq!([stage.told(10), stage.told(11)], ["+item 7 2", "+hero 2"]);
 
     // One who waits for its snapshot gets it as of the publish, and then what has happened since.
-    let (from, deltas) = ((before.next(), true), &mut Deltas::default());
+    let (from, deltas) = (snapshot_at(before.next()), &mut Deltas::default());
     let late = (stage.views)
         .catch_up(&stage.world, Viewer { shard: 0, slot: 6 }, from, deltas)
         .unwrap();
@@ -183,6 +190,6 @@ fn a_snapshot_as_of_one_publish_is_not_made_under_the_rule_of_the_next() {
         writes.put("card", row![0, 0, 1])
     });
     let (viewer, deltas) = (Viewer { shard: 0, slot: 1 }, &mut Deltas::default());
-    let late = (stage.views).catch_up(&stage.world, viewer, (first, true), deltas);
+    let late = (stage.views).catch_up(&stage.world, viewer, snapshot_at(first), deltas);
     assert_eq!(late.map(|it| it.snapshot), None, "no rule has shown it");
 }

@@ -12,7 +12,7 @@ use worldkeep_state::{
     Applied, Attachment, Cause, Migration, Session, Status, Transaction, Undo, World,
 };
 use worldkeep_views::{
-    Deltas, Eviction, Fanout, Limits, Resumed, Steps, Subscribed, Turn, Viewer, Views,
+    CatchUp, Deltas, Eviction, Fanout, Limits, Resumed, Steps, Subscribed, Turn, Viewer, Views,
 };
 
 const SHARDS: u32 = 2;
@@ -49,6 +49,14 @@ pub fn viewer(client: u32) -> Viewer {
     Viewer {
         shard: (client % SHARDS) as u16,
         slot: client / SHARDS,
+    }
+}
+
+pub fn catch_up_from(from: Offset) -> CatchUp {
+    CatchUp {
+        from,
+        with_snapshot: false,
+        is_late: false,
     }
 }
 
@@ -242,7 +250,12 @@ impl Stage {
         let count = evicted.len();
         for (client, why) in evicted {
             let replay = || {
-                (self.views).catch_up(&self.world, viewer(client), (from, false), &mut self.deltas)
+                (self.views).catch_up(
+                    &self.world,
+                    viewer(client),
+                    catch_up_from(from),
+                    &mut self.deltas,
+                )
             };
             let Some(resumed) = (why == Eviction::Postponed).then(replay).flatten() else {
                 self.evicted.push((client, why));

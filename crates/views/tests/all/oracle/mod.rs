@@ -393,9 +393,14 @@ impl<'t> Run<'t> {
     }
 
     fn come_back(&mut self, client: u32) {
-        let mut away = self.clients[client as usize].away.take().unwrap();
         let set = self.clients[client as usize].queries();
-        let Ok(Some(resumed)) = self.stage.resume(client, &set, away.since) else {
+        let since = self.clients[client as usize].away.as_ref().unwrap().since;
+        let resumed = self.request(client, |stage| stage.resume(client, &set, since));
+        let mut away = self.clients[client as usize].away.take().unwrap();
+        let Some(Ok(Some(resumed))) = resumed else {
+            // As a node does once the request has ended, and when the connection has.
+            self.stage.caches.insert(client, Cache::default());
+            self.stage.disconnect(client);
             self.count("snapshots", 1);
             if let Err(error) = self.stage.change(
                 client,

@@ -261,3 +261,11 @@ fn hidden_writes_change_no_answer_order_bill_or_resume() {
         assert!(tally[what] > seeds(200).count() / 2, "too few {what}");
     }
 }
+
+/// See journal/bugs/two-histories-differ.md.
+#[test]
+fn histories_that_once_differed_do_not() {
+    for seed in [2338, 3287, 3787, 4061, 5387] {
+        play(seed, &mut Tally::new());
+    }
+}

@@ -1,0 +1,103 @@
+//! Binds a replay's queries at an old offset, in an audience of their own.
+//!
+//! A binding that comes to a long search is thrown away. The search is done in steps, and the
+//! queries are then bound again with its rows.
+
+use super::{Failed, KEPT_BYTES_MAX, VIEWER};
+use crate::audience::{Audience, Request, Rows, Shapes, Subscription};
+use crate::budget::Budget;
+use crate::read::{Recall, Recollection, Snapshot};
+use crate::{Deltas, Fanout, Limits};
+use worldkeep_schema::Principal;
+
+#[derive(Clone, Copy)]
+pub(super) struct Terms<'t> {
+    pub principal: Principal,
+    pub limits: &'t Limits,
+    pub binding_work_max: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Binding {
+    recall: Box<Recall>,
+    /// Of the rows that `recall` has.
+    bytes: usize,
+    wanted: Option<Box<Recollection>>,
+}
+
+pub(super) struct Bound {
+    pub audience: Audience,
+    pub fanout: Fanout,
+    pub shapes: Shapes,
+}
+
+/// What one search or one move may take in a step.
+fn step_work(limits: &Limits) -> usize {
+    limits.commit_work_max.min(limits.brief_work / 2)
+}
+
+impl Binding {
+    pub fn step(
+        &mut self,
+        snapshot: Snapshot,
+        terms: Terms,
+        set: &[Subscription],
+    ) -> Result<Option<Bound>, Failed> {
+        let Some(wanted) = &mut self.wanted else {
+            return self.bind(snapshot, terms, set);
+        };
+        let is_done = wanted.step(snapshot, terms.limits.brief_work);
+        if self.bytes + wanted.bytes > KEPT_BYTES_MAX {
+            return Err(Failed);
+        }
+        if let Some(done) = self.wanted.take_if(|_| is_done) {
+            self.bytes += done.bytes;
+            let rows = done.rows.into_iter().map(|(_, row)| row).collect();
+            self.recall.found.insert(done.search, rows);
+        }
+        Ok(None)
+    }
+
+    fn bind(
+        &mut self,
+        snapshot: Snapshot,
+        terms: Terms,
+        set: &[Subscription],
+    ) -> Result<Option<Bound>, Failed> {
+        let at_once = step_work(terms.limits);
+        let mut audience = Audience::new(Limits {
+            commit_work_max: at_once,
+            request_work_max: at_once,
+            encoded_bytes_max: 0,
+            paced: false,
+            ..*terms.limits
+        });
+        let request = Request {
+            viewer: VIEWER,
+            principal: terms.principal,
+            drop: &[],
+            set: set.to_vec(),
+            rows: Rows::Ignore,
+        };
+        let (budget, mut deltas) = (Budget::new(terms.binding_work_max), Deltas::default());
+        self.recall.left.set(at_once);
+        let recalling = Snapshot {
+            recall: Some(&self.recall),
+            ..snapshot.spending(&budget)
+        };
+        let (steps, changed) = deltas.record(|deltas| audience.change(recalling, request, deltas));
+        snapshot.budget.spend(budget.spent());
+        if let Some(search) = self.recall.wanted.take() {
+            self.wanted = Some(Box::new(Recollection::new(search)));
+            return Ok(None);
+        }
+        let (_, shapes) = changed.map_err(|_| Failed)?;
+        let mut fanout = Fanout::new(VIEWER.shard);
+        fanout.run(&deltas, steps, |_, _| {});
+        Ok(Some(Bound {
+            audience,
+            fanout,
+            shapes,
+        }))
+    }
+}

@@ -1,0 +1,72 @@
+//! Makes a storm of costly resumes fall back to snapshots before it can double the cost of committing.
+//!
+//! It counts only work in which no hidden row has a part.
+
+use crate::Limits;
+use worldkeep_schema::Offset;
+
+/// All resumes together may take this much for each commit.
+const WORK_PER_COMMIT: usize = 16;
+/// How many resumes of the greatest cost can be saved up for.
+const BURST: usize = 10;
+/// Any resume may take this much, which is what a few seconds in a busy place cost. In a storm the
+/// last clients have missed that much, however briefly they were away.
+const WORK_MIN: usize = 18_000;
+/// So many resumes that succeed with [`WORK_MIN`] make up for one that fails.
+const SUCCESSES_PER_FAILURE: usize = 4;
+
+/// The work that resumes may still do. It is refilled by commits, since a core has no clock.
+pub(crate) struct StormBudget {
+    work_max: usize,
+    used: usize,
+    /// On resumes that got only [`WORK_MIN`] and failed. It has a limit of the same size.
+    wasted: usize,
+    as_of: Offset,
+}
+
+/// What one resume may take.
+#[derive(Clone, Copy)]
+pub(crate) struct Grant {
+    pub work: usize,
+    /// Whether the budget was used up, so that it has only what any resume gets.
+    is_least: bool,
+}
+
+impl StormBudget {
+    pub fn new(as_of: Offset, limits: &Limits) -> StormBudget {
+        StormBudget {
+            work_max: limits.resume_work_max,
+            used: 0,
+            wasted: 0,
+            as_of,
+        }
+    }
+
+    /// `None` if a resume may take nothing now.
+    pub fn grant(&mut self, now: Offset) -> Option<Grant> {
+        let commits = (now.0 - std::mem::replace(&mut self.as_of, now).0) as usize;
+        let earned = commits.saturating_mul(WORK_PER_COMMIT);
+        self.used = self.used.saturating_sub(earned);
+        self.wasted = self.wasted.saturating_sub(earned);
+        let total = self.work_max.saturating_mul(BURST);
+        let left = total.saturating_sub(self.used);
+        (left >= WORK_MIN || self.wasted < total).then(|| Grant {
+            work: left.max(WORK_MIN).min(self.work_max),
+            is_least: left < WORK_MIN,
+        })
+    }
+
+    /// Hears of a resume's work as it is done.
+    pub fn spend(&mut self, grant: Grant, work: usize) {
+        self.used += usize::from(!grant.is_least) * work;
+    }
+
+    /// Hears of its end, and of all the work that it took.
+    pub fn settle(&mut self, grant: Grant, work: usize, has_succeeded: bool) {
+        self.wasted = match (grant.is_least, has_succeeded) {
+            (false, _) => self.wasted,
+            (true, false) => self.wasted + work,
+            (true, true) => (self.wasted).saturating_sub(WORK_MIN / SUCCESSES_PER_FAILURE),
+        };
+    }
+}
