@@ -40,6 +40,7 @@ a costly public query would choose between a transaction and a snapshot again.
 - A ranking's price counted as work even when it was too high and nothing was read. One step seemed to take 1.2 million rows.
 - A test without a clock ran for over ten minutes: 200 `OR`s under a `LIMIT`, over 100,000 writes, need a comparison for each commit. On a node the deadline ends that.
 - The events of a snapshot that suspends a query were replayed at once, after the snapshot, with an exact limit. The snapshot now waits for them.
+- The budget of all resumes heard of a failure only at its end, so every client of a storm could begin before the first had failed. It now counts work as it is done.
 
 ## What it costs, and what still shows
 

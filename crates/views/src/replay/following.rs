@@ -60,6 +60,11 @@ impl Following {
         }
     }
 
+    /// The least that the commits which it has found will take.
+    pub fn work_ahead(&self) -> usize {
+        self.pending.len() * CHANGE_WORK
+    }
+
     fn seek(&mut self, reached: Snapshot, topic: TopicId) {
         let Subject::Selection(selection) = &self.bound.audience.topics[topic].subject else {
             return;

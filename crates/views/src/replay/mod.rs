@@ -149,6 +149,13 @@ impl Replay {
                 }
                 let [all, chains] = [0, 1].map(|n| real_work()[n] - before[n]);
                 self.open_work += usize::from(!part.has_rules) * all.saturating_sub(chains);
+                // One that cannot finish need not go on.
+                if let (false, Stage::Following(following)) = (part.has_rules, &part.stage)
+                    && self.open_work + following.work_ahead() > open_work_max
+                {
+                    self.open_work = self.open_work.max(open_work_max);
+                    return Err(Failed);
+                }
                 if self.bytes > bytes_max
                     || self.count * CHANGE_WORK > work_max
                     || self.open_work > open_work_max

@@ -19,7 +19,7 @@ const SUCCESSES_PER_FAILURE: usize = 4;
 pub(crate) struct StormBudget {
     work_max: usize,
     used: usize,
-    /// On resumes that got only [`WORK_MIN`] and failed. It has a limit of the same size.
+    /// On resumes that got only [`WORK_MIN`] and have not succeeded. It has a limit of the same size.
     wasted: usize,
     as_of: Offset,
 }
@@ -56,17 +56,18 @@ impl StormBudget {
         })
     }
 
-    /// Hears of a resume's work as it is done.
+    /// Hears of a resume's work as it is done, since thousands may begin before the first has ended.
     pub fn spend(&mut self, grant: Grant, work: usize) {
-        self.used += usize::from(!grant.is_least) * work;
+        match grant.is_least {
+            true => self.wasted += work,
+            false => self.used += work,
+        }
     }
 
-    /// Hears of its end, and of all the work that it took.
-    pub fn settle(&mut self, grant: Grant, work: usize, has_succeeded: bool) {
-        self.wasted = match (grant.is_least, has_succeeded) {
-            (false, _) => self.wasted,
-            (true, false) => self.wasted + work,
-            (true, true) => (self.wasted).saturating_sub(WORK_MIN / SUCCESSES_PER_FAILURE),
-        };
+    /// Hears that a resume has caught up, and of all the work that it took.
+    pub fn note_success(&mut self, grant: Grant, work: usize) {
+        if grant.is_least {
+            self.wasted = (self.wasted).saturating_sub(work + WORK_MIN / SUCCESSES_PER_FAILURE);
+        }
     }
 }

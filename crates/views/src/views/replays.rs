@@ -284,8 +284,9 @@ impl Views {
         let has_ended = !matches!(advanced, Ok(false));
         if let Some(grant) = replay.grant() {
             (self.storm_budget).spend(grant, replay.seen_work() - seen_before);
-            if has_ended && !std::mem::replace(&mut underway.has_caught_up, true) {
-                (self.storm_budget).settle(grant, replay.seen_work(), advanced.is_ok());
+            if matches!(advanced, Ok(true)) && !std::mem::replace(&mut underway.has_caught_up, true)
+            {
+                (self.storm_budget).note_success(grant, replay.seen_work());
             }
         }
         underway.replay.take_if(|_| advanced.is_err());

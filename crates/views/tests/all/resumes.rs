@@ -124,3 +124,16 @@ fn the_history_waits_for_a_replay_that_is_between_its_slices() {
     );
     assert_eq!(resumed.map(|it| it.transactions.len()), Some(100));
 }
+
+#[test]
+fn a_storm_of_resumes_that_cannot_finish_does_not_all_wait_for_slices() {
+    for commits in [1500, 3000, 40_000] {
+        let mut stage = Stage::new(schema([numbers("orc", "id step")]));
+        let from = stage.world.offset();
+        (0..commits).for_each(|step| stage.put("orc", row![0, step]));
+        let set = [(QueryId(0), Query::new("SELECT * FROM orc"))];
+        let mut resume = |client| stage.in_turn(client, |it| it.resume(client, &set, from));
+        let lined_up = (10..2000).filter(|&it| resume(it).is_none()).count();
+        assert!(lined_up < 150, "{lined_up} after {commits}");
+    }
+}
