@@ -17,6 +17,8 @@ pub(crate) enum Fault {
     Panic(String),
     #[error("{0}")]
     Other(String),
+    // A native module's memory is the process's own.
+    #[cfg_attr(not(feature = "wasm"), expect(dead_code))]
     #[error("the node has no memory left for the module: {0}")]
     Host(String),
 }
