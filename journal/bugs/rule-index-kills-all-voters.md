@@ -20,6 +20,6 @@ The calls now end in `memory_full` at 1,510,000 rows, with 544 MiB used. The pub
 counts as larger than it did, and may find itself near its limit. `state` now depends on `query`.
 
 **Left.** A draft is made before the nodes know the new rules, so it gets the indexes that the old rules need. A publish that both rewrites a table and first needs an index on it builds that while calls wait, as it does an index on floats.
-Its memory is in the plan either way.
+I took its memory to be in the plan either way, which was [wrong for a conversion](conversion-hides-a-rules-indexes.md).
 
 **Test.** `the_index_that_a_rule_needs_is_counted_prepared_and_kept` in `crates/writer/tests/all/migrations.rs`. It fails when the tables get no such indexes.

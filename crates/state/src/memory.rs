@@ -37,6 +37,22 @@ pub fn memory_of_indexes(index_bytes: usize) -> usize {
     on_a_voter(index_bytes, 0)
 }
 
+/// What is left of a publish's `room` once `what` has taken its part, or the words of the refusal.
+pub fn room_after(
+    room: usize,
+    needed: usize,
+    what: impl FnOnce() -> String,
+) -> Result<usize, String> {
+    room.checked_sub(needed).ok_or_else(|| {
+        format!(
+            "{} needs {} MiB of each voter's memory or more, and {} MiB are left",
+            what(),
+            needed.div_ceil(1 << 20),
+            room >> 20
+        )
+    })
+}
+
 /// A voter keeps two copies of the world. Its checkpoints also hold on to what changes while they
 /// are written, which may be everything.
 fn on_a_voter(copy_bytes: usize, encoded_bytes: usize) -> usize {
@@ -114,8 +130,7 @@ impl World {
     /// About what it takes of a voter's memory. It takes a pass over the tables, but not the rows.
     pub fn memory_bytes(&self) -> usize {
         let tables: usize = self.store.tables().map(memory_of).sum();
-        let module = self.module.as_ref().map_or(0, |it| it.bytes().len());
-        tables + self.stream_memory_bytes() + on_a_voter(module, 0)
+        tables + self.stream_memory_bytes() + on_a_voter(self.module_bytes(), 0)
     }
 
     /// The part of that which is streams, with the outcomes that they keep.
@@ -151,13 +166,19 @@ impl World {
         })
     }
 
-    /// How much memory a publish may take, even for a moment.
-    pub fn room_for_publish(&self) -> usize {
-        self.memory_limit().map_or(usize::MAX, |limit| {
+    /// How much memory a publish may take, even for a moment, besides a module of this length.
+    pub fn room_for_publish(&self, module_bytes: usize) -> Result<usize, String> {
+        let room = self.memory_limit().map_or(usize::MAX, |limit| {
             let left_until = |size: usize| size.saturating_sub(self.memory_bytes());
             let of_reserve = left_until(limit.full).min(limit.large);
             (left_until(limit.nearly_full).max(of_reserve)).max(limit.full / PUBLISH_SHARE_MIN)
-        })
+        });
+        let growth = on_a_voter(module_bytes.saturating_sub(self.module_bytes()), 0);
+        room_after(room, growth, || "the larger module".into())
+    }
+
+    pub(crate) fn module_bytes(&self) -> usize {
+        self.module.as_ref().map_or(0, |it| it.bytes().len())
     }
 
     /// How much more memory a table may take before it is refused new rows.

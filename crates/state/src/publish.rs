@@ -11,7 +11,7 @@ use crate::transaction::{check_row, load_row};
 use crate::undo::Step;
 use crate::{
     Applied, Cause, Published, RecordError, RuleIndexes, Transaction, Undo, World,
-    memory_of_indexes,
+    memory_of_indexes, room_after,
 };
 use bytes::Bytes;
 use hashbrown::HashMap;
@@ -185,8 +185,9 @@ impl World {
     ) -> Result<Vec<u8>, String> {
         let mut bytes = migration.bytes;
         None::<TableId>.encode(&mut bytes);
-        let room = self.room_for_publish();
-        let before: usize = self.store.tables().map(Table::index_bytes).sum();
+        let module = self.staged.module.as_ref();
+        let room = self.room_for_publish(module.map_or(0, |it| it.bytes().len()))?;
+        let room = room.saturating_sub(memory_to_write(migration.rows, bytes.len()));
         let old = Arc::clone(self.schema());
         let mut transaction = self.begin(undo);
         transaction.world.pending.size_bytes_max = usize::MAX;
@@ -197,16 +198,10 @@ impl World {
             RecordError::Mismatch(problem) => problem,
             other => other.to_string(),
         })?;
-        // The tables that it replaces are kept until it is durable.
-        let Some(Step::Migrated(replaced)) = transaction.undo.steps.last() else {
-            unreachable!("it was installed for undo");
-        };
-        let tables = transaction.world.store.tables().chain(&replaced.tables);
-        let after: usize = tables.map(Table::index_bytes).sum();
-        let taken = memory_to_write(migration.rows, bytes.len())
-            + memory_of_indexes(after.saturating_sub(before));
+        let room = transaction.world.build_indexes_within(room)?;
+        transaction.world.define_tables().map_or(Ok(()), Err)?;
         (transaction.note_lost_positions(&old)).map_err(|error| error.to_string())?;
-        transaction.world.pending.room_bytes = Some(room.saturating_sub(taken));
+        transaction.world.pending.room_bytes = Some(room);
         hook(&mut transaction)?;
         transaction.keep_changes(&mut bytes);
         Ok(bytes)
@@ -216,6 +211,8 @@ impl World {
         let bytes = self.staged.take_pieces();
         let mut reader = Reader::new(&bytes);
         applied.published = Some(self.install(&mut reader, None)?);
+        self.define_tables()
+            .map_or(Ok(()), |problem| Err(mismatch(problem)))?;
         self.apply_operations(&mut reader, applied)?;
         Ok(reader.finish()?)
     }
@@ -242,6 +239,7 @@ impl World {
         Ok(Step::Modules(Box::new(before)))
     }
 
+    /// [`World::define_tables`] must follow.
     fn install(
         &mut self,
         reader: &mut Reader<'_>,
@@ -295,14 +293,29 @@ impl World {
             })));
         }
         built.into_iter().for_each(|table| self.store.add(table));
-        self.define_tables()
-            .map_or(Ok(()), |problem| Err(mismatch(problem)))?;
         Ok(Published {
             rewritten,
             kept_columns,
             dropped,
             schema_changed,
         })
+    }
+
+    /// Counts each index that the schema lacks as it grows, since no plan knows what a conversion
+    /// makes, or what its sample has missed. Returns the room that is left.
+    fn build_indexes_within(&mut self, room: usize) -> Result<usize, String> {
+        let (rule_indexes, mut needed) = (RuleIndexes::of(self.schema()), 0);
+        for def in &self.catalog.schema.tables {
+            let Some(table) = self.store.table_mut(def.id).filter(|it| !it.is_empty()) else {
+                continue;
+            };
+            for index in &rule_indexes.declared_in(def).indexes {
+                let bytes_max = (room - needed) / memory_of_indexes(1);
+                needed += memory_of_indexes(table.build_index_within(index, bytes_max));
+                room_after(room, needed, || format!("indexing `{}`", def.name))?;
+            }
+        }
+        Ok(room - needed)
     }
 
     pub(crate) fn undo_migration(&mut self, replaced: Replaced) {

@@ -353,3 +353,24 @@ fn a_dropped_unique_index_is_given_up_when_its_keys_agree_and_can_come_back() {
     assert_eq!(table.redefine(with(vec![unique])), None);
     assert!((0..3000i32).all(|score| table.lookup(0, &score.to_bytes()).count() == 1));
 }
+
+#[test]
+fn an_index_that_is_built_within_a_limit_stops_just_past_it() {
+    let bare = TableDef {
+        indexes: Vec::new(),
+        ..def(0)
+    };
+    for kind in [IndexKind::Hash, IndexKind::Ordered] {
+        let (mut table, wanted) = (Table::new(bare.clone()), index("name", &[0], kind, false));
+        for id in 0..20_000u32 {
+            let row: Row = (format!("{id:050}"), id, 0, 0);
+            _ = table.insert(&row.to_bytes());
+        }
+        let mut whole = table.clone();
+        let needed = whole.build_index_within(&wanted, usize::MAX);
+        whole.add_extra_index(wanted.clone());
+        assert_eq!(whole.index_bytes(), needed);
+        assert!(table.build_index_within(&wanted, needed / 10) > needed / 10);
+        assert!(table.index_bytes() < needed / 8);
+    }
+}

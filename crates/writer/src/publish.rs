@@ -144,7 +144,10 @@ impl Writer {
             () if consent::is_overtaken(names, last) => Err(Refusal::BadModule(
                 "another publish came after the one that it was to undo".into(),
             )),
-            () => Ok(()),
+            // Every voter holds a staged module, so one that cannot fit is not staged.
+            () => (self.world().room_for_publish(publish.module.len()))
+                .map(drop)
+                .map_err(bad_module),
         }
     }
 
@@ -321,7 +324,9 @@ impl Writer {
         if logic.take_host_failure() {
             return Err(Refusal::Overloaded);
         }
-        let plan = migration::plan(&self.ledger.world, &running, &module).map_err(bad_module)?;
+        let module_bytes = publishing.module.bytes().len();
+        let plan = migration::plan(&self.ledger.world, &running, &module, module_bytes);
+        let plan = plan.map_err(bad_module)?;
         worldkeep_query::check_rules(&plan.schema).map_err(|error| bad_module(error.0))?;
         Ok(plan)
     }

@@ -2,7 +2,7 @@
 
 use super::Plan;
 use worldkeep_schema::TableDef;
-use worldkeep_state::{SlotId, Table, World, memory_of};
+use worldkeep_state::{SlotId, Table, World, memory_of, room_after};
 
 /// A sample is this many runs of as many neighbours, since neighbours often share an index's keys.
 const SAMPLE_RUNS: u32 = 32;
@@ -61,14 +61,6 @@ impl Plan {
         needed: usize,
         what: impl FnOnce() -> String,
     ) -> Result<(), String> {
-        if needed <= self.room_bytes {
-            return Ok(());
-        }
-        Err(format!(
-            "{} needs {} MiB of each voter's memory or more, and {} MiB are left",
-            what(),
-            needed.div_ceil(1 << 20),
-            self.room_bytes >> 20
-        ))
+        room_after(self.room_bytes, needed, what).map(drop)
     }
 }

@@ -74,8 +74,13 @@ pub struct Plan {
 /// Leaves the world as it is. The error says what the module must add for a plan to exist.
 ///
 /// `running` comes from [`describe_running`], and is empty if no module runs. `module` comes from
-/// [`describe_new`].
-pub fn plan(world: &World, running: &Description, module: &Description) -> Result<Plan, String> {
+/// [`describe_new`], and its file has `module_bytes`.
+pub fn plan(
+    world: &World,
+    running: &Description,
+    module: &Description,
+    module_bytes: usize,
+) -> Result<Plan, String> {
     let tables_numbered = world.counter(TABLES_NUMBERED);
     let mut plan = Plan {
         schema: module.schema.clone(),
@@ -89,7 +94,7 @@ pub fn plan(world: &World, running: &Description, module: &Description) -> Resul
         timers: Vec::new(),
         drafts_given_up: Vec::new(),
         rule_indexes: RuleIndexes::default(),
-        room_bytes: world.room_for_publish(),
+        room_bytes: world.room_for_publish(module_bytes)?,
     };
     tables::plan(world, running, module, &mut plan)?;
     (plan.to_remember).extend(conversions::facts(module, &plan.schema));

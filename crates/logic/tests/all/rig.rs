@@ -66,7 +66,12 @@ impl Rig {
     }
 
     pub fn plan(&mut self, logic: &dyn Logic) -> Result<Plan, String> {
-        migration::plan(&self.world, self.logic.description(), logic.description())
+        migration::plan(
+            &self.world,
+            self.logic.description(),
+            logic.description(),
+            0,
+        )
     }
 
     /// A publish that fails must leave the world as it was.

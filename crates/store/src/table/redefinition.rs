@@ -4,10 +4,13 @@ use super::{Table, columns_of};
 use crate::index::{Index, Indexed};
 use crate::spare::Spare;
 use std::mem;
-use worldkeep_schema::{IndexDef, Reader, TableDef, TableId};
+use worldkeep_schema::{IndexDef, IndexKind, Reader, TableDef, TableId};
 
 /// Freeing more than this would hold up the thread that does it for some milliseconds.
 const FREED_IN_PLACE_BYTES_MAX: usize = 4 << 20;
+
+/// An index that is built within a limit is measured after each run of this many slots.
+const MEASURED_SLOTS: u32 = 256;
 
 /// How far an index for the table's next definition has come.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -46,6 +49,28 @@ impl Table {
             let slots = spare.slots_left(table).div_ceil(steps_left.max(1));
             spare.build(table, slots, &mut self.scratch);
         }
+    }
+
+    /// Readies an index for [`Table::redefine`], and returns what it adds to [`Table::index_bytes`].
+    /// It stops, with the index unfinished, as soon as that is over `bytes_max`.
+    pub fn build_index_within(&mut self, def: &IndexDef, bytes_max: usize) -> usize {
+        let progress = self.index_progress(def);
+        // Its size does not depend on which rows agree, and it is quicker to build in one go.
+        if def.kind == IndexKind::Ordered && progress.is_none() {
+            let (index, mut key) = (Index::new(def.clone()), Vec::new());
+            let sizes = (self.rows()).map(|row| index.bytes_for(&self.layout, row, &mut key));
+            return sizes.sum();
+        }
+        let slots = progress.map_or(self.slot_count(), |it| it.slots_left);
+        let before = self.index_bytes();
+        for steps_left in (1..=slots.div_ceil(MEASURED_SLOTS)).rev() {
+            self.build_index(def, steps_left);
+            let has_clash = self.index_progress(def).is_some_and(|it| it.has_clash);
+            if has_clash || self.index_bytes() - before > bytes_max {
+                break;
+            }
+        }
+        self.index_bytes() - before
     }
 
     /// Takes a new definition under which the rows and their keys have the same bytes, and builds

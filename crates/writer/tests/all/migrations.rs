@@ -86,7 +86,41 @@ ruled_game!(ruled, {}, {});
 ruled_game!(ruled_again, {}, { #[default(0)] pub stars: u8 });
 ruled_game!(ruled_wider, { #[default(7)] pub stars: u8 }, { pub stars: u8 });
 
-pub static MODULES: [&Module; 8] = [
+/// Converts the plain game's table, and has a rule that needs a new index on it.
+mod ruled_converted {
+    use worldkeep_module::prelude::*;
+
+    #[table(public)]
+    pub struct Item {
+        #[key]
+        pub id: u32,
+        pub owner: u32,
+        pub kind: i64,
+    }
+
+    #[data]
+    pub struct OldItem {
+        id: u32,
+        owner: u32,
+        kind: u32,
+    }
+
+    pub fn negate(OldItem { id, owner, kind }: OldItem) -> Item {
+        let kind = -i64::from(kind);
+        Item { id, owner, kind }
+    }
+
+    #[table(rule = "id IN (SELECT kind FROM item WHERE owner > 0)")]
+    pub struct Kind {
+        #[key]
+        pub id: i64,
+    }
+
+    module! { tables: [Item, Kind], calls: [], conversions: [negate] }
+}
+
+pub static MODULES: [&Module; 9] = [
+    &ruled_converted::MODULE,
     &ruled::MODULE,
     &ruled_again::MODULE,
     &ruled_wider::MODULE,
@@ -182,6 +216,47 @@ fn the_index_that_a_rule_needs_is_counted_prepared_and_kept() {
     prepare_half(&mut rig, &mut admin, &ruled_wider::MODULE);
     let draft = rig.primary.world().draft(id).unwrap();
     assert_eq!(draft.extra_indexes().count(), 1);
+}
+
+#[test]
+fn a_rules_index_on_a_converted_table_is_counted_as_it_is_built() {
+    let (mut rig, mut admin) = filled();
+    let size = rig.committed.memory_bytes();
+    // There is room for the draft.
+    set_limit(&mut rig, 1, size * 5 / 2, &[]);
+    let problem = refusal(&mut rig, &mut admin, publish(&ruled_converted::MODULE));
+    assert!(problem.contains("indexing `item` needs"), "{problem}");
+    let store = |world: &World| {
+        world
+            .store()
+            .tables()
+            .map(|it| it.size_bytes())
+            .sum::<usize>()
+    };
+    assert!(store(rig.primary.world()) < size / 2);
+
+    set_limit(&mut rig, 1, size * 4, &[]);
+    let converted = Action::Publish(publish(&ruled_converted::MODULE));
+    let outcome = rig.ask(&mut admin, converted);
+    assert!(matches!(outcome, Outcome::Committed { .. }), "{outcome:?}");
+}
+
+#[test]
+fn what_a_module_grows_by_counts_against_its_publish() {
+    let (mut rig, mut admin) = filled();
+    let size = rig.committed.memory_bytes();
+    set_limit(&mut rig, 1, size * 3 / 2, &[]);
+    for dry_run in [true, false] {
+        let large = Publish {
+            module: vec![0; size / 4],
+            dry_run,
+            ..publish(&plain::MODULE)
+        };
+        let problem = refusal(&mut rig, &mut admin, large);
+        assert!(problem.contains("the larger module needs"), "{problem}");
+    }
+    let room = |module_bytes| rig.committed.room_for_publish(module_bytes).unwrap();
+    assert_eq!(room(1000) - room(6000), 10_000);
 }
 
 #[test]
