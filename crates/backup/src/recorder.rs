@@ -74,13 +74,25 @@ impl Recorder {
     pub fn finish(mut self) -> io::Result<()> {
         self.frames.write(END, &[])?;
         self.sync()?;
-        let identity = |it: std::fs::Metadata| (it.dev(), it.ino());
-        let own = identity(self.frames.sink.get_ref().metadata()?);
-        match self.path.metadata().map(identity) {
-            Ok(named) if named == own => Ok(()),
-            _ => Err(io::Error::other(
+        match self.has_its_name() {
+            true => Ok(()),
+            false => Err(io::Error::other(
                 "its file has been moved, and is whole under its new name",
             )),
         }
+    }
+
+    /// Deletes the file, unless it has been moved or deleted: its name may be another backup's by now.
+    pub fn discard(self) -> io::Result<()> {
+        match self.has_its_name() {
+            true => std::fs::remove_file(&self.path),
+            false => Ok(()),
+        }
+    }
+
+    fn has_its_name(&self) -> bool {
+        let identity = |it: std::fs::Metadata| (it.dev(), it.ino());
+        let own = self.frames.sink.get_ref().metadata().map(identity);
+        matches!((own, self.path.metadata().map(identity)), (Ok(own), Ok(named)) if own == named)
     }
 }

@@ -442,6 +442,23 @@ fn a_recording_fails_once_its_file_is_deleted_cut_or_replaced() {
 }
 
 #[test]
+fn a_recorder_discards_its_own_file_and_no_other_of_that_name() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("backup");
+    let moved = Recorder::create(&path).unwrap();
+    std::fs::rename(&path, path.with_extension("1")).unwrap();
+    let deleted = Recorder::create(&path).unwrap();
+    std::fs::remove_file(&path).unwrap();
+    let last = Recorder::create(&path).unwrap();
+    for earlier in [moved, deleted] {
+        earlier.discard().unwrap();
+        assert!(path.exists());
+    }
+    last.discard().unwrap();
+    assert!(!path.exists());
+}
+
+#[test]
 fn a_file_that_is_moved_is_recorded_to_its_end_but_does_not_pass_for_the_one_that_was_named() {
     let mut source = Source::new();
     let [named, moved] = ["backup", "moved"].map(|name| source.directory.path().join(name));

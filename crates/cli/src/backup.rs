@@ -99,7 +99,7 @@ impl Backup {
         let mut recording = transfer.recording;
         let Some(first) = recording.first() else {
             // A file with no complete image would only be mistaken for a backup.
-            _ = std::fs::remove_file(&self.file);
+            _ = recording.into_recorder().discard();
             return result;
         };
         if result.is_err() {
