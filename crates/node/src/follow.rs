@@ -15,6 +15,8 @@ use crate::{NodeError, clock};
 
 /// A longer time between two turns was the caller's, or a pause of the process.
 const TURN_MAX: Duration = Duration::from_secs(1);
+/// Catching up fails once this many images in a row have broken off.
+const BROKEN_IMAGES_MAX: u32 = 5;
 
 /// The next piece of a world's history.
 #[derive(Clone, Debug)]
@@ -37,6 +39,8 @@ pub struct Follower {
     pending: VecDeque<Effect>,
     /// Set while it catches up: how long it has got no nearer to that.
     stalled_for: Option<Duration>,
+    /// While it catches up: how many images have begun since one was complete.
+    images_begun: u32,
     turned_at: Instant,
 }
 
@@ -62,6 +66,7 @@ pub fn follow(config: &NodeConfig) -> Result<Follower, NodeError> {
         established,
         pending: VecDeque::new(),
         stalled_for: None,
+        images_begun: 0,
         turned_at: Instant::now(),
     })
 }
@@ -89,7 +94,10 @@ impl Follower {
         let deadline = Instant::now() + patience;
         loop {
             match self.pending.pop_front() {
-                Some(Effect::Restore(step)) => return Ok(Some(self.note(Followed::Image(step)))),
+                Some(Effect::Restore(step)) => {
+                    self.count_images(&step)?;
+                    return Ok(Some(self.note(Followed::Image(step))));
+                }
                 Some(Effect::Durable(batch)) => return Ok(Some(self.note(Followed::Batch(batch)))),
                 Some(Effect::Reply { .. }) => return Ok(Some(self.note(Followed::CaughtUp))),
                 Some(Effect::Mark(mark)) => self.replica.handle(clock::now(), Event::Reached(mark)),
@@ -98,6 +106,19 @@ impl Follower {
                 None if Instant::now() > deadline => return Ok(None),
                 None => self.turn(deadline),
             }
+        }
+    }
+
+    /// Each chunk counts as progress, but a voter keeps a checkpoint only for so much further log.
+    fn count_images(&mut self, step: &Restore) -> Result<(), NodeError> {
+        match step {
+            Restore::Begin { .. } if self.stalled_for.is_some() => self.images_begun += 1,
+            Restore::End => self.images_begun = 0,
+            _ => {}
+        }
+        match self.images_begun > BROKEN_IMAGES_MAX {
+            true => Err(NodeError::ImagesBrokeOff(BROKEN_IMAGES_MAX)),
+            false => Ok(()),
         }
     }
 

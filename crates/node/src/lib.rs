@@ -45,6 +45,11 @@ pub type SuccessorCheck = Box<dyn Fn() -> Result<(), String> + Send + Sync>;
 /// Why a node could not start, or a follower cannot go on.
 #[derive(Debug, thiserror::Error)]
 pub enum NodeError {
+    #[error(
+        "{0} images of the world in a row broke off before they had arrived; \
+         the link from the voters may carry less than the world writes"
+    )]
+    ImagesBrokeOff(u32),
     #[error("key `keys`: {0}")]
     Keys(worldkeep_auth::KeyError),
     #[error("the certificate for clients: {0}")]

@@ -394,3 +394,32 @@ fn batches_are_no_progress_for_a_follower_that_reaches_only_one_voter() {
     }
     assert!(stalled_for > Duration::ZERO);
 }
+
+#[test]
+fn a_follower_gives_up_if_each_checkpoint_is_deleted_before_it_has_arrived() {
+    let mut world = World::start(options());
+    hide_secrets(&world, 80);
+    world.run(&["purge"]);
+    let file = world.cluster.node_directory(0).join("node.toml");
+    let config = worldkeep_config::NodeConfig::load(&file).unwrap();
+    let mut follower = worldkeep_node::follow(&config).unwrap();
+    follower.catch_up();
+    let mut images = 0;
+    let error = eventually("the follower to give up", || {
+        loop {
+            match follower.next(Duration::from_millis(50)) {
+                Ok(Some(Followed::Image(worldkeep_cluster::Restore::Begin { .. }))) => {
+                    images += 1;
+                    assert!(images <= 5);
+                    world.cluster.admin(0).call("buy", json!([TILL])).unwrap();
+                    world.cluster.wait_until_agreed().unwrap();
+                    world.run(&["purge"]);
+                }
+                Ok(Some(followed)) => assert!(matches!(followed, Followed::Image(_))),
+                Ok(None) => return None,
+                Err(error) => return Some(error.to_string()),
+            }
+        }
+    });
+    assert!(error.contains("in a row broke off"), "{error}");
+}

@@ -420,7 +420,8 @@ impl Edge {
             if survey.is_outdated() {
                 *survey = Survey::new(cx, self.release.boundary());
             }
-            let reached = self.release.released().map(|_| self.release.boundary());
+            // The caller keeps what it has until a later image is complete.
+            let reached = Some(self.release.boundary()).filter(|it| *it != Position::default());
             if survey
                 .confirmed_bound()
                 .is_some_and(|bound| reached >= Some(bound))
@@ -456,8 +457,8 @@ impl Edge {
             cx.send(download.source(), Message::Leave);
             self.upstream.search_afresh();
             // The image may be of another history than the survey, and the caller judges that.
-            if let Some((token, _)) = self.catching_up {
-                self.catch_up(cx, token);
+            if let Some((_, survey)) = &mut self.catching_up {
+                survey.repeat(cx, position);
             }
             self.bootstrap = None;
         } else if !download.request(cx) {

@@ -17,6 +17,8 @@ pub(super) struct Survey {
     nonce: u64,
     /// What the edge itself knew to be durable when the survey began.
     known: Position,
+    /// What an earlier survey found for the same purpose.
+    earlier_bound: Option<Position>,
     next_ask: Moment,
     /// How often it has asked since the first answer.
     rounds: u32,
@@ -31,11 +33,21 @@ impl Survey {
         Self {
             nonce: cx.rng.u64(..),
             known,
+            earlier_bound: None,
             next_ask: cx.now,
             rounds: 0,
             answers: BTreeMap::new(),
             is_outdated: false,
         }
+    }
+
+    /// Begins again, to see that the voters reach what the edge now knows. The bound does not rise
+    /// with that, or an edge that is slower than the log would never get there.
+    pub fn repeat(&mut self, cx: &mut Context, known: Position) {
+        *self = Self {
+            earlier_bound: self.confirmed_bound().or(self.earlier_bound),
+            ..Self::new(cx, known)
+        };
     }
 
     /// Asks the voters now and then, also those that have answered.
@@ -69,7 +81,8 @@ impl Survey {
     pub fn confirmed_bound(&self) -> Option<Position> {
         let mut ends: Vec<_> = self.answers.values().map(|extent| extent.end.0).collect();
         ends.sort();
-        ends.get(1).copied().filter(|bound| *bound >= self.known)
+        let bound = ends.get(1).copied().filter(|bound| *bound >= self.known)?;
+        Some(self.earlier_bound.map_or(bound, |it| it.min(bound)))
     }
 
     pub fn rounds(&self) -> u32 {

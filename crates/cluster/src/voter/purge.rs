@@ -34,10 +34,11 @@ impl Purges {
 
     pub fn segment_ended(&mut self, cx: &mut Context, index: u64) {
         for purge in &mut self.waiting {
-            // A repair may have ended an earlier segment just before.
-            purge.segment_end = purge
-                .segment_end
-                .or((index >= purge.applied).then_some(index));
+            // A repair may have ended an earlier segment just before. A later one ends at a lower
+            // index if the log was cut short.
+            if index >= purge.applied {
+                purge.segment_end = Some(purge.segment_end.map_or(index, |end| end.min(index)));
+            }
         }
         self.deleted(cx, self.deleted_through);
     }

@@ -22,6 +22,8 @@ pub(super) struct Repairs {
     /// Indexes through which the log is to be pruned. A checkpoint is taken for any that has been
     /// applied, since a later one may be unable to commit until a peer has got past the earlier.
     prune_through: BTreeSet<u64>,
+    /// Those of them at which a segment ended. Such an entry may never commit.
+    segment_ends: BTreeSet<u64>,
     /// The disk has yet to say how far to prune to be rid of a segment.
     awaits_segment_end: bool,
     next_inspection: Moment,
@@ -32,13 +34,14 @@ impl Repairs {
     pub fn new(cx: &mut Context, disk: &Recovered) -> Self {
         let mut repairs = Self {
             prune_through: BTreeSet::new(),
+            segment_ends: BTreeSet::new(),
             awaits_segment_end: false,
             next_inspection: cx.now,
             next_scrub: cx.now,
         };
         for finding in &disk.damage {
             found(cx, finding);
-            repairs.prune_through.insert(disk.last().index);
+            repairs.segment_ended(disk.last().index);
         }
         repairs
     }
@@ -54,6 +57,11 @@ impl Repairs {
 
     pub fn segment_ended(&mut self, index: u64) {
         self.awaits_segment_end = false;
+        // Pruning through this index also deletes earlier segments that ended at a higher one.
+        for higher in self.segment_ends.split_off(&index) {
+            self.prune_through.remove(&higher);
+        }
+        self.segment_ends.insert(index);
         self.prune_through.insert(index);
     }
 
@@ -86,6 +94,12 @@ impl Voter {
                 cx.owed.asked_for_scrub(cx.now);
             }
             cx.disk(Job::Inspect { scrub_bytes });
+            // A new primary has cut the log short, and a quiet world's may never get that far again.
+            if repairs.segment_ends.last() > Some(&self.store.log.end().index)
+                && self.release.released().is_some()
+            {
+                cx.disk(Job::EndSegment);
+            }
         }
         let applied = self.release.boundary().index;
         match self.store.log.unreadable() {
@@ -108,6 +122,7 @@ impl Voter {
             self.store.prune(cx, saved);
             self.store.is_beyond_repair = false;
             repairs.prune_through.retain(is_unsaved);
+            repairs.segment_ends.retain(is_unsaved);
             if repairs.prune_through.is_empty() && !repairs.awaits_segment_end {
                 cx.counters.damage_repaired = cx.counters.damage_found;
             }

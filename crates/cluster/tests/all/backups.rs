@@ -1,6 +1,6 @@
 //! What a backup asks of an edge, and purging the voters' disks. All times are simulated.
 
-use worldkeep_cluster::{Command, Tuning};
+use worldkeep_cluster::{Command, Event, Tuning};
 use worldkeep_log::Disk;
 
 use crate::harness::{Cluster, FIRST_EDGE, ms, tiny};
@@ -77,6 +77,74 @@ fn a_backup_catches_up_over_a_link_on_which_one_message_takes_a_second() {
         cluster.replies.contains_key(&TOKEN)
     });
     assert!(cluster.status(FIRST_EDGE).released >= durable);
+}
+
+#[test]
+fn a_backup_that_is_slower_than_the_log_has_caught_up_with_an_image_past_its_goal() {
+    for seed in 0..8 {
+        let mut cluster = Cluster::new(seed, tiny(), 0);
+        cluster.run_loaded(ms(1_000));
+        cluster.network.separate(&[FIRST_EDGE], &[1, 2, 3], ms(40));
+        cluster.start(FIRST_EDGE);
+        let durable = ask_to_catch_up(&mut cluster);
+        // Soon after each image it is held up until the voters have pruned what follows.
+        for _ in 0..3 {
+            let images = cluster.status(FIRST_EDGE).counters.restores;
+            let is_loaded = |cluster: &mut Cluster| {
+                let status = cluster.status(FIRST_EDGE);
+                status.counters.restores > images && status.released > 0
+            };
+            for _ in 0..5_000 {
+                if !is_loaded(&mut cluster) && !cluster.replies.contains_key(&TOKEN) {
+                    cluster.submit(1, 10);
+                    cluster.run(ms(2));
+                }
+            }
+            let [primary, ..] = cluster.roles();
+            cluster.pause(FIRST_EDGE, cluster.now + ms(2_000));
+            for _ in 0..200 {
+                cluster.submit(primary, 2_000);
+                cluster.run(ms(10));
+            }
+        }
+        assert!(cluster.replies.contains_key(&TOKEN), "seed {seed}");
+        let reached = cluster.status(FIRST_EDGE).log_end.index;
+        assert!(reached >= durable, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_purge_ends_in_a_quiet_world_though_its_segment_ended_with_entries_that_never_commit() {
+    let mut cluster = Cluster::new(1, Tuning::default(), 0);
+    cluster.run_loaded(ms(200));
+    cluster.settle();
+    let [primary, ..] = cluster.roles();
+    cluster.isolate(primary);
+    for _ in 0..20 {
+        cluster.submit(primary, 10);
+        cluster.run(ms(2));
+    }
+    cluster.process(primary).unconfirmed.clear();
+    let (disk, ended_at) = (
+        cluster.machine(primary).disk.clone(),
+        cluster.status(primary).log_end,
+    );
+    let segments =
+        || Vec::from_iter((disk.list().unwrap().into_iter()).filter(|it| it.starts_with("log-")));
+    let first = segments().into_iter().min().unwrap();
+    let (token, command) = (TOKEN, Command::Purge);
+    cluster.inject(primary, Event::Command { token, command });
+    cluster.run(ms(3_000));
+    cluster.network.cuts.clear();
+    cluster.run_until(ms(20_000), "the reply", |cluster| {
+        cluster.replies.contains_key(&TOKEN)
+    });
+    assert_eq!(cluster.replies[&TOKEN], Ok(()));
+    assert!(cluster.status(primary).log_end.index < ended_at.index);
+    assert!(!segments().contains(&first));
+    cluster.cut_power(primary);
+    cluster.start(primary);
+    cluster.settle();
 }
 
 #[test]
