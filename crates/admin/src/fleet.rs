@@ -309,6 +309,12 @@ impl Fleet {
             if let Some(reason) = not_serving(status) {
                 return Err(format!("{} is {reason}", node.url()));
             }
+            if status.disk_low {
+                return Err(format!(
+                    "the disk of {} is nearly full, so calls would be refused while another voter restarts",
+                    node.url()
+                ));
+            }
             let is_given = |id| statuses.iter().any(|other| other.id == Some(id));
             if let Some(missing) = status
                 .voters

@@ -88,6 +88,8 @@ function showNodes(nodes, newest, primary) {
     const notes = [
       status.held && "the world is held until `worldkeep open`",
       status.disk_low && "its disk is nearly full",
+      ...status.voters.filter((voter) => voter.is_out).map((voter) => `voter ${voter.id} is out until it answers`),
+      status.id != null && status.voters.length === 2 && "a seat is empty until `worldkeep replace-voter` fills it",
       status.memory_refusal,
       status.damage_unrepaired > 0 && "its disk is damaged",
     ].filter(Boolean);

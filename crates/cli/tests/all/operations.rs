@@ -147,6 +147,23 @@ fn a_rolling_restart_refuses_while_a_voter_is_down() {
 }
 
 #[test]
+fn a_rolling_restart_refuses_while_a_voters_disk_is_nearly_full() {
+    let voters = [1, 2, 3].map(|id| json!({ "id": id, "address": "" }));
+    let nodes = [1, 2, 3].map(|id| {
+        let status = json!({ "id": id, "serving": true, "disk_low": id == 2, "voters": voters });
+        scripted_node(vec![status])
+    });
+    let fleet = Fleet {
+        nodes: nodes.into(),
+    };
+    let result = fleet.restart_in_turn(&mut |_| {});
+    assert!(
+        matches!(&result, Err(FleetError::Unsafe(reason)) if reason.contains("nearly full")),
+        "{result:?}"
+    );
+}
+
+#[test]
 fn a_rolling_restart_spares_a_node_that_could_not_start_again() {
     let world = World::without_module(options().edges(1));
     let (edge, file) = (
