@@ -15,5 +15,4 @@ These were only reasoned about:
 - Touching the files changes the user's tree, and fails on one that is read-only.
 - One record for the whole module misses a dependency that another game has rebuilt in between.
 
-The list of files is Cargo's own, so a file that a build script reads counts only if the script names it with
-`rerun-if-changed`.
+The list of files is Cargo's own, and [all of a package](bugs/stale-programs-and-modules.md) whose build script names no input.

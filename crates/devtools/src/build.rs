@@ -3,7 +3,7 @@
 //! The build has a Cargo profile of its own, so it neither disturbs nor waits for the crate's
 //! native builds, and it gives the same code whatever the crate's release profile says.
 
-use crate::sources::{Artifact, stale_packages};
+use crate::sources::{Artifact, ScriptRun, stale_packages};
 use serde::Deserialize;
 use std::env;
 use std::ffi::OsString;
@@ -61,12 +61,12 @@ pub fn build_module(directory: impl AsRef<Path>) -> Result<Vec<u8>, BuildError> 
     let _lock = cargo.lock_target_directory()?;
     let mut cleaned = false;
     loop {
-        let artifacts = cargo.build()?;
+        let (artifacts, scripts) = cargo.build()?;
         // Cargo reports a crate after its dependencies, so the last WebAssembly file is the module.
         let mut files = artifacts.iter().flat_map(|artifact| &artifact.filenames);
         let module = (files.rfind(|file| file.extension().is_some_and(|it| it == "wasm")))
             .ok_or_else(|| BuildError::NoArtifact(directory.into()))?;
-        let stale = stale_packages(&artifacts, module).map_err(file_error(module))?;
+        let stale = stale_packages(&artifacts, &scripts, module).map_err(file_error(module))?;
         match stale.first() {
             None => return fs::read(module).map_err(file_error(module)),
             Some(package) if cleaned => return Err(BuildError::Stale(package.clone())),
@@ -90,7 +90,7 @@ struct Cargo<'a> {
 }
 
 impl Cargo<'_> {
-    fn build(&self) -> Result<Vec<Artifact>, BuildError> {
+    fn build(&self) -> Result<(Vec<Artifact>, Vec<ScriptRun>), BuildError> {
         let mut build = self.for_module("rustc");
         build
             .args(["--lib", "--crate-type", "cdylib"])
@@ -101,7 +101,8 @@ impl Cargo<'_> {
             ]);
         let messages = self.run(&mut build)?;
         let artifacts = messages.lines().flat_map(serde_json::from_str);
-        Ok(artifacts.collect())
+        let scripts = messages.lines().flat_map(serde_json::from_str);
+        Ok((artifacts.collect(), scripts.collect()))
     }
 
     /// Crates of one name share a file there, so no other build may come between this one and

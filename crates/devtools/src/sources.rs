@@ -10,7 +10,7 @@ use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
-use walkdir::WalkDir;
+use walkdir::{DirEntry, WalkDir};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Cargo's message about something that it has built, or found built.
@@ -21,6 +21,21 @@ pub(crate) struct Artifact {
     pub filenames: Vec<PathBuf>,
     /// Whether it was found built.
     fresh: bool,
+}
+
+/// Cargo's message about a build script that it has run, now or earlier.
+#[derive(Deserialize)]
+pub(crate) struct ScriptRun {
+    package_id: String,
+    out_dir: PathBuf,
+}
+
+impl ScriptRun {
+    /// Cargo takes a script that names nothing to depend on all of its package, but lists none of it.
+    fn names_its_inputs(&self) -> bool {
+        let said = fs::read(self.out_dir.with_file_name("output")).unwrap_or_default();
+        String::from_utf8_lossy(&said).contains(":rerun-if-")
+    }
 }
 
 #[derive(Deserialize, Serialize)]
@@ -58,11 +73,19 @@ impl Artifact {
 /// Returns the packages that must be built again, and records the source of all others.
 pub(crate) fn stale_packages(
     artifacts: &[Artifact],
+    scripts: &[ScriptRun],
     module: &Path,
 ) -> io::Result<BTreeSet<String>> {
     let is_local = |artifact: &&Artifact| artifact.package_id.starts_with("path+");
     let local = Vec::from_iter(artifacts.iter().filter(is_local));
-    let sources = hash_sources(module)?;
+    let mut sources = hash_sources(module)?;
+    for script in scripts {
+        if let Some(artifact) = local.iter().find(|it| it.package_id == script.package_id)
+            && !script.names_its_inputs()
+        {
+            sources.extend(hash_package(artifact.directory()));
+        }
+    }
     let package_of = |file: &Path| {
         let directories = local.iter().map(|artifact| artifact.directory());
         directories.filter(|it| file.starts_with(it)).max()
@@ -97,6 +120,19 @@ fn hash_sources(module: &Path) -> io::Result<BTreeMap<PathBuf, u64>> {
     files
         .map(|file| Ok((file.path().into(), xxh3_64(&fs::read(file.path())?))))
         .collect()
+}
+
+/// Leaves out what is hidden, build directories and other packages, as Cargo does.
+fn hash_package(directory: &Path) -> impl Iterator<Item = (PathBuf, u64)> {
+    let is_own = |entry: &DirEntry| {
+        let is_hidden = entry.file_name().as_encoded_bytes().starts_with(b".");
+        let has = |name| entry.path().join(name).exists();
+        entry.depth() == 0 || !(is_hidden || has("CACHEDIR.TAG") || has("Cargo.toml"))
+    };
+    let found = (WalkDir::new(directory).follow_links(true).into_iter()).filter_entry(is_own);
+    let files = found.flatten().filter(|entry| entry.file_type().is_file());
+    // The script cannot have read what is unreadable.
+    files.filter_map(|file| Some((file.path().into(), xxh3_64(&fs::read(file.path()).ok()?))))
 }
 
 fn modified(path: &Path) -> io::Result<SystemTime> {

@@ -41,3 +41,23 @@ fn what_is_built_is_the_source_that_is_there_whatever_its_times() {
         );
     }
 }
+
+#[test]
+fn a_file_that_a_build_script_reads_without_naming_it_counts_as_source() {
+    let parent = tempfile::tempdir().unwrap();
+    let game = parent.path().join("game");
+    let manifest = "[package]\nname = \"scripted\"\nedition = \"2024\"\n[workspace]\n";
+    unpack(&game.join("Cargo.toml"), manifest);
+    let script = r#"fn main() {
+        println!("cargo::rustc-env=MAP={}", std::fs::read_to_string("maps/first").unwrap());
+    }"#;
+    unpack(&game.join("build.rs"), script);
+    let source =
+        r#"#[unsafe(no_mangle)] extern "C" fn map() -> *const u8 { env!("MAP").as_ptr() }"#;
+    unpack(&game.join("src/lib.rs"), source);
+    for map in ["the-first-map", "the-other-map"] {
+        unpack(&game.join("maps/first"), map);
+        let module = build_module(&game).unwrap();
+        assert!(String::from_utf8_lossy(&module).contains(map), "{map}");
+    }
+}

@@ -1,0 +1,17 @@
+# Stale programs and modules passed for new
+
+Both were admitted in the project's own documents, and neither has a script.
+
+**`publish DIR` missed a file that a build script reads without naming it.** Cargo takes a script that names no input to depend on its whole package, by the time of the newest file. It leaves those files
+out of its list, so [our record of contents](../stale-builds.md) lacked them, and a map that was unpacked with an old time counted as built. The record now has all files of such a package, but for hidden
+ones, build directories and other packages. The cost is that they are read at each build. A script that names some inputs and reads others misleads `cargo build` too, and is left.
+Test: `a_file_that_a_build_script_reads_without_naming_it_counts_as_source`, in `crates/devtools/tests/all/build.rs`.
+
+**`rolling-restart` starts the old program if a wrapper script chose it.** Not mended. A node runs the path that it was started by. A wrapper that ends in `exec /opt/v1/worldkeep` leaves nothing of itself in
+the process, so the node cannot tell this from being started by that path, nor learn that the wrapper now names another. These were only reasoned about:
+
+- Exiting, for a service manager to start it again, stops the world where there is none.
+- Failing if the program is unchanged refuses the ordinary restart for a new file or certificate.
+- Failing if the program differs from the command's refuses an operator whose machine has another build.
+
+A wrapper that runs a symbolic link works, since the link is followed afresh.
