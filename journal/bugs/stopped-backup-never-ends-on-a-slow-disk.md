@@ -20,6 +20,8 @@ chunks beyond the furthest so far as progress was only reasoned about: one resta
 | `backup --keep-history` | 1 after 22 s, with a gap | 1 after 21 s, with a gap |
 | `backup --follow`, after SIGTERM | 1 after 13 s, with a gap | not run |
 
+On the link of 1 MB/s the three commands now fail, after 44 to 86 s.
+
 **Cost.** A backup whose download is broken five times running fails, where a sixth might have passed.
 
 **Tests.** `a_backup_that_is_slower_than_the_log_has_caught_up_with_an_image_past_its_goal`, in `crates/cluster/tests/all/backups.rs`, and
