@@ -247,7 +247,8 @@ pub enum Fatal {
     HistoryChanged,
     #[error(
         "this disk holds a history that the other two voters have left, as when all disks go back \
-         to a snapshot; move the data directory aside, and this voter will copy theirs"
+         to a snapshot, and may have the only copy of its calls; to give those up, move the data \
+         directory aside, and this voter will copy theirs"
     )]
     DiskOfOtherHistory,
     #[error(

@@ -111,6 +111,7 @@ impl Voter {
     }
 
     pub(super) fn recover_again(&mut self, cx: &mut Context) {
+        self.store.was_checked |= self.phase.consensus().is_some();
         if let Some(primary) = self.phase.primary_mut() {
             primary.stop_leading(cx);
         }

@@ -2,7 +2,8 @@
 //!
 //! Within one history the best log has every commit. So if it lacks one that another voter knows
 //! of, one of those two disks is from an erased history, and taking the best log could replace
-//! confirmed calls. The third disk usually shows which it is. If not, an operator must say.
+//! confirmed calls. Only a voter that is running shows which it is. A majority of disks does not,
+//! since two may have been put back as well as one. Otherwise an operator must say.
 
 use worldkeep_log::Position;
 
@@ -16,6 +17,9 @@ pub(super) enum Fork {
     BestIsForeign(VoterId),
     /// This disk is, and it cannot win.
     LesserIsForeign(VoterId),
+    /// This voter is running, and both other disks are from another history. That one may have
+    /// confirmed calls on no other disk too, so neither is banned.
+    RunsAlone(VoterId),
     /// The best log lacks what this other disk has, or may have, committed, and nothing shows which of them is right.
     Undecided { best: VoterId, other: VoterId },
     /// The best log has passed through so many terms that it cannot be compared with this other
@@ -27,53 +31,42 @@ impl Fork {
     pub fn find(holdings: &[Holding]) -> Option<Fork> {
         let best = holdings.iter().max_by_key(|holding| holding.end)?;
         let others = Vec::from_iter(holdings.iter().filter(|it| it.voter != best.voter));
-        if let [one, other] = others[..]
-            && let Some(fork) = Self::against_both(best, [one, other])
-        {
-            return Some(fork);
-        }
-        let Some(lesser) = others.iter().find(|it| best.lacks(it.committed)) else {
-            return Self::unproved(best, &others);
-        };
-        // Whatever the third has committed is in the best log, so it is on that side of the fork.
-        let is_outvoted = (others.iter().filter(|it| it.voter != lesser.voter)).any(|third| {
-            third.committed.index >= lesser.committed.index || lesser.lacks(third.committed)
-        });
-        Some(if is_outvoted || best.is_checked {
-            Fork::LesserIsForeign(lesser.voter)
-        } else if lesser.is_checked {
-            Fork::BestIsForeign(best.voter)
-        } else {
-            Fork::Undecided {
-                best: best.voter,
-                other: lesser.voter,
-            }
-        })
-    }
-
-    fn against_both(best: &Holding, others: [&Holding; 2]) -> Option<Fork> {
-        let both = |holds: &dyn Fn(&Holding) -> bool| others.into_iter().all(holds);
-        // The primary of that term had the vote of one of them. So if neither has reached it, either
-        // one of their disks is old, or the best log is foreign. A disk with a loss forgets votes.
-        let is_unknown =
-            both(&|it| it.term < best.end.term && it.lost_through == Position::default());
-        let [one, other] = others;
-        let shared = one.end.min(other.end);
-        let lacks_shared = both(&|it| it.term == shared.term) && best.lacks(shared);
-        // Only a recorded commit proves that there are two histories.
-        let is_forked = best.lacks(one.committed) || best.lacks(other.committed);
-        let is_foreign = both(&|it| best.lacks(it.committed))
-            || is_unknown && (lacks_shared && is_forked || both(&|it| it.is_checked));
-        if is_foreign {
+        let is_running = |it: &&Holding| it.is_checked;
+        let is_unknown = is_term_unknown(best, &others);
+        // They could commit at any moment after they have answered.
+        if is_unknown && others.iter().all(is_running) {
             return Some(Fork::BestIsForeign(best.voter));
         }
-        // An entry that both hold within its own term may be committed, though neither knows it.
-        // A voter that is refused copies entries too, but its copy counts for nothing.
-        let count_together =
-            !one.refused.contains(&other.voter) && !other.refused.contains(&one.voter);
-        (is_unknown && lacks_shared && count_together).then_some(Fork::Undecided {
-            best: best.voter,
-            other: one.voter,
+        let lacks_shared = is_unknown && lacks_shared_entry(best, &others);
+        // Only a recorded commit proves that there are two histories.
+        let Some(&lesser) = others.iter().find(|it| best.lacks(it.committed)) else {
+            // A voter that is refused copies entries too, but its copy counts for nothing.
+            let is_refused = |it: &&Holding| others.iter().any(|by| by.refused.contains(&it.voter));
+            if lacks_shared && !others.iter().any(is_refused) {
+                let (best, other) = (best.voter, others[0].voter);
+                return Some(Fork::Undecided { best, other });
+            }
+            return Self::unproved(best, &others);
+        };
+        let (mut with_best, mut with_lesser) = (vec![best], vec![lesser]);
+        if let Some(&third) = others.iter().find(|it| it.voter != lesser.voter) {
+            let commit = third.committed;
+            if lacks_shared || best.lacks(commit) {
+                with_lesser.push(third);
+            } else if commit.index >= lesser.committed.index || lesser.lacks(commit) {
+                with_best.push(third);
+            }
+        }
+        let runs = |side: &[&Holding]| side.iter().any(is_running);
+        Some(match (runs(&with_best), runs(&with_lesser)) {
+            (true, false) if with_lesser.len() == 1 => Fork::LesserIsForeign(lesser.voter),
+            (true, false) => Fork::RunsAlone(best.voter),
+            (false, true) if with_best.len() == 1 => Fork::BestIsForeign(best.voter),
+            (false, true) => Fork::RunsAlone(lesser.voter),
+            _ => Fork::Undecided {
+                best: best.voter,
+                other: lesser.voter,
+            },
         })
     }
 
@@ -101,12 +94,19 @@ impl Fork {
     pub fn describe(self) -> String {
         let (finding, whom) = match self {
             Fork::BestIsForeign(voter) | Fork::LesserIsForeign(voter) => (
-                format!("{voter} holds a history that the other voters have left"),
-                "it",
+                format!(
+                    "{voter} holds a history that the other voters have left, and may have the only \
+                     copy of its calls"
+                ),
+                "that voter",
+            ),
+            Fork::RunsAlone(voter) => (
+                format!("{voter} is running, and has commits that both other disks lack"),
+                "each of those two",
             ),
             Fork::Undecided { best, other } => (
                 format!("{best} and {other} hold different histories"),
-                "the one whose disk was put back last",
+                "each voter whose disk was put back last",
             ),
             Fork::Unproved { best, other } => (
                 format!(
@@ -115,8 +115,25 @@ impl Fork {
                 "the one whose disk was put back last, or else of the latter,",
             ),
         };
-        format!("an operator: {finding}; move the data directory of {whom} aside, and restart it")
+        format!(
+            "an operator: {finding}; put the right disks back, or give up one history: move the data \
+             directory of {whom} aside, and restart it"
+        )
     }
+}
+
+/// The primary of the best log's last term had the vote of one of the other two. So if neither has
+/// reached it, one of their disks is old, or the best log is foreign. A disk with a loss forgets votes.
+fn is_term_unknown(best: &Holding, others: &[&Holding]) -> bool {
+    let is_behind =
+        |it: &&Holding| it.term < best.end.term && it.lost_through == Position::default();
+    others.len() == 2 && others.iter().all(is_behind)
+}
+
+/// An entry that the others both hold within its own term may be committed, though neither knows it.
+fn lacks_shared_entry(best: &Holding, others: &[&Holding]) -> bool {
+    let shared = others.iter().map(|it| it.end).min();
+    shared.is_some_and(|entry| others.iter().all(|it| it.term == entry.term) && best.lacks(entry))
 }
 
 #[cfg(test)]
@@ -164,7 +181,7 @@ mod tests {
             term: 9,
             ..holding(id, &[1, 3], 0)
         };
-        let holdings = [holding(1, &[1, 5], 1), later(2), later(3)];
+        let holdings = [holding(1, &[1, 5], 1), later(2), checked(later(3))];
         assert_eq!(Fork::find(&holdings), BEST_IS_FOREIGN);
     }
 
@@ -192,13 +209,30 @@ mod tests {
     }
 
     #[test]
-    fn a_commit_that_one_has_recorded_and_the_other_holds_proves_the_best_log_foreign() {
+    fn a_commit_that_one_has_recorded_and_a_running_voter_holds_proves_the_best_log_foreign() {
         let [recorded, held] = [holding(2, &[1, 3], 0), holding(3, &[1, 3], 1)];
-        let holdings = [holding(1, &[1, 5], 0), recorded, held];
+        let holdings = [holding(1, &[1, 5], 0), recorded, checked(held)];
         assert_eq!(Fork::find(&holdings), BEST_IS_FOREIGN);
     }
 
-    /// They could commit at any moment after they have answered.
+    #[test]
+    fn two_disks_do_not_outvote_one() {
+        let (earlier, later) = (&[1, 3][..], &[1, 5][..]);
+        for (pair, lone) in [(earlier, later), (later, earlier)] {
+            let find = |lone| Fork::find(&[holding(1, pair, 0), holding(2, pair, 0), lone]);
+            let lone = holding(3, lone, 0);
+            assert!(matches!(find(lone.clone()), Some(Fork::Undecided { .. })));
+            assert_eq!(find(checked(lone)), Some(Fork::RunsAlone(VoterId(3))));
+        }
+    }
+
+    #[test]
+    fn a_restarted_voter_goes_on_beside_a_foreign_disk_if_its_partner_runs() {
+        let [best, partner] = [holding(1, &[1, 5, 5], 0), checked(holding(2, &[1, 5], 0))];
+        let fork = Fork::find(&[best, partner, holding(3, &[1, 3], 0)]);
+        assert_eq!(fork, Some(Fork::LesserIsForeign(VoterId(3))));
+    }
+
     #[test]
     fn two_running_voters_that_never_reached_a_term_prove_it_foreign() {
         let running = |id| checked(holding(id, &[1], 0));

@@ -25,7 +25,7 @@ pub(super) struct Holding {
     /// The last entry that it knows to be committed.
     pub committed: Position,
     pub outline: Landmarks,
-    /// It has passed the restart rule.
+    /// Its process has passed the restart rule. Of one that has gone back to it, only that one knows.
     pub is_checked: bool,
     /// The voters with which it exchanges no Raft message.
     pub refused: Vec<VoterId>,
@@ -41,7 +41,7 @@ impl Holding {
             is_loss_certain: store.is_loss_certain,
             committed: store.committed(),
             outline: store.outline(),
-            is_checked: false,
+            is_checked: store.was_checked,
             refused: store.standings().refused(store.roster()),
         }
     }

@@ -282,7 +282,10 @@ impl Recovery {
             let patience = cx.tuning.patience();
             let is_heard = cx.is_recent(absent.and_then(|id| heard_at.get(&id).copied()), patience);
             let may_have_more = match answers.iter().find(|(voter, _)| Some(*voter) == absent) {
-                Some((_, answer)) => answer.end.0 > own.end.max(theirs.end),
+                Some((_, answer)) => {
+                    answer.end.0 > own.end.max(theirs.end)
+                        || pair.iter().all(|it| it.lacks(answer.committed.0))
+                }
                 None if is_heard => cx.is_recent(Some(self.began_at), 3 * patience),
                 None => !theirs.is_checked && cx.is_recent(Some(self.began_at), patience),
             };

@@ -139,6 +139,8 @@ pub(super) struct Store {
     pub is_beyond_repair: bool,
     /// What it has lost is [known to be committed](super::hearsay), so no second voter need say so.
     pub is_loss_certain: bool,
+    /// This run has passed the restart rule and gone back to it, so its disk was not put back.
+    pub was_checked: bool,
     metadata: Metadata,
     /// From when the latest landmark goes with a sync, if the disk lacks it.
     landmark_due: Option<Moment>,
@@ -218,6 +220,7 @@ impl Store {
             disk_low: false,
             is_beyond_repair: false,
             is_loss_certain: false,
+            was_checked: false,
             metadata,
             latest: Ticket::default(),
             requested: Ticket::default(),

@@ -135,13 +135,17 @@ fn two_empty_disks_do_not_pass_for_a_founding_once_anything_has_committed() {
     assert!(tried > 100, "{tried}");
 }
 
-/// Returns the disks of voters 1 and 2 from a time when voter 3 was out. It is back, and has more.
-fn with_old_pair(seed: u64) -> (Cluster, [(Name, MemoryDisk); 2], Referee) {
-    let mut cluster = Cluster::new(seed, Tuning::default(), 0);
+fn put_third_out(cluster: &mut Cluster) {
     cluster.isolate(3);
     cluster.run_until(ms(32_000), "it is out", |cluster| {
         has_out(cluster, 1, 3) && has_out(cluster, 2, 3)
     });
+}
+
+/// Returns the disks of voters 1 and 2 from a time when voter 3 was out. It is back, and has more.
+fn with_old_pair(seed: u64) -> (Cluster, [(Name, MemoryDisk); 2], Referee) {
+    let mut cluster = Cluster::new(seed, Tuning::default(), 0);
+    put_third_out(&mut cluster);
     cluster.run(ms(500));
     let (old, referee) = (copies(&mut cluster, [1, 2]), cluster.referee.clone());
     cluster.network.cuts.clear();
@@ -261,16 +265,74 @@ fn roll_back(seed: u64, erased_terms: usize) -> (Cluster, (Name, MemoryDisk)) {
     let mut cluster = Cluster::new(seed, Tuning::default(), 0);
     cluster.run(ms(500));
     let (snapshot, referee) = (copies(&mut cluster, VOTERS), cluster.referee.clone());
-    for _ in 0..erased_terms {
-        let disks = copies(&mut cluster, VOTERS);
-        restart_from(&mut cluster, disks);
-        cluster.settle();
-    }
+    restart_all(&mut cluster, erased_terms);
     let [erased] = copies(&mut cluster, [1]);
     cluster.referee = referee;
     restart_from(&mut cluster, snapshot);
     cluster.settle();
     (cluster, erased)
+}
+
+fn restart_all(cluster: &mut Cluster, times: usize) {
+    for _ in 0..times {
+        let disks = copies(cluster, VOTERS);
+        restart_from(cluster, disks);
+        cluster.settle();
+    }
+}
+
+/// Voters 1 and 2 return to the erased history, so voter 3 alone has the calls of the new one.
+fn two_erased_disks_wait(is_third_out: bool, is_third_restarted: bool) {
+    for (seed, (erased_terms, new_terms)) in (0..).zip([(5, 0), (1, 5), (2, 1), (2, 1)]) {
+        let mut cluster = Cluster::new(seed, Tuning::default(), 0);
+        cluster.run(ms(500));
+        let (snapshot, referee) = (copies(&mut cluster, VOTERS), cluster.referee.clone());
+        restart_all(&mut cluster, erased_terms);
+        if is_third_out {
+            put_third_out(&mut cluster);
+        }
+        cluster.run(ms(500));
+        let erased = copies(&mut cluster, [1, 2]);
+        cluster.network.cuts.clear();
+        cluster.referee = referee;
+        restart_from(&mut cluster, snapshot);
+        cluster.settle();
+        restart_all(&mut cluster, new_terms);
+        cluster.run(ms(500));
+
+        let [first, second, third] = copies(&mut cluster, VOTERS);
+        let third = is_third_restarted.then_some(third);
+        restart_from(&mut cluster, erased.into_iter().chain(third));
+        assert_waits_for_operator(&mut cluster, &[1, 2]);
+        for voter in VOTERS {
+            assert!(!cluster.is_serving(voter));
+            let words = cluster.status(voter).waiting_for.unwrap_or_default();
+            assert!(!words.contains("voter 3 holds a history"), "{words}");
+        }
+        // Either way the referee finds every call of the new history.
+        if seed % 2 == 0 {
+            restart_from(&mut cluster, [first, second]);
+        } else {
+            restart_from(&mut cluster, [first, empty(2)]);
+        }
+        cluster.settle();
+    }
+}
+
+#[test]
+fn two_erased_disks_do_not_outvote_a_running_voter() {
+    two_erased_disks_wait(false, false);
+}
+
+#[test]
+fn two_erased_disks_do_not_outvote_a_voter_that_was_only_restarted() {
+    two_erased_disks_wait(false, true);
+}
+
+#[test]
+fn two_erased_disks_that_have_the_third_voter_out_listen_to_it() {
+    two_erased_disks_wait(true, false);
+    two_erased_disks_wait(true, true);
 }
 
 #[test]
@@ -299,11 +361,7 @@ fn an_erased_disk_that_is_far_ahead_does_not_win_beside_an_empty_one() {
 fn a_disk_that_is_far_behind_needs_no_operator_beside_two_whole_ones() {
     let mut cluster = Cluster::new(1, Tuning::default(), 0);
     let [old] = copies(&mut cluster, [1]);
-    for _ in 0..40 {
-        let disks = copies(&mut cluster, VOTERS);
-        restart_from(&mut cluster, disks);
-        cluster.settle();
-    }
+    restart_all(&mut cluster, 40);
     let [second, third] = copies(&mut cluster, [2, 3]);
     restart_from(&mut cluster, [old, second, third]);
     cluster.settle();

@@ -218,11 +218,11 @@ fn a_disk_of_the_erased_history_is_kept_out_while_there_is_no_primary() {
         }
         cluster.run(ms(1_000));
         cluster.machine(3).disk = erased;
-        assert_is_kept_out(&mut cluster);
-
-        cluster.machine(3).disk = MemoryDisk::default();
+        cluster.machine(3).may_stop = true;
         cluster.start(3);
-        cluster.settle();
+        cluster.run(ms(5_000));
+        assert_does_not_win(&cluster, restarted);
+        empty_disk(&mut cluster);
     }
 }
 
@@ -235,9 +235,31 @@ impl Erased {
     }
 }
 
-/// Restarts all voters, so that there is no primary, and voter 3 from the erased disk.
-fn restart_with(cluster: &mut Cluster, Erased(disk, erased_referee): Erased) {
-    VOTERS.into_iter().for_each(|voter| cluster.kill(voter));
+const BOTH: &[u32] = &[1, 2];
+
+/// Each seed runs with both other voters restarted, and with voter 2 left running.
+fn with_and_without_a_running_voter(seeds: u64) -> impl Iterator<Item = (u64, &'static [u32])> {
+    (0..seeds).flat_map(|seed| [(seed, BOTH), (seed, &[1])])
+}
+
+/// Without a running voter, the same disks could be two erased ones and a current one.
+#[track_caller]
+fn assert_does_not_win(cluster: &Cluster, restarted: &[u32]) {
+    for voter in VOTERS {
+        assert_needs_operator(cluster, voter);
+        let words = cluster.status(voter).waiting_for.unwrap();
+        let has_run = voter != 3 && !restarted.contains(&voter);
+        assert_eq!(
+            words.contains("voter 3 holds a history"),
+            has_run,
+            "{words}"
+        );
+    }
+}
+
+/// Restarts these voters, so that there is no primary, and voter 3 from the erased disk.
+fn restart_with(cluster: &mut Cluster, restarted: &[u32], Erased(disk, erased_referee): Erased) {
+    (restarted.iter().chain(&[3])).for_each(|voter| cluster.kill(*voter));
     cluster.machine(3).disk = disk;
     cluster.machine(3).may_stop = true;
     // It first loads its own checkpoint, without serving.
@@ -246,7 +268,7 @@ fn restart_with(cluster: &mut Cluster, Erased(disk, erased_referee): Erased) {
     cluster.run(ms(100));
     assert!(!cluster.is_serving(3));
     cluster.referee = referee;
-    (1..=2).for_each(|voter| cluster.start(voter));
+    restarted.iter().for_each(|voter| cluster.start(*voter));
     cluster.run(ms(5_000));
 }
 
@@ -259,7 +281,8 @@ fn empty_disk(cluster: &mut Cluster) {
 
 #[test]
 fn a_disk_of_the_erased_history_is_kept_out_however_far_it_has_pruned_and_the_others_lag() {
-    for (seed, lags) in (0..8).zip([false, true].into_iter().cycle()) {
+    for (seed, restarted) in with_and_without_a_running_voter(8) {
+        let lags = seed % 2 == 1;
         let mut cluster = Cluster::new(seed, tiny(), 0);
         let put_back = snapshot_all(&mut cluster);
         for _ in 0..4 {
@@ -284,15 +307,15 @@ fn a_disk_of_the_erased_history_is_kept_out_however_far_it_has_pruned_and_the_ot
             cluster.round_trip(2);
             assert!(cluster.status(2).term > term);
         }
-        restart_with(&mut cluster, erased);
-        assert_eq!(cluster.machine(3).fatal, Some(Fatal::DiskOfOtherHistory));
+        restart_with(&mut cluster, restarted, erased);
+        assert_does_not_win(&cluster, restarted);
         empty_disk(&mut cluster);
     }
 }
 
 #[test]
 fn a_disk_of_the_erased_history_is_kept_out_though_it_took_a_checkpoint_across_the_fork() {
-    for seed in 0..4 {
+    for (seed, restarted) in with_and_without_a_running_voter(4) {
         let mut cluster = Cluster::new(seed, tiny(), 0);
         let put_back = snapshot_all(&mut cluster);
         pass_terms(&mut cluster, 4);
@@ -303,8 +326,8 @@ fn a_disk_of_the_erased_history_is_kept_out_though_it_took_a_checkpoint_across_t
         cluster.round_trip(1);
         cluster.settle();
 
-        restart_with(&mut cluster, erased);
-        assert_eq!(cluster.machine(3).fatal, Some(Fatal::DiskOfOtherHistory));
+        restart_with(&mut cluster, restarted, erased);
+        assert_does_not_win(&cluster, restarted);
         empty_disk(&mut cluster);
     }
 }
@@ -331,7 +354,7 @@ fn voters_wait_for_an_operator_if_a_disk_is_too_many_terms_ahead_to_be_checked()
     cluster.round_trip(1);
     cluster.settle();
 
-    restart_with(&mut cluster, erased);
+    restart_with(&mut cluster, BOTH, erased);
     VOTERS
         .into_iter()
         .for_each(|voter| assert_needs_operator(&cluster, voter));
@@ -353,7 +376,7 @@ fn voters_wait_for_an_operator_if_two_have_different_histories_and_the_third_has
         cluster.kill(1);
         cluster.round_trip(2);
 
-        restart_with(&mut cluster, erased);
+        restart_with(&mut cluster, BOTH, erased);
         VOTERS
             .into_iter()
             .for_each(|voter| assert_needs_operator(&cluster, voter));
@@ -362,8 +385,8 @@ fn voters_wait_for_an_operator_if_two_have_different_histories_and_the_third_has
 }
 
 #[test]
-fn a_disk_of_the_erased_history_that_cannot_win_says_so_while_the_others_go_on() {
-    for seed in 0..4 {
+fn a_disk_of_the_erased_history_that_cannot_win_says_so_and_the_others_go_on_if_one_runs() {
+    for (seed, restarted) in with_and_without_a_running_voter(4) {
         let mut cluster = Cluster::new(seed, tiny(), 0);
         let put_back = snapshot_all(&mut cluster);
         cluster.settle();
@@ -372,10 +395,40 @@ fn a_disk_of_the_erased_history_that_cannot_win_says_so_while_the_others_go_on()
         restart_voters(&mut cluster, put_back);
         pass_terms(&mut cluster, 4);
 
-        restart_with(&mut cluster, erased);
+        restart_with(&mut cluster, restarted, erased);
+        if restarted == BOTH {
+            assert_does_not_win(&cluster, restarted);
+        } else {
+            assert_needs_operator(&cluster, 3);
+            cluster.round_trip(1);
+        }
+        empty_disk(&mut cluster);
+    }
+}
+
+/// The disk knows of later runs in the other seats, which sends those voters back to the restart rule.
+#[test]
+fn a_disk_of_an_erased_history_with_more_restarts_does_not_stop_the_running_voters() {
+    for seed in 0..4 {
+        let mut cluster = Cluster::new(seed, Tuning::default(), 0);
+        let put_back = snapshot_all(&mut cluster);
+        pass_terms(&mut cluster, 3);
+        let (erased, term) = (cluster.machine(3).disk.copy(), cluster.status(3).term);
+        restart_voters(&mut cluster, put_back);
+        cluster.settle();
+        while cluster.status(1).log_end.term <= term {
+            let [primary, ..] = cluster.roles();
+            cluster.isolate(primary);
+            cluster.run(ms(2_000));
+            cluster.network.cuts.clear();
+            cluster.settle();
+        }
+        cluster.kill(3);
+        cluster.machine(3).disk = erased;
+        cluster.start(3);
+        cluster.run(ms(5_000));
         assert_needs_operator(&cluster, 3);
         cluster.round_trip(1);
-        empty_disk(&mut cluster);
     }
 }
 
