@@ -31,8 +31,9 @@ pub(super) struct Hearsay {
     lacking: BTreeSet<VoterId>,
     /// Whoever holds this one will go on telling of it.
     given_up: Position,
-    /// This run has served, so not all disks have gone back since it began.
-    has_served: bool,
+    /// The terms that this run has been in since it first served, from that of its log's end on. No
+    /// erased history has any of them.
+    terms: BTreeSet<u64>,
 }
 
 impl Hearsay {
@@ -111,12 +112,10 @@ impl Voter {
         Ok(())
     }
 
-    /// An edge may have outlived a rollback of all disks, after which it is the edge that stops. A
-    /// voter that has served since has a log that ends in a later term, or has not reached the edge's.
+    /// An edge may have outlived a rollback of all disks, after which it is the edge that stops.
     pub(super) fn hear_of_edges_log(&mut self, payload: &[u8]) {
         if let Ok(Place(end)) = Place::from_bytes(payload)
-            && self.hearsay.has_served
-            && end.term <= self.store.term()
+            && self.hearsay.terms.contains(&end.term)
         {
             (self.hearsay).hear(&self.store, Landmarks::default().ending_at(end));
         }
@@ -124,7 +123,10 @@ impl Voter {
 
     pub(super) fn look_for_missing_commit(&mut self, cx: &mut Context) {
         self.store.is_loss_certain = false;
-        self.hearsay.has_served |= self.release.is_serving();
+        let terms = &mut self.hearsay.terms;
+        if (self.release.is_serving() || !terms.is_empty()) && terms.insert(self.store.term()) {
+            terms.retain(|term| *term >= self.store.log.end().term);
+        }
         let Some(commit) = self.hearsay.missing(&self.store) else {
             return;
         };

@@ -111,6 +111,28 @@ fn pass_terms(cluster: &mut Cluster, terms: usize) {
     cluster.settle();
 }
 
+/// The voters pass the edge's term in an election, while their logs still end before its own.
+#[test]
+fn an_edge_of_the_erased_history_does_not_hold_up_an_election_of_the_new_one() {
+    for seed in 0..16 {
+        let mut cluster = Cluster::new(seed, Tuning::default(), 1);
+        let put_back = snapshot_all(&mut cluster);
+        pass_terms(&mut cluster, 1);
+        (0..20).for_each(|_| _ = cluster.round_trip(FIRST_EDGE));
+        restart_voters(&mut cluster, put_back);
+        cluster.isolate(FIRST_EDGE);
+        cluster.machine(FIRST_EDGE).may_stop = true;
+        cluster.round_trip(1);
+
+        VOTERS.into_iter().for_each(|voter| cluster.isolate(voter));
+        cluster.run(ms(3_000));
+        cluster.network.delay = ms(50);
+        cluster.network.cuts.clear();
+        cluster.run(ms(10_000));
+        cluster.round_trip(1);
+    }
+}
+
 /// The new history's positions all sort before the edge's own, since it has had fewer elections.
 #[test]
 fn a_backup_of_the_erased_history_is_not_told_that_it_has_caught_up() {
