@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
+use std::time::SystemTime;
 
 use worldkeep_schema::Timestamp;
 
@@ -17,14 +18,20 @@ impl TokenClock {
         *self.0.lock().expect("a panic ends the process") = Some(Box::new(source));
     }
 
-    /// The earliest and the latest, in seconds since 1970, as tokens count.
-    pub(crate) fn range(&self) -> [u64; 2] {
+    /// The earliest and the latest that the time can be.
+    pub fn bounds(&self) -> RangeInclusive<Timestamp> {
         match &*self.0.lock().expect("a panic ends the process") {
-            Some(source) => {
-                <[_; 2]>::from(source().into_inner()).map(|time| time.since(Timestamp(0)).as_secs())
+            Some(source) => source(),
+            None => {
+                let wall = SystemTime::now().into();
+                wall..=wall
             }
-            None => [jsonwebtoken::get_current_timestamp(); 2],
         }
+    }
+
+    /// The same in seconds since 1970, as tokens count.
+    pub(crate) fn range(&self) -> [u64; 2] {
+        <[_; 2]>::from(self.bounds().into_inner()).map(|time| time.since(Timestamp(0)).as_secs())
     }
 
     /// A token that is dated from this is good whichever time is right.

@@ -5,6 +5,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
@@ -16,6 +17,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::sign::CertifiedKey;
+use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use worldkeep_config::Clients;
 
@@ -38,6 +40,23 @@ pub fn provider() -> Arc<CryptoProvider> {
         kx_groups,
         ..rustls::crypto::ring::default_provider()
     })
+}
+
+/// The time at which nodes judge each other's certificates. Those last from 1975 to 4096, so the real
+/// time could only shut out a machine whose clock is wrong, as one without a battery is at 1970.
+#[derive(Debug)]
+struct PeerTime;
+
+impl PeerTime {
+    fn get() -> UnixTime {
+        UnixTime::since_unix_epoch(Duration::from_secs(1_000_000_000))
+    }
+}
+
+impl TimeProvider for PeerTime {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(Self::get())
+    }
 }
 
 /// Both ends of a link between nodes. Each end demands a certificate from the world's authority.
@@ -66,14 +85,14 @@ impl PeerTls {
         ];
         let (chain, key) = issue(keys, vec![PEER_NAME.to_owned()], purposes)?;
         let verifier = verifier.map_err(|error| bad_authority(error.to_string()))?;
-        (verifier.verify_client_cert(&chain[0], &[], UnixTime::now()))
+        (verifier.verify_client_cert(&chain[0], &[], PeerTime::get()))
             .map_err(|error| bad_authority(format!("does not belong to ca.key: {error}")))?;
-        let mut accept = ServerConfig::builder_with_provider(provider())
+        let mut accept = ServerConfig::builder_with_details(provider(), Arc::new(PeerTime))
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier)
             .with_single_cert(chain.clone(), key.clone_key())?;
         accept.send_tls13_tickets = 0;
-        let dial = ClientConfig::builder_with_provider(provider())
+        let dial = ClientConfig::builder_with_details(provider(), Arc::new(PeerTime))
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(roots)
             .with_client_auth_cert(chain, key)?;
@@ -235,6 +254,16 @@ mod tests {
         let (mut near, mut far) = std::os::unix::net::UnixStream::pair().unwrap();
         std::thread::spawn(move || node.complete_io(&mut far));
         client.complete_io(&mut near).unwrap();
+    }
+
+    #[test]
+    fn links_between_nodes_do_not_go_by_the_wall_clock() {
+        let directory = tempfile::tempdir().unwrap();
+        let keys = WorldKeys::create(&directory.path().join("keys")).unwrap();
+        let tls = PeerTls::new(&keys).unwrap();
+        for time in [&tls.accept.time_provider, &tls.dial.time_provider] {
+            assert_eq!(time.current_time(), Some(PeerTime::get()));
+        }
     }
 
     /// The length of the chain that `join` makes from two certificates.

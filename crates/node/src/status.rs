@@ -17,12 +17,14 @@ impl Node {
     pub async fn status(&self) -> Status {
         let router = &self.router;
         let replica = self.replica_status();
-        let committed = visit(&router.committed, |committed| {
+        // Not this machine's own wall clock, which timers do not go by.
+        let time = self.doorkeeper.clock().clone();
+        let committed = visit(&router.committed, move |committed| {
             let world = committed.world();
             let outcome_bytes = world.map_or(0, |world| world.kept_outcome_bytes());
             let held = world.is_some_and(|world| world.is_held());
             let due = world.and_then(|world| world.next_timer_due().filter(|_| !held));
-            let timer_delay = due.map(|due| clock::read().wall.since(due));
+            let timer_delay = due.map(|due| time.bounds().start().since(due));
             let counts = world.map_or((0, 0), |world| (world.run_count(), world.failure_count()));
             (committed.status(), outcome_bytes, timer_delay, counts, held)
         });
