@@ -74,7 +74,14 @@ mod game {
         reject!("no leaving")
     }
 
-    module! { tables: [Note, Hero], calls: [Say, Remind, Muster, Begin], disconnect: disconnect }
+    #[call]
+    pub fn drill(cx: &Context, period: Duration) {
+        let missed = Missed::CatchUp;
+        let job = Muster::start("panic".into());
+        cx.schedule(cx.now() + period, Some(Repeat { period, missed }), &job);
+    }
+
+    module! { tables: [Note, Hero], calls: [Say, Remind, Muster, Begin, Drill], disconnect: disconnect }
 }
 
 thread_local!(static RESETS: std::cell::Cell<u32> = const { std::cell::Cell::new(0) });
@@ -365,6 +372,42 @@ fn a_pass_visits_each_row_once_across_failovers_and_a_missed_deadline() {
         game.rig.run_seconds(1);
         assert_eq!(game.rig.notes(), ["0", "1", "2", "3", "4", "5", "6", "7"]);
     }
+}
+
+#[test]
+fn a_failed_tick_costs_a_timer_that_catches_up_no_other_tick() {
+    for misses in 1..=3 {
+        let mut game = Game::missing_deadlines(misses);
+        game.remind("rent", 100, Some(100));
+        game.rig.pass(Duration::from_secs(60));
+        game.rig.fail_over(0);
+        game.rig.run_for(millis(500), millis(10));
+        assert!(game.rig.notes().is_empty());
+        game.rig.fail_over(0);
+        game.rig.run_seconds(10);
+        // Each tick before the timer's due time has either committed or failed.
+        let timer = game.rig.committed.timers().next().unwrap();
+        let ticks = timer.due.0 as usize / 100_000 - 1;
+        assert!(ticks >= 700, "{ticks}");
+        assert_eq!(game.rig.notes().len(), ticks - misses as usize);
+        assert_eq!(game.rig.committed.failures().count(), 0);
+    }
+}
+
+#[test]
+fn a_failed_pass_costs_a_job_that_catches_up_no_other_pass() {
+    let mut game = Game::new();
+    game.begin("panic", 5, None);
+    game.rig.run_seconds(1);
+    game.call("drill", millis(100));
+    let start = game.rig.committed.time();
+    game.rig.run_for(millis(2500), millis(10));
+    // One pass has failed in each second, and none was passed over.
+    let mut dues = Vec::from_iter(game.rig.committed.failures().map(|run| run.timer.due));
+    dues.retain(|&due| due > start);
+    dues.sort();
+    assert_eq!(dues.len(), 3);
+    assert!(dues.windows(2).all(|two| two[1] == two[0] + millis(100)));
 }
 
 #[test]

@@ -1,0 +1,23 @@
+# One failed tick dropped all the ticks that a timer had yet to catch up
+
+It has no script. A model that compared the manual's pages found it: one promised a run for each tick, and its table of errors a skip.
+
+**How it showed.** On three voters, a `CatchUp` timer of 1 s was 600 ticks behind, and its eleventh tick panicked. Twelve ticks had committed 3 s later,
+and the other 590 were gone. The log had one line, for the panic, and `$failures` was empty. A missed deadline did the same, as did a job's failed pass.
+
+**Cause.** A timer that fails rests for a second, so that it cannot spin. The rest was made by moving its due time, which is also its only record of what it owes.
+
+| Option | Result |
+| --- | --- |
+| No rest for `CatchUp`, as after a rejection | Only reasoned about. An endless loop would hold all players for 20 ms at every tick. |
+| A second time in the timer's row | Only reasoned about. It changes a stored format. |
+| Rest in `$runs`, which has a time to go on beside the due time | Chosen. A tick that finds no memory already waits there. |
+
+A tick that fails in `$runs` is now used up like any other. One that had waited there for memory used to be kept as a failure.
+
+**Result.** The same game had 603 ticks after 3 s.
+
+**Cost.** A timer that fails at every tick uses up one a second, so a shorter period falls behind until its call is mended, and then catches up.
+A run is larger than a timer, so in a nearly full world with thousands of runs the timer still skips.
+
+**Tests.** `a_failed_tick_costs_a_timer_that_catches_up_no_other_tick`, where 95 of 704 ticks ran before, and `a_failed_pass_costs_a_job_that_catches_up_no_other_pass`.
