@@ -18,6 +18,15 @@ A tick that fails in `$runs` is now used up like any other. One that had waited 
 **Result.** The same game had 603 ticks after 3 s.
 
 **Cost.** A timer that fails at every tick uses up one a second, so a shorter period falls behind until its call is mended, and then catches up.
-A run is larger than a timer, so in a nearly full world with thousands of runs the timer still skips.
 
 **Tests.** `a_failed_tick_costs_a_timer_that_catches_up_no_other_tick`, where 95 of 704 ticks ran before, and `a_failed_pass_costs_a_job_that_catches_up_no_other_pass`.
+
+## In a nearly full world
+
+The same move of the due time put off a tick that found no memory, once `$runs` was full. One-shot timers, which lose nothing by a move, filled it. So 500 of them
+cost 100 `CatchUp` timers all their ticks of 10 s. Such a tick is now admitted as a pass is: up to twice as many runs, and then one more for each call.
+`timers_that_wait_for_memory_cost_those_that_catch_up_no_tick` had 1,000 of 2,000 firings before, and has all.
+
+**Open.** Past that number, which is 20,000 under a limit of 320 MiB or more, ticks are still skipped. With 500 timers and room for 384 runs, 6,350 of 7,500 ticks ran, where 4,420 did
+before. A run is larger than a timer, and admitting any number [used up the reserve](../memory-limit.md#who-is-refused). The second time in the timer's row would mend it, and was not tried.
+`any_number_of_timers_catch_up_after_a_full_world` is expected to fail.

@@ -46,8 +46,8 @@ pub(crate) struct Memory {
     pub(crate) host_failures: u64,
     /// The latest of those, while the world is still short of room.
     last_refusal: Option<Refusal>,
-    /// For each job, the last pass that started though there were too many runs.
-    extra_passes: BTreeMap<CallId, u64>,
+    /// For each call, the last run that began though there were too many.
+    extra_runs: BTreeMap<CallId, u64>,
 }
 
 impl Memory {
@@ -223,19 +223,21 @@ fn name_of(growth: Growth<'_>, world: &World) -> String {
 }
 
 impl Writer {
-    /// Twice as many as may wait for memory, so that those cannot keep a job from deleting rows.
+    /// Twice as many as one-shot timers may take, so that those cannot keep out a job that deletes
+    /// rows, or cost a timer its ticks.
     pub(crate) fn has_too_many_runs(&self) -> bool {
         self.memory.is_short() && self.world().run_count() >= 2 * self.memory.waiting_runs_max()
     }
 
-    /// Each job may always have one pass, since it may be the one that makes room.
-    pub(crate) fn admit_pass(&mut self, timer: &Timer) -> Result<(), Refusal> {
-        if self.has_too_many_runs() {
-            let earlier = self.memory.extra_passes.get(&timer.call);
-            if earlier.is_some_and(|pass| self.world().run(*pass).is_some()) {
+    /// For a pass, or a tick that catches up. Each call may always have one run, since it may be the
+    /// job that makes room.
+    pub(crate) fn admit_as_run(&mut self, timer: &Timer) -> Result<(), Refusal> {
+        if self.has_too_many_runs() && self.world().run(timer.id).is_none() {
+            let earlier = self.memory.extra_runs.get(&timer.call);
+            if earlier.is_some_and(|run| self.world().run(*run).is_some()) {
                 return Err(Refusal::MemoryFull("the table `$runs`".into()));
             }
-            self.memory.extra_passes.insert(timer.call, timer.id);
+            self.memory.extra_runs.insert(timer.call, timer.id);
         }
         Ok(())
     }

@@ -111,7 +111,7 @@ impl Writer {
         let now = self.ledger.time;
         self.stats.timers_fired += 1;
         if (self.modules.logic()).is_some_and(|logic| logic.is_job(timer.call)) {
-            if let Err(refusal) = self.admit_pass(&timer) {
+            if let Err(refusal) = self.admit_as_run(&timer) {
                 return self.move_on(timer, &refusal);
             }
             let run = Run::new(timer, now);
@@ -146,22 +146,25 @@ impl Writer {
     }
 
     /// A timer that catches up skips no tick. So it rests as a run, which keeps the next one's time.
-    pub(crate) fn owed_after_rest(&self, timer: &Timer) -> Option<Run> {
+    pub(crate) fn owed_after_rest(&mut self, timer: &Timer) -> Option<Run> {
         let at = self.ledger.time + FAILURE_PAUSE;
         let due = timer.tick_after(timer.due).filter(|&due| due <= at)?;
         let next = || Timer {
             due,
             ..timer.clone()
         };
-        (timer.catches_up() && !self.has_too_many_runs()).then(|| Run::new(next(), at))
+        (timer.catches_up() && self.admit_as_run(timer).is_ok()).then(|| Run::new(next(), at))
     }
 
     /// A firing that found no memory waits as a run, which keeps its due time. A run is larger than
     /// a timer, so when there are many the timer itself is moved.
     fn put_off(&mut self, timer: Timer, refusal: &Refusal) {
         let now = self.ledger.time;
-        let skips_ticks = timer.repeat.is_some() && !timer.catches_up();
-        if !skips_ticks && self.world().run_count() < self.memory.waiting_runs_max() {
+        let waits = match timer.repeat {
+            None => self.world().run_count() < self.memory.waiting_runs_max(),
+            Some(_) => timer.catches_up() && self.admit_as_run(&timer).is_ok(),
+        };
+        if waits {
             return self.wait_for_memory(Run::new(timer, now), refusal);
         }
         self.move_on(timer, refusal);

@@ -56,6 +56,27 @@ pub mod game {
         }
     }
 
+    /// Adds more than its timer takes.
+    #[call(timer)]
+    fn collect(cx: &Context) {
+        let id = 1000 + cx.next_id::<Upload>();
+        let data = vec![0; 200];
+        cx.insert(&Upload { id, data });
+    }
+
+    #[call]
+    pub fn start_collecting(cx: &Context, one_shots: u32, repeating: u32) {
+        let (period, missed) = (Duration::from_secs(1), Missed::CatchUp);
+        (0..one_shots).for_each(|_| _ = cx.after(period, &Collect {}));
+        for _ in 0..repeating {
+            cx.schedule(
+                cx.now() + period,
+                Some(Repeat { period, missed }),
+                &Collect {},
+            );
+        }
+    }
+
     fn visit(cx: &Context) -> Result<()> {
         cx.insert(&Visit {
             id: cx.next_id::<Visit>(),
@@ -70,7 +91,7 @@ pub mod game {
 
     module! {
         tables: [Upload, Visit],
-        calls: [Put, Remove, Echo, PutSoon, Breed, Ban],
+        calls: [Put, Remove, Echo, PutSoon, Breed, Ban, Collect, StartCollecting],
         connect: visit,
         disconnect: visit,
     }
@@ -232,6 +253,33 @@ fn a_timer_that_finds_no_memory_waits_for_it() {
         rig.committed.timer_count() + rig.committed.failure_count(),
         0
     );
+}
+
+/// The world is nearly full for 10 s. In a world of this size 192 one-shot timers may wait as runs.
+fn all_ticks_run_once_there_is_room(one_shots: u32, repeating: u32) {
+    let (mut rig, mut player) = limited_to(LIMIT);
+    let start = rig.call("start_collecting", (one_shots, repeating));
+    assert!(is_committed(&rig.ask(&mut player, start)));
+    fill(&mut rig, &mut player);
+    let rows = rig.committed.row_count();
+    rig.run_for(millis(10_000), millis(10));
+    assert_eq!(rig.committed.row_count(), rows);
+    set_limit(&mut rig, 1, 4 * LIMIT, &[]);
+    rig.run_for(millis(5500), millis(10));
+    let ticks = rig.committed.row_count() - rows;
+    assert_eq!(ticks as u32, one_shots + 15 * repeating, "ticks were lost");
+}
+
+#[test]
+fn timers_that_wait_for_memory_cost_those_that_catch_up_no_tick() {
+    all_ticks_run_once_there_is_room(500, 100);
+}
+
+/// Expected to fail, as the README's known issues say.
+#[test]
+#[should_panic(expected = "ticks were lost")]
+fn any_number_of_timers_catch_up_after_a_full_world() {
+    all_ticks_run_once_there_is_room(0, 500);
 }
 
 #[test]
