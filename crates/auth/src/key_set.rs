@@ -26,7 +26,11 @@ impl KeySet {
     }
 
     pub fn check(&self, token: &str, audience: &str) -> Result<(), TokenError> {
-        let Header { alg, kid, .. } = &jsonwebtoken::decode_header(token)?;
+        let Header { alg, kid, typ, .. } = &jsonwebtoken::decode_header(token)?;
+        let kind = typ.as_deref().unwrap_or_default().to_ascii_lowercase();
+        if ["logout+jwt", "secevent+jwt"].contains(&kind.trim_start_matches("application/")) {
+            return Err(TokenError::Event);
+        }
         if !PUBLIC_KEY_ALGORITHMS.contains(alg) {
             return Err(TokenError::BadAlgorithm);
         }
@@ -96,7 +100,10 @@ mod tests {
     }
 
     fn token(seed: u8, key_id: Option<&str>) -> String {
-        let header = json!({ "alg": "EdDSA", "kid": key_id });
+        signed(seed, json!({ "alg": "EdDSA", "kid": key_id }))
+    }
+
+    fn signed(seed: u8, header: Value) -> String {
         let claims = json!({ "aud": "game", "exp": u32::MAX });
         let message = [header, claims].map(|part| BASE64.encode(part.to_string()));
         let message = message.join(".");
@@ -136,6 +143,19 @@ mod tests {
         ] {
             let verdict = verdict(&[published(1, members.clone())], &token(1, None));
             assert_eq!(verdict.is_ok(), is_for_us, "{members}");
+        }
+    }
+
+    #[test]
+    fn a_notice_of_an_event_is_no_token_for_signing_in() {
+        for (kind, expected) in [
+            ("JWT", Ok(())),
+            ("at+jwt", Ok(())),
+            ("logout+jwt", Err(TokenError::Event)),
+            ("application/SecEvent+JWT", Err(TokenError::Event)),
+        ] {
+            let token = signed(1, json!({ "alg": "EdDSA", "typ": kind }));
+            assert_eq!(verdict(&[published(1, json!({}))], &token), expected);
         }
     }
 

@@ -105,7 +105,12 @@ fn fetch_keys(config: &Oidc) -> Result<KeySet, Box<dyn Error>> {
         .jwks_url
         .clone()
         .map_or_else(|| discover(&config.issuer), Ok)?;
-    Ok(KeySet::new(fetch::<Published>(&url)?.keys))
+    let Published { keys } = fetch(&url)?;
+    // A provider that works signs with something. Believing this would refuse every player for good.
+    if keys.is_empty() {
+        return Err("the provider lists no keys".into());
+    }
+    Ok(KeySet::new(keys))
 }
 
 fn discover(issuer: &str) -> Result<String, Box<dyn Error>> {

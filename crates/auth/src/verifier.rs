@@ -36,6 +36,8 @@ pub enum TokenError {
     WrongAudience,
     #[error("the token is also meant for an audience that `other_audiences` does not list")]
     OtherAudience,
+    #[error("the token tells of an event, such as a logout, and is not for signing in")]
+    Event,
     #[error("the token has expired")]
     Expired,
     #[error("the token is not valid yet")]
@@ -83,6 +85,9 @@ struct Claims {
     azp: Value,
     #[serde(default)]
     iat: Value,
+    /// A provider signs notices too, for the same audience. They have URIs as members here (RFC 8417).
+    #[serde(default)]
+    events: Value,
 }
 
 /// The library would check these by the machine's wall clock.
@@ -190,6 +195,9 @@ impl Verifier {
         of_issuer().next().ok_or(TokenError::UnknownIssuer)?;
         if claims.aud.is_null() {
             return Err(TokenError::Malformed);
+        }
+        if (claims.events.as_object()).is_some_and(|all| all.keys().any(|it| it.contains(':'))) {
+            return Err(TokenError::Event);
         }
         let is_ours = |name: &Value| of_issuer().any(|it| *name == it.config.audience);
         let mut refusal = TokenError::WrongAudience;

@@ -12,7 +12,8 @@ use crate::world::{PATIENCE, World, eventually, options, refusal};
 fn club() -> World {
     let club = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/club");
     let club = worldkeep_devtools::build_module(club).unwrap();
-    let mut world = World::without_module(options());
+    let mut world =
+        World::without_module(options().configure(|_, config| config.sign_in.guests = true));
     let admin = world.cluster.admin(0);
     admin.publish(&club, Default::default()).unwrap();
     world.cluster.wait_until_agreed().unwrap();
@@ -117,6 +118,21 @@ fn a_reader_who_is_turned_away_comes_back_to_the_same_stream() {
     }
     let streams = admin.status().unwrap().streams;
     assert!(streams < 15, "{streams}");
+}
+
+#[test]
+fn a_banned_guest_gets_no_fresh_token() {
+    let world = club();
+    let guest: Value = world.stranger(0).post("/v1/guest", &json!({})).unwrap();
+    let web = (world.stranger(0)).with_token(guest["token"].as_str().unwrap());
+    let renew = || web.post::<Value>("/v1/guest/renew", &json!({}));
+    renew().unwrap();
+    (world
+        .cluster
+        .admin(0)
+        .call("ban", json!([guest["identity"]])))
+    .unwrap();
+    assert_eq!(refusal(renew()).0, 403);
 }
 
 #[test]

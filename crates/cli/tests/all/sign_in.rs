@@ -80,6 +80,8 @@ fn start_provider(keys: Arc<Mutex<Value>>) -> String {
     issuer
 }
 
+const LOGOUT: &str = "http://schemas.openid.net/event/backchannel-logout";
+
 #[test]
 fn a_providers_tokens_are_checked_and_its_keys_rotate() {
     let (old, new) = (Key::new("old"), Key::new("new"));
@@ -123,6 +125,7 @@ fn a_providers_tokens_are_checked_and_its_keys_rotate() {
         (with("aud", json!("shop")), "another audience"),
         (with("aud", json!(["game", "casino"])), "other_audiences"),
         (with("aud", Value::Null), "well-formed"),
+        (with("events", json!({ LOGOUT: {} })), "logout"),
         (with("iss", json!("https://elsewhere.example")), "issuer"),
         (with("iss", json!("worldkeep:admin")), "algorithm"),
         (with("exp", json!(now - 600)), "expired"),
@@ -188,6 +191,13 @@ fn a_providers_tokens_are_checked_and_its_keys_rotate() {
         log.contains("cannot fetch signing keys").then_some(())
     });
     assert_eq!(buy(&new.sign(&good)).unwrap()["outcome"], "committed");
+
+    *published.lock().unwrap() = json!([]);
+    eventually("a fetch of no keys", || {
+        buy(&old.sign(&good)).unwrap_err();
+        world.cluster.log(0).contains("no key").then_some(())
+    });
+    buy(&new.sign(&good)).unwrap();
 }
 
 #[test]

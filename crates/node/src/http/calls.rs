@@ -39,6 +39,9 @@ pub(super) async fn guest(State(gateway): Shared) -> Answer {
 pub(super) async fn renew_guest(State(gateway): Shared, caller: Caller) -> Answer {
     let guest = (gateway.node.doorkeeper.renew_guest(&caller.token))
         .ok_or_else(|| HttpError::bad_request("only a guest's token can be renewed"))?;
+    // The connect hook may have banned this guest.
+    let session = gateway.pool.take(&caller, None).await?;
+    gateway.pool.put(&caller, None, session);
     guest_answer(&guest)
 }
 
