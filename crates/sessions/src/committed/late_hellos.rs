@@ -63,13 +63,12 @@ impl RecentLogins {
 
     pub fn have_overtaken(&self, greeting: &Greeting) -> bool {
         let hello = &greeting.hello;
-        let login = match &hello.resume {
-            Some(resume) => Login::OfStream(resume.stream),
-            None if hello.presence => Login::OfPlayer(greeting.principal.identity),
-            None => return false,
-        };
+        let of_stream = hello.resume.as_ref().map(|it| Login::OfStream(it.stream));
+        let of_player = (hello.presence).then_some(Login::OfPlayer(greeting.principal.identity));
         let is_since = |&at: &Moment| at >= greeting.accepted_at;
         greeting.came_after >= PROMPT
-            && (self.latest.get(&login).is_some_and(is_since) || self.undated.contains(&login))
+            && of_stream.iter().chain(&of_player).any(|login| {
+                self.latest.get(login).is_some_and(is_since) || self.undated.contains(login)
+            })
     }
 }

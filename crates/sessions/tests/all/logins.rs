@@ -58,6 +58,21 @@ fn a_late_hello_does_not_log_in_a_player_who_has_left() {
 }
 
 #[test]
+fn a_late_hello_with_a_stream_does_not_log_in_a_player_who_has_left_on_another() {
+    let mut rig = Rig::new(Config::default());
+    let first = rig.join(hello(1, &[]));
+    let again = on_stream_of(&rig, first);
+    rig.send(first, &ClientMessage::Goodbye);
+    rig.run_ms(1000);
+    let late = rig.connect();
+    rig.run_ms(3000);
+    let reloaded = rig.join(hello(1, &[]));
+    rig.send(reloaded, &ClientMessage::Goodbye);
+    rig.run_ms(1000);
+    assert!(deliver(&mut rig, late, again));
+}
+
+#[test]
 fn a_slow_hello_gets_in_after_earlier_logins_and_other_players_and_a_prompt_one_always() {
     let mut rig = Rig::new(Config::default());
     rig.join(hello(1, &[]));
