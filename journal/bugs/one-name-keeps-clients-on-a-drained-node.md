@@ -14,5 +14,5 @@ does not trade the node's reason for a refused connection. In Node each attempt 
 
 **What is left.** A browser chooses the address itself, and so does a socket from `openSocket`. Those need a URL for each node, or a balancer that follows `/ready`.
 
-**Tests.** `a_client_that_is_turned_away_goes_round_the_addresses_of_one_family` in Rust, the second test in `dialer.test.ts`, and
+**Tests.** The test of `turned_away` in Rust's `endpoint.rs`, the second test in `dialer.test.ts`, and
 `AnAddressThatOpensAndTurnsTheClientAwayIsFollowedByTheNext` in C#. A scenario cannot give a name several addresses.

@@ -110,6 +110,18 @@ namespace Worldkeep.Tests
             Check.Equal("b0 a0 b1", string.Join(" ", dials.Select(dial => dial.Address.Host + dial.Unserved)));
         }
 
+        public static void AttemptsGoRoundANamesAddressesThoughItsServerTurnsThem()
+        {
+            var (dialer, tried) = (new Dialer(new[] { "a" }, 0, 0), new List<string>());
+            foreach (string listed in new[] { "2 1", "1 2", "2 1", "3 2" })
+            {
+                var hosts = listed.Split(' ').Select(last => System.Net.IPAddress.Parse($"127.0.0.{last}"));
+                tried.Add(string.Concat(dialer.Next.InTurn(hosts.ToArray()).Select(host => host.GetAddressBytes()[3])));
+                dialer.Lost(0, isNodeAtFault: true);
+            }
+            Check.Equal("21 12 21 32", string.Join(" ", tried));
+        }
+
         public static void AnAddressThatOpensAndTurnsTheClientAwayIsFollowedByTheNext()
         {
             var (starts, link) = (new List<int>(), (FakeNode.FakeLink)null);

@@ -9,11 +9,11 @@ export * from "./index.js";
 
 export class Client extends PortableClient {
   constructor(options: ClientOptions) {
-    const dials = new Map<string, number>();
+    const lookUps = new Map<string, LookupFunction>();
     const openSocket = (url: string) => {
-      const earlier = dials.get(url) ?? 0;
-      dials.set(url, earlier + 1);
-      const socketOptions = { perMessageDeflate: false, lookup: lookUpFrom(earlier) };
+      const lookup = lookUps.get(url) ?? lookUpInTurn();
+      lookUps.set(url, lookup);
+      const socketOptions = { perMessageDeflate: false, lookup };
       return new WebSocket(url, socketOptions);
     };
     super({ openSocket, ...options });
@@ -21,16 +21,21 @@ export class Client extends PortableClient {
 }
 
 /**
- * Lists a name's addresses from this position on, and round. Node passes over only those that take
- * no connection, so it would keep coming back to a node that is drained or stuck.
+ * Lists a name's addresses with those first that have not been first for longest. Node passes over
+ * only those that take no connection, so it would keep coming back to a node that is drained or stuck.
+ * A position would not do, since a name server may turn its list at each look-up.
  */
-function lookUpFrom(position: number): LookupFunction {
+function lookUpInTurn(): LookupFunction {
+  let starts: string[] = [];
   return (host, options, answer) =>
     dns.lookup(host, { ...options, all: true }, (error, found) => {
       if (error) return answer(error, []);
-      const start = position % found.length;
-      const addresses = [...found.slice(start), ...found.slice(0, start)];
+      const addresses = found.toSorted(
+        (left, right) => starts.indexOf(left.address) - starts.indexOf(right.address),
+      );
       const [first] = addresses;
+      const others = addresses.slice(1).map(({ address }) => address);
+      if (first) starts = [...others.filter((it) => starts.includes(it)), first.address];
       if (options.all || !first) answer(null, addresses);
       else answer(null, first.address, first.family);
     });

@@ -19,9 +19,12 @@ test("in Node, an address that opens and does not serve is followed by the name'
   const found = hosts.map((address) => ({ address, family: 4 }));
   type Answer = (error: null, addresses: typeof found) => void;
   const lookUp = dns.lookup as (host: string, options: object, answer: Answer) => void;
-  t.mock.method(dns, "lookup", (host: string, options: object, answer: Answer) =>
-    host === "play.test" ? process.nextTick(answer, null, found) : lookUp(host, options, answer),
-  );
+  t.mock.method(dns, "lookup", (host: string, options: object, answer: Answer) => {
+    if (host !== "play.test") return lookUp(host, options, answer);
+    process.nextTick(answer, null, [...found]);
+    // The second answer has another order, as from a round-robin name server, and the third keeps it.
+    if (reached.length === 0) found.reverse();
+  });
   const reached: string[] = [];
   let port = 0;
   for (const host of hosts) {

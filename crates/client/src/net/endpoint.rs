@@ -1,5 +1,6 @@
 //! Node addresses: `ws://host:port`, `wss://host:port`, or a bare `host:port`.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::str::FromStr;
@@ -71,6 +72,8 @@ impl FromStr for Endpoint {
 pub(crate) struct Resolver {
     pub endpoint: Endpoint,
     addresses: Vec<SocketAddr>,
+    /// Those that have taken no connection since the last look-up.
+    unreached: BTreeSet<SocketAddr>,
     resolved_at: Option<Instant>,
     /// The system's look-up blocks for as long as it likes, so it has a thread of its own.
     look_up: Option<JoinHandle<io::Result<Vec<SocketAddr>>>>,
@@ -81,6 +84,7 @@ impl Resolver {
         Resolver {
             endpoint,
             addresses: Vec::new(),
+            unreached: BTreeSet::new(),
             resolved_at: None,
             look_up: None,
         }
@@ -97,6 +101,7 @@ impl Resolver {
             match look_up.join().expect("a look-up does not panic") {
                 Ok(addresses) if !addresses.is_empty() => {
                     (self.addresses, self.resolved_at) = (addresses, Some(now));
+                    self.unreached.clear();
                     // Nodes listen on 127.0.0.1 by default, but `localhost` often lists ::1 first.
                     self.addresses.sort_by_key(SocketAddr::is_ipv6);
                 }
@@ -116,17 +121,20 @@ impl Resolver {
 
     /// Sends the next connection to another of the name's addresses.
     pub fn failed(&mut self, address: SocketAddr) {
+        self.unreached.insert(address);
         if self.addresses.first() == Some(&address) {
             self.addresses.rotate_left(1);
         }
     }
 
-    /// The same for a node that answers but does not serve. An address of the other family is
-    /// likely that very node's, or one where nothing listens, whose error would hide the node's.
+    /// The same for a node that answers but does not serve. An address of the other family that
+    /// has failed is passed over: it is likely one where nothing listens, whose error would hide the node's.
     pub fn turned_away(&mut self, address: SocketAddr) {
-        let is_alike = |other: &SocketAddr| other.is_ipv6() == address.is_ipv6();
+        let may_serve = |other: &SocketAddr| {
+            other.is_ipv6() == address.is_ipv6() || !self.unreached.contains(other)
+        };
         if self.addresses.first() == Some(&address)
-            && let Some(between) = self.addresses[1..].iter().position(is_alike)
+            && let Some(between) = self.addresses[1..].iter().position(may_serve)
         {
             self.addresses.rotate_left(between + 1);
         }
@@ -166,12 +174,18 @@ mod tests {
     }
 
     #[test]
-    fn a_client_that_is_turned_away_goes_round_the_addresses_of_one_family() {
+    fn a_client_that_is_turned_away_goes_round_the_addresses_but_for_a_dead_one_of_the_other_family()
+     {
         let all = ["127.0.0.1:7", "127.0.0.2:7", "[::1]:7"].map(|it| it.parse().unwrap());
         let mut resolver = Resolver::new("play.test:7".parse().unwrap());
         let now = Instant::now();
         (resolver.addresses, resolver.resolved_at) = (all.to_vec(), Some(now));
         // The second time is another client of the pool, which was at the same address.
+        for (from, to) in [(0, 1), (0, 1), (1, 2), (2, 0)] {
+            resolver.turned_away(all[from]);
+            assert_eq!(resolver.address(now).unwrap(), Some(all[to]));
+        }
+        resolver.failed(all[2]);
         for (from, to) in [(0, 1), (0, 1), (1, 0)] {
             resolver.turned_away(all[from]);
             assert_eq!(resolver.address(now).unwrap(), Some(all[to]));

@@ -105,10 +105,8 @@ namespace Worldkeep
             var address = dial.Address;
             bool isSecure = address.Scheme is "wss" or "https";
             Exception failure = new IOException($"{address.Host} has no address");
-            var hosts = Dns.GetHostAddresses(address.IdnHost);
-            for (int tried = 0; tried < hosts.Length; tried++)
+            foreach (var host in dial.InTurn(Dns.GetHostAddresses(address.IdnHost)))
             {
-                var host = hosts[(dial.Unserved + tried) % hosts.Length];
                 DialledAt = Clock.Now;
                 try
                 {

@@ -1,15 +1,32 @@
 using System;
 using System.Collections.Generic;
 using System.Linq;
+using System.Net;
 
 namespace Worldkeep
 {
     /// <summary>One attempt at a node.</summary>
-    internal struct Dial
+    internal sealed class Dial
     {
         public Uri Address;
         /// <summary>How many earlier attempts the node did not serve. Each moves the start to the host's next address.</summary>
         public int Unserved;
+        /// <summary>The host's addresses in the order in which they were first listed. All attempts at the node share it.</summary>
+        private readonly List<IPAddress> known = new List<IPAddress>();
+
+        public Dial Copy() => (Dial)MemberwiseClone();
+
+        /// <summary>In the order to try. A name server may turn its list at each look-up, which would undo the turns here.</summary>
+        public IPAddress[] InTurn(IPAddress[] listed)
+        {
+            lock (known)
+            {
+                known.RemoveAll(host => !listed.Contains(host));
+                known.AddRange(listed.Except(known).ToArray());
+                int start = Unserved % Math.Max(known.Count, 1);
+                return known.Skip(start).Concat(known.Take(start)).ToArray();
+            }
+        }
     }
 
     /// <summary>Which node to try next, and when. Times are in milliseconds.</summary>
@@ -44,7 +61,7 @@ namespace Worldkeep
 
         public int Node { get; set; }
 
-        public Dial Next => dials[Node];
+        public Dial Next => dials[Node].Copy();
 
         /// <summary>How long TCP's own handshake may take, if the attempt should be given up sooner than usual.</summary>
         public double? AcceptPatience => failures < dials.Length ? acceptPatience : null;
