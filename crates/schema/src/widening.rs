@@ -28,7 +28,8 @@ impl Type {
         self.grew_from(other, Sameness::Values) || other.grew_from(self, Sameness::Values)
     }
 
-    /// This type without the fields of structs, at any depth, that `other` lacks.
+    /// This type without the fields of structs, at any depth, that `other` lacks. A tuple keeps its
+    /// own, since a position does not tell which of them is new.
     pub fn trimmed_to(&self, other: &Type) -> Type {
         use Type::*;
         let trim = |ours: &Composite, theirs: &Composite, keeps_all: bool| {
@@ -44,7 +45,10 @@ impl Type {
         match (self, other) {
             (Option(ours), Option(theirs)) => Option(ours.trimmed_to(theirs).into()),
             (List(ours), List(theirs)) => List(ours.trimmed_to(theirs).into()),
-            (Struct(ours), Struct(theirs)) => Struct(trim(ours, theirs, false)),
+            (Struct(ours), Struct(theirs)) => {
+                let is_tuple = ours.fields.first().is_some_and(|it| it.name == "0");
+                Struct(trim(ours, theirs, is_tuple))
+            }
             (Enum(ours), Enum(theirs)) => Enum(trim(ours, theirs, true)),
             _ => self.clone(),
         }

@@ -190,6 +190,30 @@ namespace Worldkeep.Tests
                 node.Client.StopReason.Message.Contains("account.zone")));
         }
 
+        public static void ASnapshotReportsWhatChangedInAMappedColumnThatHasNoWayBack()
+        {
+            foreach (var wayBack in new Func<long, long>[] { _ => 0, _ => throw new NotSupportedException() })
+            {
+                var shown = new TableDef<Account, uint>("account", Codec.U32, new[] { "id" },
+                    Codec.U32.Field("id", (ref Account row) => ref row.Id),
+                    Codec.I64.Map(gold => gold, wayBack).Field("gold", (ref Account row) => ref row.Gold));
+                var node = new FakeNode(new ClientOptions { Tables = new TableDef[] { shown } })
+                    .Live(new Account { Id = 1, Gold = 100 }, new Account { Id = 2, Gold = 100 });
+                var changes = new List<(uint, long)>();
+                node.Client.Updated += _ => changes.AddRange(node.Client.Cache.Table(shown).Changes.Select(it => (it.New.Id, it.New.Gold)));
+                node.Block(2, "account", AccountWith(("id", Codec.U32.Type), ("gold", Codec.I8.Type)),
+                    new Writer().Byte((int)ItemKind.Insert).Varint(1).Byte(120).Byte((int)ItemKind.Insert).Varint(2).Byte(100));
+                node.Poll();
+                Check.Equal("(1, 120)", string.Join(" ", changes));
+            }
+        }
+
+        public static void ATupleThatHasGrownIsNotReadByPosition()
+        {
+            WireType Tuple(int length) => AccountWith(Enumerable.Range(0, length).Select(at => ($"{at}", Codec.U32.Type)).ToArray());
+            Check.Equal(false, Tuple(3).TrimmedTo(Tuple(2)).AgreesWith(Tuple(2)));
+        }
+
         public static void AMissingColumnStopsTheClientAndIsNamed()
         {
             var node = new FakeNode().Live();

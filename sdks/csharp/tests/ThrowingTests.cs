@@ -81,10 +81,13 @@ namespace Worldkeep.Tests
 
         public static void ACodecThatThrowsWhileRowsAreComparedStopsTheClientBeforeTheSnapshot()
         {
-            var table = Accounts(Codec.I64.Map(gold => gold, Throwing(Errors[0])));
+            // A way back that throws as its row is read is not used again.
+            bool isRead = false;
+            var table = Accounts(Codec.I64.Map(gold => gold, gold => isRead ? Throwing(Errors[0])(gold) : gold));
             var node = new FakeNode(new ClientOptions { Tables = new[] { table } }).Live(new Account());
             var rows = FakeNode.Inserts(Tables.Account.Row, new[] { new Account { Gold = Unlucky } });
             node.Block(2, "account", Tables.Account.Row.Type, rows);
+            isRead = true;
             node.Poll();
             Check.Equal((EndReason.Incompatible, Errors[0]), (node.Client.StopReason.Reason, node.Client.StopReason.InnerException));
             Check.Equal((1UL, 0L), (node.Client.Cache.Offset, node.Client.Cache.Table(table).Rows[0].Gold));

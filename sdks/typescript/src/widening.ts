@@ -67,7 +67,10 @@ function partsOf(type: Type): readonly Type[] {
   return ("enum" in type ? type.enum : type.struct).map(([, part]) => part);
 }
 
-/** The world's type without the fields of structs, at any depth, that ours lacks. */
+/**
+ * The world's type without the fields of structs, at any depth, that ours lacks. A tuple keeps its
+ * own, since a position does not tell which of them is new.
+ */
 export function trimmed(worlds: Type, ours: Type): Type {
   if (typeof worlds === "string" || typeof ours === "string") return worlds;
   if ("option" in worlds && "option" in ours)
@@ -81,7 +84,13 @@ export function trimmed(worlds: Type, ours: Type): Type {
     return { enum: worlds.enum.map((variant) => trim(variant, ours.enum) ?? variant) };
   }
   if (!("struct" in worlds && "struct" in ours)) return worlds;
-  return { struct: worlds.struct.map((it) => trim(it, ours.struct)).filter((it) => !!it) };
+  const isTuple = worlds.struct[0]?.[0] === "0";
+  return {
+    struct: worlds.struct.flatMap((it) => {
+      const kept = trim(it, ours.struct);
+      return kept || isTuple ? [kept ?? it] : [];
+    }),
+  };
 }
 
 /**

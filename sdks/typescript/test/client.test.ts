@@ -170,6 +170,17 @@ test("a struct that lacks a field is read, and spliced in the world's bytes", as
   assert.deepEqual([...node.client.cache.table(ours)], [bag(8, 9)]);
 });
 
+test("a tuple that has grown is not read by position", async (context) => {
+  const spots = (...names: string[]) => {
+    const place = ["place", { struct: names.map((name) => [name, "u8"] as const) }] as const;
+    return new TableDef("spot", [["id", "u32"], place], ["id"]);
+  };
+  const node = new Scripted({ tables: [spots("0", "1")] });
+  context.after(() => node.stop());
+  (await node.accept()).receive(new Frame(0, spots("0", "1", "2")).welcome().snapshot(10, []));
+  await assert.rejects(node.client.ready(), { kind: "incompatible" });
+});
+
 test("without bindings, a row whose key gets wider is updated", async (context) => {
   const { socket, updates } = await live(context, { tables: [] });
   const wide = new TableDef(

@@ -1,17 +1,19 @@
 //! A table's rows as the world encodes them, for a row type whose own codec may write other bytes.
-//! A splice edits the world's.
+//! A splice edits the world's, and a snapshot is compared with them.
 //!
 //! Nothing here is undone when a step fails. That step is sent again, or a snapshot is.
 
 use super::store::Operation;
 use crate::Reason;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use worldkeep_protocol::{TableShape, splice};
 use worldkeep_schema::{Reader, RowLayout};
 
 pub(super) struct Encodings {
     layout: RowLayout,
     by_key: BTreeMap<Vec<u8>, Vec<u8>>,
+    /// The hashes of the keys whose change was undone, so that what is here may be newer than the row.
+    pub undone: BTreeSet<u64>,
 }
 
 impl Encodings {
@@ -19,7 +21,13 @@ impl Encodings {
         Encodings {
             layout: shape.layout(),
             by_key: BTreeMap::new(),
+            undone: BTreeSet::new(),
         }
+    }
+
+    /// Each key with its row.
+    pub fn iter(&self) -> impl Iterator<Item = (&Vec<u8>, &Vec<u8>)> {
+        self.by_key.iter()
     }
 
     pub fn splice_to_patch(&self, key: &[u8], splice: &mut Reader<'_>) -> Result<Vec<u8>, Reason> {

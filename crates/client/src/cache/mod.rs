@@ -140,7 +140,9 @@ impl Cache {
             return Err(reason);
         }
         for entry in replaced {
-            entry.store.retire(changes);
+            let mut stores = self.tables.iter().map(|it| &*it.store);
+            let heir = stores.find(|it| it.name() == entry.store.name());
+            entry.store.retire(heir, changes);
         }
         Ok(())
     }

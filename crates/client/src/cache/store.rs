@@ -7,6 +7,7 @@ use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 use hashbrown::hash_table::{Entry, OccupiedEntry};
 use std::any::Any;
+use std::collections::HashMap;
 use std::hash::{BuildHasher, Hash};
 use worldkeep_protocol::TableShape;
 use worldkeep_schema::{Codec, Reader};
@@ -29,6 +30,14 @@ pub(super) trait Binding: 'static {
         true
     }
     fn same(left: &Self::Row, right: &Self::Row) -> bool;
+    /// Whether only [`Binding::source`] can tell two rows apart, since their own codec may lose values.
+    fn has_own_codec() -> bool {
+        false
+    }
+    /// The values that a row is read from, out of the world's whole row, in the row type's encoding.
+    fn source(&self, row: &[u8]) -> Result<Vec<u8>, Reason> {
+        Ok(row.to_vec())
+    }
     /// Whether the row is of this table, since tables without a type share one list of changes.
     fn owns(&self, row: &Self::Row) -> bool;
     /// Whether the row, which may be of a later shape, has a key that means the same as these rows'.
@@ -47,6 +56,7 @@ pub(super) enum Operation {
 }
 
 pub(super) trait AnyStore: Any + Send {
+    fn name(&self) -> &str;
     fn len(&self) -> usize;
     fn encoded_shape(&self) -> &[u8];
     /// On an error the rows are as they were.
@@ -59,7 +69,7 @@ pub(super) trait AnyStore: Any + Send {
     fn undo(&mut self, changes: &Changes);
     /// Gives way to a table that was filled from nothing, turning that table's inserts into the
     /// difference between the two.
-    fn retire(self: Box<Self>, changes: &mut Changes);
+    fn retire(self: Box<Self>, heir: Option<&dyn AnyStore>, changes: &mut Changes);
 }
 
 pub(super) struct Store<B: Binding> {
@@ -157,6 +167,21 @@ impl<B: Binding> Store<B> {
         Ok(Some(Change::Update { old, new }))
     }
 
+    /// Empty unless the row type needs them. A row without one counts as changed.
+    fn sources(&self) -> HashMap<B::Key, Vec<u8>, FixedState> {
+        let Some(encodings) = self.encodings.as_ref().filter(|_| B::has_own_codec()) else {
+            return HashMap::default();
+        };
+        let source = |(key, row): (&Vec<u8>, &Vec<u8>)| {
+            let key = self.binding.read_key(&mut Reader::new(key)).ok()?;
+            Some((key, self.binding.source(row).ok()?))
+        };
+        let sources = encodings.iter().filter_map(source);
+        sources
+            .filter(|(key, _)| !encodings.undone.contains(&hash(key)))
+            .collect()
+    }
+
     #[cold]
     fn mismatch(&self, what: &str) -> Reason {
         Reason::Protocol(format!("{what}, in `{}`", self.binding.name()))
@@ -164,6 +189,10 @@ impl<B: Binding> Store<B> {
 }
 
 impl<B: Binding<Row: Send> + Send> AnyStore for Store<B> {
+    fn name(&self) -> &str {
+        self.binding.name()
+    }
+
     fn len(&self) -> usize {
         self.rows.len()
     }
@@ -206,6 +235,9 @@ impl<B: Binding<Row: Send> + Send> AnyStore for Store<B> {
     fn undo(&mut self, changes: &Changes) {
         for change in changes.of::<B::Row>().iter().rev() {
             if self.binding.owns(change.row()) {
+                if let Some(encodings) = &mut self.encodings {
+                    encodings.undone.insert(hash(&B::key(change.row())));
+                }
                 self.take(&B::key(change.row()));
                 if let Some(old) = change.before() {
                     self.insert(old.clone());
@@ -214,7 +246,13 @@ impl<B: Binding<Row: Send> + Send> AnyStore for Store<B> {
         }
     }
 
-    fn retire(mut self: Box<Self>, changes: &mut Changes) {
+    fn retire(mut self: Box<Self>, heir: Option<&dyn AnyStore>, changes: &mut Changes) {
+        let heir = heir.and_then(|heir| (heir as &dyn Any).downcast_ref::<Self>());
+        let (ours, theirs) = (self.sources(), heir.map(Self::sources).unwrap_or_default());
+        let is_same = |old: &B::Row, new: &B::Row| match B::has_own_codec() {
+            true => (ours.get(&B::key(old))).is_some_and(|it| theirs.get(&B::key(new)) == Some(it)),
+            false => B::same(old, new),
+        };
         let list = changes.list_mut::<B::Row>(&mut self.list_hint);
         list.changes.retain_mut(|change| {
             let Change::Insert(new) = change else {
@@ -222,7 +260,7 @@ impl<B: Binding<Row: Send> + Send> AnyStore for Store<B> {
             };
             let comparable = self.binding.shares_key(new);
             match comparable.then(|| self.take(&B::key(new))).flatten() {
-                Some(old) if B::same(&old, new) => return false,
+                Some(old) if is_same(&old, new) => return false,
                 Some(old) => {
                     *change = Change::Update {
                         old,

@@ -9,7 +9,6 @@ use super::{DynamicRow, DynamicTable};
 use crate::Reason;
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use worldkeep_protocol::{TableShape, splice};
 use worldkeep_schema::{Codec, DecodeError, Field, Reader, Row, RowLayout, Type};
@@ -180,12 +179,16 @@ impl Mapping {
     }
 
     fn read_row<R: Row>(&self, reader: &mut Reader<'_>) -> Result<R, Reason> {
+        R::from_bytes(&self.convert_row::<R>(reader)?).map_err(does_not_fit::<R>)
+    }
+
+    fn convert_row<R: Row>(&self, reader: &mut Reader<'_>) -> Result<Vec<u8>, Reason> {
         let values: Vec<_> = self.layout.split(self.layout.read_row(reader)?).collect();
         let mut row = Vec::new();
         for (field, (_, column)) in self.fields.iter().enumerate() {
             self.convert::<R>(field, &mut Reader::new(values[*column]), &mut row)?;
         }
-        R::from_bytes(&row).map_err(does_not_fit::<R>)
+        Ok(row)
     }
 
     fn read_key<R: Row>(&self, reader: &mut Reader<'_>) -> Result<R::Key, Reason> {
@@ -288,8 +291,18 @@ impl<R: Row> Binding for TypedTable<R> {
     }
 
     fn same(left: &R, right: &R) -> bool {
-        // The block is applied by now, and a change too many does no harm.
-        catch_unwind(AssertUnwindSafe(|| left.to_bytes() == right.to_bytes())).unwrap_or(false)
+        left.to_bytes() == right.to_bytes()
+    }
+
+    fn has_own_codec() -> bool {
+        !R::is_exact()
+    }
+
+    fn source(&self, row: &[u8]) -> Result<Vec<u8>, Reason> {
+        match &self.mapping {
+            None => Ok(row.to_vec()),
+            Some(mapping) => mapping.convert_row::<R>(&mut Reader::new(row)),
+        }
     }
 
     fn owns(&self, _: &R) -> bool {

@@ -403,3 +403,93 @@ fn a_struct_that_lacks_a_field_is_read_and_spliced_in_the_worlds_bytes() {
     let cached = harness.client.cache().table::<OldBag>().get(&1).unwrap();
     assert!((cached.items.iter().map(|item| item.count)).eq((0..80).chain([102])));
 }
+
+#[test]
+fn a_tuple_that_has_grown_is_not_read_by_position() {
+    #[derive(Clone, Codec, Row)]
+    #[row(table = "spot")]
+    struct Spot {
+        #[key]
+        id: u32,
+        place: (u32, u32, u32),
+    }
+    #[derive(Clone, Codec, Row)]
+    #[row(table = "spot")]
+    struct OldSpot {
+        #[key]
+        id: u32,
+        place: (u32, u32),
+    }
+    let mut harness = Harness::live(config().table::<OldSpot>());
+    harness.receive(Frame::from(10).block(11, true, &[shape::<Spot>(4)], Frame::default()));
+    assert!(matches!(
+        harness.seen.endings[..],
+        [Reason::Incompatible(_)]
+    ));
+}
+
+#[test]
+fn a_snapshot_reports_what_changed_in_a_column_whose_codec_has_no_way_back() {
+    #[derive(Clone)]
+    struct ReadOnly(u32);
+    impl Typed for ReadOnly {
+        fn ty() -> Type {
+            Type::U32
+        }
+    }
+    impl Codec for ReadOnly {
+        fn encode(&self, _: &mut Vec<u8>) {}
+
+        fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+            u32::decode(reader).map(ReadOnly)
+        }
+    }
+    #[derive(Clone, Codec, Row)]
+    #[row(table = "hero")]
+    struct Shown {
+        #[key]
+        id: u32,
+        gold: ReadOnly,
+    }
+    #[derive(Clone, Codec, Row)]
+    #[row(table = "hero")]
+    struct Grown {
+        #[key]
+        id: u32,
+        luck: u32,
+        gold: u8,
+    }
+    let changed = |harness: &mut Harness, frame: Frame| {
+        let mut changed = Vec::new();
+        let mut handler = |_: &mut Client, event: Event<'_>| {
+            if let Event::Update(update) = event {
+                let rows = update.changes.of::<Shown>().iter().map(Change::row);
+                changed.extend(rows.map(|row| (row.id, row.gold.0)));
+            }
+        };
+        (harness.client).received(harness.now, &frame.0, &mut handler);
+        changed
+    };
+    let config = || Config::new(["a"]).table::<Shown>();
+    let (grown, luck) = (shape::<Grown>(3), 7);
+    let snapshot = |frame: Frame, gold| {
+        let rows = [(1, gold), (2, 100)].map(|(id, gold)| Grown { id, luck, gold });
+        let rows = (rows.iter()).fold(Frame::default(), |all, row| all.insert(&grown, row));
+        frame.block(11, true, std::slice::from_ref(&grown), rows)
+    };
+    let mut harness = Harness::live(config());
+    assert_eq!(
+        changed(&mut harness, snapshot(Frame::from(10), 200)),
+        [(1, 200)]
+    );
+
+    // The same change first comes in a transaction that is taken back.
+    let mut harness = Harness::live(config());
+    let broken = (Frame::from(10).transaction(1, &[]))
+        .update(&heroes(), &hero(1, 100), &hero(1, 200))
+        .update(&heroes(), &hero(9, 100), &hero(9, 200));
+    harness.receive(broken);
+    harness.greet();
+    let greeting = Frame::from(0).message(crate::frames::welcome(1, 1, 0));
+    assert_eq!(changed(&mut harness, snapshot(greeting, 200)), [(1, 200)]);
+}

@@ -1,11 +1,12 @@
 using System;
 using System.Collections.Generic;
+using System.Linq;
 
 namespace Worldkeep
 {
     /// <summary>
     /// The bytes from which a row's columns were read, for those that a <see cref="Codec{T}.Map"/> would write otherwise, or
-    /// whose type lacks fields. A splice edits these.
+    /// whose type lacks fields. A splice edits these, and a snapshot is compared with them.
     /// Most rows have none, and then it takes no memory.
     /// </summary>
     internal readonly struct Originals
@@ -13,6 +14,8 @@ namespace Worldkeep
         private readonly byte[][] columns;
 
         private Originals(byte[][] columns) => this.columns = columns;
+
+        public bool IsEmpty => columns == null;
 
         public byte[] this[int column] => column < columns?.Length ? columns[column] : null;
 
@@ -35,13 +38,29 @@ namespace Worldkeep
         public RowKey[] Keys = new RowKey[4];
         public Originals[] Originals = new Originals[4];
         private readonly Dictionary<RowKey, int> places = new Dictionary<RowKey, int>();
+        /// <summary>For each of the row type's columns: the type of its originals.</summary>
+        private readonly WireType[] worldsTypes;
 
-        public RowStore(TableDef<TRow> def) => Def = def;
+        public RowStore() { }
+
+        public RowStore(TableDef<TRow> def, Shape shape) =>
+            (Def, worldsTypes) = (def, Array.ConvertAll(def.Columns, own => shape.Row.Fields.First(it => it.Name == own.Name).Type));
 
         public int Count => places.Count;
 
         /// <summary>Returns -1 if there is no such row.</summary>
         public int Find(in RowKey key) => places.TryGetValue(key, out int place) ? place : -1;
+
+        /// <summary>The values that a row was read from, in the row type's encoding, whatever the game's maps would write.</summary>
+        public void WriteSource(Writer writer, int place)
+        {
+            if (Originals[place].IsEmpty) Def.Row.Write(writer, Rows[place]);
+            else for (int at = 0; at < Def.Columns.Length; at++)
+            {
+                if (Originals[place][at] is byte[] original) worldsTypes[at].Convert(Def.Columns[at].Type, new Reader(original), writer);
+                else Def.Columns[at].Write(writer, ref Rows[place]);
+            }
+        }
 
         public void Put(in RowKey key, in TRow row, Originals originals)
         {

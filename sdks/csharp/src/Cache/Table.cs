@@ -101,7 +101,7 @@ namespace Worldkeep
     {
         private const int RowsPerStep = 128;
 
-        private protected RowStore<TRow> store = new RowStore<TRow>(null);
+        private protected RowStore<TRow> store = new RowStore<TRow>();
         private RowStore<TRow> heir;
         private bool isCommitted;
         private readonly Buffer<Change<TRow>> changes = new Buffer<Change<TRow>>();
@@ -142,7 +142,7 @@ namespace Worldkeep
             targets.Add((key, place, originals));
         }
 
-        internal override IEnumerable StageDrop() => StageHeir(new RowStore<TRow>(null));
+        internal override IEnumerable StageDrop() => StageHeir(new RowStore<TRow>());
 
         /// <summary>Stages the difference to rows that are to replace all of these, a few with each step.</summary>
         internal IEnumerable StageHeir(RowStore<TRow> next)
@@ -162,8 +162,8 @@ namespace Worldkeep
                 if (place >= 0) isKept[place] = true;
                 if (place >= 0 && hasSameColumns)
                 {
-                    ours.Row.Write(left.Clear(), store.Rows[place]);
-                    theirs.Row.Write(right.Clear(), next.Rows[at]);
+                    store.WriteSource(left.Clear(), place);
+                    next.WriteSource(right.Clear(), at);
                     if (left.HasSameBytes(right)) continue;
                 }
                 changes.Add(place < 0

@@ -52,7 +52,7 @@ namespace Worldkeep
             decoder.CheckKey();
         }
 
-        public override void StartFilling() => filling = new RowStore<TRow>(def);
+        public override void StartFilling() => filling = new RowStore<TRow>(def, Shape);
 
         public override void StopFilling()
         {

@@ -83,14 +83,17 @@ namespace Worldkeep
             : Fields.Count > other.Fields.Count
                 || Fields.Zip(other.Fields, (ours, theirs) => ours.Type.HasMoreVariants(theirs.Type)).Any(hasMore => hasMore);
 
-        /// <summary>This type without the fields of structs, at any depth, that the other lacks.</summary>
+        /// <summary>
+        /// This type without the fields of structs, at any depth, that the other lacks. A tuple keeps its own,
+        /// since a position does not tell which of them is new.
+        /// </summary>
         internal WireType TrimmedTo(WireType other)
         {
             if (Kind != other.Kind || Kind < TypeKind.Option) return this;
             if (Inner != null) return new WireType(Kind, Inner.TrimmedTo(other.Inner));
             return new WireType(Kind, Name, from field in Fields
                                             let same = other.Fields.FirstOrDefault(it => it.Name == field.Name).Type
-                                            where same != null || Kind == TypeKind.Enum
+                                            where same != null || Kind == TypeKind.Enum || Fields[0].Name == "0"
                                             select (field.Name, field.Type.TrimmedTo(same ?? field.Type)));
         }
 
