@@ -257,9 +257,12 @@ impl Calls {
         }
     }
 
-    /// Calls finish in order, so one without a number waits for those before it.
+    /// Calls finish in order, so one without a number waits for those before it. The last player's
+    /// limit is not the next one's.
     pub fn has_one_to_refuse(&self) -> bool {
-        self.limit.is_some() && (self.pending.front()).is_some_and(|call| call.sequence.is_none())
+        self.limit.is_some()
+            && !self.has_switched
+            && (self.pending.front()).is_some_and(|call| call.sequence.is_none())
     }
 
     pub fn next_refused(&mut self) -> Option<Finished> {
@@ -511,6 +514,11 @@ impl Calls {
         Some(self.finish(call, None))
     }
 
+    /// For when the schema has changed, since a save may come before the calls are sent.
+    pub fn adapt(&mut self, catalog: Option<&Catalog>) {
+        self.pending.iter_mut().for_each(|call| call.adapt(catalog));
+    }
+
     /// The next request that the window has room for.
     pub fn next_request(&mut self, catalog: Option<&Catalog>) -> Option<ClientMessage> {
         let call = self.pending.get(self.sent)?;
@@ -526,12 +534,7 @@ impl Calls {
         }
         let call = &mut self.pending[self.sent];
         self.sent += 1;
-        if let (Work::Call { target, arguments }, Some(catalog)) = (&mut call.work, catalog)
-            && !call.may_have_run
-            && !call.saved.get()
-        {
-            catalog.adapt(target, arguments);
-        }
+        call.adapt(catalog);
         call.may_have_run = true;
         let action = match (call.intent_in_effect(), &call.work) {
             (Intent::Run, Work::Call { target, arguments }) => Action::Call {
@@ -683,6 +686,15 @@ impl Pending {
     fn cancel(&mut self) {
         if self.intent == Intent::Run {
             self.intent = Intent::Cancel;
+        }
+    }
+
+    fn adapt(&mut self, catalog: Option<&Catalog>) {
+        if let (Work::Call { target, arguments }, Some(catalog)) = (&mut self.work, catalog)
+            && !self.may_have_run
+            && !self.saved.get()
+        {
+            catalog.adapt(target, arguments);
         }
     }
 

@@ -30,6 +30,8 @@ pub(crate) enum Target {
         signature: fn() -> [Type; 3],
     },
     Named(Box<(String, [Type; 3])>),
+    /// It was typed, and has been given a world's types.
+    Adapted(Box<(String, [Type; 3])>),
 }
 
 impl Target {
@@ -42,25 +44,20 @@ impl Target {
     }
 
     pub fn defined_by(call: &CallDef) -> Self {
-        let signature = [
-            call.arguments_type(),
-            call.value.clone(),
-            call.error.clone(),
-        ];
-        Target::Named(Box::new((call.name.clone(), signature)))
+        Target::Named(name_and_signature(call))
     }
 
     pub fn name(&self) -> &str {
         match self {
             Target::Typed { name, .. } => name,
-            Target::Named(named) => &named.0,
+            Target::Named(named) | Target::Adapted(named) => &named.0,
         }
     }
 
     pub fn signature(&self) -> [Type; 3] {
         match self {
             Target::Typed { signature, .. } => signature(),
-            Target::Named(named) => named.1.clone(),
+            Target::Named(named) | Target::Adapted(named) => named.1.clone(),
         }
     }
 
@@ -95,6 +92,15 @@ impl PartialEq for Target {
     }
 }
 
+fn name_and_signature(call: &CallDef) -> Box<(String, [Type; 3])> {
+    let signature = [
+        call.arguments_type(),
+        call.value.clone(),
+        call.error.clone(),
+    ];
+    Box::new((call.name.clone(), signature))
+}
+
 fn signature_of<C: Call>() -> [Type; 3] {
     [C::ty(), C::Value::ty(), C::Error::ty()]
 }
@@ -127,7 +133,7 @@ impl Catalog {
         let call = &self.schema.calls[known.position];
         let rust_type = match target {
             Target::Typed { rust_type, .. } => Some(rust_type),
-            Target::Named(_) => None,
+            Target::Named(_) | Target::Adapted(_) => None,
         };
         if rust_type.is_some() && rust_type == known.fitting_type.get() {
             return Some(call.id);
@@ -152,7 +158,7 @@ impl Catalog {
         let Some(known) = self.calls.get(target.name()) else {
             return;
         };
-        let adapted = Target::defined_by(&self.schema.calls[known.position]);
+        let adapted = Target::Adapted(name_and_signature(&self.schema.calls[known.position]));
         let (ours, theirs) = (target.signature(), adapted.signature());
         if (ours.iter().zip(&theirs)).all(|(ours, theirs)| ours.agrees_with(theirs))
             && let Ok(converted) = ours[0].convert_bytes(&theirs[0], arguments)

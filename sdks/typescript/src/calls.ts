@@ -441,9 +441,12 @@ export class Calls {
     }
   }
 
-  /** Calls finish in order, so one without a number waits for those before it. */
+  /**
+   * Calls finish in order, so one without a number waits for those before it. The last player's limit
+   * is not the next one's.
+   */
   get hasOneToRefuse(): boolean {
-    return this.limit !== null && this.pending[0]?.sequence === null;
+    return this.limit !== null && !this.hasSwitched && this.pending[0]?.sequence === null;
   }
 
   nextRefused(): Finished | undefined {
@@ -458,6 +461,7 @@ export class Calls {
 
   save(history: wire.HistoryMark | null): string {
     for (const call of this.pending) {
+      this.adapt(call);
       if (call.sequence) call.savedOn ??= Date.now();
       else if (this.limit !== null && call.intent === "Run") {
         call.cancel();
@@ -592,7 +596,7 @@ export class Calls {
     const { acknowledged } = this;
     this.told = acknowledged;
     this.sent++;
-    if (!call.mayHaveRun && call.savedOn === null) this.adapt(call);
+    this.adapt(call);
     call.mayHaveRun = true;
     const { sequence, mark } = call;
     const value = { sequence, acknowledged, action: this.action(call) };
@@ -649,6 +653,7 @@ export class Calls {
 
   /** Its outcome, and a save, then name the types that it ran with. */
   private adapt(call: Pending): void {
+    if (call.mayHaveRun || call.savedOn !== null) return;
     const { definition, work } = call;
     const adapted = this.adapted(definition);
     if (adapted === definition || !work || !("arguments" in work)) return;

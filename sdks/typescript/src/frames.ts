@@ -115,8 +115,24 @@ export class FrameReader {
     if (this.abandoned) return false;
     if (kind === Item.Transaction) this.begin(reader, argument);
     else if (kind === Item.Outcome) this.outcome(argument, wire.outcome.read(reader));
-    else this.message(wire.serverMessage.read(reader));
+    else this.nextMessage(reader);
     return kind === Item.Transaction;
+  }
+
+  private nextMessage(reader: Reader): void {
+    const message = wire.serverMessage.read(reader);
+    if (message.tag === "ExtendedWelcome") this.peekAtSchema(reader);
+    this.message(message);
+  }
+
+  /** A Welcome numbers the calls, and a listener's save then fixes their types. So its schema goes first. */
+  private peekAtSchema(reader: Reader): void {
+    const { position } = reader;
+    if (reader.left > 0 && reader.number() === Item.Message) {
+      const next = wire.serverMessage.read(reader);
+      if (next.tag === "Schema") this.state.calls.useSchema(next.value.schema);
+    }
+    reader.position = position;
   }
 
   private get followsWorld(): boolean {

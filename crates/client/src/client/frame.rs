@@ -115,7 +115,12 @@ impl Client {
                     });
                 }
                 Item::Outcome { sequence, outcome } => self.outcome(sequence, outcome, handler)?,
-                Item::Message(message) => self.message(now, *message, changes, handler)?,
+                Item::Message(message) => {
+                    if matches!(*message, ServerMessage::ExtendedWelcome(..)) {
+                        self.peek_at_schema(reader.clone());
+                    }
+                    self.message(now, *message, changes, handler)?;
+                }
                 _ => return Err(broken("a row or a result outside a transaction")),
             }
         }

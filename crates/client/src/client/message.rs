@@ -4,10 +4,11 @@ use super::drive::Phase;
 use super::frame::broken;
 use super::{Client, Handler};
 use crate::{Changes, Event, QueryRows, Reason, Update};
+use worldkeep_protocol::ops::{self, Item};
 use worldkeep_protocol::{
     Block, ClientMessage, FRAME_BYTES_MAX, ServerMessage, Welcome, WelcomeExtension,
 };
-use worldkeep_schema::{Moment, Offset, TableKind};
+use worldkeep_schema::{Moment, Offset, Reader, Schema, TableKind};
 
 impl Client {
     pub(super) fn message(
@@ -29,7 +30,7 @@ impl Client {
                 return Err(broken("the Welcome is missing or repeated"));
             }
             (ServerMessage::Schema { hash, schema }, _) => {
-                self.rest.catalog = Some(self.rest.shared_catalog.intern(hash, schema));
+                self.use_schema(hash, schema);
                 self.tell(handler, Event::Schema);
             }
             (ServerMessage::Resumed { shapes }, phase) => {
@@ -116,6 +117,24 @@ impl Client {
             (ServerMessage::Progress(offset), _) => self.progress(offset, handler)?,
         }
         Ok(())
+    }
+
+    /// A Welcome numbers the calls, and a handler's save then fixes their types. So its schema, which
+    /// is the next item if it is sent at all, goes first.
+    pub(super) fn peek_at_schema(&mut self, mut rest: Reader<'_>) {
+        if let Ok(Item::Message(message)) = ops::read_item(&mut rest)
+            && let ServerMessage::Schema { hash, schema } = *message
+        {
+            self.use_schema(hash, schema);
+        } else {
+            // The Hello may have taken its schema from another client of the pool.
+            self.rest.calls.adapt(self.rest.catalog.as_deref());
+        }
+    }
+
+    fn use_schema(&mut self, hash: u64, schema: Schema) {
+        self.rest.catalog = Some(self.rest.shared_catalog.intern(hash, schema));
+        self.rest.calls.adapt(self.rest.catalog.as_deref());
     }
 
     fn welcome(

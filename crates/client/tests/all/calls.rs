@@ -244,6 +244,26 @@ fn a_call_with_8_bit_integers_is_converted_for_a_world_with_wider_ones() {
 }
 
 #[test]
+fn an_unsent_call_is_converted_at_each_publish() {
+    let mut harness = Harness::live(config());
+    harness.client.call(&SmallPay { amount: 200 }).unwrap();
+    let with_value = |id, amount| {
+        let mut message = schema(id, amount);
+        if let ServerMessage::Schema { schema, .. } = &mut message {
+            schema.calls[0].value = Type::I16;
+        }
+        Frame::from(10).message(message)
+    };
+    harness.receive(with_value(8, Type::U16));
+    harness.client.call(&SmallPay { amount: 200 }).unwrap();
+    harness.receive(with_value(9, Type::U8));
+    harness.client.save();
+    let (call, arguments) = (CallId(9), vec![200]);
+    let sent = Action::Call { call, arguments };
+    assert_eq!(requests(&mut harness), [(1, sent.clone()), (2, sent)]);
+}
+
+#[test]
 fn calls_beyond_the_limit_are_refused_in_order_and_without_a_number() {
     let mut harness = Harness::live(config());
     let wait = |harness: &mut Harness, millis| {

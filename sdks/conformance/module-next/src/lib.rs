@@ -1,5 +1,5 @@
-//! The conformance suite's game after a release that adds a column, a table and a call. No SDK has
-//! bindings for it.
+//! The conformance suite's game after a release that adds a column, a table and a call, and changes
+//! a parameter's width. No SDK has bindings for it.
 
 #[path = "../../module/src/common.rs"]
 mod common;
@@ -24,12 +24,12 @@ pub struct Account {
 }
 
 #[call]
-pub fn open(cx: &Context, id: u32, gold: i64, zone: u16) {
+pub fn open(cx: &Context, id: u32, gold: i64, zone: u8) {
     cx.insert(&Account {
         id,
         title: None,
         gold,
-        zone,
+        zone: zone.into(),
     });
 }
 

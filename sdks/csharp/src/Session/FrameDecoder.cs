@@ -145,6 +145,8 @@ namespace Worldkeep
             {
                 case ServerMessage.ExtendedWelcome:
                     var welcome = new Welcome(reader);
+                    // A Welcome numbers the calls, and a handler's save then fixes their types. So its schema goes first.
+                    if (SkipToSchema(reader)) Then(ActionFor(ServerMessage.Schema, reader));
                     return session => session.Welcomed(welcome);
                 case ServerMessage.Schema:
                     var catalog = new Catalog(reader);
@@ -177,6 +179,15 @@ namespace Worldkeep
                     return session => session.Requests.SetLimit(limit);
                 default: throw Ending.Broken($"{message} is out of place");
             }
+        }
+
+        /// <summary>Reads nothing unless the next item is a schema.</summary>
+        private static bool SkipToSchema(Reader reader)
+        {
+            int start = reader.Position;
+            if (reader.Left > 2 && reader.Byte() == (int)ItemKind.Message && reader.Byte() == (int)ServerMessage.Schema) return true;
+            reader.Position = start;
+            return false;
         }
 
         private static void Append(Writer whole, Reader reader)

@@ -140,8 +140,10 @@ namespace Worldkeep
         /// <summary>Whether it is switching, and no outcome is still to come on this connection.</summary>
         public bool MustSwitchNow => IsSwitching && sent == 0;
 
-        /// <summary>Calls finish in order, so one without a number waits for those before it.</summary>
-        public bool HasOneToRefuse => Limit != null && Oldest?.HasNumber == false;
+        /// <summary>
+        /// Calls finish in order, so one without a number waits for those before it. The last player's limit is not the next one's.
+        /// </summary>
+        public bool HasOneToRefuse => Limit != null && !hasSwitched && Oldest?.HasNumber == false;
 
         private Request Oldest => pending.Count > 0 ? pending[0] : null;
 
@@ -223,6 +225,7 @@ namespace Worldkeep
         {
             foreach (var request in pending)
             {
+                Adapt(request);
                 if (request.HasNumber) request.SavedOn ??= DateTime.UtcNow;
                 else if (Limit != null && request.Intent == Intent.Run)
                     (request.Intent, request.IsBarredByLimit) = (Intent.Cancel, true);
@@ -331,7 +334,7 @@ namespace Worldkeep
             var request = sent < pending.Count ? pending[sent] : null;
             if (request?.HasNumber != true || request.MarkToLookUp != null || !MakeRoomFor(request.Id.Sequence)) return false;
             sent++;
-            if (!request.MayHaveRun && request.SavedOn == null) Adapt(request);
+            Adapt(request);
             request.MayHaveRun = true;
             bool isMarked = request.Mark != 0 && request.Mark != epoch;
             writer.Start(isMarked ? ClientMessage.MarkedRequest : ClientMessage.Request).Varint(request.Id.Sequence)
@@ -386,6 +389,7 @@ namespace Worldkeep
         /// <summary>Its outcome, and a save, then name the types that it ran with.</summary>
         private void Adapt(Request request)
         {
+            if (request.MayHaveRun || request.SavedOn != null) return;
             var adapted = Catalog?.Adapted(request.Signature) ?? request.Signature;
             if (adapted == request.Signature) return;
             try
