@@ -20,3 +20,20 @@ The two were built together, and not measured apart.
 
 **Test.** `a_backlog_that_keeps_waiting_for_the_log_comes_to_an_end` in `crates/writer/tests/all/outages.rs`. Its first version let 1.1 s pass
 between two polls of a writer that had work, which rightly counted as a pause. The wider window is shown only by the script.
+
+## Again, with wider rows
+
+A model that tested the core gave each timer 300 bytes to write, and saw 9 calls in 60 s. When that was repeated after nodes' signs of life had been
+let [overtake a backlog](stalls-keep-players-online-for-ever.md), no call committed in 120 s.
+
+**Cause.** A trace showed that backlogs ended, and that timers then took 112 turns in a row, until the next wait for the log began another. By reading, an input that overtakes
+a backlog is charged for all that the backlog has written since the last charge, and a sign of life is charged to the players. My first guess, that the backlog never ended, was wrong.
+
+**Fix.** The end of a backlog clears the debts between the kinds of work. That gave 9 calls in 60 s again, and a new player got in.
+
+**Left.** Calls still wait for two rounds of all timers, here up to 24 s: a round is 13 MB, and these disks take 4 MiB in 3 to 4.5 s. Less would let calls pass overdue timers.
+
+The same tester saw five calls pass timers that were up to 1.8 s overdue, with syncs of 0.6 s. That was not changed. The writer never stood still for a second, so it is overload, in which
+timers and calls share the writer. Counting it as an outage would give every slow disk the waits above.
+
+**Test.** `the_calls_that_a_backlog_held_run_at_once_whatever_players_were_charged_before`, which makes the debt with a costly call.

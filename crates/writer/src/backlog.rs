@@ -159,6 +159,9 @@ impl Writer {
                 since: self.lead.load.clock(),
             });
             self.excuse_pile();
+            // Inputs that overtook the backlog were charged for its records. On slow disks, that debt
+            // would keep the held calls waiting until the next backlog.
+            self.lead.turns.forgive_kinds();
         }
     }
 

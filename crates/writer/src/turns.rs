@@ -110,6 +110,10 @@ impl Turns {
         self.lines.iter().map(Lines::size_bytes).sum()
     }
 
+    pub(crate) fn forgive_kinds(&mut self) {
+        self.shares.forgive();
+    }
+
     pub(crate) fn fill(&mut self, passed: Duration) {
         self.lines.iter_mut().for_each(|lines| lines.fill(passed));
     }

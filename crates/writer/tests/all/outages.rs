@@ -180,6 +180,27 @@ fn a_backlog_that_keeps_waiting_for_the_log_comes_to_an_end() {
     assert!(rig.outcomes.contains_key(&request));
 }
 
+/// On slow disks, the next wait for the log comes soon, and begins another backlog.
+#[test]
+fn the_calls_that_a_backlog_held_run_at_once_whatever_players_were_charged_before() {
+    let (mut rig, mut admin) = Rig::new();
+    let (mut costly, mut waiting) = (rig.open(1, false), rig.open(2, false));
+    set_raids(&mut rig, &mut admin, 500);
+    rig.start(&mut admin, rig.call("work_forever", 500u64));
+    rig.work_for(millis(5));
+    let request = rig.start(&mut costly, rig.call("work", 20_000u64));
+    while !rig.outcomes.contains_key(&request) {
+        rig.poll();
+    }
+    rig.pass(Duration::from_secs(2));
+    let request = rig.start(&mut waiting, rig.say("act"));
+    while rig.notes().len() < 500 {
+        rig.poll();
+    }
+    (0..4).for_each(|_| _ = rig.poll());
+    assert!(rig.outcomes.contains_key(&request));
+}
+
 #[test]
 fn a_publisher_who_leaves_while_the_writer_waits_for_the_log_cancels_the_publish() {
     let (mut rig, mut admin) = Rig::new();
