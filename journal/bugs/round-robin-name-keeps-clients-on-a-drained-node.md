@@ -16,3 +16,5 @@ until the next look-up. So about one attempt in 30 s may end with that address's
 
 **Tests.** `AttemptsGoRoundANamesAddressesThoughItsServerTurnsThem`, the second test in `dialer.test.ts`, whose answers now change their order, and
 `a_client_that_is_turned_away_goes_round_the_addresses_but_for_a_dead_one_of_the_other_family`. A scenario cannot give a name several addresses.
+
+The first C# version used LINQ, and with its tests it used up the 512 interface trampolines that Mono has without its JIT. It is now plain loops, and the unit tests pass with 490.

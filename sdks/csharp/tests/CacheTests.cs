@@ -199,19 +199,23 @@ namespace Worldkeep.Tests
                     Codec.I64.Map(gold => gold, wayBack).Field("gold", (ref Account row) => ref row.Gold));
                 var node = new FakeNode(new ClientOptions { Tables = new TableDef[] { shown } })
                     .Live(new Account { Id = 1, Gold = 100 }, new Account { Id = 2, Gold = 100 });
-                var changes = new List<(uint, long)>();
-                node.Client.Updated += _ => changes.AddRange(node.Client.Cache.Table(shown).Changes.Select(it => (it.New.Id, it.New.Gold)));
+                string changes = "";
+                node.Client.Updated += _ =>
+                {
+                    foreach (var change in node.Client.Cache.Table(shown).Changes) changes += $"({change.New.Id}, {change.New.Gold})";
+                };
                 node.Block(2, "account", AccountWith(("id", Codec.U32.Type), ("gold", Codec.I8.Type)),
                     new Writer().Byte((int)ItemKind.Insert).Varint(1).Byte(120).Byte((int)ItemKind.Insert).Varint(2).Byte(100));
                 node.Poll();
-                Check.Equal("(1, 120)", string.Join(" ", changes));
+                Check.Equal("(1, 120)", changes);
             }
         }
 
         public static void ATupleThatHasGrownIsNotReadByPosition()
         {
-            WireType Tuple(int length) => AccountWith(Enumerable.Range(0, length).Select(at => ($"{at}", Codec.U32.Type)).ToArray());
-            Check.Equal(false, Tuple(3).TrimmedTo(Tuple(2)).AgreesWith(Tuple(2)));
+            var number = Codec.U32.Type;
+            var pair = AccountWith(("0", number), ("1", number));
+            Check.Equal(false, AccountWith(("0", number), ("1", number), ("2", number)).TrimmedTo(pair).AgreesWith(pair));
         }
 
         public static void AMissingColumnStopsTheClientAndIsNamed()

@@ -112,14 +112,15 @@ namespace Worldkeep.Tests
 
         public static void AttemptsGoRoundANamesAddressesThoughItsServerTurnsThem()
         {
-            var (dialer, tried) = (new Dialer(new[] { "a" }, 0, 0), new List<string>());
+            var (dialer, tried) = (new Dialer(new[] { "a" }, 0, 0), "");
             foreach (string listed in new[] { "2 1", "1 2", "2 1", "3 2" })
             {
-                var hosts = listed.Split(' ').Select(last => System.Net.IPAddress.Parse($"127.0.0.{last}"));
-                tried.Add(string.Concat(dialer.Next.InTurn(hosts.ToArray()).Select(host => host.GetAddressBytes()[3])));
+                var hosts = Array.ConvertAll(listed.Split(' '), last => System.Net.IPAddress.Parse($"127.0.0.{last}"));
+                foreach (var host in dialer.Next.InTurn(hosts)) tried += host.GetAddressBytes()[3];
+                tried += " ";
                 dialer.Lost(0, isNodeAtFault: true);
             }
-            Check.Equal("21 12 21 32", string.Join(" ", tried));
+            Check.Equal("21 12 21 32 ", tried);
         }
 
         public static void AnAddressThatOpensAndTurnsTheClientAwayIsFollowedByTheNext()

@@ -21,10 +21,14 @@ namespace Worldkeep
         {
             lock (known)
             {
-                known.RemoveAll(host => !listed.Contains(host));
-                known.AddRange(listed.Except(known).ToArray());
-                int start = Unserved % Math.Max(known.Count, 1);
-                return known.Skip(start).Concat(known.Take(start)).ToArray();
+                known.RemoveAll(host => !Array.Exists(listed, host.Equals));
+                foreach (var host in listed)
+                {
+                    if (!known.Exists(host.Equals)) known.Add(host);
+                }
+                var turned = new IPAddress[known.Count];
+                for (int at = 0; at < turned.Length; at++) turned[at] = known[(Unserved + at) % turned.Length];
+                return turned;
             }
         }
     }
