@@ -11,13 +11,16 @@ session a whole new grace period, also after a backlog of a few milliseconds.
 | Option | Outcome |
 | --- | --- |
 | A new period only after a backlog of over a second | Reasoned only. Longer backlogs that repeat would keep the same ghosts. |
-| Lengthen the period by the backlog's time | Reasoned only. It needs a record of past backlogs, or fails when they take half of the time. |
-| No new period | Chosen. A dropped session already expires only once the inputs from before its deadline have been read, held ones included. |
+| No new period, since a dropped session expires only once the inputs before its deadline have been read | Tried first, and wrong: see below. |
+| Count no time of a backlog toward any period | Chosen. Leases stand still meanwhile, and the writer keeps the lengths of its last backlogs for dropped sessions. |
 
-That left two things that the new period had covered. A node's sign of life was held too, so it now overtakes the backlog; it runs no logic. And a backlog whose
-queue overflows may have dropped a client's return, so that case alone still gives everyone a new period.
+A backlog whose queue overflows may have dropped a client's return, so that case alone still gives everyone a new period.
+
+**What failed.** I had thought only of sessions whose connection had dropped. A model that tested the first mend killed the primary before a backlog of 22 s
+(`backlog-logs-out-players-who-came-back`). Its players turned to other nodes at once, but their Hellos were held while the dead node's lease ran out, and they were logged out and in again.
+A Hello that has been read may also still wait for its turn.
 
 **Cost.** None that is known.
 
 **Tests.** In the writer's `outages.rs`: `short_backlogs_keep_no_player_online_who_has_gone` shows the bug, for a dropped connection and for a silent node.
-`a_long_backlog_logs_out_nobody_whose_word_waited_for_it` holds what the old rule was for.
+`a_long_backlog_logs_out_nobody_whose_word_waited_for_it` holds what the old rule was for, and `the_time_of_a_backlog_is_no_part_of_a_grace_period` fails with the first mend.

@@ -11,7 +11,7 @@ use crate::turns::Turn;
 use crate::{SLICE, Writer};
 use std::time::Duration;
 use worldkeep_protocol::Action;
-use worldkeep_schema::{Codec, Reader};
+use worldkeep_schema::{Codec, Reader, Timestamp};
 use worldkeep_state::Input;
 
 /// While there are timers, the writer looks at them more often than this. A longer gap is an outage
@@ -32,6 +32,7 @@ pub(crate) enum Backlog {
 pub(crate) struct Firing {
     /// The inputs that wait for it.
     held: Vec<u8>,
+    held_since: Timestamp,
     has_dropped_inputs: bool,
     /// The worst outage since the round began.
     outage: Option<Outage>,
@@ -150,7 +151,8 @@ impl Writer {
 
     fn end_backlog(&mut self, next: Backlog) {
         if let Backlog::Firing(firing) = std::mem::replace(&mut self.lead.backlog, next) {
-            // What was held is read before a session can expire. What was dropped may have been its return.
+            self.allow_for_backlog(firing.held_since);
+            // One of them may have been a client's return, with little of its grace period left.
             if firing.has_dropped_inputs {
                 self.lead.sessions.give_grace_from(self.ledger.now);
             }
@@ -168,7 +170,10 @@ impl Writer {
     fn hold_inputs(&mut self) {
         let mut firing = match std::mem::take(&mut self.lead.backlog) {
             Backlog::Firing(firing) => firing,
-            _ => Firing::default(),
+            _ => Firing {
+                held_since: self.ledger.time,
+                ..Firing::default()
+            },
         };
         while let Some(Waiting { inputs, .. }) = self.lead.intake.pop() {
             let mut reader = Reader::new(&inputs);
@@ -198,8 +203,6 @@ impl Writer {
             Input::Open {
                 admin, presence, ..
             } => admin && !presence,
-            // It runs no logic, and a node's lease goes on meanwhile.
-            Input::Alive { .. } => true,
             // This is how a publish is cancelled.
             Input::Detach { stream, .. } => self.is_publisher(stream),
             Input::Request {

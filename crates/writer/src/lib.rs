@@ -322,8 +322,9 @@ impl Writer {
         let passed = now.since(self.ledger.now);
         self.ledger.now = self.ledger.now.max(now);
         let is_pending = matches!(self.modules.active(), Some(Compiled::Pending));
+        let hears_nodes = !self.is_firing_backlog();
         let lead = &mut self.lead;
-        if !lead.stalled && !is_pending {
+        if !lead.stalled && !is_pending && hears_nodes {
             lead.sessions.advance(passed);
         }
         if lead.stalled {
@@ -333,7 +334,9 @@ impl Writer {
         let stalled = is_load.then_some(passed);
         let waited = (lead.load).advance(self.ledger.now, stalled.unwrap_or_default());
         // A writer that waits most of the time still hears the nodes in between.
-        lead.sessions.advance(waited);
+        if hears_nodes {
+            lead.sessions.advance(waited);
+        }
         if !lead.load.is_crowded() {
             lead.turns.fill(passed);
         }

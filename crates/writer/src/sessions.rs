@@ -40,6 +40,8 @@ pub(crate) struct Sessions {
     heard_until: Timestamp,
     /// That moves on to this time once so many bytes of inputs have been read.
     hearing: (Timestamp, u64),
+    /// When each recent backlog of timers ended, and for how long nobody could come back before that.
+    backlogs: Vec<(Timestamp, Duration)>,
     sweep_position: u32,
     sweep_due: Moment,
 }
@@ -75,6 +77,12 @@ impl Sessions {
         self.grace_from = self.grace_from.max(moment);
     }
 
+    /// For how long a client whose connection dropped then could have come back.
+    fn time_to_return(&self, since: Timestamp) -> Duration {
+        let later = self.backlogs.iter().filter(|(ended, _)| *ended > since);
+        (self.heard_until.since(since)).saturating_sub(later.map(|(_, took)| *took).sum())
+    }
+
     fn renew(&mut self, node_boot: u64) {
         self.leases.insert(node_boot, self.lease_clock);
     }
@@ -88,6 +96,17 @@ impl Writer {
     /// Until then, a node that seems stuck may only be applying this writer's long migration.
     pub fn nodes_migrate_until(&self) -> Moment {
         self.lead.sessions.grace_from
+    }
+
+    /// No session can be resumed during a backlog, so its time is no part of any grace period.
+    pub(crate) fn allow_for_backlog(&mut self, began: Timestamp) {
+        let (sessions, ended) = (&mut self.lead.sessions, self.ledger.time);
+        let took = ended.since(began);
+        sessions.give_grace_from((sessions.grace_from + took).min(self.ledger.now));
+        let is_past = |(ended, _): &&_| sessions.time_to_return(*ended) >= self.config.grace;
+        let past = sessions.backlogs.iter().take_while(is_past).count();
+        sessions.backlogs.drain(..past);
+        sessions.backlogs.push((ended, took));
     }
 
     pub(crate) fn open_world_if_asked(&mut self) {
@@ -343,7 +362,7 @@ impl Writer {
             |away: Duration| away.min(self.ledger.now.since(sessions.grace_from)) >= grace;
         match session.status {
             Status::Attached => is_over(sessions.silence(session.attachment.node_boot)),
-            Status::Lingering(since) => is_over(sessions.heard_until.since(since)),
+            Status::Lingering(since) => is_over(sessions.time_to_return(since)),
             Status::Ended(since) => self.ledger.time.since(since) >= self.config.retention,
         }
     }

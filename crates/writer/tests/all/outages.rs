@@ -156,6 +156,34 @@ fn a_long_backlog_logs_out_nobody_whose_word_waited_for_it() {
 }
 
 #[test]
+fn the_time_of_a_backlog_is_no_part_of_a_grace_period() {
+    // Its node dies; its connection drops; and each of those with a failover.
+    for (has_dropped, fails_over) in [(false, false), (true, false), (false, true), (true, true)] {
+        let (mut rig, mut admin) = Rig::new();
+        let player = rig.open(1, true);
+        set_raids(&mut rig, &mut admin, 6000);
+        if has_dropped {
+            rig.send_and_settle(&player.detach(false));
+        }
+        rig.node_lives = false;
+        rig.pass(Duration::from_secs(2));
+        if fails_over {
+            rig.pass(Duration::from_secs(60));
+            rig.fail_over(0);
+        }
+        for _ in 0..40 {
+            rig.poll();
+            rig.pass(millis(400));
+        }
+        assert!(rig.notes().len() < 6000, "the backlog is over too soon");
+        rig.run_seconds(5);
+        assert_eq!(rig.committed.online_count(), 1);
+        rig.run_seconds(7);
+        assert_eq!(rig.committed.online_count(), 0);
+    }
+}
+
+#[test]
 fn a_backlog_that_keeps_waiting_for_the_log_comes_to_an_end() {
     let (mut rig, mut admin) = Rig::with_config(WriterConfig {
         run_ahead_max: millis(10),
