@@ -14,6 +14,9 @@ It has no script. A model that tested the mend of [turning-a-page-freezes-the-pl
 | Wait for every possible source that is no known table | That splits every query into tokens, and a string in a list looks like a source |
 | Also wait if an unknown name follows `FROM` or `JOIN` | Chosen |
 
+**What failed.** The first mend took the word after `FROM` in the raw text. A model that tested it put a comment there (`comment-before-a-coming-table-misses-events`).
+A text that may have a comment is now split into tokens.
+
 **What is left.** A new table that is joined by a comma, or that takes the name of a table of rows, is not waited for until the shard has the new schema.
 
 **Cost.** A call also waits for the refusal of a query on a table that does not exist, or that is private.

@@ -37,10 +37,14 @@ impl EventTables {
     /// An unknown table counts too, since a publish may add it before the query's turn.
     fn possible_names_in<'a>(&self, text: &'a str) -> BTreeSet<&'a str> {
         let words = text.split(|it: char| !it.is_ascii_alphanumeric() && it != '_');
+        // Only the tokens tell what follows `FROM` then.
+        let may_have_comment = text.contains("--") || text.contains("/*");
         let mut before = "";
         let may_be_events = |word: &&'a str| {
             let is_source = matches!(std::mem::replace(&mut before, word), "from" | "join");
-            (self.0.get(*word)).map_or(is_source, |kind| *kind == TableKind::Events)
+            (self.0.get(*word)).map_or(is_source || may_have_comment, |kind| {
+                *kind == TableKind::Events
+            })
         };
         let words = words.filter(|word| !word.is_empty());
         words.filter(may_be_events).collect()

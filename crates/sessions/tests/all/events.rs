@@ -108,13 +108,19 @@ fn a_call_waits_only_for_a_query_on_events() {
 
 #[test]
 fn a_call_waits_for_a_query_on_events_whose_table_is_published_before_its_turn() {
-    let mut rig = rig_with_notes(20_000);
-    let peer = join(&mut rig, &[]);
-    turn_pages(&mut rig, peer, "SELECT * FROM shout");
-    rig.publish(native_module(&armoury::shouting::MODULE).to_vec());
-    shout(&mut rig, peer, (7u64, 0u32).to_bytes());
-    rig.run_ms(20);
-    assert_eq!(rig.heard(peer).outcomes, []);
+    for before_name in ["", "/* new */", "-- new\n"] {
+        let mut rig = rig_with_notes(20_000);
+        let peer = join(&mut rig, &[]);
+        turn_pages(
+            &mut rig,
+            peer,
+            &format!("SELECT * FROM {before_name} shout"),
+        );
+        rig.publish(native_module(&armoury::shouting::MODULE).to_vec());
+        shout(&mut rig, peer, (7u64, 0u32).to_bytes());
+        rig.run_ms(20);
+        assert_eq!(rig.heard(peer).outcomes, [], "{before_name}");
+    }
 }
 
 #[test]
