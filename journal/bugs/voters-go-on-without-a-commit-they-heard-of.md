@@ -17,7 +17,7 @@ disks go back, and it helped them to go on.
 
 A displaced holder that was turned away before the new history had a commit was still told to empty its disk. It now waits until the voter that turns it away either holds its commits or contradicts them.
 
-An edge has every commit too, and may be the only one left to say so. It names the end of its log when it looks for a source. A voter heeds that only if it has been in that term since it first served. An edge that outlives a
+An edge has every commit too, and may be the only one left to say so. It names the end of its log when it looks for a source. A voter heeds that only if that log has passed through a term that the voter has been in since it first served. An edge that outlives a
 [rollback of all disks](../what-voters-cannot-tell.md) would otherwise stop the voters, or a later election of the new history.
 
 On real processes, the build before served gold 1 where 100 was confirmed, and told the holder to empty its disk. This one waited. It had 100 once the twin was stopped, and went on with 1 after `accept-loss`.
@@ -42,6 +42,10 @@ two old answers for a loss and went back to the restart rule, which then needed 
 An edge's word was first heeded for any term up to the voter's own. But an election of the new history passes the erased term while the logs still end before it. An edge that had outlived the rollback
 then stopped the world, in 2 of 5,000 further seeds. A voter now heeds only terms that it has been in since it first served, which their random bits tell from erased ones.
 `an_edge_of_the_erased_history_does_not_hold_up_an_election_of_the_new_one` failed before that.
+
+A model that tested the voters found the same with `erased-edge-stops-a-healthy-world`, and the opposite with `edge-of-a-later-term-is-not-heeded`: a voter that was cut off while the others changed their primary
+ignored the edge, and 18 confirmed calls went. An edge now names the landmarks of its log, and is heeded if any of them is in such a term. One that has loaded an image since that term is still not heeded.
+`an_edge_is_heeded_though_the_voter_that_was_cut_off_has_not_reached_its_term` failed before. Its first version cut that voter off from the edge too, and in the third seed no word came before the election.
 
 **Left.** Word that first comes after a primary was elected is too late, and the holder then stops as a disk of another history. Word is kept in memory until step 3.
 

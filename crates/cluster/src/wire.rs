@@ -62,7 +62,7 @@ pub(crate) enum Message {
         found: bool,
     },
 
-    /// An edge looks for a source. Payload: the [`Place`] where its log ends.
+    /// An edge looks for a source. Payload: the [`Landmarks`] of its log.
     Seek,
     Offer(Offer),
     /// Starts a feed behind this index.

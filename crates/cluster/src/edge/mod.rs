@@ -23,6 +23,7 @@ use crate::release::Release;
 use crate::roster::{Contacts, Roster};
 use crate::uptake::Reporter;
 use crate::voter::Clocks;
+use crate::voter::Landmarks;
 use crate::wire::{self, Beacon, Manifest, Message, Offer, Received};
 use crate::{
     CommandError, Config, EdgeId, Effect, Event, Fatal, Peer, Role, Status, VoterId, VoterStatus,
@@ -46,6 +47,8 @@ pub(crate) struct Edge {
     /// The token to reply with.
     catching_up: Option<(u64, Survey)>,
     log: Log,
+    /// They end where the log does, and reach back past pruning, to the last image.
+    landmarks: Landmarks,
     release: Release,
     feed: Feed,
     inputs: Inputs,
@@ -79,6 +82,7 @@ impl Edge {
             past_search: None,
             catching_up: None,
             log: Log::default(),
+            landmarks: Landmarks::default(),
             release: Release::default(),
             feed: Feed::default(),
             inputs: Inputs::default(),
@@ -111,7 +115,7 @@ impl Edge {
 
     pub fn handle(&mut self, cx: &mut Context, event: Event) {
         match event {
-            Event::LinkUp(peer) => self.upstream.link_up(cx, peer, self.log.end()),
+            Event::LinkUp(peer) => self.upstream.link_up(cx, peer, &self.landmarks),
             Event::LinkDown(peer) => {
                 self.upstream.link_down(peer);
                 if let Peer::Edge(edge) = peer {
@@ -370,6 +374,7 @@ impl Edge {
         for entry in entries.into_iter().skip(known) {
             self.log.append(entry);
         }
+        self.landmarks.extend(&self.log, self.log.end().index);
         Ok(())
     }
 
@@ -382,7 +387,7 @@ impl Edge {
                 &self.contacts,
                 self.roster.as_ref().map_or(0, Roster::version),
                 Duration::from_millis(self.release.alone_millis(cx).into()),
-                self.log.end(),
+                &self.landmarks,
             );
         }
         if self.upstream.take_route_change(cx) {
@@ -453,6 +458,7 @@ impl Edge {
             let position = download.position();
             self.release.end_image(cx, position);
             self.log = Log::starting_after(position);
+            self.landmarks = Landmarks::default().ending_at(position);
             // The voter that had room to send its checkpoint may be the primary.
             cx.send(download.source(), Message::Leave);
             self.upstream.search_afresh();

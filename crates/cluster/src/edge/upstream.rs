@@ -7,13 +7,13 @@
 
 use std::time::Duration;
 
-use worldkeep_log::Position;
 use worldkeep_schema::{Codec, Moment};
 
 use super::source::{DISTANCE_MARGIN, Source, distance};
 use crate::context::Context;
 use crate::roster::Contacts;
-use crate::wire::{Beacon, Message, Offer, Payload, Place};
+use crate::voter::Landmarks;
+use crate::wire::{Beacon, Message, Offer, Payload};
 use crate::{EdgeId, Effect, Peer, VoterId};
 
 /// An edge this far down starts again from a voter.
@@ -165,7 +165,7 @@ impl Upstream {
         contacts: &Contacts,
         roster_version: u64,
         alone: Duration,
-        end: Position,
+        log: &Landmarks,
     ) {
         self.order_sources(cx);
         let is_searching = self.is_searching(cx);
@@ -196,14 +196,14 @@ impl Upstream {
             // The first standby to answer is taken, so the order spreads the edges over them.
             let mut voters: Vec<_> = contacts.members().iter().map(|member| member.id).collect();
             cx.rng.shuffle(&mut voters);
-            (voters.into_iter()).for_each(|voter| seek(cx, voter.into(), end));
+            (voters.into_iter()).for_each(|voter| seek(cx, voter.into(), log));
         }
         if let Some(invitation) = &mut self.invitation {
             let edge = invitation.edge;
             if cx.now >= invitation.expires {
                 self.withdraw(cx);
             } else if cx.tick(&mut invitation.next_ask, cx.tuning.heartbeat) {
-                self.ask(cx, edge.into(), end.index);
+                self.ask(cx, edge.into(), log.last().index);
             }
         }
     }
@@ -372,12 +372,12 @@ impl Upstream {
             .is_some_and(|(peer, _)| Some(peer) == self.main())
     }
 
-    pub fn link_up(&mut self, cx: &mut Context, peer: Peer, end: Position) {
+    pub fn link_up(&mut self, cx: &mut Context, peer: Peer, log: &Landmarks) {
         self.announced.take_if(|(main, _)| *main == peer);
         if self.source(peer).is_some() || self.is_invited_by(peer) {
-            self.ask(cx, peer, end.index);
+            self.ask(cx, peer, log.last().index);
         } else if matches!(peer, Peer::Voter(_)) && self.is_searching(cx) {
-            seek(cx, peer, end);
+            seek(cx, peer, log);
         }
     }
 
@@ -410,7 +410,7 @@ fn part_from(cx: &mut Context, peer: Peer) {
     }
 }
 
-fn seek(cx: &mut Context, voter: Peer, end: Position) {
-    let end = [Place(end).to_bytes().into()];
-    cx.send_with(voter, Message::Seek, Payload::Joined(&end));
+fn seek(cx: &mut Context, voter: Peer, log: &Landmarks) {
+    let log = [log.to_bytes().into()];
+    cx.send_with(voter, Message::Seek, Payload::Joined(&log));
 }

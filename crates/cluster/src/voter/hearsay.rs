@@ -18,7 +18,7 @@ use super::landmarks::{Landmarks, are_at_odds};
 use super::store::Store;
 use super::{Phase, Voter};
 use crate::context::Context;
-use crate::wire::{Answer, Place, Raft};
+use crate::wire::{Answer, Raft};
 use crate::{Role, VoterId};
 
 #[derive(Default)]
@@ -31,7 +31,7 @@ pub(super) struct Hearsay {
     lacking: BTreeSet<VoterId>,
     /// Whoever holds this one will go on telling of it.
     given_up: Position,
-    /// The terms that this run has been in since it first served, from that of its log's end on. No
+    /// The terms that this run has been in since it first served, from that of its last commit on. No
     /// erased history has any of them.
     terms: BTreeSet<u64>,
 }
@@ -112,12 +112,14 @@ impl Voter {
         Ok(())
     }
 
-    /// An edge may have outlived a rollback of all disks, after which it is the edge that stops.
+    /// An edge may have outlived a rollback of all disks, after which it is the edge that stops. One
+    /// whose log has passed through a term of this run has not.
     pub(super) fn hear_of_edges_log(&mut self, payload: &[u8]) {
-        if let Ok(Place(end)) = Place::from_bytes(payload)
-            && self.hearsay.terms.contains(&end.term)
+        let terms = self.hearsay.terms.range(self.store.committed().term..);
+        if let Ok(commits) = Landmarks::from_bytes(payload)
+            && (commits.positions()).any(|it| terms.clone().any(|term| *term == it.term))
         {
-            (self.hearsay).hear(&self.store, Landmarks::default().ending_at(end));
+            self.hearsay.hear(&self.store, commits);
         }
     }
 
@@ -125,7 +127,7 @@ impl Voter {
         self.store.is_loss_certain = false;
         let terms = &mut self.hearsay.terms;
         if (self.release.is_serving() || !terms.is_empty()) && terms.insert(self.store.term()) {
-            terms.retain(|term| *term >= self.store.log.end().term);
+            terms.retain(|term| *term >= self.store.committed().term);
         }
         let Some(commit) = self.hearsay.missing(&self.store) else {
             return;

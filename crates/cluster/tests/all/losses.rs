@@ -260,6 +260,33 @@ fn an_edge_with_a_commit_keeps_two_old_disks_and_a_voter_that_was_cut_off_from_g
     }
 }
 
+#[test]
+fn an_edge_is_heeded_though_the_voter_that_was_cut_off_has_not_reached_its_term() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::new(seed, tiny(), 1);
+        let [primary, standby, behind] = cluster.roles();
+        cluster.round_trip(FIRST_EDGE);
+        let old = copies(&mut cluster, [primary, standby]);
+        let between = |one, other| [(one, other), (other, one)];
+        let cut_off = [between(behind, primary), between(behind, standby)].concat();
+        for _ in 0..2 {
+            let term = cluster.status(primary).term;
+            cluster.network.cuts.extend(&cut_off);
+            cluster.network.cuts.extend(between(primary, standby));
+            cluster.run(ms(2_000));
+            cluster.network.cuts.retain(|cut| cut_off.contains(cut));
+            cluster.round_trip(FIRST_EDGE);
+            assert!(cluster.status(primary).term > term);
+        }
+        let whole = copies(&mut cluster, [standby]);
+        restart_from(&mut cluster, old);
+        cluster.network.cuts.clear();
+        assert_waits_for_operator(&mut cluster, &VOTERS);
+        restart_from(&mut cluster, whole);
+        cluster.settle();
+    }
+}
+
 /// All disks have gone back, and a call has committed since. Returns voter 1's erased disk.
 fn roll_back(seed: u64, erased_terms: usize) -> (Cluster, (Name, MemoryDisk)) {
     let mut cluster = Cluster::new(seed, Tuning::default(), 0);
