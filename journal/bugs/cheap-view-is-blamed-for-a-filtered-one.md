@@ -1,9 +1,18 @@
-# A cheap view is suspended in place of a costly one
+# A cheap view was suspended in place of a costly one
 
-**Open.** Script: `cheap-view-is-blamed-for-a-filtered-one`, from a model that tested the mend of `idle-query-is-suspended-with-the-costly-one`.
+Script: `cheap-view-is-blamed-for-a-filtered-one`, from a model that tested the mend of `idle-query-is-suspended-with-the-costly-one`.
 
-**How it shows.** Two views follow one avatar: the few bosses among a zone's 10,000 monsters, and its 30 shops. The shops are suspended, and the bosses stay.
+**How it showed.** Two views follow one avatar: the few bosses among a zone's 10,000 monsters, and its 30 shops. The shops were suspended, and the bosses stayed.
+In the [record check](a-move-in-vain-is-billed.md), a view of some 30 guild mates was given 15,362 of a bill for 100,212 in the same way.
 
-**Cause.** The bill for a move is divided by the rows that each view returns, and not by those that it reads.
+**Cause.** The bill for a move was divided by the rows that each view returns, and not by those that it reads.
 
-**Tried.** Nothing yet.
+**Fix.** A move notes what each of its topics is charged, bytes included, and that goes to the queries which left or entered the topic. No count of rows is used.
+Dividing by table would have been cheaper, but cannot tell two views of one table apart.
+
+**Seen on the way.** A move that was cut for its hidden rows was charged nothing for reading, but was still billed for the bytes that it had written by then. It is now billed
+for neither. That is from reading, and has no test of its own.
+
+**Cost.** A move sorts the topics that it changes, and looks each one up. That was not timed. A row that two of a player's queries bring counts for only one of them.
+
+**Test.** `a_view_is_blamed_for_the_rows_that_it_reads_and_not_for_those_that_it_returns`, in the views' `accounts.rs`. The script suspends only the bosses, also with both views empty.

@@ -24,9 +24,9 @@ use worldkeep_store::{CacheLine, SlotId};
 const MOVE_WORK_PER_WRITTEN_ROW: usize = 2048;
 
 type Shifts = Vec<(WatcherId, Shift, Movers)>;
-/// A watcher's queries that were bound again: each one's position, and the rows of the topics that it left.
-/// There are none if only its permissions changed.
-type Movers = SmallVec<[(usize, usize); 4]>;
+/// The topics that a watcher's queries have left or entered, each with its query's position. There are
+/// none if only its permissions changed.
+type Movers = SmallVec<[(TopicId, u32); 32]>;
 /// Watchers, each with an anchor of its own that changed.
 type Disturbed = SmallVec<[(WatcherId, TopicId); 4]>;
 
@@ -230,8 +230,9 @@ impl Audience {
                 .map(drop);
             self.work += budget.spent();
             hidden_left = hidden_left.saturating_sub(budget.hidden_work());
-            let left = lacking(&had, &subscription.topics);
-            movers.push((position, rows_in(&self.topics, left)));
+            let has = &subscription.topics;
+            let moved = lacking(&had, has).chain(lacking(has, &had));
+            movers.extend(moved.map(|topic| (topic, position as u32)));
             let mut unbilled = budget.spent();
             if before.is_none() || before != subscription.fingerprint() || bound.is_err() {
                 billed += budget.charge();
@@ -246,6 +247,7 @@ impl Audience {
         if billed == 0 {
             movers.clear();
         }
+        movers.sort_unstable();
         let new = held(&watcher.subscriptions);
         self.rehold(id, &old, &new, deltas);
         let subscriptions = &self.watchers[SlotId(id)].subscriptions;
@@ -283,16 +285,14 @@ impl Audience {
         ))
     }
 
-    /// Divides what a shift was billed among its queries, by the rows that each has left and entered.
-    fn note_move(&mut self, id: WatcherId, (shift, movers): (&Shift, &Movers), work: usize) {
+    /// Notes what each topic of a shift was billed on the queries that left or entered it.
+    fn note_move(&mut self, id: WatcherId, movers: &Movers, bills: &[(TopicId, usize)]) {
         let all = &mut self.watchers[SlotId(id)].subscriptions;
-        let rows = movers.iter().map(|&(position, left)| {
-            1 + left + rows_in(&self.topics, lacking(&all[position].topics, &shift.old))
-        });
-        let rows = SmallVec::<[usize; 4]>::from_iter(rows);
-        let (total, period) = (rows.iter().sum::<usize>(), self.accounts.period());
-        for (&(position, _), rows) in movers.iter().zip(rows) {
-            all[position].moves.add(period, work * rows / total);
+        for &(topic, work) in bills {
+            let from = &movers[movers.partition_point(|it| it.0 < topic)..];
+            for &(_, position) in from.iter().take_while(|it| it.0 == topic) {
+                (all[position as usize].moves).add(self.accounts.period(), work);
+            }
         }
     }
 
@@ -407,20 +407,25 @@ impl Audience {
                 &own_hits(shift, &by_topic),
                 &mut deltas.ops,
             );
+            let mut bills = SmallVec::<[_; 32]>::new();
             shift.write_moved_rows(
                 after.spending(&budget),
                 &mut self.topics,
                 &touched,
                 (&mut deltas.ops, SNAPSHOT_BYTES_MAX),
+                |topic, work| bills.push((topic, work)),
             );
             let copying = (deltas.ops.len() - start) / work::BYTES_PER_ROW;
             self.work += budget.spent();
             self.tried += copying;
             if let Some(payer) = payer {
-                // Hidden rows decide whether a change of permissions shifts any topic.
-                let billed = usize::from(!movers.is_empty()) * (budget.charge() + copying);
+                // Hidden rows decide whether a change of permissions shifts any topic, and where a move is cut.
+                let is_billed = !movers.is_empty() && !budget.is_cut();
+                let billed = usize::from(is_billed) * (budget.charge() + copying);
                 self.accounts.charge(payer, billed);
-                self.note_move(id, (shift, movers), billed);
+                if is_billed {
+                    self.note_move(id, movers, &bills);
+                }
                 let unbilled = budget.spent().max(budget.charge()) + copying - billed;
                 self.delays.spend(payer, self.accounts.now(), unbilled);
             }
@@ -507,14 +512,6 @@ impl Audience {
             }
         }
     }
-}
-
-/// As far as they have been counted.
-#[inline]
-fn rows_in(topics: &Topics, ids: impl Iterator<Item = TopicId>) -> usize {
-    (ids.filter_map(|id| topics[id].row_count)
-        .map(|count| count as usize))
-    .sum()
 }
 
 /// The rows that the old topics had and that the new ones have, sorted by row.

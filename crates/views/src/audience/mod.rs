@@ -242,7 +242,7 @@ impl Audience {
                 Rows::Ignore => {}
                 Rows::Count => self.count_rows(snapshot, change.watcher.principal, &shift)?,
                 _ => {
-                    shift.write_moved_rows(snapshot, &mut self.topics, &[], out);
+                    shift.write_moved_rows(snapshot, &mut self.topics, &[], out, |_, _| {});
                     snapshot.budget.spend(ops.len() / work::BYTES_PER_ROW);
                     snapshot.budget.check()?;
                     self.check_size(change.watcher.principal, &shift.new, ops.len())?;

@@ -60,13 +60,14 @@ impl Shift {
 
     /// Writes deletes and inserts, and counts the rows of the added topics. It leaves out the rows
     /// of `touched`, which is sorted. Every other row must be in the same topics as it was before.
-    /// It gives up once it has written more than `room` bytes.
+    /// It gives up once it has written more than `room` bytes. `note` is told what each topic is charged.
     pub fn write_moved_rows(
         &self,
         snapshot: Snapshot,
         topics: &mut Topics,
         touched: &[(TableId, &[u8])],
         (out, room): (&mut Vec<u8>, usize),
+        mut note: impl FnMut(TopicId, usize),
     ) {
         let bytes_max = out.len() + room;
         let mut known: SmallVec<[(TableId, Overlaps); 4]> = SmallVec::new();
@@ -75,7 +76,9 @@ impl Shift {
         let mut moved: SmallVec<[_; PREFETCHED_TOPICS_MAX]> = removed.chain(added).collect();
         prefetch(snapshot, topics, &moved);
         moved.sort_unstable_by_key(|&(topic, added)| (added, self.turn_of(topic)));
+        let charged = |out: &[u8]| snapshot.budget.open_spent() + out.len() / work::BYTES_PER_ROW;
         for (topic, added) in moved {
+            let before = charged(out);
             let table = topics.group_of(topic).form.table;
             let position = known.iter().position(|(id, _)| *id == table);
             let position = position.unwrap_or_else(|| {
@@ -118,6 +121,7 @@ impl Shift {
                     .budget
                     .spend(if meter == Meter::Open { 0 } else { written });
             }
+            note(topic, charged(out) - before);
             if snapshot.budget.is_exhausted() || out.len() > bytes_max {
                 return;
             }

@@ -311,6 +311,27 @@ fn a_cheap_query_that_follows_a_row_is_not_blamed_for_anothers_moves() {
 }
 
 #[test]
+fn a_view_is_blamed_for_the_rows_that_it_reads_and_not_for_those_that_it_returns() {
+    const AROUND: &str = "SELECT t.* FROM unit t JOIN zone me ON t.zone = me.owner WHERE me.id = 0";
+    // The cheap one is on the same table or on another, and has some rows or none.
+    for cheap in [
+        "SELECT t.* FROM unit t JOIN zone me ON t.x < 30 * me.owner WHERE me.id = 0",
+        "SELECT t.* FROM zone t JOIN zone me ON t.id = me.owner + 5 WHERE me.id = 0",
+    ] {
+        for returned in [0, 2] {
+            let mut stage = stage(Limits::default());
+            let costly = format!("{AROUND} AND t.y = 5 AND t.id >= {}", UNITS - returned);
+            for (id, text) in (0..).zip([cheap, &costly]) {
+                stage.set(ABUSER, id, text).unwrap();
+            }
+            play(&mut stage, 5000).unwrap();
+            let blamed = stage.views.take_costly(viewer(ABUSER));
+            assert_eq!(blamed, [QueryId(1)], "{cheap}, {returned}");
+        }
+    }
+}
+
+#[test]
 fn a_crowd_stays_with_a_busy_queue() {
     let mut stage = crowded("SELECT * FROM line ORDER BY id LIMIT 5");
     stage.fill("line", 4000, |n| row![n, 0]);
