@@ -395,7 +395,10 @@ impl Audience {
             if is_shadow(viewer) || !self.has_time_for(id, until, deltas) {
                 continue;
             }
-            if deltas.ops.len() > self.limits.deltas_bytes_max {
+            // A move that cannot end in time is not begun, so its player is not billed for work in vain.
+            if deltas.ops.len() > self.limits.deltas_bytes_max
+                || shift.least_work(after, &self.topics) > self.limits.commit_work_max
+            {
                 self.evict(id, Eviction::Postponed, deltas);
                 continue;
             }

@@ -58,6 +58,21 @@ impl Shift {
         (turn, topic)
     }
 
+    /// The rows that it is sure to pass over and be charged for, as far as that is known without reading.
+    pub fn least_work(&self, snapshot: Snapshot, topics: &Topics) -> usize {
+        let moved = lacking(&self.old, &self.new).chain(lacking(&self.new, &self.old));
+        let open =
+            moved.filter(|&it| self.hidden.meter(topics.group_of(it).form.table) == Meter::Open);
+        let rows = |id: TopicId| match &topics[id].subject {
+            Subject::Selection(selection) => snapshot.least_rows_to_pass(selection),
+            Subject::Ranking(_) => 0,
+        };
+        // Other viewers decide which small topics are encoded, so no small one counts.
+        let stored = open.filter(|&it| topics.encoded(it, true).is_none());
+        let large = stored.map(rows).filter(|&it| it > ENCODED_BYTES_MAX);
+        large.map(|rows| work::LOOKUP + rows).sum()
+    }
+
     /// Writes deletes and inserts, and counts the rows of the added topics. It leaves out the rows
     /// of `touched`, which is sorted. Every other row must be in the same topics as it was before.
     /// It gives up once it has written more than `room` bytes. `note` is told what each topic is charged.

@@ -123,8 +123,7 @@ impl<'a> Snapshot<'a, '_> {
         let near = self.catalog.table(selection.filter.table);
         let merit = |filter: &Filter| best(self.catalog.table(filter.table), filter).0;
         let links = selection.links.iter();
-        let usable =
-            links.filter(|link| !link.kind.negated && near.is_indexed_by(link.columns().0));
+        let usable = links.filter(|link| can_start_from(near, link));
         let link = usable.max_by_key(|link| merit(&link.filter))?;
         let own = self.count_candidates(&selection.filter, COUNTED_ROWS_MAX);
         let partners = self.count_candidates(&link.filter, COUNTED_ROWS_MAX);
@@ -152,11 +151,31 @@ impl<'a> Snapshot<'a, '_> {
         }
     }
 
+    /// At most as many rows as reading `selection` meets. It reads none.
+    pub fn least_rows_to_pass(self, selection: &Selection) -> usize {
+        let (filter, table) = (
+            &selection.filter,
+            self.catalog.table(selection.filter.table),
+        );
+        let has_other_way = table.holds_events()
+            || (selection.links.iter()).any(|link| can_start_from(table, link))
+            || !is_keyed(table, filter)
+                && by_rule_index(self.stored(table), table, filter).is_some();
+        match has_other_way {
+            true => 0,
+            false => self.count_candidates(filter, 0).unwrap_or(0),
+        }
+    }
+
     /// At least as many rows as a scan of `filter` meets.
     pub fn rows_to_pass(self, filter: &Filter) -> usize {
         (self.count_candidates(filter, COUNTED_ROWS_MAX))
             .unwrap_or_else(|_| self.stored(self.catalog.table(filter.table)).len())
     }
+}
+
+fn can_start_from(near: &Table, link: &Link) -> bool {
+    !link.kind.negated && near.is_indexed_by(link.columns().0)
 }
 
 fn has_whole_key(merit: Merit, filter: &Filter) -> bool {

@@ -332,6 +332,29 @@ fn a_view_is_blamed_for_the_rows_that_it_reads_and_not_for_those_that_it_returns
 }
 
 #[test]
+fn a_move_that_cannot_end_in_its_commit_is_neither_begun_nor_billed() {
+    const ESTATE: &str =
+        "SELECT p.* FROM plot p JOIN player me ON p.zone = me.guild WHERE me.id = 0";
+    let tables = [numbers("plot", "id zone"), numbers("player", "id guild")];
+    let mut stage = Stage::new(schema(tables));
+    stage.fill("plot", 50_000, |n| row![n, n % 500]);
+    stage.put("player", row![0, 0]);
+    stage.set(1, 0, ESTATE).unwrap();
+    for guild in 1..8 {
+        stage.pass(Duration::from_millis(200));
+        let before = stage.views.commit_work();
+        stage.put("player", row![0, guild]);
+        assert_eq!(stage.evicted, [(1, Eviction::Postponed)], "at {guild}");
+        assert!(stage.views.commit_work() - before < 1000);
+        assert!(stage.views.billed_to(principal(1).identity) < 1000);
+        assert_eq!(stage.catch_up(), 1);
+        stage.set(ADMIN, 0, ESTATE).unwrap();
+        assert_eq!(stage.caches[&1].rows().len(), 100);
+        assert_eq!(stage.disconnect(ADMIN).rows(), stage.caches[&1].rows());
+    }
+}
+
+#[test]
 fn a_crowd_stays_with_a_busy_queue() {
     let mut stage = crowded("SELECT * FROM line ORDER BY id LIMIT 5");
     stage.fill("line", 4000, |n| row![n, 0]);
