@@ -21,11 +21,11 @@ A catch-up waits for the share like any other work.
 - Doing the last try by the path of brief reads, which is quicker. That path charges a little less than slices do, so near the limit hidden rows would choose
   between an answer and a refusal.
 
-**What is left.** Two cases, both of a player's read that passes over 400,000 rows which may be hidden, and that commits disturb on every try.
+**What was left then.** Two cases, both of a player's read that passes over 400,000 rows which may be hidden, and that commits disturb on every try.
 If they change what it must search for 12 times, it is refused, as before. If they void it in another way, it goes on trying at its player's pace.
 Such a read can end in three ways: by holding the thread for as long as the hidden rows take, by a refusal that those rows decide, or by reading at a fixed
 offset while commits go on. The first lets a player stop a node, and the history reaches back too little for the third. Removing the refusal would turn it into
-a wait without end, which tells the same. So it stays, and no other was added.
+a wait without end, which tells the same. So it stayed, and no other was added.
 
 **Cost.** A hurried read holds the thread for up to about 100 ms, by the count of its rows, where the longest hold was 20 ms. The reserve then takes 50 s
 to fill. A player who is over its share and is left behind now waits for it.
@@ -33,6 +33,25 @@ to fill. A player who is over its share and is left behind now waits for it.
 **Tests.** `every_kind_of_read_is_answered_under_every_kind_of_load`, `a_client_that_every_commit_leaves_behind_gets_its_answers` and
 `an_administrators_read_that_is_too_long_to_hurry_is_refused`, in the sessions' `endings.rs`. The second passed at first, because its catch-ups were too cheap to use up the share.
 
-The read that goes on trying is shown there by `a_players_read_over_too_many_hidden_rows_to_hurry_ends_while_commits_void_it`, which is expected to fail. To be quick it has
-20,000 hidden rows and a limit of 10,000 in place of 400,000. No answer comes in 30 simulated seconds. With the default limit, or with commits that leave the read alone, it is answered:
-`a_players_read_over_hidden_rows_ends_if_it_is_undisturbed_or_can_be_hurried`. These two do not cover the refusal after 12 changes.
+## One-off queries are read in the past
+
+[Replays in slices](../replays-in-slices.md) brought searches at an offset that has passed. A player's one-off query now goes that way once hurrying has not ended it, or in place of the
+refusal after 12 changes. Its answer names the offset at which it switched, which is after it was asked. The history is kept for it as for a replay, up to 128 MiB.
+
+- Reading every long query in that way would be simpler. But under a heavy load the history may last for less time than a slow read, which the old way would finish. For the same reason,
+  a query whose history is gone tries the old way next.
+- At first it stopped while its client was behind. A client that every commit left behind then gave it one hurried stretch in 5 s, and the test got no answer in 30 s.
+  It now also takes a slice with each slice of the catch-up. Those that wait hold about 64 MiB together.
+- The limit on a request counts the same binding, rows and bytes in both ways, and a test finds the same row at which a query is refused. A search of a *public* table is the exception.
+  At an old offset its work grows with the time that has passed, so only the rows that it is sure to pass are counted. A query that would be refused for such a search can thus be answered in the past.
+
+**Tests.** In the sessions' `endings.rs`, `a_players_read_over_too_many_hidden_rows_to_hurry_ends_while_commits_void_it`, which was expected to fail until then, and
+`such_a_read_ends_whatever_it_searches_for_and_though_its_client_is_left_behind`. To be quick they have 20,000 hidden rows and a limit of 10,000 in place of 400,000.
+The last four in the views' `long_reads.rs` check the rows, the limit, the 12 changes and a history that is gone.
+
+## Still open: subscriptions
+
+A snapshot or a change of queries must end at the latest offset, so both cases remain for those, and a client's other reads wait for its snapshot. The mend would be a snapshot at an old offset,
+after which the client is behind at once. Welcomes, events and held outcomes all assume otherwise, and it was not tried. Two tests at the end of `endings.rs` show it, and are expected to fail.
+
+A tester also saw reads unanswered 15 s after the load had stopped. That was not traced. One hurried read can owe the reserve for that long.

@@ -350,11 +350,44 @@ fn a_players_read_over_hidden_rows_ends_if_it_is_undisturbed_or_can_be_hurried()
     }
 }
 
-/// An open bug: journal/bugs/reads-begin-again-for-ever.md.
 #[test]
-#[should_panic(expected = "WHERE me.id = 0 does not end under Moves")]
 fn a_players_read_over_too_many_hidden_rows_to_hurry_ends_while_commits_void_it() {
     let mut busy = among_hidden_cards(Load::Moves, SMALL_WORK_MAX);
     let peer = busy.log_in(1, &[]);
     assert_eq!(busy.ask(peer, MATCHING_CARDS), Ok(0));
+}
+
+#[test]
+fn such_a_read_ends_whatever_it_searches_for_and_though_its_client_is_left_behind() {
+    let follows_cards = "SELECT * FROM note WHERE id IN \
+        (SELECT c.id FROM card c JOIN note me ON c.text = me.text WHERE me.id = 0)";
+    let top = format!("{MATCHING_CARDS} ORDER BY c.text LIMIT 5");
+    for standing in [&[][..], &[FOLLOWER]] {
+        for text in [MATCHING_CARDS, follows_cards, &top] {
+            let mut busy = among_hidden_cards(Load::Inserts, SMALL_WORK_MAX);
+            let peer = busy.log_in(1, standing);
+            // Too many notes for a move.
+            (0..1500).for_each(|_| busy.step());
+            busy.load = Load::Moves;
+            assert_eq!(busy.ask(peer, text), Ok(0), "{standing:?}, {text}");
+        }
+    }
+}
+
+/// An open bug: journal/bugs/reads-begin-again-for-ever.md.
+#[test]
+#[should_panic(expected = "a login does not end under Moves")]
+fn a_subscription_over_too_many_hidden_rows_to_hurry_begins_while_commits_void_it() {
+    among_hidden_cards(Load::Moves, SMALL_WORK_MAX).log_in(1, &[MATCHING_CARDS]);
+}
+
+/// The same open bug. The answer waits for a snapshot that does not end.
+#[test]
+#[should_panic(expected = "WHERE id = 5 does not end under Moves")]
+fn a_client_with_such_a_subscription_gets_its_answers() {
+    let mut busy = among_hidden_cards(Load::Inserts, SMALL_WORK_MAX);
+    let peer = busy.log_in(1, &[MATCHING_CARDS]);
+    busy.load = Load::Moves;
+    (0..250).for_each(|_| busy.step());
+    assert_eq!(busy.ask(peer, "SELECT * FROM note WHERE id = 5"), Ok(0));
 }

@@ -11,7 +11,8 @@ use super::scouts::Scouts;
 use super::shift::{HiddenTables, Shift};
 use super::tries::rate_of;
 use super::{
-    Audience, PlannedChange, Request, Rows, Shapes, TopicIds, Watcher, WatcherId, at_most, held,
+    Audience, PlannedChange, Request, Rows, Shapes, Subscription, TopicIds, Watcher, WatcherId,
+    at_most, held,
 };
 use crate::budget::{Budget, work};
 use crate::read::Snapshot;
@@ -207,6 +208,20 @@ impl Audience {
             ..LongRead::new(viewer, Rows::Try)
         };
         self.reads.insert(viewer, refused);
+    }
+
+    /// The query that a viewer is reading for, if it is a player's one-off query.
+    pub fn one_off_of(&self, viewer: Viewer) -> Option<(Subscription, Principal)> {
+        let shadow = self
+            .watcher(shadow_of(viewer))
+            .filter(|it| !it.principal.admin)?;
+        let query = shadow.subscriptions.first().filter(|it| it.is_one_off)?;
+        Some((query.clone(), shadow.principal))
+    }
+
+    pub fn is_outrun(&self, viewer: Viewer) -> bool {
+        let scouts = self.reads.get(&viewer).and_then(|it| it.scouts.as_ref());
+        scouts.is_some_and(|it| it.is_outrun())
     }
 
     pub fn has_lost_read(&self, viewer: Viewer) -> bool {

@@ -104,6 +104,12 @@ impl Recollection {
         }
     }
 
+    /// Those found since this was last called. A row can come twice, or after it has enough of the first.
+    pub fn take_rows(&mut self) -> BTreeSet<Recalled> {
+        self.bytes = 0;
+        std::mem::take(&mut self.rows)
+    }
+
     /// Tries up to `rows_max` rows, at the same offset each time, and returns whether it is done. The
     /// budget must have no limit. The rows of an event table are the events of that offset's commit.
     pub fn step(&mut self, snapshot: Snapshot, rows_max: usize) -> bool {

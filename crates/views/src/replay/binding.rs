@@ -37,17 +37,46 @@ fn step_work(limits: &Limits) -> usize {
 }
 
 impl Binding {
+    /// Of the rows that it holds.
+    pub fn bytes(&self) -> usize {
+        self.bytes + self.wanted.as_ref().map_or(0, |it| it.bytes)
+    }
+
     pub fn step(
         &mut self,
         snapshot: Snapshot,
         terms: Terms,
         set: &[Subscription],
     ) -> Result<Option<Bound>, Failed> {
+        let limits = (terms.limits, terms.binding_work_max);
+        (self.step_with(snapshot, limits, |recalling| bind(recalling, terms, set))?).transpose()
+    }
+
+    /// Returns the result of `bind` once that has had all its searches. It may be charged `work_max`.
+    pub fn step_with<T>(
+        &mut self,
+        snapshot: Snapshot,
+        (limits, work_max): (&Limits, usize),
+        bind: impl FnOnce(Snapshot) -> T,
+    ) -> Result<Option<T>, Failed> {
         let Some(wanted) = &mut self.wanted else {
-            return self.bind(snapshot, terms, set);
+            let budget = Budget::new(work_max);
+            self.recall.left.set(step_work(limits));
+            let bound = bind(Snapshot {
+                recall: Some(&self.recall),
+                ..snapshot.spending(&budget)
+            });
+            snapshot.budget.spend(budget.spent());
+            self.wanted = self
+                .recall
+                .wanted
+                .take()
+                .map(Recollection::new)
+                .map(Box::new);
+            return Ok(self.wanted.is_none().then_some(bound));
         };
-        let is_done = wanted.step(snapshot, terms.limits.brief_work);
-        if self.bytes + wanted.bytes > KEPT_BYTES_MAX {
+        let is_done = wanted.step(snapshot, limits.brief_work);
+        if self.bytes() > KEPT_BYTES_MAX {
             return Err(Failed);
         }
         if let Some(done) = self.wanted.take_if(|_| is_done) {
@@ -57,47 +86,32 @@ impl Binding {
         }
         Ok(None)
     }
+}
 
-    fn bind(
-        &mut self,
-        snapshot: Snapshot,
-        terms: Terms,
-        set: &[Subscription],
-    ) -> Result<Option<Bound>, Failed> {
-        let at_once = step_work(terms.limits);
-        let mut audience = Audience::new(Limits {
-            commit_work_max: at_once,
-            request_work_max: at_once,
-            encoded_bytes_max: 0,
-            paced: false,
-            ..*terms.limits
-        });
-        let request = Request {
-            viewer: VIEWER,
-            principal: terms.principal,
-            drop: &[],
-            set: set.to_vec(),
-            rows: Rows::Ignore,
-        };
-        let (budget, mut deltas) = (Budget::new(terms.binding_work_max), Deltas::default());
-        self.recall.left.set(at_once);
-        let recalling = Snapshot {
-            recall: Some(&self.recall),
-            ..snapshot.spending(&budget)
-        };
-        let (steps, changed) = deltas.record(|deltas| audience.change(recalling, request, deltas));
-        snapshot.budget.spend(budget.spent());
-        if let Some(search) = self.recall.wanted.take() {
-            self.wanted = Some(Box::new(Recollection::new(search)));
-            return Ok(None);
-        }
-        let (_, shapes) = changed.map_err(|_| Failed)?;
-        let mut fanout = Fanout::new(VIEWER.shard);
-        fanout.run(&deltas, steps, |_, _| {});
-        Ok(Some(Bound {
-            audience,
-            fanout,
-            shapes,
-        }))
-    }
+fn bind(recalling: Snapshot, terms: Terms, set: &[Subscription]) -> Result<Bound, Failed> {
+    let at_once = step_work(terms.limits);
+    let mut audience = Audience::new(Limits {
+        commit_work_max: at_once,
+        request_work_max: at_once,
+        encoded_bytes_max: 0,
+        paced: false,
+        ..*terms.limits
+    });
+    let request = Request {
+        viewer: VIEWER,
+        principal: terms.principal,
+        drop: &[],
+        set: set.to_vec(),
+        rows: Rows::Ignore,
+    };
+    let mut deltas = Deltas::default();
+    let (steps, changed) = deltas.record(|deltas| audience.change(recalling, request, deltas));
+    let (_, shapes) = changed.map_err(|_| Failed)?;
+    let mut fanout = Fanout::new(VIEWER.shard);
+    fanout.run(&deltas, steps, |_, _| {});
+    Ok(Bound {
+        audience,
+        fanout,
+        shapes,
+    })
 }

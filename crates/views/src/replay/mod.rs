@@ -6,11 +6,13 @@
 //! Most commits are [followed](following) with the live code. One that is too long for a step is
 //! worked out by a [comparison] of the view before and after it.
 
+mod answer;
 mod binding;
 mod comparison;
 mod following;
 mod storm;
 
+pub(crate) use answer::PastAnswer;
 pub(crate) use storm::{Grant, StormBudget};
 
 use crate::audience::Subscription;

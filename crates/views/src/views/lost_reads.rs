@@ -2,6 +2,7 @@
 //!
 //! Its slices are done one after the other, with no commit between them. They are the same slices
 //! as ever, so hidden rows, which may have caused that, change neither its result nor its charge.
+//! A player's one-off query that is too long for that is [read in the past](super::past_reads).
 
 use super::Views;
 use crate::Viewer;
@@ -16,11 +17,16 @@ impl Views {
     /// Whether a read that is ready has no result, so that its request will begin again.
     pub fn has_lost_read(&self, viewer: Viewer) -> bool {
         self.audience.has_lost_read(viewer)
+            || self.is_reading_the_past(viewer) && self.has_lost_past_read(viewer)
     }
 
     /// Call it when a read has just begun, with how many its request has lost in a row. Returns
     /// what [`Views::read_slice`] does.
     pub fn hurry_read(&mut self, world: &World, viewer: Viewer, lost: u32) -> bool {
+        if self.is_reading_the_past(viewer) {
+            return self.advance_past_read(world, viewer, self.limits.request_work_max)
+                == Some(true);
+        }
         // A replay of its events has to end first.
         let is_free = !self.is_replaying(viewer) || self.is_resuming(viewer);
         let Some(unfinished) = self.unfinished.get(&viewer).filter(|_| is_free) else {
@@ -43,6 +49,13 @@ impl Views {
             let reason = "the query's rows change faster than they can be read; narrow the query";
             self.audience.refuse_read(viewer, too_large(reason));
             return true;
+        }
+        // The history may be too short where a quiet moment would do, so the two ways take turns.
+        if !is_ready && self.audience.one_off_of(viewer).is_some() {
+            match self.has_lost_past_read(viewer) {
+                true => drop(self.past_reads.remove(&viewer)),
+                false => self.read_in_the_past(world, viewer),
+            }
         }
         is_ready
     }

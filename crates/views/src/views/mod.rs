@@ -3,6 +3,7 @@
 mod edits;
 mod events;
 mod lost_reads;
+mod past_reads;
 mod replays;
 mod suspension;
 mod turns;
@@ -21,6 +22,7 @@ use crate::replay::{StormBudget, Transaction};
 use crate::{Deltas, Limits, Steps, Viewer};
 use events::Listeners;
 use hashbrown::{HashMap, HashSet};
+use past_reads::PastRead;
 use replays::Underway;
 use std::fmt;
 use std::time::Duration;
@@ -43,6 +45,7 @@ pub struct Views {
     unfinished: HashMap<Viewer, Unfinished>,
     trials: HashMap<Viewer, Trial>,
     replays: HashMap<Viewer, Underway>,
+    past_reads: HashMap<Viewer, PastRead>,
     /// Those whose resume failed in slices. It is not tried again while they wait for a snapshot.
     unresumed: HashSet<Viewer>,
     listeners: Listeners,
@@ -155,6 +158,7 @@ impl Views {
             unfinished: HashMap::new(),
             trials: HashMap::new(),
             replays: HashMap::new(),
+            past_reads: HashMap::new(),
             unresumed: HashSet::new(),
             listeners: Listeners::default(),
             work: 0,
@@ -180,7 +184,7 @@ impl Views {
 
     #[inline]
     fn write_commit(&mut self, world: &World, applied: &Applied, deltas: &mut Deltas) {
-        if !self.replays.is_empty() && self.past.history.is_block_full() {
+        if self.past.history.is_block_full() {
             self.keep_history_for_replays();
         }
         (self.past.history).append(world.offset(), applied.tag(), changes_of(applied));
@@ -232,6 +236,7 @@ impl Views {
         self.audience.evict_altered(alterations, deltas);
         self.audience.void_reads();
         self.void_replays();
+        self.void_past_reads();
         self.trials
             .values_mut()
             .for_each(|trial| *trial = Trial::default());
@@ -303,6 +308,7 @@ impl Views {
     /// A viewer that is not here is ignored.
     pub fn remove(&mut self, viewer: Viewer, deltas: &mut Deltas) -> Steps {
         self.stop_reading(viewer);
+        self.past_reads.remove(&viewer);
         self.unresumed.remove(&viewer);
         self.forget_events(viewer);
         deltas

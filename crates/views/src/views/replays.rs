@@ -230,6 +230,7 @@ impl Views {
     #[cold]
     pub(super) fn keep_history_for_replays(&self) {
         (self.replays.values()).for_each(|it| self.past.history.keep_after(it.from));
+        (self.past_answers()).for_each(|it| self.past.history.keep_after(it.offset));
     }
 
     /// Their plans and their history are gone. Each request begins again.

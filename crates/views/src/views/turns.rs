@@ -33,7 +33,7 @@ pub struct Turn {
 pub(super) struct Unfinished {
     pub budget: Budget,
     /// What binding it was charged.
-    charged: usize,
+    pub charged: usize,
 }
 
 /// Queries to add, replace and drop.
@@ -76,6 +76,11 @@ impl<'w> Wanted<'w> {
     }
 }
 
+/// What a request that [was cut short](Views::was_cut_short) returns.
+pub(super) fn unfinished() -> QueryError {
+    too_large("the request has not been finished")
+}
+
 impl Views {
     pub fn set_turn(&mut self, turn: Option<Turn>) {
         let in_trial = |turn: Turn| Turn {
@@ -98,17 +103,21 @@ impl Views {
         self.unfinished.contains_key(&viewer)
             || self.trials.contains_key(&viewer)
             || self.is_replaying(viewer)
+            || self.is_reading_the_past(viewer)
     }
 
     /// Returns whether to make the request again, which must then come before the next commit.
     pub fn read_slice(&mut self, world: &World, viewer: Viewer) -> bool {
+        let work = self.slice_work();
+        if let Some(is_ready) = self.advance_past_read(world, viewer, work) {
+            return is_ready;
+        }
         if let Some(is_ready) = self.replay_slice(world, viewer) {
             return is_ready;
         }
         let Some(Unfinished { budget, .. }) = self.unfinished.get(&viewer) else {
             return true;
         };
-        let work = self.slice_work();
         let (hidden_before, spent_before) = (budget.hidden_work(), budget.spent());
         let is_ready = (self.audience).read_slice(self.past.latest(world, budget), viewer, work);
         // What it is charged comes at its end, so a slice that was long counts here in full.
@@ -122,6 +131,9 @@ impl Views {
                 (self.uncharged, self.sliced) = (self.uncharged + hidden, self.sliced + hidden)
             }
         }
+        if self.audience.is_outrun(viewer) {
+            self.read_in_the_past(world, viewer);
+        }
         is_ready
     }
 
@@ -134,11 +146,13 @@ impl Views {
         let most = (self.limits.request_work_max).saturating_mul(SLOW_REQUESTS_MIN);
         (self.unfinished.get(&viewer)).is_some_and(|it| it.budget.hidden_work() > most)
             || self.replays.get(&viewer).is_some_and(|it| it.work > most)
+            || self.past_work(viewer) > most
     }
 
     /// Lets a read that has to wait hold no rows meanwhile.
     pub fn rest(&mut self, viewer: Viewer) {
         self.audience.rest_read(viewer);
+        self.rest_past_read(viewer);
         if let Some(underway) = self.replays.get_mut(&viewer) {
             underway.rest();
         }
@@ -148,13 +162,29 @@ impl Views {
     pub fn stop_reading(&mut self, viewer: Viewer) {
         self.trials.remove(&viewer);
         self.replays.remove(&viewer);
+        self.put_past_read_aside(viewer);
         if let Some(unfinished) = self.unfinished.remove(&viewer) {
             self.audience.abandon_read(viewer);
             self.charge_slices(&unfinished);
         }
     }
 
+    /// Once it has been cut short, the viewer must ask no other until it has its result.
     pub fn query_once(
+        &mut self,
+        world: &World,
+        principal: Principal,
+        query: &Query,
+    ) -> Result<protocol::Rows, QueryError> {
+        let result = (self.go_on_in_the_past())
+            .unwrap_or_else(|| self.query_latest(world, principal, query));
+        if let Some(turn) = self.turn.filter(|_| !self.cut_short) {
+            self.past_reads.remove(&turn.viewer);
+        }
+        result
+    }
+
+    fn query_latest(
         &mut self,
         world: &World,
         principal: Principal,
@@ -346,7 +376,7 @@ impl Views {
             self.unfinished
                 .insert(turn.viewer, Unfinished { budget, charged });
         }
-        too_large("the request has not been finished")
+        unfinished()
     }
 
     /// `None` unless this turn's viewer has a read that is ready.

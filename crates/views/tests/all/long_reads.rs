@@ -1,7 +1,7 @@
 //! A long read goes in slices, and is exact at its end whatever was committed between them.
 
 use crate::row;
-use crate::stage::{ADMIN, Stage, identity};
+use crate::stage::{ADMIN, Stage, identity, viewer};
 use crate::tables::{numbers, schema};
 use worldkeep_views::Limits;
 
@@ -142,4 +142,130 @@ fn a_dollar_sign_that_names_no_table_leaves_a_read_in_slices() {
     let rows = stage.in_slices(ADMIN, |stage| stage.ask(ADMIN, text), |_| slices += 1);
     assert_eq!(rows.unwrap().len(), ROWS as usize);
     assert!(slices > 10, "{slices}");
+}
+
+/// Cards of ten kinds, of which a player sees every fiftieth. It follows the first `pick`.
+fn among_cards(hidden: u32) -> Stage {
+    let card = numbers("card", "id kind shown pick").rule("shown = 1");
+    let tables = [card, numbers("pick", "id kind")];
+    let limits = Limits {
+        request_work_max: 5000,
+        brief_work: 400,
+        history_bytes_max: 1 << 20,
+        ..Limits::default()
+    };
+    let mut stage = Stage::limited(schema(tables), limits);
+    stage.fill("pick", 20, |n| row![n, n % 10]);
+    stage.fill("card", 500, |n| row![n, n % 10, 1, n % 20]);
+    stage.fill("card", hidden, |n| row![500 + n, n % 10, 0, n % 20]);
+    stage
+}
+
+/// Changes the row that is followed, and some that are read.
+fn shuffle_cards(stage: &mut Stage, n: u32) {
+    stage.commit(|writes| {
+        writes.put("pick", row![0, n % 10]);
+        writes.put("pick", row![1 + n % 19, n / 3 % 10]);
+        writes.put("card", row![n * 7 % 500, n / 2 % 10, n % 5 % 2, n % 19]);
+        writes.put("card", row![n * 11 % 500 + 1_000_000, n % 10, 1, n % 17]);
+    });
+}
+
+const OF_MY_KIND: &str = "FROM card c JOIN pick me ON c.kind = me.kind WHERE me.id = 0";
+
+#[test]
+fn a_one_off_query_that_is_too_long_to_hurry_is_exact_at_an_offset_that_has_passed() {
+    for text in [
+        format!("SELECT c.* {OF_MY_KIND}"),
+        format!("SELECT c.id, c.pick {OF_MY_KIND} LIMIT 7"),
+        format!("SELECT c.* {OF_MY_KIND} ORDER BY c.pick DESC LIMIT 7"),
+        format!("SELECT c.* {OF_MY_KIND} AND (c.pick < 9 OR c.id > 99) ORDER BY c.pick"),
+        format!("SELECT c.* {OF_MY_KIND} AND c.pick IN (SELECT id FROM pick WHERE kind < 5)"),
+        format!("SELECT * FROM pick WHERE id IN (SELECT c.pick {OF_MY_KIND}) ORDER BY kind"),
+    ] {
+        let (mut stage, mut commits) = (among_cards(30_000), 0..);
+        let ask = |stage: &mut Stage| {
+            let principal = crate::stage::principal(1);
+            (stage.views).query_once(&stage.world, principal, &text.as_str().into())
+        };
+        assert!(stage.in_turn(1, ask).is_none());
+        assert!(!stage.views.hurry_read(&stage.world, viewer(1), 2));
+        let (offset, mut calm) = (stage.world.offset(), among_cards(0));
+        let expected = calm.in_slices(1, ask, |_| {}).unwrap();
+        while !stage.read_slice(1) {
+            let n = commits.next().unwrap();
+            shuffle_cards(&mut stage, n);
+            // As when its client is left behind.
+            if n % 10 == 0 {
+                stage.views.stop_reading(viewer(1));
+                assert!(stage.in_turn(1, ask).is_none());
+            }
+        }
+        let rows = stage.in_turn(1, ask).unwrap().unwrap();
+        assert!(commits.start > 100 && expected.count > 0, "{text}");
+        let sorted = |mut bytes: Vec<u8>| {
+            if !text.contains("ORDER") {
+                bytes.sort_unstable();
+            }
+            bytes
+        };
+        assert_eq!(
+            (rows.offset, rows.count),
+            (offset, expected.count),
+            "{text}"
+        );
+        assert_eq!(sorted(rows.rows), sorted(expected.rows), "{text}");
+        assert_eq!(
+            stage.in_slices(1, ask, |_| {}).unwrap().offset,
+            stage.world.offset()
+        );
+    }
+}
+
+#[test]
+fn a_read_in_the_past_begins_again_if_its_history_is_gone() {
+    let text = format!("SELECT c.* {OF_MY_KIND} ORDER BY c.id");
+    let ask = |stage: &mut Stage| stage.ask(1, text.as_str());
+    let mut stage = among_cards(30_000);
+    assert!(stage.in_turn(1, ask).is_none());
+    assert!(!stage.views.hurry_read(&stage.world, viewer(1), 2));
+    let offset = stage.world.offset();
+    let mut commits = 0..;
+    while stage.views.statistics().history_start <= offset {
+        shuffle_cards(&mut stage, commits.next().unwrap());
+    }
+    assert!(stage.read_slice(1) && stage.views.has_lost_read(viewer(1)));
+    assert_eq!(stage.in_slices(1, ask, |_| {}), ask(&mut stage));
+}
+
+#[test]
+fn hidden_rows_do_not_decide_whether_a_query_that_commits_outrun_is_refused() {
+    let text = format!("SELECT * FROM pick WHERE id IN (SELECT c.pick {OF_MY_KIND})");
+    for hidden in [0, 30_000] {
+        let (mut stage, mut commits) = (among_cards(hidden), 0u32..);
+        // It never comes back to a kind that has been searched for.
+        let change = |stage: &mut Stage| stage.put("pick", row![0, commits.next().unwrap() + 1]);
+        let rows = stage.in_slices(1, |stage| stage.ask(1, text.as_str()), change);
+        assert!(rows.is_ok(), "{hidden}: {rows:?}");
+    }
+}
+
+#[test]
+fn a_read_in_the_past_is_refused_for_as_many_rows_as_any_other() {
+    let is_answered = |hidden, count: u32| {
+        let mut stage = among_cards(hidden);
+        stage.fill("card", count, |n| row![1_000_000 + n, 0, 1, 0]);
+        let ask = |stage: &mut Stage| stage.ask(1, format!("SELECT c.* {OF_MY_KIND}").as_str());
+        stage.fill("card", hidden, |n| row![2_000_000 + n, 0, 0, 0]);
+        assert!(stage.in_turn(1, ask).is_none());
+        let mut is_ready = stage.views.hurry_read(&stage.world, viewer(1), 2);
+        assert!(hidden == 0 || !is_ready);
+        while !is_ready {
+            is_ready = stage.read_slice(1);
+        }
+        stage.in_turn(1, ask).unwrap().is_ok()
+    };
+    let counts = Vec::from_iter(1000..5000);
+    let refused = counts[counts.partition_point(|&count| is_answered(0, count))];
+    assert!(is_answered(8000, refused - 1) && !is_answered(8000, refused));
 }
