@@ -1,11 +1,11 @@
-//! Checks a standby's two copies of the world against each other. Only committed state is compared
-//! with other nodes, but calls will run on the writer's copy once this voter leads.
+//! Checks a voter's two copies of the world against each other. Only committed state is compared
+//! with other nodes, but calls run on the writer's copy.
 
 use std::collections::BTreeMap;
 
 use worldkeep_log::Position;
 
-/// A writer that leads runs ahead, and gives no checksum, so some wait in vain.
+/// A writer that leads gives no checksum between the pieces of a migration, so some wait in vain.
 const WAITING_MAX: usize = 256;
 
 #[derive(Default)]

@@ -85,11 +85,11 @@ impl Part for WriterPart {
                 self.writer.durable_at(clock.now, batch.position().index);
             }
             ToWriter::Mark(mark) => post.push(Mail::Replica(ToReplica::WriterReached(mark))),
-            ToWriter::TakeChecksum(position) if self.writer.term().is_none() => {
-                let checksum = self.writer.world().checksum();
-                post.push(Mail::Replica(ToReplica::WriterChecksum(position, checksum)));
+            ToWriter::TakeChecksum(position) => {
+                if let Some(checksum) = self.writer.durable_checksum() {
+                    post.push(Mail::Replica(ToReplica::WriterChecksum(position, checksum)));
+                }
             }
-            ToWriter::TakeChecksum(_) => {}
             ToWriter::Lead {
                 term,
                 unbroken_after,
@@ -133,5 +133,34 @@ impl Part for WriterPart {
             });
         }
         wake
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use worldkeep_log::Position;
+
+    #[test]
+    fn a_writer_that_leads_and_is_ahead_gives_the_checksum_of_the_durable_log() {
+        let config = Config::new(worldkeep_cluster::Config::new(1, Vec::new()), 1, 1);
+        let (mut part, mut post) = (WriterPart::new(&config), Post::default());
+        let (clock, durable) = (Clock::default(), World::new().checksum());
+        let lead = ToWriter::Lead {
+            term: 1,
+            unbroken_after: None,
+        };
+        part.handle(clock, lead, &mut post);
+        part.poll(clock, &mut post);
+        assert_ne!(part.writer.world().checksum(), durable);
+        part.handle(
+            clock,
+            ToWriter::TakeChecksum(Position::default()),
+            &mut post,
+        );
+        let Some(Mail::Replica(ToReplica::WriterChecksum(_, given))) = post.pop() else {
+            panic!("it gave no checksum");
+        };
+        assert_eq!(given, durable);
     }
 }

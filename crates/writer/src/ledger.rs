@@ -21,6 +21,10 @@ pub(crate) struct Ledger {
     pub(crate) proposals: VecDeque<Bytes>,
     /// Set while records are written that must commit together with those before them.
     pub(crate) keeps_batch_open: bool,
+    /// Set while the world has a migration's changes, whose record is yet to come.
+    pub(crate) has_unrecorded_changes: bool,
+    /// What the world's checksum was at the end of the durable log, if it was ever just there.
+    pub(crate) durable_checksum: Option<u64>,
     batch: Vec<u8>,
     undo: Undo,
     ahead: VecDeque<Proposed>,
@@ -34,6 +38,7 @@ struct Proposed {
     batch: Bytes,
     undo: Undo,
     at: Moment,
+    checksum: Option<u64>,
 }
 
 impl Proposed {
@@ -65,6 +70,7 @@ impl Ledger {
     /// Commits changes that were made under an undo of their own, in a batch of their own.
     pub(crate) fn commit_apart(&mut self, cause: &Cause<'_>, mut undo: Undo) {
         self.close();
+        self.has_unrecorded_changes = false;
         // Records since `undo` was begun belong to earlier batches, and keep their effect.
         undo.forget_start();
         self.undo = undo;
@@ -86,6 +92,7 @@ impl Ledger {
             batch,
             undo,
             at: self.now,
+            checksum: (!self.has_unrecorded_changes).then(|| self.world.checksum()),
         };
         self.ahead_bytes += proposed.size_bytes();
         self.ahead.push_back(proposed);
@@ -115,6 +122,7 @@ impl Ledger {
             let mut oldest = oldest.ok_or_else(|| RecordError::Mismatch(problem.into()))?;
             records = &records[oldest.batch.len()..];
             self.ahead_bytes -= oldest.size_bytes();
+            self.durable_checksum = oldest.checksum;
             if self.spare_undos.len() < SPARE_UNDOS_MAX
                 && oldest.size_bytes() <= SPARE_UNDO_BYTES_MAX
             {
@@ -131,7 +139,7 @@ impl Ledger {
         for mut proposed in self.ahead.drain(..).rev() {
             self.world.undo(&mut proposed.undo);
         }
-        self.ahead_bytes = 0;
+        (self.ahead_bytes, self.has_unrecorded_changes) = (0, false);
         self.proposals.clear();
     }
 }

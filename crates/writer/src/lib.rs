@@ -176,6 +176,7 @@ impl Writer {
         self.modules.reset();
         self.term = Some(term);
         self.ledger.now = clock.now;
+        self.ledger.durable_checksum = Some(self.ledger.world.checksum());
         self.lead = Lead {
             sessions: Sessions::new(clock.now),
             ..Lead::default()
@@ -231,6 +232,15 @@ impl Writer {
             None => {}
         }
         self.ledger.world.apply_batch(records, &mut self.applied)
+    }
+
+    /// The checksum that its world had at the end of the durable records, however far it is ahead.
+    /// There is none between the pieces of a migration.
+    pub fn durable_checksum(&self) -> Option<u64> {
+        match self.term {
+            Some(_) => self.ledger.durable_checksum,
+            None => Some(self.ledger.world.checksum()),
+        }
     }
 
     /// Says which index of the log the records that went to [`Writer::durable`] have reached.

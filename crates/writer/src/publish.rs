@@ -225,7 +225,10 @@ impl Writer {
         let mut publishing = self.lead.publishing.take().expect("it has migrated");
         match self.is_still_wanted(&mut publishing) {
             true => self.activate(&publishing, migrated),
-            false => self.ledger.world.undo(&mut migrated.undo),
+            false => {
+                self.ledger.world.undo(&mut migrated.undo);
+                self.ledger.has_unrecorded_changes = false;
+            }
         }
         self.lead.publishing = Some(publishing);
         self.end_publish();
@@ -272,6 +275,7 @@ impl Writer {
         let migrated = plan.apply(&mut self.ledger.world, &mut undo, logic, &context);
         self.log.extend(logic.take_log());
         let migration = migrated.map_err(|problem| refusal_of(logic, problem))?;
+        self.ledger.has_unrecorded_changes = true;
         self.stopwatch.lap();
         self.lead.migrated = Some(Migrated {
             migration,

@@ -211,6 +211,7 @@ impl Rig {
         assert_eq!(self.standby.world().checksum(), self.committed.checksum());
         if self.proposed.is_empty() {
             assert_eq!(self.primary.world().checksum(), self.committed.checksum());
+            assert!(self.primary.durable_checksum().is_some());
         }
     }
 
@@ -236,6 +237,8 @@ impl Rig {
                 other => self.receipts.extend(other),
             }
         }
+        let checksum = self.primary.durable_checksum();
+        assert!(checksum.is_none_or(|it| it == self.committed.checksum()));
     }
 
     /// The standby takes over, and of the proposals that were not durable the first few survive.
