@@ -10,9 +10,13 @@ In the [record check](a-move-in-vain-is-billed.md), a view of some 30 guild mate
 **Fix.** A move notes what each of its topics is charged, bytes included, and that goes to the queries which left or entered the topic. No count of rows is used.
 Dividing by table would have been cheaper, but cannot tell two views of one table apart.
 
+**The same mistake.** A query was spared beside one that cost eight times as much only if both were on one connection. The record check printed a bill in which a query of 2,500 rows stood alone on a
+second connection, beside one of 94,497. The comparison now covers all of a player's connections. It uses only queries that would be blamed themselves, or a player could spread its cost so that none was.
+That takes one more pass over the node's watchers when a player runs out.
+
 **Seen on the way.** A move that was cut for its hidden rows was charged nothing for reading, but was still billed for the bytes that it had written by then. It is now billed
 for neither. That is from reading, and has no test of its own.
 
 **Cost.** A move sorts the topics that it changes, and looks each one up. That was not timed. A row that two of a player's queries bring counts for only one of them.
 
-**Test.** `a_view_is_blamed_for_the_rows_that_it_reads_and_not_for_those_that_it_returns`, in the views' `accounts.rs`. The script suspends only the bosses, also with both views empty.
+**Tests.** `a_view_is_blamed_for_the_rows_that_it_reads_and_not_for_those_that_it_returns` and `a_query_is_not_blamed_beside_a_far_costlier_one_on_another_connection`, in the views' `accounts.rs`. The script suspends only the bosses, also with both views empty.

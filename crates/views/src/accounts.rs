@@ -16,6 +16,7 @@ use crate::crowds::{Crowds, PARTS, Source, TextId};
 use crate::meter::Meter;
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use worldkeep_schema::{Allowance, Identity, Moment, Timestamp};
@@ -65,6 +66,8 @@ pub(crate) struct Accounts {
 pub(crate) struct Bill {
     pub total: usize,
     pub period: u32,
+    /// Of its costliest query on any connection, once that has been looked for.
+    pub costliest: Cell<Option<usize>>,
     by_meter: HashMap<Meter, usize, FixedState>,
 }
 
@@ -414,6 +417,7 @@ impl Accounts {
         Bill {
             total,
             period: self.period(),
+            costliest: Cell::new(None),
             by_meter: HashMap::from_iter(by_meter),
         }
     }

@@ -1,7 +1,7 @@
 //! Tells which of an overdrawn player's queries ran up its bill, so that the others can stay.
 
 use super::long_read::shadow_of;
-use super::{Audience, Subscription, WatcherId};
+use super::{Audience, Subscription, Watcher, WatcherId};
 use crate::Viewer;
 use crate::accounts::Bill;
 use crate::meter::Meter;
@@ -10,7 +10,7 @@ use worldkeep_store::SlotId;
 
 /// As many as a player may have with subscriptions, so that one of them has this part of its bill.
 const CONNECTIONS_MAX: usize = 16;
-/// No query is blamed beside one that costs over this many times as much.
+/// No query is blamed beside one of its player's that costs over this many times as much.
 const SPREAD_MAX: usize = 8;
 
 /// What one query's moves were billed, in the last period in which it had any.
@@ -45,12 +45,35 @@ impl Audience {
     pub(super) fn blame_queries(&mut self, id: WatcherId) {
         let watcher = &self.watchers[SlotId(id)];
         let bill = &self.accounts.overdrawn()[&watcher.principal.identity];
-        let costly = self.costly_queries(id, bill);
-        self.costly.insert(watcher.viewer, costly);
+        if bill.costliest.get().is_none() {
+            self.find_costliest();
+        }
+        let most = bill.costliest.get().unwrap_or(0);
+        let suspects = self.suspects(id, bill).into_iter();
+        let costly = suspects.filter(|(_, cost)| SPREAD_MAX * cost >= most);
+        self.costly
+            .insert(watcher.viewer, costly.map(|(id, _)| id).collect());
     }
 
-    /// Those with half of the mean cost or more, unless another far outweighs them.
-    fn costly_queries(&self, id: WatcherId, bill: &Bill) -> Vec<QueryId> {
+    /// For all new bills at once, since it passes every watcher and a crowd may run out together.
+    fn find_costliest(&self) {
+        let new_bill = |watcher: &Watcher| {
+            let bill = self.accounts.overdrawn().get(&watcher.payer()?)?;
+            bill.costliest.get().is_none().then_some(bill)
+        };
+        let ids = self.watchers_with(|it| new_bill(it).is_some());
+        let bills = ids
+            .iter()
+            .filter_map(|&id| Some((id, new_bill(&self.watchers[SlotId(id)])?)));
+        for (id, bill) in Vec::from_iter(bills) {
+            let costs = self.suspects(id, bill).into_iter().map(|(_, cost)| cost);
+            bill.costliest
+                .set(bill.costliest.get().max(costs.max()).or(Some(0)));
+        }
+    }
+
+    /// A watcher's queries with half of its mean cost or more, each with its cost.
+    fn suspects(&self, id: WatcherId, bill: &Bill) -> Vec<(QueryId, usize)> {
         let all = &self.watchers[SlotId(id)].subscriptions;
         // No meter tells whose forms each written row was tried against.
         let tries = |it: &Subscription| {
@@ -69,14 +92,12 @@ impl Audience {
                 + it.moves.during(bill.period)
                 + (bill.on(Meter::WrittenRows) * tries(it)).div_ceil(usize::max(all_tries, 1))
         };
-        let costs = Vec::from_iter(all.iter().map(|it| (it.id, cost(it))));
+        let mut costs = Vec::from_iter(all.iter().map(|it| (it.id, cost(it))));
         let total = usize::max(
             costs.iter().map(|it| it.1).sum(),
             bill.total / CONNECTIONS_MAX,
         );
-        let most = costs.iter().map(|it| it.1).max().unwrap_or(0);
-        let costly = (costs.into_iter())
-            .filter(|(_, cost)| 2 * all.len() * cost >= total.max(1) && SPREAD_MAX * cost >= most);
-        costly.map(|(id, _)| id).collect()
+        costs.retain(|(_, cost)| 2 * all.len() * cost >= total.max(1));
+        costs
     }
 }

@@ -355,6 +355,28 @@ fn a_move_that_cannot_end_in_its_commit_is_neither_begun_nor_billed() {
 }
 
 #[test]
+fn a_query_is_not_blamed_beside_a_far_costlier_one_on_another_connection() {
+    let modest = WIDE_VIEW.replace("15000", "18500");
+    for clients in [
+        [ABUSER, ABUSER + SAME_PLAYER],
+        [ABUSER + SAME_PLAYER, ABUSER],
+    ] {
+        let mut stage = stage(Limits {
+            commit_work_max: 1_000_000,
+            ..Limits::default()
+        });
+        stage
+            .set(clients[0], 0, WIDE_VIEW.replace("15000", "1").as_str())
+            .unwrap();
+        stage.set(clients[1], 0, modest.as_str()).unwrap();
+        stage.set(clients[1], 1, "SELECT * FROM zone").unwrap();
+        play(&mut stage, 5000).unwrap();
+        let blamed = clients.map(|it| stage.views.take_costly(viewer(it)));
+        assert_eq!(blamed, [vec![QueryId(0)], vec![]]);
+    }
+}
+
+#[test]
 fn a_crowd_stays_with_a_busy_queue() {
     let mut stage = crowded("SELECT * FROM line ORDER BY id LIMIT 5");
     stage.fill("line", 4000, |n| row![n, 0]);
