@@ -60,7 +60,7 @@ unless it says *run*, which means on three real voters. Two showed [a bug in tim
 | 20 | Imports in parts; rewritten rows in `changes` | The rows are [now listed](bugs/feed-omits-converted-rows.md). An import is still many transactions, each of them whole. |
 | 21 | Suspended queries are not in the cache | As 17. The cache equals the other queries, and the client knows which. |
 | 22 | Offsets go back after a restore or a rollback | It is another history, and clients are told. If memory goes back too, every voter is in a state that it once had, so none can tell. |
-| 23 | A diverged node serves for some seconds | Still so. It takes bad memory or a bug. The primary's writer copy is still not compared, and the journal has no attempt at that. |
+| 23 | A diverged node serves for some seconds | Still so. It takes bad memory or a bug. The primary's writer copy is [now compared too](bugs/primarys-copy-is-never-compared.md). |
 | 24 | A client stops for good | Queries that were accepted [no longer stop it](bugs/accepted-lists-stop-client.md), nor does [a struct's new field](bugs/old-client-nested-field.md). The other stops are for what no retry can mend. |
 | 25 | Stale one-off reads | [Mended](bugs/http-read-misses-a-confirmed-call.md) for HTTP, and the promise's caveat is narrowed. An SDK's read follows its own calls, and names its offset. |
 | 26 | More reasons to refuse a call | Still so. Each is a typed refusal that changed nothing, in place of a crash or a wrong decoding. |
