@@ -151,7 +151,12 @@ impl Committed {
                 if let Some((viewer, greeting)) = self.members.opened(attachment, stream, epoch) {
                     let principal = greeting.principal;
                     self.releases.open.tell(viewer, News::Admitted);
-                    (self.players).push(self.now, principal, viewer, Work::Welcome(greeting));
+                    (self.players).push(
+                        self.now,
+                        principal,
+                        viewer,
+                        Work::Welcome(greeting, Default::default()),
+                    );
                 }
             }
             Receipt::OpenRefused { attachment, reason } => {

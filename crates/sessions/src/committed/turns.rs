@@ -3,6 +3,7 @@
 //! Only a bounded amount is done in a turn, so that neither 40,000 logins nor one large read holds
 //! up live traffic.
 
+use super::welcome::ResumeFrom;
 use super::{Committed, Loaded};
 use crate::messages::{Greeting, Read};
 use std::collections::VecDeque;
@@ -19,7 +20,7 @@ const READING_AT_ONCE_MAX: usize = 4;
 const OVERDUE_SETBACKS: u32 = 2;
 
 pub(super) enum Work {
-    Welcome(Box<Greeting>),
+    Welcome(Box<Greeting>, ResumeFrom),
     Read(Read),
     /// Dropping queries that are too large to be dropped row by row.
     DropBySnapshot(QueryChange),
@@ -221,7 +222,7 @@ impl Committed {
         let viewer = turn.viewer;
         self.views().set_turn(Some(turn));
         let done = match work {
-            Work::Welcome(greeting) => self.greet(viewer, greeting),
+            Work::Welcome(greeting, from) => self.greet(viewer, greeting, from),
             Work::Read(_) | Work::DropBySnapshot(_) => self.answer(viewer, principal, work),
             Work::Restore(id) => self.restore(viewer, principal, *id),
             Work::CatchUp => self.catch_up(viewer),

@@ -7,22 +7,39 @@ use super::start::{Asked, Start};
 use super::{Committed, Loaded};
 use crate::epoch_stamp::{EpochStamp, last_outcome_of_another};
 use crate::messages::{Greeting, News, Notice, Release};
+use std::cell::OnceCell;
 use std::iter::Peekable;
 use worldkeep_protocol::{CloseReason, ServerMessage, Welcome, WelcomeExtension, ops};
 use worldkeep_schema::{Offset, Outcome};
 use worldkeep_views::{Transaction, Viewer};
 
+/// The proved offset of a client's cache, as the first attempt at its Welcome found it. A new term can
+/// hide the proof from a later attempt, which must go on with the same work.
+pub(super) type ResumeFrom = OnceCell<Option<Offset>>;
+
 impl Committed {
     /// `None` if it was cut short.
-    pub(super) fn greet(&mut self, viewer: Viewer, greeting: &Greeting) -> Option<()> {
-        self.welcome(viewer, greeting).unwrap_or_else(|reason| {
-            self.close(viewer, reason);
-            Some(())
-        })
+    pub(super) fn greet(
+        &mut self,
+        viewer: Viewer,
+        greeting: &Greeting,
+        from: &ResumeFrom,
+    ) -> Option<()> {
+        self.welcome(viewer, greeting, from)
+            .unwrap_or_else(|reason| {
+                self.close(viewer, reason);
+                Some(())
+            })
     }
 
-    fn welcome(&mut self, viewer: Viewer, greeting: &Greeting) -> Result<Option<()>, CloseReason> {
-        let from = proved_offset(self.world().expect("members need a world"), greeting)?;
+    fn welcome(
+        &mut self,
+        viewer: Viewer,
+        greeting: &Greeting,
+        from: &ResumeFrom,
+    ) -> Result<Option<()>, CloseReason> {
+        let proved = proved_offset(self.world().expect("members need a world"), greeting)?;
+        let from = *from.get_or_init(|| proved);
         let has_queries = !greeting.hello.queries.is_empty();
         let may_watch = match has_queries {
             true => self.check_may_watch(viewer).map_err(CloseReason::OverLimit),

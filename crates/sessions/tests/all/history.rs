@@ -3,7 +3,7 @@
 use crate::rig::{Heard, NOTES, Peer, Rig, WORLD, hello};
 use worldkeep_protocol::*;
 use worldkeep_schema::{Offset, StreamId};
-use worldkeep_sessions::Config;
+use worldkeep_sessions::{Config, ViewsConfig};
 
 /// Player 1 joins in term 1, and another player then makes commits in `term`.
 fn history(term: u64, commits: u32) -> (Rig, StreamId) {
@@ -60,6 +60,25 @@ fn a_client_resumes_only_into_the_history_that_it_has_seen() {
         let heard = resume_from(&mut history(21, commits).0, stream, mark);
         assert_eq!(heard.close_reason(), Some(&CloseReason::OtherWorld));
     }
+}
+
+#[test]
+fn a_resume_that_is_in_slices_goes_on_in_a_new_term() {
+    let views = ViewsConfig {
+        brief_work: 40,
+        ..ViewsConfig::default()
+    };
+    let mut rig = Rig::with_views(Config::default(), views);
+    let (player, writer) = (rig.join(hello(1, &[])), rig.join(hello(2, &[])));
+    let hello = resuming(rig.heard(player).welcome().stream, rig.world().offset());
+    (0..200).for_each(|note| rig.write(writer, note, 1));
+    let peer = rig.join(hello);
+    assert!(rig.heard(peer).messages.is_empty(), "it was not in slices");
+    rig.begin_term(20);
+    rig.run_ms(6000);
+    let heard = rig.heard(peer);
+    assert!(was_resumed(&heard));
+    assert_eq!(heard.transactions.len(), 200);
 }
 
 #[test]
