@@ -41,6 +41,8 @@ pub enum Event {
     LinkUp(Peer),
     /// A connection to this peer broke. Only a hint, which saves waiting for a timeout.
     LinkDown(Peer),
+    /// A voter with a working primary has dialled this node's address for another number. No link comes of it.
+    Misdialled(VoterId),
     Disk(Done),
     /// Records from the local writer, which ran them under [`Effect::Lead`] of this term. They are
     /// dropped if that lead has ended. Consecutive proposals may come back joined in one

@@ -120,6 +120,11 @@ impl Replica {
         edge.want_past();
     }
 
+    /// Whether this is a voter with a working primary, for [`Event::Misdialled`] at other nodes.
+    pub fn has_primary(&self) -> bool {
+        matches!(&self.node, Node::Voter(voter) if voter.primary_id(&self.cx).is_some())
+    }
+
     /// Whether an edge that is to catch up has yet to hear from two voters how far their logs reach.
     pub fn lacks_answers(&self) -> bool {
         matches!(&self.node, Node::Edge(edge) if edge.lacks_answers())

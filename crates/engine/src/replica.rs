@@ -45,6 +45,11 @@ impl ReplicaPart {
         self.replica.agreed_time()
     }
 
+    /// As [`Replica::has_primary`].
+    pub fn has_primary(&self) -> bool {
+        self.replica.has_primary()
+    }
+
     fn has_writer(&self) -> bool {
         matches!(self.id(), Peer::Voter(_))
     }

@@ -25,6 +25,7 @@ struct End {
     downs: usize,
     connections_made: usize,
     parts: usize,
+    misdialled_by: Vec<VoterId>,
     messages: Vec<Vec<u8>>,
     from_dialled: Vec<Vec<u8>>,
 }
@@ -65,6 +66,7 @@ fn ends<const N: usize>(names: [Peer; N], encryption: Encryption) -> [End; N] {
             downs: 0,
             connections_made: 0,
             parts: 0,
+            misdialled_by: Vec::new(),
             messages: Vec::new(),
             from_dialled: Vec::new(),
         }
@@ -102,6 +104,7 @@ impl End {
                     self.messages.push(message.into());
                 }
                 Event::Arriving(_) => self.parts += 1,
+                Event::Misdialled(voter) => self.misdialled_by.push(voter),
                 other => panic!("{other:?}"),
             }
         }
@@ -155,6 +158,19 @@ fn a_message_says_whether_its_sender_is_the_process_that_was_dialled() {
     }
     run_until(&mut ends, |ends| ends[0].messages.len() == 4);
     assert_eq!(ends[0].from_dialled, [b"listed"; 2]);
+}
+
+#[test]
+fn a_node_learns_that_a_voter_with_a_primary_dials_it_for_another() {
+    for encryption in [Encryption::Off, Encryption::On] {
+        let mut ends = ends([TWO, TWO, Peer::Voter(VoterId(3))], encryption);
+        let address = ends[0].address.to_string();
+        ends[1].links.set_has_primary(true);
+        (ends[1..].iter_mut()).for_each(|end| end.links.dial(ONE, address.clone()));
+        run_until(&mut ends, |ends| ends[0].misdialled_by.len() >= 6);
+        assert!(ends[0].misdialled_by.iter().all(|it| *it == VoterId(2)));
+        assert!(ends.iter().all(|end| !end.is_up));
+    }
 }
 
 /// Passes bytes on, until `generation` moves past the one in which their connection began.

@@ -136,6 +136,7 @@ impl Edge {
             }
             Event::Message { .. }
             | Event::Arriving(_)
+            | Event::Misdialled(_)
             | Event::Disk(_)
             | Event::Freed(_)
             | Event::Propose { .. }

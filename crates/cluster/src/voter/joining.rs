@@ -23,10 +23,16 @@ pub(super) struct Joining {
     worlds: BTreeMap<VoterId, Option<WorldId>>,
     /// The last other one that spoke of a world.
     stranger: Option<(VoterId, Moment)>,
-    /// The last of those that had a working primary.
+    /// The last stranger that had a working primary, whichever number it has dialled.
     live_stranger: Option<(VoterId, Moment)>,
     /// The voter that last asked for consent to a founding.
     founder: Option<VoterId>,
+}
+
+impl Joining {
+    pub fn hear_live_stranger(&mut self, cx: &Context, voter: VoterId) {
+        self.live_stranger = Some((voter, cx.now));
+    }
 }
 
 impl Voter {
@@ -61,7 +67,7 @@ impl Voter {
         } else if world.is_some() {
             self.joining.stranger = Some((from, cx.now));
             if matches!(message, Message::Query { .. }) && !payload.is_empty() {
-                self.joining.live_stranger = Some((from, cx.now));
+                self.joining.hear_live_stranger(cx, from);
             }
             return true;
         }

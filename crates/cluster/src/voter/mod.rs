@@ -225,6 +225,7 @@ impl Voter {
                 }
             }
             Event::LinkDown(Peer::Edge(edge)) => self.feed.forget(edge),
+            Event::Misdialled(voter) => self.joining.hear_live_stranger(cx, voter),
             Event::Disk(done) => self.disk_answered(cx, done),
             Event::Propose { term, batch } => {
                 if let Some(primary) = self.phase.primary_mut() {
@@ -290,7 +291,7 @@ impl Voter {
     }
 
     /// The primary, if its writer runs and it was heard lately.
-    fn primary_id(&self, cx: &Context) -> Option<VoterId> {
+    pub fn primary_id(&self, cx: &Context) -> Option<VoterId> {
         let contact = self.phase.consensus()?.contact()?;
         let primary = self.store.roster()?.voter(contact.primary);
         primary.filter(|_| cx.is_recent(Some(contact.at), cx.tuning.election_timeout))

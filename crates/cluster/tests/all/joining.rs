@@ -1,6 +1,6 @@
 //! Which world an empty voter takes, while machines of an earlier one still run.
 
-use worldkeep_cluster::{Command, CommandError, VoterId};
+use worldkeep_cluster::{Command, CommandError, Event, VoterId};
 use worldkeep_log::MemoryDisk;
 use worldkeep_schema::WorldId;
 
@@ -90,6 +90,23 @@ fn no_world_is_restored_on_a_machine_of_one_that_still_serves() {
         for voter in [1, 4, 5] {
             cluster.process(voter).records_at_start = 0;
         }
+        restore(&mut cluster);
+    }
+}
+
+#[test]
+fn no_world_is_restored_on_a_machine_that_a_serving_one_dials_for_another_number() {
+    for founder in [1, 2] {
+        let mut cluster = Cluster::new(1, tiny(), 0);
+        assert!(cluster.process(1).replica.has_primary());
+        prepare_restore(&mut cluster, [1, 2, 3]);
+        cluster.run(ms(2_000));
+        assert!(!cluster.process(1).replica.has_primary());
+        cluster.inject(2, Event::Misdialled(VoterId(3)));
+        let (world, image) = (RESTORED, State::default().image());
+        let result = cluster.command(founder, Command::Found { world, image });
+        assert_eq!(result, Err(CommandError::OtherWorldServes(VoterId(3))));
+        cluster.run(ms(2_000));
         restore(&mut cluster);
     }
 }

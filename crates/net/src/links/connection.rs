@@ -11,7 +11,6 @@ use worldkeep_cluster::{Event, Lane, MESSAGE_BYTES_MAX, Peer};
 use worldkeep_datagram::{LINK_SIGN_OF_LIFE, LinkCarriers, LinkPath};
 use worldkeep_schema::Moment;
 
-use super::Established;
 use super::handshake::{Proved, Run};
 use super::udp::UdpSockets;
 use crate::{Scratch, Wire};
@@ -52,7 +51,8 @@ pub(super) struct Connection {
 impl Connection {
     pub fn new(
         now: Instant,
-        Established { proved, redial }: Established,
+        proved: Proved,
+        redial: Option<oneshot::Sender<()>>,
         udp_socket: Option<usize>,
     ) -> Self {
         let Proved {
@@ -298,8 +298,7 @@ mod tests {
             wire: Wire::new(socket.try_clone().unwrap(), None),
             keys: super::super::handshake::draw_keys(),
         };
-        let redial = None;
-        let _connection = Connection::new(Instant::now(), Established { proved, redial }, None);
+        let _connection = Connection::new(Instant::now(), proved, None, None);
         let socket = socket2::SockRef::from(&socket);
         assert!(socket.tcp_thin_linear_timeouts().unwrap());
         assert!(socket.tcp_congestion().unwrap().starts_with(b"reno"));

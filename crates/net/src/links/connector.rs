@@ -3,6 +3,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use tokio::net::{TcpListener, lookup_host};
@@ -11,7 +12,7 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
 use worldkeep_cluster::{Lane, Peer};
 
-use super::handshake::{Credentials, Proved};
+use super::handshake::{Credentials, Handshake};
 use super::lookup::Lookup;
 use crate::FileUse;
 
@@ -24,7 +25,7 @@ const COMPLAINT_PERIOD: Duration = Duration::from_secs(30);
 
 /// An authenticated connection, on its way to [`Links::adopt`](super::Links::adopt).
 pub struct Established {
-    pub(super) proved: Proved,
+    pub(super) handshake: Handshake,
     /// Set if this node dialled. Dropping it makes the node dial again.
     pub(super) redial: Option<oneshot::Sender<()>>,
 }
@@ -75,6 +76,10 @@ impl Connector {
         Ok(connector)
     }
 
+    pub fn set_has_primary(&self, has_primary: bool) {
+        (self.shared.credentials.has_primary).store(has_primary, Ordering::Relaxed);
+    }
+
     /// Keeps both lanes to `peer` connected, until the result is dropped.
     pub fn dial(&self, peer: Peer, address: &str) -> JoinSet<()> {
         let mut tasks = JoinSet::new();
@@ -101,7 +106,7 @@ async fn keep_dialling(shared: &Shared, peer: Peer, lane: Lane, address: &str, l
             Ok(proved) => {
                 let (redial, broken) = oneshot::channel();
                 (shared.deliver)(Established {
-                    proved,
+                    handshake: Handshake::Link(Box::new(proved)),
                     redial: Some(redial),
                 });
                 _ = broken.await;
@@ -128,8 +133,8 @@ async fn keep_accepting(shared: Arc<Shared>, listener: TcpListener) {
         let (shared, complaints) = (Arc::clone(&shared), Arc::clone(&complaints));
         tokio::spawn(async move {
             match in_time(shared.credentials.accept(socket, from)).await {
-                Ok(proved) => (shared.deliver)(Established {
-                    proved,
+                Ok(handshake) => (shared.deliver)(Established {
+                    handshake,
                     redial: None,
                 }),
                 Err(error)

@@ -4,9 +4,13 @@
 //! authority. With or without TLS, each end then names itself and its run, and proves that it holds
 //! the world's keys, over both ends' fresh challenges. With its proof, the end that dialled sends
 //! keys for datagrams.
+//!
+//! A node hangs up on another than the one that it has dialled. A voter with a working primary first
+//! gives a different proof, so that no second world is founded on a machine that its own still calls.
 
 use std::io::{self, Error};
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -40,6 +44,12 @@ pub(super) struct Proved {
     pub wire: Wire,
 }
 
+pub(super) enum Handshake {
+    Link(Box<Proved>),
+    /// A voter with a working primary had expected another at this address, and has hung up.
+    Misdialled(VoterId),
+}
+
 /// What this node shows to others.
 pub(super) struct Credentials {
     pub me: Peer,
@@ -47,6 +57,7 @@ pub(super) struct Credentials {
     pub keys: WorldKeys,
     pub tls: PeerTls,
     pub encryption: Encryption,
+    pub has_primary: AtomicBool,
 }
 
 impl Credentials {
@@ -72,9 +83,13 @@ impl Credentials {
         let ours = hello(self.me, self.run, lane);
         send(&mut stream, &ours).await?;
         let (theirs, peer, run, _) = read_hello(&mut stream).await?;
-        self.check_proof(&mut stream, &claim(b"accept", &ours, &theirs))
-            .await?;
+        let proof = read_proof(&mut stream).await?;
+        self.check_proof(&proof, &claim(b"accept", &ours, &theirs))?;
         if peer != expected {
+            if self.has_primary.load(Ordering::Relaxed) {
+                let claim = claim(b"misdial", &ours, &theirs);
+                send(&mut stream, &self.keys.prove_membership(&claim)).await?;
+            }
             return Err(Error::other(format!("{peer} answers there")));
         }
         let proof = self.keys.prove_membership(&claim(b"dial", &ours, &theirs));
@@ -89,7 +104,7 @@ impl Credentials {
         })
     }
 
-    pub async fn accept(&self, socket: TcpStream, from: SocketAddr) -> io::Result<Proved> {
+    pub async fn accept(&self, socket: TcpStream, from: SocketAddr) -> io::Result<Handshake> {
         let mut first = [0];
         socket.peek(&mut first).await?;
         let mut stream = if first == [TLS_HANDSHAKE_RECORD] {
@@ -110,18 +125,23 @@ impl Credentials {
             .keys
             .prove_membership(&claim(b"accept", &theirs, &ours));
         send(&mut stream, &[&ours[..], &proof].concat()).await?;
-        self.check_proof(&mut stream, &claim(b"dial", &theirs, &ours))
-            .await?;
+        let proof = read_proof(&mut stream).await?;
+        if let Peer::Voter(voter) = peer
+            && (self.keys).is_member(&claim(b"misdial", &theirs, &ours), &proof)
+        {
+            return Ok(Handshake::Misdialled(voter));
+        }
+        self.check_proof(&proof, &claim(b"dial", &theirs, &ours))?;
         let mut keys = [0; size_of::<Keys>()];
         stream.read_exact(&mut keys).await?;
         let keys = Keys::from_bytes(&keys).map_err(Error::other)?;
-        Ok(Proved {
+        Ok(Handshake::Link(Box::new(Proved {
             peer,
             run,
             lane,
             keys,
             wire: stream.into_wire()?,
-        })
+        })))
     }
 
     fn must_encrypt(&self, other_end: SocketAddr) -> bool {
@@ -129,11 +149,9 @@ impl Credentials {
             .applies(other_end.ip().to_canonical().is_loopback())
     }
 
-    async fn check_proof(&self, stream: &mut Stream, claim: &[u8]) -> io::Result<()> {
-        let mut proof = [0; PROOF_BYTES];
-        stream.read_exact(&mut proof).await?;
+    fn check_proof(&self, proof: &[u8; PROOF_BYTES], claim: &[u8]) -> io::Result<()> {
         self.keys
-            .is_member(claim, &proof)
+            .is_member(claim, proof)
             .then_some(())
             .ok_or_else(|| Error::other("it holds another world's keys"))
     }
@@ -197,6 +215,12 @@ async fn read_hello(stream: &mut Stream) -> io::Result<(Hello, Peer, Run, Lane)>
             Lane::Bulk
         },
     ))
+}
+
+async fn read_proof(stream: &mut Stream) -> io::Result<[u8; PROOF_BYTES]> {
+    let mut proof = [0; PROOF_BYTES];
+    stream.read_exact(&mut proof).await?;
+    Ok(proof)
 }
 
 async fn send(stream: &mut Stream, bytes: &[u8]) -> io::Result<()> {

@@ -30,7 +30,7 @@ use crate::Scratch;
 use connection::Connection;
 use connector::Connector;
 pub use connector::Established;
-use handshake::{Credentials, Run};
+use handshake::{Credentials, Handshake, Proved, Run};
 use udp::UdpSockets;
 
 /// One connection's share of a turn.
@@ -133,6 +133,7 @@ impl Links {
                     keys,
                     tls,
                     encryption,
+                    has_primary: false.into(),
                 },
                 listener,
                 Box::new(deliver),
@@ -158,6 +159,11 @@ impl Links {
         }
     }
 
+    /// While this is set, a node that answers in place of the dialled one gets [`Event::Misdialled`].
+    pub fn set_has_primary(&self, has_primary: bool) {
+        self.connector.set_has_primary(has_primary);
+    }
+
     /// Undoes [`Links::dial`]. A link that the peer dialled stays.
     pub fn hang_up(&mut self, peer: Peer) {
         self.dials.remove(&peer);
@@ -170,16 +176,16 @@ impl Links {
     }
 
     /// Starts to use a new connection, in place of an older one of the same kind.
-    pub fn adopt(&mut self, now: Instant, established: Established) {
-        if established
-            .redial
-            .as_ref()
-            .is_some_and(|redial| redial.is_closed())
-        {
+    pub fn adopt(&mut self, now: Instant, Established { handshake, redial }: Established) {
+        let proved = match handshake {
+            Handshake::Link(proved) => *proved,
+            Handshake::Misdialled(voter) => return self.events.push(Event::Misdialled(voter)),
+        };
+        if redial.as_ref().is_some_and(|redial| redial.is_closed()) {
             return;
         }
-        let udp_socket = self.udp_socket_for(&established);
-        let mut connection = Connection::new(now, established, udp_socket);
+        let udp_socket = self.udp_socket_for(&proved, redial.is_some());
+        let mut connection = Connection::new(now, proved, redial, udp_socket);
         let (peer, run, lane) = (connection.peer, connection.run, connection.lane as usize);
         if let Some(older) = (self.links.get_mut(&peer).into_iter().flatten())
             .find(|link| link.run == run)
@@ -213,11 +219,11 @@ impl Links {
         }
     }
 
-    fn udp_socket_for(&mut self, Established { proved, redial }: &Established) -> Option<usize> {
+    fn udp_socket_for(&mut self, proved: &Proved, is_dialled: bool) -> Option<usize> {
         if proved.lane == Lane::Control || self.paths.contains_key(&proved.keys.path) {
             return None;
         }
-        if redial.is_none() {
+        if !is_dialled {
             return self.listening_udp;
         }
         let (mut address, _) = proved.wire.addresses().ok()?;

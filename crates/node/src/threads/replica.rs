@@ -42,6 +42,7 @@ pub(crate) fn spawn(
                 });
             }
             courier.deliver(&mut post, Some(&mut links));
+            links.set_has_primary(part.has_primary());
             let links_wait = links.flush(Instant::now());
             (router.links_on_datagrams).store(links.on_datagrams() as u64, Relaxed);
             let timeout = wake.map_or(links_wait, |wake| links_wait.min(clock::until(wake)));
