@@ -20,8 +20,10 @@ macro_rules! wait_until {
 
 impl Simulation {
     pub fn recovery(&mut self) -> Waiting {
+        self.note_absence();
         self.nodes_reach(Offset(0))?;
         self.replaced_voters_have_stopped()?;
+        self.absent_voters_are_back()?;
         self.players_are_done()?;
         self.timers_and_hooks_have_run()?;
         // One more commit shows that a repeating timer is alive too.
@@ -72,6 +74,37 @@ impl Simulation {
             wait_until!(
                 !can_ask,
                 "machine {old} was replaced, and has not been told"
+            );
+        }
+        Ok(())
+    }
+
+    fn refusals_of(&self, voter: usize) -> usize {
+        let statuses = (self.operator.voters.iter()).filter_map(|&other| self.status(other));
+        let known = statuses.flat_map(|status| status.voters);
+        known
+            .filter(|known| known.member == member(voter) && known.is_refused)
+            .count()
+    }
+
+    fn note_absence(&mut self) {
+        let is_away = |&voter: &usize| {
+            self.refusals_of(voter) == 2 && self.status(voter).is_none_or(|status| !status.serving)
+        };
+        let known = self.away.filter(|&voter| self.refusals_of(voter) > 0);
+        self.away = self.operator.voters.into_iter().find(is_away).or(known);
+    }
+
+    /// With the short silence of these runs, a voter can be put out before it has stopped serving.
+    /// One that did stop is not waited for, since it must be able to stand in as soon as it serves.
+    fn absent_voters_are_back(&self) -> Waiting {
+        for voter in self.operator.voters {
+            wait_until!(
+                self.phase == Phase::Outage
+                    || !self.awaits_returns
+                    || self.away == Some(voter)
+                    || self.refusals_of(voter) == 0,
+                "machine {voter} has not been let back in"
             );
         }
         Ok(())

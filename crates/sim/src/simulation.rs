@@ -58,6 +58,11 @@ pub(crate) struct Simulation {
     pub post: Post,
     /// The offset that all nodes and caches must reach, once the players are done.
     pub goal: Option<Offset>,
+    /// A voter that both others were seen to refuse while it did not serve, until neither does.
+    pub away: Option<usize>,
+    /// Whether the calm lasts until a voter that was put out while it served is back in. The wait
+    /// hides states from the outage, so only half of the runs have it.
+    pub awaits_returns: bool,
 }
 
 impl Simulation {
@@ -83,6 +88,8 @@ impl Simulation {
             operator: Operator::new(),
             post: Post::new(),
             goal: None,
+            away: None,
+            awaits_returns: seed % 2 == 1,
             agenda,
             scenario,
         }
