@@ -28,7 +28,7 @@ pub(crate) enum Message {
         is_restart: bool,
         roster: Option<Roster>,
     },
-    /// Payload: the landmarks of a commit that the sender has only heard of, if there is one.
+    /// Payload: a commit that the sender has only heard of, and consent to a loss, if it knows of either.
     Answer(Answer),
     /// Step 3 of the restart rule: asks for the entries that follow `after`.
     Copy {

@@ -102,8 +102,8 @@ impl Voter {
         let Phase::Recovering(recovery) = &mut self.phase else {
             return Err(CommandError::NoLoss);
         };
-        recovery.accept_loss(cx, &mut self.store)?;
-        self.hearsay.give_up();
+        let kept = recovery.accept_loss(cx, &mut self.store)?;
+        self.hearsay.accept_loss(&self.store, kept);
         Ok(Awaited::Synced(self.store.ticket()))
     }
 

@@ -7,6 +7,9 @@
 //!
 //! Word counts from any process, even a stray one. It can only hold up an election, and only until
 //! a voter shows a commit of another history.
+//!
+//! An operator gives up all that lies past the best log, whoever may tell of it. So the voters pass
+//! that on too, and heed no such word until the world has gone on.
 
 use std::collections::BTreeSet;
 
@@ -18,8 +21,24 @@ use super::landmarks::{Landmarks, are_at_odds};
 use super::store::Store;
 use super::{Phase, Voter};
 use crate::context::Context;
-use crate::wire::{Answer, Raft};
+use crate::wire::{Answer, Place, Raft};
 use crate::{Role, VoterId};
+
+/// An operator's consent to going on from the best log.
+#[derive(Clone, Copy, Codec)]
+struct Waiver {
+    /// The end of that log.
+    kept: Place,
+    /// The voters' term at the time. What a primary commits in a later one is not given up.
+    term: u64,
+}
+
+/// The payload of an answer.
+#[derive(Codec)]
+struct Word {
+    commits: Landmarks,
+    waiver: Option<Waiver>,
+}
 
 #[derive(Default)]
 pub(super) struct Hearsay {
@@ -31,6 +50,8 @@ pub(super) struct Hearsay {
     lacking: BTreeSet<VoterId>,
     /// Whoever holds this one will go on telling of it.
     given_up: Position,
+    /// Held until this voter knows of a commit that was made after it.
+    waiver: Option<Waiver>,
     /// The terms that this run has been in since it first served, from that of its last commit on. No
     /// erased history has any of them.
     terms: BTreeSet<u64>,
@@ -44,6 +65,7 @@ impl Hearsay {
     fn hear(&mut self, store: &Store, commits: Landmarks) {
         let commit = commits.last();
         let is_news = commit > self.commits.last().max(store.log.end())
+            && self.waiver.is_none_or(|it| commit <= it.kept.0)
             && (commit.term != self.given_up.term || commit > self.given_up)
             && !commits.positions().any(|it| store.is_contradicted_by(it));
         if is_news {
@@ -52,7 +74,19 @@ impl Hearsay {
         }
     }
 
-    pub fn give_up(&mut self) {
+    pub fn accept_loss(&mut self, store: &Store, kept: Position) {
+        let (kept, term) = (Place(kept), store.term());
+        self.waive(Waiver { kept, term });
+    }
+
+    fn waive(&mut self, waiver: Waiver) {
+        self.waiver = Some(waiver);
+        if self.commits.last() > waiver.kept.0 {
+            self.give_up();
+        }
+    }
+
+    fn give_up(&mut self) {
         if self.commits != Landmarks::default() {
             self.given_up = std::mem::take(&mut self.commits).last();
         }
@@ -66,6 +100,7 @@ impl Hearsay {
     pub fn screen(&mut self, store: &Store, message: &Raft) -> bool {
         match *message {
             Raft::Heartbeat { commit, .. } if commit.0 > store.log.end() => {
+                self.waiver.take_if(|it| commit.0.term > it.term);
                 self.hear(store, Landmarks::default().ending_at(commit.0));
                 false
             }
@@ -82,7 +117,11 @@ impl Hearsay {
 
     /// The payload of this voter's answers.
     pub fn to_tell(&self, store: &Store) -> Option<Bytes> {
-        self.missing(store).map(|_| self.commits.to_bytes().into())
+        let commits = self.missing(store).map(|_| self.commits.clone());
+        (commits.is_some() || self.waiver.is_some()).then(|| {
+            let (commits, waiver) = (commits.unwrap_or_default(), self.waiver);
+            Word { commits, waiver }.to_bytes().into()
+        })
     }
 }
 
@@ -95,10 +134,18 @@ impl Voter {
         payload: &[u8],
     ) -> Result<(), DecodeError> {
         let (hearsay, committed) = (&mut self.hearsay, answer.committed.0);
-        hearsay.hear(&self.store, answer.outline.ending_at(committed));
         if !payload.is_empty() {
-            hearsay.hear(&self.store, Landmarks::from_bytes(payload)?);
+            let Word { commits, waiver } = Word::from_bytes(payload)?;
+            if let Some(waiver) = waiver.filter(|_| is_from_holder)
+                && self.store.term() <= waiver.term
+                && self.store.committed() <= waiver.kept.0
+            {
+                hearsay.waive(waiver);
+            }
+            hearsay.hear(&self.store, commits);
         }
+        (hearsay.waiver).take_if(|it| is_from_holder && committed > it.kept.0);
+        hearsay.hear(&self.store, answer.outline.ending_at(committed));
         if is_from_holder {
             if hearsay.is_at_odds_with(committed) {
                 hearsay.give_up();
@@ -125,6 +172,7 @@ impl Voter {
 
     pub(super) fn look_for_missing_commit(&mut self, cx: &mut Context) {
         self.store.is_loss_certain = false;
+        (self.hearsay.waiver).take_if(|it| self.store.committed() > it.kept.0);
         let terms = &mut self.hearsay.terms;
         if (self.release.is_serving() || !terms.is_empty()) && terms.insert(self.store.term()) {
             terms.retain(|term| *term >= self.store.committed().term);

@@ -119,7 +119,12 @@ impl Recovery {
         (self.loss.as_ref()).is_some_and(|(loss, _)| loss.is_final && !loss.is_forked)
     }
 
-    pub fn accept_loss(&mut self, cx: &mut Context, store: &mut Store) -> Result<(), CommandError> {
+    /// Returns the end of the best log.
+    pub fn accept_loss(
+        &mut self,
+        cx: &mut Context,
+        store: &mut Store,
+    ) -> Result<Position, CommandError> {
         let kept = self.settled_loss(cx).map(|loss| loss.kept);
         let kept = kept.filter(|kept| *kept < store.lost_through());
         let kept = kept.ok_or(CommandError::NoLoss)?;
@@ -128,7 +133,7 @@ impl Recovery {
             "an operator has accepted the loss of entries"
         );
         store.miss_nothing_after(cx, kept);
-        Ok(())
+        Ok(kept)
     }
 
     fn note_loss(&mut self, cx: &Context, loss: Option<Loss>) {

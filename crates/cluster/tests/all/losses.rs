@@ -1,6 +1,6 @@
 //! More disks fail than the promises allow for, but some voter can tell that commits are gone.
 
-use worldkeep_cluster::{Command, Event, Role, Tuning};
+use worldkeep_cluster::{Command, Event, Role, Tuning, VoterId};
 use worldkeep_log::{Disk, MemoryDisk};
 use worldkeep_schema::WorldId;
 
@@ -284,6 +284,115 @@ fn an_edge_is_heeded_though_the_voter_that_was_cut_off_has_not_reached_its_term(
         assert_waits_for_operator(&mut cluster, &VOTERS);
         restart_from(&mut cluster, whole);
         cluster.settle();
+    }
+}
+
+/// The last commits are on two edges alone, whose logs end in different terms. Returns the voters,
+/// with the one that has kept running last.
+fn with_commits_on_two_edges(seed: u64) -> (Cluster, [Name; 3]) {
+    let mut cluster = Cluster::new(seed, tiny(), 2);
+    let edges = [FIRST_EDGE, FIRST_EDGE + 1];
+    cluster.run(ms(500));
+    let voters @ [primary, standby, behind] = cluster.roles();
+    let (old, referee) = (
+        copies(&mut cluster, [primary, standby]),
+        cluster.referee.clone(),
+    );
+    cluster.isolate(behind);
+    edges.into_iter().for_each(|it| _ = cluster.round_trip(it));
+    cluster.isolate(edges[0]);
+    let to = Some(VoterId(standby));
+    assert_eq!(cluster.command(primary, Command::HandOver { to }), Ok(()));
+    cluster.round_trip(edges[1]);
+    cluster.run(ms(100));
+    for edge in edges {
+        cluster.machine(edge).may_stop = true;
+    }
+    cluster.referee = referee;
+    restart_from(&mut cluster, old);
+    cluster.network.cuts.clear();
+    (cluster, voters)
+}
+
+/// A voter may have heard of the consent before it is asked.
+fn accept_loss(cluster: &mut Cluster, voters: &[Name]) {
+    let replies = voters
+        .iter()
+        .map(|it| cluster.command(*it, Command::AcceptLoss));
+    assert!(Vec::from_iter(replies).contains(&Ok(())));
+}
+
+#[test]
+fn one_consent_gives_up_the_commits_of_all_edges() {
+    for seed in 0..20 {
+        let (mut cluster, voters) = with_commits_on_two_edges(seed);
+        assert_waits_for_operator(&mut cluster, &voters);
+        accept_loss(&mut cluster, &voters);
+        voters.into_iter().for_each(|it| _ = cluster.round_trip(it));
+    }
+}
+
+/// Two voters have lost their logs, and the third first hears an edge after the consent.
+#[test]
+fn consent_holds_for_a_voter_that_did_not_wait_for_it() {
+    for seed in 0..20 {
+        let (mut cluster, [first, second, running]) = with_commits_on_two_edges(seed);
+        let edges = cluster.edges();
+        edges.iter().for_each(|edge| cluster.isolate(*edge));
+        restart_from(&mut cluster, [first, second].map(empty));
+        assert_waits_for_operator(&mut cluster, &[first, second]);
+        cluster.network.cuts.clear();
+        cluster.network.delay = ms(10);
+        accept_loss(&mut cluster, &[first]);
+        cluster.round_trip(running);
+    }
+}
+
+/// One voter gets no entry after the consent, and only hears that the world has gone on.
+#[test]
+fn consent_does_not_cover_a_later_commit_that_a_voter_has_only_heard_of() {
+    for (seed, hears_primary) in (0..20).zip([true, false].into_iter().cycle()) {
+        let (mut cluster, voters @ [first, second, behind]) = with_commits_on_two_edges(seed);
+        assert_waits_for_operator(&mut cluster, &voters);
+        (cluster.edges().into_iter()).for_each(|edge| cluster.kill(edge));
+        accept_loss(&mut cluster, &voters);
+        let old = copies(&mut cluster, [first, second]);
+        cluster.network.bulk_cuts = [(first, behind), (second, behind)].into();
+        cluster.run_until(ms(2_000), "the logs are checked", |cluster| {
+            (voters.iter()).all(|it| cluster.status(*it).role != Role::Recovering)
+        });
+        cluster.isolate(behind);
+        cluster.run_until(ms(2_000), "a primary", |cluster| cluster.leader().is_some());
+        let primary = cluster.leader().unwrap();
+        assert_ne!(primary, behind);
+        cluster.network.cuts.clear();
+        if !hears_primary {
+            cluster.network.cuts.insert((primary, behind));
+        }
+        cluster.round_trip(primary);
+        cluster.run(ms(if hears_primary { 100 } else { 1_000 }));
+        restart_from(&mut cluster, old);
+        (cluster.network.cuts, cluster.network.bulk_cuts) = Default::default();
+        assert_waits_for_operator(&mut cluster, &voters);
+    }
+}
+
+#[test]
+fn consent_to_one_loss_does_not_cover_the_next() {
+    for seed in 0..20 {
+        let (mut cluster, voters) = with_commits_on_two_edges(seed);
+        assert_waits_for_operator(&mut cluster, &voters);
+        accept_loss(&mut cluster, &voters);
+        (cluster.edges().into_iter()).for_each(|edge| cluster.kill(edge));
+        cluster.start(FIRST_EDGE);
+        cluster.settle();
+        let [primary, standby, behind] = cluster.roles();
+        let old = copies(&mut cluster, [primary, standby]);
+        cluster.isolate(behind);
+        cluster.round_trip(FIRST_EDGE);
+        restart_from(&mut cluster, old);
+        cluster.network.cuts.clear();
+        assert_waits_for_operator(&mut cluster, &VOTERS);
     }
 }
 
