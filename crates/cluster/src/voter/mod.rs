@@ -342,8 +342,11 @@ impl Voter {
             // The checked log holds all that committed before this run began.
             self.release.require(self.store.log.end());
             self.absences = Default::default();
+            // What was released may be pruned, and the library needs the log from its commit on.
+            let released = Some(self.release.boundary()).filter(|it| self.store.log.holds(*it));
+            let commit = durable.max(released.unwrap_or_default().index);
             self.phase =
-                Phase::Running(Box::new(Consensus::new(cx, &mut self.store, seat, durable)));
+                Phase::Running(Box::new(Consensus::new(cx, &mut self.store, seat, commit)));
         }
         self.has_seen_no_world |=
             matches!(&self.phase, Phase::Recovering(recovery) if recovery.nobody_has_a_world());

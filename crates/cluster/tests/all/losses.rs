@@ -544,3 +544,25 @@ fn voters_say_so_if_their_offset_leaves_out_the_end_of_the_log() {
         assert!(words.contains(&caveat), "{words}");
     }
 }
+
+/// It has applied commits while it waited, and prunes them before any primary confirms them again.
+#[test]
+fn a_voter_that_has_waited_for_consent_can_stand_after_it_has_pruned_its_log() {
+    let mut cluster = Cluster::new(1, Tuning::default(), 0);
+    cluster.run_loaded(ms(200));
+    cluster.settle();
+    cluster.run(ms(500));
+    let [survivor] = copies(&mut cluster, [3]);
+    let whole = copies(&mut cluster, [1]);
+    restart_from(&mut cluster, [empty(1), empty(2), survivor]);
+    assert_waits_for_operator(&mut cluster, &VOTERS);
+    restart_from(&mut cluster, whole);
+    cluster.run_until(ms(2_000), "its log is checked", |cluster| {
+        cluster.status(2).role != Role::Recovering
+    });
+    cluster.isolate(2);
+    assert_eq!(cluster.command(2, Command::Purge), Ok(()));
+    cluster.run(ms(3_000));
+    cluster.network.cuts.clear();
+    cluster.settle();
+}
