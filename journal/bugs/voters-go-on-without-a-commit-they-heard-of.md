@@ -44,8 +44,11 @@ then stopped the world, in 2 of 5,000 further seeds. A voter now heeds only term
 `an_edge_of_the_erased_history_does_not_hold_up_an_election_of_the_new_one` failed before that.
 
 A model that tested the voters found the same with `erased-edge-stops-a-healthy-world`, and the opposite with `edge-of-a-later-term-is-not-heeded`: a voter that was cut off while the others changed their primary
-ignored the edge, and 18 confirmed calls went. An edge now names the landmarks of its log, and is heeded if any of them is in such a term. One that has loaded an image since that term is still not heeded.
+ignored the edge, and 18 confirmed calls went. An edge now names the landmarks of its log, and is heeded if any of them is in such a term.
 `an_edge_is_heeded_though_the_voter_that_was_cut_off_has_not_reached_its_term` failed before. Its first version cut that voter off from the edge too, and in the third seed no word came before the election.
+
+That still missed an edge that had started from an image of a later term, since its landmarks began there. A voter's offer of a checkpoint now names those that lead up to it, in up to about 1 KiB that edges of the last release ignore.
+`an_edge_is_heeded_though_it_began_from_an_image_of_a_later_term` failed before. Landmarks reach back 32 terms, so a voter that has missed more heeds no edge.
 
 **Left.** Word that first comes after a primary was elected is too late, and the holder then stops as a disk of another history. Word is kept in memory until step 3.
 

@@ -64,6 +64,7 @@ pub(crate) enum Message {
 
     /// An edge looks for a source. Payload: the [`Landmarks`] of its log.
     Seek,
+    /// Payload: the [`Landmarks`] that lead up to the checkpoint, if one is offered.
     Offer(Offer),
     /// Starts a feed behind this index.
     Follow {

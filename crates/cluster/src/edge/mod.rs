@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use worldkeep_log::Position;
-use worldkeep_schema::{DecodeError, Moment, WorldId};
+use worldkeep_schema::{Codec, DecodeError, Moment, WorldId};
 
 use crate::context::Context;
 use crate::download::Download;
@@ -47,7 +47,7 @@ pub(crate) struct Edge {
     /// The token to reply with.
     catching_up: Option<(u64, Survey)>,
     log: Log,
-    /// They end where the log does, and reach back past pruning, to the last image.
+    /// They end where the log does, and reach back past pruning and the last image.
     landmarks: Landmarks,
     release: Release,
     feed: Feed,
@@ -62,6 +62,8 @@ pub(crate) struct Edge {
 
 struct Bootstrap {
     download: Download,
+    /// Those that lead up to the checkpoint.
+    landmarks: Landmarks,
     /// State is kept until the first chunk shows that the voter will send its checkpoint.
     begun: bool,
 }
@@ -176,7 +178,9 @@ impl Edge {
                 self.clocks.answered(cx, voter, question, wall);
                 self.clocks.agree(cx.clock());
             }
-            (Peer::Voter(voter), Message::Offer(offer)) => self.offered(cx, voter, world, offer),
+            (Peer::Voter(voter), Message::Offer(offer)) => {
+                self.offered(cx, voter, world, offer, &payload)
+            }
             (
                 Peer::Voter(_),
                 Message::Chunk {
@@ -239,7 +243,14 @@ impl Edge {
         Ok(())
     }
 
-    fn offered(&mut self, cx: &mut Context, voter: VoterId, world: Option<WorldId>, offer: Offer) {
+    fn offered(
+        &mut self,
+        cx: &mut Context,
+        voter: VoterId,
+        world: Option<WorldId>,
+        offer: Offer,
+        payload: &[u8],
+    ) {
         let roster = Roster::merged(self.roster.as_ref(), offer.roster.clone());
         if world.is_none() || roster.seat(voter).is_none() {
             return;
@@ -281,16 +292,25 @@ impl Edge {
             && !cx.setbacks.holds_back(cx, voter)
             && (!has_state || self.upstream.has_searched(cx, search))
         {
-            self.begin_download(cx, voter, manifest);
+            // A voter of the last release names none.
+            let landmarks = Landmarks::from_bytes(payload).unwrap_or_default();
+            self.begin_download(cx, voter, manifest, landmarks);
         }
     }
 
-    fn begin_download(&mut self, cx: &mut Context, voter: VoterId, manifest: Manifest) {
+    fn begin_download(
+        &mut self,
+        cx: &mut Context,
+        voter: VoterId,
+        manifest: Manifest,
+        landmarks: Landmarks,
+    ) {
         self.upstream.leave(cx);
         // If the download fails, the checkpoint may be gone, so the search begins again.
         self.past_search = None;
         self.bootstrap = Some(Bootstrap {
             download: Download::new(cx, voter, manifest),
+            landmarks,
             begun: false,
         });
     }
@@ -317,7 +337,7 @@ impl Edge {
         if let (Some(search), Some(roster)) = (&mut self.past_search, &self.roster)
             && let Some((voter, manifest)) = search.advance(cx, roster)
         {
-            self.begin_download(cx, voter, manifest);
+            self.begin_download(cx, voter, manifest, Landmarks::default());
         }
     }
 
@@ -444,7 +464,12 @@ impl Edge {
     }
 
     fn load_image(&mut self, cx: &mut Context) {
-        let Some(Bootstrap { download, begun }) = &mut self.bootstrap else {
+        let Some(Bootstrap {
+            download,
+            landmarks,
+            begun,
+        }) = &mut self.bootstrap
+        else {
             return;
         };
         while self.release.has_room(cx) {
@@ -459,7 +484,7 @@ impl Edge {
             let position = download.position();
             self.release.end_image(cx, position);
             self.log = Log::starting_after(position);
-            self.landmarks = Landmarks::default().ending_at(position);
+            self.landmarks = landmarks.ending_at(position);
             // The voter that had room to send its checkpoint may be the primary.
             cx.send(download.source(), Message::Leave);
             self.upstream.search_afresh();

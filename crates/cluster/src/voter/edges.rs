@@ -1,6 +1,7 @@
 //! A voter's part in the tree of edges: the feed goes down, and calls and progress come up.
 
-use worldkeep_schema::Moment;
+use bytes::Bytes;
+use worldkeep_schema::{Codec, Moment};
 
 use super::consensus::{Consensus, Contact};
 use super::{Phase, Voter};
@@ -200,6 +201,12 @@ impl Voter {
                 self.uploads.admits(edge.into()) && !self.store.are_uploads_stalled(cx)
             }),
         };
-        cx.send(edge, Message::Offer(offer));
+        let landmarks = (offer.checkpoint)
+            .map(|it| Bytes::from(self.store.landmarks().up_to(it.position.0).to_bytes()));
+        cx.send_with(
+            edge,
+            Message::Offer(offer),
+            Payload::Joined(landmarks.as_slice()),
+        );
     }
 }

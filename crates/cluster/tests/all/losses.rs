@@ -287,6 +287,30 @@ fn an_edge_is_heeded_though_the_voter_that_was_cut_off_has_not_reached_its_term(
     }
 }
 
+#[test]
+fn an_edge_is_heeded_though_it_began_from_an_image_of_a_later_term() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::new(seed, tiny(), 0);
+        cluster.run(ms(500));
+        let [primary, standby, behind] = cluster.roles();
+        let old = copies(&mut cluster, [primary, standby]);
+        cluster.isolate(behind);
+        let to = Some(VoterId(standby));
+        assert_eq!(cluster.command(primary, Command::HandOver { to }), Ok(()));
+        for voter in [primary, standby] {
+            cluster.round_trip(voter);
+            assert_eq!(cluster.command(voter, Command::Purge), Ok(()));
+        }
+        cluster.run(ms(2_000));
+        cluster.start(FIRST_EDGE);
+        cluster.round_trip(FIRST_EDGE);
+        cluster.run(ms(2_000));
+        restart_from(&mut cluster, old);
+        cluster.network.cuts.clear();
+        assert_waits_for_operator(&mut cluster, &VOTERS);
+    }
+}
+
 /// The last commits are on two edges alone, whose logs end in different terms. Returns the voters,
 /// with the one that has kept running last.
 fn with_commits_on_two_edges(seed: u64) -> (Cluster, [Name; 3]) {
