@@ -41,6 +41,12 @@ impl<'c> Alterations<'c> {
         self.tables.insert(table, None);
     }
 
+    /// Those whose earlier changes no query of the new schema can read.
+    pub fn tables_without_past(&self) -> Vec<TableId> {
+        let added = (self.new.tables().map(Table::id)).filter(|&id| self.old.get(id).is_none());
+        added.chain(self.tables.keys().copied()).collect()
+    }
+
     pub fn effect_on(&self, Prepared { text, plan, .. }: &Prepared) -> Effect {
         let read = plan.tables_read().iter();
         let altered = Vec::from_iter(read.clone().filter_map(|table| self.tables.get(table)));

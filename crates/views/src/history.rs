@@ -5,6 +5,7 @@
 //! that resumes nobody pays nothing for it, and one that resumes many pays once.
 
 use crate::budget::Budget;
+use crate::read::Findings;
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use std::cell::{Cell, RefCell};
@@ -30,17 +31,21 @@ const SKIPS_PER_ROW: usize = 32;
 pub(crate) struct History {
     /// The oldest offset whose state can be read.
     start: Offset,
+    /// The same for the tables that a publish has added or altered since.
+    table_starts: HashMap<TableId, Offset>,
+    pub findings: RefCell<Findings>,
     blocks: VecDeque<Block>,
     bytes_max: usize,
     /// The oldest offset that has been read since the last block was opened.
     wanted: Cell<Option<Offset>>,
-    /// The work of building chains so far.
-    pub chain_work: Cell<usize>,
+    /// The work so far of building chains and passing over other tables, in which hidden rows have a part.
+    pub shared_work: Cell<usize>,
 }
 
 #[derive(Default)]
 struct Block {
     first: Offset,
+    is_closed: bool,
     commits: Vec<Commit>,
     entries: Vec<Entry>,
     bytes: Vec<u8>,
@@ -78,15 +83,25 @@ impl History {
     pub fn new(start: Offset, bytes_max: usize) -> History {
         History {
             start,
+            table_starts: HashMap::new(),
+            findings: RefCell::default(),
             blocks: VecDeque::new(),
             bytes_max,
             wanted: Cell::new(None),
-            chain_work: Cell::new(0),
+            shared_work: Cell::new(0),
         }
     }
 
     pub fn start(&self) -> Offset {
         self.start
+    }
+
+    /// The oldest offset at which all of `tables` can be read.
+    pub fn start_of<'t>(&self, tables: impl IntoIterator<Item = &'t TableId>) -> Offset {
+        let starts = tables
+            .into_iter()
+            .filter_map(|it| self.table_starts.get(it));
+        starts.copied().fold(self.start, Offset::max)
     }
 
     pub fn bytes(&self) -> usize {
@@ -95,6 +110,18 @@ impl History {
 
     pub fn restart(&mut self, start: Offset) {
         *self = History::new(start, self.bytes_max);
+    }
+
+    /// Forgets only the changes to `tables`, up to the latest commit, which is at `start`. They stay
+    /// in their blocks, and must not be read, since their columns may be others by now.
+    pub fn restart_tables(&mut self, tables: &[TableId], start: Offset) {
+        (self.table_starts).extend(tables.iter().map(|&table| (table, start)));
+        self.findings.take();
+        // No block then has changes to a table from both before and after.
+        self.blocks
+            .back_mut()
+            .into_iter()
+            .for_each(|it| it.is_closed = true);
     }
 
     /// Has the commits after `offset` outlast the next block's opening, as far as the history may grow.
@@ -161,7 +188,7 @@ impl History {
             self.start = Offset(oldest.end().0 - 1);
             block = oldest;
         }
-        block.first = first;
+        (block.first, block.is_closed) = (first, false);
         block.commits.clear();
         block.entries.clear();
         block.bytes.clear();
@@ -169,7 +196,7 @@ impl History {
         self.blocks.push_back(block);
     }
 
-    /// The tag and the changes of a commit after [`History::start`].
+    /// The tag and the changes of a commit after [`History::start`], but for those that are forgotten.
     pub fn commit<'a>(
         &'a self,
         offset: Offset,
@@ -177,19 +204,29 @@ impl History {
     ) -> (&'a [u8], impl Iterator<Item = Change<'a>> + Clone) {
         let block = &self.blocks[self.place_of(offset)];
         let tag = &block.bytes[block.commits[(offset.0 - block.first.0) as usize].tag as usize..];
-        let entries = block.first_entry(offset)..block.first_entry(offset.next());
-        let changes = block.entries[entries].iter().map(|entry| {
-            let [old, new] = block.images(entry);
-            let layout = catalog.table(entry.table).layout();
-            let changed = old.zip(new).map(|(old, new)| layout.changed(old, new));
-            Change {
-                table: entry.table,
-                old,
-                new,
-                columns: changed.unwrap_or(ColumnMask(u128::MAX)),
-            }
-        });
+        let is_whole = self.table_starts.values().all(|&start| start < offset);
+        let is_kept = move |entry: &&Entry| is_whole || self.start_of([&entry.table]) < offset;
+        let entries = block.entries_of(offset).iter().filter(is_kept);
+        let changes = entries.map(|entry| block.change(entry, catalog));
         (&tag[1..=tag[0].into()], changes)
+    }
+
+    /// Only its changes to `tables`, which are sorted. It spends what passing over the others takes.
+    pub fn changes_to<'a>(
+        &'a self,
+        offset: Offset,
+        (catalog, tables): (&'a Catalog, &'a [TableId]),
+        budget: &Budget,
+    ) -> impl Iterator<Item = Change<'a>> + use<'a> {
+        let block = &self.blocks[self.place_of(offset)];
+        let entries = block.entries_of(offset);
+        let work = entries.len() / SKIPS_PER_ROW;
+        budget.spend(work);
+        self.shared_work.update(|all| all + work);
+        (entries.chunk_by(|left, right| left.table == right.table))
+            .filter(|run| tables.binary_search(&run[0].table).is_ok())
+            .flatten()
+            .map(|entry| block.change(entry, catalog))
     }
 
     /// The last offset of the block that has the commit after `offset`.
@@ -201,13 +238,12 @@ impl History {
     pub fn row_written_at(&self, offset: Offset, keyed: (&Table, &Filter)) -> Option<&[u8]> {
         let image = |offset: Offset, side: usize| {
             let block = &self.blocks[self.place_of(offset)];
-            let entries = block.first_entry(offset)..block.first_entry(offset.next());
-            let entries = block.entries[entries].iter().take(UNCHAINED_MAX);
+            let entries = block.entries_of(offset).iter().take(UNCHAINED_MAX);
             let own = entries.filter(|entry| entry.table == keyed.1.table);
             (own.filter_map(|entry| block.images(entry)[side]))
                 .find(|row| keyed.1.matches_key(keyed.0, row))
         };
-        let written = (offset > self.start).then(|| image(offset, 1));
+        let written = (offset > self.start_of([&keyed.1.table])).then(|| image(offset, 1));
         written.flatten().or_else(|| image(offset.next(), 0))
     }
 
@@ -224,7 +260,8 @@ impl History {
         budget: &Budget,
         mut visit: impl FnMut(Offset, Images<'a>),
     ) {
-        assert!(offset >= self.start, "offset {offset} is forgotten");
+        let start = self.start_of([&filter.table]);
+        assert!(offset >= start, "offset {offset} is forgotten");
         let from = offset.next();
         self.keep_after(offset);
         let blocks = self.blocks.range(..=self.place_of(until)).rev();
@@ -245,7 +282,7 @@ impl History {
                 recent.filter(|e| e.table == filter.table).all(&mut found);
             } else {
                 let work = block.follow_chain((table, filter), entries, budget, found);
-                self.chain_work.update(|all| all + work);
+                self.shared_work.update(|all| all + work);
             }
         }
     }
@@ -259,7 +296,8 @@ impl Block {
     /// A small history has small blocks, so that it forgets little at a time.
     #[inline]
     fn is_full(&self, history_bytes_max: usize) -> bool {
-        self.commits.len().max(self.entries.len()) >= BLOCK_ENTRIES
+        self.is_closed
+            || self.commits.len().max(self.entries.len()) >= BLOCK_ENTRIES
             || self.bytes.len() >= BLOCK_BYTES.min(history_bytes_max / 16)
     }
 
@@ -278,6 +316,22 @@ impl Block {
             .commits
             .get(offset.0.saturating_sub(self.first.0) as usize);
         commit.map_or(self.entries.len(), |commit| commit.first_entry as usize)
+    }
+
+    fn entries_of(&self, offset: Offset) -> &[Entry] {
+        &self.entries[self.first_entry(offset)..self.first_entry(offset.next())]
+    }
+
+    fn change(&self, entry: &Entry, catalog: &Catalog) -> Change<'_> {
+        let [old, new] = self.images(entry);
+        let layout = catalog.table(entry.table).layout();
+        let changed = old.zip(new).map(|(old, new)| layout.changed(old, new));
+        Change {
+            table: entry.table,
+            old,
+            new,
+            columns: changed.unwrap_or(ColumnMask(u128::MAX)),
+        }
     }
 
     fn images(&self, entry: &Entry) -> Images<'_> {

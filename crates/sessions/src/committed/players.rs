@@ -15,6 +15,8 @@ use worldkeep_views::{BRIEF_HOLD, LONG_HOLD_SHARE, TIME_SHARE, Viewer};
 
 /// How much of the thread's time a player may take ahead of each share.
 const AHEAD_OF_SHARE: Duration = Duration::from_millis(25);
+/// The part of the node's own time for slow replays that one player may take at once.
+const REPLAYS_AT_ONCE: Duration = Duration::from_secs(2);
 const RESERVE: Duration = Duration::from_millis(5);
 /// A read is tried briefly, and then bound for its slices.
 const ATTEMPT_MAX: Duration = BRIEF_HOLD.saturating_mul(2);
@@ -36,6 +38,8 @@ pub(super) struct Players {
     /// Those with work to do, or only debts to outlive.
     agenda: BTreeMap<Due, Key>,
     scheduled: u64,
+    /// The node's own time for slow replays. At its player's pace one could lose ground to the world for good.
+    replays: Allowance,
 }
 
 #[derive(Default)]
@@ -57,6 +61,7 @@ struct Player {
 struct Account {
     share: Allowance,
     reserve: Allowance,
+    replays: Allowance,
     logins: Allowance,
 }
 
@@ -65,6 +70,7 @@ impl Default for Account {
         Account {
             share: Allowance::new(AHEAD_OF_SHARE, TIME_SHARE),
             reserve: Allowance::new(RESERVE, LONG_HOLD_SHARE),
+            replays: Allowance::new(REPLAYS_AT_ONCE, TIME_SHARE),
             // The last one overdraws it.
             logins: Allowance::new(LOGIN_SPACING * (LOGINS_AT_ONCE - 1), 1),
         }
@@ -96,9 +102,10 @@ impl Player {
                 let Account {
                     share,
                     reserve,
+                    replays,
                     logins,
                 } = &self.account;
-                let full_at = [share, reserve, logins].map(Allowance::full_at);
+                let full_at = [share, reserve, replays, logins].map(Allowance::full_at);
                 full_at.into_iter().max().filter(|_| self.connections == 0)
             }
         }
@@ -112,6 +119,7 @@ impl Players {
             players: BTreeMap::new(),
             agenda: BTreeMap::new(),
             scheduled: 0,
+            replays: Allowance::new(Duration::from_millis(200), 2),
         }
     }
 
@@ -196,6 +204,23 @@ impl Players {
     pub fn clear_at(&self, principal: Principal) -> Moment {
         let player = &self.players[&key(principal)];
         player.brief_at().max(player.long_at())
+    }
+
+    /// When a slow replay may go on, on the node's time or else on its player's.
+    pub fn replay_at(&self, principal: Principal) -> Moment {
+        let player = &self.players[&key(principal)];
+        let free_at = [self.replays, player.account.replays].map(|it| it.overdrawn_until());
+        (free_at[0].max(free_at[1]).min(player.brief_at())).max(player.long_at())
+    }
+
+    /// Returns whether the node has paid for this slice of a slow replay.
+    pub fn pay_for_replay(&mut self, now: Moment, principal: Principal, cost: Duration) -> bool {
+        let is_paid = !self.replays.is_overdrawn(now)
+            && self.player(principal).account.replays.try_spend(now, cost);
+        if is_paid {
+            self.replays.spend(now, cost);
+        }
+        is_paid
     }
 
     /// A [`Players::charge`] must follow.

@@ -18,6 +18,8 @@ const COST_PER_REQUEST: Duration = Duration::from_micros(3);
 const READING_AT_ONCE_MAX: usize = 4;
 /// A single one is mostly a publish or one large move, and no reason to hold the thread.
 const OVERDUE_SETBACKS: u32 = 2;
+/// A replay follows a commit in one step, so its slices may be this much longer without the reserve.
+const REPLAY_HOLD: Duration = Duration::from_millis(3);
 
 pub(super) enum Work {
     Welcome(Box<Greeting>, ResumeFrom),
@@ -51,6 +53,16 @@ impl From<Work> for Task {
 #[derive(Default)]
 pub(super) struct LongReads {
     lines: [VecDeque<(Viewer, Task)>; 4],
+}
+
+/// What some work took.
+struct Cost {
+    /// As a player is charged it.
+    charged: Duration,
+    /// The part of that which was not done in short slices.
+    held: Duration,
+    /// What it takes out of a turn.
+    spent: Duration,
 }
 
 #[derive(Clone, Copy, Eq, PartialEq)]
@@ -105,17 +117,32 @@ impl Committed {
 
     fn slow_slices_at(&self, line: Line) -> impl Iterator<Item = Moment> {
         let started = (self.long_reads.lines[line.index()].iter()).take(READING_AT_ONCE_MAX);
-        started.map(|(viewer, _)| self.players.clear_at(self.principal_of(*viewer)))
+        let players = started.map(|(viewer, _)| self.principal_of(*viewer));
+        players.map(move |principal| match line.is_replay {
+            true => self.players.replay_at(principal),
+            false => self.players.clear_at(principal),
+        })
     }
 
     fn read_slice(&mut self, viewer: Viewer, mut task: Task, line: Line) {
-        let mut is_ready = false;
-        self.on_account_of(viewer, |this, principal| {
+        let (mut is_ready, principal) = (false, self.principal_of(viewer));
+        let mut cost = self.cost_of(|this| {
             let loaded = this.loaded.as_mut().expect("members need a world");
             loaded.views.time_replay(viewer, this.now);
             is_ready = loaded.views.read_slice(&loaded.world, viewer);
             this.players.set_reading(principal, !is_ready);
         });
+        if line.is_replay {
+            cost.held = cost.held.saturating_sub(REPLAY_HOLD);
+            if line.is_slow
+                && self
+                    .players
+                    .pay_for_replay(self.now, principal, cost.charged)
+            {
+                cost.charged = Duration::ZERO;
+            }
+        }
+        (self.players).charge(self.now, principal, cost.charged, cost.held);
         if is_ready {
             task.setbacks += u32::from(self.views().has_lost_read(viewer));
             self.do_work(viewer, task);
@@ -251,6 +278,12 @@ impl Committed {
         work: impl FnOnce(&mut Self, Principal),
     ) -> Duration {
         let principal = self.principal_of(viewer);
+        let cost = self.cost_of(|this| work(this, principal));
+        (self.players).charge(self.now, principal, cost.charged, cost.held);
+        cost.spent
+    }
+
+    fn cost_of(&mut self, work: impl FnOnce(&mut Self)) -> Cost {
         let counts = |this: &mut Self| {
             let views = this.views();
             [
@@ -260,14 +293,15 @@ impl Committed {
             ]
         };
         let before = counts(self);
-        work(self, principal);
+        work(self);
         let after = counts(self);
         let [done, charged, sliced] =
             std::array::from_fn(|n| TIME_PER_ROW * (after[n] - before[n]) as u32);
-        let cost = COST_PER_REQUEST + charged;
-        self.players
-            .charge(self.now, principal, cost, cost - sliced);
-        COST_PER_REQUEST + done.saturating_sub(sliced)
+        Cost {
+            charged: COST_PER_REQUEST + charged,
+            held: COST_PER_REQUEST + charged - sliced,
+            spent: COST_PER_REQUEST + done.saturating_sub(sliced),
+        }
     }
 
     pub(super) fn principal_of(&self, viewer: Viewer) -> Principal {

@@ -48,6 +48,19 @@ fn others_get_their_commits_while_a_large_snapshot_is_read() {
 
 #[test]
 fn a_client_that_is_behind_hears_of_no_later_offset_or_outcome() {
+    let (rig, viewer) = wait_behind(20_000, 600);
+    let heard = rig.heard(viewer);
+    assert_eq!(heard.own_transactions, [heard.offset]);
+}
+
+#[test]
+fn a_client_that_waits_for_a_snapshot_hears_of_no_later_offset_or_outcome() {
+    let (rig, viewer) = wait_behind(60_000, 5600);
+    assert_eq!(blocks(&rig, viewer)[1].offset, rig.world().offset());
+}
+
+/// A client's own call moves its view over `count` rows. It must hear nothing for so long, and then all.
+fn wait_behind(count: u32, milliseconds: u64) -> (Rig, Peer) {
     const FOLLOWER: &str =
         "SELECT n.* FROM note n JOIN note me ON n.text > me.text WHERE me.id = 0";
     // The view cannot be moved in a commit, and reading it again takes very many turns.
@@ -61,31 +74,31 @@ fn a_client_that_is_behind_hears_of_no_later_offset_or_outcome() {
     let viewer = rig.join(hello(1, &[FOLLOWER]));
     rig.run_ms(100);
     let call = rig.world().schema().call_named("fill").unwrap().id;
-    let arguments = Fill {
-        first: 1,
-        count: 20_000,
+    for first in (1..count).step_by(20_000) {
+        let count = 20_000;
+        let arguments = Fill { first, count }.to_bytes();
+        rig.request(author, Action::Call { call, arguments });
+        rig.run_ms(3);
     }
-    .to_bytes();
-    rig.request(author, Action::Call { call, arguments });
-    rig.run_ms(3);
+    assert_eq!(rig.rows("note"), count as usize);
     let before = rig.world().offset();
     rig.request(viewer, rig.writing(0, vec![1]));
     rig.request(viewer, rig.writing(1, vec![2]));
     rig.run_ms(2);
     let frames = rig.wire(viewer).frames.len();
-    rig.run_ms(600);
+    rig.run_ms(milliseconds);
     let heard = rig.heard(viewer);
     assert!(rig.wire(viewer).frames.len() > frames, "heartbeats go on");
     assert!(heard.offset <= before && heard.outcomes.is_empty());
     rig.run_ms(30_000);
     let heard = rig.heard(viewer);
     assert_eq!(heard.offset, rig.world().offset());
-    assert_eq!(heard.own_transactions, [heard.offset]);
     let outcomes = rig.heard(viewer).outcomes;
     assert!(matches!(
         outcomes[..],
         [Outcome::Committed { .. }, Outcome::Committed { .. }]
     ));
+    (rig, viewer)
 }
 
 #[test]
@@ -204,6 +217,32 @@ fn slow_reads_end_at_their_players_pace_and_keep_no_other_read_waiting() {
 }
 
 #[test]
+fn a_replay_that_needs_more_than_its_players_share_catches_up_on_an_idle_node() {
+    const FOLLOWER: &str =
+        "SELECT n.* FROM note n JOIN note me ON n.text > me.text WHERE me.id = 0";
+    let views = ViewsConfig {
+        commit_work_max: 10,
+        ..ViewsConfig::default()
+    };
+    let mut rig = Rig::with_views(Config::default(), views);
+    let author = rig.join(hello(0, &[]));
+    rig.write(author, 0, 1);
+    let call = rig.world().schema().call_named("fill").unwrap().id;
+    let (first, count) = (1, 20_000);
+    let arguments = Fill { first, count }.to_bytes();
+    rig.request(author, Action::Call { call, arguments });
+    rig.run_ms(100);
+    let follower = rig.join(hello(1, &[FOLLOWER]));
+    rig.run_ms(100);
+    for step in 0..200 {
+        rig.request(author, rig.writing(0, vec![2 + step]));
+    }
+    rig.run_ms(8000);
+    assert_eq!(rig.heard(follower).offset, rig.world().offset());
+    assert_eq!(blocks(&rig, follower).len(), 1, "it got a snapshot");
+}
+
+#[test]
 fn a_storm_of_long_replays_ends_in_time_and_keeps_no_other_read_waiting() {
     const FOLLOWER: &str =
         "SELECT n.* FROM note n JOIN note me ON n.text > me.text WHERE me.id = 0";
@@ -215,7 +254,9 @@ fn a_storm_of_long_replays_ends_in_time_and_keeps_no_other_read_waiting() {
     let mut rig = Rig::with_views(Config::default(), views);
     let author = rig.join(hello(0, &[]));
     rig.write(author, 0, 1);
-    let followers = Vec::from_iter((2..102).map(|player| rig.join(hello(player, &[FOLLOWER]))));
+    // No two can share a search.
+    let own = |player: u32| format!("{FOLLOWER} AND n.id <> {}", 10_000 + player);
+    let followers = Vec::from_iter((2..102).map(|player| rig.join(hello(player, &[&own(player)]))));
     let call = rig.world().schema().call_named("fill").unwrap().id;
     let (first, count) = (1, 2000);
     let arguments = Fill { first, count }.to_bytes();
@@ -233,5 +274,6 @@ fn a_storm_of_long_replays_ends_in_time_and_keeps_no_other_read_waiting() {
     let latest = rig.world().offset();
     assert!(followers.iter().all(|&it| rig.heard(it).offset == latest));
     let were_replayed = followers.iter().filter(|&&it| blocks(&rig, it).len() == 1);
-    assert!((4..100).contains(&were_replayed.count()));
+    let count = were_replayed.count();
+    assert!((4..100).contains(&count), "{count}");
 }

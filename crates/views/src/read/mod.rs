@@ -1,6 +1,7 @@
 //! Reads the rows of a selection, at the latest offset or at any that the history reaches.
 
 mod cursor;
+mod findings;
 mod hidden;
 mod links;
 mod ordered;
@@ -8,6 +9,7 @@ mod pass;
 mod path;
 mod recollection;
 
+pub(crate) use findings::{Findings, SharedSearch};
 pub(crate) use hidden::{Found, HiddenWork, Scouting, Search, UNLIMITED, conceal_order};
 pub(crate) use ordered::{Place, Start};
 pub(crate) use pass::Pass;

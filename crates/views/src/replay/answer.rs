@@ -109,16 +109,20 @@ impl PastAnswer {
         let Stage::Binding(binding) = &mut self.stage else {
             unreachable!("it is bound once");
         };
-        let bound = binding.step_with(snapshot, (limits, limits.request_work_max), |recalling| {
-            let mut topics = Topics::new(limits);
-            let limit = self
-                .query
-                .bind(recalling, &mut topics, (self.player, &[]))?;
-            let read =
-                (self.query.topics.iter()).filter(|&&it| matches!(topics.role(it), Role::Rows(_)));
-            let selections = Vec::from_iter(read.map(|&it| topics[it].selection().clone()));
-            Ok((selections, limit, recalling.budget.charge()))
-        });
+        let bound = binding.step_with(
+            snapshot,
+            (limits, limits.request_work_max, true),
+            |recalling| {
+                let mut topics = Topics::new(limits);
+                let limit = self
+                    .query
+                    .bind(recalling, &mut topics, (self.player, &[]))?;
+                let read = (self.query.topics.iter())
+                    .filter(|&&it| matches!(topics.role(it), Role::Rows(_)));
+                let selections = Vec::from_iter(read.map(|&it| topics[it].selection().clone()));
+                Ok((selections, limit, recalling.budget.charge()))
+            },
+        );
         let too_many = |Failed| {
             too_large(format!(
                 "the query follows over {KEPT_BYTES_MAX} bytes of rows"

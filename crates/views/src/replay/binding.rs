@@ -6,7 +6,7 @@
 use super::{Failed, KEPT_BYTES_MAX, VIEWER};
 use crate::audience::{Audience, Request, Rows, Shapes, Subscription};
 use crate::budget::Budget;
-use crate::read::{Recall, Recollection, Snapshot};
+use crate::read::{Recall, SharedSearch, Snapshot};
 use crate::{Deltas, Fanout, Limits};
 use worldkeep_schema::Principal;
 
@@ -15,6 +15,8 @@ pub(super) struct Terms<'t> {
     pub principal: Principal,
     pub limits: &'t Limits,
     pub binding_work_max: usize,
+    /// See [`SharedSearch::step`].
+    pub may_share: bool,
 }
 
 #[derive(Default)]
@@ -22,7 +24,7 @@ pub(super) struct Binding {
     recall: Box<Recall>,
     /// Of the rows that `recall` has.
     bytes: usize,
-    wanted: Option<Box<Recollection>>,
+    wanted: Option<Box<SharedSearch>>,
 }
 
 pub(super) struct Bound {
@@ -39,7 +41,7 @@ fn step_work(limits: &Limits) -> usize {
 impl Binding {
     /// Of the rows that it holds.
     pub fn bytes(&self) -> usize {
-        self.bytes + self.wanted.as_ref().map_or(0, |it| it.bytes)
+        self.bytes + self.wanted.as_ref().map_or(0, |it| it.own.bytes)
     }
 
     pub fn step(
@@ -48,7 +50,7 @@ impl Binding {
         terms: Terms,
         set: &[Subscription],
     ) -> Result<Option<Bound>, Failed> {
-        let limits = (terms.limits, terms.binding_work_max);
+        let limits = (terms.limits, terms.binding_work_max, terms.may_share);
         (self.step_with(snapshot, limits, |recalling| bind(recalling, terms, set))?).transpose()
     }
 
@@ -56,7 +58,7 @@ impl Binding {
     pub fn step_with<T>(
         &mut self,
         snapshot: Snapshot,
-        (limits, work_max): (&Limits, usize),
+        (limits, work_max, may_share): (&Limits, usize, bool),
         bind: impl FnOnce(Snapshot) -> T,
     ) -> Result<Option<T>, Failed> {
         let Some(wanted) = &mut self.wanted else {
@@ -71,15 +73,15 @@ impl Binding {
                 .recall
                 .wanted
                 .take()
-                .map(Recollection::new)
+                .map(SharedSearch::new)
                 .map(Box::new);
             return Ok(self.wanted.is_none().then_some(bound));
         };
-        let is_done = wanted.step(snapshot, limits.brief_work);
+        let is_done = wanted.step(snapshot, limits.brief_work, may_share);
         if self.bytes() > KEPT_BYTES_MAX {
             return Err(Failed);
         }
-        if let Some(done) = self.wanted.take_if(|_| is_done) {
+        if let Some(done) = self.wanted.take_if(|_| is_done).map(|it| it.own) {
             self.bytes += done.bytes;
             let rows = done.rows.into_iter().map(|(_, row)| row).collect();
             self.recall.found.insert(done.search, rows);

@@ -8,7 +8,7 @@ use crate::audience::Subscription;
 use crate::budget::work;
 use crate::deltas::Sides;
 use crate::encoder::Encoder;
-use crate::read::{Recalled, Recollection, Search, Snapshot, kept_bytes, primary_key};
+use crate::read::{Recalled, Search, SharedSearch, Snapshot, kept_bytes, primary_key};
 use crate::topics::{Role, Subject};
 use hashbrown::HashMap;
 use std::collections::BTreeMap;
@@ -28,7 +28,7 @@ pub(super) struct Comparison {
     binding: Binding,
     bound: Option<Bound>,
     /// One for each of that side's topics. The last is under way.
-    searches: Vec<Recollection>,
+    searches: Vec<SharedSearch>,
     /// Whether the last has all its rows.
     has_searched: bool,
     /// In the order in which they were found.
@@ -98,10 +98,10 @@ impl Comparison {
         };
         let mut bytes = 0;
         if !self.has_searched {
-            self.has_searched = search.step(snapshot, terms.limits.brief_work);
-            bytes = search.bytes;
-        } else if let Some(row) = search.rows.pop_first() {
-            let table = search.search.selections[0].filter.table;
+            self.has_searched = search.step(snapshot, terms.limits.brief_work, terms.may_share);
+            bytes = search.own.bytes;
+        } else if let Some(row) = search.own.rows.pop_first() {
+            let table = search.own.search.selections[0].filter.table;
             self.add(snapshot, table, row)?;
         } else {
             self.searches.pop();
@@ -114,7 +114,7 @@ impl Comparison {
     }
 
     /// In an order that shows nothing of how a rule came to the topics.
-    fn searches_of(&self, snapshot: Snapshot, bound: &Bound) -> Result<Vec<Recollection>, Failed> {
+    fn searches_of(&self, snapshot: Snapshot, bound: &Bound) -> Result<Vec<SharedSearch>, Failed> {
         let (topics, mut searches) = (&bound.audience.topics, Vec::new());
         for id in topics.ids() {
             let form = &topics.group_of(id).form;
@@ -125,7 +125,7 @@ impl Comparison {
             if holds_events && self.offset == snapshot.history.start() {
                 return Err(Failed);
             }
-            searches.push(Recollection::new(match &topics[id].subject {
+            searches.push(SharedSearch::new(match &topics[id].subject {
                 Subject::Selection(selection) => Search {
                     selections: vec![selection.clone()],
                     first: None,
@@ -166,23 +166,17 @@ impl Comparison {
         Ok(())
     }
 
-    /// In the order of a live move: the rows that the commit wrote, those that leave, and those that enter.
+    /// With the events first, in the order of emission.
     fn write(&mut self, after: Snapshot, bound: &Bound) -> Result<Vec<u8>, Failed> {
-        let (catalog, mut places) = (after.catalog, Vec::new());
-        if !self.is_snapshot {
-            for (position, change) in (0u32..).zip(after.history.commit(self.offset, catalog).1) {
-                let key = match (catalog.table(change.table), change.new.or(change.old)) {
-                    (stored, Some(row)) if !stored.holds_events() => primary_key(stored, row),
-                    _ => Key::from_slice(&position.to_be_bytes()),
-                };
-                after.budget.spend(1);
-                places.extend(self.places.get(&(change.table, key)).copied());
-            }
-        }
+        let catalog = after.catalog;
+        let events = (self.places.iter()).filter(|((id, _), _)| catalog.table(*id).holds_events());
+        let mut events = Vec::from_iter(events.map(|((_, position), &place)| (position, place)));
+        events.sort_unstable();
+        let places = events.into_iter().map(|(_, place)| place);
         let encoder = |(&table, &columns)| (table, Encoder::new(catalog.table(table), columns));
         let encoders = BTreeMap::from_iter(bound.shapes.iter().map(encoder));
         let mut ops = Vec::new();
-        for place in places.into_iter().chain(0..self.rows.len()) {
+        for place in places.chain(0..self.rows.len()) {
             let row = &mut self.rows[place];
             let [old, new] = std::mem::take(&mut row.images);
             after.budget.spend(1);

@@ -9,10 +9,12 @@ use crate::read::Snapshot;
 use crate::topics::Subject;
 use crate::{Deltas, Limits};
 use std::collections::BTreeSet;
-use worldkeep_schema::Offset;
+use worldkeep_schema::{Offset, TableId};
 
 /// Trying a commit's rows against the topics may take this many times what is brief.
 const TRIES_PER_BRIEF_WORK: usize = 4;
+/// Taking one of a commit's changes out of the history. Trying it is counted by the live code.
+const RECALLED_CHANGE_WORK: usize = 2;
 
 pub(super) struct Following {
     bound: Bound,
@@ -42,9 +44,9 @@ impl Following {
         })
     }
 
-    /// `reached` is where the last step left it, before the latest offset. Unless it `sees_all`, it
-    /// is not shown the changes to tables that are not public.
-    pub fn step(&mut self, reached: Snapshot, limits: &Limits, sees_all: bool) -> Followed {
+    /// `reached` is where the last step left it, before the latest offset. It is shown only the
+    /// changes to `tables`.
+    pub fn step(&mut self, reached: Snapshot, limits: &Limits, tables: &[TableId]) -> Followed {
         if reached.offset == self.horizon {
             self.horizon = reached.history.end_of_block(reached.offset);
             self.unsought.clear();
@@ -55,7 +57,7 @@ impl Following {
             return Followed::UpTo(reached.offset, Vec::new());
         }
         match self.pending.pop_first() {
-            Some(offset) => self.commit(reached.at(offset), limits, sees_all),
+            Some(offset) => self.commit(reached.at(offset), limits, tables),
             None => Followed::UpTo(self.horizon, Vec::new()),
         }
     }
@@ -85,14 +87,16 @@ impl Following {
         }
     }
 
-    fn commit(&mut self, after: Snapshot, limits: &Limits, sees_all: bool) -> Followed {
-        let (_, changes) = after.history.commit(after.offset, after.catalog);
-        let changes = changes.filter(|it| sees_all || after.catalog.table(it.table).is_public());
-        let count = changes.clone().count();
-        if self.has_too_many_tries(count, limits) {
-            after.budget.spend(count);
+    fn commit(&mut self, after: Snapshot, limits: &Limits, tables: &[TableId]) -> Followed {
+        let most = limits.brief_work.saturating_mul(TRIES_PER_BRIEF_WORK);
+        let changes =
+            (after.history).changes_to(after.offset, (after.catalog, tables), after.budget);
+        let changes = Vec::from_iter(changes.take(most / RECALLED_CHANGE_WORK + 1));
+        after.budget.spend(changes.len() * RECALLED_CHANGE_WORK);
+        if self.has_too_many_tries(changes.len(), most) {
             return Followed::TooLong(after.offset);
         }
+        let changes = changes.iter().copied();
         let (audience, deltas) = (&mut self.bound.audience, &mut self.deltas);
         deltas.clear();
         let (steps, ()) = deltas.record(|deltas| audience.commit(after, changes, deltas));
@@ -102,7 +106,7 @@ impl Following {
             &mut audience.bindings,
         ]
         .map(std::mem::take);
-        after.budget.spend(count * CHANGE_WORK + searched + tried);
+        after.budget.spend(CHANGE_WORK + searched + tried);
         if !audience.evicted.is_empty() {
             return Followed::TooLong(after.offset);
         }
@@ -116,10 +120,10 @@ impl Following {
     }
 
     /// The live code has no limit on trying the rows that a commit wrote.
-    fn has_too_many_tries(&self, rows: usize, limits: &Limits) -> bool {
+    fn has_too_many_tries(&self, rows: usize, most: usize) -> bool {
         let topics = &self.bound.audience.topics;
-        let most = limits.brief_work.saturating_mul(TRIES_PER_BRIEF_WORK);
-        let is_too_many = |tries: usize| rows * (CHANGE_WORK + topics.group_count() + tries) > most;
+        let is_too_many =
+            |tries: usize| rows * (RECALLED_CHANGE_WORK + topics.group_count() + tries) > most;
         let is_tried = |&id: &TopicId| {
             let search = topics.group_of(id).form.search.as_ref();
             search.is_none_or(|search| !search.exact)

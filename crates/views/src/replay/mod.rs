@@ -10,6 +10,7 @@ mod answer;
 mod binding;
 mod comparison;
 mod following;
+mod order;
 mod storm;
 
 pub(crate) use answer::PastAnswer;
@@ -22,12 +23,13 @@ use crate::{Limits, Viewer};
 use binding::{Binding, Terms};
 use comparison::Comparison;
 use following::{Followed, Following};
+use order::Order;
 use std::collections::BTreeSet;
 use worldkeep_query::Catalog;
 use worldkeep_schema::limits::{OUTBOX_BYTES_MAX, SNAPSHOT_BYTES_MAX};
-use worldkeep_schema::{Offset, Principal};
+use worldkeep_schema::{Offset, Principal, TableId};
 
-/// Replaying one change takes about as long as reading this many rows.
+/// Replaying one small commit takes about as long as reading this many rows.
 const CHANGE_WORK: usize = 12;
 /// The transactions of a resume. A connected client may get as much as one commit could bring it.
 const RESUMED_BYTES_MAX: usize = OUTBOX_BYTES_MAX / 2;
@@ -59,17 +61,20 @@ pub(crate) struct Replay {
     parts: Vec<Part>,
     bytes: usize,
     count: usize,
-    /// Of the part that reads only public tables, without building chains.
+    /// Of the part that reads only public tables, without the history's shared work.
     open_work: usize,
 }
 
 /// Some of the queries, which share no table with the others.
 struct Part {
     set: Vec<Subscription>,
+    /// All that they read. Sorted.
+    tables: Vec<TableId>,
     has_rules: bool,
     /// It has all transactions up to here.
     offset: Offset,
     stage: Stage,
+    order: Option<Order>,
     snapshot: Vec<u8>,
     missed: Vec<Transaction>,
 }
@@ -123,19 +128,20 @@ impl Replay {
             self.parts = self.divide(latest.catalog);
         }
         let (history, budget) = (latest.history, latest.budget);
-        let real_work = || [budget.spent(), history.chain_work.get()];
+        let real_work = || [budget.spent(), history.shared_work.get()];
         let (work_max, bytes_max) = match self.start.grant {
             Some(grant) => (grant.work, RESUMED_BYTES_MAX),
             None => (usize::MAX, SNAPSHOT_BYTES_MAX),
         };
         let open_work_max = work_max.saturating_mul(2).saturating_add(SHORT_WORK_MAX);
-        let terms = Terms {
-            principal: self.principal,
-            limits,
-            binding_work_max,
-        };
         for part in &mut self.parts {
-            if !(history.start()..=latest.offset).contains(&part.offset) {
+            let terms = Terms {
+                principal: self.principal,
+                limits,
+                binding_work_max,
+                may_share: part.has_rules || self.start.grant.is_none(),
+            };
+            if !(history.start_of(&part.tables)..=latest.offset).contains(&part.offset) {
                 return Err(Failed);
             }
             while !part.has_reached(latest.offset) {
@@ -143,14 +149,16 @@ impl Replay {
                     return Ok(false);
                 }
                 let before = real_work();
-                if let Some((offset, ops)) = part.step(latest, terms)? {
+                let found = part.step(latest, terms)?;
+                let [all, shared] = [0, 1].map(|n| real_work()[n] - before[n]);
+                self.open_work += usize::from(!part.has_rules) * all.saturating_sub(shared);
+                if let Some((offset, ops)) = found {
+                    let ops = part.put_in_order(latest.at(offset), ops);
                     let tag = history.commit(offset, latest.catalog).0;
                     self.bytes += tag.len() + ops.len();
                     self.count += 1;
                     part.missed.push((offset, tag.to_vec(), ops));
                 }
-                let [all, chains] = [0, 1].map(|n| real_work()[n] - before[n]);
-                self.open_work += usize::from(!part.has_rules) * all.saturating_sub(chains);
                 // One that cannot finish need not go on.
                 if let (false, Stage::Following(following)) = (part.has_rules, &part.stage)
                     && self.open_work + following.work_ahead() > open_work_max
@@ -205,7 +213,9 @@ impl Replay {
 
 impl Part {
     fn new(set: Vec<Subscription>, start: Start) -> Part {
+        let tables = set.iter().flat_map(|it| it.prepared.plan.tables_read());
         Part {
+            tables: Vec::from_iter(BTreeSet::from_iter(tables.copied())),
             has_rules: set.iter().any(|it| it.prepared.plan.has_rules()),
             set,
             offset: start.offset,
@@ -213,6 +223,7 @@ impl Part {
                 true => Stage::Comparing(Comparison::with_nothing(start.offset)),
                 false => Stage::Binding(Binding::default()),
             },
+            order: None,
             snapshot: Vec::new(),
             missed: Vec::new(),
         }
@@ -220,6 +231,17 @@ impl Part {
 
     fn has_reached(&self, latest: Offset) -> bool {
         self.offset == latest && !matches!(self.stage, Stage::Comparing(_))
+    }
+
+    fn put_in_order(&mut self, after: Snapshot, ops: Vec<u8>) -> Vec<u8> {
+        let order = self.order.get_or_insert_with(|| {
+            let plans = self.set.iter().map(|it| &it.prepared.plan);
+            Order::new(
+                after.catalog,
+                &plans.map(|it| (it.table(), it.columns())).collect(),
+            )
+        });
+        order.apply(after, ops)
     }
 
     /// Returns the operations of a commit, if this step has found any.
@@ -236,8 +258,7 @@ impl Part {
                 }
             }
             Stage::Following(following) => {
-                let sees_all = self.has_rules || terms.principal.admin;
-                match following.step(latest.at(self.offset), terms.limits, sees_all) {
+                match following.step(latest.at(self.offset), terms.limits, &self.tables) {
                     Followed::UpTo(offset, found) => (self.offset, ops) = (offset, found),
                     Followed::TooLong(offset) => {
                         self.stage = Stage::Comparing(Comparison::across(offset));

@@ -304,13 +304,14 @@ impl Views {
         after: Offset,
     ) -> Option<()> {
         let Listener { principal, gap, .. } = self.listeners.all[slot];
-        let from = match gap.is_connected {
-            true => after.max(self.past.history.start()),
-            false => after,
-        };
         let set = self.request(principal, |views, budget| {
             views.prepare_listener(slot, budget)
         });
+        let tables = (set.iter().flatten()).flat_map(|it| it.prepared.plan.tables_read());
+        let from = match gap.is_connected {
+            true => after.max(self.past.history.start_of(tables)),
+            false => after,
+        };
         // A snapshot that is being read must not be held up.
         self.cut_short &= !self.is_reading(viewer);
         (!self.cut_short).then_some(())?;

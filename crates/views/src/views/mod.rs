@@ -233,6 +233,7 @@ impl Views {
         for change in changes_of(applied).filter(|_| oversized) {
             alterations.add_whole(change.table);
         }
+        let without_past = alterations.tables_without_past();
         self.audience.evict_altered(alterations, deltas);
         self.audience.void_reads();
         self.void_replays();
@@ -242,8 +243,14 @@ impl Views {
             .for_each(|trial| *trial = Trial::default());
         self.plans = Plans::default();
         self.past.schema_since = world.offset();
-        // Those who have the same rows as before get this transaction by a replay.
-        (self.past.history).restart(Offset(world.offset().0 - u64::from(!oversized)));
+        // Those who have the same rows as before get this transaction by a replay, and those who
+        // are behind get the earlier ones too, as far as it has left their tables alone.
+        match oversized {
+            true => self.past.history.restart(world.offset()),
+            false => {
+                (self.past.history).restart_tables(&without_past, Offset(world.offset().0 - 1))
+            }
+        }
         self.listen_from_publish(world, deltas);
         if !oversized {
             return self.write_commit(world, applied, deltas);

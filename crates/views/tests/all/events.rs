@@ -5,9 +5,9 @@ use crate::row;
 use crate::stage::{Stage, principal, viewer};
 use crate::tables::{numbers, schema};
 use worldkeep_protocol::{Query, QueryId};
-use worldkeep_schema::{Offset, Schema};
+use worldkeep_schema::{Moment, Offset, Schema};
 use worldkeep_state::Migration;
-use worldkeep_views::{Deltas, Gap, Limits, Turn};
+use worldkeep_views::{Deltas, Gap, Limits, REPLAY_TIME_MAX, Turn};
 
 const HEROES: &str = "SELECT * FROM hero";
 const HITS: &str = "SELECT * FROM hit";
@@ -29,6 +29,18 @@ fn arena(queries: &[&str], limits: Limits) -> Stage {
         stage.set(1, id, *text).unwrap();
     }
     stage
+}
+
+/// With the last offset that the first client got, whose view has grown too large.
+fn left_behind() -> (Stage, Offset) {
+    let limits = Limits {
+        rows_max: 10,
+        ..Limits::default()
+    };
+    let mut stage = arena(&[HEROES, HITS], limits);
+    let before = stage.world.offset();
+    stage.fill("hero", 11, |id| row![id, 1]);
+    (stage, before)
 }
 
 /// Gives the heroes a rule, so that all who read them need a snapshot.
@@ -92,13 +104,7 @@ fn a_second_publish_loses_only_the_events_whose_shape_it_changes() {
 #[test]
 fn events_are_kept_from_the_first_attempt_at_a_snapshot_however_long_it_takes() {
     for (before_attempt, expected) in [(1, (501, true)), (100, (600, true))] {
-        let limits = Limits {
-            rows_max: 10,
-            ..Limits::default()
-        };
-        let mut stage = arena(&[HEROES, HITS], limits);
-        let before = stage.world.offset();
-        stage.fill("hero", 11, |id| row![id, 1]);
+        let (mut stage, before) = left_behind();
         strike(&mut stage, before_attempt);
         (stage
             .views
@@ -144,4 +150,31 @@ fn a_replay_that_is_not_brief_waits_for_its_players_reserve() {
     assert_eq!(stage.in_slices(1, keep, |_| {}), Some(()));
     stage.set(1, 0, HITS).unwrap();
     assert_eq!(snapshot(&mut stage, gap.after), (2000, true));
+}
+
+#[test]
+fn a_viewer_that_was_behind_before_a_publish_loses_only_the_events_whose_shape_it_changes() {
+    for (hit, expected) in [("zone number", (200, true)), ("zone count", (100, false))] {
+        let (mut stage, before) = left_behind();
+        strike(&mut stage, 100);
+        stage.publish(with_rule("id < 5", hit), |_| {});
+        strike(&mut stage, 100);
+        assert_eq!(snapshot(&mut stage, before), expected);
+    }
+}
+
+#[test]
+fn events_whose_replay_is_given_up_are_said_to_be_missing() {
+    let (mut stage, before) = left_behind();
+    strike(&mut stage, 5000);
+    let keep =
+        |stage: &mut Stage| (stage.views).keep_events_after(&stage.world, (viewer(1), &[]), before);
+    let give_up = |stage: &mut Stage| {
+        for now in [Moment(0), Moment(0) + REPLAY_TIME_MAX] {
+            stage.views.time_replay(viewer(1), now);
+        }
+    };
+    assert_eq!(stage.in_slices(1, keep, give_up), Some(()));
+    strike(&mut stage, 500);
+    assert_eq!(snapshot(&mut stage, before), (500, false));
 }

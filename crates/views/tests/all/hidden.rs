@@ -723,23 +723,36 @@ fn a_query_that_is_padded_to_the_limit_of_a_resume_learns_nothing() {
     }
 }
 
-#[test]
-fn a_query_that_is_padded_to_the_limit_of_a_move_learns_nothing() {
+/// The [`edges`] of a padded move. It passes unless its viewer is still evicted `after_move`.
+fn edges_of_a_move(mut after_move: impl FnMut(&mut Stage)) -> [usize; 2] {
     let rows =
         padded_search().replacen("FROM bid", "FROM bid b JOIN lot l ON b.round <> l.steps", 1);
     let text = format!("SELECT b.* {rows} AND l.id = 0").replace("WHERE id", "WHERE b.id");
     let mut stage = auction(30_000);
-    let mut left_behind = 0;
-    let [right, wrong] = edges(30_000, &text, |query| {
+    edges(30_000, &text, |query| {
         stage.pass(Duration::from_secs(60));
         stage.put("lot", row![0, 7]);
         stage.set(1, 0, query).unwrap();
         stage.put("lot", row![0, 8]);
-        left_behind += stage.catch_up();
+        after_move(&mut stage);
         let has_moved = stage.evicted.is_empty();
         stage.disconnect(1);
         has_moved
-    });
+    })
+}
+
+/// A known issue. See `journal/bugs/resume-still-reads-a-hidden-rows-value.md`.
+#[test]
+#[should_panic(expected = "late for one guess")]
+fn a_hidden_row_does_not_decide_whether_a_padded_move_comes_late() {
+    let [right, wrong] = edges_of_a_move(|_| {});
+    assert_eq!(right, wrong, "late for one guess");
+}
+
+#[test]
+fn a_query_that_is_padded_to_the_limit_of_a_move_learns_nothing() {
+    let mut left_behind = 0;
+    let [right, wrong] = edges_of_a_move(|stage| left_behind += stage.catch_up());
     assert_eq!(right, wrong, "a snapshot for one guess");
     assert!(right == 30_000 && left_behind > 0);
 }

@@ -1,0 +1,94 @@
+//! What the latest long searches at old offsets have found.
+//!
+//! A commit leaves a crowd behind at one offset, and their replays all need the same searches there.
+
+use super::{Recalled, Recollection, Search, Snapshot};
+use crate::budget::{SHORT_WORK_MAX, work};
+use hashbrown::HashMap;
+use std::collections::{BTreeSet, VecDeque};
+use worldkeep_schema::Offset;
+
+const BYTES_MAX: usize = 16 << 20;
+/// Copying the rows of one must fit in a slice.
+const BYTES_EACH_MAX: usize = 512 << 10;
+/// A search is worth keeping if it took this many times what copying its rows does.
+const SAVING_MIN: usize = 4;
+
+#[derive(Default)]
+pub(crate) struct Findings {
+    /// With the bytes that they take.
+    rows: HashMap<(Offset, Search), (BTreeSet<Recalled>, usize)>,
+    oldest_first: VecDeque<(Offset, Search)>,
+    bytes: usize,
+    /// How many have ever been added.
+    count: u64,
+}
+
+/// A search that ends as soon as another has found its rows.
+pub(crate) struct SharedSearch {
+    pub own: Recollection,
+    /// The count of the findings when it last looked.
+    seen: u64,
+    work: usize,
+}
+
+impl SharedSearch {
+    pub fn new(search: Search) -> SharedSearch {
+        SharedSearch {
+            own: Recollection::new(search),
+            seen: 0,
+            work: 0,
+        }
+    }
+
+    /// As [`Recollection::step`]. Work that counts toward a limit must not be shared, since the limit
+    /// would then show what others watch.
+    pub fn step(&mut self, snapshot: Snapshot, rows_max: usize, may_share: bool) -> bool {
+        let (findings, own) = (&snapshot.history.findings, &mut self.own);
+        let copying = |it: &Recollection| {
+            it.rows.len() * work::REMEMBERED_ROW + it.bytes / work::BYTES_PER_ROW
+        };
+        let count = findings.borrow().count;
+        if may_share
+            && std::mem::replace(&mut self.seen, count) != count
+            && let Some(found) = findings
+                .borrow()
+                .rows
+                .get(&(snapshot.offset, own.search.clone()))
+        {
+            (own.rows, own.bytes) = found.clone();
+            snapshot.budget.spend(copying(own));
+            return true;
+        }
+        let before = snapshot.budget.spent();
+        let is_done = own.step(snapshot, rows_max);
+        self.work += snapshot.budget.spent() - before;
+        if is_done && self.work > SHORT_WORK_MAX + SAVING_MIN * copying(own) {
+            let key = (snapshot.offset, own.search.clone());
+            findings.borrow_mut().add(key, &own.rows, own.bytes);
+        }
+        is_done
+    }
+}
+
+impl Findings {
+    fn add(&mut self, key: (Offset, Search), rows: &BTreeSet<Recalled>, bytes: usize) {
+        if bytes > BYTES_EACH_MAX || self.rows.contains_key(&key) {
+            return;
+        }
+        self.count += 1;
+        self.bytes += bytes + bytes_of(&key.1);
+        self.rows.insert(key.clone(), (rows.clone(), bytes));
+        self.oldest_first.push_back(key);
+        while let Some(oldest) = (self.oldest_first).pop_front_if(|_| self.bytes > BYTES_MAX) {
+            let (_, bytes) = self.rows.remove(&oldest).expect("each is in both");
+            self.bytes -= bytes + bytes_of(&oldest.1);
+        }
+    }
+}
+
+/// It is kept twice.
+fn bytes_of(search: &Search) -> usize {
+    let selections = search.selections.iter().map(|it| it.bytes());
+    2 * (size_of::<Search>() + selections.sum::<usize>())
+}
