@@ -23,7 +23,7 @@ pub enum ClientMessage {
     Goodbye,
     /// In place of `Hello`, from a client that knows all that was added after release 0.1.0.
     ExtendedHello(Hello, HelloExtension),
-    /// A request with this mark. A plain `Request` is marked with its connection's epoch.
+    /// A request with this mark. A plain `Request` gets its connection's own.
     MarkedRequest(Request, u64),
     /// Like `Lookup`, but answered by `ExtendedFound`.
     ExtendedLookup(RequestId),

@@ -69,6 +69,7 @@ pub enum ServerMessage {
 #[derive(Clone, Debug, Default, Codec, PartialEq)]
 pub struct WelcomeExtension {
     /// No other connection to this stream has had this number, so it is a mark of the client's own.
+    /// It is 1 on the first connection, and 2 on none but the second. Otherwise it is no count.
     pub epoch: u64,
     /// The marks of the outcomes that are about to be sent again, in order.
     pub marks: Vec<u64>,

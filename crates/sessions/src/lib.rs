@@ -9,6 +9,7 @@ mod committed;
 mod config;
 mod epoch_stamp;
 mod event_tables;
+mod marks;
 mod messages;
 mod shard;
 

@@ -7,6 +7,7 @@ use super::requests::Requests;
 use super::shared::Portion;
 use super::{ConnectionId, Phase, Session, Shard};
 use crate::event_tables::EventTables;
+use crate::marks::with_mark;
 use crate::messages::{News, Notice, Release};
 use bytes::Bytes;
 use worldkeep_protocol::{ServerMessage, ops};
@@ -249,14 +250,19 @@ impl Shard {
             ) => {
                 // Its client had to be silent until now.
                 connection.heard_at = now;
+                let extension = extension.as_ref().map(with_mark);
+                let mark = match &extension {
+                    Some(extension) => extension.epoch,
+                    None => stamp.and_then(|stamp| stamp.mark()).unwrap_or(*epoch),
+                };
                 connection.phase = Phase::Live(Session {
-                    requests: Requests::new(welcome, *epoch, *stamp, window.clone()),
+                    requests: Requests::new(welcome, *epoch, mark, *stamp, window.clone()),
                     reads: Reads::default(),
                     event_tables: event_tables.clone(),
                     said_goodbye: false,
                     is_extended: extension.is_some(),
                 });
-                frame.message(&match extension.clone() {
+                frame.message(&match extension {
                     Some(extension) => ServerMessage::ExtendedWelcome(welcome.clone(), extension),
                     None => ServerMessage::Welcome(welcome.clone()),
                 });

@@ -56,6 +56,8 @@ pub(super) struct Uplink {
 pub(super) struct Requests {
     stream: StreamId,
     epoch: u64,
+    /// Of the requests that bring none.
+    mark: u64,
     stamp: Option<EpochStamp>,
     /// Every request up to this one has an outcome.
     settled: u64,
@@ -142,12 +144,14 @@ impl Requests {
     pub fn new(
         welcome: &Welcome,
         epoch: u64,
+        mark: u64,
         stamp: Option<EpochStamp>,
         window: Option<CallWindow>,
     ) -> Self {
         Requests {
             stream: welcome.stream,
             epoch,
+            mark,
             stamp,
             settled: welcome.next_sequence - 1,
             acknowledged: 0,
@@ -250,7 +254,7 @@ impl Requests {
             epoch,
             sequence,
             acknowledged,
-            mark: mark.or_else(|| self.stamp?.mark()).unwrap_or(epoch),
+            mark: mark.unwrap_or(self.mark),
             weight: self.rate.weigh(now),
             action,
         }

@@ -10,6 +10,7 @@ mod game;
 mod history;
 mod logins;
 mod long_reads;
+mod marks;
 mod narrow_links;
 mod outboxes;
 mod players;
