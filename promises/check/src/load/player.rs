@@ -428,8 +428,9 @@ impl Player {
         if self.may_have_a_twin {
             self.first_in_doubt.get_or_insert(welcome.next_sequence);
         }
-        // A client of 0.1.0 that has restarted is denied the outcomes up to the last that could be
-        // a twin's. It looks them up instead, and all the checks of outcomes still apply.
+        // By docs/protocol.md, a plain Hello without an offset is denied the outcomes up to the last
+        // that could be a twin's, whatever its schema. The player looks them up instead, and all the
+        // checks of outcomes still apply.
         let is_excused = !self.is_extended
             && !self.link.had_offset
             && (self.first_in_doubt).is_some_and(|first| {

@@ -2,6 +2,7 @@
 
 use std::io::{BufRead, BufReader, Lines, Write};
 use std::process::{Child, ChildStdout, Command, Stdio};
+use std::time::Duration;
 use worldkeep_admin::{LocalCluster, LocalOptions, PublishOptions};
 use worldkeep_config::Encryption;
 
@@ -113,4 +114,54 @@ fn calls_run_once_and_caches_stay_whole_over_tls_while_nodes_fail() {
         cluster.wait_until_serving().unwrap();
     }
     load.end();
+}
+
+fn run(command: &str) {
+    let mut words = command.split(' ');
+    let program = words.next().unwrap();
+    let status = Command::new(program).args(words).status().unwrap();
+    assert!(status.success(), "{command}");
+}
+
+/// Only a queue in the kernel fills a UDP socket, so this runs itself again in a network of its own.
+#[test]
+#[ignore = "needs the C# tools, root, ip and tc"]
+fn poll_does_not_wait_for_a_stalled_uplink() {
+    const INSIDE: &str = "WORLDKEEP_TEST_HAS_OWN_NETWORK";
+    if std::env::var_os(INSIDE).is_none() {
+        let name = "csharp::poll_does_not_wait_for_a_stalled_uplink";
+        let inside = Command::new("unshare")
+            .arg("--net")
+            .arg(std::env::current_exe().unwrap())
+            .args([name, "--exact", "--ignored"])
+            .envs([(INSIDE, "1"), ("CARGO_NET_OFFLINE", "true")])
+            .stderr(Stdio::inherit())
+            .output();
+        let report = String::from_utf8(inside.unwrap().stdout).unwrap();
+        return assert!(report.contains("ok. 1 passed"), "{report}");
+    }
+    run("ip link set lo up");
+    let cluster = world_of("../module", LocalOptions::for_tests());
+    let set_uplink = |rate: &str| {
+        run(&format!(
+            "tc class replace dev lo parent 1: classid 1:1 htb rate {rate} quantum 1500"
+        ));
+    };
+    run("tc qdisc add dev lo root handle 1: htb");
+    set_uplink("10mbit");
+    run("tc qdisc add dev lo parent 1:1 pfifo limit 1000");
+    let urls = cluster.urls();
+    for port in urls.iter().map(|url| url.rsplit(':').next().unwrap()) {
+        run(&format!(
+            "tc filter add dev lo parent 1: protocol ip u32 match ip dport {port} 0xffff flowid 1:1"
+        ));
+    }
+    let arguments = ["uplink".into(), urls.join(","), cluster.player_token("ann")];
+    let mut game = Program::start("CSHARP_TESTS", &arguments);
+    game.line();
+    set_uplink("8kbit");
+    std::thread::sleep(Duration::from_secs(4));
+    set_uplink("10mbit");
+    std::thread::sleep(Duration::from_secs(1));
+    game.end();
 }
