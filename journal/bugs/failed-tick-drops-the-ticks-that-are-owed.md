@@ -1,5 +1,7 @@
 # One failed tick dropped all the ticks that a timer had yet to catch up
 
+**Open: the mend below was [undone](failing-ticks-starve-a-healthy-job.md).** The part on a nearly full world stands.
+
 It has no script. A model that compared the manual's pages found it: one promised a run for each tick, and its table of errors a skip.
 
 **How it showed.** On three voters, a `CatchUp` timer of 1 s was 600 ticks behind, and its eleventh tick panicked. Twelve ticks had committed 3 s later,
@@ -9,17 +11,16 @@ and the other 590 were gone. The log had one line, for the panic, and `$failures
 
 | Option | Result |
 | --- | --- |
-| No rest for `CatchUp`, as after a rejection | Only reasoned about. An endless loop would hold all players for 20 ms at every tick. |
+| No rest for `CatchUp`, as after a rejection | Tried later: a timer of 1 ms failed 2,901 times where 3 are allowed. An endless loop would hold all players for 20 ms at every tick. |
 | A second time in the timer's row | Only reasoned about. It changes a stored format. |
-| Rest in `$runs`, which has a time to go on beside the due time | Chosen. A tick that finds no memory already waits there. |
+| Rest in `$runs`, which has a time to go on beside the due time | Chosen, since a tick that finds no memory already waits there. Undone. |
 
-A tick that fails in `$runs` is now used up like any other. One that had waited there for memory used to be kept as a failure.
+**Result, while it stood.** The same game had 603 ticks after 3 s.
 
-**Result.** The same game had 603 ticks after 3 s.
-
-**Cost.** A timer that fails at every tick uses up one a second, so a shorter period falls behind until its call is mended, and then catches up.
+**Cost.** A timer that failed at every tick used up one a second, so a shorter period fell behind until its call was mended.
 
 **Tests.** `a_failed_tick_costs_a_timer_that_catches_up_no_other_tick`, where 95 of 704 ticks ran before, and `a_failed_pass_costs_a_job_that_catches_up_no_other_pass`.
+Both are expected to fail.
 
 ## In a nearly full world
 

@@ -96,8 +96,6 @@ impl Writer {
         let call = run.timer.call;
         let is_job = (self.modules.logic()).is_some_and(|logic| logic.is_job(call));
         let next = run.timer.next_tick(run.started);
-        let is_tick = !is_job && next.is_some();
-        self.stats.timers_fired += u64::from(is_tick);
         // A job's step moves its pass on by itself.
         let ran = self.call_for(&mut run.timer, |change, timer| match is_job {
             true => Ok(()),
@@ -113,7 +111,6 @@ impl Writer {
         let error = self.report_timer_error(call, &failure);
         match failure {
             Failure::Rejected if !is_job => self.record_timers(call, |it| it.end_run(&mut run)),
-            _ if is_tick => self.rest(run.timer),
             _ => self.retry_or_keep(run, &failure, error),
         }
     }
@@ -139,20 +136,13 @@ impl Writer {
         if delay.is_some() {
             return self.record_timers(call, |change| change.put_run(&run));
         }
-        let (next, owed) = match failure {
-            Failure::Rejected => (run.timer.next_tick(run.started), None),
-            Failure::Failed(_) | Failure::Host(_) => (
-                run.timer.tick_after(now + FAILURE_PAUSE),
-                self.owed_after_rest(&run.timer),
-            ),
+        let next = match failure {
+            Failure::Rejected => run.timer.next_tick(run.started),
+            Failure::Failed(_) | Failure::Host(_) => run.timer.tick_after(now + FAILURE_PAUSE),
         };
         // A failure is kept for good, and the last step may have deleted its rows.
         self.leave_erased_row(&mut run);
-        let (id, dropped) = self.record_timers(call, |change| {
-            let kept = change.fail_run(run, next)?;
-            owed.map_or(Ok(()), |owed| change.put_run(&owed))?;
-            Ok(kept)
-        });
+        let (id, dropped) = self.record_timers(call, |change| change.fail_run(run, next));
         let mut text = format!("the failure is kept in $failures with the id {id}");
         if let Some(dropped) = dropped {
             text += &format!("; a call keeps {FAILURES_MAX}, so failure {dropped} is dropped");

@@ -2,8 +2,8 @@
 //! however the primary changes.
 //!
 //! A tick whose call is rejected or fails is used up all the same. After a failure, a repeating
-//! timer rests for [`FAILURE_PAUSE`], and any other is left to [`runs`](crate::runs), as is a
-//! job's pass.
+//! timer skips to its first tick that is at least [`FAILURE_PAUSE`] away, and any other is left to
+//! [`runs`](crate::runs), as is a job's pass.
 
 use crate::Writer;
 use crate::shares::Kind;
@@ -126,34 +126,12 @@ impl Writer {
             Err(Undone::Failure(failure)) => failure,
         };
         let error = self.report_timer_error(timer.call, &failure);
-        match failure {
-            Failure::Rejected => {
-                self.record_timers(timer.call, |change| change.move_timer(&mut timer, next));
-            }
-            _ if timer.repeat.is_some() => self.rest(timer),
-            _ => self.retry_or_keep(Run::new(timer, now), &failure, error),
-        }
-    }
-
-    /// Uses up a tick that has failed, and keeps its timer from failing again at once.
-    pub(crate) fn rest(&mut self, mut timer: Timer) {
-        let owed = self.owed_after_rest(&timer);
-        let next = timer.tick_after(self.ledger.time + FAILURE_PAUSE);
-        self.record_timers(timer.call, |change| match &owed {
-            Some(run) => change.put_run(run),
-            None => (change.cancel(timer.id)).and_then(|_| change.move_timer(&mut timer, next)),
-        });
-    }
-
-    /// A timer that catches up skips no tick. So it rests as a run, which keeps the next one's time.
-    pub(crate) fn owed_after_rest(&mut self, timer: &Timer) -> Option<Run> {
-        let at = self.ledger.time + FAILURE_PAUSE;
-        let due = timer.tick_after(timer.due).filter(|&due| due <= at)?;
-        let next = || Timer {
-            due,
-            ..timer.clone()
+        let next = match failure {
+            Failure::Rejected => next,
+            _ if timer.repeat.is_some() => timer.tick_after(now + FAILURE_PAUSE),
+            _ => return self.retry_or_keep(Run::new(timer, now), &failure, error),
         };
-        (timer.catches_up() && self.admit_as_run(timer).is_ok()).then(|| Run::new(next(), at))
+        self.record_timers(timer.call, |change| change.move_timer(&mut timer, next));
     }
 
     /// A firing that found no memory waits as a run, which keeps its due time. A run is larger than
