@@ -7,6 +7,10 @@ out of its list, so [our record of contents](../stale-builds.md) lacked them, an
 ones, build directories and other packages. The cost is that they are read at each build. A script that names some inputs and reads others misleads `cargo build` too, and is left.
 Test: `a_file_that_a_build_script_reads_without_naming_it_counts_as_source`, in `crates/devtools/tests/all/build.rs`.
 
+A model that tested that mend found two gaps: `deleted-map-stays-in-the-published-module` and `edited-map-is-not-published`. Only the files that were present had been compared. And a changed file
+that was newer than the build was left to Cargo, which for such a script sees only the newest file that git does not ignore. Now a recorded file that is gone makes its package stale, and so does any
+change to one that Cargo does not list. That costs a second build of the package after such a change. Test: `a_build_scripts_input_that_is_edited_or_deleted_is_seen_beside_a_newer_file`.
+
 **`rolling-restart` starts the old program if a wrapper script chose it.** Not mended. A node runs the path that it was started by. A wrapper that ends in `exec /opt/v1/worldkeep` leaves nothing of itself in
 the process, so the node cannot tell this from being started by that path, nor learn that the wrapper now names another. These were only reasoned about:
 

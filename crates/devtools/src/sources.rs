@@ -55,18 +55,23 @@ impl Artifact {
         self.filenames[0].with_added_extension("sources")
     }
 
-    /// A file that is newer than the artifact does not count: Cargo has seen it, and knows that
-    /// only another artifact of the package uses it.
-    fn is_stale(&self, present: &Record) -> bool {
+    /// A `listed` file that is newer than the artifact does not count: Cargo has seen it, and knows
+    /// that only another artifact of the package uses it. Of any other it may have seen nothing.
+    fn is_stale(&self, present: &Record, listed: &BTreeSet<PathBuf>) -> bool {
         let recorded = fs::read(self.record_path()).unwrap_or_default();
         let Ok(recorded) = serde_json::from_slice::<Record>(&recorded) else {
             return true;
         };
         let changed_unseen = |(file, hash): (&PathBuf, &u64)| {
+            let path = self.directory().join(file);
             recorded.files.get(file) != Some(hash)
-                && modified(&self.directory().join(file)).is_ok_and(|time| time <= present.built)
+                && (!listed.contains(&path)
+                    || modified(&path).is_ok_and(|time| time <= present.built))
         };
-        recorded.built != present.built || present.files.iter().any(changed_unseen)
+        let is_gone = |file: &PathBuf| !self.directory().join(file).exists();
+        recorded.built != present.built
+            || present.files.iter().any(changed_unseen)
+            || recorded.files.keys().any(is_gone)
     }
 }
 
@@ -79,6 +84,7 @@ pub(crate) fn stale_packages(
     let is_local = |artifact: &&Artifact| artifact.package_id.starts_with("path+");
     let local = Vec::from_iter(artifacts.iter().filter(is_local));
     let mut sources = hash_sources(module)?;
+    let listed = BTreeSet::from_iter(sources.keys().cloned());
     for script in scripts {
         if let Some(artifact) = local.iter().find(|it| it.package_id == script.package_id)
             && !script.names_its_inputs()
@@ -101,7 +107,7 @@ pub(crate) fn stale_packages(
             built: modified(&artifact.filenames[0])?,
             files: own.collect(),
         };
-        if artifact.fresh && artifact.is_stale(&record) {
+        if artifact.fresh && artifact.is_stale(&record, &listed) {
             stale.insert(artifact.package_id.clone());
         } else {
             fs::write(artifact.record_path(), serde_json::to_vec(&record)?)?;

@@ -61,3 +61,31 @@ fn a_file_that_a_build_script_reads_without_naming_it_counts_as_source() {
         assert!(String::from_utf8_lossy(&module).contains(map), "{map}");
     }
 }
+
+#[test]
+fn a_build_scripts_input_that_is_edited_or_deleted_is_seen_beside_a_newer_file() {
+    let parent = tempfile::tempdir().unwrap();
+    let game = parent.path().join("game");
+    let manifest = "[package]\nname = \"mapped\"\nedition = \"2024\"\n[workspace]\n";
+    unpack(&game.join("Cargo.toml"), manifest);
+    let script = r#"fn main() {
+        let maps = std::fs::read_dir("maps").unwrap();
+        let maps = maps.map(|map| std::fs::read_to_string(map.unwrap().path()).unwrap());
+        println!("cargo::rustc-env=MAPS={}", String::from_iter(maps));
+    }"#;
+    unpack(&game.join("build.rs"), script);
+    let source =
+        r#"#[unsafe(no_mangle)] extern "C" fn maps() -> *const u8 { env!("MAPS").as_ptr() }"#;
+    unpack(&game.join("src/lib.rs"), source);
+    unpack(&game.join("maps/first"), "the-first-map");
+    unpack(&game.join("maps/second"), "the-second-map");
+    let notes = std::fs::File::create(game.join("notes")).unwrap();
+    let tomorrow = std::time::SystemTime::now() + std::time::Duration::from_secs(86_400);
+    notes.set_modified(tomorrow).unwrap();
+    let has = |map| String::from_utf8_lossy(&build_module(&game).unwrap()).contains(map);
+    assert!(has("the-second-map"));
+    std::fs::write(game.join("maps/first"), "the-edited-map").unwrap();
+    assert!(has("the-edited-map"));
+    std::fs::remove_file(game.join("maps/second")).unwrap();
+    assert!(!has("the-second-map"));
+}
