@@ -1,6 +1,6 @@
 //! Lets a shard tell which changes of queries ask for events, without waiting for their turn.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use worldkeep_protocol::QueryChange;
 use worldkeep_query::possible_event_sources;
@@ -25,28 +25,30 @@ impl EventTables {
         let mut examined = 0;
         change.set.iter().any(|(_, query)| {
             let text = query.text.to_ascii_lowercase();
-            let names = self.possible_names_in(&text);
-            !names.is_empty() && {
+            let is_mentioned = self.is_mentioned_in(&text);
+            // A comment can stand between `FROM` and a name.
+            (is_mentioned || text.contains("--") || text.contains("/*")) && {
                 examined += text.len();
-                examined > EXAMINED_BYTES_MAX
-                    || (possible_event_sources(&text).iter()).any(|name| names.contains(&**name))
+                match examined > EXAMINED_BYTES_MAX {
+                    true => is_mentioned,
+                    false => (possible_event_sources(&text).iter())
+                        .any(|source| self.may_be_events(&source.name, !source.follows_comma)),
+                }
             }
         })
     }
 
     /// An unknown table counts too, since a publish may add it before the query's turn.
-    fn possible_names_in<'a>(&self, text: &'a str) -> BTreeSet<&'a str> {
+    fn may_be_events(&self, name: &str, is_table: bool) -> bool {
+        (self.0.get(name)).map_or(is_table, |kind| *kind == TableKind::Events)
+    }
+
+    fn is_mentioned_in(&self, text: &str) -> bool {
         let words = text.split(|it: char| !it.is_ascii_alphanumeric() && it != '_');
-        // Only the tokens tell what follows `FROM` then.
-        let may_have_comment = text.contains("--") || text.contains("/*");
         let mut before = "";
-        let may_be_events = |word: &&'a str| {
-            let is_source = matches!(std::mem::replace(&mut before, word), "from" | "join");
-            (self.0.get(*word)).map_or(is_source || may_have_comment, |kind| {
-                *kind == TableKind::Events
-            })
-        };
-        let words = words.filter(|word| !word.is_empty());
-        words.filter(may_be_events).collect()
+        words.filter(|word| !word.is_empty()).any(|word| {
+            let is_table = matches!(std::mem::replace(&mut before, word), "from" | "join");
+            self.may_be_events(word, is_table)
+        })
     }
 }

@@ -111,16 +111,26 @@ pub fn has_engine_name(text: &str) -> bool {
         && tokens().is_ok_and(|tokens| tokens.iter().any(is_such))
 }
 
-/// Among these names is that of the event table that the query reads, if it reads one.
-pub fn possible_event_sources(text: &str) -> Vec<String> {
+pub struct PossibleSource {
+    pub name: String,
+    /// Then it may as well be an item of a list.
+    pub follows_comma: bool,
+}
+
+/// Among these is the event table that the query reads, if it reads one.
+pub fn possible_event_sources(text: &str) -> Vec<PossibleSource> {
     let (mut names, mut is_past_from, mut may_be_table) = (Vec::new(), false, false);
-    let mut follows_order = false;
+    let (mut follows_order, mut is_comma) = (false, false);
     for next in tokens(text.trim_start_matches('\u{feff}')).unwrap_or_default() {
         let is_order = matches!(&next.token, Token::Word(word) if word.keyword == Keyword::ORDER);
         let was_order = std::mem::replace(&mut follows_order, is_order);
+        let follows_comma = std::mem::replace(&mut is_comma, next.token == Token::Comma);
         may_be_table = match next.token {
             Token::Word(Word { value, .. }) | Token::SingleQuotedString(value) if may_be_table => {
-                names.push(value);
+                names.push(PossibleSource {
+                    name: value,
+                    follows_comma,
+                });
                 false
             }
             Token::Word(word) => match word.keyword {
