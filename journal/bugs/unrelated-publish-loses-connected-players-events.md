@@ -9,6 +9,9 @@ with all the events whose own queries read none. The history's block is closed a
 
 Starting a listener for every replay that goes in slices was the other way. It was not built: it adds work to each, and misses the clients that still wait for their first turn.
 
+**What went wrong.** At first a client that was *away* got its events from before the publish too. The conformance scenario `12-new-release` relies on that snapshot being marked, and failed.
+Such a client is treated as before again, and the scenario is unchanged.
+
 **What is left.** A client that is already behind still gets a marked snapshot if the publish alters a table that its queries on events read, or writes more than a transaction may, which empties the whole history.
 
 **Tests.** `a_publish_ends_only_the_replays_of_the_tables_that_it_alters` in the views' `resumes.rs`, and `a_viewer_that_was_behind_before_a_publish_loses_only_the_events_whose_shape_it_changes` in `events.rs`.

@@ -320,6 +320,8 @@ impl Views {
             with_snapshot: false,
             is_late: !gap.is_connected,
         };
+        // A client that was away is replayed nothing from before a change of schema, as in a resume.
+        let set = set.filter(|_| gap.is_connected || after.next() >= self.past.schema_since);
         let missed =
             set.and_then(|set| self.replay_in_turns(world, (viewer, principal), set, terms));
         (!self.cut_short).then_some(())?;
