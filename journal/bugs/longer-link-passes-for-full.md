@@ -17,7 +17,7 @@ that span, the window shrinks to its least size, and the delay looks like a queu
 | Take a new delay for length, and go back if it grows by half | Chosen. The wider window makes a queue grow, and leaves a length as it is |
 
 The way up tries that at the first late receipt after 3 s without a queue. The writer tries it when one step comes late, though it is no larger than
-usual, which also covers disks that suddenly sync slowly. In both tests nothing is now full or refused.
+usual, which covers [only some](slower-disks-get-most-calls-refused.md) disks that suddenly sync slowly. In both tests nothing is now full or refused.
 
 **What went wrong on the way.**
 

@@ -20,7 +20,8 @@ A backlog whose queue overflows may have dropped a client's return, so that case
 (`backlog-logs-out-players-who-came-back`). Its players turned to other nodes at once, but their Hellos were held while the dead node's lease ran out, and they were logged out and in again.
 A Hello that has been read may also still wait for its turn.
 
-**Cost.** None that is known.
+**Cost.** Where one backlog follows another, players who have gone stay online longer. A model that tested the timers (`backlogs-keep-dead-players-online`) had 20,000 and 40,000 timers on syncs of
+1.3 and 1.5 s, and they left after 29 and 34 s. The manual had not said that backlogs add to the 10 s.
 
 **Tests.** In the writer's `outages.rs`: `short_backlogs_keep_no_player_online_who_has_gone` shows the bug, for a dropped connection and for a silent node.
 `a_long_backlog_logs_out_nobody_whose_word_waited_for_it` holds what the old rule was for, and `the_time_of_a_backlog_is_no_part_of_a_grace_period` fails with the first mend.
