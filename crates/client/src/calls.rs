@@ -257,12 +257,14 @@ impl Calls {
         }
     }
 
-    /// Calls finish in order, so one without a number waits for those before it. The last player's
-    /// limit is not the next one's.
+    /// The last player's limit is not the next one's.
+    fn is_limited(&self) -> bool {
+        self.limit.is_some() && !self.has_switched
+    }
+
+    /// Calls finish in order, so one without a number waits for those before it.
     pub fn has_one_to_refuse(&self) -> bool {
-        self.limit.is_some()
-            && !self.has_switched
-            && (self.pending.front()).is_some_and(|call| call.sequence.is_none())
+        self.is_limited() && (self.pending.front()).is_some_and(|call| call.sequence.is_none())
     }
 
     pub fn next_refused(&mut self) -> Option<Finished> {
@@ -379,7 +381,7 @@ impl Calls {
         for call in &self.pending {
             match call.sequence {
                 Some(_) => call.saved_since.update(|since| since.or(Some(now))),
-                None => (call.barred_by_limit).update(|was| was || self.limit.is_some()),
+                None => (call.barred_by_limit).update(|was| was || self.is_limited()),
             }
         }
         let calls = self.unseen.iter().chain(&self.pending);

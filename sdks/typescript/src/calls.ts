@@ -441,12 +441,14 @@ export class Calls {
     }
   }
 
-  /**
-   * Calls finish in order, so one without a number waits for those before it. The last player's limit
-   * is not the next one's.
-   */
+  /** The last player's limit is not the next one's. */
+  private get isLimited(): boolean {
+    return this.limit !== null && !this.hasSwitched;
+  }
+
+  /** Calls finish in order, so one without a number waits for those before it. */
   get hasOneToRefuse(): boolean {
-    return this.limit !== null && !this.hasSwitched && this.pending[0]?.sequence === null;
+    return this.isLimited && this.pending[0]?.sequence === null;
   }
 
   nextRefused(): Finished | undefined {
@@ -463,7 +465,7 @@ export class Calls {
     for (const call of this.pending) {
       this.adapt(call);
       if (call.sequence) call.savedOn ??= Date.now();
-      else if (this.limit !== null && call.intent === "Run") {
+      else if (this.isLimited && call.intent === "Run") {
         call.cancel();
         call.barredByLimit = true;
       }

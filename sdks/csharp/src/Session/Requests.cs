@@ -140,10 +140,11 @@ namespace Worldkeep
         /// <summary>Whether it is switching, and no outcome is still to come on this connection.</summary>
         public bool MustSwitchNow => IsSwitching && sent == 0;
 
-        /// <summary>
-        /// Calls finish in order, so one without a number waits for those before it. The last player's limit is not the next one's.
-        /// </summary>
-        public bool HasOneToRefuse => Limit != null && !hasSwitched && Oldest?.HasNumber == false;
+        /// <summary>The last player's limit is not the next one's.</summary>
+        private bool IsLimited => Limit != null && !hasSwitched;
+
+        /// <summary>Calls finish in order, so one without a number waits for those before it.</summary>
+        public bool HasOneToRefuse => IsLimited && Oldest?.HasNumber == false;
 
         private Request Oldest => pending.Count > 0 ? pending[0] : null;
 
@@ -227,7 +228,7 @@ namespace Worldkeep
             {
                 Adapt(request);
                 if (request.HasNumber) request.SavedOn ??= DateTime.UtcNow;
-                else if (Limit != null && request.Intent == Intent.Run)
+                else if (IsLimited && request.Intent == Intent.Run)
                     (request.Intent, request.IsBarredByLimit) = (Intent.Cancel, true);
             }
             DropTaken();
