@@ -211,6 +211,28 @@ namespace Worldkeep.Tests
             }
         }
 
+        public static void AMapThatGivesTwoRowsOneKeyStopsTheClient()
+        {
+            var id = Codec.U32.Map(number => number, _ => 0u);
+            var shown = new TableDef<Account, uint>("account", id, new[] { "id" }, id.Field("id", (ref Account row) => ref row.Id));
+            var accounts = new[] { new Account { Id = 1 }, new Account { Id = 2 } };
+            // The snapshot has so many of them, and one transaction has the rest.
+            for (int first = 0; first <= 2; first++)
+            {
+                var early = new Account[first];
+                Array.Copy(accounts, early, first);
+                var node = new FakeNode(new ClientOptions { Tables = new TableDef[] { shown } }).Live(early);
+                if (first < 2)
+                {
+                    var frame = node.Transaction();
+                    for (int at = first; at < 2; at++) Tables.Account.Row.Write(frame.Byte((int)ItemKind.Insert), accounts[at]);
+                    node.Give(frame);
+                }
+                Check.Equal(true, node.Client.StopReason?.Reason == EndReason.Incompatible);
+                Check.Equal(true, node.Client.StopReason.Message.Contains("`account` have one key"));
+            }
+        }
+
         public static void ATupleThatHasGrownIsNotReadByPosition()
         {
             var number = Codec.U32.Type;

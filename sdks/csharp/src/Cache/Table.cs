@@ -108,6 +108,8 @@ namespace Worldkeep
         /// <summary>For each change, unless there is an heir: its row's key, its place before the update, and its originals.</summary>
         private readonly Buffer<(RowKey Key, int Place, Originals Originals)> targets = new Buffer<(RowKey, int, Originals)>();
         private readonly Buffer<TRow> events = new Buffer<TRow>();
+        /// <summary>The mapped keys of staged inserts. A set would be one more generic type to compile ahead of time.</summary>
+        private readonly Dictionary<RowKey, int> inserted = new Dictionary<RowKey, int>();
 
         internal Table(string name) : base(name) { }
 
@@ -122,9 +124,10 @@ namespace Worldkeep
 
         internal void StageEvent(in TRow row) => events.Add(row);
 
-        internal void StageInsert(in RowKey key, in TRow row, Originals originals)
+        internal void StageInsert(TableDef<TRow> def, in RowKey key, in TRow row, Originals originals)
         {
-            if (store.Find(key) >= 0) throw Ending.Broken($"an insert of a row that is cached, in `{Name}`");
+            if (store.Find(key) >= 0 || def.IsKeyMapped && inserted.ContainsKey(key)) throw def.RepeatedKey();
+            if (def.IsKeyMapped) inserted.Add(key, 0);
             Stage(ChangeKind.Insert, key, -1, row, originals);
         }
 
@@ -220,6 +223,7 @@ namespace Worldkeep
             changes.Clear();
             targets.Clear();
             events.Clear();
+            inserted.Clear();
         }
     }
 

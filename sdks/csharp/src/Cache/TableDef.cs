@@ -20,18 +20,26 @@ namespace Worldkeep
         internal readonly Field<TRow>[] Columns;
         /// <summary>Positions in `Columns`.</summary>
         internal readonly int[] Key;
+        /// <summary>Rows are filed under what their key writes, and a map of the game's may write the same for two.</summary>
+        internal readonly bool IsKeyMapped;
         /// <summary>Makes a row that shares no place with the given one, if a plain copy would.</summary>
         private readonly Func<TRow, TRow> detach;
 
         internal TableDef(string name, Field<TRow>[] columns, int[] key, Func<TRow, TRow> detach = null) : base(name)
         {
             (Columns, Key, this.detach) = (columns, key, detach);
+            foreach (int at in key) IsKeyMapped |= at >= 0 && columns[at].IsMapped;
             Row = Codec.Record(name, () => Detach(default), columns);
         }
 
         public Codec<TRow> Row { get; }
 
         internal TRow Detach(TRow row) => detach == null ? row : detach(row);
+
+        /// <summary>If the game's map is at fault, another connection would not help.</summary>
+        internal ConnectionException RepeatedKey() => IsKeyMapped
+            ? Ending.Incompatible($"two rows of `{Name}` have one key, since its `Codec.Map` does not write back what it read")
+            : Ending.Broken($"an insert of a row that is cached, in `{Name}`");
 
         internal override Table NewTable() => new Table<TRow>(Name);
 

@@ -69,8 +69,8 @@ namespace Worldkeep
             {
                 int count = filling.Count;
                 filling.Put(operation.Key, operation.Row, operation.Originals);
-                if (kind != ItemKind.Insert || filling.Count == count)
-                    throw Ending.Broken($"the first rows of `{Shape.Name}` are not all new");
+                if (kind != ItemKind.Insert) throw Ending.Broken($"the first rows of `{Shape.Name}` are not all new");
+                if (filling.Count == count) throw def.RepeatedKey();
                 return false;
             }
             if (isSplice)
@@ -96,7 +96,7 @@ namespace Worldkeep
             while (count-- > 0 && operations.TryDequeue(out var operation))
             {
                 if (operation.Kind == ItemKind.Event) table.StageEvent(operation.Row);
-                else if (operation.Kind == ItemKind.Insert) table.StageInsert(operation.Key, operation.Row, operation.Originals);
+                else if (operation.Kind == ItemKind.Insert) table.StageInsert(def, operation.Key, operation.Row, operation.Originals);
                 else StageChange(table, ref operation);
             }
         }
