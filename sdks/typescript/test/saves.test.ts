@@ -201,7 +201,7 @@ async function awaiting(context: TestContext) {
     socket.receive(frame);
   };
   const saved = () => start(context, node.client.save()).client.pendingCalls;
-  return { client: node.client, socket, commit, saved };
+  return { node, client: node.client, socket, commit, saved };
 }
 
 test("an outcome stays in saves until the game has read it", async (context) => {
@@ -414,6 +414,34 @@ test("expected to fail: a call's value that waits for a timer stays in saves", a
   // An open bug: see journal/bugs/outcome-behind-promise-all-is-forgotten.md.
   assert.throws(() => assert.equal(kept, 1), { actual: 0, expected: 1 });
 });
+
+for (const isInAll of [false, true]) {
+  const name = isInAll
+    ? "a value that a stop kept in a `Promise.all` stays in saves"
+    : "expected to fail: a value that was had beside a stopped call leaves saves";
+  test(name, async (context) => {
+    const { node, client, commit, saved } = await awaiting(context);
+    const calls = [1, 2].map((amount) => client.call(pay, { amount }));
+    for (const taken of isInAll ? [Promise.all(calls)] : calls) taken.catch(() => {});
+    assert.equal(saved(), 2);
+    await commit(1);
+    await new Promise(setImmediate);
+    void client.close();
+    await new Promise(setImmediate);
+    client.reconnect();
+    const frame = new Frame(10).welcome(1n, { epoch: 2n, marks: [1n, 1n], nextSequence: 3 });
+    frame.snapshot(10, []);
+    const value = { offset: 5, value: new Uint8Array() };
+    for (const sequence of [1, 2]) frame.outcome(sequence, { tag: "Committed", value });
+    (await node.accept()).receive(frame);
+    await new Promise(setImmediate);
+    assert.equal(client.pendingCalls, 0);
+    const kept = saved();
+    if (isInAll) assert.equal(kept, 2);
+    // An open bug: see journal/bugs/call-beside-a-stopped-one-is-reported-again.md.
+    else assert.throws(() => assert.equal(kept, 1), { actual: 2, expected: 1 });
+  });
+}
 
 for (const label of [0, 1]) {
   test(`only an unread outcome with a label holds later calls up: ${label}`, async (context) => {

@@ -72,6 +72,27 @@ fn a_late_hello_with_a_stream_does_not_log_in_a_player_who_has_left_on_another()
     assert!(deliver(&mut rig, late, again));
 }
 
+/// An open bug: see journal/bugs/one-players-far-clients-turn-each-other-away.md.
+#[test]
+#[should_panic(expected = "a far client is turned away")]
+fn a_players_far_clients_come_back_side_by_side() {
+    let mut rig = Rig::new(Config::default());
+    let hellos = [(); 2].map(|()| {
+        let peer = rig.join(hello(1, &[]));
+        on_stream_of(&rig, peer)
+    });
+    rig.run_ms(1000);
+    let peers = [rig.connect(), rig.connect()];
+    rig.run_ms(300);
+    let turned_away = Vec::from_iter(peers.into_iter().zip(hellos).map(|(peer, hello)| {
+        let is_turned_away = deliver(&mut rig, peer, hello);
+        rig.run_ms(20);
+        is_turned_away
+    }));
+    assert!(!turned_away[0]);
+    assert!(!turned_away[1], "a far client is turned away");
+}
+
 #[test]
 fn a_slow_hello_gets_in_after_earlier_logins_and_other_players_and_a_prompt_one_always() {
     let mut rig = Rig::new(Config::default());
