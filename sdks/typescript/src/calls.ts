@@ -223,8 +223,6 @@ export class Calls {
   private forgettable = 0;
   /** The sizes of the unacknowledged outcomes, by sequence, if the program acknowledges by hand. */
   private readonly kept = new Map<number, number>();
-  /** Of the calls for a value that this run of the program's code has made, if it acknowledges by hand. */
-  private batch: { last: Pending } | null = null;
   /** The `acknowledged` that the node has been told. */
   private told = 0;
   /** Known once a node has welcomed this process on the stream. */
@@ -354,33 +352,15 @@ export class Calls {
     this.unseen.delete(finished);
   }
 
-  /** The value of a call that has just been pushed, or a `CallError`. */
+  /**
+   * The value of a call that has just been pushed, or a `CallError`. A bare value cannot show that
+   * it was read, so this never hands the outcome over.
+   */
   resultOf<V, E>(pushed: PendingCall<V, E>): Promise<V> {
     const call = pushed as PendingCall as Pending;
-    const value = call.done.promise.then(({ request, outcome }) => {
+    return call.done.promise.then(({ request, outcome }) => {
       if (outcome.kind !== "committed") throw new CallError(request, outcome);
       return outcome.value as V;
-    });
-    return this.manualAcknowledge ? this.watchValue(call, value) : value;
-  }
-
-  /**
-   * A bare value cannot show that it was read. Calls that are made together may be in one
-   * `Promise.all`, so the program has had none of their values until the last has finished.
-   */
-  private watchValue<V>(call: Pending, value: Promise<V>): Promise<V> {
-    if (!this.batch) {
-      this.batch = { last: call };
-      queueMicrotask(() => {
-        this.batch = null;
-      });
-    }
-    const { batch } = this;
-    batch.last = call;
-    const handOver = () => this.handOverCall(call);
-    return new Watched(value, () => {
-      if (!this.pending.includes(batch.last)) handOver();
-      else batch.last.done.promise.then(handOver, () => {});
     });
   }
 

@@ -258,13 +258,8 @@ export class Client {
    * Resolves to the call's value once the cache shows its changes, or rejects with a `CallError`.
    * Calls run in the order that they are made, each at most once, through any number of reconnects.
    */
-  call<A, V, E>(call: CallDef<A, V, E>, args: NoInfer<A>): Promise<V> {
-    // An `async` function would take the outcome before the program has.
-    try {
-      return this.state.calls.resultOf(this.send(call, args));
-    } catch (error) {
-      return Promise.reject(error);
-    }
+  async call<A, V, E>(call: CallDef<A, V, E>, args: NoInfer<A>): Promise<V> {
+    return this.state.calls.resultOf(this.send(call, args));
   }
 
   /** Makes a call that can be cancelled. `label` comes back with its outcome, even after a save. */

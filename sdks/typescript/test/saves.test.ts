@@ -213,9 +213,9 @@ test("an outcome stays in saves until the game has read it", async (context) => 
   await new Promise(setImmediate);
   assert.equal(saved(), 2);
   await value;
-  assert.equal(saved(), 1);
+  assert.equal(saved(), 2);
   assert.equal((await finished).outcome.kind, "committed");
-  assert.equal(saved(), 0);
+  assert.equal(saved(), 1);
 });
 
 test("a save after one await still holds the calls that finished with it", async (context) => {
@@ -389,40 +389,50 @@ for (const isWrapped of [false, true]) {
     await new Promise(setImmediate);
     assert.equal(saved(), 2);
     await commit(2);
-    assert.equal(await both, 0);
+    assert.equal(await both, 2);
   });
 }
 
-test("a call's value does not stay in saves for a later call, or for a `send`", async (context) => {
+for (const kind of ["all", "race"] as const) {
+  test(`a call's value stays in saves, unacknowledged, beside a timer: ${kind}`, async (context) => {
+    const { client, socket, commit, saved } = await awaiting(context);
+    const value = client.call(pay, { amount: 1 });
+    if (kind === "all") void Promise.all([value, new Promise(() => {})]);
+    else await Promise.race([value, "the timeout"]);
+    assert.equal(saved(), 1);
+    await commit(1);
+    await new Promise(setImmediate);
+    client.acknowledge();
+    assert.equal(saved(), 1);
+    client.send(pay, { amount: 2 });
+    await new Promise(setImmediate);
+    assert.equal(socket.sent.find((sent) => sent.tag === "Request")?.value.acknowledged, 0);
+  });
+}
+
+test("values that no listener has had hold no call up, and saves keep only the last 256", async (context) => {
   const { client, commit, saved } = await awaiting(context);
-  const first = client.call(pay, { amount: 1 }).then(saved);
-  client.send(pay, { amount: 2 });
-  await new Promise(setImmediate);
-  client.call(pay, { amount: 3 }).catch(() => {});
-  assert.equal(saved(), 3);
-  await commit(1);
-  assert.equal(await first, 2);
+  for (let sequence = 1; sequence <= 300; sequence++) {
+    const value = client.call(pay, { amount: 1 });
+    client.save();
+    await commit(sequence);
+    await value;
+    client.acknowledge();
+  }
+  assert.equal(saved(), 256);
 });
 
-test("expected to fail: a call's value that waits for a timer stays in saves", async (context) => {
-  const { client, commit, saved } = await awaiting(context);
-  Promise.all([client.call(pay, { amount: 1 }), new Promise(() => {})]).catch(() => {});
-  assert.equal(saved(), 1);
-  await commit(1);
-  await new Promise(setImmediate);
-  const kept = saved();
-  // An open bug: see journal/bugs/outcome-behind-promise-all-is-forgotten.md.
-  assert.throws(() => assert.equal(kept, 1), { actual: 0, expected: 1 });
-});
-
-for (const isInAll of [false, true]) {
-  const name = isInAll
-    ? "a value that a stop kept in a `Promise.all` stays in saves"
-    : "expected to fail: a value that was had beside a stopped call leaves saves";
-  test(name, async (context) => {
+for (const [taker, kept] of [
+  ["`Promise.all`", 2],
+  ["promise", 2],
+  ["listener", 0],
+] as const) {
+  test(`saves keep ${kept} values that a ${taker} had beside a stopped call`, async (context) => {
     const { node, client, commit, saved } = await awaiting(context);
+    if (taker === "listener") client.on("finished", () => {});
     const calls = [1, 2].map((amount) => client.call(pay, { amount }));
-    for (const taken of isInAll ? [Promise.all(calls)] : calls) taken.catch(() => {});
+    for (const taken of taker === "`Promise.all`" ? [Promise.all(calls)] : calls)
+      taken.catch(() => {});
     assert.equal(saved(), 2);
     await commit(1);
     await new Promise(setImmediate);
@@ -436,10 +446,7 @@ for (const isInAll of [false, true]) {
     (await node.accept()).receive(frame);
     await new Promise(setImmediate);
     assert.equal(client.pendingCalls, 0);
-    const kept = saved();
-    if (isInAll) assert.equal(kept, 2);
-    // An open bug: see journal/bugs/call-beside-a-stopped-one-is-reported-again.md.
-    else assert.throws(() => assert.equal(kept, 1), { actual: 2, expected: 1 });
+    assert.equal(saved(), kept);
   });
 }
 
