@@ -9,16 +9,13 @@ use tokio::time::sleep;
 use worldkeep_admin::TableSize;
 use worldkeep_cluster::Role;
 use worldkeep_logic::WasmCompiler;
-use worldkeep_state::{Input, World, drafted_table, memory_of};
+use worldkeep_state::{Input, OTHER_USES_BYTES, World, drafted_table, memory_of};
 
 use crate::node::Node;
 use crate::threads::visit;
 use crate::{NodeError, process};
 
 const MIB: u64 = 1 << 20;
-/// For the program, the module, and the buffers of the log, the links and the clients. A large
-/// machine leaves more, since the allocator's waste grows with the world.
-const OTHER_USES_BYTES: u64 = 512 * MIB;
 const USABLE_BYTES_MIN: u64 = 64 * MIB;
 const OTHER_THREADS: u64 = 10;
 /// A limit on data counts a thread's whole stack, and the allocator's pages that it has only begun.
@@ -88,7 +85,7 @@ impl Budget {
     }
 
     fn kept_back_bytes(self) -> u64 {
-        OTHER_USES_BYTES.clamp(self.usable_bytes / 8, self.usable_bytes / 2)
+        (OTHER_USES_BYTES as u64).clamp(self.usable_bytes / 8, self.usable_bytes / 2)
     }
 
     fn world_bytes_max(self) -> u64 {

@@ -11,6 +11,7 @@ use worldkeep_protocol::{
     Block, CloseReason, Hello, HelloExtension, Query, QueryChange, Welcome, WelcomeExtension,
 };
 use worldkeep_schema::{Moment, Offset, Outcome, Principal, RequestId};
+use worldkeep_state::MemoryLimit;
 use worldkeep_views::{Deltas, Steps, Viewer};
 
 /// From a shard. A viewer is not reused until its `Leave` has been answered.
@@ -65,6 +66,7 @@ pub struct Release {
     pub(crate) owned_bytes: usize,
     /// Committed state's offset at the end of this stretch.
     pub(crate) offset: Offset,
+    pub(crate) memory_limit: Option<MemoryLimit>,
 }
 
 pub(crate) enum Notice {

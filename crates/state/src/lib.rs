@@ -39,7 +39,9 @@ pub use found::{Found, Hints, RowPlace};
 pub use image::{ImageChecker, ImageError, ImageId, ImageLoader};
 pub use input::{Attachment, CallInput, Input, Receipt, Seen};
 pub use kept::write_kept;
-pub use memory::{Growth, MemoryLimit, Ration, memory_of, memory_of_indexes, room_after};
+pub use memory::{
+    Growth, MemoryLimit, OTHER_USES_BYTES, Ration, memory_of, memory_of_indexes, room_after,
+};
 pub use prefetch::Prefetcher;
 pub use publish::{Migration, Module, PIECE_BYTES_MAX, memory_to_write};
 pub use record::{Cause, RecordError};

@@ -19,6 +19,13 @@ const LARGE_SHARE: usize = 16;
 /// However full the world is, a publish may add one part in this many of the limit.
 const PUBLISH_SHARE_MIN: usize = 256;
 
+/// What a voter keeps back for the program, the module, and the buffers of the log, the links and
+/// the clients. A large machine keeps more, since the allocator's waste grows with the world.
+pub const OTHER_USES_BYTES: usize = 512 << 20;
+/// A module that is being published is in the request, the links, the log, both worlds and the
+/// compiler, beside the modules before it. Publishes in a row took up to 25 times its length.
+const MODULE_COPIES: usize = 32;
+
 /// Under a [`Ration`], the streams of one identity share room for this many outcomes.
 const HELD_OUTCOMES_MAX: u64 = 4096;
 
@@ -67,6 +74,21 @@ pub struct MemoryLimit {
     /// From here on, what is large may not grow.
     pub nearly_full: usize,
     pub large: usize,
+}
+
+impl MemoryLimit {
+    /// What the voter with this limit has besides.
+    pub fn kept_back(self) -> usize {
+        OTHER_USES_BYTES.clamp(self.full / 7, self.full)
+    }
+
+    /// The copies of a module on its way may take what the world's rows and streams leave of the
+    /// limit, and half of what is kept back.
+    pub fn check_module(self, module_bytes: usize, data_bytes: usize) -> Result<(), String> {
+        let room = (self.full.saturating_sub(data_bytes)).saturating_add(self.kept_back() / 2);
+        let what = || format!("passing on a module of {} KiB", module_bytes >> 10);
+        room_after(room, module_bytes * MODULE_COPIES, what).map(drop)
+    }
 }
 
 /// What players' streams may keep, in a world that they are about to fill.
@@ -175,6 +197,13 @@ impl World {
         });
         let growth = on_a_voter(module_bytes.saturating_sub(self.module_bytes()), 0);
         room_after(room, growth, || "the larger module".into())
+    }
+
+    /// Whether a publish of a module of this length may begin.
+    pub fn admit_module(&self, module_bytes: usize) -> Result<(), String> {
+        self.room_for_publish(module_bytes)?;
+        let data_bytes = self.memory_bytes() - on_a_voter(self.module_bytes(), 0);
+        (self.memory_limit()).map_or(Ok(()), |it| it.check_module(module_bytes, data_bytes))
     }
 
     pub(crate) fn module_bytes(&self) -> usize {

@@ -145,9 +145,7 @@ impl Writer {
                 "another publish came after the one that it was to undo".into(),
             )),
             // Every voter holds a staged module, so one that cannot fit is not staged.
-            () => (self.world().room_for_publish(publish.module.len()))
-                .map(drop)
-                .map_err(bad_module),
+            () => (self.world().admit_module(publish.module.len())).map_err(bad_module),
         }
     }
 

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use serde_json::json;
 use tempfile::TempDir;
-use worldkeep_admin::{ApiError, LocalCluster, LocalOptions};
+use worldkeep_admin::{ApiError, LocalCluster, LocalOptions, PublishOptions};
+use worldkeep_protocol::Publish;
 use worldkeep_schema::{Reader, write_bytes, write_varint};
 
 use crate::memory::hide_secrets;
@@ -116,6 +117,51 @@ fn a_module_that_is_too_costly_to_compile_is_refused_unless_the_world_has_it() {
     );
     world.cluster.check_running().unwrap();
     buy(&world);
+}
+
+/// Adds a section of this length that nothing reads.
+fn padded(module: &[u8], bytes: usize) -> Vec<u8> {
+    let mut module = [module, &[0]].concat();
+    write_bytes(&mut module, &vec![0; bytes]);
+    module
+}
+
+#[test]
+fn a_module_whose_copies_would_not_fit_is_refused_and_the_longest_that_is_taken_fits() {
+    let (_script, options) = after("ulimit -d 419840");
+    let mut world = World::start(options);
+    let limit = eventually("the limit", || {
+        let status = world.cluster.admin(0).status().ok()?;
+        Some(status.world_bytes_max as usize).filter(|&bytes| bytes > 0)
+    });
+    let longest = (limit + limit / 2) / 32 - SHOP.len() - (64 << 10);
+    for (node, dry_run) in [(0, true), (1, false), (2, false)] {
+        let module = padded(&SHOP, 31 << 20);
+        let options = PublishOptions {
+            dry_run,
+            ..Default::default()
+        };
+        let over_http = world.cluster.admin(node).publish(&module, options);
+        let request = Publish {
+            module,
+            dry_run,
+            allow_data_loss: false,
+        };
+        let token = world.cluster.admin(node).token().unwrap();
+        let over_socket = world.connect(node, &token).unwrap().publish(request);
+        for refusal in [format!("{over_http:?}"), format!("{over_socket:?}")] {
+            assert!(refusal.contains("passing on a module of"), "{refusal}");
+        }
+    }
+    for release in 0..4 {
+        let published = publish(&world, &padded(&SHOP, longest - release));
+        assert!(published.starts_with("Ok"), "{published}");
+    }
+    assert_eq!(grow(&mut world, |_| true).unwrap(), "memory_full");
+    let refused = publish(&world, &padded(&SHOP, longest - 4));
+    assert!(refused.contains("passing on a module of"), "{refused}");
+    assert!(publish(&world, &padded(&SHOP, limit / 64 - SHOP.len() - 16)).starts_with("Ok"));
+    world.cluster.check_running().unwrap();
 }
 
 #[test]

@@ -86,7 +86,15 @@ async fn send_publish(
     body: Body,
     after: Option<u64>,
 ) -> Answer {
-    let module = read_body(body, MODULE_BYTES_MAX).await?.into();
+    let module: Vec<u8> = read_body(body, MODULE_BYTES_MAX).await?.into();
+    // The session would refuse it too, but only after three more copies.
+    let limit = visit(&gateway.node.router.committed, |it| {
+        it.world()?.memory_limit()
+    });
+    if let Some(limit) = limit.await {
+        (limit.check_module(module.len(), 0))
+            .map_err(|problem| refusal_error(&Refusal::BadModule(problem)))?;
+    }
     let names = options.allow_data_loss.split_terminator(',');
     let publish = Publish {
         module,

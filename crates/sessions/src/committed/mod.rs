@@ -218,8 +218,8 @@ impl Committed {
             .members
             .poll(now, self.loaded.as_ref().map(|loaded| &loaded.world));
         output.inputs = self.members.take_inputs();
-        let offset = self.world().map_or(Offset(0), World::offset);
-        output.release = self.releases.close(offset, !self.members.is_empty());
+        let world = self.loaded.as_ref().map(|loaded| &loaded.world);
+        output.release = self.releases.close(world, !self.members.is_empty());
         if self.is_backlogged() {
             return Some(now + BACKLOG_RECHECK);
         }

@@ -4,6 +4,7 @@ use crate::messages::Release;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use worldkeep_schema::Offset;
+use worldkeep_state::World;
 
 /// A finished release's buffers are used again unless they are larger than this.
 const REUSED_BYTES_MAX: usize = 1 << 20;
@@ -42,14 +43,16 @@ impl Releases {
         }
     }
 
-    /// Ends the open release at `offset`, if shards have a use for it.
-    pub fn close(&mut self, offset: Offset, has_clients: bool) -> Option<Arc<Release>> {
+    /// Ends the open release at the world's offset, if shards have a use for it.
+    pub fn close(&mut self, world: Option<&World>, has_clients: bool) -> Option<Arc<Release>> {
+        let offset = world.map_or(Offset(0), World::offset);
         if self.open.notices.is_empty() && (offset == self.last_offset || !has_clients) {
             self.open.clear();
             return None;
         }
         self.last_offset = offset;
         self.open.offset = offset;
+        self.open.memory_limit = world.and_then(World::memory_limit);
         let mut next = self.spares.pop().unwrap_or_default();
         next.clear();
         let release = Arc::new(std::mem::replace(&mut self.open, next));

@@ -158,7 +158,12 @@ impl Shard {
                 // heavy callers cannot shut out the rest.
                 let has_room = self.uplink.pending_bytes < self.config.request_bytes_max
                     || (session.requests.is_idle() && bytes <= 1024);
-                request.action = screen(request.action, connection.admin, has_room)?;
+                request.action = screen(
+                    request.action,
+                    connection.admin,
+                    has_room,
+                    self.memory_limit,
+                )?;
                 self.status.requests += 1;
                 let worth = (session.requests).accept(now, request, mark, &mut self.uplink)?;
                 held_for_reads = session.requests.parked_bytes().min(bytes);

@@ -35,6 +35,7 @@ use std::time::Duration;
 use sweep::Sweep;
 use worldkeep_protocol::{ADMIN_MESSAGE_BYTES_MAX, CloseReason, MESSAGE_BYTES_MAX};
 use worldkeep_schema::{Moment, Offset, Principal, Timestamp};
+use worldkeep_state::MemoryLimit;
 use worldkeep_views::{Fanout, Viewer};
 
 /// Small and dense, so that it can index a vector. It is valid from [`Shard::connected`] until
@@ -131,6 +132,7 @@ pub struct Shard {
     asks: Vec<Ask>,
     /// Every live connection has been given all that touches it up to here.
     offset: Offset,
+    memory_limit: Option<MemoryLimit>,
     draining: bool,
     status: ShardStatus,
 }
@@ -210,6 +212,7 @@ impl Shard {
             uplink: Uplink::default(),
             asks: Vec::new(),
             offset: Offset(0),
+            memory_limit: None,
             draining: false,
             status: ShardStatus::default(),
             config,

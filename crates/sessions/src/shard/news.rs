@@ -70,6 +70,7 @@ impl Shard {
         }
         self.seal_overflowed(now);
         self.offset = release.offset;
+        self.memory_limit = release.memory_limit;
         release.notices.len()
     }
 

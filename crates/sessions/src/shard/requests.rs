@@ -18,7 +18,7 @@ use worldkeep_schema::limits::{
     ARGUMENT_BYTES_MAX, LARGE_REQUEST_BYTES_MIN, MODULE_BYTES_MAX, REQUESTS_IN_FLIGHT_MAX,
 };
 use worldkeep_schema::{Codec, Moment, Refusal, StreamId};
-use worldkeep_state::Input;
+use worldkeep_state::{Input, MemoryLimit};
 
 /// A piece of inputs travels as one message between nodes. It passes this size by one request at
 /// most, so a narrow link can take a backlog a little at a time.
@@ -511,7 +511,12 @@ impl Requests {
 
 /// What to pass on for a client's action: itself, or its refusal. `has_room` is false once the
 /// shard holds all the arguments that it may.
-pub(super) fn screen(action: Action, admin: bool, has_room: bool) -> Result<Action, CloseReason> {
+pub(super) fn screen(
+    action: Action,
+    admin: bool,
+    has_room: bool,
+    memory: Option<MemoryLimit>,
+) -> Result<Action, CloseReason> {
     let (bytes, limit) = match &action {
         Action::Refuse(Refusal::Cancelled) => return Ok(action),
         Action::Refuse(_) => {
@@ -530,7 +535,15 @@ pub(super) fn screen(action: Action, admin: bool, has_room: bool) -> Result<Acti
         Action::Timer(_) => return Ok(action),
         Action::Edit(_) | Action::Statement { .. } => (action.to_bytes().len(), Edit::BYTES_MAX),
         Action::Publish(publish) | Action::PublishWithConsent(publish, _) => {
-            (publish.module.len(), MODULE_BYTES_MAX)
+            // The writer knows what the world leaves, but its way there takes memory too.
+            let bytes = publish.module.len();
+            match memory
+                .filter(|_| bytes <= MODULE_BYTES_MAX)
+                .map(|it| it.check_module(bytes, 0))
+            {
+                Some(Err(problem)) => return Ok(Action::Refuse(Refusal::BadModule(problem))),
+                _ => (bytes, MODULE_BYTES_MAX),
+            }
         }
         Action::Call { arguments, .. } => (arguments.len(), ARGUMENT_BYTES_MAX),
     };
