@@ -143,6 +143,10 @@ impl Window {
         }
         if may_rise && took > delay {
             self.delay_rose_at = now;
+            // Nothing was before it, so what passed for a queue is the way's own length.
+            if self.has_queue {
+                self.delay = Some(took);
+            }
         }
         // It may have had to wait for the sync before its own.
         let is_late = took > delay + delay.saturating_sub(self.round_trip) + LATE;
@@ -214,7 +218,13 @@ impl Window {
         }
         let may_burst = !is_crowded && !self.has_queue;
         let burst = u64::from(may_burst) * lately.max(BURST_BYTES);
-        let size = lately.max(BYTES_MIN) + u64::from(self.is_widened) * WIDENED_BYTES;
+        // A window that a queue has closed lets the way run empty, so that its delay is measured anew.
+        let least = if self.has_queue {
+            ALONE_BYTES
+        } else {
+            BYTES_MIN
+        };
+        let size = lately.max(least) + u64::from(self.is_widened) * WIDENED_BYTES;
         self.written - self.applied > size + burst
             || (is_crowded && now < self.half.0 && self.written - self.half.1 > size / 2)
     }

@@ -403,6 +403,25 @@ fn a_way_that_grows_longer_gets_nobody_refused_while_there_is_room() {
 }
 
 #[test]
+fn refusals_end_while_disks_that_have_grown_slower_stay_so() {
+    for millis in [120, 200, 400] {
+        let surge = Surge {
+            seconds: 12,
+            times: 1.0,
+            text_bytes: 300,
+            call_micros: 3,
+            later_sync_and_distance: Some([Duration::from_millis(millis), Duration::ZERO]),
+            ..Surge::default()
+        };
+        let seconds = surge.play(&mut Rng::with_seed(1));
+        let refused = Vec::from_iter(seconds.iter().map(|second| second.refused));
+        let last = &seconds[surge.crowd.before() + surge.seconds - 1];
+        assert!(last.refused < 100 && last.commits > 4000, "{refused:?}");
+        assert!(refused.iter().sum::<usize>() < 10_000, "{refused:?}");
+    }
+}
+
+#[test]
 fn a_narrow_feed_that_stutters_does_not_pass_for_an_ever_longer_one() {
     let random = &mut Rng::with_seed(1);
     let surge = Surge {
