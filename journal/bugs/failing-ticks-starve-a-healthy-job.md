@@ -19,7 +19,7 @@ metric of delay all look at `$timers` alone.
 | A second time in the timer's row | Only reasoned about. It is the likely mend, but changes a stored format. |
 | Undo the mend | Chosen. |
 
-The old bug is back: a failure drops the ticks that the timer owed. It is the lesser one, since it is what the last release did and its table of errors said, and it harms only the
+That brought the old bug back, until [a second mend](failed-tick-drops-the-ticks-that-are-owed.md#the-second-mend). It was the lesser one, since it is what the last release did and its table of errors said, and it harmed only the
 timer that failed. The mend let calls pass overdue timers, and let one broken call hold up other work.
 
 A tick that waits for memory still does so in `$runs`, as in the last release, so it too is outside the backlog and the metric.

@@ -23,6 +23,16 @@ pub(crate) const SWEEP_ROWS: u32 = 2;
 pub(crate) const SLOW_SPELL: Duration = Duration::from_millis(300);
 pub(crate) const TOO_SLOW: &str = "too slow";
 
+/// Whether the repeating timer that has a tick at this time catches up. One in four does.
+pub(crate) fn catches_up(tick: Timestamp) -> bool {
+    tick.0 % 4 == 1
+}
+
+/// Some ticks of a timer that catches up panic, and no others may be missing.
+pub(crate) fn tick_fails(due: Timestamp) -> bool {
+    catches_up(due) && due.0 / TICK.as_micros() as i64 % 16 < 2
+}
+
 pub(crate) fn identity(player: u8) -> Identity {
     Identity([player; 16])
 }
@@ -194,7 +204,8 @@ macro_rules! edition {
                     }
                     Step::StartTicking => {
                         ensure!(cx.next_id::<Account>() == 1, "ticking already");
-                        cx.every(TICK, &Tick {});
+                        let missed = if catches_up(cx.now()) { Missed::CatchUp } else { Missed::Skip };
+                        cx.schedule(cx.now() + TICK, Some(Repeat { period: TICK, missed }), &Tick {});
                     }
                     Step::Sweep => {
                         let pass = cx.next_id::<Owner>();
@@ -243,6 +254,7 @@ macro_rules! edition {
             fn tick(cx: &Context) -> Result<()> {
                 let due = cx.timer().ok_or("not a timer")?.due;
                 cx.set_tag(Tag::Ticked { due }.to_bytes());
+                assert!(!tick_fails(due), "a bad tick");
                 credit(cx, 0, 1)
             }
 

@@ -50,7 +50,7 @@ pub use runs::{FAILURES_MAX, Place, Run};
 pub use stream::{Session, Status, Stream};
 pub use system::timer_tables;
 pub use terms::is_early_stream;
-pub use timers::{PERIOD_MIN, Timer};
+pub use timers::{PERIOD_MIN, Tick, Timer};
 pub use transaction::{Transaction, TransactionError};
 pub use undo::Undo;
 pub use world::World;

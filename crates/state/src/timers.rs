@@ -24,6 +24,20 @@ pub struct Timer {
     pub arguments: Vec<u8>,
 }
 
+/// The tick that a timer waits for. Ticks compare in the order of [`World::timers`].
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+pub struct Tick {
+    pub due: Timestamp,
+    pub id: u64,
+}
+
+/// See [`World::watch_ticks`].
+#[derive(Debug, Default)]
+pub(crate) struct Watch {
+    until: Option<Timestamp>,
+    ticks: Vec<Tick>,
+}
+
 pub(crate) fn columns() -> Vec<Field> {
     let missed = ["Skip", "CatchUp"].map(|name| Field::new(name, Type::unit()));
     let repeat = vec![
@@ -74,10 +88,7 @@ impl World {
             is_wanted(start.expect("a timer's row").2)
         });
         let mut rows = Vec::from_iter(rows);
-        rows.sort_by_cached_key(|row| {
-            let (id, due) = id_and_due(row);
-            (due, id)
-        });
+        rows.sort_by_cached_key(|row| tick_of(row));
         rows.into_iter().map(stored)
     }
 
@@ -85,10 +96,28 @@ impl World {
         self.row_with_id(TIMERS, id)
     }
 
-    /// The ids of the timers that are due at `time`, in the order of [`World::timers`].
-    pub fn timers_due(&self, time: Timestamp) -> impl Iterator<Item = u64> {
-        let timers = self.rows_in_order(TIMERS).map(id_and_due);
-        timers.map_while(move |(id, due)| (due <= time).then_some(id))
+    /// The ticks that are due after `time`, or all of them, in order.
+    pub fn ticks_after(&self, time: Option<Timestamp>) -> impl Iterator<Item = Tick> {
+        let (table, mut key) = (self.known_table(TIMERS), Vec::new());
+        let start = time.map_or(Bound::Unbounded, |time| {
+            let written = table.write_sort_key(0, &time.to_bytes(), &mut key);
+            written.expect("the index starts with a time");
+            Bound::Excluded(&key[..])
+        });
+        table.range(0, start, Bound::Unbounded).map(tick_of)
+    }
+
+    /// Whether its timer still waits for this tick.
+    pub fn awaits(&self, tick: Tick) -> bool {
+        let row = self.known_table(TIMERS).get(&tick.id.to_bytes());
+        row.is_some_and(|row| tick_of(row) == tick)
+    }
+
+    /// From now on, notes each tick that a transaction sets and that is due by `until`. Returns those
+    /// that it has noted since the last call, even if they were undone.
+    pub fn watch_ticks(&mut self, until: Option<Timestamp>) -> Vec<Tick> {
+        self.watch.until = until;
+        std::mem::take(&mut self.watch.ticks)
     }
 
     /// The timers that wait, and those whose [`Run`](crate::Run) is under way.
@@ -97,7 +126,7 @@ impl World {
     }
 
     pub fn next_timer_due(&self) -> Option<Timestamp> {
-        Some(id_and_due(self.rows_in_order(TIMERS).next()?).1)
+        Some(self.ticks_after(None).next()?.due)
     }
 
     /// Each table of scheduled work has one index, which is ordered.
@@ -114,8 +143,9 @@ pub(crate) fn stored<T: Codec>(row: &[u8]) -> T {
     T::from_bytes(row).expect("a row that the engine wrote")
 }
 
-fn id_and_due(row: &[u8]) -> (u64, Timestamp) {
-    Codec::decode(&mut Reader::new(row)).expect("a timer's row")
+fn tick_of(row: &[u8]) -> Tick {
+    let (id, due) = Codec::decode(&mut Reader::new(row)).expect("a timer's row");
+    Tick { due, id }
 }
 
 impl Transaction<'_> {
@@ -175,6 +205,10 @@ impl Transaction<'_> {
     }
 
     pub fn put_timer(&mut self, timer: &Timer) -> Result<(), TransactionError> {
+        let (watch, &Timer { due, id, .. }) = (&mut self.world.watch, timer);
+        if Some(due) <= watch.until {
+            watch.ticks.push(Tick { due, id });
+        }
         self.put_encoded(TIMERS, timer)
     }
 

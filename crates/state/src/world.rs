@@ -5,6 +5,7 @@ use crate::publish::{Catalog, Staged};
 use crate::record::mismatch;
 use crate::streams::Streams;
 use crate::terms::{Terms, skipped_streams};
+use crate::timers::Watch;
 use crate::touched::Pending;
 use crate::undo::Step;
 use crate::{Attachment, Cause, Module, RecordError, Stream, Undo, system};
@@ -32,6 +33,7 @@ pub struct World {
     pub(crate) key: Vec<u8>,
     /// The tables whose indexes may be behind, while that is allowed.
     pub(crate) postponed: Option<Vec<TableId>>,
+    pub(crate) watch: Watch,
 }
 
 #[derive(Clone, Copy, Debug, Default, Codec, Eq, PartialEq)]
@@ -59,6 +61,7 @@ impl Default for World {
             pending: Pending::default(),
             key: Vec::new(),
             postponed: None,
+            watch: Watch::default(),
         }
     }
 }
@@ -77,6 +80,7 @@ impl Clone for World {
             pending: Pending::default(),
             key: Vec::new(),
             postponed: None,
+            watch: Watch::default(),
         };
         self.images.ids().for_each(|image| copy.cancel_image(image));
         copy

@@ -130,11 +130,11 @@ impl Node {
 
     /// When the game's clock must next stop. The writer's own wake-ups include its sweeps of
     /// sessions, twice a second, which matter only while one is `lingering`.
-    pub fn next_stop(&self, lingering: bool) -> Option<Timestamp> {
+    pub fn next_stop(&mut self, lingering: bool) -> Option<Timestamp> {
         let sweep = self.writer_wake.filter(|_| lingering);
         let sweep = sweep.map(|wake| self.game.wall + wake.since(self.game.now));
         let step = self.world().runs().next().map(|run| run.at);
-        let stops = [sweep, step, self.world().next_timer_due()];
+        let stops = [sweep, step, self.writer.next_firing()];
         stops.into_iter().flatten().min()
     }
 

@@ -71,7 +71,9 @@ impl Writer {
         });
         match &mut self.lead.backlog {
             Backlog::Cleared if outage.is_none() => return false,
-            Backlog::Cleared | Backlog::Uncounted => self.begin_round(),
+            Backlog::Cleared | Backlog::Uncounted => {
+                self.lead.round = Round::at(&self.ledger.world, &self.lead.rests, self.ledger.time);
+            }
             // Beginning anew at once would get nowhere if counting took as long as an outage.
             Backlog::Firing(firing) => {
                 firing.outage = firing.outage.max(outage);
@@ -115,7 +117,7 @@ impl Writer {
             return;
         };
         let world = &self.ledger.world;
-        self.lead.round = Round::at(world, self.ledger.time);
+        self.lead.round = Round::at(world, &self.lead.rests, self.ledger.time);
         match (outage, &mut firing.progress) {
             (Outage::WaitForLog, Some(progress)) => {
                 progress.fired.sort_unstable();

@@ -23,6 +23,7 @@ mod modules;
 mod publish;
 mod purge;
 mod reserve;
+mod rests;
 mod runs;
 mod sessions;
 mod shares;
@@ -51,6 +52,7 @@ use memory::Memory;
 use modules::{Compiled, Modules};
 use publish::{Migrated, Publishing};
 use reserve::Reserves;
+use rests::Rests;
 use runs::Runs;
 use sessions::Sessions;
 use shedding::Shedding;
@@ -121,6 +123,7 @@ struct Lead {
     /// How much of the time since then went to waiting for the log or the nodes.
     waited_for_log: Duration,
     round: Round,
+    rests: Rests,
     runs: Runs,
     publishing: Option<Publishing>,
     migrated: Option<Migrated>,

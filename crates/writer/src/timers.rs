@@ -2,16 +2,17 @@
 //! however the primary changes.
 //!
 //! A tick whose call is rejected or fails is used up all the same. After a failure, a repeating
-//! timer skips to its first tick that is at least [`FAILURE_PAUSE`] away, and any other is left to
-//! [`runs`](crate::runs), as is a job's pass.
+//! timer pauses for [`FAILURE_PAUSE`], and any other is left to [`runs`](crate::runs), as is a
+//! job's pass.
 
 use crate::Writer;
+use crate::rests::Rests;
 use crate::shares::Kind;
 use std::collections::VecDeque;
 use std::time::Duration;
 use worldkeep_logic::{Entry, Failure, Firing, TimerId};
 use worldkeep_schema::{CallId, Identity, Moment, Principal, Refusal, Timestamp};
-use worldkeep_state::{Cause, Run, Timer, Transaction, TransactionError, World};
+use worldkeep_state::{Cause, Run, Tick, Timer, Transaction, TransactionError, World};
 
 pub(crate) const FAILURE_PAUSE: Duration = Duration::from_secs(1);
 pub(crate) const SLICE_TIMERS_MAX: usize = 128;
@@ -37,8 +38,10 @@ pub(crate) enum Undone {
 pub(crate) struct Round(VecDeque<u64>);
 
 impl Round {
-    pub(crate) fn at(world: &World, time: Timestamp) -> Self {
-        Round(world.timers_due(time).collect())
+    pub(crate) fn at(world: &World, rests: &Rests, time: Timestamp) -> Self {
+        let due = world.ticks_after(None).take_while(|tick| tick.due <= time);
+        let free = due.filter(|&tick| !rests.holds_back(tick, time));
+        Round(free.map(|tick| tick.id).collect())
     }
 
     pub(crate) fn is_over(&self) -> bool {
@@ -61,19 +64,34 @@ impl Writer {
     }
 
     pub(crate) fn timers_are_due(&mut self) -> bool {
-        let next = self.world().next_timer_due();
-        next.is_some_and(|due| due <= self.ledger.time) && self.can_fire_timers()
+        let next = self.next_firing();
+        next.is_some_and(|time| time <= self.ledger.time) && self.can_fire_timers()
+    }
+
+    /// No timer fires before this time. That is later than its due time for one that rests.
+    pub fn next_firing(&mut self) -> Option<Timestamp> {
+        let (rests, world) = (&mut self.lead.rests, &mut self.ledger.world);
+        let other = rests.first_other(world, self.ledger.time);
+        let rested = rests.first(world).map(|(end, _)| end);
+        other.map(|tick| tick.due).into_iter().chain(rested).min()
     }
 
     pub(crate) fn fire_timers(&mut self) {
         for _ in 0..SLICE_TIMERS_MAX {
-            let Some(timer) = self.next_timer() else {
+            let Some((timer, has_rested)) = self.next_timer() else {
                 return;
             };
             let call = timer.call;
             self.fire(timer);
             let work = self.count_work(Kind::Timers);
             self.costs.add(call, work.took);
+            // Without a stopwatch the two simply go in turn.
+            let took = work.took.max(Duration::from_micros(1));
+            let owed = &mut self.lead.rests.owed_to_others;
+            *owed = match has_rested {
+                true => took,
+                false => owed.saturating_sub(took),
+            };
             if self.slice_is_spent() {
                 return;
             }
@@ -81,28 +99,36 @@ impl Writer {
     }
 
     pub(crate) fn next_timer_wake(&mut self) -> Option<Moment> {
-        let due = self.world().next_timer_due();
-        let wait = due.filter(|_| self.can_fire_timers())?;
+        let wait = self.next_firing().filter(|_| self.can_fire_timers())?;
         Some(self.ledger.now + wait.since(self.ledger.time).min(SLEEP_MAX))
     }
 
-    pub(crate) fn begin_round(&mut self) {
-        self.lead.round = Round::at(self.world(), self.ledger.time);
-    }
-
-    fn next_timer(&mut self) -> Option<Timer> {
+    /// Also returns whether it has rested. However many of those keep failing, the others get half
+    /// of the time.
+    fn next_timer(&mut self) -> Option<(Timer, bool)> {
         if !self.can_fire_timers() {
             return None;
         }
-        let (world, now) = (&self.ledger.world, self.ledger.time);
+        let rested = self.lead.rests.first(&self.ledger.world);
+        let rested = rested.filter(|&(end, _)| end <= self.ledger.time);
+        if (rested.is_none() || !self.lead.rests.owed_to_others.is_zero())
+            && let Some(timer) = self.next_other_timer()
+        {
+            return Some((timer, false));
+        }
+        Some((self.world().timer(rested?.1)?, true))
+    }
+
+    fn next_other_timer(&mut self) -> Option<Timer> {
+        let (world, now) = (&mut self.ledger.world, self.ledger.time);
         if let Some(timer) = self.lead.round.next(world) {
             return Some(timer);
         }
-        world.next_timer_due().filter(|&due| due <= now)?;
-        let first = world.timers().next().expect("a timer is due");
+        let first = self.lead.rests.first_other(world, now);
+        let first = world.timer(first.filter(|tick| tick.due <= now)?.id)?;
         if first.catches_up() && now.since(first.due) > CATCH_UP_IN_ORDER_MAX {
-            self.begin_round();
-            return self.lead.round.next(&self.ledger.world);
+            self.lead.round = Round(self.lead.rests.others_due(world, now));
+            return self.lead.round.next(world);
         }
         Some(first)
     }
@@ -128,14 +154,27 @@ impl Writer {
         let error = self.report_timer_error(timer.call, &failure);
         let next = match failure {
             Failure::Rejected => next,
-            _ if timer.repeat.is_some() => timer.tick_after(now + FAILURE_PAUSE),
+            _ if timer.repeat.is_some() => self.pause_after_failure(&timer),
             _ => return self.retry_or_keep(Run::new(timer, now), &failure, error),
         };
         self.record_timers(timer.call, |change| change.move_timer(&mut timer, next));
     }
 
+    /// Returns the tick at which a timer that repeats goes on.
+    pub(crate) fn pause_after_failure(&mut self, timer: &Timer) -> Option<Timestamp> {
+        let end = self.ledger.time + FAILURE_PAUSE;
+        if !timer.catches_up() {
+            return timer.tick_after(end);
+        }
+        let (due, id) = (timer.tick_after(timer.due)?, timer.id);
+        if due < end {
+            self.lead.rests.begin(Tick { due, id }, end);
+        }
+        Some(due)
+    }
+
     /// A firing that found no memory waits as a run, which keeps its due time. A run is larger than
-    /// a timer, so when there are many the timer itself is moved.
+    /// a timer, so when there are many the timer itself waits.
     fn put_off(&mut self, timer: Timer, refusal: &Refusal) {
         let now = self.ledger.time;
         let waits = match timer.repeat {
@@ -150,8 +189,12 @@ impl Writer {
 
     fn move_on(&mut self, mut timer: Timer, refusal: &Refusal) {
         let later = self.ledger.time + FAILURE_PAUSE;
-        let next = timer.tick_after(later).or(Some(later));
         self.log_for_call(timer.call, format!("put off: {refusal}"));
+        if timer.catches_up() {
+            let Timer { due, id, .. } = timer;
+            return self.lead.rests.begin(Tick { due, id }, later);
+        }
+        let next = timer.tick_after(later).or(Some(later));
         self.record_timers(timer.call, |change| change.move_timer(&mut timer, next));
     }
 

@@ -9,7 +9,7 @@ use super::{Verdict, broken, check};
 use crate::agenda::millis;
 use crate::game::{
     ACCOUNTS, Edition, IDENTITIES, ITEMS_MAX, RANK, STARTING_GOLD, SWEEP_ROWS, SWEEPS_MAX, Step,
-    TICK, Tag,
+    TICK, Tag, catches_up, tick_fails,
 };
 
 /// A timer takes turns with calls unless it has waited for over a second, which is an outage.
@@ -216,9 +216,12 @@ impl Model {
             }
             Tag::Ticked { due } => {
                 let last = self.last_tick.replace(due);
+                let owed = std::iter::successors(last, |&tick| Some(tick + TICK))
+                    .skip(1)
+                    .find(|&tick| !tick_fails(tick));
                 check!(
                     Once,
-                    last.is_some_and(|last| last + TICK <= due),
+                    owed.is_some_and(|owed| owed == due || (owed < due && !catches_up(owed))),
                     "the tick of {due:?} follows that of {last:?}"
                 );
                 self.gold[0] += 1;

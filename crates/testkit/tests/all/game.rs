@@ -73,6 +73,7 @@ pub fn ban(cx: &Context, player: Identity) {
 #[call(timer)]
 pub fn ring(cx: &Context) {
     let due = cx.timer().expect("only timers ring").due;
+    assert!(due.0 % 1_000_000 != 300_000, "the bell sticks");
     cx.insert(&Strike { due, ran: cx.now() });
 }
 

@@ -69,6 +69,18 @@ fn missed_ticks_are_skipped_or_caught_up_without_drift() {
 }
 
 #[test]
+fn the_clock_moves_on_while_a_timer_rests_after_a_failed_tick() {
+    let world = TestWorld::new(&MODULE);
+    let (period, catch_up) = (Duration::from_millis(100), true);
+    world.admin().call(Wind { period, catch_up }).unwrap();
+    world.advance(Duration::from_millis(1350));
+    let millis =
+        |time: worldkeep_schema::Timestamp| time.since(Options::default().start).as_millis();
+    let ran = Vec::from_iter(world.rows::<Strike>().iter().map(|it| millis(it.ran)));
+    assert_eq!(ran, [&[100, 200][..], &[1300; 9]].concat());
+}
+
+#[test]
 fn publishing_again_neither_doubles_nor_shifts_a_timer() {
     let world = TestWorld::new(&MODULE);
     world

@@ -275,9 +275,7 @@ fn timers_that_wait_for_memory_cost_those_that_catch_up_no_tick() {
     all_ticks_run_once_there_is_room(500, 100);
 }
 
-/// Expected to fail, as the README's known issues say.
 #[test]
-#[should_panic(expected = "ticks were lost")]
 fn any_number_of_timers_catch_up_after_a_full_world() {
     all_ticks_run_once_there_is_room(0, 500);
 }

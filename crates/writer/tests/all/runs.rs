@@ -374,9 +374,7 @@ fn a_pass_visits_each_row_once_across_failovers_and_a_missed_deadline() {
     }
 }
 
-/// Expected to fail, as the README's known issues say.
 #[test]
-#[should_panic(expected = "ticks were lost")]
 fn a_failed_tick_costs_a_timer_that_catches_up_no_other_tick() {
     for misses in 1..=3 {
         let mut game = Game::missing_deadlines(misses);
@@ -397,9 +395,7 @@ fn a_failed_tick_costs_a_timer_that_catches_up_no_other_tick() {
     }
 }
 
-/// Expected to fail, as the README's known issues say.
 #[test]
-#[should_panic(expected = "ticks were lost")]
 fn a_failed_pass_costs_a_job_that_catches_up_no_other_pass() {
     let mut game = Game::new();
     game.begin("panic", 5, None);
@@ -438,6 +434,78 @@ fn ticks_that_always_fail_hold_up_no_job() {
     game.begin("3", 10, None);
     game.rig.run_for(millis(1500), millis(10));
     assert_eq!(game.rig.notes().len(), 10);
+}
+
+#[test]
+fn any_number_of_failing_timers_leave_time_to_others_and_to_calls_and_catch_up_once_mended() {
+    let mut game = Game::new();
+    let mut player = game.rig.open(1, false);
+    let work_for = |rig: &mut Rig, time| {
+        let end = rig.clock.now + time;
+        while rig.clock.now < end {
+            rig.pass(Duration::from_micros(10));
+            rig.poll();
+        }
+    };
+    // One try of each takes 3 s, so they always have work.
+    (0..3000).for_each(|_| game.remind("panic", 100, Some(900)));
+    work_for(&mut game.rig, millis(4000));
+    let healthy = game
+        .rig
+        .call("remind", ("ok".to_owned(), millis(0), Some(millis(10))));
+    game.rig.start(&mut player, healthy);
+    work_for(&mut game.rig, millis(5000));
+    let ticks = game.rig.notes().len();
+    assert!((499..=501).contains(&ticks), "{ticks}");
+
+    let request = game.rig.start(&mut player, game.rig.say("mended"));
+    work_for(&mut game.rig, millis(10));
+    assert!(game.rig.outcomes.contains_key(&request));
+    work_for(&mut game.rig, millis(10_000));
+    let failing = game.rig.committed.timers().filter(|it| it.id <= 3000);
+    let used_up: i64 = failing.map(|timer| timer.due.0 / 900_000).sum();
+    let notes = game.rig.notes();
+    let committed = notes.iter().filter(|note| *note == "panic").count() as u64;
+    assert!(committed >= 6000, "{committed}");
+    assert_eq!(committed + game.errors()[0].2, used_up as u64);
+}
+
+/// Each of these ticks is set behind the place up to which the writer has listed those that are due.
+#[test]
+fn while_a_timer_rests_others_that_are_set_in_the_past_fire_at_once() {
+    let mut game = Game::new();
+    game.remind("panic", 0, Some(10));
+    game.rig.run_for(millis(100), millis(10));
+    game.remind("now", 0, None);
+    assert_eq!(game.rig.notes(), ["now"]);
+
+    // A pass takes longer than the period, so its end sets a tick that is past.
+    game.begin("3", 10, Some(1));
+    game.rig.run_for(millis(300), millis(1));
+    assert!(game.rig.notes().len() > 30);
+    assert_eq!(game.errors(), [("say".into(), 0, 1)]);
+}
+
+#[test]
+fn a_timer_that_rests_stays_out_of_a_backlog_and_can_be_cancelled() {
+    let mut game = Game::new();
+    (0..2).for_each(|_| game.remind("panic", 0, Some(10)));
+    game.rig.primary.set_refusing(true);
+    game.rig.run_for(millis(100), millis(10));
+    game.rig.primary.set_refusing(false);
+    game.commit(Action::Timer(TimerCommand::Cancel(1)));
+    assert_eq!(game.errors(), [("say".into(), 0, 2)]);
+    game.rig.run_seconds(1);
+    assert_eq!(game.errors(), [("say".into(), 0, 3)]);
+}
+
+#[test]
+fn calls_wait_for_a_timer_whose_rest_has_ended_in_a_pause() {
+    let mut game = Game::missing_deadlines(20);
+    (0..20).for_each(|_| game.remind("rent", 0, Some(500)));
+    game.rig.pass(Duration::from_secs(5));
+    game.call("say", "thief".to_owned());
+    assert_eq!(game.rig.notes()[..20], ["rent"; 20]);
 }
 
 #[test]
