@@ -5,7 +5,8 @@
 
 use crate::budget::{Budget, Limits, TIME_PER_ROW};
 use crate::once;
-use crate::read::Snapshot;
+use crate::read::{Snapshot, UNLIMITED};
+use crate::replay::PastAnswer;
 use worldkeep_protocol::{Query, QueryError, QueryErrorKind, Rows, TableShape};
 use worldkeep_query::{
     AnchorRows, AnchorSelections, Anchors, Filter, HiddenSearch, Meter, Order, Path, Plan,
@@ -78,20 +79,28 @@ pub(crate) fn answer(
         ),
     };
     let mut lines = Notes::of(snapshot, (&plan, &query), viewer)?;
-    let cost = match once::answer(snapshot.spending(&budget), (&plan, &query), viewer) {
-        Ok(rows) => {
-            let (work, charge) = (budget.spent(), budget.charge());
-            let (time, limit) = (TIME_PER_ROW * work as u32, budget.limit());
-            format!(
-                "returns {} rows for the work of {work}, about {time:?}; charged {charge}, with a limit of {limit}",
-                rows.count
-            )
-        }
-        Err(_) if budget.is_cut() => format!(
-            "takes the work of over {}, in slices, since its rows may be hidden",
-            budget.spent()
+    let limit = budget.limit();
+    let (answered, charge, budget) = if plan.has_rules() {
+        let (mut answer, budget) = (
+            PastAnswer::new(snapshot.offset, viewer),
+            Budget::with(UNLIMITED, None),
+        );
+        let (latest, work) = (snapshot.spending(&budget), limit.saturating_mul(2));
+        let answered = answer.advance(latest, (&plan, &query), (limits, true), work);
+        (answered, answer.charge, budget)
+    } else {
+        let answered = once::answer(snapshot.spending(&budget), (&plan, &query), viewer);
+        (Some(answered), budget.charge(), budget)
+    };
+    let work = budget.spent();
+    let cost = match answered {
+        Some(Ok(rows)) => format!(
+            "returns {} rows for the work of {work}, about {:?}; charged {charge}, with a limit of {limit}",
+            rows.count,
+            TIME_PER_ROW * work as u32
         ),
-        Err(error) => format!("refused: {}", error.reason),
+        Some(Err(error)) => format!("refused: {}", error.reason),
+        None => format!("takes the work of over {work}, in slices, since its rows may be hidden"),
     };
     snapshot.budget.spend(budget.spent());
     lines.push(["cost".to_owned(), String::new(), cost, String::new()]);

@@ -1,9 +1,9 @@
-//! One-off queries. They are bound and read exactly as subscriptions are, rules included.
+//! Answers at once a one-off query in which no rule has a say. Any other is a [`PastAnswer`](crate::replay::PastAnswer).
 
 use crate::audience::at_most;
 use crate::budget::work;
 use crate::encoder::Encoder;
-use crate::read::{Snapshot, Start, conceal_order};
+use crate::read::{Snapshot, Start};
 use hashbrown::HashSet;
 use worldkeep_protocol::{Query, QueryError, Rows};
 use worldkeep_query::{AnchorRows, AnchorSelections, Anchors, HiddenSearch, Meter, Plan};
@@ -44,6 +44,7 @@ pub(crate) fn answer(
     (plan, query): (&Plan, &Query),
     viewer: Identity,
 ) -> Result<Rows, QueryError> {
+    assert!(!plan.has_rules(), "it would show where rows are stored");
     let catalog = snapshot.catalog;
     let bound = plan.bind(catalog, &query.parameters, viewer, &mut snapshot)?;
     let limit = (bound.limit.as_ref()).map_or(usize::MAX, |(limit, _)| *limit);
@@ -56,23 +57,7 @@ pub(crate) fn answer(
         count += 1;
         count < limit && rows.len() <= bytes_max
     };
-    if plan.hides_rows() {
-        // Neither which rows come nor their order may show where rows are stored.
-        let order = plan
-            .order()
-            .or(bound.limit.as_ref().map(|(_, order)| order));
-        let found = snapshot.on(Meter::Hidden, |apart| match order {
-            Some(order) => apart.first_rows(bound.selections.iter(), order, Start::First, limit),
-            None => {
-                let mut found = apart.rows_of(&bound.selections).into_vec();
-                conceal_order(&mut found);
-                found
-            }
-        });
-        if snapshot.budget.spend(found.len()) {
-            found.into_iter().all(write);
-        }
-    } else if let Some(order) = plan.order() {
+    if let Some(order) = plan.order() {
         let first = snapshot.first_rows(bound.selections.iter(), order, Start::First, limit);
         first.into_iter().all(write);
     } else {

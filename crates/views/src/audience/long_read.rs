@@ -11,8 +11,7 @@ use super::scouts::Scouts;
 use super::shift::{HiddenTables, Shift};
 use super::tries::rate_of;
 use super::{
-    Audience, PlannedChange, Request, Rows, Shapes, Subscription, TopicIds, Watcher, WatcherId,
-    at_most, held,
+    Audience, PlannedChange, Request, Rows, Shapes, TopicIds, Watcher, WatcherId, at_most, held,
 };
 use crate::budget::{Budget, work};
 use crate::read::Snapshot;
@@ -91,11 +90,9 @@ impl LongRead {
     fn take(&mut self, change: PlannedChange, is_one_off: bool) -> Watcher {
         self.answer = is_one_off.then(|| {
             let plan = &change.watcher.subscriptions[0].prepared.plan;
-            let (limit, by_key) = change.limit.unzip();
-            // Neither which rows come nor their order may show where rows are stored.
             Answer {
-                order: (plan.order().cloned()).or(by_key.filter(|_| plan.hides_rows())),
-                limit: limit.unwrap_or(usize::MAX),
+                order: plan.order().cloned(),
+                limit: change.limit.map_or(usize::MAX, |(limit, _)| limit),
                 keys_only: false,
             }
         });
@@ -208,20 +205,6 @@ impl Audience {
             ..LongRead::new(viewer, Rows::Try)
         };
         self.reads.insert(viewer, refused);
-    }
-
-    /// The query that a viewer is reading for, if it is a player's one-off query.
-    pub fn one_off_of(&self, viewer: Viewer) -> Option<(Subscription, Principal)> {
-        let shadow = self
-            .watcher(shadow_of(viewer))
-            .filter(|it| !it.principal.admin)?;
-        let query = shadow.subscriptions.first().filter(|it| it.is_one_off)?;
-        Some((query.clone(), shadow.principal))
-    }
-
-    pub fn is_outrun(&self, viewer: Viewer) -> bool {
-        let scouts = self.reads.get(&viewer).and_then(|it| it.scouts.as_ref());
-        scouts.is_some_and(|it| it.is_outrun())
     }
 
     pub fn has_lost_read(&self, viewer: Viewer) -> bool {

@@ -85,11 +85,6 @@ impl Scouts {
         (found.collect(), self.at_once)
     }
 
-    /// Whether commits change what it must search for faster than it can search.
-    pub fn is_outrun(&self) -> bool {
-        self.setbacks > SETBACKS_MAX
-    }
-
     /// Keeps those that a binding used, and adds those that it wanted. Returns what must hold their topics.
     pub fn send(
         &mut self,
@@ -104,8 +99,7 @@ impl Scouts {
             self.setbacks += 1;
             self.at_once = (self.at_once.saturating_mul(4)).min(limits.request_work_max);
         }
-        // A one-off query is read in the past instead.
-        if self.is_outrun() && !self.set[0].is_one_off {
+        if self.setbacks > SETBACKS_MAX {
             return Err(too_large(
                 "the rows that the query follows change faster than they can be read",
             ));

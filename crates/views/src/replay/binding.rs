@@ -51,10 +51,15 @@ impl Binding {
         set: &[Subscription],
     ) -> Result<Option<Bound>, Failed> {
         let limits = (terms.limits, terms.binding_work_max, terms.may_share);
-        (self.step_with(snapshot, limits, |recalling| bind(recalling, terms, set))?).transpose()
+        let bound = self.step_with(snapshot, limits, |recalling| bind(recalling, terms, set))?;
+        if self.bytes() > KEPT_BYTES_MAX {
+            return Err(Failed);
+        }
+        bound.transpose()
     }
 
     /// Returns the result of `bind` once that has had all its searches. It may be charged `work_max`.
+    /// It fails if one search has too many rows. The caller must bound their sum.
     pub fn step_with<T>(
         &mut self,
         snapshot: Snapshot,
@@ -78,7 +83,7 @@ impl Binding {
             return Ok(self.wanted.is_none().then_some(bound));
         };
         let is_done = wanted.step(snapshot, limits.brief_work, may_share);
-        if self.bytes() > KEPT_BYTES_MAX {
+        if wanted.own.bytes > KEPT_BYTES_MAX {
             return Err(Failed);
         }
         if let Some(done) = self.wanted.take_if(|_| is_done).map(|it| it.own) {

@@ -14,6 +14,7 @@ mod order;
 mod storm;
 
 pub(crate) use answer::PastAnswer;
+pub(crate) use order::Order;
 pub(crate) use storm::{Grant, StormBudget};
 
 use crate::audience::Subscription;
@@ -23,7 +24,6 @@ use crate::{Limits, Viewer};
 use binding::{Binding, Terms};
 use comparison::Comparison;
 use following::{Followed, Following};
-use order::Order;
 use std::collections::BTreeSet;
 use worldkeep_query::Catalog;
 use worldkeep_schema::limits::{OUTBOX_BYTES_MAX, SNAPSHOT_BYTES_MAX};

@@ -1,9 +1,10 @@
-//! Puts a replayed transaction's operations in one order, whichever way they were worked out.
+//! Puts operations in one order, whichever way they were worked out.
 //!
-//! Hidden rows can decide between following a commit and comparing, so nothing may tell the two apart.
+//! Hidden rows can decide between following a commit and comparing, and between reading a change of
+//! queries at once and in slices. So nothing may tell the two apart.
 
 use crate::audience::Shapes;
-use crate::budget::work;
+use crate::budget::{Budget, work};
 use crate::read::Snapshot;
 use hashbrown::HashMap;
 use std::collections::BTreeMap;
@@ -28,7 +29,7 @@ struct Operation<'o> {
     bytes: &'o [u8],
 }
 
-pub(super) struct Order {
+pub(crate) struct Order {
     /// Of the rows as the client gets them.
     layouts: BTreeMap<TableId, RowLayout>,
     /// Sorted.
@@ -47,10 +48,7 @@ impl Order {
 
     /// `ops` are of the commit that led to `after`.
     pub fn apply(&self, after: Snapshot, ops: Vec<u8>) -> Vec<u8> {
-        let (mut reader, mut all) = (Reader::new(&ops), Vec::new());
-        while !reader.is_empty() {
-            all.push((self.read(&mut reader, all.len())).expect("its own encoding"));
-        }
+        let mut all = self.read_all(&ops);
         if all.len() < 2 {
             return ops;
         }
@@ -70,6 +68,22 @@ impl Order {
         after.budget.spend(all.len() * work::SORTED_ROW);
         all.sort_unstable_by(|left, right| (left.place, &left.row).cmp(&(right.place, &right.row)));
         Vec::from_iter(all.iter().map(|it| it.bytes)).concat()
+    }
+
+    /// For a change of queries. It is the order in which slices gather them.
+    pub fn by_key(&self, ops: &[u8], budget: &Budget) -> Vec<u8> {
+        let mut all = self.read_all(ops);
+        budget.spend(all.len() * work::SORTED_ROW);
+        all.sort_unstable_by(|left, right| left.row.cmp(&right.row));
+        Vec::from_iter(all.iter().map(|it| it.bytes)).concat()
+    }
+
+    fn read_all<'o>(&self, ops: &'o [u8]) -> Vec<Operation<'o>> {
+        let (mut reader, mut all) = (Reader::new(ops), Vec::new());
+        while !reader.is_empty() {
+            all.push((self.read(&mut reader, all.len())).expect("its own encoding"));
+        }
+        all
     }
 
     fn read<'o>(

@@ -2,7 +2,6 @@
 //!
 //! Its slices are done one after the other, with no commit between them. They are the same slices
 //! as ever, so hidden rows, which may have caused that, change neither its result nor its charge.
-//! A player's one-off query that is too long for that is [read in the past](super::past_reads).
 
 use super::Views;
 use crate::Viewer;
@@ -17,7 +16,6 @@ impl Views {
     /// Whether a read that is ready has no result, so that its request will begin again.
     pub fn has_lost_read(&self, viewer: Viewer) -> bool {
         self.audience.has_lost_read(viewer)
-            || self.is_reading_the_past(viewer) && self.has_lost_past_read(viewer)
     }
 
     /// Call it when a read has just begun, with how many its request has lost in a row. Returns
@@ -49,13 +47,6 @@ impl Views {
             let reason = "the query's rows change faster than they can be read; narrow the query";
             self.audience.refuse_read(viewer, too_large(reason));
             return true;
-        }
-        // The history may be too short where a quiet moment would do, so the two ways take turns.
-        if !is_ready && self.audience.one_off_of(viewer).is_some() {
-            match self.has_lost_past_read(viewer) {
-                true => drop(self.past_reads.remove(&viewer)),
-                false => self.read_in_the_past(world, viewer),
-            }
         }
         is_ready
     }

@@ -237,7 +237,8 @@ impl Views {
         self.audience.evict_altered(alterations, deltas);
         self.audience.void_reads();
         self.void_replays();
-        self.void_past_reads();
+        // No answer may come in a schema that is gone.
+        self.past_reads.clear();
         self.trials
             .values_mut()
             .for_each(|trial| *trial = Trial::default());

@@ -1,49 +1,96 @@
-//! Sees through a player's one-off query that commits keep from being read at the latest offset.
+//! Sees through a player's one-off query that reads a table with a rule.
 //!
-//! It is [answered at the offset](PastAnswer) at which that was given up. Its work is charged to
-//! nobody and only makes its player wait. It outlasts the times that its viewer is left behind.
+//! Each is [answered at the offset](PastAnswer) of its first try, whether it is brief or long. With
+//! two ways to an answer, its offset or its order would show on which side of a limit the hidden rows
+//! had put it. It outlasts the times that its viewer is left behind.
 
 use super::Views;
 use crate::Viewer;
 use crate::budget::Budget;
+use crate::plans::Prepared;
 use crate::read::UNLIMITED;
 use crate::replay::PastAnswer;
-use worldkeep_protocol::{QueryError, Rows};
+use std::sync::Arc;
+use worldkeep_protocol::{Query, QueryError, Rows};
+use worldkeep_query::too_large;
+use worldkeep_schema::Identity;
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 use worldkeep_state::World;
 
 /// One that has to wait lets go of its rows if all of them together hold more than this.
 const HELD_BYTES_MAX: usize = 4 * SNAPSHOT_BYTES_MAX;
+/// How often one may outlast its history and begin again. It can do so by waiting in each of two lines.
+const RESTARTS_MAX: u32 = 2;
+
+type Answered = Result<Rows, QueryError>;
 
 pub(super) struct PastRead {
-    state: State,
+    prepared: Arc<Prepared>,
+    query: Query,
+    answer: PastAnswer,
+    result: Option<Answered>,
     /// Otherwise its request has been put aside, and the viewer may read for another.
     is_active: bool,
     work: usize,
-}
-
-enum State {
-    Reading(Box<PastAnswer>),
-    Done(Result<Rows, QueryError>),
-    /// The history or the schema of its offset is gone.
-    Lost,
+    restarts: u32,
 }
 
 impl Views {
-    /// Does nothing unless the viewer is reading for a player's one-off query.
-    pub(super) fn read_in_the_past(&mut self, world: &World, viewer: Viewer) {
-        let Some((query, principal)) = self.audience.one_off_of(viewer) else {
-            return;
-        };
-        let charge = self.unfinished[&viewer].charged;
-        let answer = PastAnswer::new(world.offset(), query, principal.identity, charge);
-        self.stop_reading(viewer);
+    /// The first try.
+    pub(super) fn begin_past_read(
+        &mut self,
+        world: &World,
+        (prepared, query): (Arc<Prepared>, &Query),
+        player: Identity,
+    ) -> Answered {
+        let mut answer = PastAnswer::new(world.offset(), player);
+        let budget = Budget::with(UNLIMITED, None);
+        let result = answer.advance(
+            self.past.latest(world, &budget),
+            (&prepared.plan, query),
+            (&self.limits, !self.must_be_brief()),
+            self.turn.map_or(UNLIMITED, |_| self.limits.brief_work),
+        );
+        self.uncharged += budget.spent();
+        if let Some(result) = result {
+            self.charge_past_read(&answer, budget.spent());
+            return result;
+        }
+        let viewer = self.turn.expect("only a turn has an end").viewer;
         let read = PastRead {
-            state: State::Reading(Box::new(answer)),
-            is_active: true,
-            work: 0,
+            prepared,
+            query: query.clone(),
+            answer,
+            result: None,
+            is_active: false,
+            work: budget.spent(),
+            restarts: 0,
         };
         self.past_reads.insert(viewer, read);
+        if self.must_be_brief() {
+            self.rest_past_read(viewer);
+        }
+        self.go_on_in_the_past().expect("just begun")
+    }
+
+    /// What a one-off query gets in this turn. `None` if this is its first try.
+    pub(super) fn go_on_in_the_past(&mut self) -> Option<Answered> {
+        let turn = self.turn?;
+        let read = self.past_reads.get_mut(&turn.viewer)?;
+        if read.result.is_some() {
+            let read = self.past_reads.remove(&turn.viewer)?;
+            self.charge_past_read(&read.answer, read.work);
+            return read.result;
+        }
+        (read.is_active, self.cut_short) = (turn.may_be_long, true);
+        Some(Err(super::turns::unfinished()))
+    }
+
+    /// Its `work` has counted as uncharged so far. As far as the charge covers it, not even its
+    /// player's wait shows it.
+    fn charge_past_read(&mut self, answer: &PastAnswer, work: usize) {
+        self.work += answer.charge;
+        self.uncharged -= answer.charge.min(work);
     }
 
     pub(super) fn is_reading_the_past(&self, viewer: Viewer) -> bool {
@@ -52,10 +99,6 @@ impl Views {
 
     pub(super) fn past_work(&self, viewer: Viewer) -> usize {
         (self.past_reads.get(&viewer).filter(|it| it.is_active)).map_or(0, |it| it.work)
-    }
-
-    pub(super) fn has_lost_past_read(&self, viewer: Viewer) -> bool {
-        (self.past_reads.get(&viewer)).is_some_and(|it| matches!(it.state, State::Lost))
     }
 
     /// Returns whether the request is ready to be made again. `None` unless the viewer is reading for
@@ -70,60 +113,43 @@ impl Views {
             return None;
         }
         let read = self.past_reads.get_mut(&viewer)?;
+        if read.result.is_none() && read.answer.offset < self.past.history.start() {
+            read.answer.begin_again(world.offset());
+            read.restarts += 1;
+            let reason = "the query takes longer than the node keeps its history; \
+                          narrow the query or add an index";
+            read.result = (read.restarts > RESTARTS_MAX).then(|| Err(too_large(reason)));
+        }
         let budget = Budget::with(UNLIMITED, None);
-        while let State::Reading(answer) = &mut read.state
-            && budget.spent() < work
-        {
-            if answer.offset < self.past.history.start() {
-                read.state = State::Lost;
-            } else if let Some(result) =
-                (answer.step(self.past.latest(world, &budget), &self.limits)).transpose()
-            {
-                read.state = State::Done(result);
-            }
+        if read.result.is_none() {
+            read.result = read.answer.advance(
+                self.past.latest(world, &budget),
+                (&read.prepared.plan, &read.query),
+                (&self.limits, true),
+                work,
+            );
         }
         read.work += budget.spent();
         self.uncharged += budget.spent();
         self.sliced += usize::from(budget.spent() <= self.limits.brief_work) * budget.spent();
-        (read.is_active).then_some(!matches!(read.state, State::Reading(_)))
-    }
-
-    /// What a one-off query gets in this turn. `None` if it is to be read at the latest offset.
-    pub(super) fn go_on_in_the_past(&mut self) -> Option<Result<Rows, QueryError>> {
-        let turn = self.turn?;
-        let mut read = self.past_reads.remove(&turn.viewer)?;
-        let is_lost = match read.state {
-            State::Done(result) => return Some(result),
-            State::Reading(_) => false,
-            State::Lost => true,
-        };
-        (read.is_active, self.cut_short) = (turn.may_be_long && !is_lost, !is_lost);
-        self.past_reads.insert(turn.viewer, read);
-        (!is_lost).then(|| Err(super::turns::unfinished()))
+        (read.is_active).then_some(read.result.is_some())
     }
 
     fn past_reads_are_full(&self) -> bool {
-        let bytes = self.past_reads.values().map(|it| match &it.state {
-            State::Reading(answer) => answer.bytes(),
-            State::Done(Ok(rows)) => rows.rows.len(),
-            _ => 0,
+        let bytes = self.past_reads.values().map(|it| match &it.result {
+            Some(Ok(rows)) => rows.rows.len(),
+            _ => it.answer.bytes(),
         });
         bytes.sum::<usize>() > HELD_BYTES_MAX
-    }
-
-    /// No answer may come in a schema that is gone.
-    pub(super) fn void_past_reads(&mut self) {
-        (self.past_reads.values_mut()).for_each(|it| it.state = State::Lost);
     }
 
     /// For one that has to wait.
     pub(super) fn rest_past_read(&mut self, viewer: Viewer) {
         if self.past_reads.contains_key(&viewer)
             && self.past_reads_are_full()
-            && let Some(State::Reading(answer)) =
-                self.past_reads.get_mut(&viewer).map(|it| &mut it.state)
+            && let Some(PastRead { answer, .. }) = self.past_reads.get_mut(&viewer)
         {
-            answer.rest();
+            answer.begin_again(answer.offset);
         }
     }
 
@@ -135,9 +161,7 @@ impl Views {
     }
 
     pub(super) fn past_answers(&self) -> impl Iterator<Item = &PastAnswer> {
-        self.past_reads.values().filter_map(|it| match &it.state {
-            State::Reading(answer) => Some(&**answer),
-            _ => None,
-        })
+        let unanswered = self.past_reads.values().filter(|it| it.result.is_none());
+        unanswered.map(|it| &it.answer)
     }
 }

@@ -9,9 +9,10 @@ use super::{Subscribed, Views};
 use crate::audience::{ReadRows, Request, Rows, Subscription};
 use crate::budget::Budget;
 use crate::read::HiddenWork;
+use crate::replay::Order;
 use crate::{Deltas, Viewer, explain, once, timer_tables};
 use worldkeep_protocol::{self as protocol, Query, QueryError, QueryId};
-use worldkeep_query::too_large;
+use worldkeep_query::{Meter, too_large};
 use worldkeep_schema::Principal;
 use worldkeep_state::World;
 
@@ -131,9 +132,6 @@ impl Views {
                 (self.uncharged, self.sliced) = (self.uncharged + hidden, self.sliced + hidden)
             }
         }
-        if self.audience.is_outrun(viewer) {
-            self.read_in_the_past(world, viewer);
-        }
         is_ready
     }
 
@@ -176,20 +174,9 @@ impl Views {
         principal: Principal,
         query: &Query,
     ) -> Result<protocol::Rows, QueryError> {
-        let result = (self.go_on_in_the_past())
-            .unwrap_or_else(|| self.query_latest(world, principal, query));
-        if let Some(turn) = self.turn.filter(|_| !self.cut_short) {
-            self.past_reads.remove(&turn.viewer);
+        if let Some(result) = self.go_on_in_the_past() {
+            return result;
         }
-        result
-    }
-
-    fn query_latest(
-        &mut self,
-        world: &World,
-        principal: Principal,
-        query: &Query,
-    ) -> Result<protocol::Rows, QueryError> {
         let subject = explain::subject_of(&query.text);
         if subject.is_some() || timer_tables::may_be_named(query, principal) {
             return self.request(principal, |views, budget| {
@@ -222,14 +209,21 @@ impl Views {
             });
         }
         let text = (query.text.as_str(), principal.admin);
+        let prepared = self.request(principal, |views, budget| {
+            views.plans.get(&views.past.catalog, text, budget)
+        });
+        // Planning is over by now, however long it took.
+        self.cut_short = false;
+        let prepared = prepared?;
+        if prepared.plan.has_rules() {
+            return self.begin_past_read(world, (prepared, query), principal.identity);
+        }
         self.try_briefly(principal, 1, |views, budget| {
-            let prepared = views.plans.get(&views.past.catalog, text, budget)?;
             let snapshot = views.past.latest(world, budget);
             once::answer(snapshot, (&prepared.plan, query), principal.identity)
         })
         .unwrap_or_else(|turn| {
             Err(self.begin((turn, principal), 1, |views, budget| {
-                let prepared = views.plans.get(&views.past.catalog, text, budget)?;
                 let mut subscription = Subscription::new(QueryId(0), prepared, query);
                 subscription.is_one_off = true;
                 let wanted = Wanted::new(turn.viewer, principal, &[], Rows::Try);
@@ -260,7 +254,17 @@ impl Views {
             }
             self.try_briefly(principal, wanted.requests, |views, budget| {
                 let request = wanted.request(views.prepare(principal, wanted.set, budget)?);
-                (views.audience).change(views.past.latest(world, budget), request, deltas)
+                let had = views.audience.subscriptions_of(wanted.viewer);
+                let has_rules =
+                    (had.iter().chain(&request.set)).any(|it| it.prepared.plan.has_rules());
+                let snapshot = views.past.latest(world, budget);
+                let (mut ops, shapes) = views.audience.change(snapshot, request, deltas)?;
+                // Hidden rows decided that it was not read in slices, so its order must not show that.
+                if has_rules {
+                    let order = Order::new(snapshot.catalog, &shapes);
+                    ops = snapshot.paid_on(Meter::Hidden, |apart| order.by_key(&ops, apart.budget));
+                }
+                Ok((ops, shapes))
             })
             .unwrap_or_else(|turn| {
                 Err(

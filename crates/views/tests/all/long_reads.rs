@@ -1,9 +1,11 @@
 //! A long read goes in slices, and is exact at its end whatever was committed between them.
 
 use crate::row;
-use crate::stage::{ADMIN, Stage, identity, viewer};
-use crate::tables::{numbers, schema};
-use worldkeep_views::Limits;
+use crate::stage::{ADMIN, Stage, identity, principal, viewer};
+use crate::tables::{numbers, schema, table};
+use worldkeep_protocol::{Query, QueryChange, QueryId};
+use worldkeep_schema::{Type, Value};
+use worldkeep_views::{Deltas, Limits};
 
 const ROWS: u32 = 60_000;
 
@@ -185,8 +187,7 @@ fn a_one_off_query_that_is_too_long_to_hurry_is_exact_at_an_offset_that_has_pass
     ] {
         let (mut stage, mut commits) = (among_cards(30_000), 0..);
         let ask = |stage: &mut Stage| {
-            let principal = crate::stage::principal(1);
-            (stage.views).query_once(&stage.world, principal, &text.as_str().into())
+            (stage.views).query_once(&stage.world, principal(1), &text.as_str().into())
         };
         assert!(stage.in_turn(1, ask).is_none());
         assert!(!stage.views.hurry_read(&stage.world, viewer(1), 2));
@@ -223,19 +224,106 @@ fn a_one_off_query_that_is_too_long_to_hurry_is_exact_at_an_offset_that_has_pass
 }
 
 #[test]
+fn hidden_rows_change_nothing_that_a_one_off_answer_shows() {
+    for text in [
+        format!("SELECT c.* {OF_MY_KIND}"),
+        format!("SELECT * FROM pick WHERE kind = 1 OR id IN (SELECT c.pick {OF_MY_KIND})"),
+    ] {
+        // It is brief, it goes in slices, and it is too long to hurry.
+        let shown = [0, 3000, 30_000].map(|hidden| {
+            let (mut stage, mut commits) = (among_cards(hidden), 0..);
+            let ask = |stage: &mut Stage| {
+                (stage.views).query_once(&stage.world, principal(1), &text.as_str().into())
+            };
+            let (asked_at, charged) = (stage.world.offset(), stage.views.charged());
+            let shuffle = |stage: &mut Stage| shuffle_cards(stage, commits.next().unwrap());
+            let rows = stage.in_slices(1, ask, shuffle).unwrap();
+            assert_eq!(rows.offset, asked_at, "{hidden}: {text}");
+            (rows.rows, stage.views.charged() - charged)
+        });
+        assert!(shown.iter().all(|it| *it == shown[0]), "{text}");
+    }
+}
+
+#[test]
+fn the_order_of_a_subscriptions_rows_does_not_show_whether_hidden_rows_made_it_long() {
+    let told = [0, 30_000].map(|hidden| {
+        let card = numbers("card", "id kind shown").rule("shown = 1");
+        let mut stage = Stage::limited(schema([numbers("pick", "id"), card]), Limits::default());
+        stage.fill("pick", 20, |n| row![n]);
+        stage.fill("card", 600 + hidden, |n| {
+            row![n, n % 10, u32::from(n < 600)]
+        });
+        let mut slices = 0;
+        let told = [0, 1].map(|kind| {
+            let picks = format!("SELECT * FROM pick WHERE id IN (:a, 7, 5, 3, {kind})");
+            let set = [
+                Query::new(format!("SELECT * FROM card WHERE kind = {kind}")),
+                Query::new(picks).bind("a", 19 - kind),
+            ];
+            let (drop, set) = (Vec::new(), (0..).map(QueryId).zip(set).collect());
+            let change = QueryChange { drop, set };
+            let subscribe = |it: &mut Stage| {
+                let deltas = &mut Deltas::default();
+                (it.views).subscribe(&it.world, viewer(1), principal(1), &change, deltas)
+            };
+            (stage.in_slices(1, subscribe, |_| slices += 1))
+                .unwrap()
+                .ops
+        });
+        assert_eq!(slices > 0, hidden > 0);
+        told
+    });
+    assert!(told[0] == told[1], "the operations differ");
+}
+
+#[test]
+fn hidden_rows_do_not_decide_whether_a_query_follows_too_many_bytes() {
+    let is_answered = |hidden, wide| {
+        let columns = [
+            ("id", Type::U32),
+            ("shown", Type::U32),
+            ("body", Type::Bytes),
+        ];
+        let page = table("page", &columns).rule("shown = 1");
+        let mut stage = Stage::limited(schema([page, numbers("pick", "id")]), Limits::default());
+        for n in 0..wide {
+            stage.put("page", row![n, 1, Value::Bytes(vec![0; 60_000])]);
+        }
+        stage.fill("page", hidden, |n| row![wide + n, 0, Value::Bytes(vec![])]);
+        let text = "SELECT * FROM pick WHERE id NOT IN (SELECT shown FROM page)";
+        stage.in_slices(1, |it| it.ask(1, text), |_| {}).is_ok()
+    };
+    for hidden in [0, 30_000] {
+        assert!(is_answered(hidden, 830) && !is_answered(hidden, 840));
+    }
+}
+
+fn outlast_history(stage: &mut Stage) {
+    let (offset, mut commits) = (stage.world.offset(), 0..);
+    while stage.views.statistics().history_start <= offset {
+        shuffle_cards(stage, commits.next().unwrap());
+    }
+}
+
+#[test]
 fn a_read_in_the_past_begins_again_if_its_history_is_gone() {
     let text = format!("SELECT c.* {OF_MY_KIND} ORDER BY c.id");
     let ask = |stage: &mut Stage| stage.ask(1, text.as_str());
     let mut stage = among_cards(30_000);
-    assert!(stage.in_turn(1, ask).is_none());
-    assert!(!stage.views.hurry_read(&stage.world, viewer(1), 2));
-    let offset = stage.world.offset();
-    let mut commits = 0..;
-    while stage.views.statistics().history_start <= offset {
-        shuffle_cards(&mut stage, commits.next().unwrap());
+    for _ in 0..2 {
+        assert!(stage.in_turn(1, ask).is_none());
+        outlast_history(&mut stage);
+        assert!(!stage.read_slice(1));
     }
-    assert!(stage.read_slice(1) && stage.views.has_lost_read(viewer(1)));
     assert_eq!(stage.in_slices(1, ask, |_| {}), ask(&mut stage));
+}
+
+#[test]
+fn a_read_that_always_outlasts_its_history_is_refused() {
+    let ask = |stage: &mut Stage| stage.ask(1, format!("SELECT c.* {OF_MY_KIND}").as_str());
+    let error = (among_cards(30_000).in_slices(1, ask, outlast_history)).unwrap_err();
+    assert!(error.reason.contains("keeps its history"), "{error}");
 }
 
 #[test]

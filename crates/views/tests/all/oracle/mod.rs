@@ -226,6 +226,15 @@ impl<'t> Run<'t> {
 
     /// `None` if the client was disconnected meanwhile.
     fn request<T>(&mut self, client: u32, request: impl Fn(&mut Stage) -> T) -> Option<T> {
+        self.request_with(client, request, |_| {})
+    }
+
+    fn request_with<T>(
+        &mut self,
+        client: u32,
+        request: impl Fn(&mut Stage) -> T,
+        mut after_commit: impl FnMut(&mut Self),
+    ) -> Option<T> {
         if !self.is_sliced {
             return Some(request(&mut self.stage));
         }
@@ -241,6 +250,7 @@ impl<'t> Run<'t> {
                         0 => self.publish(),
                         _ => self.commit(4),
                     }
+                    after_commit(self);
                 }
                 if was_connected && !self.stage.caches.contains_key(&client) {
                     return None;
@@ -435,7 +445,13 @@ impl<'t> Run<'t> {
         let query = select.query();
         let ask =
             |stage: &mut Stage| (stage.views).query_once(&stage.world, principal(client), &query);
-        let answer = match self.request(client, ask) {
+        let mut since_asked = BTreeMap::new();
+        let mut note = |run: &mut Self| {
+            let rows = run.sqlite.answer(&run.schema, &select, principal(client));
+            since_asked.insert(run.stage.world.offset(), rows);
+        };
+        note(self);
+        let answer = match self.request_with(client, ask, note) {
             None => return,
             Some(Ok(answer)) => answer,
             Some(Err(error)) => return self.refused(&error),
@@ -450,7 +466,7 @@ impl<'t> Run<'t> {
                 .to_vec()
         };
         let mut rows: Vec<_> = (0..answer.count).map(next).collect();
-        let expected = self.sqlite.answer(&self.schema, &select, principal(client));
+        let expected = (since_asked.remove(&answer.offset)).expect("an offset since it was asked");
         let mut expected: Vec<_> = expected.into_iter().map(|(_, row)| row).collect();
         if select.order.is_empty() {
             rows.sort();
