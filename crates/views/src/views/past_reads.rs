@@ -107,7 +107,7 @@ impl Views {
         &mut self,
         world: &World,
         viewer: Viewer,
-        work: usize,
+        mut work: usize,
     ) -> Option<bool> {
         if !self.past_reads.get(&viewer)?.is_active && self.past_reads_are_full() {
             return None;
@@ -116,6 +116,10 @@ impl Views {
         if read.result.is_none() && read.answer.offset < self.past.history.start() {
             read.answer.begin_again(world.offset());
             read.restarts += 1;
+            // The last try is hurried, so that no history is too short for a read of the usual size.
+            if read.restarts == RESTARTS_MAX {
+                work = work.max(self.limits.request_work_max);
+            }
             let reason = "the query takes longer than the node keeps its history; \
                           narrow the query or add an index";
             read.result = (read.restarts > RESTARTS_MAX).then(|| Err(too_large(reason)));

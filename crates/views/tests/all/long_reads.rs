@@ -320,8 +320,9 @@ fn a_read_in_the_past_begins_again_if_its_history_is_gone() {
 }
 
 #[test]
-fn a_read_that_always_outlasts_its_history_is_refused() {
+fn a_read_that_always_outlasts_its_history_is_hurried_or_refused() {
     let ask = |stage: &mut Stage| stage.ask(1, format!("SELECT c.* {OF_MY_KIND}").as_str());
+    assert!(among_cards(2000).in_slices(1, ask, outlast_history).is_ok());
     let error = (among_cards(30_000).in_slices(1, ask, outlast_history)).unwrap_err();
     assert!(error.reason.contains("keeps its history"), "{error}");
 }
