@@ -27,7 +27,7 @@ each search of a rule by itself. `EXPLAIN` runs the same code. A change of queri
 - The first script for the offset found the limit but not the value, since slices take 79 rows at a step. It now passes the hidden row 100 times.
 
 **Cost.** Such an answer is often older than the client's cache if it took over 1 ms. A query that outlasts 128 MiB of commits three times is refused, where it
-was answered if no commit disturbed it. COSTS
+was answered if no commit disturbed it.
 
 **What still shows.** Time: a read of over 1 ms waits for its player's reserve, and one of over 2 million rows for its share. Both limits are exact.
 

@@ -49,6 +49,8 @@ refusal after 12 changes. Its answer names the offset at which it switched, whic
 `such_a_read_ends_whatever_it_searches_for_and_though_its_client_is_left_behind`. To be quick they have 20,000 hidden rows and a limit of 10,000 in place of 400,000.
 The last four in the views' `long_reads.rs` check the rows, the limit, the 12 changes and a history that is gone.
 
+The switch between the two ways [told a hidden row's value](padded-read-tells-a-hidden-rows-value.md), so every such query is now read in the past.
+
 ## Still open: subscriptions
 
 A snapshot or a change of queries must end at the latest offset, so both cases remain for those, and a client's other reads wait for its snapshot. The mend would be a snapshot at an old offset,
