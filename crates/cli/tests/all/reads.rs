@@ -2,9 +2,11 @@
 
 use std::io::Write;
 use std::net::TcpStream;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use serde_json::json;
+use worldkeep_admin::Api;
 
 use crate::world::{World, eventually, fails, options, refusal};
 
@@ -149,4 +151,51 @@ fn callers_who_hang_up_leave_no_streams_and_no_answers_behind() {
         let left = admin.status().unwrap().streams - before;
         assert!(left < 20, "{left} streams");
     }
+}
+
+/// Asks an edge that has been paused during `change`, and has yet to hear of it.
+fn ask_after(world: &mut World, change: impl FnOnce(&Api) -> String) -> String {
+    // This leaves a session open, which needs no commit for the next request.
+    eventually("the edge", || {
+        world.cluster.admin(3).get_bytes("/v1/schema").ok()
+    });
+    let mut link = TcpStream::connect(world.cluster.address(3)).unwrap();
+    world.cluster.pause(3);
+    let (line, token) = (change(&world.cluster.admin(0)), world.cluster.admin_token());
+    let request = format!(
+        "{line} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {token}\r\nConnection: close\r\n\r\n"
+    );
+    link.write_all(request.as_bytes()).unwrap();
+    world.cluster.resume(3);
+    std::io::read_to_string(link).unwrap()
+}
+
+#[test]
+fn a_node_that_is_behind_denies_no_outcome_or_call_that_was_confirmed() {
+    let mut world = World::start(options().edges(1));
+    for _ in 0..20 {
+        let answer = ask_after(&mut world, |voter| {
+            let bought = voter.call_as(None, "buy", json!(["stall"])).unwrap();
+            format!(
+                "GET /v1/requests/{}",
+                bought["request_id"].as_str().unwrap()
+            )
+        });
+        assert!(
+            answer.contains("committed") || answer.contains("unavailable"),
+            "{answer}"
+        );
+    }
+
+    let club = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/club");
+    let club = worldkeep_devtools::build_module(club).unwrap();
+    let mut world = World::without_module(options().edges(1));
+    let answer = ask_after(&mut world, |voter| {
+        voter.publish(&club, Default::default()).unwrap();
+        "POST /v1/call/arrivals".into()
+    });
+    assert!(
+        answer.contains("committed") || answer.contains("unavailable"),
+        "{answer}"
+    );
 }

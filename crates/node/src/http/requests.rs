@@ -60,6 +60,9 @@ impl Gateway {
                 Err(error) => return self.without_stream(caller, id, request, error).await,
             },
         };
+        if id.is_none() && request.leaves_id_unused(&session.schema) {
+            self.freshen(&mut session).await?;
+        }
         let id = id.unwrap_or(session.next_request());
         let mut answer = attempt(&self.node, &mut session, id, request).await;
         if session.was_superseded && stream.is_some() {
@@ -77,6 +80,16 @@ impl Gateway {
         let answer = answer?;
         self.pool.put(caller, stream, session);
         answer
+    }
+
+    /// A session that was kept open may not know yet of a commit that another node has confirmed, so
+    /// it denies nothing before this. Returns whether it may have learned more.
+    async fn freshen(&self, session: &mut Lease) -> Result<bool, HttpError> {
+        if !session.is_fresh {
+            self.freshness.wait(&self.node, Duration::ZERO).await?;
+            session.refresh_schema().await?;
+        }
+        Ok(!session.is_fresh)
     }
 
     async fn session_for(
@@ -134,7 +147,11 @@ impl Gateway {
         request: &impl Request,
     ) -> Answer {
         let mut session = self.pool.take(caller, None).await?;
-        let answer = judge(request, id, session.look_up(id).await?, &session.schema);
+        let mut found = session.look_up(id).await?;
+        if matches!(found.0, Found::Pending | Found::Gone) && self.freshen(&mut session).await? {
+            found = session.look_up(id).await?;
+        }
+        let answer = judge(request, id, found, &session.schema);
         self.pool.put(caller, None, session);
         Ok(answer)
     }
