@@ -123,6 +123,35 @@ namespace Worldkeep.Tests
             Check.Equal("21 12 21 32 ", tried);
         }
 
+        public static void ASilenceIsBorneForAsLongAsARequestMayFillTheUplink()
+        {
+            var options = new ClientOptions { Nodes = new[] { "a" }, SilenceMax = TimeSpan.FromSeconds(1) };
+            var node = new FakeNode(options, fakedLinks: int.MaxValue);
+            node.Live();
+            double lostAt = 0;
+            node.Client.Disconnected += _ => lostAt = Clock.Now;
+            node.Client.Publish(new byte[10_000]);
+            node.Poll();
+            double heardAt = Clock.Now;
+            node.Give(node.Message(ServerMessage.Progress).Varint(1));
+            node.Client.PollUntil(() => lostAt > 0, Patience);
+            Check.Equal(true, lostAt - heardAt >= 2500);
+        }
+
+        public static void OnlyUnansweredRequestsFromBeforeASilenceAddPatienceAndLessOnAWideUplink()
+        {
+            var uploads = new Uploads();
+            uploads.Sent(0, 1, 1400);
+            uploads.Answered(1, 1);
+            uploads.Sent(10, 2, 60_000);
+            uploads.Sent(20, 3, 60_000);
+            Check.Equal(0.0, uploads.Patience(10));
+            Check.Equal(14_000.0, uploads.Patience(11));
+            Check.Equal(16_000.0, uploads.Patience(21));
+            uploads.Answered(30, 2);
+            Check.Equal(20.0, Math.Round(uploads.Patience(30)));
+        }
+
         public static void AnAddressThatOpensAndTurnsTheClientAwayIsFollowedByTheNext()
         {
             var (starts, link) = (new List<int>(), (FakeNode.FakeLink)null);

@@ -10,6 +10,7 @@ import * as wire from "./protocol.js";
 import { isArrayBuffer, isBytes } from "./realms.js";
 import { askForSlices, Slices } from "./slices.js";
 import { isSamePlayer } from "./token.js";
+import { Uploads } from "./uploads.js";
 
 /** The part of a browser's `WebSocket` that is used. */
 export interface Socket {
@@ -54,6 +55,7 @@ export class Session {
   private socket: Socket | null = null;
   private frames: FrameReader | null = null;
   private slices = new Slices();
+  private uploads = new Uploads();
   private readonly livePatience = new LivePatience();
   private readonly pacer: Pacer | null;
   private closing = false;
@@ -194,6 +196,7 @@ export class Session {
     });
     this.socket = socket;
     this.slices = new Slices();
+    this.uploads = new Uploads();
     // Node's sockets would copy each message to make an `ArrayBuffer` of it.
     if (socket.binaryType !== "nodebuffer") socket.binaryType = "arraybuffer";
     socket.addEventListener(
@@ -289,6 +292,7 @@ export class Session {
       return true;
     }
     this.heardAt = performance.now();
+    this.uploads.answered(this.heardAt, this.state.calls.settled);
     if (this.status === "live") {
       this.dialer.live();
       this.hasAskedForToken = false;
@@ -320,7 +324,8 @@ export class Session {
         ? this.livePatience.factor
         : this.dialer.patience * (phase === "greeting" ? 2 : 1);
     const now = performance.now();
-    const left = this.heardAt + patience * silenceMaxMs + this.linkPatienceMs - now;
+    const addedMs = this.linkPatienceMs + this.uploads.patienceMs(this.heardAt);
+    const left = this.heardAt + patience * silenceMaxMs + addedMs - now;
     if (left <= 0 && secondLook) {
       this.dialer.timedOut();
       if (phase === "live") this.livePatience.fellSilent(now);
@@ -405,6 +410,9 @@ export class Session {
     for (const message of messages) {
       const start = writer.length;
       wire.clientMessage.write(writer, message);
+      if (message.tag === "Request" || message.tag === "MarkedRequest") {
+        this.uploads.sent(performance.now(), message.value.sequence, writer.length - start);
+      }
       if (start > 0 && writer.length > wire.MESSAGE_BYTES_MAX) {
         writer.length = start;
         this.socket?.send(writer.finish());

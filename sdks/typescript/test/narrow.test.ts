@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
-import type { Socket } from "worldkeep";
+import { CallDef, type Socket } from "worldkeep";
 import { Writer } from "../dist/binary.js";
 import { Client } from "../dist/client.js";
 import { FakeSocket, Frame, heroes } from "./frames.js";
@@ -130,6 +130,33 @@ test("patience grows while silences repeat, and returns once frames are prompt",
   };
   assert.deepEqual([0, 0, 0, 0, 11, 0].map(borneAfter), [1, 1, 2, 4, 1, 1]);
 });
+
+const paint = new CallDef("paint", [["picture", "string"]], { struct: [] }, "string");
+
+for (const [name, steps, seconds] of [
+  ["a short call", [3000, "heartbeat"], 1],
+  ["a long call", [60_000, "heartbeat"], 15],
+  ["more than it ever waits for", [60_000, 60_000, "heartbeat"], 17],
+  ["a long call that came after it", [60_000], 1],
+  ["a long call that is answered", [60_000, "heartbeat", "answer"], 1],
+  ["a long call on a wide uplink", [60_000, "answer", 60_000, "heartbeat"], 1],
+  ["a long call after a short one", [1400, "answer", 60_000, "heartbeat"], 15],
+] as const) {
+  test(`a silence is borne for ${seconds} s with ${name}`, async (context) => {
+    const { client, pass, accept, silenceBorne } = start(context);
+    const socket = accept();
+    socket.receive(greeting());
+    for (const step of steps) {
+      const frame = new Frame(10);
+      if (step === "heartbeat") socket.receive(frame.message({ tag: "Progress", value: 10 }));
+      else if (step === "answer") socket.receive(frame.outcome(1, { tag: "Failed", value: "" }));
+      else client.send(paint, { picture: "x".repeat(step) });
+      await new Promise(setImmediate);
+      pass(STEP_MS);
+    }
+    assert.equal(Math.floor(silenceBorne() / 1000), seconds);
+  });
+}
 
 test("heartbeats go on through a long first snapshot", (context) => {
   const { client, endings, pass, accept } = start(context);

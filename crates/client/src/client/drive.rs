@@ -73,6 +73,8 @@ pub(super) struct Session {
     pub heard_at: Moment,
     /// How long after `heard_at` the node is given up.
     patience: Duration,
+    /// What requests on their way add to that. It is worked out only once the rest has run out.
+    pub upload_patience: Duration,
     /// When to connect, or to send a heartbeat.
     due: Moment,
     /// When to send one between the Welcome and the rows, which may be long on a narrow link.
@@ -102,6 +104,7 @@ impl Session {
             listening: true,
             heard_at: Moment(0),
             patience: Duration::ZERO,
+            upload_patience: Duration::ZERO,
             due: Moment(0),
             early_heartbeat: None,
             acknowledged_at: Moment(0),
@@ -193,7 +196,8 @@ impl Client {
     fn give_up_at(&self) -> Option<Moment> {
         let session = &self.session;
         let watching = session.listening || session.phase == Phase::Closing;
-        (watching && session.is_connected()).then(|| session.heard_at + session.patience)
+        (watching && session.is_connected())
+            .then(|| session.heard_at + session.patience + session.upload_patience)
     }
 
     /// Whether the next poll gives the node up, unless something is heard first.
@@ -298,6 +302,9 @@ impl Client {
         {
             return Some(effect);
         }
+        if self.is_out_of_patience(now) && self.session.phase != Phase::Closing {
+            self.session.upload_patience = self.rest.uploads.patience(self.session.heard_at);
+        }
         if self.is_out_of_patience(now) {
             self.rest.dialer.timed_out();
             if self.session.phase == Phase::Live {
@@ -371,6 +378,7 @@ impl Client {
     pub(super) fn enter(&mut self, phase: Phase, now: Moment, patience: u32) {
         self.session.phase = phase;
         self.session.heard_at = now;
+        self.session.upload_patience = Duration::ZERO;
         self.session.patience = (self.rest.silence_max.saturating_mul(patience))
             .saturating_add(self.rest.link_patience.time);
     }
@@ -430,6 +438,11 @@ impl Client {
         while let Some(message) = self.next_waiting(now) {
             let start = bytes.len();
             message.encode(&mut bytes);
+            if let ClientMessage::Request(request) | ClientMessage::MarkedRequest(request, _) =
+                &message
+            {
+                (self.rest.uploads).sent(now, request.sequence, bytes.len() - start);
+            }
             if start > 0 && bytes.len() > MESSAGE_BYTES_MAX {
                 self.session.held_over = Some(bytes.split_off(start).into());
                 break;
@@ -488,7 +501,7 @@ impl Client {
         (self.session.may_send, self.session.in_block) = (false, false);
         (self.session.held_over, self.session.refusal_due) = (None, None);
         self.rest.block = None;
-        (self.rest.parts, self.rest.link_patience) = Default::default();
+        (self.rest.parts, self.rest.link_patience, self.rest.uploads) = Default::default();
         self.rest.queries.disconnected();
         self.rest.calls.set_limit(None);
 

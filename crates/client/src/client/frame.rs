@@ -6,6 +6,7 @@
 use super::drive::Phase;
 use super::{Client, Handler};
 use crate::{Cause, Changes, Event, Finished, Reason, Update};
+use std::time::Duration;
 use worldkeep_protocol::ServerMessage;
 use worldkeep_protocol::ops::{self, Item};
 use worldkeep_schema::{Codec, Moment, Offset, Outcome, Reader};
@@ -228,6 +229,8 @@ impl Client {
         self.session.has_work = true;
         let call = self.rest.calls.settle(sequence, outcome)?;
         let (now, pending) = (self.session.heard_at, self.rest.calls.len());
+        self.rest.uploads.answered(now, sequence);
+        self.session.upload_patience = Duration::ZERO;
         if let Some(took) = self.rest.link_patience.answered(now, pending) {
             self.measured_round_trip(took);
         }

@@ -9,6 +9,7 @@ mod frame;
 mod link_patience;
 mod message;
 mod panics;
+mod uploads;
 
 pub use drive::Effect;
 
@@ -80,6 +81,7 @@ struct Rest {
     silence_max: Duration,
     /// What the link of this connection adds to that.
     link_patience: link_patience::LinkPatience,
+    uploads: uploads::Uploads,
     row_types: RowTypes,
     shared_catalog: SharedCatalog,
 }
@@ -126,6 +128,7 @@ impl Client {
             pending_calls_max: config.pending_calls_max,
             silence_max: config.silence_max,
             link_patience: Default::default(),
+            uploads: Default::default(),
             row_types: config.row_types,
             shared_catalog: config.catalog,
         };

@@ -10,3 +10,4 @@ mod panics;
 mod queries;
 mod saves;
 mod sockets;
+mod uploads;

@@ -330,10 +330,11 @@ namespace Worldkeep
         }
 
         /// <summary>Writes the next request that the window has room for.</summary>
-        public bool WriteNext(Writer writer)
+        public bool WriteNext(Writer writer, out ulong sequence)
         {
             var request = sent < pending.Count ? pending[sent] : null;
-            if (request?.HasNumber != true || request.MarkToLookUp != null || !MakeRoomFor(request.Id.Sequence)) return false;
+            sequence = request == null ? 0 : request.Id.Sequence;
+            if (request?.HasNumber != true || request.MarkToLookUp != null || !MakeRoomFor(sequence)) return false;
             sent++;
             Adapt(request);
             request.MayHaveRun = true;

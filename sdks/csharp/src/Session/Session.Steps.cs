@@ -87,6 +87,7 @@ namespace Worldkeep
         private Outcome Settle(ulong sequence, WireOutcome wire)
         {
             var outcome = Requests.Settle(sequence, wire);
+            uploads.Answered(Clock.Now, sequence);
             // A handshake is also slow if the node was busy then, so a quick call lowers the patience.
             if (calledAt is double at) linkPatience = Math.Min(linkPatience, RoundTripsOfPatience * (Clock.Now - at));
             (calledAt, mayTimeCall) = (null, Requests.Count == 0);

@@ -53,6 +53,7 @@ namespace Worldkeep
         /// <summary>Whether the cache holds exactly the results of the standing queries.</summary>
         private bool isResumable;
         private double connectAt, heardAt, sentAt, linkPatience;
+        private Uploads uploads;
         /// <summary>When a request or an acknowledgement was last sent.</summary>
         private double acknowledgedAt;
         /// <summary>`sentAt` by the time of day, which goes on while the machine sleeps.</summary>
@@ -188,6 +189,7 @@ namespace Worldkeep
             }
             link = options.OpenLink(Dialer.Next, options, new FrameDecoder(Cache), Arrival);
             linkPatience = 0;
+            uploads = new Uploads();
             Enter(Phase.Opening);
         }
 
@@ -221,7 +223,9 @@ namespace Worldkeep
             // A Welcome takes a commit, which may have to wait for an election.
             int patience = phase >= Phase.Live ? 1 : Dialer.Patience * (phase == Phase.Greeting ? 2 : 1);
             bool isPassedOver = now >= link.DialledAt + Dialer.AcceptPatience;
-            if (!isPassedOver && now < heardAt + patience * options.SilenceMax.TotalMilliseconds + linkPatience)
+            double due = heardAt + patience * options.SilenceMax.TotalMilliseconds + linkPatience;
+            if (now >= due && phase != Phase.Closing) due += uploads.Patience(heardAt);
+            if (!isPassedOver && now < due)
                 overdueSince = null;
             else if (now >= (overdueSince ??= now) + SecondLook)
             {
@@ -290,8 +294,10 @@ namespace Worldkeep
 
         private bool WriteRequest()
         {
-            if (!Requests.WriteNext(outgoing)) return false;
+            int start = outgoing.Length;
+            if (!Requests.WriteNext(outgoing, out ulong sequence)) return false;
             acknowledgedAt = Clock.Now;
+            uploads.Sent(acknowledgedAt, sequence, outgoing.Length - start);
             if (mayTimeCall) (mayTimeCall, calledAt) = (false, acknowledgedAt);
             return true;
         }
