@@ -150,17 +150,31 @@ impl Type {
     }
 }
 
+/// `{:#}` also shows the fields of types that have names.
 impl fmt::Display for Type {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let is_full = f.alternate();
+        let shown = |ty: &Type| match is_full {
+            true => format!("{ty:#}"),
+            false => ty.to_string(),
+        };
         match self {
-            Type::Option(inner) => write!(f, "option<{inner}>"),
-            Type::List(inner) => write!(f, "list<{inner}>"),
-            Type::Struct(inner) | Type::Enum(inner) if !inner.name.is_empty() => {
+            Type::Option(inner) => write!(f, "option<{}>", shown(inner)),
+            Type::List(inner) => write!(f, "list<{}>", shown(inner)),
+            Type::Struct(inner) | Type::Enum(inner) if !inner.name.is_empty() && !is_full => {
                 f.write_str(&inner.name)
             }
             Type::Struct(inner) | Type::Enum(inner) => {
-                let fields = inner.fields.iter().map(|f| format!("{}: {}", f.name, f.ty));
-                write!(f, "({})", fields.collect::<Vec<_>>().join(", "))
+                let fields = inner
+                    .fields
+                    .iter()
+                    .map(|f| format!("{}: {}", f.name, shown(&f.ty)));
+                write!(
+                    f,
+                    "{}({})",
+                    inner.name,
+                    fields.collect::<Vec<_>>().join(", ")
+                )
             }
             scalar => f.write_str(&format!("{scalar:?}").to_lowercase()),
         }

@@ -121,7 +121,7 @@ fn find_column(shape: &TableShape, field: &Field) -> Result<usize, Reason> {
     };
     let problem = match columns.find(|(_, column)| column.name == *name) {
         Some((at, column)) if reads(at, &column.ty) => return Ok(at),
-        Some((_, column)) => format!("`{table}.{name}` is {}, not {}", column.ty, field.ty),
+        Some((_, column)) => format!("`{table}.{name}` is {:#}, not {:#}", column.ty, field.ty),
         None => format!("`{table}` has no column `{name}`, or the queries do not select it"),
     };
     Err(Reason::Incompatible(problem))

@@ -4,7 +4,7 @@ use crate::frames::{Frame, shape};
 use crate::harness::{Harness, Hero, config, hero, heroes};
 use std::collections::BTreeSet;
 use worldkeep_client::protocol::{Block, ServerMessage, ops};
-use worldkeep_client::schema::{Codec, DecodeError, Offset, Reader, Row, Type, Typed};
+use worldkeep_client::schema::{Codec, DecodeError, Field, Offset, Reader, Row, Type, Typed};
 use worldkeep_client::{Cause, Change, Client, Config, Event, Reason, Status};
 
 fn pay(frame: Frame, gold: u32) -> Frame {
@@ -426,6 +426,27 @@ fn a_tuple_that_has_grown_is_not_read_by_position() {
         harness.seen.endings[..],
         [Reason::Incompatible(_)]
     ));
+}
+
+#[test]
+fn types_of_one_name_that_do_not_fit_are_spelled_out() {
+    #[derive(Clone, Codec, Typed)]
+    struct Place(u32, u32);
+    #[derive(Clone, Codec, Row)]
+    #[row(table = "route")]
+    struct Route {
+        #[key]
+        id: u32,
+        places: Vec<Place>,
+    }
+    let mut grown = shape::<Route>(4);
+    let fields = ["0", "1", "2"].map(|name| Field::new(name, Type::U32));
+    grown.columns[1].ty = Type::List(Type::structure("Place", fields.into()).into());
+    let mut harness = Harness::live(config().table::<Route>());
+    harness.receive(Frame::from(10).block(11, true, &[grown], Frame::default()));
+    let reason = harness.client.stop_reason().unwrap().to_string();
+    let problem = "is list<Place(0: u32, 1: u32, 2: u32)>, not list<Place(0: u32, 1: u32)>";
+    assert!(reason.contains(problem), "{reason}");
 }
 
 #[test]
