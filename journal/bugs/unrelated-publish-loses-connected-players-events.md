@@ -16,3 +16,8 @@ Such a client is treated as before again, and the scenario is unchanged.
 
 **Tests.** `a_publish_ends_only_the_replays_of_the_tables_that_it_alters` in the views' `resumes.rs`, and `a_viewer_that_was_behind_before_a_publish_loses_only_the_events_whose_shape_it_changes` in `events.rs`.
 The script alone would prove little now, since [its replays end](one-move-freezes-a-crowd-and-loses-its-events.md) before its publish.
+
+**A listener that had stopped.** A model that tested the core found what this mend had left (`unrelated-publish-drops-kept-events`). Players waited for a snapshot, a move stopped the listener that kept
+their events, and a publish of another table then dropped them all: 80 of 100 players got a marked snapshot. Only a listener that still listens is told by an eviction that its table has changed, so the
+others were all taken to be out of date. Each now remembers the tables of its events, and loses them only if the publish alters one of those. Keeping the plans, to ask the same question as an eviction does,
+would have needed them planned anew at every publish. `a_publish_after_a_move_loses_only_the_events_whose_shape_it_changes` failed before.

@@ -14,7 +14,7 @@ use hashbrown::HashMap;
 use worldkeep_protocol::{FRAME_BYTES_MAX, Query, QueryId};
 use worldkeep_query::Table;
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
-use worldkeep_schema::{Offset, Principal};
+use worldkeep_schema::{Offset, Principal, TableId};
 use worldkeep_state::World;
 use worldkeep_store::{Slab, SlotId};
 
@@ -44,6 +44,8 @@ struct Listener {
     gap: Gap,
     queries: Vec<(QueryId, Query)>,
     events: Vec<u8>,
+    /// The tables that those may be of.
+    tables: Vec<TableId>,
     has_lost_some: bool,
     state: State,
 }
@@ -96,6 +98,7 @@ impl Listeners {
             },
             queries,
             events: Vec::new(),
+            tables: Vec::new(),
             has_lost_some: false,
         });
         self.by_viewer.insert(viewer, slot);
@@ -197,12 +200,18 @@ impl Views {
     }
 
     /// Call it once a publish has evicted those whom it alters, and before its events are matched.
-    pub(super) fn listen_from_publish(&mut self, world: &World, deltas: &mut Deltas) {
+    pub(super) fn listen_from_publish(
+        &mut self,
+        world: &World,
+        altered: &[TableId],
+        deltas: &mut Deltas,
+    ) {
         let before = Offset(world.offset().0 - 1);
         let all = Vec::from_iter(self.listeners.all.iter().map(|(slot, _)| slot));
         for slot in all {
-            // Nothing shows whether what these have is still in the right shape.
-            if self.listeners.all[slot].state != State::Listening {
+            // No eviction tells these that what they have is in a shape that is gone.
+            let Listener { state, tables, .. } = &self.listeners.all[slot];
+            if *state != State::Listening && tables.iter().any(|it| altered.contains(it)) {
                 self.lose_events(slot);
             }
         }
@@ -293,7 +302,9 @@ impl Views {
         let set = self.prepare(principal, &queries, budget).ok();
         self.listeners.all[slot].queries = queries;
         // A publish may have given an event table's name to a table of rows.
-        set.filter(|set| set.iter().all(|it| self.selects_events(&it.prepared)))
+        let set = set.filter(|set| set.iter().all(|it| self.selects_events(&it.prepared)))?;
+        self.listeners.all[slot].tables = set.iter().map(|it| it.prepared.plan.table()).collect();
+        Some(set)
     }
 
     /// `None` if it was cut short.

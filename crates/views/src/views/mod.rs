@@ -252,7 +252,7 @@ impl Views {
                 (self.past.history).restart_tables(&without_past, Offset(world.offset().0 - 1))
             }
         }
-        self.listen_from_publish(world, deltas);
+        self.listen_from_publish(world, &without_past, deltas);
         if !oversized {
             return self.write_commit(world, applied, deltas);
         }

@@ -178,3 +178,24 @@ fn events_whose_replay_is_given_up_are_said_to_be_missing() {
     strike(&mut stage, 500);
     assert_eq!(snapshot(&mut stage, before), (500, false));
 }
+
+#[test]
+fn a_publish_after_a_move_loses_only_the_events_whose_shape_it_changes() {
+    for (hit, expected) in [("zone number", (200, true)), ("zone count", (100, false))] {
+        let limits = Limits {
+            commit_work_max: 0,
+            ..Limits::default()
+        };
+        let mut stage = arena(&[HEROES, NEAR_HITS], limits);
+        let before = stage.world.offset();
+        stage.publish(with_rule("id < 5", "zone number"), |_| {});
+        strike(&mut stage, 100);
+        stage.put("hero", row![0, 2]);
+        stage.put("hero", row![0, 1]);
+        let hero = numbers("hero", "id zone").rule("id < 5");
+        let tables = [hero, numbers("hit", hit).events(), numbers("spare", "id")];
+        stage.publish(Migration::new(&schema(tables)), |_| {});
+        strike(&mut stage, 100);
+        assert_eq!(snapshot(&mut stage, before), expected);
+    }
+}
