@@ -22,7 +22,7 @@ A waiver silences only word. A voter whose own disk has lost entries still says 
 **What failed.** My first version did not end the waiver on an answer. Reading it, I saw that a voter that hears only the other standby would have ignored the new history's commits. The test for that came next.
 
 **Left.** A voter that is cut off from both others between the consent and the next commit keeps its waiver. If those two then commit and both go back to older disks, it ignores an edge that says so. That edge looks just like one
-with the commits that were given up.
+with the commits that were given up. That was [since mended](histories-were-compared-over-32-terms.md).
 
 **Cost.** About 20 bytes in each answer between the consent and the next commit. Voters of the last release ignore them.
 

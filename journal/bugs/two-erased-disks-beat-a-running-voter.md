@@ -24,7 +24,7 @@ answers do not say so, which would take a new message: the others then wait for 
 
 **Cost.** If one erased disk returns while both other voters restart too, all three wait for an operator. Before, the two went on if theirs was the best log, and otherwise waited as well.
 
-**Left.** Two erased disks that are over 32 terms ahead may not show that they lack the third's commits. They look like a pair that a cut-off voter has long been away from.
+**Left.** Two erased disks that are over 32 terms ahead may not show that they lack the third's commits. They look like a pair that a cut-off voter has long been away from. That was [since mended](histories-were-compared-over-32-terms.md).
 
 **Tests.** `two_erased_disks_do_not_outvote_a_running_voter`, `two_erased_disks_do_not_outvote_a_voter_that_was_only_restarted` and
 `two_erased_disks_that_have_the_third_voter_out_listen_to_it` failed before. `a_disk_of_an_erased_history_with_more_restarts_does_not_stop_the_running_voters` failed with the first version.

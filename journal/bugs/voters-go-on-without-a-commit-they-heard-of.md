@@ -48,7 +48,7 @@ ignored the edge, and 18 confirmed calls went. An edge now names the landmarks o
 `an_edge_is_heeded_though_the_voter_that_was_cut_off_has_not_reached_its_term` failed before. Its first version cut that voter off from the edge too, and in the third seed no word came before the election.
 
 That still missed an edge that had started from an image of a later term, since its landmarks began there. A voter's offer of a checkpoint now names those that lead up to it, in up to about 1 KiB that edges of the last release ignore.
-`an_edge_is_heeded_though_it_began_from_an_image_of_a_later_term` failed before. Landmarks reach back 32 terms, so a voter that has missed more heeds no edge.
+`an_edge_is_heeded_though_it_began_from_an_image_of_a_later_term` failed before. Landmarks reached back 32 terms, so a voter that had missed more heeded no edge, which was [since mended](histories-were-compared-over-32-terms.md).
 
 **Left.** Word that first comes after a primary was elected is too late, and the holder then stops as a disk of another history. Word is kept in memory until step 3.
 

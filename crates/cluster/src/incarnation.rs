@@ -66,6 +66,11 @@ impl Incarnations {
         self.all().any(|incarnation| incarnation.boot == boot)
     }
 
+    /// How many seats have passed to other runs since `earlier`.
+    pub fn changes_since(&self, earlier: Incarnations) -> usize {
+        self.all().filter(|it| !earlier.include(it.boot)).count()
+    }
+
     /// Whether no run of `voter` has held its seat before a given one, which may hold it now.
     pub fn is_first_run(&self, voter: VoterId, is_holder: bool) -> bool {
         self.of(voter).is_none_or(|it| it.count == 0 && is_holder)

@@ -22,7 +22,7 @@ const NUMBER_LIMIT: u64 = 1 << 62;
 #[derive(Clone, Debug, Codec)]
 pub(crate) enum Message {
     /// Step 1 of the restart rule. Voters also ask it now and then, to compare rosters.
-    /// Payload: one byte, if the sender has a working primary.
+    /// Payload: an [`Asker`].
     Query {
         nonce: u64,
         is_restart: bool,
@@ -31,6 +31,7 @@ pub(crate) enum Message {
     /// Payload: a commit that the sender has only heard of, and consent to a loss, if it knows of either.
     Answer(Answer),
     /// Step 3 of the restart rule: asks for the entries that follow `after`.
+    /// Also see [`Message::ASK_LANDMARKS`].
     Copy {
         nonce: u64,
         after: Place,
@@ -62,9 +63,10 @@ pub(crate) enum Message {
         found: bool,
     },
 
-    /// An edge looks for a source. Payload: the [`Landmarks`] of its log.
+    /// An edge looks for a source. Payload: the recent [`Landmarks`] of its log, and those around
+    /// the receiver's last commit.
     Seek,
-    /// Payload: the [`Landmarks`] that lead up to the checkpoint, if one is offered.
+    /// Payload: that commit, as a [`Place`].
     Offer(Offer),
     /// Starts a feed behind this index.
     Follow {
@@ -295,6 +297,13 @@ pub(crate) struct TimeQuestion {
     pub asked_at: u64,
 }
 
+/// What a query says of its sender. One of the last release says nothing.
+#[derive(Clone, Copy, Codec)]
+pub(crate) struct Asker {
+    pub has_primary: bool,
+    pub committed: Place,
+}
+
 #[derive(Clone, Debug, Codec)]
 pub(crate) struct Answer {
     pub nonce: u64,
@@ -306,6 +315,7 @@ pub(crate) struct Answer {
     pub lost_through: Place,
     /// The last entry that it knows to be committed.
     pub committed: Place,
+    /// Of its recent terms, and of those around the asker's last commit.
     pub outline: Landmarks,
     pub testimony: Testimony,
 }
@@ -464,6 +474,13 @@ pub(crate) struct Received {
 }
 
 impl Message {
+    /// No log reaches back this far, so the answer is a checkpoint with all of the voter's landmarks.
+    pub const ASK_LANDMARKS: Message = Message::Copy {
+        nonce: 0,
+        after: Place(Position { term: 0, index: 0 }),
+        wants_window: false,
+    };
+
     pub fn lane(&self) -> Lane {
         match self {
             // What speaks of entries stays in line with them.

@@ -24,7 +24,7 @@ use crate::roster::{Contacts, Roster};
 use crate::uptake::Reporter;
 use crate::voter::Clocks;
 use crate::voter::Landmarks;
-use crate::wire::{self, Beacon, Manifest, Message, Offer, Received};
+use crate::wire::{self, Beacon, Manifest, Message, Offer, Place, Received, Supply};
 use crate::{
     CommandError, Config, EdgeId, Effect, Event, Fatal, Peer, Role, Status, VoterId, VoterStatus,
 };
@@ -49,6 +49,8 @@ pub(crate) struct Edge {
     log: Log,
     /// They end where the log does, and reach back past pruning and the last image.
     landmarks: Landmarks,
+    /// A voter's landmarks, until they are joined to those of the image that it sends.
+    earlier: Option<Landmarks>,
     release: Release,
     feed: Feed,
     inputs: Inputs,
@@ -62,8 +64,6 @@ pub(crate) struct Edge {
 
 struct Bootstrap {
     download: Download,
-    /// Those that lead up to the checkpoint.
-    landmarks: Landmarks,
     /// State is kept until the first chunk shows that the voter will send its checkpoint.
     begun: bool,
 }
@@ -85,6 +85,7 @@ impl Edge {
             catching_up: None,
             log: Log::default(),
             landmarks: Landmarks::default(),
+            earlier: None,
             release: Release::default(),
             feed: Feed::default(),
             inputs: Inputs::default(),
@@ -117,7 +118,13 @@ impl Edge {
 
     pub fn handle(&mut self, cx: &mut Context, event: Event) {
         match event {
-            Event::LinkUp(peer) => self.upstream.link_up(cx, peer, &self.landmarks),
+            Event::LinkUp(peer) => {
+                self.upstream.link_up(cx, peer, &self.landmarks);
+                let source = self.bootstrap.as_ref().map(|it| it.download.source());
+                if source.map(Peer::from) == Some(peer) && self.earlier.is_none() {
+                    cx.send(peer, Message::ASK_LANDMARKS);
+                }
+            }
             Event::LinkDown(peer) => {
                 self.upstream.link_down(peer);
                 if let Peer::Edge(edge) = peer {
@@ -195,6 +202,11 @@ impl Edge {
                         .receive(cx, manifest, chunk, found.then_some(payload));
                 }
             }
+            (Peer::Voter(_), Message::Copied(copied)) => {
+                if let Supply::Checkpoint(_, landmarks) = copied.supply {
+                    self.earlier = Some(landmarks);
+                }
+            }
             (_, Message::Feed { after, beacon }) => {
                 self.fed(cx, from, after.0, beacon, &payload)?
             }
@@ -261,6 +273,9 @@ impl Edge {
         self.release.accompanied(cx, offer.beacon.alone_millis);
         let has_state = self.release.released().is_some();
         let end = self.log.end().index;
+        if let Ok(Place(commit)) = Place::from_bytes(payload) {
+            (self.upstream).note_commit(cx, voter, commit, &self.landmarks);
+        }
         if self.bootstrap.is_some() || (self.wants_past && !has_state) {
             return;
         }
@@ -292,25 +307,19 @@ impl Edge {
             && !cx.setbacks.holds_back(cx, voter)
             && (!has_state || self.upstream.has_searched(cx, search))
         {
-            // A voter of the last release names none.
-            let landmarks = Landmarks::from_bytes(payload).unwrap_or_default();
-            self.begin_download(cx, voter, manifest, landmarks);
+            self.begin_download(cx, voter, manifest);
         }
     }
 
-    fn begin_download(
-        &mut self,
-        cx: &mut Context,
-        voter: VoterId,
-        manifest: Manifest,
-        landmarks: Landmarks,
-    ) {
+    fn begin_download(&mut self, cx: &mut Context, voter: VoterId, manifest: Manifest) {
         self.upstream.leave(cx);
+        // The answer comes ahead of the chunks. A voter of the last release gives none.
+        self.earlier = None;
+        cx.send(voter, Message::ASK_LANDMARKS);
         // If the download fails, the checkpoint may be gone, so the search begins again.
         self.past_search = None;
         self.bootstrap = Some(Bootstrap {
             download: Download::new(cx, voter, manifest),
-            landmarks,
             begun: false,
         });
     }
@@ -337,7 +346,7 @@ impl Edge {
         if let (Some(search), Some(roster)) = (&mut self.past_search, &self.roster)
             && let Some((voter, manifest)) = search.advance(cx, roster)
         {
-            self.begin_download(cx, voter, manifest, Landmarks::default());
+            self.begin_download(cx, voter, manifest);
         }
     }
 
@@ -401,6 +410,9 @@ impl Edge {
 
     pub fn advance(&mut self, cx: &mut Context) {
         self.load_image(cx);
+        if let Some(earlier) = self.earlier.take_if(|_| self.bootstrap.is_none()) {
+            self.landmarks = self.landmarks.preceded_by(&earlier);
+        }
         let end = self.log.end().index;
         if self.bootstrap.is_none() {
             self.upstream.advance(
@@ -464,12 +476,7 @@ impl Edge {
     }
 
     fn load_image(&mut self, cx: &mut Context) {
-        let Some(Bootstrap {
-            download,
-            landmarks,
-            begun,
-        }) = &mut self.bootstrap
-        else {
+        let Some(Bootstrap { download, begun }) = &mut self.bootstrap else {
             return;
         };
         while self.release.has_room(cx) {
@@ -484,7 +491,7 @@ impl Edge {
             let position = download.position();
             self.release.end_image(cx, position);
             self.log = Log::starting_after(position);
-            self.landmarks = landmarks.ending_at(position);
+            self.landmarks = Landmarks::default().ending_at(position);
             // The voter that had room to send its checkpoint may be the primary.
             cx.send(download.source(), Message::Leave);
             self.upstream.search_afresh();

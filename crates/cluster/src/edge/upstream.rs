@@ -5,15 +5,17 @@
 //! sources speak of the same durable log, so the two can change places at any time, and every
 //! change of source that is not forced goes by way of the second place.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use worldkeep_schema::{Codec, Moment};
+use worldkeep_log::Position;
+use worldkeep_schema::Moment;
 
 use super::source::{DISTANCE_MARGIN, Source, distance};
 use crate::context::Context;
 use crate::roster::Contacts;
 use crate::voter::Landmarks;
-use crate::wire::{Beacon, Message, Offer, Payload};
+use crate::wire::{Beacon, Message, Offer};
 use crate::{EdgeId, Effect, Peer, VoterId};
 
 /// An edge this far down starts again from a voter.
@@ -37,6 +39,8 @@ pub(super) struct Upstream {
     review_after: Duration,
     /// When a voter that is not the first choice first answered in this search.
     makeshift_offered_at: Option<Moment>,
+    /// The last commit that each voter has named in an offer.
+    commits: BTreeMap<VoterId, Position>,
 }
 
 struct Invitation {
@@ -59,6 +63,7 @@ impl Upstream {
             sought_at: None,
             review_after: Duration::ZERO,
             makeshift_offered_at: None,
+            commits: BTreeMap::new(),
         }
     }
 
@@ -196,7 +201,7 @@ impl Upstream {
             // The first standby to answer is taken, so the order spreads the edges over them.
             let mut voters: Vec<_> = contacts.members().iter().map(|member| member.id).collect();
             cx.rng.shuffle(&mut voters);
-            (voters.into_iter()).for_each(|voter| seek(cx, voter.into(), log));
+            (voters.into_iter()).for_each(|voter| self.seek(cx, voter, log));
         }
         if let Some(invitation) = &mut self.invitation {
             let edge = invitation.edge;
@@ -376,8 +381,29 @@ impl Upstream {
         self.announced.take_if(|(main, _)| *main == peer);
         if self.source(peer).is_some() || self.is_invited_by(peer) {
             self.ask(cx, peer, log.last().index);
-        } else if matches!(peer, Peer::Voter(_)) && self.is_searching(cx) {
-            seek(cx, peer, log);
+        } else if let Peer::Voter(voter) = peer
+            && self.is_searching(cx)
+        {
+            self.seek(cx, voter, log);
+        }
+    }
+
+    fn seek(&self, cx: &mut Context, voter: VoterId, log: &Landmarks) {
+        let commit = self.commits.get(&voter).copied().unwrap_or_default();
+        cx.send_with_value(voter, Message::Seek, &log.recent_and_around(commit));
+    }
+
+    /// A voter that is far behind could not compare what it was told, and may be about to vote.
+    pub fn note_commit(
+        &mut self,
+        cx: &mut Context,
+        voter: VoterId,
+        commit: Position,
+        log: &Landmarks,
+    ) {
+        let known = self.commits.insert(voter, commit).unwrap_or_default();
+        if known.term != commit.term && log.recent_and_around(commit) != log.recent() {
+            self.seek(cx, voter, log);
         }
     }
 
@@ -408,9 +434,4 @@ fn part_from(cx: &mut Context, peer: Peer) {
     if let Peer::Edge(_) = peer {
         cx.emit(Effect::HangUp(peer));
     }
-}
-
-fn seek(cx: &mut Context, voter: Peer, log: &Landmarks) {
-    let log = [log.to_bytes().into()];
-    cx.send_with(voter, Message::Seek, Payload::Joined(&log));
 }

@@ -173,7 +173,17 @@ impl Checkpoints {
         self.begin(cx, FOUNDING, lineage, &Landmarks::default(), source);
     }
 
-    /// Fetches a peer's checkpoint, unless one is being finished, or fetched with some prospect.
+    /// Not while a checkpoint is being finished, or fetched with some prospect.
+    pub fn would_receive(&self, cx: &Context, from: VoterId) -> bool {
+        let busy = self.writing.as_ref().is_some_and(|w| match &w.source {
+            Source::Peer(download) => download.source() == from || !download.is_worth_leaving(cx),
+            Source::Finishing => true,
+            _ => !w.is_own,
+        });
+        !busy && cx.now >= self.not_before
+    }
+
+    /// Fetches a peer's checkpoint, if it [would](Self::would_receive).
     pub fn receive(
         &mut self,
         cx: &mut Context,
@@ -182,21 +192,13 @@ impl Checkpoints {
         manifest: Manifest,
         landmarks: &Landmarks,
     ) {
-        let busy = self.writing.as_ref().is_some_and(|w| match &w.source {
-            Source::Peer(download) => download.source() == from || !download.is_worth_leaving(cx),
-            Source::Finishing => true,
-            _ => !w.is_own,
-        });
-        if let Some(lineage) = store
-            .lineage()
-            .filter(|_| !busy && cx.now >= self.not_before)
-        {
+        if let Some(lineage) = store.lineage().filter(|_| self.would_receive(cx, from)) {
             let download = Download::new(cx, from, manifest);
             self.begin(
                 cx,
                 manifest.position.0,
                 lineage,
-                landmarks,
+                &landmarks.preceded_by(store.landmarks()),
                 Source::Peer(download),
             );
         }

@@ -409,7 +409,7 @@ impl Consensus {
                         Raft::Behind {
                             base: Place(base),
                             checkpoint,
-                            landmarks: store.landmarks().clone(),
+                            landmarks: store.landmarks().recent(),
                         },
                     );
                 }

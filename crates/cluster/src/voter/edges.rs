@@ -1,9 +1,9 @@
 //! A voter's part in the tree of edges: the feed goes down, and calls and progress come up.
 
-use bytes::Bytes;
-use worldkeep_schema::{Codec, Moment};
+use worldkeep_schema::Moment;
 
 use super::consensus::{Consensus, Contact};
+use super::supply::CopyRequest;
 use super::{Phase, Voter};
 use crate::context::Context;
 use crate::inputs::Due;
@@ -134,6 +134,10 @@ impl Voter {
                 self.hear_of_edges_log(&received.payload);
                 self.offer(cx, edge);
             }
+            Message::Copy { after, .. } if after.0.index == 0 => {
+                let mut request = CopyRequest::new(cx, 0, after.0, false);
+                request.answer(cx, &self.store, &self.checkpoints, edge);
+            }
             Message::AskTime(question) => cx.send(edge, Message::Time(question, cx.clock().wall)),
             Message::AskExtent { nonce } => self.tell_extent(cx, edge, nonce),
             Message::AskChecksums(places) => self.release.checksums.answer(cx, edge.into(), places),
@@ -201,12 +205,6 @@ impl Voter {
                 self.uploads.admits(edge.into()) && !self.store.are_uploads_stalled(cx)
             }),
         };
-        let landmarks = (offer.checkpoint)
-            .map(|it| Bytes::from(self.store.landmarks().up_to(it.position.0).to_bytes()));
-        cx.send_with(
-            edge,
-            Message::Offer(offer),
-            Payload::Joined(landmarks.as_slice()),
-        );
+        cx.send_with_value(edge, Message::Offer(offer), &Place(self.store.committed()));
     }
 }

@@ -22,8 +22,8 @@ pub(super) enum Fork {
     RunsAlone(VoterId),
     /// The best log lacks what this other disk has, or may have, committed, and nothing shows which of them is right.
     Undecided { best: VoterId, other: VoterId },
-    /// The best log has passed through so many terms that it cannot be compared with this other
-    /// disk, and the third does not speak for it.
+    /// What this voter knows of the best log does not reach back to this other disk's commits, and
+    /// the third does not speak for it.
     Unproved { best: VoterId, other: VoterId },
 }
 
@@ -74,10 +74,13 @@ impl Fork {
     fn unproved(best: &Holding, others: &[&Holding]) -> Option<Fork> {
         let has_commits = |it: &&&Holding| it.committed.max(it.end) > FOUNDING;
         let others = Vec::from_iter(others.iter().filter(has_commits));
-        let other = others.iter().max_by_key(|it| it.end)?;
+        let recent = best.outline.unbroken_from();
+        let is_old = |it: &Holding| it.committed.term < recent.term;
+        // An old commit that the best log holds clears that disk, but speaks for no other.
+        let open = (others.iter()).filter(|it| !(is_old(it) && best.outline.include(it.committed)));
+        let other = open.max_by_key(|it| it.end)?;
         let is_proved = best.is_checked || others.iter().any(|it| best.vouches_for(it));
-        let is_too_old = other.committed.term < best.outline.first().term;
-        (is_too_old && !is_proved).then_some(Fork::Unproved {
+        (is_old(other) && !is_proved).then_some(Fork::Unproved {
             best: best.voter,
             other: other.voter,
         })
@@ -213,6 +216,19 @@ mod tests {
         let [recorded, held] = [holding(2, &[1, 3], 0), holding(3, &[1, 3], 1)];
         let holdings = [holding(1, &[1, 5], 0), recorded, checked(held)];
         assert_eq!(Fork::find(&holdings), BEST_IS_FOREIGN);
+    }
+
+    /// Their world's state lists its latest 1,024 terms, so those two nodes could tell.
+    #[test]
+    #[should_panic(expected = "the running voter loses its commits")]
+    fn two_disks_of_a_release_that_kept_32_terms_do_not_outvote_a_running_voter() {
+        let erased = |id| {
+            let holding = holding(id, &Vec::from_iter((1..200).step_by(2)), 0);
+            let outline = holding.outline.recent();
+            Holding { outline, ..holding }
+        };
+        let fork = Fork::find(&[erased(1), erased(2), checked(holding(3, &[1, 2], 0))]);
+        assert!(fork.is_some(), "the running voter loses its commits");
     }
 
     #[test]

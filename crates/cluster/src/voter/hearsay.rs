@@ -9,7 +9,8 @@
 //! a voter shows a commit of another history.
 //!
 //! An operator gives up all that lies past the best log, whoever may tell of it. So the voters pass
-//! that on too, and heed no such word until the world has gone on.
+//! that on too, and heed no such word until the world has gone on, or could have without
+//! any of them knowing.
 
 use std::collections::BTreeSet;
 
@@ -21,6 +22,7 @@ use super::landmarks::{Landmarks, are_at_odds};
 use super::store::Store;
 use super::{Phase, Voter};
 use crate::context::Context;
+use crate::incarnation::Incarnations;
 use crate::wire::{Answer, Place, Raft};
 use crate::{Role, VoterId};
 
@@ -31,6 +33,14 @@ struct Waiver {
     kept: Place,
     /// The voters' term at the time. What a primary commits in a later one is not given up.
     term: u64,
+    runs: Incarnations,
+}
+
+impl Waiver {
+    /// Any commit since takes two voters. So one of them can tell of it, until two have restarted.
+    fn has_lapsed(&self, store: &Store) -> bool {
+        store.incarnations().changes_since(self.runs) >= 2
+    }
 }
 
 /// The payload of an answer.
@@ -50,10 +60,15 @@ pub(super) struct Hearsay {
     lacking: BTreeSet<VoterId>,
     /// Whoever holds this one will go on telling of it.
     given_up: Position,
+    /// That of the last word that was at odds with this voter's commits. When a third voter passes
+    /// it on, it may not reach back far enough to show that.
+    foreign_term: u64,
     /// Held until this voter knows of a commit that was made after it.
     waiver: Option<Waiver>,
-    /// The terms that this run has been in since it first served, from that of its last commit on. No
-    /// erased history has any of them.
+    /// The latest word that it has silenced, and that may be of a commit since.
+    waived: Landmarks,
+    /// The term of this voter's last commit, and the later ones that it has been in. Empty until the run
+    /// has served, so that no erased history has any, or holds a waiver, which silences such a history.
     terms: BTreeSet<u64>,
 }
 
@@ -64,19 +79,35 @@ impl Hearsay {
 
     fn hear(&mut self, store: &Store, commits: Landmarks) {
         let commit = commits.last();
+        if commits.positions().any(|it| store.is_contradicted_by(it)) {
+            self.foreign_term = commit.term;
+            if commits.include(self.commits.last()) {
+                self.give_up();
+            }
+            return;
+        }
         let is_news = commit > self.commits.last().max(store.log.end())
-            && self.waiver.is_none_or(|it| commit <= it.kept.0)
             && (commit.term != self.given_up.term || commit > self.given_up)
-            && !commits.positions().any(|it| store.is_contradicted_by(it));
-        if is_news {
-            (self.commits, self.nonce) = (commits, None);
-            self.lacking.clear();
+            && commit.term != self.foreign_term;
+        if !is_news {
+            return;
+        }
+        match self.waiver.filter(|it| commit > it.kept.0) {
+            None => {
+                (self.commits, self.nonce) = (commits, None);
+                self.lacking.clear();
+            }
+            Some(it) if commit.term > it.term && commit > self.waived.last() => {
+                self.waived = commits
+            }
+            Some(_) => {}
         }
     }
 
     pub fn accept_loss(&mut self, store: &Store, kept: Position) {
-        let (kept, term) = (Place(kept), store.term());
-        self.waive(Waiver { kept, term });
+        let (kept, term, runs) = (Place(kept), store.term(), store.incarnations());
+        self.waived = Landmarks::default();
+        self.waive(Waiver { kept, term, runs });
     }
 
     fn waive(&mut self, waiver: Waiver) {
@@ -137,6 +168,7 @@ impl Voter {
         if !payload.is_empty() {
             let Word { commits, waiver } = Word::from_bytes(payload)?;
             if let Some(waiver) = waiver.filter(|_| is_from_holder)
+                && !waiver.has_lapsed(&self.store)
                 && self.store.term() <= waiver.term
                 && self.store.committed() <= waiver.kept.0
             {
@@ -173,9 +205,20 @@ impl Voter {
     pub(super) fn look_for_missing_commit(&mut self, cx: &mut Context) {
         self.store.is_loss_certain = false;
         (self.hearsay.waiver).take_if(|it| self.store.committed() > it.kept.0);
-        let terms = &mut self.hearsay.terms;
-        if (self.release.is_serving() || !terms.is_empty()) && terms.insert(self.store.term()) {
-            terms.retain(|term| *term >= self.store.committed().term);
+        if self
+            .hearsay
+            .waiver
+            .is_none_or(|it| it.has_lapsed(&self.store))
+        {
+            let waived = std::mem::take(&mut self.hearsay.waived);
+            if self.hearsay.waiver.take().is_some() {
+                self.hearsay.hear(&self.store, waived);
+            }
+        }
+        let (terms, committed) = (&mut self.hearsay.terms, self.store.committed());
+        if self.release.is_serving() || self.hearsay.waiver.is_some() || !terms.is_empty() {
+            terms.extend([committed.term, self.store.term()]);
+            terms.retain(|term| *term >= committed.term);
         }
         let Some(commit) = self.hearsay.missing(&self.store) else {
             return;

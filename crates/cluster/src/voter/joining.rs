@@ -8,13 +8,13 @@
 
 use std::collections::BTreeMap;
 
-use worldkeep_schema::{Moment, WorldId};
+use worldkeep_schema::{Codec, Moment, WorldId};
 
 use super::Voter;
 use super::checkpoints::FOUNDING;
 use crate::VoterId;
 use crate::context::Context;
-use crate::wire::{Change, Message, Received};
+use crate::wire::{Asker, Change, Message, Received};
 
 /// What a voter has heard before it had a world.
 #[derive(Default)]
@@ -66,7 +66,9 @@ impl Voter {
             self.heard_at.insert(from, cx.now);
         } else if world.is_some() {
             self.joining.stranger = Some((from, cx.now));
-            if matches!(message, Message::Query { .. }) && !payload.is_empty() {
+            if matches!(message, Message::Query { .. })
+                && Asker::from_bytes(payload).is_ok_and(|it| it.has_primary)
+            {
                 self.joining.hear_live_stranger(cx, from);
             }
             return true;

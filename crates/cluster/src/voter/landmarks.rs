@@ -1,6 +1,8 @@
 //! Committed positions that a voter remembers on disk, also once its log is pruned: the entries on
 //! both sides of each change of term, and the latest. They tell whether any other position is of the same history.
-//! A checkpoint carries those that lead up to it.
+//!
+//! A checkpoint carries all that lead up to it, and the log gives the rest. What is written or sent
+//! often has only the recent ones, and those around the commit that the receiver would compare.
 
 use worldkeep_log::Position;
 use worldkeep_schema::Codec;
@@ -8,8 +10,10 @@ use worldkeep_schema::Codec;
 use crate::log::Log;
 use crate::wire::Place;
 
-/// Two for each term, and the latest. They are written again with every vote.
-const LANDMARKS_MAX: usize = 65;
+/// Two for each of a million terms, which still fit in a message.
+const LANDMARKS_MAX: usize = 1 << 21;
+/// Two for each of 32 terms, and the latest.
+const RECENT_MAX: usize = 65;
 
 /// Oldest first.
 #[derive(Clone, Debug, Default, Codec, Eq, PartialEq)]
@@ -53,6 +57,53 @@ impl Landmarks {
         }
     }
 
+    pub fn recent(&self) -> Landmarks {
+        self.recent_and_around(Position::default())
+    }
+
+    /// Those that also tell whether `commit` is of this history. They may have a gap.
+    pub fn recent_and_around(&self, commit: Position) -> Landmarks {
+        let recent = self.0.len().saturating_sub(RECENT_MAX);
+        let before = self.0.partition_point(|it| it.0.term < commit.term);
+        let through = self.0.partition_point(|it| it.0.term <= commit.term);
+        let around = match commit.index {
+            0 => 0..0,
+            _ => before.saturating_sub(1).min(recent)..(through + 1).min(recent),
+        };
+        Self([&self.0[around], &self.0[recent..]].concat())
+    }
+
+    /// Begins with the earlier ones of `other`, if that has the first term of these. Two logs that
+    /// share a term share all that came before it.
+    pub fn preceded_by(&self, other: &Landmarks) -> Landmarks {
+        let first = self.first();
+        if !other.positions().any(|it| it.term == first.term) {
+            return self.clone();
+        }
+        let mut all = other.ending_at(first);
+        for &place in &self.0[1..] {
+            match place.0 > all.last() {
+                true => all.push(place.0),
+                // An outline repeats its end.
+                false => all.0.push(place),
+            }
+        }
+        all
+    }
+
+    /// The first of those that lead up to the last without a gap.
+    pub fn unbroken_from(&self) -> Position {
+        let has_gap =
+            |one: Position, next: Position| one.term != next.term && one.index + 1 != next.index;
+        let gap = self.0.windows(2).rfind(|it| has_gap(it[0].0, it[1].0));
+        gap.map_or(self.first(), |it| it[1].0)
+    }
+
+    /// Whether the log with these landmarks surely holds a position.
+    pub fn include(&self, other: Position) -> bool {
+        (self.positions()).any(|own| own.term == other.term && own.index >= other.index)
+    }
+
     /// Whether `earlier` and the latest of these are enough to rebuild them, within one term.
     pub fn follow_from(&self, earlier: &Landmarks) -> bool {
         let mut rebuilt = earlier.clone();
@@ -87,11 +138,10 @@ impl Landmarks {
     }
 
     /// These, and the like for the rest of `log` whether committed or not, and its end.
-    pub fn outline(&self, log: &Log) -> Landmarks {
-        let mut outline = self.clone();
-        outline.extend(log, log.end().index);
-        outline.0.push(Place(log.end()));
-        outline
+    pub fn outline(mut self, log: &Log) -> Landmarks {
+        self.extend(log, log.end().index);
+        self.0.push(Place(log.end()));
+        self
     }
 
     /// Whether the log with this outline surely lacks a position.
@@ -130,6 +180,23 @@ mod tests {
         for (commit, index) in [(at(5, 9), 5), (at(3, 9), 3), (at(4, 9), 0), (at(6, 9), 0)] {
             assert_eq!(committed_in(&log, &[commit]), index);
         }
+    }
+
+    #[test]
+    fn a_few_landmarks_decide_any_one_commit_of_a_long_history() {
+        let at = |term, index| Position { term, index };
+        let entries = Vec::from_iter((1..300).map(|index| at(2 * (index / 3 + 1), index)));
+        let mut all = Landmarks::default();
+        all.extend(&Log::of(Position::default(), &entries), 299);
+        assert_eq!(all.recent().preceded_by(&all.up_to(entries[280])), all);
+        for commit in (1..210).flat_map(|term| (1..310).map(move |index| at(term, index))) {
+            let few = all.recent_and_around(commit);
+            assert!(few.0.len() <= RECENT_MAX + 4 && few.positions().is_sorted());
+            assert_eq!(few.rule_out(commit), !entries.contains(&commit));
+            assert!(few.rule_out(commit) || few.include(commit));
+        }
+        let few = all.recent_and_around(entries[10]);
+        assert_eq!(few.unbroken_from(), all.recent().first());
     }
 
     #[test]

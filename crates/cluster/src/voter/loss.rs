@@ -40,13 +40,13 @@ impl Holding {
             lost_through: store.lost_through(),
             is_loss_certain: store.is_loss_certain,
             committed: store.committed(),
-            outline: store.outline(),
+            outline: store.landmarks().clone().outline(&store.log),
             is_checked: store.was_checked,
             refused: store.standings().refused(store.roster()),
         }
     }
 
-    pub fn of(voter: VoterId, answer: &Answer) -> Self {
+    pub fn of(voter: VoterId, answer: &Answer, store: &Store) -> Self {
         Self {
             voter,
             term: answer.term,
@@ -54,7 +54,7 @@ impl Holding {
             lost_through: answer.lost_through.0,
             is_loss_certain: false,
             committed: answer.committed.0,
-            outline: answer.outline.clone(),
+            outline: answer.outline.preceded_by(store.landmarks()),
             is_checked: answer.testimony.is_checked,
             refused: answer.testimony.standings.refused(answer.roster.as_ref()),
         }
@@ -66,7 +66,8 @@ impl Holding {
 
     /// Whether this log is recent enough to show that it holds all of the other's commits.
     pub fn vouches_for(&self, other: &Holding) -> bool {
-        let is_held = |it: Position| it.term >= self.outline.first().term && !self.lacks(it);
+        let recent = self.outline.unbroken_from();
+        let is_held = |it: Position| it.term >= recent.term && !self.lacks(it);
         let mut positions = other.outline.positions();
         positions.any(|it| it.index > 0 && it >= other.committed && is_held(it))
     }

@@ -1,7 +1,7 @@
 //! Hands a voter's messages to the part that they are for, and keeps out voters without a seat.
 
 use bytes::Bytes;
-use worldkeep_schema::{DecodeError, Moment, WorldId};
+use worldkeep_schema::{Codec, DecodeError, Moment, WorldId};
 
 use super::other_history::would_erase_commits;
 use super::recovery::successors;
@@ -10,7 +10,7 @@ use super::supply::CopyRequest;
 use super::{Phase, Testimony, Voter};
 use crate::context::Context;
 use crate::roster::Roster;
-use crate::wire::{self, Answer, Message, Payload, Place, Raft, Received};
+use crate::wire::{self, Answer, Asker, Message, Payload, Place, Raft, Received};
 use crate::{Fatal, Peer, VoterId};
 
 impl Voter {
@@ -66,6 +66,9 @@ impl Voter {
         {
             // Even a voter that was removed is answered, which is how it finds out.
             self.queries.insert(from, nonce);
+            if let Ok(asker) = Asker::from_bytes(&payload) {
+                self.askers_commits.insert(from, asker.committed.0);
+            }
             let seat = self.store.roster().and_then(|roster| roster.seat(from));
             if let (Phase::Running(consensus), Some(seat)) = (&mut self.phase, seat)
                 && is_restart
@@ -166,6 +169,7 @@ impl Voter {
             (Message::Copied(copied), Phase::Recovering(recovery)) => {
                 recovery.copied(cx, &mut self.store, &mut self.checkpoints, copied, &payload)?;
             }
+            (Message::Copied(copied), Phase::Running(_)) => self.hear_landmarks(cx, from, copied),
             (Message::Raft { term, message }, _) => {
                 self.hear_raft(cx, from, term, &message, &payload)?
             }
@@ -256,7 +260,7 @@ impl Voter {
             Raft::Append { after, .. } => wire::decode_entries(payload, after.0, term)?,
             _ => Vec::new(),
         };
-        if term >= self.store.term() && would_erase_commits(&self.store, message, &entries) {
+        if would_erase_commits(&self.store, term, message, &entries) {
             self.leave_other_history(cx, from);
             return Ok(());
         }
@@ -268,8 +272,7 @@ impl Voter {
         } = message
             && !self.store.log.covers(base.0)
         {
-            self.checkpoints
-                .receive(cx, &self.store, from, *checkpoint, landmarks);
+            self.fall_behind(cx, from, *checkpoint, landmarks);
         }
         Ok(())
     }
@@ -289,6 +292,7 @@ impl Voter {
                 continue;
             }
             let (roster, end) = (self.store.roster().cloned(), Place(self.store.log.end()));
+            let their_commit = self.askers_commits.get(&voter).copied().unwrap_or_default();
             cx.send_with(
                 voter,
                 Message::Answer(Answer {
@@ -298,7 +302,7 @@ impl Voter {
                     end,
                     lost_through: Place(self.store.lost_through()),
                     committed: Place(self.store.committed()),
-                    outline: self.store.outline(),
+                    outline: self.store.outline_for(their_commit),
                     testimony: Testimony {
                         standings: self.store.standings(),
                         is_checked: self.phase.consensus().is_some(),

@@ -2,6 +2,7 @@
 
 mod absence;
 mod advice;
+mod behind;
 mod checkpoints;
 mod chunks;
 mod claim;
@@ -39,8 +40,7 @@ mod translate;
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
-use worldkeep_log::Recovered;
+use worldkeep_log::{Position, Recovered};
 use worldkeep_schema::Moment;
 
 use crate::context::Context;
@@ -50,7 +50,7 @@ use crate::release::Release;
 use crate::roster::{Contacts, Roster, Seat};
 use crate::uplink::Uplink;
 use crate::uptake::{Reporter, Tally};
-use crate::wire::{Health, Message, Payload};
+use crate::wire::{Asker, Health, Message, Place};
 use crate::{Config, ConfigError, Event, Fatal, Peer, Role, Status, VOTERS, VoterId, VoterStatus};
 use absence::Absence;
 pub(crate) use absence::{Standing, Testimony};
@@ -113,6 +113,9 @@ pub(crate) struct Voter {
     /// Requests of other voters that wait for the disk, with their nonces.
     queries: BTreeMap<VoterId, u64>,
     copy_requests: BTreeMap<VoterId, CopyRequest>,
+    /// The last commit that each has named in a query.
+    askers_commits: BTreeMap<VoterId, Position>,
+    landmarks_asked_at: Option<Moment>,
     pending: Option<Pending>,
 }
 
@@ -190,6 +193,8 @@ impl Voter {
             next_query: cx.now,
             queries: BTreeMap::new(),
             copy_requests: BTreeMap::new(),
+            askers_commits: BTreeMap::new(),
+            landmarks_asked_at: None,
             pending: None,
         };
         voter.keep_links(cx);
@@ -421,14 +426,17 @@ impl Voter {
             for voter in self.contacts.former() {
                 self.queries.entry(voter).or_default();
             }
-            let has_primary = self.primary_id(cx).map(|_| Bytes::from_static(&[1]));
+            let asker = Asker {
+                has_primary: self.primary_id(cx).is_some(),
+                committed: Place(self.store.committed()),
+            };
             for member in self
                 .contacts
                 .members()
                 .iter()
                 .filter(|member| member.id != self.store.id())
             {
-                cx.send_with(
+                cx.send_with_value(
                     member.id,
                     Message::Query {
                         nonce: (self.hearsay.nonce_for(&self.store, member.id))
@@ -436,7 +444,7 @@ impl Voter {
                         is_restart: false,
                         roster: self.store.roster().cloned(),
                     },
-                    Payload::Joined(has_primary.as_slice()),
+                    &asker,
                 );
             }
         }

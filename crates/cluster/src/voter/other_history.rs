@@ -21,10 +21,16 @@ pub(super) type Denials = BTreeMap<VoterId, u64>;
 
 /// Whether the primary that sent this lacks a commit of this voter's. That takes more lost disks than
 /// the promises allow for.
-pub(super) fn would_erase_commits(store: &Store, message: &Raft, entries: &[Entry]) -> bool {
+pub(super) fn would_erase_commits(
+    store: &Store,
+    term: u64,
+    message: &Raft,
+    entries: &[Entry],
+) -> bool {
     let contradicts = |theirs| store.is_contradicted_by(theirs);
     match message {
-        Raft::Append { after, .. } => {
+        // A deposed primary may send entries that never committed. A checkpoint has none.
+        Raft::Append { after, .. } if term >= store.term() => {
             contradicts(after.0) || entries.iter().any(|entry| contradicts(entry.position))
         }
         Raft::Behind {

@@ -30,7 +30,7 @@ use super::{Standing, Voter};
 use crate::context::Context;
 use crate::roster::{Contacts, Roster, Seat};
 use crate::transfer::{Setbacks, Transfer};
-use crate::wire::{self, Answer, Copied, Message, Place, Supply};
+use crate::wire::{self, Answer, Asker, Copied, Message, Place, Supply};
 use crate::{CommandError, VoterId};
 
 pub(super) struct Recovery {
@@ -238,14 +238,16 @@ impl Recovery {
         }
         if cx.tick(&mut self.next_ask, cx.tuning.heartbeat) {
             for voter in unanswered {
-                cx.send(
-                    voter,
-                    Message::Query {
-                        nonce: self.nonce,
-                        is_restart: true,
-                        roster: self.roster.clone(),
-                    },
-                );
+                let query = Message::Query {
+                    nonce: self.nonce,
+                    is_restart: true,
+                    roster: self.roster.clone(),
+                };
+                let asker = Asker {
+                    has_primary: false,
+                    committed: Place(store.committed()),
+                };
+                cx.send_with_value(voter, query, &asker);
             }
         }
     }
@@ -265,7 +267,7 @@ impl Recovery {
         let (partner, third) = answers.iter().find_map(|(voter, answer)| {
             let (third, theirs) = (
                 own_seat.third(roster.seat(*voter)?),
-                Holding::of(*voter, answer),
+                Holding::of(*voter, answer, store),
             );
             let is_configured = contacts
                 .configured()
@@ -322,7 +324,7 @@ impl Recovery {
             .fold(store.term(), u64::max);
         let theirs = answers
             .iter()
-            .map(|(voter, answer)| Holding::of(*voter, answer));
+            .map(|(voter, answer)| Holding::of(*voter, answer, store));
         let testimony = |voter| Some(answers.iter().find(|(from, _)| *from == voter)?.1.testimony);
         let holdings = Vec::from_iter(theirs.chain([Holding::own(store)]));
         if founding::take_part(cx, store, &holdings) {

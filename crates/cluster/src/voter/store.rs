@@ -42,6 +42,7 @@ struct Metadata {
     vote: u64,
     incarnations: Incarnations,
     ban: Option<Ban>,
+    /// The recent ones, as this run last wrote them.
     landmarks: Landmarks,
     standings: Standings,
     /// The last roster that was appended before it was in force.
@@ -142,10 +143,9 @@ pub(super) struct Store {
     /// This run has passed the restart rule and gone back to it, so its disk was not put back.
     pub was_checked: bool,
     metadata: Metadata,
+    landmarks: Landmarks,
     /// From when the latest landmark goes with a sync, if the disk lacks it.
     landmark_due: Option<Moment>,
-    /// Those in the last metadata that this run wrote.
-    written_landmarks: Landmarks,
     /// The landmarks that the log did not reach when it was opened.
     lost_commits: Vec<Position>,
     lost_through: Position,
@@ -205,15 +205,16 @@ impl Store {
             None => Metadata::new(id),
         };
         metadata.check_owner(id)?;
+        let mut landmarks = std::mem::take(&mut metadata.landmarks);
         if let Some(committed) = disk.committed {
-            metadata.landmarks.push(committed);
+            landmarks.push(committed);
         }
         cx.world = metadata.lineage.as_ref().map(|lineage| lineage.world);
         cx.incarnations = Some(metadata.incarnations);
         let mut store = Self {
             log: Log::of(disk.base, &disk.entries),
+            landmarks,
             landmark_due: None,
-            written_landmarks: Landmarks::default(),
             lost_commits: Vec::new(),
             lost_through: disk.lost_through,
             stranded: Stranded::new(&disk.stranded),
@@ -235,11 +236,14 @@ impl Store {
             gap: SyncGap::default(),
             next_sync: cx.now,
         };
-        store.lost_commits = store.metadata.landmarks.forget_lost(&store.log);
+        store.lost_commits = store.landmarks.forget_lost(&store.log);
         // After damage, or a crash just behind a checkpoint, the metadata can be the older.
         if let Some(checkpoint) = &disk.checkpoint {
             let label = Label::read(&checkpoint.metadata)?;
-            store.adopt_landmarks(checkpoint.position, label.landmarks);
+            store.adopt_landmarks(checkpoint.position, label.landmarks.clone());
+            let mut earlier = label.landmarks;
+            earlier.extend(&store.log, store.committed().index);
+            store.landmarks = store.landmarks.preceded_by(&earlier);
             store.learn(cx, label.lineage);
         }
         store.adopt_term(cx, disk.last().term);
@@ -293,7 +297,7 @@ impl Store {
 
     fn write_metadata(&mut self, cx: &mut Context) -> Ticket {
         self.landmark_due = None;
-        self.written_landmarks = self.landmarks().clone();
+        self.metadata.landmarks = self.landmarks.recent();
         self.change(cx, Job::Metadata(to_stored(&self.metadata)))
     }
 
@@ -332,18 +336,19 @@ impl Store {
     }
 
     pub fn landmarks(&self) -> &Landmarks {
-        &self.metadata.landmarks
+        &self.landmarks
     }
 
     /// Takes a checkpoint's, if it is from a term that this voter's own do not reach.
     pub fn adopt_landmarks(&mut self, checkpoint: Position, landmarks: Landmarks) {
         if self.landmarks().last().term < checkpoint.term {
-            self.metadata.landmarks = landmarks;
+            self.landmarks = landmarks;
         }
     }
 
-    pub fn outline(&self) -> Landmarks {
-        self.landmarks().outline(&self.log)
+    /// The log's outline, for a voter that has this commit.
+    pub fn outline_for(&self, commit: Position) -> Landmarks {
+        self.landmarks.recent_and_around(commit).outline(&self.log)
     }
 
     /// The last entry that is known to be committed.
@@ -361,7 +366,7 @@ impl Store {
     /// A term's first commit goes with the next sync, and later ones a few times a second.
     pub fn note_committed(&mut self, cx: &mut Context, index: u64) {
         let term = self.committed().term;
-        if self.metadata.landmarks.extend(&self.log, index) {
+        if self.landmarks.extend(&self.log, index) {
             let later = (self.landmark_due).unwrap_or(cx.now + cx.tuning.election_timeout);
             let is_first = self.committed().term > term;
             self.landmark_due = Some(if is_first { cx.now } else { later });
@@ -379,7 +384,7 @@ impl Store {
         if self.landmark_due.take().is_none() {
             return;
         }
-        if self.landmarks().follow_from(&self.written_landmarks) {
+        if (self.landmarks.recent()).follow_from(&self.metadata.landmarks) {
             self.change(cx, Job::Committed(self.committed()));
         } else {
             self.write_metadata(cx);

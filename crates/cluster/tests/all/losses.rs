@@ -9,7 +9,7 @@ use crate::harness::{Cluster, FIRST_EDGE, Name, Referee, State, WORLD, ms, tiny}
 
 const VOTERS: [Name; 3] = [1, 2, 3];
 
-fn restart_from(cluster: &mut Cluster, disks: impl IntoIterator<Item = (Name, MemoryDisk)>) {
+pub fn restart_from(cluster: &mut Cluster, disks: impl IntoIterator<Item = (Name, MemoryDisk)>) {
     let disks = Vec::from_iter(disks);
     for (voter, disk) in &disks {
         if cluster.is_up(*voter) {
@@ -20,11 +20,11 @@ fn restart_from(cluster: &mut Cluster, disks: impl IntoIterator<Item = (Name, Me
     disks.iter().for_each(|(voter, _)| cluster.start(*voter));
 }
 
-fn copies<const N: usize>(cluster: &mut Cluster, voters: [Name; N]) -> [(Name, MemoryDisk); N] {
+pub fn copies<const N: usize>(cluster: &mut Cluster, voters: [Name; N]) -> [(Name, MemoryDisk); N] {
     voters.map(|voter| (voter, cluster.machine(voter).disk.copy()))
 }
 
-fn empty(voter: Name) -> (Name, MemoryDisk) {
+pub fn empty(voter: Name) -> (Name, MemoryDisk) {
     (voter, MemoryDisk::default())
 }
 
@@ -135,7 +135,7 @@ fn two_empty_disks_do_not_pass_for_a_founding_once_anything_has_committed() {
     assert!(tried > 100, "{tried}");
 }
 
-fn put_third_out(cluster: &mut Cluster) {
+pub fn put_third_out(cluster: &mut Cluster) {
     cluster.isolate(3);
     cluster.run_until(ms(32_000), "it is out", |cluster| {
         has_out(cluster, 1, 3) && has_out(cluster, 2, 3)
@@ -313,7 +313,7 @@ fn an_edge_is_heeded_though_it_began_from_an_image_of_a_later_term() {
 
 /// The last commits are on two edges alone, whose logs end in different terms. Returns the voters,
 /// with the one that has kept running last.
-fn with_commits_on_two_edges(seed: u64) -> (Cluster, [Name; 3]) {
+pub fn with_commits_on_two_edges(seed: u64) -> (Cluster, [Name; 3]) {
     let mut cluster = Cluster::new(seed, tiny(), 2);
     let edges = [FIRST_EDGE, FIRST_EDGE + 1];
     cluster.run(ms(500));
@@ -339,7 +339,7 @@ fn with_commits_on_two_edges(seed: u64) -> (Cluster, [Name; 3]) {
 }
 
 /// A voter may have heard of the consent before it is asked.
-fn accept_loss(cluster: &mut Cluster, voters: &[Name]) {
+pub fn accept_loss(cluster: &mut Cluster, voters: &[Name]) {
     let replies = voters
         .iter()
         .map(|it| cluster.command(*it, Command::AcceptLoss));
@@ -433,7 +433,7 @@ fn roll_back(seed: u64, erased_terms: usize) -> (Cluster, (Name, MemoryDisk)) {
     (cluster, erased)
 }
 
-fn restart_all(cluster: &mut Cluster, times: usize) {
+pub fn restart_all(cluster: &mut Cluster, times: usize) {
     for _ in 0..times {
         let disks = copies(cluster, VOTERS);
         restart_from(cluster, disks);

@@ -20,5 +20,6 @@ mod restarts;
 mod rollbacks;
 mod seats;
 mod stalls;
+mod terms;
 mod twins;
 mod voters;

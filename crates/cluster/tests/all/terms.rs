@@ -1,0 +1,277 @@
+//! Histories are compared across more terms than a routine message names, and past a pruned log.
+
+use worldkeep_cluster::{Command, Fatal, Role, VoterId};
+
+use crate::harness::{Cluster, FIRST_EDGE, Name, ms, tiny};
+use crate::losses::{
+    accept_loss, assert_waits_for_operator, copies, empty, put_third_out, restart_all,
+    restart_from, with_commits_on_two_edges,
+};
+
+const VOTERS: [Name; 3] = [1, 2, 3];
+const PAIR: [Name; 2] = [1, 2];
+
+/// The pair hands over to and fro, and then prunes its logs.
+fn pass_terms(cluster: &mut Cluster, pair: [Name; 2], terms: usize) {
+    for to in pair.into_iter().cycle().take(terms) {
+        pair.into_iter().for_each(|it| _ = cluster.round_trip(it));
+        cluster.run(ms(100));
+        let (primary, to) = (cluster.leader().unwrap(), Some(VoterId(to)));
+        assert_eq!(cluster.command(primary, Command::HandOver { to }), Ok(()));
+    }
+    for voter in pair {
+        cluster.round_trip(voter);
+        assert_eq!(cluster.command(voter, Command::Purge), Ok(()));
+    }
+    cluster.run(ms(2_000));
+}
+
+/// Voters 1 and 2 return to the history that `erase` made, so voter 3 alone has the calls of the new one.
+fn two_erased_disks_wait(erase: impl Fn(&mut Cluster)) {
+    for (seed, (new_terms, is_third_restarted)) in
+        (0..).zip([(0, false), (0, true), (3, false), (3, true)])
+    {
+        let mut cluster = Cluster::new(seed, tiny(), 0);
+        cluster.run(ms(500));
+        let (snapshot, referee) = (copies(&mut cluster, VOTERS), cluster.referee.clone());
+        erase(&mut cluster);
+        let erased = copies(&mut cluster, PAIR);
+        cluster.network.cuts.clear();
+        let erased_referee = std::mem::replace(&mut cluster.referee, referee);
+        restart_from(&mut cluster, snapshot);
+        cluster.settle();
+        restart_all(&mut cluster, new_terms);
+        cluster.run(ms(500));
+        let [first, second, third] = copies(&mut cluster, VOTERS);
+        let end = cluster.status(3).log_end;
+
+        // The two first load their own checkpoints, without serving.
+        cluster.isolate(3);
+        let referee = std::mem::replace(&mut cluster.referee, erased_referee);
+        restart_from(&mut cluster, erased);
+        cluster.run(ms(100));
+        cluster.referee = referee;
+        restart_from(&mut cluster, is_third_restarted.then_some(third));
+        cluster.network.cuts.clear();
+        assert_waits_for_operator(&mut cluster, &PAIR);
+        assert_eq!(cluster.status(3).log_end, end);
+        for voter in VOTERS {
+            assert!(!cluster.is_serving(voter));
+            let words = cluster.status(voter).waiting_for.unwrap_or_default();
+            assert!(!words.contains("voter 3 holds a history"), "{words}");
+        }
+        // The referee finds every call of the new history, and nobody asks for consent.
+        restart_from(&mut cluster, [first, second]);
+        cluster.settle();
+    }
+}
+
+#[test]
+fn two_erased_disks_that_are_far_ahead_do_not_outvote_the_third() {
+    two_erased_disks_wait(|cluster| pass_terms(cluster, PAIR, 40));
+}
+
+#[test]
+fn two_erased_disks_that_are_far_ahead_and_have_the_third_voter_out_listen_to_it() {
+    two_erased_disks_wait(|cluster| {
+        put_third_out(cluster);
+        pass_terms(cluster, PAIR, 40);
+    });
+}
+
+#[test]
+fn a_disk_that_was_filled_from_a_checkpoint_knows_all_terms_before_it() {
+    two_erased_disks_wait(|cluster| {
+        pass_terms(cluster, PAIR, 40);
+        pass_terms(cluster, [2, 3], 2);
+        for voter in [1, 2, 3, 1, 2] {
+            restart_from(cluster, [empty(voter)]);
+            cluster.settle();
+        }
+    });
+}
+
+#[test]
+fn a_standby_that_was_sent_a_checkpoint_knows_all_terms_before_it() {
+    for (seen, missed) in [(0, 40), (40, 4)] {
+        two_erased_disks_wait(|cluster| {
+            pass_terms(cluster, PAIR, seen);
+            for (away, pair) in [(1, [2, 3]), (2, [1, 3])] {
+                cluster.isolate(away);
+                cluster.run(ms(1_000));
+                pass_terms(cluster, pair, missed);
+                cluster.network.cuts.clear();
+                cluster.settle();
+            }
+        });
+    }
+}
+
+/// The voter with the empty disk cannot tell that the commit is foreign, and passes word of it on.
+#[test]
+fn no_consent_is_needed_once_an_erased_disk_that_is_far_ahead_has_gone() {
+    for seed in 0..8 {
+        let mut cluster = Cluster::new(seed, tiny(), 0);
+        cluster.run(ms(500));
+        let (snapshot, referee) = (copies(&mut cluster, VOTERS), cluster.referee.clone());
+        restart_all(&mut cluster, 40);
+        let [erased] = copies(&mut cluster, [1]);
+        cluster.referee = referee;
+        restart_from(&mut cluster, snapshot);
+        cluster.settle();
+        cluster.run(ms(500));
+        let [whole] = copies(&mut cluster, [1]);
+        cluster.machine(1).may_stop = true;
+        restart_from(&mut cluster, [erased, empty(2)]);
+        cluster.run(ms(5_000));
+        assert!(VOTERS.iter().all(|voter| !cluster.is_serving(*voter)));
+        restart_from(&mut cluster, [whole, empty(2)]);
+        cluster.settle();
+    }
+}
+
+/// Voters 1 and 2 go on from old disks while voter 3 cannot be reached, to a term above or below its own.
+#[test]
+fn a_voter_keeps_its_commits_however_far_two_old_disks_have_gone_on() {
+    let cases = [(0, 40), (8, 2)].map(|terms| [(terms, true), (terms, false)]);
+    for (seed, ((lost_terms, new_terms), keeps_running)) in (0..).zip(cases.concat()) {
+        let mut cluster = Cluster::new(seed, tiny(), 0);
+        put_third_out(&mut cluster);
+        cluster.run(ms(500));
+        let (old, referee) = (copies(&mut cluster, PAIR), cluster.referee.clone());
+        cluster.network.cuts.clear();
+        cluster.settle();
+        pass_terms(&mut cluster, PAIR, lost_terms);
+        let end = cluster.status(3).log_end;
+        cluster.isolate(3);
+        cluster.referee = referee;
+        restart_from(&mut cluster, old);
+        pass_terms(&mut cluster, PAIR, new_terms);
+        (0..100).for_each(|_| _ = cluster.round_trip(1));
+        pass_terms(&mut cluster, PAIR, 0);
+        cluster.network.cuts.clear();
+        if !keeps_running {
+            cluster.cut_power(3);
+            cluster.start(3);
+        }
+        if lost_terms > new_terms && !keeps_running {
+            // It has the best log, and the running voters are in the other history.
+            cluster.machine(3).may_stop = true;
+            cluster.run(ms(5_000));
+            assert_eq!(cluster.machine(3).fatal, Some(Fatal::DiskOfOtherHistory));
+        } else {
+            assert_waits_for_operator(&mut cluster, &[3]);
+            assert_eq!(cluster.status(3).log_end, end);
+        }
+        cluster.round_trip(1);
+    }
+}
+
+#[test]
+fn a_voter_that_was_down_for_hundreds_of_terms_catches_up_by_itself() {
+    for (seed, others) in (0..).zip(["run", "restart", "lose a disk"]) {
+        let mut cluster = Cluster::new(seed, tiny(), 0);
+        cluster.run(ms(500));
+        cluster.kill(3);
+        pass_terms(&mut cluster, PAIR, 300);
+        let [first, second] = copies(&mut cluster, PAIR);
+        match others {
+            "restart" => restart_from(&mut cluster, [first, second]),
+            "lose a disk" => restart_from(&mut cluster, [first, empty(2)]),
+            _ => {}
+        }
+        cluster.start(3);
+        cluster.settle();
+    }
+}
+
+/// The restart rule would need the voter that has died.
+#[test]
+fn a_voter_that_was_cut_off_for_many_terms_catches_up_from_the_primary_alone() {
+    for seed in 0..4 {
+        let mut cluster = Cluster::new(seed, tiny(), 0);
+        cluster.run(ms(500));
+        cluster.isolate(3);
+        pass_terms(&mut cluster, PAIR, 40);
+        cluster.kill(3 - cluster.leader().unwrap());
+        cluster.network.cuts.clear();
+        cluster.round_trip(3);
+    }
+}
+
+#[test]
+fn an_edge_is_heeded_by_a_voter_that_has_missed_many_terms() {
+    for (seed, starts_late) in (0..20).zip([false, true].into_iter().cycle()) {
+        let mut cluster = Cluster::new(seed, tiny(), u32::from(!starts_late));
+        cluster.run(ms(500));
+        let old = copies(&mut cluster, PAIR);
+        cluster.isolate(3);
+        pass_terms(&mut cluster, PAIR, 40);
+        if starts_late {
+            cluster.start(FIRST_EDGE);
+            cluster.isolate(3);
+        }
+        cluster.round_trip(FIRST_EDGE);
+        let whole = copies(&mut cluster, [2]);
+        // Word counts only if it comes before the election.
+        PAIR.into_iter().for_each(|voter| cluster.kill(voter));
+        cluster.network.cuts.clear();
+        cluster.run(ms(200));
+        restart_from(&mut cluster, old);
+        assert_waits_for_operator(&mut cluster, &VOTERS);
+        restart_from(&mut cluster, whole);
+        cluster.settle();
+    }
+}
+
+#[test]
+fn an_edge_that_is_far_ahead_in_an_erased_history_does_not_stop_the_new_one() {
+    for seed in 0..8 {
+        let mut cluster = Cluster::new(seed, tiny(), 1);
+        cluster.run(ms(500));
+        let (snapshot, referee) = (copies(&mut cluster, VOTERS), cluster.referee.clone());
+        pass_terms(&mut cluster, PAIR, 40);
+        cluster.isolate(FIRST_EDGE);
+        cluster.machine(FIRST_EDGE).may_stop = true;
+        cluster.referee = referee;
+        restart_from(&mut cluster, snapshot);
+        VOTERS.into_iter().for_each(|it| _ = cluster.round_trip(it));
+        VOTERS.into_iter().for_each(|it| cluster.isolate(it));
+        cluster.run(ms(3_000));
+        cluster.network.delay = ms(50);
+        cluster.network.cuts.clear();
+        cluster.run(ms(10_000));
+        cluster.round_trip(1);
+    }
+}
+
+#[test]
+fn consent_does_not_cover_what_the_others_committed_while_a_voter_was_cut_off() {
+    for (seed, hears_edge) in (0..20).zip([true, false].into_iter().cycle()) {
+        let (mut cluster, mut voters) = with_commits_on_two_edges(seed);
+        // Two of the three have not served since they restarted.
+        voters.rotate_left(seed as usize % 3);
+        let [first, second, cut_off] = voters;
+        assert_waits_for_operator(&mut cluster, &voters);
+        (cluster.edges().into_iter()).for_each(|edge| cluster.kill(edge));
+        accept_loss(&mut cluster, &voters);
+        cluster.run_until(ms(2_000), "the logs are checked", |cluster| {
+            (voters.iter()).all(|it| cluster.status(*it).role != Role::Recovering)
+        });
+        let old = copies(&mut cluster, [first, second]);
+        cluster.isolate(cut_off);
+        cluster.round_trip(first);
+        cluster.start(FIRST_EDGE);
+        if !hears_edge {
+            cluster.isolate(cut_off);
+        }
+        cluster.round_trip(FIRST_EDGE);
+        cluster.run(ms(2_000));
+        let whole = copies(&mut cluster, [second]);
+        restart_from(&mut cluster, old);
+        cluster.network.cuts.clear();
+        assert_waits_for_operator(&mut cluster, &voters);
+        restart_from(&mut cluster, whole);
+        cluster.settle();
+    }
+}
