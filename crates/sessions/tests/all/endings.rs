@@ -374,16 +374,50 @@ fn such_a_read_ends_whatever_it_searches_for_and_though_its_client_is_left_behin
     }
 }
 
-/// An open bug: journal/bugs/reads-begin-again-for-ever.md.
-#[test]
-#[should_panic(expected = "a login does not end under Moves")]
-fn a_subscription_over_too_many_hidden_rows_to_hurry_begins_while_commits_void_it() {
-    among_hidden_cards(Load::Moves, SMALL_WORK_MAX).log_in(1, &[MATCHING_CARDS]);
+/// The reasons for which queries have been suspended.
+fn suspensions(rig: &Rig, peer: Peer) -> Vec<(Option<QueryId>, String)> {
+    let errors = rig
+        .heard(peer)
+        .messages
+        .into_iter()
+        .flat_map(|it| match it {
+            ServerMessage::QueriesSuspended(errors) => errors,
+            _ => Vec::new(),
+        });
+    errors.map(|it| (it.query, it.reason)).collect()
 }
 
-/// The same open bug. The answer waits for a snapshot that does not end.
 #[test]
-#[should_panic(expected = "WHERE id = 5 does not end under Moves")]
+fn a_subscription_over_too_many_hidden_rows_to_hurry_is_suspended_while_commits_void_it() {
+    for queries in [&[MATCHING_CARDS][..], &[MATCHING_CARDS, SCAN]] {
+        let mut busy = among_hidden_cards(Load::Moves, SMALL_WORK_MAX);
+        let peer = busy.log_in(1, queries);
+        let suspended = suspensions(&busy.rig, peer);
+        assert!(
+            matches!(&suspended[..], [(Some(QueryId(0)), why)] if why.contains("change faster")),
+            "{suspended:?}"
+        );
+        busy.load = Load::Inserts;
+        let is_restored = |it: &ServerMessage| *it == ServerMessage::QueryRestored(QueryId(0));
+        busy.until("its suspension", |rig| {
+            (count(rig, peer, is_restored) > 0).then_some(())
+        });
+    }
+}
+
+#[test]
+fn a_change_to_such_a_subscription_is_refused() {
+    let mut busy = among_hidden_cards(Load::Moves, SMALL_WORK_MAX);
+    let peer = busy.log_in(1, &[]);
+    let (drop, set) = (Vec::new(), vec![(QueryId(0), MATCHING_CARDS.into())]);
+    (busy.rig).send(peer, &ClientMessage::Change(QueryChange { drop, set }));
+    let is_refusal = |it: &ServerMessage| matches!(it, ServerMessage::ChangeRefused(_));
+    busy.until("a change", |rig| {
+        (count(rig, peer, is_refusal) > 0).then_some(())
+    });
+}
+
+#[test]
 fn a_client_with_such_a_subscription_gets_its_answers() {
     let mut busy = among_hidden_cards(Load::Inserts, SMALL_WORK_MAX);
     let peer = busy.log_in(1, &[MATCHING_CARDS]);

@@ -39,6 +39,8 @@ pub(crate) struct LongRead {
     scouts: Option<Box<Scouts>>,
     /// Set if hidden rows may decide how long it takes, so that it must not be billed meanwhile.
     delay: Option<Delay>,
+    /// Zero unless hidden rows count toward the limits that can make it begin again or be refused.
+    leeway: Leeway,
     /// `None` until the first slice, so that commits need do nothing for a read that waits.
     progress: Option<Progress>,
     /// It cannot be finished, and its request must begin again.
@@ -51,6 +53,22 @@ pub(crate) struct LongRead {
 struct Delay {
     rate: usize,
     tables: HashSet<TableId>,
+}
+
+/// A secret part, of up to a half, by which a read's limits are raised. A player could pad its read up
+/// to an exact one, and a single hidden row would then decide whether it is refused.
+#[derive(Clone, Copy, Default)]
+struct Leeway(u32);
+
+impl Leeway {
+    /// Seldom near either end, since a player could pad up to the end of an even spread.
+    fn drawn(secret: u64) -> Leeway {
+        Leeway((secret as u32).midpoint((secret >> 32) as u32))
+    }
+
+    fn raise(self, limit: usize) -> usize {
+        limit.saturating_add(((limit as u128 * u128::from(self.0)) >> 33) as usize)
+    }
 }
 
 pub(crate) struct ReadRows {
@@ -80,6 +98,7 @@ impl LongRead {
             answer: None,
             scouts: None,
             delay: None,
+            leeway: Leeway::default(),
             progress: None,
             is_void: false,
             refusal: None,
@@ -116,17 +135,23 @@ impl Audience {
         let (planned, scouting) =
             (snapshot.budget).scouting(scouts.found(), || self.plan_change(snapshot, request));
         let mut read = LongRead::new(viewer, rows);
+        let leeway = Leeway::drawn(self.next_shuffle(snapshot));
         let shadow = if scouting.wanted.is_empty() {
             planned.map(|change| read.take(change, is_one_off))
         } else {
-            let holder = scouts.send(snapshot, &mut self.topics, scouting, &self.limits);
-            let shadow = holder.map(|it| self.new_watcher(&scouts.request(), vec![it]));
+            let at_once_max = leeway.raise(self.limits.request_work_max);
+            let holder = scouts.send(snapshot, &mut self.topics, scouting, at_once_max);
+            let shadow = self.new_watcher(&scouts.request(), vec![holder]);
+            read.is_void = scouts.is_outrun();
             read.scouts = Some(scouts);
-            shadow
+            Ok(shadow)
         };
         let begun = shadow.map(|mut shadow| {
             shadow.viewer = shadow_of(viewer);
             read.delay = self.delay_of(&shadow, read.scouts.as_deref());
+            if shadow.is_guarded() {
+                read.leeway = leeway;
+            }
             if read.scouts.is_some() || read.delay.as_ref().is_some_and(|it| it.rate > 0) {
                 self.note_started(viewer);
             }
@@ -205,6 +230,11 @@ impl Audience {
             ..LongRead::new(viewer, Rows::Try)
         };
         self.reads.insert(viewer, refused);
+    }
+
+    /// What a limit to which hidden rows count comes to for the viewer's read.
+    pub fn limit_for_read(&self, viewer: Viewer, limit: usize) -> usize {
+        (self.reads.get(&viewer)).map_or(limit, |read| read.leeway.raise(limit))
     }
 
     pub fn has_lost_read(&self, viewer: Viewer) -> bool {
@@ -356,7 +386,8 @@ impl Audience {
                 let has_moved = shifted.clone().any(|id| ids.contains(&Some(id)));
                 let moved_to =
                     (has_moved && read.progress.is_some()).then(|| self.topics_of(&read));
-                let budget = Budget::with(self.limits.commit_work_max / FOLDS_PER_MOVE, None);
+                let limit = (read.leeway).raise(self.limits.commit_work_max / FOLDS_PER_MOVE);
+                let budget = Budget::with(limit, None);
                 let after = after.spending(&budget);
                 if let Some(progress) = &mut read.progress {
                     let context = (after, &self.topics, read.answer.as_ref());

@@ -9,20 +9,20 @@ use super::progress::{Answer, Progress};
 use super::subscription::distinct;
 use super::tries::FREE_TRIES;
 use super::{Request, Rows, Subscription, TopicIds, at_most};
+use crate::Viewer;
 use crate::budget::Budget;
 use crate::deltas::TopicId;
 use crate::read::{Found, Scouting, Search, Snapshot};
 use crate::topics::{Contest, Role, Topics};
-use crate::{Limits, Viewer};
 use hashbrown::HashSet;
 use worldkeep_protocol::{QueryError, QueryId};
-use worldkeep_query::{Key, Meter, Selection, too_large};
+use worldkeep_query::{Key, Meter, Selection};
 use worldkeep_schema::Principal;
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 use worldkeep_state::Change;
 
-/// How often commits may make a request need other searches than were made for it. Each time, it
-/// may search four times as long at once.
+/// How often commits may make a request need other searches than were made for it, before it
+/// begins again. Each time, it may search four times as long at once.
 const SETBACKS_MAX: usize = 12;
 
 pub(super) struct Scouts {
@@ -85,24 +85,24 @@ impl Scouts {
         (found.collect(), self.at_once)
     }
 
+    /// Whether commits change what it must search for faster than it can search.
+    pub fn is_outrun(&self) -> bool {
+        self.setbacks > SETBACKS_MAX
+    }
+
     /// Keeps those that a binding used, and adds those that it wanted. Returns what must hold their topics.
     pub fn send(
         &mut self,
         snapshot: Snapshot,
         topics: &mut Topics,
         Scouting { used, wanted, .. }: Scouting,
-        limits: &Limits,
-    ) -> Result<Subscription, QueryError> {
+        at_once_max: usize,
+    ) -> Subscription {
         let mut needed = HashSet::<Search>::from_iter(used);
         let earlier = self.first_wanted.replace(wanted[0].clone());
         if earlier.is_some_and(|search| !needed.contains(&search)) {
             self.setbacks += 1;
-            self.at_once = (self.at_once.saturating_mul(4)).min(limits.request_work_max);
-        }
-        if self.setbacks > SETBACKS_MAX {
-            return Err(too_large(
-                "the rows that the query follows change faster than they can be read",
-            ));
+            self.at_once = (self.at_once.saturating_mul(4)).min(at_once_max);
         }
         self.scouts.retain(|scout| needed.contains(&scout.search));
         for search in wanted.into_iter().filter(|it| needed.insert(it.clone())) {
@@ -131,7 +131,7 @@ impl Scouts {
                 .flat_map(|it| it.topics.clone())
                 .collect(),
         );
-        Ok(self.set[0].holding(self.topics.clone()))
+        self.set[0].holding(self.topics.clone())
     }
 
     /// What they cost for each row that is written to their tables.

@@ -2,14 +2,16 @@
 //!
 //! Its slices are done one after the other, with no commit between them. They are the same slices
 //! as ever, so hidden rows, which may have caused that, change neither its result nor its charge.
+//! One that is too long for that, and goes on losing, is refused.
 
 use super::Views;
 use crate::Viewer;
 use worldkeep_query::too_large;
 use worldkeep_state::World;
 
-/// An administrator's read may be too long to be hurried through. No row is hidden from it, so it
-/// can be refused for the time that it takes.
+/// How many times in a row a read that is too long to hurry may be lost. A player waits for its
+/// reserve between them, so it has fewer.
+const PLAYER_LOSSES_MAX: u32 = 4;
 const ADMIN_LOSSES_MAX: u32 = 8;
 
 impl Views {
@@ -31,7 +33,8 @@ impl Views {
             return false;
         };
         let (budget, slice) = (&unfinished.budget, self.slice_work());
-        let (is_admin, most) = (budget.hidden.is_none(), self.limits.request_work_max);
+        let is_admin = budget.hidden.is_none();
+        let most = (self.audience).limit_for_read(viewer, self.limits.request_work_max);
         // A player's own limit bounds the rest.
         let unbounded = || match is_admin {
             true => budget.spent(),
@@ -43,7 +46,11 @@ impl Views {
             is_ready = (self.audience).read_slice(self.past.latest(world, budget), viewer, slice);
             self.uncharged += slice.max(budget.spent().saturating_sub(before));
         }
-        if !is_ready && is_admin && lost >= ADMIN_LOSSES_MAX {
+        let losses_max = match is_admin {
+            true => ADMIN_LOSSES_MAX,
+            false => PLAYER_LOSSES_MAX,
+        };
+        if !is_ready && lost >= losses_max {
             let reason = "the query's rows change faster than they can be read; narrow the query";
             self.audience.refuse_read(viewer, too_large(reason));
             return true;

@@ -358,3 +358,32 @@ fn a_read_in_the_past_is_refused_for_as_many_rows_as_any_other() {
     let refused = counts[counts.partition_point(|&count| is_answered(0, count))];
     assert!(is_answered(8000, refused - 1) && !is_answered(8000, refused));
 }
+
+#[test]
+fn a_subscription_that_commits_outrun_is_lost_rather_than_refused() {
+    let text = format!("SELECT * FROM pick WHERE id IN (SELECT c.pick {OF_MY_KIND})");
+    let (mut stage, mut kinds) = (among_cards(30_000), 1u32..);
+    assert!(stage.in_turn(1, |it| it.set(1, 0, text.as_str())).is_none());
+    while !stage.read_slice(1) {
+        stage.put("pick", row![0, kinds.next().unwrap()]);
+    }
+    assert!(stage.views.has_lost_read(viewer(1)));
+}
+
+#[test]
+fn no_one_hidden_row_decides_whether_a_subscription_is_too_long_to_hurry() {
+    let text = format!("SELECT c.* {OF_MY_KIND}");
+    let mut stage = among_cards(0);
+    let mut mixed = 0;
+    for hundreds in 0..100 {
+        stage.fill("card", 100, |n| row![1000 + 100 * hundreds + n, 0, 0, 0]);
+        let tries = (0..10).filter(|_| {
+            assert!(stage.in_turn(1, |it| it.set(1, 0, text.as_str())).is_none());
+            let is_ready = stage.views.hurry_read(&stage.world, viewer(1), 2);
+            stage.views.stop_reading(viewer(1));
+            is_ready
+        });
+        mixed += usize::from((1..10).contains(&tries.count()));
+    }
+    assert!(mixed >= 3, "{mixed}");
+}
