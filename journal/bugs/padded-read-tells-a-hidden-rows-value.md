@@ -27,7 +27,7 @@ each search of a rule by itself. `EXPLAIN` runs the same code. A change of queri
 - The first script for the offset found the limit but not the value, since slices take 79 rows at a step. It now passes the hidden row 100 times.
 
 **Cost.** Such an answer is often older than the client's cache if it took over 1 ms. A query that outlasts 128 MiB of commits three times is refused, where it
-was answered if no commit disturbed it.
+was answered if no commit disturbed it. It takes two to three times the work: 140 rows for 58 to return 20 by a key, and 614,000 for 211,000 to return 100,000.
 
 **What still shows.** Time: a read of over 1 ms waits for its player's reserve, and one of over 2 million rows for its share. Both limits are exact.
 

@@ -51,9 +51,23 @@ The last four in the views' `long_reads.rs` check the rows, the limit, the 12 ch
 
 The switch between the two ways [told a hidden row's value](padded-read-tells-a-hidden-rows-value.md), so every such query is now read in the past.
 
-## Still open: subscriptions
+## Subscriptions are refused
 
-A snapshot or a change of queries must end at the latest offset, so both cases remain for those, and a client's other reads wait for its snapshot. The mend would be a snapshot at an old offset,
-after which the client is behind at once. Welcomes, events and held outcomes all assume otherwise, and it was not tried. Two tests at the end of `endings.rs` show it, and are expected to fail.
+A snapshot or a change of queries must end at the latest offset. On the real program, with 800,000 hidden rows and a followed row that every commit changed, neither a new
+subscription nor a small query beside a standing one had ended after 120 s.
+
+A player's read that has been lost four times, and that hurrying does not end, is now refused as an administrator's is. In a snapshot that suspends the query, and it comes back
+once commits let it. The same two reads now end after 18 s and 28 s.
+
+A wait without end had told a player as much as a refusal does, and both turned on exact limits. Three of those count hidden rows: how far a read is hurried, how much one commit may
+move it, and how long its binding may search at once. Each try now raises them by a secret part of up to a half. A read that has to search anew 12 times is lost like any other,
+so that refusal is gone. This is noise, not a proof: enough tries still tell one row. But a refusal takes several hurried reads, each paid from a reserve that fills at 0.2%, and a clock tells the same sooner.
+
+**Not built: a snapshot at an old offset, and then a replay.** It would answer a view that can keep up afterwards. These views cannot: each commit costs them the whole read again, so the replay would never
+reach the latest offset. The client would stay behind for good, and changes of queries would have to be made at its old offset. This was reasoned, not run.
+
+**Cost.** A hurried read over hidden rows may hold the thread half as long again, about 150 ms. A subscription over 400,000 such rows that would have found a quiet moment after its fourth loss is refused.
+
+**Tests.** The last three in the sessions' `endings.rs`, two of which were expected to fail until then, and the last two in the views' `long_reads.rs`.
 
 A tester also saw reads unanswered 15 s after the load had stopped. That was not traced. One hurried read can owe the reserve for that long.
