@@ -24,6 +24,8 @@ each search of a rule by itself. `EXPLAIN` runs the same code. A change of queri
 - Refusing a read whose history is gone three times. Seed 911337 of the simulator, with a history of 512 bytes, then refused a good query, once in 2,000 seeds. The third try is now hurried.
   What is left of it after that races the history in real time, so that limit decides nothing by itself.
 - Counting all of its work as uncharged. One hidden row then showed in its player's wait, as 55 rows against 54, which a test caught. The charge covers that again.
+- In the past, each look-up of a partner passes all its later changes, so a join to busy rows grew slower the longer it ran: 7.6 s for 280,000 rows, where it had taken 2.5 s.
+  A pass now remembers up to 1,024 outcomes from step to step, and it takes 4.0 s. `a_read_in_the_past_passes_a_partners_later_changes_once` shows it.
 - The first script for the offset found the limit but not the value, since slices take 79 rows at a step. It now passes the hidden row 100 times.
 
 **Cost.** Such an answer is often older than the client's cache if it took over 1 ms. A query that outlasts 128 MiB of commits three times is refused, where it

@@ -11,11 +11,13 @@ use worldkeep_query::{Filter, Key, Link, Selection};
 /// Longer values are not kept, since no budget counts their bytes.
 const KEPT_KEY_BYTES_MAX: usize = 256;
 
+/// Whether there is a partner, by the link's position and the row's values.
+pub(super) type Known = BTreeMap<(usize, Key), bool>;
+
 pub(super) struct Links<'a, 'b, 's> {
     snapshot: Snapshot<'a, 'b>,
     selection: &'s Selection,
-    /// Whether there is a partner, by the link's position and the row's values.
-    known: BTreeMap<(usize, Key), bool>,
+    pub known: Known,
 }
 
 impl<'a, 'b, 's> Links<'a, 'b, 's> {

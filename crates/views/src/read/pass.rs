@@ -4,12 +4,15 @@
 
 use super::Snapshot;
 use super::cursor::Cursor;
-use super::links::Links;
+use super::links::{Known, Links};
 use super::ordered::ties;
 use crate::budget::work;
 use hashbrown::HashSet;
 use worldkeep_query::{Catalog, Filter, Key, Link, Order, Selection};
 use worldkeep_state::Change;
+
+/// For how many values it remembers from step to step whether they have a partner.
+const KNOWN_MAX: usize = 1024;
 
 pub(crate) struct Pass {
     /// The last is read first.
@@ -18,6 +21,8 @@ pub(crate) struct Pass {
     partners: Option<Partners>,
     /// If an index leads to the first rows, so that it can stop early.
     walk: Option<Walk>,
+    /// Only in the past, which does not change, and where a look-up passes all of a partner's later changes.
+    known: Known,
 }
 
 struct Partners {
@@ -43,6 +48,7 @@ impl Pass {
             cursors: Vec::new(),
             partners: None,
             walk: None,
+            known: Known::new(),
         };
         if let Some(first) = first
             && let Some((cursor, columns)) = Cursor::in_order(snapshot, selection, first)
@@ -136,7 +142,11 @@ impl Pass {
             rows.retain(|row| selection.filter.matches(table, row));
         }
         let mut links = Links::new(snapshot, selection);
+        links.known = std::mem::take(&mut self.known);
         rows.retain(|row| links.hold_for(row));
+        if snapshot.offset < snapshot.world.offset() && links.known.len() <= KNOWN_MAX {
+            self.known = links.known;
+        }
         if let Some(walk) = &mut self.walk {
             for row in rows.iter() {
                 match &walk.last {

@@ -387,3 +387,18 @@ fn no_one_hidden_row_decides_whether_a_subscription_is_too_long_to_hurry() {
     }
     assert!(mixed >= 3, "{mixed}");
 }
+
+#[test]
+fn a_read_in_the_past_passes_a_partners_later_changes_once() {
+    let card = numbers("card", "id zone shown")
+        .hashed("zone")
+        .rule("shown = 1");
+    let mut stage = Stage::limited(schema([card, numbers("zone", "id n")]), Limits::default());
+    stage.fill("zone", 3, |n| row![n, 0]);
+    stage.fill("card", ROWS, |n| row![n, n % 2, 1]);
+    let text = "SELECT c.* FROM card c JOIN zone z ON z.id = c.zone";
+    assert!(stage.in_turn(1, |it| it.ask(1, text)).is_none());
+    (1..3000).for_each(|n| stage.put("zone", row![(n + 1) % 3, n]));
+    let work = stage.work(|it| drop(it.in_slices(1, |it| it.ask(1, text), |_| {}).unwrap()));
+    assert!(work < 20 * ROWS as usize, "{work}");
+}
