@@ -32,6 +32,8 @@ each search of a rule by itself. `EXPLAIN` runs the same code. A change of queri
 was answered if no commit disturbed it. It takes two to three times the work: 140 rows for 58 to return 20 by a key, and 614,000 for 211,000 to return 100,000.
 
 **What still shows.** Time: a read of over 1 ms waits for its player's reserve, and one of over 2 million rows for its share. Both limits are exact.
+Commits are a clock too: an answer that takes one more slice is more likely to arrive after a later transaction. The script did not get the value in that way.
+But it got the value from the old offset in only one of two runs on a busy machine, so the tests are the better evidence.
 
 **Tests.** In the views' `long_reads.rs`: `hidden_rows_change_nothing_that_a_one_off_answer_shows`, `hidden_rows_do_not_decide_whether_a_query_follows_too_many_bytes`,
 `the_order_of_a_subscriptions_rows_does_not_show_whether_hidden_rows_made_it_long` and `a_read_that_always_outlasts_its_history_is_hurried_or_refused`.
