@@ -131,7 +131,7 @@ impl Voter {
     pub(super) fn hear_edge(&mut self, cx: &mut Context, edge: EdgeId, received: Received) {
         match received.message {
             Message::Seek => {
-                self.hear_of_edges_log(&received.payload);
+                self.hear_of_edges_log(received.world, &received.payload);
                 self.offer(cx, edge);
             }
             Message::Copy { after, .. } if after.0.index == 0 => {

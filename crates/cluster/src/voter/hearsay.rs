@@ -16,7 +16,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use worldkeep_log::Position;
-use worldkeep_schema::{Codec, DecodeError};
+use worldkeep_schema::{Codec, DecodeError, WorldId};
 
 use super::landmarks::{Landmarks, are_at_odds};
 use super::store::Store;
@@ -70,6 +70,10 @@ pub(super) struct Hearsay {
     /// The term of this voter's last commit, and the later ones that it has been in. Empty until the run
     /// has served, so that no erased history has any, or holds a waiver, which silences such a history.
     terms: BTreeSet<u64>,
+    /// This run has yet to serve, and knows that a disk has lost data.
+    knows_of_lost_data: bool,
+    /// The longest log of an edge that has passed through none of those terms.
+    unproved: Option<(WorldId, Landmarks)>,
 }
 
 impl Hearsay {
@@ -115,6 +119,10 @@ impl Hearsay {
         if self.commits.last() > waiver.kept.0 {
             self.give_up();
         }
+    }
+
+    fn note_lost_data(&mut self, lost_through: Position) {
+        self.knows_of_lost_data |= self.terms.is_empty() && lost_through != Position::default();
     }
 
     fn give_up(&mut self) {
@@ -179,6 +187,7 @@ impl Voter {
         (hearsay.waiver).take_if(|it| is_from_holder && committed > it.kept.0);
         hearsay.hear(&self.store, answer.outline.ending_at(committed));
         if is_from_holder {
+            hearsay.note_lost_data(answer.lost_through.0);
             if hearsay.is_at_odds_with(committed) {
                 hearsay.give_up();
             }
@@ -193,12 +202,29 @@ impl Voter {
 
     /// An edge may have outlived a rollback of all disks, after which it is the edge that stops. One
     /// whose log has passed through a term of this run has not.
-    pub(super) fn hear_of_edges_log(&mut self, payload: &[u8]) {
-        let terms = self.hearsay.terms.range(self.store.committed().term..);
-        if let Ok(commits) = Landmarks::from_bytes(payload)
-            && (commits.positions()).any(|it| terms.clone().any(|term| *term == it.term))
-        {
-            self.hearsay.hear(&self.store, commits);
+    pub(super) fn hear_of_edges_log(&mut self, world: Option<WorldId>, payload: &[u8]) {
+        let (Some(world), Ok(commits)) = (world, Landmarks::from_bytes(payload)) else {
+            return;
+        };
+        let hearsay = &mut self.hearsay;
+        let terms = hearsay.terms.range(self.store.committed().term..);
+        let is_shorter =
+            |(its, known): &(WorldId, Landmarks)| *its != world || known.last() < commits.last();
+        if (commits.positions()).any(|it| terms.clone().any(|term| *term == it.term)) {
+            hearsay.hear(&self.store, commits);
+        } else if hearsay.unproved.as_ref().is_none_or(is_shorter) {
+            hearsay.unproved = Some((world, commits));
+        }
+    }
+
+    /// A rollback leaves whole disks. Beside one that has lost data, any edge may hold the only copy.
+    fn heed_unproved_edge(&mut self, cx: &Context) {
+        let hearsay = &mut self.hearsay;
+        hearsay.note_lost_data(self.store.lost_through());
+        hearsay.knows_of_lost_data &= !self.release.is_serving();
+        let counts = |world: WorldId| hearsay.knows_of_lost_data && cx.world == Some(world);
+        if let Some((_, commits)) = hearsay.unproved.take_if(|(world, _)| counts(*world)) {
+            hearsay.hear(&self.store, commits);
         }
     }
 
@@ -220,6 +246,7 @@ impl Voter {
             terms.extend([committed.term, self.store.term()]);
             terms.retain(|term| *term >= committed.term);
         }
+        self.heed_unproved_edge(cx);
         let Some(commit) = self.hearsay.missing(&self.store) else {
             return;
         };

@@ -3,7 +3,8 @@
 use worldkeep_cluster::{Command, Event, Role, Tuning, VoterId, term_count};
 use worldkeep_log::MemoryDisk;
 
-use crate::harness::{Cluster, Name, Referee, ms, tiny};
+use crate::harness::{Cluster, FIRST_EDGE, Name, Referee, ms, tiny};
+use crate::losses::{accept_loss, assert_waits_for_operator, copies, empty, restart_from};
 use crate::operations::replace;
 
 /// Has the primary hand over to `voter`, and returns as soon as that stands.
@@ -401,4 +402,38 @@ fn repeated_requests_for_a_log_do_not_swamp_a_slow_link() {
     cluster.run_until(ms(15_000), "recovery", |cluster| {
         cluster.status(standby).role != Role::Recovering
     });
+}
+
+/// The third voter was stopped before the last commits, so no voter has kept running.
+#[test]
+fn an_edge_is_heeded_after_all_voters_have_restarted_if_one_has_lost_its_disk() {
+    for seed in 0..30 {
+        let mut cluster = Cluster::new(seed, tiny(), 1);
+        let [old] = copies(&mut cluster, [2]);
+        cluster.round_trip(FIRST_EDGE);
+        cluster.run(ms(500));
+        let referee = cluster.referee.clone();
+        let [stopped] = copies(&mut cluster, [3]);
+        cluster.kill(3);
+        cluster.round_trip(FIRST_EDGE);
+        let whole = copies(&mut cluster, [2]);
+        let is_given_up = seed % 2 == 1;
+        if is_given_up {
+            cluster.referee = referee;
+        }
+        restart_from(&mut cluster, [empty(1), old, stopped]);
+        if seed % 3 == 1 {
+            cluster.network.cuts.insert((FIRST_EDGE, 1));
+        }
+        assert_waits_for_operator(&mut cluster, &[1, 2, 3]);
+        cluster.network.cuts.clear();
+        if !is_given_up {
+            restart_from(&mut cluster, whole);
+            cluster.settle();
+        } else {
+            cluster.machine(FIRST_EDGE).may_stop = true;
+            accept_loss(&mut cluster, &[1, 2, 3]);
+            (1..=3).for_each(|voter| _ = cluster.round_trip(voter));
+        }
+    }
 }
