@@ -167,6 +167,10 @@ impl Queries {
         extension.has_new_queries = self.in_hello > 0;
     }
 
+    pub fn are_all_sent(&self) -> bool {
+        self.sent == self.changes.len()
+    }
+
     pub fn next_change(&mut self) -> Option<QueryChange> {
         let pending = (self.changes.get(self.sent))
             .filter(|_| may_wait(self.changes.range(..=self.sent).map(|it| it.bytes)))?;

@@ -26,6 +26,20 @@ namespace Worldkeep.Tests
             Check.Equal(11, BytesSent(node) / 100_000);
         }
 
+        public static void ACallWaitsBehindAChangeThatTheNodeHasNoRoomFor()
+        {
+            var node = new FakeNode().Live();
+            for (int count = 0; count < 6; count++) node.Client.ReplaceQuery(0, OfSize(100_000));
+            node.Client.Call(Bindings.Calls.Transfer, new Bindings.Transfer());
+            node.Poll();
+            // Whatever follows a change is in the same message, and a change ends with its text and no parameters.
+            bool EndsWithChange() => node.Link.Sent[node.Link.Sent.Count - 1] is var last && last[last.Length - 2] == 'a';
+            Check.Equal(true, EndsWithChange());
+            RefuseChange(node);
+            Check.Equal(6, BytesSent(node) / 100_000);
+            Check.Equal(false, EndsWithChange());
+        }
+
         public static void ChangesThatCountedOnARefusedDropStayOutOfTheHello()
         {
             var node = new FakeNode().Live();

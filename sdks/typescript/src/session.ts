@@ -356,6 +356,7 @@ export class Session {
     }
     const messages = [];
     for (const source of calls.isSwitching ? [] : [subscriptions, calls, questions]) {
+      if (source === calls && !subscriptions.areAllSent) continue;
       for (let message = source.next(); message; message = source.next()) messages.push(message);
     }
     const hasRequest = messages.some(({ tag }) => tag.endsWith("Request"));

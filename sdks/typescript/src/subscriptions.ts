@@ -136,6 +136,10 @@ export class Subscriptions {
     };
   }
 
+  get areAllSent(): boolean {
+    return this.sent === this.changes.length;
+  }
+
   next(): wire.ClientMessage | undefined {
     const waiting = nextToSend(this.changes, this.sent);
     if (!waiting) return undefined;

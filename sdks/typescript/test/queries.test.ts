@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { type Parameter, sql, TableDef, Typed } from "worldkeep";
 import { Frame, Scripted } from "./frames.js";
+import { calls } from "./generated/conformance.js";
 
 test("replacements that wait for a connection collapse into the last", async (context) => {
   const node = new Scripted();
@@ -89,6 +90,20 @@ test("no more bytes are unanswered than a node lets wait", async (context) => {
   socket.receive(new Frame(10).message(refusal));
   await new Promise(setImmediate);
   assert.equal(socket.sent.map(({ tag }) => tag).join(), "Change");
+});
+
+test("a call waits behind a change that the node has no room for", async (context) => {
+  const node = new Scripted();
+  context.after(() => node.stop());
+  const socket = await node.accept();
+  socket.receive(new Frame(0).welcome().snapshot(10, []));
+  for (let count = 0; count < 513; count++) node.client.replaceQuery(0, "a").catch(() => {});
+  node.client.call(calls.transfer, { from: 1, to: 2, amount: 1n }).catch(() => {});
+  await new Promise(setImmediate);
+  assert.equal(socket.sent.splice(0).length, 1 + 512);
+  socket.receive(new Frame(10).message(refusal));
+  await new Promise(setImmediate);
+  assert.equal(socket.sent.map(({ tag }) => tag).join(), "Change,Request");
 });
 
 test("changes that counted on a refused drop stay out of the Hello", async (context) => {

@@ -476,6 +476,9 @@ impl Client {
         }
         (rest.queries.next_change().map(ClientMessage::Change))
             .or_else(|| {
+                if !rest.queries.are_all_sent() {
+                    return None;
+                }
                 let request = rest.calls.next_request(rest.catalog.as_deref());
                 request.inspect(|_| {
                     rest.link_patience.called(now);

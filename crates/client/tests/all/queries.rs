@@ -147,6 +147,21 @@ fn no_more_bytes_are_unanswered_than_a_node_lets_wait() {
 }
 
 #[test]
+fn a_call_waits_behind_a_change_that_the_node_has_no_room_for() {
+    let (mut harness, [id]) = with_queries(["a"]);
+    for _ in 0..513 {
+        harness.client.replace_query(id, "b").unwrap();
+    }
+    harness.client.call(&Pay { amount: 1 }).unwrap();
+    assert_eq!(harness.sent().len(), 512);
+    harness.receive(Frame::from(1).message(refusal()));
+    assert!(matches!(
+        harness.sent()[..],
+        [ClientMessage::Change(_), ClientMessage::Request(_)]
+    ));
+}
+
+#[test]
 fn changes_that_counted_on_a_refused_drop_stay_out_of_the_hello() {
     let (mut harness, [id]) = with_queries([&of_size(150_000).text]);
     harness.client.unsubscribe(id).unwrap();

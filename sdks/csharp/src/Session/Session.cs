@@ -290,7 +290,9 @@ namespace Worldkeep
             acknowledgedAt = sentAt;
         }
 
-        private bool WriteNext() => Subscriptions.WriteNext(outgoing) || WriteRequest() || Questions.WriteNext(outgoing);
+        /// <summary>Changes of queries go first, so that a call's rows reach a query that was made before it.</summary>
+        private bool WriteNext() =>
+            Subscriptions.WriteNext(outgoing) || (Subscriptions.AreAllSent && WriteRequest()) || Questions.WriteNext(outgoing);
 
         private bool WriteRequest()
         {

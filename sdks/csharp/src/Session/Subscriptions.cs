@@ -118,6 +118,8 @@ namespace Worldkeep
             writer.List(suspended, id => writer.Varint(id)).Bool(inHello > 0);
         }
 
+        public bool AreAllSent => sent == changes.Count;
+
         public bool WriteNext(Writer writer) => Unanswered.WriteNext(writer, changes, change => change.Message, ref sent);
 
         public void ExpectSnapshotWithout(QueryException[] leftOut)
