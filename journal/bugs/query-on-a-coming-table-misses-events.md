@@ -18,6 +18,8 @@ It has no script. A model that tested the mend of [turning-a-page-freezes-the-pl
 A text that may have a comment is now split into tokens. I first took every unknown name that the tokens offered, so a string in a list counted too, and calls waited for queries on rows.
 The next tester showed that (`comment-in-a-query-freezes-the-players-calls`). An unknown name now counts only after `FROM` or `JOIN`, and `a_call_waits_only_for_a_query_on_events` has such a list.
 
+[A later mend](event-name-in-a-list-freezes-calls.md) took lists out of the tokens' offer altogether.
+
 **What is left.** A new table that is joined by a comma, or that takes the name of a table of rows, is not waited for until the shard has the new schema.
 
 **Cost.** A call also waits for the refusal of a query on a table that does not exist, or that is private.

@@ -32,7 +32,7 @@ pub use error::too_large;
 pub use filter::{Filter, Key, Link, LinkKind, Selection, Test};
 pub use order::{Order, SortColumn};
 pub use panics::{claim_panic, contain_panic};
-pub use parse::{PossibleSource, has_engine_name, possible_event_sources};
+pub use parse::{has_engine_name, possible_event_sources};
 pub use plan::Plan;
 pub use scalar::{Comparison, Scalar};
 pub use summary::Summary;

@@ -32,7 +32,7 @@ impl EventTables {
                 match examined > EXAMINED_BYTES_MAX {
                     true => is_mentioned,
                     false => (possible_event_sources(&text).iter())
-                        .any(|source| self.may_be_events(&source.name, !source.follows_comma)),
+                        .any(|name| self.may_be_events(name, true)),
                 }
             }
         })

@@ -111,37 +111,33 @@ pub fn has_engine_name(text: &str) -> bool {
         && tokens().is_ok_and(|tokens| tokens.iter().any(is_such))
 }
 
-pub struct PossibleSource {
-    pub name: String,
-    /// Then it may as well be an item of a list.
-    pub follows_comma: bool,
-}
-
-/// Among these is the event table that the query reads, if it reads one.
-pub fn possible_event_sources(text: &str) -> Vec<PossibleSource> {
-    let (mut names, mut is_past_from, mut may_be_table) = (Vec::new(), false, false);
-    let (mut follows_order, mut is_comma) = (false, false);
+/// The names that stand where a table does, so among them is any event table that the query reads.
+pub fn possible_event_sources(text: &str) -> Vec<String> {
+    // Each pair of parentheses has clauses of its own, and a comma precedes a table only in `FROM`.
+    let (mut is_in_from, mut outer) = (false, Vec::new());
+    let (mut names, mut is_table, mut follows_order) = (Vec::new(), false, false);
     for next in tokens(text.trim_start_matches('\u{feff}')).unwrap_or_default() {
-        let is_order = matches!(&next.token, Token::Word(word) if word.keyword == Keyword::ORDER);
-        let was_order = std::mem::replace(&mut follows_order, is_order);
-        let follows_comma = std::mem::replace(&mut is_comma, next.token == Token::Comma);
-        may_be_table = match next.token {
-            Token::Word(Word { value, .. }) | Token::SingleQuotedString(value) if may_be_table => {
-                names.push(PossibleSource {
-                    name: value,
-                    follows_comma,
-                });
-                false
-            }
-            Token::Word(word) => match word.keyword {
-                // The commas from here on are between columns.
-                Keyword::BY if was_order => break,
-                keyword => matches!(keyword, Keyword::FROM | Keyword::JOIN),
-            },
-            Token::Comma => is_past_from,
-            _ => false,
+        let keyword = match &next.token {
+            Token::Word(word) => word.keyword,
+            _ => Keyword::NoKeyword,
         };
-        is_past_from |= may_be_table;
+        let was_order = std::mem::replace(&mut follows_order, keyword == Keyword::ORDER);
+        let was_table = std::mem::take(&mut is_table);
+        match (next.token, keyword) {
+            (Token::Word(Word { value, .. }) | Token::SingleQuotedString(value), _)
+                if was_table =>
+            {
+                names.push(value);
+            }
+            (Token::LParen, _) => outer.push(std::mem::take(&mut is_in_from)),
+            (Token::RParen, _) => is_in_from = outer.pop().unwrap_or_default(),
+            (Token::Comma, _) => is_table = is_in_from,
+            // A second one belongs to `IS DISTINCT FROM`.
+            (_, Keyword::FROM) => is_table = !std::mem::replace(&mut is_in_from, true),
+            (_, Keyword::JOIN) => is_table = true,
+            (_, Keyword::BY) if was_order => is_in_from = false,
+            _ => {}
+        }
     }
     names
 }

@@ -97,6 +97,11 @@ fn a_call_waits_only_for_a_query_on_events() {
         ("SELECT * FROM item", 2),
         ("SELECT id, shout FROM item WHERE shout = 'shout'", 2),
         ("SELECT * FROM item /* ! */ WHERE name IN ('a', 'b')", 2),
+        ("SELECT * FROM item WHERE name IN ('a', 'shout')", 2),
+        (
+            "SELECT s.* FROM item i JOIN item j ON j.id IN (1, 2), shout s",
+            1,
+        ),
         ("SELECT * FROM item shout ORDER BY id, shout", 2),
     ] {
         let (mut rig, peer) = rig_with_shouts(Config::default());
