@@ -4,9 +4,9 @@
 `worldkeep publish DIR` sent the release that it was meant to undo. The same can happen to a path dependency, and to two
 crates of one name that share a target directory.
 
-**Chosen.** Beside each artifact of a local package lies a record of the hashes of its source files. If Cargo finds an
-artifact built, and a file that is no newer than it has other contents, that package is cleaned and built again. A lock
-covers the build and the reading of its result.
+**Chosen.** Each local package has a record: one hash of its inputs' contents and of its outputs' times. After a build that succeeds, a package is trusted
+if its record matches, or if all of it was just built. Any other is cleaned and built again. A lock covers the build and the reading of its result.
+The first design kept a hash for each file and guessed which changes Cargo had seen, and it [kept having gaps](bugs/map-that-is-put-back-is-not-published.md).
 
 These were only reasoned about:
 

@@ -95,14 +95,16 @@ impl Dev {
 impl DevWorld for DevCluster {
     fn publish(&mut self, module: &[u8]) -> Result<String, String> {
         // A node may have ended during the build, and another cluster's may have its port.
-        (self.cluster.check_port(0)).map_err(|error| error.to_string())?;
+        let check = |voter| self.cluster.check_port(voter).map(|()| voter);
+        let voter = (check(0).or_else(|_| check(1)).or_else(|_| check(2)))
+            .map_err(|error| error.to_string())?;
         // This world is the developer's own, and has nobody to hide a table from.
         let agree = |_: &str, names: &[String]| {
             self.consent.is_bare() || names.iter().all(|name| consent::only_reveals(name))
         };
         (self.consent)
             .publish(
-                |options| self.cluster.admin(0).publish(module, options),
+                |options| self.cluster.admin(voter).publish(module, options),
                 false,
                 agree,
             )

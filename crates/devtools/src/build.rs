@@ -3,8 +3,9 @@
 //! The build has a Cargo profile of its own, so it neither disturbs nor waits for the crate's
 //! native builds, and it gives the same code whatever the crate's release profile says.
 
-use crate::sources::{Artifact, ScriptRun, stale_packages};
+use crate::sources::{Artifact, Build};
 use serde::Deserialize;
+use std::collections::BTreeSet;
 use std::env;
 use std::ffi::OsString;
 use std::fs::{self, File};
@@ -14,6 +15,8 @@ use std::process::{Command, Stdio};
 
 const TARGET: &str = "wasm32-unknown-unknown";
 const PROFILE: &str = "worldkeep";
+/// It lies in the target directory.
+pub(crate) const LOCK_FILE: &str = ".worldkeep-lock";
 const PROFILE_SETTINGS: [&str; 6] = [
     "inherits='release'",
     "lto='fat'",
@@ -44,36 +47,33 @@ pub enum BuildError {
     NoArtifact(PathBuf),
     #[error("cannot use {}: {source}", path.display())]
     File { path: PathBuf, source: io::Error },
-    #[error("cargo keeps an earlier build of {0}; run `cargo clean`")]
-    Stale(String),
 }
 
 /// Builds the library crate in `directory` and returns the module, ready to publish.
 ///
 /// Cargo's progress and the compiler's messages go to this process's standard error.
 pub fn build_module(directory: impl AsRef<Path>) -> Result<Vec<u8>, BuildError> {
-    let directory = directory.as_ref();
+    build_crate(directory.as_ref()).map(|(module, _)| module)
+}
+
+pub(crate) fn build_crate(directory: &Path) -> Result<(Vec<u8>, Build), BuildError> {
     if !directory.join("Cargo.toml").is_file() {
         return Err(BuildError::NotACrate(directory.into()));
     }
     let rustc = wasm_compiler(directory)?;
     let cargo = Cargo { directory, rustc };
     let _lock = cargo.lock_target_directory()?;
-    let mut cleaned = false;
+    let mut cleaned = BTreeSet::new();
     loop {
-        let (artifacts, scripts) = cargo.build()?;
-        // Cargo reports a crate after its dependencies, so the last WebAssembly file is the module.
-        let mut files = artifacts.iter().flat_map(|artifact| &artifact.filenames);
-        let module = (files.rfind(|file| file.extension().is_some_and(|it| it == "wasm")))
-            .ok_or_else(|| BuildError::NoArtifact(directory.into()))?;
-        let stale = stale_packages(&artifacts, &scripts, module).map_err(file_error(module))?;
-        match stale.first() {
-            None => return fs::read(module).map_err(file_error(module)),
-            Some(package) if cleaned => return Err(BuildError::Stale(package.clone())),
-            Some(_) => cleaned = true,
+        let build = cargo.build()?;
+        let stale = (build.stale_packages(&cleaned)).map_err(file_error(&build.module))?;
+        if stale.is_empty() {
+            let module = fs::read(&build.module).map_err(file_error(&build.module))?;
+            return Ok((module, build));
         }
         let packages = stale.iter().flat_map(|package| ["--package", package]);
         cargo.run(cargo.for_module("clean").arg("--quiet").args(packages))?;
+        cleaned.extend(stale);
     }
 }
 
@@ -90,7 +90,7 @@ struct Cargo<'a> {
 }
 
 impl Cargo<'_> {
-    fn build(&self) -> Result<(Vec<Artifact>, Vec<ScriptRun>), BuildError> {
+    fn build(&self) -> Result<Build, BuildError> {
         let mut build = self.for_module("rustc");
         build
             .args(["--lib", "--crate-type", "cdylib"])
@@ -100,9 +100,16 @@ impl Cargo<'_> {
                 &format!("-Clink-arg=-zstack-size={LOCALS_STACK_BYTES}"),
             ]);
         let messages = self.run(&mut build)?;
-        let artifacts = messages.lines().flat_map(serde_json::from_str);
-        let scripts = messages.lines().flat_map(serde_json::from_str);
-        Ok((artifacts.collect(), scripts.collect()))
+        let artifacts: Vec<Artifact> = messages.lines().flat_map(serde_json::from_str).collect();
+        // Cargo reports a crate after its dependencies, so the last WebAssembly file is the module.
+        let mut files = artifacts.iter().flat_map(|artifact| &artifact.filenames);
+        let module = (files.rfind(|file| file.extension().is_some_and(|it| it == "wasm")))
+            .ok_or_else(|| BuildError::NoArtifact(self.directory.into()))?;
+        Ok(Build {
+            module: module.clone(),
+            artifacts,
+            scripts: messages.lines().flat_map(serde_json::from_str).collect(),
+        })
     }
 
     /// Crates of one name share a file there, so no other build may come between this one and
@@ -116,7 +123,7 @@ impl Cargo<'_> {
         let metadata = self.run(ask.args(["--no-deps", "--format-version=1"]))?;
         let Metadata { target_directory } =
             serde_json::from_str(&metadata).map_err(|error| BuildError::Cargo(error.into()))?;
-        let path = target_directory.join(".worldkeep-lock");
+        let path = target_directory.join(LOCK_FILE);
         let lock = || {
             fs::create_dir_all(&target_directory)?;
             let file = File::create(&path)?;

@@ -2,8 +2,8 @@
 //!
 //! A build or a publish that fails is reported, and the world keeps running the last good module.
 
-use crate::{BuildError, build_module};
-use std::collections::BTreeMap;
+use crate::build::{BuildError, LOCK_FILE, build_crate};
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -12,6 +12,7 @@ use std::{fs, thread};
 
 /// Files are polled: a module has few, and that works on every file system and with every editor.
 const POLL_PERIOD: Duration = Duration::from_millis(100);
+/// Of the game and of each path dependency, besides the files that Cargo lists.
 const WATCHED: [&str; 3] = ["src", "Cargo.toml", "build.rs"];
 
 /// The running world that [`dev`] publishes to.
@@ -32,13 +33,19 @@ pub fn dev(
 ) -> io::Result<()> {
     let mut built = None;
     let mut published = Vec::new();
-    let mut sources = fingerprint(directory);
+    let mut watched = BTreeSet::from(WATCHED.map(|name| directory.join(name)));
+    let mut sources = fingerprint(&watched);
     while !stop.load(Ordering::Relaxed) {
         // A save can be several writes, so wait for one quiet period.
-        let earlier = std::mem::replace(&mut sources, fingerprint(directory));
+        let earlier = std::mem::replace(&mut sources, fingerprint(&watched));
         if sources == earlier && built.as_ref() != Some(&sources) {
-            built = Some(earlier);
-            let outcome = rebuild(directory, world, &mut published)?;
+            let (started, known) = (Some(SystemTime::now()), watched.clone());
+            let outcome = rebuild(directory, world, &mut published, &mut watched)?;
+            // A file that the build has made known is in it, unless it was saved meanwhile.
+            let mut seen = fingerprint(watched.difference(&known));
+            seen.retain(|_, (modified, _)| *modified < started);
+            seen.extend(earlier);
+            built = Some(seen);
             writeln!(
                 out,
                 "{outcome}\nWatching {} for changes.",
@@ -59,14 +66,21 @@ fn rebuild(
     directory: &Path,
     world: &mut impl DevWorld,
     published: &mut Vec<u8>,
+    watched: &mut BTreeSet<PathBuf>,
 ) -> io::Result<String> {
     let started = Instant::now();
-    let module = match build_module(directory) {
-        Ok(module) if module == *published => return Ok("The module has not changed.".into()),
-        Ok(module) => module,
+    let (module, build) = match build_crate(directory) {
+        Ok(built) => built,
         Err(error @ BuildError::Compilation(_)) => return Ok(format!("Not published: {error}")),
         Err(error) => return Err(io::Error::other(error)),
     };
+    watched.extend(build.listed()?);
+    for package in build.local_packages().values() {
+        watched.extend(WATCHED.map(|name| package.join(name)));
+    }
+    if module == *published {
+        return Ok("The module has not changed.".into());
+    }
     Ok(match world.publish(&module) {
         Ok(report) => {
             *published = module;
@@ -86,11 +100,13 @@ fn rebuild(
 type Fingerprint = BTreeMap<PathBuf, (Option<SystemTime>, u64)>;
 
 /// Files that vanish or cannot be read are left out, which is a change like any other.
-fn fingerprint(directory: &Path) -> Fingerprint {
+fn fingerprint<'a>(watched: impl IntoIterator<Item = &'a PathBuf>) -> Fingerprint {
     let mut files = Fingerprint::new();
-    let mut pending = Vec::from(WATCHED.map(|name| directory.join(name)));
+    let mut pending = Vec::from_iter(watched.into_iter().cloned());
     while let Some(path) = pending.pop() {
         match fs::metadata(&path) {
+            // A build script may name a directory that holds the build's own.
+            Ok(_) if path.join(LOCK_FILE).exists() => {}
             Ok(metadata) if metadata.is_dir() => {
                 let entries = fs::read_dir(&path).into_iter().flatten().flatten();
                 // Editors keep their swap files hidden.

@@ -8,6 +8,7 @@ mod consent;
 mod console;
 mod damage;
 mod datagrams;
+mod dev;
 mod edits;
 mod guild;
 mod host_limits;

@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 use worldkeep_devtools::build_module;
 
 /// Gives the file an old time, as unpacking an archive does.
-fn unpack(path: &Path, text: &str) {
+pub fn unpack(path: &Path, text: &str) {
     fs::create_dir_all(path.parent().unwrap()).unwrap();
     fs::write(path, text).unwrap();
     let file = File::open(path).unwrap();
@@ -88,4 +88,55 @@ fn a_build_scripts_input_that_is_edited_or_deleted_is_seen_beside_a_newer_file()
     assert!(has("the-edited-map"));
     std::fs::remove_file(game.join("maps/second")).unwrap();
     assert!(!has("the-second-map"));
+}
+
+/// A game whose build script is given, and whose module holds what that puts in `MAP`.
+fn scripted_game(game: &Path, name: &str, script: &str) -> &'static str {
+    let manifest = format!("[package]\nname = \"{name}\"\nedition = \"2024\"\n[workspace]\n");
+    unpack(&game.join("Cargo.toml"), &manifest);
+    unpack(&game.join("build.rs"), script);
+    let source =
+        r#"#[unsafe(no_mangle)] extern "C" fn map() -> *const u8 { env!("MAP").as_ptr() }"#;
+    unpack(&game.join("src/lib.rs"), source);
+    source
+}
+
+pub const MAP_SCRIPT: &str = r#"fn main() {
+    println!("cargo::rerun-if-changed=map");
+    println!("cargo::rustc-env=MAP={}", std::fs::read_to_string("map").unwrap());
+}"#;
+
+#[test]
+fn a_map_that_is_put_back_is_built_whether_or_not_the_build_between_failed() {
+    for (name, ending) in [("tried", ""), ("mistyped", "typo")] {
+        let parent = tempfile::tempdir().unwrap();
+        let game = parent.path();
+        let source = scripted_game(game, name, MAP_SCRIPT);
+        let has = |map| String::from_utf8_lossy(&build_module(game).unwrap()).contains(map);
+        let write = |file, text: &str| fs::write(game.join(file), text).unwrap();
+        for map in ["the-first-map", "the-good-map"] {
+            write("map", map);
+            assert!(has(map));
+        }
+        fs::rename(game.join("map"), game.join("kept")).unwrap();
+        write("map", "the-trial-map");
+        write("src/lib.rs", &format!("{source}{ending}"));
+        assert_eq!(build_module(game).is_ok(), ending.is_empty());
+        fs::rename(game.join("kept"), game.join("map")).unwrap();
+        write("src/lib.rs", &format!("{source}\n"));
+        assert!(has("the-good-map"), "{name}");
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_file_whose_name_is_not_unicode_stops_no_build() {
+    use std::os::unix::ffi::OsStrExt;
+    let game = tempfile::tempdir().unwrap();
+    let script = r#"fn main() { println!("cargo::rustc-env=MAP=the-map"); }"#;
+    scripted_game(game.path(), "odd", script);
+    let name = std::ffi::OsStr::from_bytes(b"ch\xe2teau.png");
+    unpack(&game.path().join(name), "");
+    let module = build_module(game.path()).unwrap();
+    assert!(String::from_utf8_lossy(&module).contains("the-map"));
 }

@@ -1,3 +1,4 @@
+use crate::build::{MAP_SCRIPT, unpack};
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -8,6 +9,7 @@ use worldkeep_devtools::{DevWorld, dev};
 #[derive(Default)]
 struct World {
     log: Vec<String>,
+    polls: u32,
 }
 
 impl DevWorld for World {
@@ -20,6 +22,8 @@ impl DevWorld for World {
     }
 
     fn new_log_lines(&mut self) -> Result<Vec<String>, String> {
+        self.polls += 1;
+        assert!(self.polls < 100, "a save was not noticed");
         Ok(std::mem::take(&mut self.log))
     }
 }
@@ -107,4 +111,38 @@ fn a_directory_that_is_no_crate_is_an_error() {
     let stop = AtomicBool::new(false);
     let error = dev(empty.path(), &mut World::default(), &mut io::sink(), &stop).unwrap_err();
     assert!(error.to_string().contains("no Cargo.toml"), "{error}");
+}
+
+#[test]
+fn a_save_in_a_path_dependency_or_in_a_build_scripts_input_is_published() {
+    for (saved, version) in [
+        ("rules/src/lib.rs", "pub const MAP: &str = \"other\";"),
+        ("rules/map", "other"),
+    ] {
+        let game = tempfile::tempdir().unwrap();
+        let manifest = |name| format!("[package]\nname = \"{name}\"\nedition = \"2024\"\n");
+        let dependency = "[workspace]\n[dependencies]\nlaws = { path = \"rules\" }\n";
+        let source =
+            "#[unsafe(no_mangle)] extern \"C\" fn map() -> *const u8 { laws::MAP.as_ptr() }";
+        for (file, text) in [
+            ("Cargo.toml", &*(manifest("watched") + dependency)),
+            ("src/lib.rs", source),
+            ("rules/Cargo.toml", &manifest("laws")),
+            ("rules/build.rs", MAP_SCRIPT),
+            ("rules/map", "the first"),
+            ("rules/src/lib.rs", "pub const MAP: &str = env!(\"MAP\");"),
+        ] {
+            unpack(&game.path().join(file), text);
+        }
+        let stop = AtomicBool::new(false);
+        let mut programmer = Programmer {
+            source: game.path().join(saved),
+            versions: vec![version.into()].into_iter(),
+            screen: String::new(),
+            stop: &stop,
+        };
+        dev(game.path(), &mut World::default(), &mut programmer, &stop).unwrap();
+        let screen = programmer.screen;
+        assert_eq!(screen.matches("Built and").count(), 2, "{screen}");
+    }
 }

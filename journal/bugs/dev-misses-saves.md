@@ -1,0 +1,11 @@
+# `dev` did not publish every save
+
+Both causes were found by a model that read the operator's tools. They have no script.
+
+**A path dependency or a build script's input.** `dev` watched only the game's `src`, `Cargo.toml` and `build.rs`. Now each build that succeeds adds those of its path dependencies, and the files that Cargo lists.
+It does not watch the whole package of a script that names no input: `dev > log` there would then build without end.
+Test: `a_save_in_a_path_dependency_or_in_a_build_scripts_input_is_published`.
+
+**The first voter is down.** `dev` starts a killed node again only between builds, and published only through the first voter. If that was killed during a build, the save was not published.
+Now it takes the first voter that answers as its own. On the real program, with each voter killed in turn during a build, 3 of 3 saves were published.
+Test: `a_build_is_published_though_the_first_voter_was_killed_during_it`.
