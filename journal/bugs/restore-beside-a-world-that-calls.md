@@ -12,6 +12,10 @@ with the old list of addresses would have been spread over two worlds.
 **Options that I only thought through.** Refusing whenever a stranger has a world would block the usual restore after two machines are lost, for as long as the third runs. Going by the primary's heartbeats would miss a machine that
 is out, which is sent none. Having the old world stop when it hears of the new one would let a trial restore end the real world.
 
+**A restore right after the start.** A model that tested the operator's tools gave `restore` as soon as the new voters answered, and got a second world in 2 of 10 tries. The old voters redial every
+200 ms, and a run took "nothing heard" for proof from its first moment. Now no voter asks for or gives that consent in its first second, and the founder looks again until it founds. That delays a new
+world by up to a second. `a_restore_waits_until_a_serving_world_has_had_time_to_dial_again` failed before.
+
 **Left.** Old voters that call none of the new ones stay unknown, as do those of the last release, and an old world that comes back to life after the restore.
 
 **Cost.** One byte in a query, and a restore in the second after the old world has stopped may have to be repeated. **Test.** `no_world_is_restored_on_a_machine_of_one_that_still_serves`, which failed before.

@@ -60,10 +60,7 @@ impl Voter {
                 let voters = self.contacts.members().iter().map(|member| member.id);
                 let others = voters.filter(|id| *id != self.store.id()).collect();
                 let poll = Poll::new(cx, Change::Found, others);
-                match self.voter_of_live_world(cx).filter(|_| cx.world.is_none()) {
-                    Some(voter) => Err(CommandError::OtherWorldServes(voter)),
-                    None => Ok(Awaited::NoWorld { world, image, poll }),
-                }
+                Ok(Awaited::NoWorld { world, image, poll })
             }
             Command::HandOver { to } => self.hand_over(cx, to),
             Command::Replace { old, new } => self.replace(cx, old, new),
@@ -331,6 +328,7 @@ impl Voter {
         if let Some(Awaited::Silence { gone, .. }) = self.pending.as_ref().map(|it| &it.awaited) {
             self.advance_removal(cx, *gone);
         }
+        let (stranger, has_listened) = (self.voter_of_live_world(cx), self.has_listened(cx));
         let Some(pending) = &mut self.pending else {
             return;
         };
@@ -357,6 +355,9 @@ impl Voter {
             }
             Awaited::Synced(ticket) if self.store.is_synced(*ticket) => Ok(()),
             Awaited::NoWorld { .. } if cx.world.is_some() => Err(CommandError::AlreadyFounded),
+            Awaited::NoWorld { .. } if let Some(voter) = stranger => {
+                Err(CommandError::OtherWorldServes(voter))
+            }
             Awaited::NoWorld { poll, .. } | Awaited::Silence { poll, .. }
                 if cx.now >= pending.deadline && !poll.undecided.is_empty() =>
             {
@@ -367,7 +368,7 @@ impl Voter {
                 }
             }
             Awaited::NoWorld { poll, .. } if !poll.undecided.is_empty() => {
-                if self.has_seen_no_world {
+                if self.has_seen_no_world && has_listened {
                     poll.ask(cx);
                 }
                 return;

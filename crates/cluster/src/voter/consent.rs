@@ -71,6 +71,7 @@ impl Voter {
         let objection = match change {
             Change::Found if cx.world.is_some() => Some(Objection::HasWorld),
             Change::Found if self.is_founding() => Some(Objection::IsFounding),
+            Change::Found if !self.has_listened(cx) => return,
             Change::Found => self.voter_of_live_world(cx).map(Objection::Hears),
             Change::Remove(gone) => match self.objection_to_removal(cx, gone) {
                 // This run is too young to tell. The question will be repeated.
@@ -79,6 +80,11 @@ impl Voter {
             },
         };
         cx.send(to, Message::Consent { nonce, objection });
+    }
+
+    /// Whether a world that serves has had time to dial this run.
+    pub(super) fn has_listened(&self, cx: &Context) -> bool {
+        !cx.is_recent(Some(self.started_at), cx.tuning.patience())
     }
 
     pub(super) fn objection_to_removal(&self, cx: &Context, gone: VoterId) -> Option<Objection> {

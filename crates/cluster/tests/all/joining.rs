@@ -112,6 +112,30 @@ fn no_world_is_restored_on_a_machine_that_a_serving_one_dials_for_another_number
 }
 
 #[test]
+fn a_restore_waits_until_a_serving_world_has_had_time_to_dial_again() {
+    for founder in [1, 4] {
+        let mut cluster = Cluster::new(1, tiny(), 0);
+        cluster.voters = vec![1, 4, 5];
+        cluster.network.cuts.extend([(2, 1), (3, 1)]);
+        cluster.cut_power(1);
+        cluster.run(ms(2_000));
+        for voter in [1, 4, 5] {
+            start_empty(&mut cluster, voter);
+        }
+        cluster.run(ms(100));
+        let (world, image) = (RESTORED, State::default().image());
+        let (token, command) = (0, Command::Found { world, image });
+        cluster.inject(founder, Event::Command { token, command });
+        cluster.run(ms(300));
+        cluster.network.cuts.clear();
+        cluster.run(ms(2_000));
+        let result = &cluster.replies[&token];
+        let is_refused = matches!(result, Err(CommandError::OtherWorldServes(VoterId(2 | 3))));
+        assert!(is_refused, "{result:?}");
+    }
+}
+
+#[test]
 fn a_replaced_machine_does_not_get_in_the_way_of_a_restore() {
     for successor in [4, 3 + TWIN] {
         let mut cluster = Cluster::new(1, tiny(), 0);
