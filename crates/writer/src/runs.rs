@@ -4,7 +4,6 @@
 //! what steps cost them, and the pause that follows a step is set by whoever found it dearest.
 
 use crate::calls::{Sender, Ticket, request_cause};
-use crate::shares::Kind;
 use crate::timers::{FAILURE_PAUSE, SLEEP_MAX, SLICE_TIMERS_MAX, Undone};
 use crate::{SLICE, Writer};
 use std::time::Duration;
@@ -73,7 +72,8 @@ impl Writer {
         {
             let call = run.timer.call;
             self.take_step(run);
-            let work = self.count_work(Kind::Timers);
+            // Steps go on whatever the shares say, so a kind that paid for them could be starved.
+            let work = self.measure_work();
             self.costs.add(call, work.took);
             steps += 1;
         }

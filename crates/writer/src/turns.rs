@@ -406,11 +406,18 @@ impl Writer {
     /// Charges the kind for all since the last lap.
     #[inline]
     pub(crate) fn count_work(&mut self, kind: Kind) -> Work {
+        let work = self.measure_work();
+        self.lead.turns.shares.charge(kind, work.cost);
+        work
+    }
+
+    /// Counts all since the last lap as load, and charges nobody.
+    #[inline]
+    pub(crate) fn measure_work(&mut self) -> Work {
         let (took, written) = (self.stopwatch.lap(), self.ledger.written_bytes());
         let turns = &mut self.lead.turns;
         let bytes = written - std::mem::replace(&mut turns.bytes_counted, written);
         let cost = self.lead.load.add_work(took, bytes);
-        turns.shares.charge(kind, cost);
         turns.spent += cost;
         Work { took, bytes, cost }
     }

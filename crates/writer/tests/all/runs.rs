@@ -30,10 +30,10 @@ mod game {
         pub id: u32,
     }
 
-    /// Takes a millisecond, and fails if the text says so and nobody has said "mended".
+    /// Takes a millisecond unless it is slow, and fails if the text says so and nobody has said "mended".
     #[call]
     pub fn say(cx: &Context, text: String) -> Result<()> {
-        spend(Duration::from_millis(1));
+        spend(Duration::from_millis(if text == "slow" { 15 } else { 1 }));
         let is_mended = || cx.all::<Note>().any(|note| note.text == "mended");
         assert!(!text.starts_with("panic") || is_mended(), "as asked");
         ensure!(text != "reject" || is_mended(), "as asked");
@@ -551,6 +551,24 @@ fn a_writer_that_players_keep_busy_takes_ten_steps_a_second() {
     }
     let rows = game.rig.committed.runs().next().unwrap().rows;
     assert!((16..=24).contains(&rows), "{rows}");
+}
+
+#[test]
+fn a_jobs_steps_take_nothing_from_the_timers_share() {
+    let mut game = Game::new();
+    let mut player = game.rig.open(1, false);
+    game.begin("slow", 1000, None);
+    let ticks = ("tick".to_owned(), Duration::ZERO, Some(millis(1)));
+    game.rig
+        .start(&mut game.admin, game.rig.call("remind", ticks));
+    for _ in 0..300 {
+        game.rig.start(&mut player, game.rig.say("busy"));
+        game.rig.poll();
+    }
+    let notes = game.rig.notes();
+    let after_step = notes.iter().skip_while(|note| *note != "slow").skip(1);
+    let calls_ahead = after_step.into_iter().position(|note| note == "tick");
+    assert!(matches!(calls_ahead, Some(..=2)), "{calls_ahead:?}");
 }
 
 #[test]
