@@ -57,6 +57,8 @@ fn spoil_last_write(disk: &MemoryDisk) {
 }
 
 fn begin_founding(cluster: &mut Cluster, founder: Name, world: WorldId) {
+    // No voter founds a world in its first second.
+    cluster.run(ms(500));
     let image = State::default().image();
     let command = Command::Found { world, image };
     cluster.inject(founder, Event::Command { token: 0, command });
