@@ -3,10 +3,13 @@
 //! It counts only work in which no hidden row has a part.
 
 use crate::Limits;
-use worldkeep_schema::Offset;
+use worldkeep_schema::{Offset, Timestamp};
+use worldkeep_state::World;
 
 /// All resumes together may take this much for each commit.
 const WORK_PER_COMMIT: usize = 16;
+/// And this much for each millisecond, or a quiet world would never get over a storm.
+const WORK_PER_MILLISECOND: usize = 100;
 /// How many resumes of the greatest cost can be saved up for.
 const BURST: usize = 10;
 /// Any resume may take this much, which is what a few seconds in a busy place cost. In a storm the
@@ -15,13 +18,13 @@ const WORK_MIN: usize = 18_000;
 /// So many resumes that succeed with [`WORK_MIN`] make up for one that fails.
 const SUCCESSES_PER_FAILURE: usize = 4;
 
-/// The work that resumes may still do. It is refilled by commits, since a core has no clock.
+/// The work that resumes may still do.
 pub(crate) struct StormBudget {
     work_max: usize,
     used: usize,
     /// On resumes that got only [`WORK_MIN`] and have not succeeded. It has a limit of the same size.
     wasted: usize,
-    as_of: Offset,
+    as_of: (Offset, Timestamp),
 }
 
 /// What one resume may take.
@@ -33,19 +36,22 @@ pub(crate) struct Grant {
 }
 
 impl StormBudget {
-    pub fn new(as_of: Offset, limits: &Limits) -> StormBudget {
+    pub fn new(world: &World, limits: &Limits) -> StormBudget {
         StormBudget {
             work_max: limits.resume_work_max,
             used: 0,
             wasted: 0,
-            as_of,
+            as_of: (world.offset(), world.time()),
         }
     }
 
     /// `None` if a resume may take nothing now.
-    pub fn grant(&mut self, now: Offset) -> Option<Grant> {
-        let commits = (now.0 - std::mem::replace(&mut self.as_of, now).0) as usize;
-        let earned = commits.saturating_mul(WORK_PER_COMMIT);
+    pub fn grant(&mut self, world: &World) -> Option<Grant> {
+        let (offset, time) = std::mem::replace(&mut self.as_of, (world.offset(), world.time()));
+        let commits = (world.offset().0 - offset.0) as usize;
+        let micros = usize::try_from(world.time().0 - time.0).unwrap_or(0);
+        let earned = (commits.saturating_mul(WORK_PER_COMMIT))
+            .saturating_add(micros / (1000 / WORK_PER_MILLISECOND));
         self.used = self.used.saturating_sub(earned);
         self.wasted = self.wasted.saturating_sub(earned);
         let total = self.work_max.saturating_mul(BURST);

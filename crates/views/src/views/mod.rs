@@ -151,7 +151,7 @@ impl Views {
             },
             plans: Plans::default(),
             audience: Audience::new(limits),
-            storm_budget: StormBudget::new(world.offset(), &limits),
+            storm_budget: StormBudget::new(world, &limits),
             limits,
             turn: None,
             cut_short: false,

@@ -254,7 +254,7 @@ impl Views {
     ) -> Underway {
         let is_known = (self.past.history.start()..=world.offset()).contains(&terms.from);
         let is_limited = terms.is_late && (terms.from < world.offset() || terms.with_snapshot);
-        let grant = is_limited.then(|| self.storm_budget.grant(world.offset()));
+        let grant = is_limited.then(|| self.storm_budget.grant(world));
         let start = Start {
             offset: terms.from,
             with_snapshot: terms.with_snapshot,

@@ -340,6 +340,20 @@ fn a_storm_of_costly_resumes_falls_back_until_commits_have_paid_for_it() {
 }
 
 #[test]
+fn a_quiet_world_gets_over_a_storm_of_resumes() {
+    let mut stage = Stage::new(game());
+    (0..2000).for_each(|n| stage.put("score", row![1, n]));
+    let queries = [(QueryId(0), Query::new("SELECT * FROM score"))];
+    for client in 10..1010 {
+        stage.resume(client, &queries, Offset(0)).unwrap();
+    }
+    let recent = Offset(stage.world.offset().0 - 3);
+    assert!(stage.resume(1, &queries, recent).unwrap().is_none());
+    stage.pass(std::time::Duration::from_secs(2));
+    assert!(stage.resume(2, &queries, recent).unwrap().is_some());
+}
+
+#[test]
 fn a_costly_query_is_charged_for_even_if_it_reads_no_row() {
     let mut stage = Stage::new(game());
     let many = Value::List((0..4000).map(Value::from).collect());
