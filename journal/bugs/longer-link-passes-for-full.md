@@ -41,3 +41,6 @@ p99 over 500 ms, and 13 without the writer's trial. So few runs do not show whet
 
 **Tests.** `a_wide_way_up_that_grows_longer_is_not_full` and `a_way_that_grows_longer_gets_nobody_refused_while_there_is_room` fail without the fix.
 `a_narrow_feed_that_stutters_does_not_pass_for_an_ever_longer_one` fails with the writer's first version.
+
+**Still open: a link that grows longer twice.** A model that tested the clients took an edge's wide link to 50 ms each way, and 4 s later to 100. About 65% of 2,000 calls a second were refused for 6 to 7 s, in
+3 of 3 runs, and with a ramp too. One jump to 100 ms refused none. That was before [the window could close further](slower-disks-get-most-calls-refused.md). Which window refuses was not traced, and no test has two jumps.
