@@ -165,6 +165,37 @@ fn a_module_whose_copies_would_not_fit_is_refused_and_the_longest_that_is_taken_
 }
 
 #[test]
+fn modules_that_are_sent_at_once_share_the_room_of_one() {
+    let (_script, options) = after("ulimit -d 419840");
+    let mut world = World::start(options);
+    let api = &world.cluster.admin(0);
+    let dry_run = PublishOptions {
+        dry_run: true,
+        ..Default::default()
+    };
+    for (bytes, count, expected) in [(31 << 20, 8, "passing on a module of"), (5 << 20, 16, "Ok")] {
+        let module = padded(&SHOP, bytes);
+        let send = || format!("{:?}", api.publish(&module, dry_run.clone()));
+        let answers: Vec<_> = std::thread::scope(|scope| {
+            let senders: Vec<_> = (0..count).map(|_| scope.spawn(send)).collect();
+            senders.into_iter().map(|it| it.join().unwrap()).collect()
+        });
+        assert!(
+            answers.iter().any(|it| it.contains(expected)),
+            "{answers:?}"
+        );
+        for answer in answers {
+            assert!(
+                answer.contains(expected) || answer.contains("another publish"),
+                "{answer}"
+            );
+        }
+    }
+    assert!(publish(&world, &padded(&SHOP, 5 << 20)).starts_with("Ok"));
+    world.cluster.check_running().unwrap();
+}
+
+#[test]
 fn an_edge_that_cannot_hold_the_world_warns_and_stops_with_the_reason() {
     let (_script, options) = after(r#"grep -qs -- '^data =' "$@" || ulimit -d 307200"#);
     let mut world = World::start(options.edges(1));

@@ -8,12 +8,12 @@ use serde_json::json;
 use worldkeep_admin::Api;
 use worldkeep_cluster::{Command, Member, VoterId};
 use worldkeep_protocol::{Action, Publish, consent};
-use worldkeep_schema::limits::{MODULE_BYTES_MAX, RESULT_BYTES_MAX};
+use worldkeep_schema::limits::RESULT_BYTES_MAX;
 use worldkeep_schema::{Codec, Outcome, Refusal};
 
 use super::calls::refusal_error;
 use super::error::{Answer, Json};
-use super::extract::{Admin, Empty, JsonBody, Observer, Options, Segment, read_body};
+use super::extract::{Admin, Empty, JsonBody, Observer, Options, Segment};
 use super::requests::unknown_until_cancelled;
 use super::{Gateway, HttpError, Shared};
 use crate::clock;
@@ -86,15 +86,10 @@ async fn send_publish(
     body: Body,
     after: Option<u64>,
 ) -> Answer {
-    let module: Vec<u8> = read_body(body, MODULE_BYTES_MAX).await?.into();
-    // The session would refuse it too, but only after three more copies.
     let limit = visit(&gateway.node.router.committed, |it| {
         it.world()?.memory_limit()
     });
-    if let Some(limit) = limit.await {
-        (limit.check_module(module.len(), 0))
-            .map_err(|problem| refusal_error(&Refusal::BadModule(problem)))?;
-    }
+    let (module, _room) = gateway.uploads.read(body, limit.await).await?;
     let names = options.allow_data_loss.split_terminator(',');
     let publish = Publish {
         module,

@@ -29,6 +29,7 @@ mod session;
 mod timers;
 mod unread_body;
 mod upgrade;
+mod uploads;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -57,6 +58,7 @@ use health::Probe;
 use large_answers::LargeAnswers;
 use pool::Pool;
 use unread_body::DrainOnDrop;
+use uploads::Uploads;
 
 const TLS_HANDSHAKE_RECORD: u8 = 22;
 const TLS_HANDSHAKE_MAX: Duration = Duration::from_secs(10);
@@ -72,6 +74,7 @@ struct Gateway {
     probe: Probe,
     freshness: Freshness,
     large_answers: LargeAnswers,
+    uploads: Uploads,
     check_successor: SuccessorCheck,
     restart_claimant: restart::Claimant,
 }
@@ -89,6 +92,7 @@ pub(crate) async fn serve(
         probe: Probe::default(),
         freshness: Freshness::default(),
         large_answers: LargeAnswers::default(),
+        uploads: Uploads::default(),
         check_successor,
         restart_claimant: restart::Claimant::default(),
         node,

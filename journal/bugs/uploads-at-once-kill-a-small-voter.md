@@ -1,0 +1,19 @@
+# Modules that were uploaded at once killed a small voter
+
+Found by a model that tested the mends of the nodes. It is a gap in [the mend of large modules](large-module-kills-small-voters.md).
+
+**How it showed.** Under `ulimit -d` of 410 MiB, three dry runs of 31 MiB at once ended the voter that received them, and so did 16 of 6 MiB. Under 1 GiB it took 8 of 21 MiB. One alone was refused as it should be.
+
+**Cause.** The node read the whole body before it checked the length, and checked each module as if it were the only one.
+
+| Option | Result |
+| --- | --- |
+| One upload at a time, and the others wait | Only reasoned about. A migration may take hours, and a second publisher is promised an answer at once. |
+| One upload at a time, and the others are refused | Only reasoned about. A slow upload would shut out a small, urgent one. |
+| Count each part as it comes, against the room of one module | Chosen. The voter's highest resident size was 138 MiB with four of 31, and 172 with 16 of 6. |
+
+An upload that finds no room gives back what it had in the same step, so one of any number gets through. It is still read to its end, without being kept, since only its length tells "too long" from "try again".
+
+**Cost.** An upload that is silent for a minute is ended, or it would keep its room. Only HTTP is counted, which is what the commands use. Administrators who publish over several WebSockets at once are checked one by one.
+
+**Test.** `modules_that_are_sent_at_once_share_the_room_of_one`, in `crates/cli/tests/all/host_limits.rs`. Without the mend the voter dies.
