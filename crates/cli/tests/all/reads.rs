@@ -6,9 +6,9 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use serde_json::json;
-use worldkeep_admin::Api;
+use worldkeep_admin::{Api, PublishOptions};
 
-use crate::world::{World, eventually, fails, options, refusal};
+use crate::world::{SHOP, World, eventually, fails, options, refusal};
 
 const TILLS: &str = "SELECT * FROM till";
 
@@ -198,4 +198,24 @@ fn a_node_that_is_behind_denies_no_outcome_or_call_that_was_confirmed() {
         answer.contains("committed") || answer.contains("unavailable"),
         "{answer}"
     );
+}
+
+#[test]
+fn a_call_that_a_publish_has_changed_on_its_way_is_not_called_unknown() {
+    let club = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/club");
+    let club = worldkeep_devtools::build_module(club).unwrap();
+    let mut world = World::start(options().edges(1));
+    for module in [&club, &*SHOP].repeat(4) {
+        let answer = ask_after(&mut world, |voter| {
+            let consent = ["wallet", "till", "secret", "inside", "banned"];
+            let options = PublishOptions {
+                consent: consent.map(String::from).into(),
+                dry_run: false,
+            };
+            voter.publish(module, options).unwrap();
+            "POST /v1/call/crash".into()
+        });
+        let endings = [r#""committed""#, r#""failed""#, r#""retry":true"#];
+        assert!(endings.iter().any(|it| answer.contains(it)), "{answer}");
+    }
 }

@@ -127,6 +127,18 @@ impl Asked<'_> {
         }
     }
 
+    /// The answer for a call that was encoded for a signature which a publish then replaced. The
+    /// writer no longer knows that call, but the caller's, which is a name and JSON, may well run.
+    fn overtaken(self, id: RequestId, outcome: &Outcome, schema: &Schema) -> Option<Json> {
+        let name = self.name.filter(|name| schema.call_named(name).is_some())?;
+        matches!(outcome, Outcome::Refused(Refusal::UnknownCall)).then(|| {
+            let message = format!(
+                "a publish changed `{name}` while this call was on its way; send it again under a new ID"
+            );
+            as_outcome(id, "refused", HttpError::unavailable(message))
+        })
+    }
+
     /// A call's mark has two halves, and a repeat must match one. The hash of its JSON outlives a
     /// publish, and the hash of its encoding allows another spelling of the same arguments. Neither
     /// is 0, which is the upper half of an SDK's mark.
@@ -151,7 +163,8 @@ impl Request for Asked<'_> {
         // A publish may have widened the call before it ran, or replaced it since.
         let sent = self.name.and_then(|name| schema.call_named(name));
         let ran = sent.map(|sent| session.schema.call(sent.id).unwrap_or(sent));
-        Ok(Ok(describe(id, outcome, ran)))
+        let overtaken = self.overtaken(id, &outcome, &session.schema);
+        Ok(Ok(overtaken.unwrap_or_else(|| describe(id, outcome, ran))))
     }
 
     fn leaves_id_unused(&self, schema: &Schema) -> bool {
@@ -169,7 +182,8 @@ impl Request for Asked<'_> {
 
     fn recall(&self, id: RequestId, outcome: Outcome, origin: Origin, schema: &Schema) -> Json {
         let call = self.name.and_then(|name| schema.call_named(name));
-        describe(id, outcome, call.filter(|call| origin.fits(call.id)))
+        (self.overtaken(id, &outcome, schema))
+            .unwrap_or_else(|| describe(id, outcome, call.filter(|call| origin.fits(call.id))))
     }
 }
 

@@ -39,6 +39,12 @@ pub fn resign(cx: &Context, letter_bytes: u32) -> Result<String> {
     Ok("x".repeat(letter_bytes as usize))
 }
 
+/// The shop has a call of this name with another result.
+#[call]
+pub fn crash(_: &Context) -> Result<u32> {
+    Ok(0)
+}
+
 #[call]
 pub fn arrivals(_: &Context) -> Result<u32> {
     Ok(ARRIVALS.load(Ordering::Relaxed))
@@ -58,7 +64,7 @@ fn leave(cx: &Context) -> Result<()> {
 
 module! {
     tables: [Inside, Banned],
-    calls: [Ban, Pardon, Kick, Resign, Arrivals],
+    calls: [Ban, Pardon, Kick, Resign, Crash, Arrivals],
     connect: enter,
     disconnect: leave,
 }
