@@ -51,6 +51,10 @@ pub enum CommandError {
     NoWorld,
     #[error("{0} is not another voter of this world")]
     UnknownVoter(VoterId),
+    #[error(
+        "{0} is the primary, and cannot give its own seat away; run `worldkeep hand-over`, and then repeat the command"
+    )]
+    IsPrimary(VoterId),
     #[error("a replacement needs a number above that of {0}, so that none is ever used twice")]
     IdTooLow(VoterId),
     #[error("{0} answered moments ago; stop it first, and wait a few seconds")]

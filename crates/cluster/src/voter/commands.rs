@@ -170,6 +170,9 @@ impl Voter {
             .consensus()
             .and_then(|consensus| consensus.primary());
         let primary = primary.ok_or(CommandError::NotPrimary(self.primary_id(cx)))?;
+        if old == self.store.id() {
+            return Err(CommandError::IsPrimary(old));
+        }
         let (seat, witness) = self.seat_and_witness(&roster, old)?;
         if new.id <= roster.highest_id() {
             return Err(CommandError::IdTooLow(roster.highest_id()));
@@ -185,6 +188,9 @@ impl Voter {
     /// The roster without `gone`, and the voter that stays on besides this one.
     fn plan_removal(&self, cx: &Context, gone: VoterId) -> Result<(Roster, VoterId), CommandError> {
         let mut roster = self.roster()?;
+        if gone == self.store.id() {
+            return Err(CommandError::StillAlive(gone));
+        }
         if let Some(objection) = self.objection_to_removal(cx, gone)
             && roster.seat(gone).is_some()
         {

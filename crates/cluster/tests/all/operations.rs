@@ -172,7 +172,12 @@ fn commands_that_cannot_work_say_why() {
         (
             primary,
             replacing(primary, 4),
-            CommandError::UnknownVoter(VoterId(primary)),
+            CommandError::IsPrimary(VoterId(primary)),
+        ),
+        (
+            first,
+            Command::Remove(VoterId(first)),
+            CommandError::StillAlive(VoterId(first)),
         ),
         (
             primary,
