@@ -16,6 +16,11 @@ is out, which is sent none. Having the old world stop when it hears of the new o
 200 ms, and a run took "nothing heard" for proof from its first moment. Now no voter asks for or gives that consent in its first second, and the founder looks again until it founds. That delays a new
 world by up to a second. `a_restore_waits_until_a_serving_world_has_had_time_to_dial_again` failed before.
 
-**Left.** Old voters that call none of the new ones stay unknown, as do those of the last release, and an old world that comes back to life after the restore.
+**A dial that hangs.** A model that tested the nodes put a TCP proxy before the machine, which accepts and says nothing while that is down. A prompt `restore` made a second world in 20 of 20 tries, since such
+a dial lasts 2.2 s, and the voters listened for 1 s. The links now state their longest redial, from their own timeouts, and a voter listens for that long and a second more. A founding on voters that have just started,
+as in the first run of `dev`, takes 2.2 s longer. The simulated networks dial again within that second and state nothing, so no seed has moved. `a_restore_waits_out_a_dial_that_hangs` and
+`no_world_is_founded_on_a_machine_of_one_whose_dials_hang` failed before. I did not try overlapping dials, which would have kept the wait short, but changes how every link is made.
+
+**Left.** Each further address of a name that is silent adds 2 s to a redial, and the wait does not cover that. Old voters that call none of the new ones stay unknown, as do those of the last release, and an old world that comes back to life after the restore.
 
 **Cost.** One byte in a query, and a restore in the second after the old world has stopped may have to be repeated. **Test.** `no_world_is_restored_on_a_machine_of_one_that_still_serves`, which failed before.

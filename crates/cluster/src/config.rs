@@ -60,6 +60,9 @@ pub struct Tuning {
     pub disk_stall_max: Duration,
     /// A voter that has answered neither of the others for this long is out until it does.
     pub silence_max: Duration,
+    /// How long another node's links can take to dial an address again, once it answers. Only the
+    /// owner of the links knows, so the default is none. A voter founds no world before that is over.
+    pub redial_max: Duration,
 
     /// Larger batches are split. Also the size at which a message takes no further entry.
     pub entry_bytes_max: usize,
@@ -93,6 +96,7 @@ impl Default for Tuning {
             lag_max: Duration::from_secs(30),
             disk_stall_max: Duration::from_secs(2),
             silence_max: Duration::from_secs(30),
+            redial_max: Duration::ZERO,
             entry_bytes_max: MIB / 4,
             tail_bytes: 16 * MIB,
             window_bytes: 8 * MIB,

@@ -132,6 +132,7 @@ pub(crate) fn cluster_config(config: &NodeConfig) -> worldkeep_cluster::Config {
     });
     let boot = u64::from_le_bytes(random_bytes());
     let mut cluster = worldkeep_cluster::Config::new(boot, voters.collect());
+    cluster.tuning.redial_max = worldkeep_net::Links::redial_max();
     if let Some(edges) = config.peers.edges_max {
         cluster.tuning.voter_fanout = edges.get();
         cluster.tuning.fanout = edges.get();

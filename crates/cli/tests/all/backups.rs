@@ -1,6 +1,7 @@
 //! Backup and restore, through the commands.
 
 use std::io::{BufRead, BufReader};
+use std::net::TcpListener;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
@@ -422,4 +423,26 @@ fn a_follower_gives_up_if_each_checkpoint_is_deleted_before_it_has_arrived() {
         }
     });
     assert!(error.contains("in a row broke off"), "{error}");
+}
+
+/// While the machine is down its address accepts and says nothing, as a proxy in front of it would.
+#[test]
+fn no_world_is_founded_on_a_machine_of_one_whose_dials_hang() {
+    let mut world = World::without_module(options());
+    let address = world.cluster.config(0).peers.listen.unwrap();
+    world.cluster.kill(0);
+    let proxy = TcpListener::bind(address).unwrap();
+    // Two voters dial two lanes each.
+    let _hanging = [(); 4].map(|()| proxy.accept().unwrap());
+    drop(proxy);
+    let directory = tempfile::tempdir().unwrap();
+    std::os::unix::fs::symlink(world.cluster.keys(), directory.path().join("keys")).unwrap();
+    let reusing = options().configure(move |node, config| {
+        config.peers.voters[0].address = address.to_string();
+        if node == 0 {
+            config.peers.listen = Some(address);
+        }
+    });
+    let cluster = LocalCluster::start(reusing.directory(directory.path()).unfounded()).unwrap();
+    fails(&mut at(&cluster, &["found"]), "another world still serves");
 }

@@ -82,9 +82,10 @@ impl Voter {
         cx.send(to, Message::Consent { nonce, objection });
     }
 
-    /// Whether a world that serves has had time to dial this run.
+    /// Whether a world that serves has had time to dial this run, and to speak.
     pub(super) fn has_listened(&self, cx: &Context) -> bool {
-        !cx.is_recent(Some(self.started_at), cx.tuning.patience())
+        let wait = cx.tuning.redial_max + cx.tuning.patience();
+        !cx.is_recent(Some(self.started_at), wait)
     }
 
     pub(super) fn objection_to_removal(&self, cx: &Context, gone: VoterId) -> Option<Objection> {

@@ -136,6 +136,31 @@ fn a_restore_waits_until_a_serving_world_has_had_time_to_dial_again() {
 }
 
 #[test]
+fn a_restore_waits_out_a_dial_that_hangs() {
+    for founder in [1, 4] {
+        let mut cluster = Cluster::new(1, tiny(), 0);
+        (cluster.voters, cluster.tuning.redial_max) = (vec![1, 4, 5], ms(2_200));
+        cluster.network.cuts.extend([(2, 1), (3, 1)]);
+        cluster.cut_power(1);
+        // Only the voter that is dialled is young.
+        [4, 5]
+            .into_iter()
+            .for_each(|it| start_empty(&mut cluster, it));
+        cluster.run(ms(5_000));
+        start_empty(&mut cluster, 1);
+        let (world, image) = (RESTORED, State::default().image());
+        let (token, command) = (0, Command::Found { world, image });
+        cluster.inject(founder, Event::Command { token, command });
+        cluster.run(cluster.tuning.redial_max);
+        cluster.network.cuts.clear();
+        cluster.run(ms(2_000));
+        let result = &cluster.replies[&token];
+        let is_refused = matches!(result, Err(CommandError::OtherWorldServes(VoterId(2 | 3))));
+        assert!(is_refused, "{result:?}");
+    }
+}
+
+#[test]
 fn a_replaced_machine_does_not_get_in_the_way_of_a_restore() {
     for successor in [4, 3 + TWIN] {
         let mut cluster = Cluster::new(1, tiny(), 0);

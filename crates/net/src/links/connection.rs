@@ -18,7 +18,7 @@ use crate::{Scratch, Wire};
 const LENGTH_BYTES: usize = 4;
 const QUIET_MAX: Duration = Duration::from_millis(400);
 /// TCP backs off for many seconds after a cut. A new connection comes back at once.
-const SILENCE_MAX: Duration = Duration::from_secs(2);
+pub(super) const SILENCE_MAX: Duration = Duration::from_secs(2);
 /// Past this, further messages are dropped. Replication's own windows are well below it.
 const QUEUED_BYTES_MAX: usize = 48 << 20;
 /// CUBIC cannot carry a feed over a long link that loses anything. BBR can, but all but stops for

@@ -16,10 +16,10 @@ use super::handshake::{Credentials, Handshake};
 use super::lookup::Lookup;
 use crate::FileUse;
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 const HANDSHAKES_MAX: usize = 256;
 const REDIAL_MIN: Duration = Duration::from_millis(10);
-const REDIAL_MAX: Duration = Duration::from_millis(200);
+pub(super) const REDIAL_MAX: Duration = Duration::from_millis(200);
 /// A peer that keeps failing is mentioned this often.
 const COMPLAINT_PERIOD: Duration = Duration::from_secs(30);
 

@@ -104,6 +104,12 @@ impl Route {
 }
 
 impl Links {
+    /// The longest from when an address answers again until it is dialled. A link to it may have
+    /// gone silent just before, or a dial may hang.
+    pub fn redial_max() -> Duration {
+        connection::SILENCE_MAX.max(connector::HANDSHAKE_TIMEOUT) + connector::REDIAL_MAX
+    }
+
     /// `deliver` is called on another thread, and must pass its argument on to [`Links::adopt`].
     pub fn start(
         LinkSettings {
