@@ -13,3 +13,17 @@ these reads took about 9 ms each. The standby had to fetch about 3,700 entries, 
 
 Nothing was repeated or thrown away. Real nodes read 512 KiB at a time and take checkpoints, so nothing in the product was changed for this, and nor was
 the simulator's limit. A rare seed with these sizes can still miss it.
+
+## Seed 8006448
+
+It fails at e994ddbc, and passes since other changes have moved its timing. A model that was comparing histories found it, and another read its trace. It draws the same sizes, and has the same cause.
+One voter was cut off for good, and a second came back with a disk that ended at entry 27 of 2,836.
+
+| Time | That voter |
+| --- | --- |
+| 23.1 to 35.7 s | copies about 225 entries a second, as fast as its source reads them, 128 bytes at a time |
+| 35.7 to 47.7 s | reads them back and applies about 270 a second, while the world commits again |
+| 47.9 s | has served for 0.16 s when the time is up, one commit short of what the check asks |
+
+Applying entries while they are copied would halve the time. I did not build that: it would release entries from a log that has not passed the restart rule, to gain speed that matters only at sizes which no
+setting can give a real node. `a_voter_whose_reads_are_short_and_slow_applies_a_long_log_within_20_s` has these sizes and about this pace, and is expected to fail.

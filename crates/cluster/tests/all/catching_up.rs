@@ -342,3 +342,24 @@ fn an_edge_that_is_slower_than_the_log_does_not_stop_its_pruning() {
         }
     }
 }
+
+/// Expected to fail, as the README's known issues say. The sizes and the limit are the simulator's.
+/// The voter copies all of the log, and only then reads it back, one short read after another.
+#[test]
+#[should_panic(expected = "the node serves")]
+fn a_voter_whose_reads_are_short_and_slow_applies_a_long_log_within_20_s() {
+    let tuning = Tuning {
+        entry_bytes_max: 64,
+        tail_bytes: 1 << 10,
+        window_bytes: 256,
+        ..Tuning::default()
+    };
+    let mut cluster = Cluster::new(1, tuning, 0);
+    let [primary, _, behind] = cluster.roles();
+    while cluster.status(primary).log_end.index < 2_800 {
+        cluster.round_trip(primary);
+    }
+    (1..=3).for_each(|voter| cluster.machine(voter).disk_latency = ms(13));
+    restart_empty(&mut cluster, behind);
+    await_serving(&mut cluster, behind, ms(20_000));
+}
