@@ -405,6 +405,18 @@ fn a_subscription_over_too_many_hidden_rows_to_hurry_is_suspended_while_commits_
     }
 }
 
+/// A known issue. See `journal/bugs/a-moving-subscription-is-not-served-under-load.md`.
+#[test]
+#[should_panic(expected = "not served under Moves")]
+fn such_a_subscription_is_served_while_the_load_lasts() {
+    for load in [Load::Inserts, Load::Moves] {
+        let mut busy = among_hidden_cards(load, SMALL_WORK_MAX);
+        let peer = busy.log_in(1, &[MATCHING_CARDS]);
+        let suspended = suspensions(&busy.rig, peer);
+        assert_eq!(suspended, [], "not served under {load:?}");
+    }
+}
+
 #[test]
 fn a_change_to_such_a_subscription_is_refused() {
     let mut busy = among_hidden_cards(Load::Moves, SMALL_WORK_MAX);

@@ -242,6 +242,53 @@ fn a_replay_that_needs_more_than_its_players_share_catches_up_on_an_idle_node() 
     assert_eq!(blocks(&rig, follower).len(), 1, "it got a snapshot");
 }
 
+/// A player's own calls move its view over so many notes, without an index. Each must have its outcome
+/// within a second, whether the query is served or suspended.
+fn walk_over(notes: u32, pause_ms: usize) {
+    const FOLLOWER: &str =
+        "SELECT n.* FROM note n JOIN note me ON n.text > me.text WHERE me.id = 0";
+    let mut rig = Rig::with_views(Config::default(), ViewsConfig::default());
+    let author = rig.join(hello(0, &[]));
+    rig.write(author, 0, 1);
+    let call = rig.world().schema().call_named("fill").unwrap().id;
+    for first in (1..notes).step_by(2000) {
+        let arguments = Fill { first, count: 2000 }.to_bytes();
+        rig.request(author, Action::Call { call, arguments });
+        rig.run_ms(1);
+    }
+    let walker = rig.connect();
+    let hello = ClientMessage::ExtendedHello(hello(1, &[FOLLOWER]), HelloExtension::default());
+    rig.send(walker, &hello);
+    rig.run_ms(5000);
+    for step in 1..=6000 / pause_ms {
+        rig.request(walker, rig.writing(0, vec![1 + step as u8]));
+        rig.run_ms(pause_ms as u64);
+        let due = (step + 1).saturating_sub(1000 / pause_ms);
+        let answered = rig.heard(walker).outcomes.len();
+        assert!(answered >= due, "call {due} has waited for a second");
+    }
+}
+
+#[test]
+fn calls_are_answered_in_good_time_while_the_replays_of_their_moves_keep_up() {
+    walk_over(2000, 40);
+    walk_over(60_000, 1000);
+}
+
+/// A known issue. See `journal/bugs/long-moves-stall-their-clients-calls.md`.
+#[test]
+#[should_panic(expected = "has waited for a second")]
+fn calls_are_answered_in_good_time_though_their_moves_outrun_the_replays() {
+    walk_over(60_000, 40);
+}
+
+/// The same issue. Here each replay waits for the reserve that the one before it used.
+#[test]
+#[should_panic(expected = "has waited for a second")]
+fn calls_are_answered_in_good_time_though_their_view_is_long_to_count() {
+    walk_over(150_000, 1000);
+}
+
 #[test]
 fn a_storm_of_long_replays_ends_in_time_and_keeps_no_other_read_waiting() {
     const FOLLOWER: &str =
