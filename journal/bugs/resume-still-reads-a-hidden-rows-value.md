@@ -12,6 +12,7 @@ So a transaction without a move, a join or a `LIMIT` has the order that it had l
 
 **Still open.** A move in a live commit has an exact limit, past which its transaction is replayed. That shows in its delay, and also in the order of its rows and in the lack of splices.
 Sorting live moves too was not built. It would add to every move, and the delay would remain, since a commit cannot wait. `a_hidden_row_does_not_decide_whether_a_padded_move_comes_late` shows it, and is expected to fail.
+[Two later attempts](a-padded-move-tells-a-hidden-value.md) failed.
 By reading, a view of over 48 MiB of whole rows can tell the two ways of a replay apart too, since only a comparison fails on it.
 
 **Test.** `a_commit_is_replayed_to_the_same_bytes_whether_it_is_followed_or_compared`, in the views' `resumes.rs`.

@@ -723,12 +723,16 @@ fn a_query_that_is_padded_to_the_limit_of_a_resume_learns_nothing() {
     }
 }
 
-/// The [`edges`] of a padded move. It passes unless its viewer is still evicted `after_move`.
-fn edges_of_a_move(mut after_move: impl FnMut(&mut Stage)) -> [usize; 2] {
+/// The same search, which begins again whenever lot 0 takes a step.
+fn padded_move() -> String {
     let rows =
         padded_search().replacen("FROM bid", "FROM bid b JOIN lot l ON b.round <> l.steps", 1);
-    let text = format!("SELECT b.* {rows} AND l.id = 0").replace("WHERE id", "WHERE b.id");
-    let mut stage = auction(30_000);
+    format!("SELECT b.* {rows} AND l.id = 0").replace("WHERE id", "WHERE b.id")
+}
+
+/// The [`edges`] of a padded move. It passes unless its viewer is still evicted `after_move`.
+fn edges_of_a_move(mut after_move: impl FnMut(&mut Stage)) -> [usize; 2] {
+    let (mut stage, text) = (auction(30_000), padded_move());
     edges(30_000, &text, |query| {
         stage.pass(Duration::from_secs(60));
         stage.put("lot", row![0, 7]);
@@ -741,11 +745,32 @@ fn edges_of_a_move(mut after_move: impl FnMut(&mut Stage)) -> [usize; 2] {
     })
 }
 
-/// A known issue. See `journal/bugs/resume-still-reads-a-hidden-rows-value.md`.
+/// A known issue. See `journal/bugs/a-padded-move-tells-a-hidden-value.md`.
 #[test]
 #[should_panic(expected = "late for one guess")]
 fn a_hidden_row_does_not_decide_whether_a_padded_move_comes_late() {
     let [right, wrong] = edges_of_a_move(|_| {});
+    assert_eq!(right, wrong, "late for one guess");
+}
+
+/// The same issue, through the commit's time for all moves. The second view reads no table with a rule.
+#[test]
+#[should_panic(expected = "late for one guess")]
+fn a_hidden_row_does_not_decide_whether_the_move_after_a_padded_one_comes_late() {
+    const NEXT: &str = "SELECT n.* FROM lot n JOIN lot l ON n.id = l.steps WHERE l.id = 0";
+    let mut stage = auction(30_000);
+    let [right, wrong] = edges(30_000, &padded_move(), |query| {
+        stage.pass(Duration::from_secs(60));
+        stage.put("lot", row![0, 7]);
+        stage.set(1, 0, query).unwrap();
+        stage.set(2, 0, NEXT).unwrap();
+        stage.put("lot", row![0, 8]);
+        let has_moved = stage.evicted.iter().all(|(client, _)| *client != 2);
+        // In this order they get the same places again, which decide who moves first.
+        stage.disconnect(2);
+        stage.disconnect(1);
+        has_moved
+    });
     assert_eq!(right, wrong, "late for one guess");
 }
 
