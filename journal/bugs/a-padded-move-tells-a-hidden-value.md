@@ -43,9 +43,11 @@ It set out to keep the draws alone, and to lower no limit, so that no view is le
 A crowd of ordinary followers then held a commit for 141,451 rows, and the same test failed. So the commit's time can vary only by a part of its 52,000 rows.
 
 That is too little. With 15 connections under a rule with a subquery, one hidden row moved the edge by about an eighth of that time. Many small queries that guess look like any crowd.
-Drawing the other limits gains nothing while this one is open, so nothing was kept.
+The draws only make a player open more connections and try a few times more, and they lengthen commits. So none was kept.
 
 ## Options that were not built
+
+These were reasoned, not run.
 
 | Option | Why not |
 | --- | --- |

@@ -41,4 +41,7 @@ A model that tested this change found three harms to ordinary games, each worse 
 
 To spare a closed branch, the weighing would have to show whether it is closed, which hidden rows can decide.
 
+**Not built: taking the count from the replay,** which has just read those rows in slices. It would mend the second cause alone. But a replay has every count only if it compared a commit,
+and hidden rows can decide that. They would then decide whether the limit on a client's rows is checked, which would be a new leak. This was reasoned, not run.
+
 **Tests.** `calls_are_answered_in_good_time_though_their_moves_outrun_the_replays` and `calls_are_answered_in_good_time_though_their_view_is_long_to_count`, in the sessions' `long_reads.rs`, are expected to fail.
