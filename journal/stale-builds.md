@@ -4,15 +4,13 @@
 `worldkeep publish DIR` sent the release that it was meant to undo. The same can happen to a path dependency, and to two
 crates of one name that share a target directory.
 
-**Chosen.** Each local package has a record: one hash of its inputs' contents and of its outputs' times. After a build that succeeds, a package is trusted
-if its record matches, or if all of it was just built. Any other is cleaned and built again. A lock covers the build and the reading of its result.
-The first design kept a hash for each file and guessed which changes Cargo had seen, and it [kept having gaps](bugs/map-that-is-put-back-is-not-published.md).
+**Chosen.** Each build first cleans the local packages that `cargo tree` lists. Packages from a registry or git stay built. A lock covers the build and the reading of its result.
+[The cost](bugs/publish-keeps-an-old-input.md) is about 2 to 6 seconds where the SDK is a path dependency.
+
+Two earlier designs kept records, to spare that. The first had a hash for each file, and [guessed which changes Cargo had seen](bugs/map-that-is-put-back-is-not-published.md).
+The second had one hash for each package. Both took the inputs from Cargo's list, [which does not tell enough](bugs/publish-keeps-an-old-input.md).
 
 These were only reasoned about:
 
-- Cargo's `checksum-freshness` does exactly this, but is unstable.
-- Cleaning the local packages before every build rebuilds the SDK at each save, when that is a path dependency.
+- Cargo's `checksum-freshness` does what the records did, but is unstable.
 - Touching the files changes the user's tree, and fails on one that is read-only.
-- One record for the whole module misses a dependency that another game has rebuilt in between.
-
-The list of files is Cargo's own, and [all of a package](bugs/stale-programs-and-modules.md) whose build script names no input.

@@ -18,6 +18,6 @@ Cargo does not say which package uses a listed file, and a dependency's script m
 **Cost.** A package with a build script is built twice after an edit of its source. An edit of a listed file that is no Rust source rebuilds all path dependencies, the SDK too if it is one.
 The first build after an upgrade rebuilds them once.
 
-**Not covered.** A file that is replaced by one with an old time *during* a build, and a `.rs` file with an old time that one package includes from another's directory. Both are by reading, and were so before.
+**Not covered.** A file that is replaced by one with an old time *during* a build, and a `.rs` file with an old time that one package includes from another's directory. Both are by reading, and were so before. The records were later [removed](publish-keeps-an-old-input.md), which closed both.
 
 **Tests.** `a_map_that_is_put_back_is_built_whether_or_not_the_build_between_failed` and `a_file_whose_name_is_not_unicode_stops_no_build`, in `crates/devtools/tests/all/build.rs`.

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
 use worldkeep_admin::{Fleet, LocalCluster, consent};
-use worldkeep_devtools::{DevWorld, Sdk};
+use worldkeep_devtools::{DevWorld, PublishFailure, Sdk};
 use worldkeep_logic::{Compiler, WasmCompiler};
 use worldkeep_schema::{Codec, Schema};
 
@@ -93,11 +93,15 @@ impl Dev {
 }
 
 impl DevWorld for DevCluster {
-    fn publish(&mut self, module: &[u8]) -> Result<String, String> {
+    fn publish(&mut self, module: &[u8]) -> Result<String, PublishFailure> {
         // A node may have ended during the build, and another cluster's may have its port.
         let check = |voter| self.cluster.check_port(voter).map(|()| voter);
-        let voter = (check(0).or_else(|_| check(1)).or_else(|_| check(2)))
-            .map_err(|error| error.to_string())?;
+        let voter = (check(0).or_else(|_| check(1)).or_else(|_| check(2))).map_err(|error| {
+            PublishFailure {
+                reason: error.to_string(),
+                may_have_run: false,
+            }
+        })?;
         // This world is the developer's own, and has nobody to hide a table from.
         let agree = |_: &str, names: &[String]| {
             self.consent.is_bare() || names.iter().all(|name| consent::only_reveals(name))
@@ -108,7 +112,10 @@ impl DevWorld for DevCluster {
                 false,
                 agree,
             )
-            .map_err(|error| error.to_string())
+            .map_err(|error| PublishFailure {
+                reason: error.to_string(),
+                may_have_run: error.may_have_run(),
+            })
     }
 
     fn new_log_lines(&mut self) -> Result<Vec<String>, String> {

@@ -2,8 +2,11 @@
 //!
 //! The build has a Cargo profile of its own, so it neither disturbs nor waits for the crate's
 //! native builds, and it gives the same code whatever the crate's release profile says.
+//!
+//! Cargo goes by file times, and by a crate's name where two share a target directory. So source
+//! that was unpacked from an archive, or copied with its times, counts as built already. That is
+//! why every local package is compiled from nothing. What comes from a registry or git is kept.
 
-use crate::sources::{Artifact, Build};
 use serde::Deserialize;
 use std::collections::BTreeSet;
 use std::env;
@@ -53,28 +56,35 @@ pub enum BuildError {
 ///
 /// Cargo's progress and the compiler's messages go to this process's standard error.
 pub fn build_module(directory: impl AsRef<Path>) -> Result<Vec<u8>, BuildError> {
-    build_crate(directory.as_ref()).map(|(module, _)| module)
+    build_crate(directory.as_ref(), Reuse::NoLocalPackage).map(|build| build.module)
 }
 
-pub(crate) fn build_crate(directory: &Path) -> Result<(Vec<u8>, Build), BuildError> {
+/// What a build keeps of earlier ones.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Reuse {
+    NoLocalPackage,
+    /// Right only if each file that has changed since the last build began has a later time.
+    ByFileTimes,
+}
+
+/// A build that has succeeded.
+pub(crate) struct Build {
+    pub module: Vec<u8>,
+    /// The local files that went into it. A build script may name a directory, or nothing that exists.
+    pub inputs: Vec<PathBuf>,
+}
+
+pub(crate) fn build_crate(directory: &Path, reuse: Reuse) -> Result<Build, BuildError> {
     if !directory.join("Cargo.toml").is_file() {
         return Err(BuildError::NotACrate(directory.into()));
     }
     let rustc = wasm_compiler(directory)?;
     let cargo = Cargo { directory, rustc };
     let _lock = cargo.lock_target_directory()?;
-    let mut cleaned = BTreeSet::new();
-    loop {
-        let build = cargo.build()?;
-        let stale = (build.stale_packages(&cleaned)).map_err(file_error(&build.module))?;
-        if stale.is_empty() {
-            let module = fs::read(&build.module).map_err(file_error(&build.module))?;
-            return Ok((module, build));
-        }
-        let packages = stale.iter().flat_map(|package| ["--package", package]);
-        cargo.run(cargo.for_module("clean").arg("--quiet").args(packages))?;
-        cleaned.extend(stale);
+    if reuse == Reuse::NoLocalPackage {
+        cargo.clean_local_packages()?;
     }
+    cargo.build()
 }
 
 fn file_error(path: &Path) -> impl Fn(io::Error) -> BuildError {
@@ -90,25 +100,52 @@ struct Cargo<'a> {
 }
 
 impl Cargo<'_> {
+    fn clean_local_packages(&self) -> Result<(), BuildError> {
+        let mut tree = self.command("tree");
+        tree.args(["--target", TARGET, "--edges=normal,build"]);
+        let tree = self.run(tree.args(["--prefix=none", "--color=never"]))?;
+        // A line is `name v1.0.0 (proc-macro) (source) (*)`, and any of the brackets may be absent.
+        let is_local = |line: &&str| line.split(" (").any(|part| Path::new(part).is_absolute());
+        let local = tree.lines().filter(is_local);
+        let names = BTreeSet::from_iter(local.filter_map(|line| line.split(' ').next()));
+        let packages = names.into_iter().flat_map(|name| ["--package", name]);
+        self.run(self.for_module("clean").arg("--quiet").args(packages))?;
+        Ok(())
+    }
+
     fn build(&self) -> Result<Build, BuildError> {
+        /// A line of Cargo's, about something that it has built or a script that it has run.
+        #[derive(Deserialize)]
+        struct Message {
+            #[serde(default)]
+            filenames: Vec<PathBuf>,
+            out_dir: Option<PathBuf>,
+        }
         let mut build = self.for_module("rustc");
         build
             .args(["--lib", "--crate-type", "cdylib"])
             .arg("--message-format=json-render-diagnostics")
+            // No file lies below this, so all paths in the list of inputs are absolute.
+            .args(["--config", "build.dep-info-basedir='Cargo.toml/none'"])
             .args([
                 "--",
                 &format!("-Clink-arg=-zstack-size={LOCALS_STACK_BYTES}"),
             ]);
         let messages = self.run(&mut build)?;
-        let artifacts: Vec<Artifact> = messages.lines().flat_map(serde_json::from_str).collect();
+        let messages: Vec<Message> = messages.lines().flat_map(serde_json::from_str).collect();
         // Cargo reports a crate after its dependencies, so the last WebAssembly file is the module.
-        let mut files = artifacts.iter().flat_map(|artifact| &artifact.filenames);
+        let mut files = messages.iter().flat_map(|message| &message.filenames);
         let module = (files.rfind(|file| file.extension().is_some_and(|it| it == "wasm")))
             .ok_or_else(|| BuildError::NoArtifact(self.directory.into()))?;
+        // Cargo lists the inputs as a rule for `make`, and with them what build scripts have made.
+        let list = module.with_extension("d");
+        let rule = fs::read_to_string(&list).map_err(file_error(&list))?;
+        let rule = rule.trim_end().replace("\\ ", "\0");
+        let listed = (rule.split(' ').skip(1)).map(|path| PathBuf::from(path.replace('\0', " ")));
+        let made = Vec::from_iter(messages.iter().flat_map(|message| &message.out_dir));
         Ok(Build {
-            module: module.clone(),
-            artifacts,
-            scripts: messages.lines().flat_map(serde_json::from_str).collect(),
+            module: fs::read(module).map_err(file_error(module))?,
+            inputs: (listed.filter(|path| !made.iter().any(|it| path.starts_with(it)))).collect(),
         })
     }
 

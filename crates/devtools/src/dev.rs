@@ -2,23 +2,29 @@
 //!
 //! A build or a publish that fails is reported, and the world keeps running the last good module.
 
-use crate::build::{BuildError, LOCK_FILE, build_crate};
+use crate::build::{BuildError, Reuse, build_crate};
+use crate::watched::{Fingerprint, add_package, fingerprint};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 use std::{fs, thread};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Files are polled: a module has few, and that works on every file system and with every editor.
 const POLL_PERIOD: Duration = Duration::from_millis(100);
-/// Of the game and of each path dependency, besides the files that Cargo lists.
-const WATCHED: [&str; 3] = ["src", "Cargo.toml", "build.rs"];
+
+/// Why a module is not known to be published.
+pub struct PublishFailure {
+    pub reason: String,
+    pub may_have_run: bool,
+}
 
 /// The running world that [`dev`] publishes to.
 pub trait DevWorld {
-    /// Returns the migration's report, or why the module was not published.
-    fn publish(&mut self, module: &[u8]) -> Result<String, String>;
+    /// Returns the migration's report.
+    fn publish(&mut self, module: &[u8]) -> Result<String, PublishFailure>;
 
     /// The module's log since the last time. An error ends [`dev`].
     fn new_log_lines(&mut self) -> Result<Vec<String>, String>;
@@ -31,21 +37,19 @@ pub fn dev(
     out: &mut impl Write,
     stop: &AtomicBool,
 ) -> io::Result<()> {
-    let mut built = None;
-    let mut published = Vec::new();
-    let mut watched = BTreeSet::from(WATCHED.map(|name| directory.join(name)));
-    let mut sources = fingerprint(&watched);
+    let mut game = Game::default();
+    let mut sources = Fingerprint::new();
     while !stop.load(Ordering::Relaxed) {
         // A save can be several writes, so wait for one quiet period.
-        let earlier = std::mem::replace(&mut sources, fingerprint(&watched));
-        if sources == earlier && built.as_ref() != Some(&sources) {
-            let (started, known) = (Some(SystemTime::now()), watched.clone());
-            let outcome = rebuild(directory, world, &mut published, &mut watched)?;
-            // A file that the build has made known is in it, unless it was saved meanwhile.
-            let mut seen = fingerprint(watched.difference(&known));
-            seen.retain(|_, (modified, _)| *modified < started);
-            seen.extend(earlier);
-            built = Some(seen);
+        let earlier = std::mem::replace(&mut sources, fingerprint(&game.watched));
+        if sources == earlier && game.built.as_ref() != Some(&sources) {
+            let started = Instant::now();
+            let outcome = match game.build(directory, &sources) {
+                Ok(module) => game.publish(world, module, started),
+                Err(error @ BuildError::Compilation(_)) => format!("Not published: {error}"),
+                // No edit could put this right.
+                Err(error) => return Err(io::Error::other(error)),
+            };
             writeln!(
                 out,
                 "{outcome}\nWatching {} for changes.",
@@ -61,62 +65,92 @@ pub fn dev(
     Ok(())
 }
 
-/// Says what happened. It is an error only if no edit could put it right.
-fn rebuild(
-    directory: &Path,
-    world: &mut impl DevWorld,
-    published: &mut Vec<u8>,
-    watched: &mut BTreeSet<PathBuf>,
-) -> io::Result<String> {
-    let started = Instant::now();
-    let (module, build) = match build_crate(directory) {
-        Ok(built) => built,
-        Err(error @ BuildError::Compilation(_)) => return Ok(format!("Not published: {error}")),
-        Err(error) => return Err(io::Error::other(error)),
-    };
-    watched.extend(build.listed()?);
-    for package in build.local_packages().values() {
-        watched.extend(WATCHED.map(|name| package.join(name)));
-    }
-    if module == *published {
-        return Ok("The module has not changed.".into());
-    }
-    Ok(match world.publish(&module) {
-        Ok(report) => {
-            *published = module;
-            format!(
-                "Built and published in {:.1?}.\n{}",
-                started.elapsed(),
-                report.trim_end()
-            )
-        }
-        Err(reason) => {
-            let cause = reason.trim_start_matches("the module was not published: ");
-            format!("Not published: {cause}")
-        }
-    })
+#[derive(Default)]
+struct Game {
+    watched: BTreeSet<PathBuf>,
+    /// What Cargo listed after the last build that succeeded.
+    inputs: Vec<PathBuf>,
+    /// The files as the last build is known to have read them.
+    built: Option<Fingerprint>,
+    /// The files as that build left them, if Cargo will see by their times what changed during it.
+    left: Option<Fingerprint>,
+    /// Of the module that it made, if it made one.
+    module_hash: Option<u64>,
+    /// The module that the world is known to run.
+    published: Option<Vec<u8>>,
 }
 
-type Fingerprint = BTreeMap<PathBuf, (Option<SystemTime>, u64)>;
-
-/// Files that vanish or cannot be read are left out, which is a change like any other.
-fn fingerprint<'a>(watched: impl IntoIterator<Item = &'a PathBuf>) -> Fingerprint {
-    let mut files = Fingerprint::new();
-    let mut pending = Vec::from_iter(watched.into_iter().cloned());
-    while let Some(path) = pending.pop() {
-        match fs::metadata(&path) {
-            // A build script may name a directory that holds the build's own.
-            Ok(_) if path.join(LOCK_FILE).exists() => {}
-            Ok(metadata) if metadata.is_dir() => {
-                let entries = fs::read_dir(&path).into_iter().flatten().flatten();
-                // Editors keep their swap files hidden.
-                let visible =
-                    entries.filter(|entry| !entry.file_name().as_encoded_bytes().starts_with(b"."));
-                pending.extend(visible.map(|entry| entry.path()));
+impl Game {
+    /// A file that changes during a build may have been saved, or written by a build script.
+    /// Either way another build follows, until one changes nothing.
+    fn build(&mut self, directory: &Path, sources: &Fingerprint) -> Result<Vec<u8>, BuildError> {
+        // Built from nothing, a script that writes the time to a file would run for ever.
+        let reuse = match self.left.as_ref() == Some(sources) {
+            true => Reuse::ByFileTimes,
+            false => Reuse::NoLocalPackage,
+        };
+        self.watch(directory);
+        let (started, mut built) = (Some(SystemTime::now()), fingerprint(&self.watched));
+        let contents = BTreeMap::from_iter(built.keys().map(|file| (file.clone(), hash(file))));
+        let module = build_crate(directory, reuse).map(|build| {
+            self.inputs = build.inputs;
+            build.module
+        });
+        self.watch(directory);
+        let left = fingerprint(&self.watched);
+        // A file that is no longer watched has not been deleted.
+        built.retain(|file, _| left.contains_key(file) || !file.exists());
+        // Equal contents are not enough: the build may have read a save that was then undone.
+        let module_hash = module.as_deref().ok().map(xxh3_64);
+        let is_repeat = std::mem::replace(&mut self.module_hash, module_hash) == module_hash;
+        let mut are_times_new = built.keys().all(|file| left.contains_key(file));
+        for (file, &stamp) in &left {
+            let is_new = stamp.0 >= started;
+            let was_read = match contents.get(file) {
+                // Cargo writes this itself.
+                _ if file.ends_with("Cargo.lock") => true,
+                Some(_) if built[file] == stamp => true,
+                Some(before) => is_repeat && *before == hash(file),
+                None => !is_new && self.inputs.iter().any(|input| file.starts_with(input)),
+            };
+            match was_read {
+                true => drop(built.insert(file.clone(), stamp)),
+                false => are_times_new &= is_new,
             }
-            Ok(metadata) => drop(files.insert(path, (metadata.modified().ok(), metadata.len()))),
-            Err(_) => {}
+        }
+        (self.built, self.left) = (Some(built), are_times_new.then_some(left));
+        module
+    }
+
+    fn watch(&mut self, directory: &Path) {
+        self.watched.clear();
+        add_package(directory, &mut self.watched);
+        self.watched.extend(self.inputs.iter().cloned());
+    }
+
+    /// Says what happened.
+    fn publish(&mut self, world: &mut impl DevWorld, module: Vec<u8>, started: Instant) -> String {
+        if self.published.as_ref() == Some(&module) {
+            return "The module has not changed.".into();
+        }
+        match world.publish(&module) {
+            Ok(report) => {
+                self.published = Some(module);
+                let (time, report) = (started.elapsed(), report.trim_end());
+                format!("Built and published in {time:.1?}.\n{report}")
+            }
+            Err(failure) if failure.may_have_run => {
+                self.published = None;
+                format!("It may or may not be published: {}", failure.reason)
+            }
+            Err(PublishFailure { reason, .. }) => {
+                let cause = reason.trim_start_matches("the module was not published: ");
+                format!("Not published: {cause}")
+            }
         }
     }
-    files
+}
+
+fn hash(file: &Path) -> Option<u64> {
+    fs::read(file).ok().as_deref().map(xxh3_64)
 }

@@ -4,9 +4,9 @@ mod build;
 mod dev;
 mod new;
 mod sdk;
-mod sources;
+mod watched;
 
 pub use build::{BuildError, build_module};
-pub use dev::{DevWorld, dev};
+pub use dev::{DevWorld, PublishFailure, dev};
 pub use new::{NewError, new_game};
 pub use sdk::Sdk;

@@ -1,6 +1,5 @@
 //! A ban in the connect hook holds on every way in, and a guest stays who they are.
 
-use std::path::Path;
 use std::time::Duration;
 
 use serde_json::{Value, json};
@@ -10,8 +9,7 @@ use worldkeep_client::{CloseReason, Config, Connection, Reason};
 use crate::world::{PATIENCE, World, eventually, options, refusal};
 
 fn club() -> World {
-    let club = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/club");
-    let club = worldkeep_devtools::build_module(club).unwrap();
+    let club = crate::guild::build("club");
     let mut world =
         World::without_module(options().configure(|_, config| config.sign_in.guests = true));
     let admin = world.cluster.admin(0);

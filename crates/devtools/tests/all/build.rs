@@ -140,3 +140,50 @@ fn a_file_whose_name_is_not_unicode_stops_no_build() {
     let module = build_module(game.path()).unwrap();
     assert!(String::from_utf8_lossy(&module).contains("the-map"));
 }
+
+#[test]
+fn an_old_file_is_built_wherever_it_lies_and_however_cargo_lists_it() {
+    for (name, file, config) in [
+        ("borrower", "rules/src/map.rs", ""),
+        ("based", "src/map.rs", "[build]\ndep-info-basedir = '.'"),
+    ] {
+        let game = tempfile::tempdir().unwrap();
+        let put = |file, text: &str| unpack(&game.path().join(file), text);
+        let manifest = |name| format!("[package]\nname = '{name}'\nedition = '2024'\n");
+        let dependency = "[workspace]\n[dependencies]\nlender = { path = 'rules' }\n";
+        put("Cargo.toml", &(manifest(name) + dependency));
+        put(".cargo/config.toml", config);
+        put("rules/Cargo.toml", &manifest("lender"));
+        put("rules/src/lib.rs", "");
+        put("src/lib.rs", &showing(&format!("include!(\"../{file}\")")));
+        for map in ["the-first-map", "the-other-map"] {
+            put(file, &format!("{map:?}"));
+            let module = build_module(game.path()).unwrap();
+            assert!(String::from_utf8_lossy(&module).contains(map), "{name}");
+        }
+    }
+}
+
+/// The source of a module that holds the text of `expression`.
+pub fn showing(expression: &str) -> String {
+    format!("#[unsafe(no_mangle)] extern \"C\" fn show() -> *const u8 {{ {expression}.as_ptr() }}")
+}
+
+/// It reads the map. If that names a file, it then puts the file in the map's place.
+pub const SWAPPING_SCRIPT: &str = r#"fn main() {
+    let map = std::fs::read_to_string("map").unwrap();
+    println!("cargo::rerun-if-changed=map\ncargo::rustc-env=MAP={map}");
+    let _ = std::fs::rename(map, "map");
+}"#;
+
+#[test]
+fn an_old_file_that_is_swapped_in_during_a_build_is_in_the_next() {
+    let game = tempfile::tempdir().unwrap();
+    scripted_game(game.path(), "swapped", SWAPPING_SCRIPT);
+    unpack(&game.path().join("map"), "the-first-map");
+    unpack(&game.path().join("the-first-map"), "the-other-map");
+    for map in ["the-first-map", "the-other-map"] {
+        let module = build_module(game.path()).unwrap();
+        assert!(String::from_utf8_lossy(&module).contains(map), "{map}");
+    }
+}

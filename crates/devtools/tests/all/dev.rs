@@ -1,9 +1,9 @@
-use crate::build::{MAP_SCRIPT, unpack};
+use crate::build::{MAP_SCRIPT, SWAPPING_SCRIPT, showing, unpack};
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{fs, vec};
-use worldkeep_devtools::{DevWorld, dev};
+use worldkeep_devtools::{DevWorld, PublishFailure, dev};
 
 /// Takes any module but one that says it is destructive.
 #[derive(Default)]
@@ -13,9 +13,12 @@ struct World {
 }
 
 impl DevWorld for World {
-    fn publish(&mut self, module: &[u8]) -> Result<String, String> {
+    fn publish(&mut self, module: &[u8]) -> Result<String, PublishFailure> {
         if String::from_utf8_lossy(module).contains("destructive") {
-            return Err("it destroys data".into());
+            return Err(PublishFailure {
+                reason: "it destroys data".into(),
+                may_have_run: false,
+            });
         }
         self.log.push("hello from the module".into());
         Ok("the report".into())
@@ -145,4 +148,134 @@ fn a_save_in_a_path_dependency_or_in_a_build_scripts_input_is_published() {
         let screen = programmer.screen;
         assert_eq!(screen.matches("Built and").count(), 2, "{screen}");
     }
+}
+
+/// Makes the next save each time that `dev` has had enough polls to settle, and stops after the last.
+struct Session<'a> {
+    root: &'a Path,
+    saves: std::slice::Iter<'a, (&'a str, &'a str)>,
+    polls: u32,
+    running: String,
+    /// The module that ran before each save, and at the end.
+    ran: Vec<String>,
+    stop: &'a AtomicBool,
+}
+
+impl DevWorld for Session<'_> {
+    fn publish(&mut self, module: &[u8]) -> Result<String, PublishFailure> {
+        self.running = String::from_utf8_lossy(module).into();
+        match self.running.contains("unanswered") {
+            true => Err(PublishFailure {
+                reason: "no answer".into(),
+                may_have_run: true,
+            }),
+            false => Ok(String::new()),
+        }
+    }
+
+    fn new_log_lines(&mut self) -> Result<Vec<String>, String> {
+        self.polls += 1;
+        if self.polls.is_multiple_of(12) {
+            self.ran.push(self.running.clone());
+            match self.saves.next() {
+                Some((file, text)) => fs::write(self.root.join(file), text).unwrap(),
+                None => self.stop.store(true, Ordering::Relaxed),
+            }
+        }
+        Ok(Vec::new())
+    }
+}
+
+/// Runs `dev` in `game`. Each module must hold its `expected` text. Returns the number of builds.
+fn develop(files: &[(&str, &str)], saves: &[(&str, &str)], expected: &[&str]) -> usize {
+    let (root, stop) = (tempfile::tempdir().unwrap(), AtomicBool::new(false));
+    (files.iter()).for_each(|(file, text)| unpack(&root.path().join(file), text));
+    let mut session = Session {
+        root: root.path(),
+        saves: saves.iter(),
+        polls: 0,
+        running: String::new(),
+        ran: Vec::new(),
+        stop: &stop,
+    };
+    let mut screen = Vec::new();
+    dev(&root.path().join("game"), &mut session, &mut screen, &stop).unwrap();
+    let screen = String::from_utf8_lossy(&screen);
+    assert_eq!(session.ran.len(), expected.len());
+    for (module, text) in session.ran.iter().zip(expected) {
+        assert!(module.contains(text), "no {text}:\n{screen}");
+    }
+    screen.matches("Watching").count()
+}
+
+const ALONE: &str = "[package]\nname = 'developed'\nedition = '2024'\n[workspace]\n";
+
+#[test]
+fn a_build_script_that_writes_source_does_not_cause_builds_without_end() {
+    let steady = r#"fn main() { std::fs::write("made.rs", "\"the-map\"").unwrap(); }"#;
+    let changing = r#"fn main() {
+        println!("cargo::rerun-if-changed=build.rs");
+        let now = std::time::SystemTime::now();
+        std::fs::write("made.rs", format!("\"the-map {now:?}\"")).unwrap();
+    }"#;
+    for script in [steady, changing] {
+        let files = [
+            ("game/Cargo.toml", ALONE),
+            ("game/build.rs", script),
+            ("game/src/lib.rs", &showing("include!(\"../made.rs\")")),
+        ];
+        assert_eq!(develop(&files, &[], &["the-map"]), 2);
+    }
+}
+
+#[test]
+fn an_old_file_that_is_swapped_in_during_a_build_is_published() {
+    let files = [
+        ("game/Cargo.toml", ALONE),
+        ("game/.cargo/config.toml", "[build]\ndep-info-basedir = '.'"),
+        ("game/build.rs", SWAPPING_SCRIPT),
+        ("game/map", "the-first-map"),
+        ("game/spare", "the-last-map"),
+        ("game/src/lib.rs", &showing("env!(\"MAP\")")),
+    ];
+    let expected = ["the-first-map", "the-last-map"];
+    develop(&files, &[("game/map", "spare")], &expected);
+}
+
+#[test]
+fn the_mend_of_a_dependency_that_never_built_and_a_save_of_the_workspace_are_published() {
+    let workspace = |word| {
+        format!(
+            "[workspace]\nresolver = '3'\nmembers = ['game']\npackage.description = '{word}'\n\
+             dependencies.newcomer.path = 'rules'\n"
+        )
+    };
+    let game =
+        "[package]\nname = 'member'\nedition = '2024'\n[dependencies]\nnewcomer.workspace = true";
+    let rules = "[package]\nname = 'newcomer'\nedition = '2024'\ndescription.workspace = true";
+    let source = "pub const WORD: &str = env!(\"CARGO_PKG_DESCRIPTION\");";
+    let files = [
+        ("Cargo.toml", &*workspace("the-first")),
+        ("game/Cargo.toml", game),
+        ("game/src/lib.rs", &showing("newcomer::WORD")),
+        ("rules/Cargo.toml", "typo"),
+        ("rules/src/lib.rs", "typo"),
+    ];
+    let saves = [
+        ("rules/Cargo.toml", rules),
+        ("rules/src/lib.rs", source),
+        ("Cargo.toml", &workspace("the-next")),
+    ];
+    assert_eq!(
+        develop(&files, &saves, &["", "", "the-first", "the-next"]),
+        4
+    );
+}
+
+#[test]
+fn a_save_that_undoes_a_publish_of_unknown_outcome_is_published() {
+    let [first, lost] = ["\"the-first\"", "\"unanswered\""].map(showing);
+    let files = [("game/Cargo.toml", ALONE), ("game/src/lib.rs", &first)];
+    let saves = [("game/src/lib.rs", &*lost), ("game/src/lib.rs", &first)];
+    develop(&files, &saves, &["the-first", "unanswered", "the-first"]);
 }
