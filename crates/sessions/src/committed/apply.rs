@@ -163,9 +163,7 @@ impl Committed {
                 let world = &self.loaded.as_ref().expect("a record was applied").world;
                 if let Some((viewer, greeting)) = self.members.opener(attachment) {
                     let reason = match reason {
-                        CloseReason::Superseded
-                            if self.recent_logins.have_overtaken(greeting, world) =>
-                        {
+                        CloseReason::Superseded if self.recent_logins.have_overtaken(greeting) => {
                             overtaken()
                         }
                         CloseReason::Superseded => {

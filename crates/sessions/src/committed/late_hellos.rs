@@ -2,19 +2,16 @@
 //!
 //! A client has one connection at a time. So if it has logged in since this connection was accepted,
 //! it has given this one up. The login may also have been a twin's or another device's. The client
-//! then connects again, which costs it one attempt. One player's far clients would lose many so, and
-//! are spared while that player is online anyway.
+//! then connects again, which costs it one attempt.
 
 use crate::messages::Greeting;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use worldkeep_schema::{Identity, Moment, StreamId};
-use worldkeep_state::{Session, World};
+use worldkeep_state::Session;
 
 /// A Hello that comes sooner is never late, so that a player's clients can log in side by side.
 pub(super) const PROMPT: Duration = Duration::from_millis(250);
-/// An SDK waits at least this long for its Welcome, so a Hello that comes sooner has not timed out.
-const CLIENT_PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
 enum Login {
@@ -64,11 +61,10 @@ impl RecentLogins {
         }
     }
 
-    pub fn have_overtaken(&self, greeting: &Greeting, world: &World) -> bool {
-        let (hello, player) = (&greeting.hello, greeting.principal.identity);
+    pub fn have_overtaken(&self, greeting: &Greeting) -> bool {
+        let hello = &greeting.hello;
         let of_stream = hello.resume.as_ref().map(|it| Login::OfStream(it.stream));
-        let is_spared = greeting.came_after < CLIENT_PATIENCE && world.presences(player) > 0;
-        let of_player = (hello.presence && !is_spared).then_some(Login::OfPlayer(player));
+        let of_player = (hello.presence).then_some(Login::OfPlayer(greeting.principal.identity));
         let is_since = |&at: &Moment| at >= greeting.accepted_at;
         greeting.came_after >= PROMPT
             && of_stream.iter().chain(&of_player).any(|login| {

@@ -258,7 +258,7 @@ impl Committed {
         if (greeting.hello.resume.as_ref()).is_some_and(|resume| resume.world != loaded.id) {
             return Err(CloseReason::OtherWorld);
         }
-        if self.recent_logins.have_overtaken(greeting, &loaded.world) {
+        if self.recent_logins.have_overtaken(greeting) {
             return Err(overtaken());
         }
         if !self.players.admit(self.now, greeting) {
