@@ -6,9 +6,7 @@ A model that tested the clients found it.
 
 **Cause.** An SDK lets 512 changes, or 512 KiB of them, wait for answers. With no room for the next, all three SDKs went on to the calls.
 
-**Mend.** No request is sent while a change is unsent. Questions and acknowledgements still are.
+**Mend.** At first no request was sent while any change was unsent, which [starved calls](moving-view-starves-calls.md). Now a request waits only for
+earlier changes that name an event table. Questions and acknowledgements do not wait.
 
-**Cost.** Calls also wait for unsent changes that were made after them, and for those that watch no events. So a client that stays over 512 changes ahead of its node gets no call through until it slows down.
-Holding a call only for earlier changes would need an order across both queues, through collapses and restored saves, and such a client's calls would still be later and later. I did not build that.
-
-**Tests.** `a_call_waits_behind_a_change_that_the_node_has_no_room_for`, and the tests of that name in TypeScript and C#. Each failed without the mend.
+**Tests.** `a_call_waits_behind_a_change_on_events_that_the_node_has_no_room_for`, and the tests of that name in TypeScript and C#. Each failed without the mend.

@@ -521,6 +521,10 @@ impl Calls {
         self.pending.iter_mut().for_each(|call| call.adapt(catalog));
     }
 
+    pub fn first_unsent(&self) -> Option<Ticket> {
+        Some(self.pending.get(self.sent)?.ticket)
+    }
+
     /// The next request that the window has room for.
     pub fn next_request(&mut self, catalog: Option<&Catalog>) -> Option<ClientMessage> {
         let call = self.pending.get(self.sent)?;

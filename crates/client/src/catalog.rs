@@ -5,7 +5,7 @@ use std::any::TypeId;
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
-use worldkeep_schema::{Call, CallDef, CallId, Schema, Type, Typed};
+use worldkeep_schema::{Call, CallDef, CallId, Schema, TableKind, Type, Typed};
 
 pub(crate) struct Catalog {
     pub hash: u64,
@@ -127,6 +127,13 @@ fn has_more_variants(ours: &Type, worlds: &Type) -> bool {
 }
 
 impl Catalog {
+    pub fn has_event_table_named_in(&self, text: &str) -> bool {
+        let words = text.split(|it: char| !it.is_ascii_alphanumeric() && it != '_');
+        (self.schema.tables.iter())
+            .filter(|table| table.kind == TableKind::Events)
+            .any(|table| (words.clone()).any(|word| word.eq_ignore_ascii_case(&table.name)))
+    }
+
     /// `None` if there is no such call, or if the world might read its bytes differently.
     pub fn resolve(&self, target: &Target) -> Option<CallId> {
         let known = self.calls.get(target.name())?;

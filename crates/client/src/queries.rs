@@ -1,6 +1,7 @@
 //! The client's subscriptions, and its other questions. Whatever a connection leaves unanswered
 //! is asked again on the next one.
 
+use crate::catalog::Catalog;
 use crate::{Cause, Error, Reason, Ticket};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use worldkeep_protocol::{
@@ -167,8 +168,13 @@ impl Queries {
         extension.has_new_queries = self.in_hello > 0;
     }
 
-    pub fn are_all_sent(&self) -> bool {
-        self.sent == self.changes.len()
+    /// Whether an unsent change from before this call may ask for events, which the call would miss.
+    /// A query on rows loses nothing by being late.
+    pub fn holds_up(&self, call: Ticket, catalog: &Catalog) -> bool {
+        (self.changes.range(self.sent..))
+            .filter(|pending| pending.tickets[0] < call)
+            .flat_map(|pending| &pending.change.set)
+            .any(|(_, query)| catalog.has_event_table_named_in(&query.text))
     }
 
     pub fn next_change(&mut self) -> Option<QueryChange> {

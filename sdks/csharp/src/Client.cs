@@ -338,6 +338,7 @@ namespace Worldkeep
             var request = new Request { Signature = call.Signature, Body = body, Label = label };
             var pending = new PendingCall<TValue, TError>(session.Callbacks, request);
             request.Settle = (outcome, error) => pending.Settle(outcome?.As(call), error);
+            request.ChangesBefore = session.Subscriptions.Asked;
             session.Requests.Push(request);
             return pending;
         }

@@ -26,18 +26,41 @@ namespace Worldkeep.Tests
             Check.Equal(11, BytesSent(node) / 100_000);
         }
 
-        public static void ACallWaitsBehindAChangeThatTheNodeHasNoRoomFor()
+        /// <summary>The world has the event table `Hit`, and the node has no room for another change.</summary>
+        private static FakeNode WithNoRoomForChanges()
         {
             var node = new FakeNode().Live();
-            for (int count = 0; count < 6; count++) node.Client.ReplaceQuery(0, OfSize(100_000));
-            node.Client.Call(Bindings.Calls.Transfer, new Bindings.Transfer());
+            var table = node.Message(ServerMessage.Schema).Varint(2).Count(1).Varint(1).String("Hit").Byte(1);
+            // It has no columns, key or indexes, and is public. There are no calls.
+            node.Give(table.Count(0).Count(0).Count(0).Byte(1).Count(0));
+            for (int count = 0; count < 512; count++) node.Client.ReplaceQuery(0, "a");
             node.Poll();
-            // Whatever follows a change is in the same message, and a change ends with its text and no parameters.
-            bool EndsWithChange() => node.Link.Sent[node.Link.Sent.Count - 1] is var last && last[last.Length - 2] == 'a';
-            Check.Equal(true, EndsWithChange());
+            node.Link.Sent.Clear();
+            return node;
+        }
+
+        public static void ACallWaitsBehindAChangeOnEventsThatTheNodeHasNoRoomFor()
+        {
+            var node = WithNoRoomForChanges();
+            node.Client.ReplaceQuery(0, "SELECT * FROM hiT");
+            node.Client.Call(Bindings.Calls.Transfer, new Bindings.Transfer());
+            node.Client.ReplaceQuery(0, "a");
+            node.Poll();
+            Check.Equal(0, BytesSent(node));
             RefuseChange(node);
-            Check.Equal(6, BytesSent(node) / 100_000);
-            Check.Equal(false, EndsWithChange());
+            // The change ends with its text and a count of no parameters, and the request follows in the same message.
+            var afterChange = node.Link.Sent.Single().SkipWhile(it => it != 'h').Skip("hiT".Length + 1);
+            Check.Equal((byte)ClientMessage.Request, afterChange.First());
+        }
+
+        public static void ACallWaitsForNoChangeOnRowsAndForNoLaterOne()
+        {
+            var node = WithNoRoomForChanges();
+            node.Client.ReplaceQuery(0, "SELECT * FROM hit_box");
+            node.Client.Call(Bindings.Calls.Transfer, new Bindings.Transfer());
+            node.Client.ReplaceQuery(0, "SELECT * FROM hit");
+            node.Poll();
+            Check.Equal(true, node.TakeRequests().StartsWith("1:"));
         }
 
         public static void ChangesThatCountedOnARefusedDropStayOutOfTheHello()

@@ -17,7 +17,7 @@ import { broken, CallError, type ConnectionError, type Outcome } from "./errors.
 import type * as wire from "./protocol.js";
 import { CLIENT_HEARTBEAT_MS, REQUESTS_IN_FLIGHT_MAX } from "./protocol.js";
 import { type Intent, type Saved, writeSave } from "./saved.js";
-import type { Answer, Questions } from "./subscriptions.js";
+import type { Answer, Questions, Subscriptions } from "./subscriptions.js";
 import { isSamePlayer } from "./token.js";
 import { Watched } from "./watched.js";
 import { convert, fits } from "./widening.js";
@@ -104,6 +104,8 @@ class Pending implements PendingCall {
   /** Its own outcome on that stream. */
   found: wire.WireOutcome | null = null;
   intent: Intent = "Run";
+  /** How many changes of queries were asked for before it. */
+  changesBefore = 0;
   readonly done = new Deferred<Finished>();
   finished = this.done.promise;
 
@@ -389,8 +391,9 @@ export class Calls {
     });
   }
 
-  push(definition: CallDef, work: Work, label: number): PendingCall {
+  push(definition: CallDef, work: Work, label: number, changesBefore: number): PendingCall {
     const call = new Pending(definition, work, label);
+    call.changesBefore = changesBefore;
     if (this.manualAcknowledge) call.finished = this.watchOutcome(call);
     call.owner = this.identity;
     this.adapt(call);
@@ -572,9 +575,11 @@ export class Calls {
   }
 
   /** The next request that the window has room for. */
-  next(): wire.ClientMessage | undefined {
+  next(subscriptions: Subscriptions): wire.ClientMessage | undefined {
     const call = this.pending[this.sent];
-    if (!call?.sequence || call.lookup || !this.makeRoomFor(call.sequence)) return undefined;
+    if (!call?.sequence || call.lookup) return undefined;
+    if (subscriptions.holdsUp(call.changesBefore, this.schema)) return undefined;
+    if (!this.makeRoomFor(call.sequence)) return undefined;
     const { acknowledged } = this;
     this.told = acknowledged;
     this.sent++;

@@ -328,7 +328,8 @@ export class Client {
       throw new RangeError(`${this.pendingCalls} calls are waiting for their outcomes already`);
     }
     this.session.flushSoon();
-    return this.state.calls.push(call, work, label) as PendingCall<V, E>;
+    const { calls, subscriptions } = this.state;
+    return calls.push(call, work, label, subscriptions.asked) as PendingCall<V, E>;
   }
 
   private async ask<T extends Answer["tag"]>(question: Parameters<Questions["push"]>[0]) {

@@ -356,8 +356,8 @@ export class Session {
     }
     const messages = [];
     for (const source of calls.isSwitching ? [] : [subscriptions, calls, questions]) {
-      if (source === calls && !subscriptions.areAllSent) continue;
-      for (let message = source.next(); message; message = source.next()) messages.push(message);
+      const next = () => source.next(subscriptions);
+      for (let message = next(); message; message = next()) messages.push(message);
     }
     const hasRequest = messages.some(({ tag }) => tag.endsWith("Request"));
     const now = performance.now();

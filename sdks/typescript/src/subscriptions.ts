@@ -36,6 +36,8 @@ interface Pending {
   readonly bytes: number;
   /** Those of the changes that it took the place of, then its own. They settle in this order. */
   waiting: Deferred<number>[];
+  /** The place of the first of those among all changes, from 1. */
+  number: number;
 }
 
 /** What a block did besides changing rows. */
@@ -49,6 +51,8 @@ const NO_NEWS: BlockNews = { leftOut: [], restored: null };
 export class Subscriptions {
   /** Those of the standing queries whose rows the cache lacks, and why. */
   readonly suspended = new Map<number, QueryError>();
+  /** How many changes the program has asked for. */
+  asked = 0;
   private nextId = 0;
   /** Those that a node has accepted. */
   private readonly standing: QuerySet = new Map();
@@ -78,7 +82,7 @@ export class Subscriptions {
     }
     for (const [id] of change.set) this.nextId = Math.max(this.nextId, id + 1);
     const done = new Deferred<number>();
-    const pending = { change, bytes, waiting: [done] };
+    const pending = { change, bytes, waiting: [done], number: ++this.asked };
     if (mustWait) this.collapseInto(pending);
     this.changes.push(pending);
     return done.promise;
@@ -91,7 +95,7 @@ export class Subscriptions {
   private collapseInto(next: Pending): void {
     const own = new Set(namedBy(next.change));
     for (let at = this.changes.length - 1; at >= this.sent; at--) {
-      const { change, waiting } = this.changes[at] as Pending;
+      const { change, waiting, number } = this.changes[at] as Pending;
       if (change.drop.length > 0 || next.change.drop.length > 0) return;
       const ids = new Set(namedBy(change));
       const shared = [...ids].filter((id) => own.has(id)).length;
@@ -100,6 +104,7 @@ export class Subscriptions {
         this.changes.splice(at, 1);
         for (const done of next.waiting) waiting.push(done);
         next.waiting = waiting;
+        next.number = number;
       }
       return;
     }
@@ -136,8 +141,22 @@ export class Subscriptions {
     };
   }
 
-  get areAllSent(): boolean {
-    return this.sent === this.changes.length;
+  /**
+   * Whether an unsent change among the first `count` may ask for events, which a call that was made
+   * after them would miss. A query on rows loses nothing by being late.
+   */
+  holdsUp(count: number, schema: wire.Schema | null): boolean {
+    if (this.sent === this.changes.length) return false;
+    const names = schema?.tables
+      .filter(({ kind }) => kind.tag === "Events")
+      .map(({ name }) => name);
+    if (!names?.length) return false;
+    // A name has only letters, digits and underscores.
+    const anyName = new RegExp(`\\b(${names.join("|")})\\b`, "i");
+    return this.changes.some(
+      ({ number, change }, at) =>
+        at >= this.sent && number <= count && change.set.some(([, { text }]) => anyName.test(text)),
+    );
   }
 
   next(): wire.ClientMessage | undefined {

@@ -1,7 +1,7 @@
 /** Changes of queries that wait for a connection, and parameters that outlive a publish. */
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { type TestContext, test } from "node:test";
 import { type Parameter, sql, TableDef, Typed } from "worldkeep";
 import { Frame, Scripted } from "./frames.js";
 import { calls } from "./generated/conformance.js";
@@ -92,18 +92,42 @@ test("no more bytes are unanswered than a node lets wait", async (context) => {
   assert.equal(socket.sent.map(({ tag }) => tag).join(), "Change");
 });
 
-test("a call waits behind a change that the node has no room for", async (context) => {
+/** The world has the event table `Hit`, and the node has no room for another change. */
+async function withNoRoomForChanges(context: TestContext) {
   const node = new Scripted();
   context.after(() => node.stop());
   const socket = await node.accept();
-  socket.receive(new Frame(0).welcome().snapshot(10, []));
-  for (let count = 0; count < 513; count++) node.client.replaceQuery(0, "a").catch(() => {});
-  node.client.call(calls.transfer, { from: 1, to: 2, amount: 1n }).catch(() => {});
-  await new Promise(setImmediate);
-  assert.equal(socket.sent.splice(0).length, 1 + 512);
+  const [kind, visibility] = [{ tag: "Events" }, { tag: "Public" }] as const;
+  const tables = [{ id: 0, name: "Hit", kind, columns: [], key: [], indexes: [], visibility }];
+  const schema = { tag: "Schema", value: { hash: 1n, schema: { tables, calls: [] } } } as const;
+  socket.receive(new Frame(0).welcome().message(schema).snapshot(10, []));
+  const change = (text: string) => node.client.replaceQuery(0, text).catch(() => {});
+  const call = () => node.client.call(calls.transfer, { from: 1, to: 2, amount: 1n });
+  const sent = async () => {
+    await new Promise(setImmediate);
+    return socket.sent.splice(0).map(({ tag }) => tag);
+  };
+  for (let count = 0; count < 512; count++) change("a");
+  assert.equal((await sent()).length, 1 + 512);
+  return { socket, change, call, sent };
+}
+
+test("a call waits behind a change on events that the node has no room for", async (context) => {
+  const { socket, change, call, sent } = await withNoRoomForChanges(context);
+  change("SELECT * FROM hiT");
+  call().catch(() => {});
+  change("a");
+  assert.deepEqual(await sent(), []);
   socket.receive(new Frame(10).message(refusal));
-  await new Promise(setImmediate);
-  assert.equal(socket.sent.map(({ tag }) => tag).join(), "Change,Request");
+  assert.deepEqual(await sent(), ["Change", "Request"]);
+});
+
+test("a call waits for no change on rows, and for no later one", async (context) => {
+  const { change, call, sent } = await withNoRoomForChanges(context);
+  change("SELECT * FROM hit_box");
+  call().catch(() => {});
+  change("SELECT * FROM hit");
+  assert.deepEqual(await sent(), ["Request"]);
 });
 
 test("changes that counted on a refused drop stay out of the Hello", async (context) => {

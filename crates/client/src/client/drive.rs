@@ -476,10 +476,11 @@ impl Client {
         }
         (rest.queries.next_change().map(ClientMessage::Change))
             .or_else(|| {
-                if !rest.queries.are_all_sent() {
+                let (call, catalog) = (rest.calls.first_unsent()?, rest.catalog.as_deref());
+                if catalog.is_some_and(|catalog| rest.queries.holds_up(call, catalog)) {
                     return None;
                 }
-                let request = rest.calls.next_request(rest.catalog.as_deref());
+                let request = rest.calls.next_request(catalog);
                 request.inspect(|_| {
                     rest.link_patience.called(now);
                     self.session.acknowledged_at = now;

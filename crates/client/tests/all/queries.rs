@@ -6,7 +6,9 @@ use worldkeep_client::protocol::{
     ClientMessage, HelloExtension, QueryErrorKind, QueryId, Rows, ServerMessage,
 };
 use worldkeep_client::{Cause, Client, Error, Event, Query, QueryError};
-use worldkeep_schema::{Field, Offset, Type, Value};
+use worldkeep_schema::{
+    Field, Offset, Schema, TableDef, TableId, TableKind, Type, Value, Visibility,
+};
 
 fn with_queries<const N: usize>(texts: [&str; N]) -> (Harness, [QueryId; N]) {
     let mut harness = Harness::new(config());
@@ -146,19 +148,51 @@ fn no_more_bytes_are_unanswered_than_a_node_lets_wait() {
     assert!(matches!(harness.sent()[..], [ClientMessage::Change(_)]));
 }
 
-#[test]
-fn a_call_waits_behind_a_change_that_the_node_has_no_room_for() {
+/// The world has the event table `Hit`, and the node has no room for another change.
+fn with_no_room_for_changes() -> (Harness, QueryId) {
     let (mut harness, [id]) = with_queries(["a"]);
-    for _ in 0..513 {
+    let hits = TableDef {
+        id: TableId(0),
+        name: "Hit".into(),
+        kind: TableKind::Events,
+        columns: Vec::new(),
+        key: Vec::new(),
+        indexes: Vec::new(),
+        visibility: Visibility::Public,
+    };
+    let schema = Schema {
+        tables: vec![hits],
+        calls: Vec::new(),
+    };
+    harness.receive(Frame::from(1).message(ServerMessage::Schema { hash: 1, schema }));
+    for _ in 0..512 {
         harness.client.replace_query(id, "b").unwrap();
     }
-    harness.client.call(&Pay { amount: 1 }).unwrap();
     assert_eq!(harness.sent().len(), 512);
+    (harness, id)
+}
+
+#[test]
+fn a_call_waits_behind_a_change_on_events_that_the_node_has_no_room_for() {
+    let (mut harness, id) = with_no_room_for_changes();
+    harness.client.subscribe("SELECT * FROM hiT").unwrap();
+    harness.client.call(&Pay { amount: 1 }).unwrap();
+    harness.client.replace_query(id, "b").unwrap();
+    assert_eq!(harness.sent(), []);
     harness.receive(Frame::from(1).message(refusal()));
     assert!(matches!(
         harness.sent()[..],
         [ClientMessage::Change(_), ClientMessage::Request(_)]
     ));
+}
+
+#[test]
+fn a_call_waits_for_no_change_on_rows_and_for_no_later_one() {
+    let (mut harness, _) = with_no_room_for_changes();
+    harness.client.subscribe("SELECT * FROM hit_box").unwrap();
+    harness.client.call(&Pay { amount: 1 }).unwrap();
+    harness.client.subscribe("SELECT * FROM hit").unwrap();
+    assert!(matches!(harness.sent()[..], [ClientMessage::Request(_)]));
 }
 
 #[test]

@@ -32,6 +32,8 @@ namespace Worldkeep
         /// <summary>A call's arguments or an encoded publish. A save does not hold the latter, so it is null after one.</summary>
         public byte[] Body;
         public ulong Label;
+        /// <summary>How many changes of queries were asked for before it.</summary>
+        public long ChangesBefore;
         /// <summary>`0-0` until it has a number.</summary>
         public RequestId Id;
         /// <summary>Release 0.1.0 saved none, which is 0 here.</summary>

@@ -330,11 +330,12 @@ namespace Worldkeep
         }
 
         /// <summary>Writes the next request that the window has room for.</summary>
-        public bool WriteNext(Writer writer, out ulong sequence)
+        public bool WriteNext(Writer writer, Subscriptions subscriptions, out ulong sequence)
         {
             var request = sent < pending.Count ? pending[sent] : null;
             sequence = request == null ? 0 : request.Id.Sequence;
-            if (request?.HasNumber != true || request.MarkToLookUp != null || !MakeRoomFor(sequence)) return false;
+            if (request?.HasNumber != true || request.MarkToLookUp != null) return false;
+            if (subscriptions.HoldsUp(request, Catalog) || !MakeRoomFor(sequence)) return false;
             sent++;
             Adapt(request);
             request.MayHaveRun = true;

@@ -290,14 +290,12 @@ namespace Worldkeep
             acknowledgedAt = sentAt;
         }
 
-        /// <summary>Changes of queries go first, so that a call's rows reach a query that was made before it.</summary>
-        private bool WriteNext() =>
-            Subscriptions.WriteNext(outgoing) || (Subscriptions.AreAllSent && WriteRequest()) || Questions.WriteNext(outgoing);
+        private bool WriteNext() => Subscriptions.WriteNext(outgoing) || WriteRequest() || Questions.WriteNext(outgoing);
 
         private bool WriteRequest()
         {
             int start = outgoing.Length;
-            if (!Requests.WriteNext(outgoing, out ulong sequence)) return false;
+            if (!Requests.WriteNext(outgoing, Subscriptions, out ulong sequence)) return false;
             acknowledgedAt = Clock.Now;
             uploads.Sent(acknowledgedAt, sequence, outgoing.Length - start);
             if (mayTimeCall) (mayTimeCall, calledAt) = (false, acknowledgedAt);

@@ -14,9 +14,12 @@ namespace Worldkeep
         {
             public uint[] Drop;
             public QuerySet Set;
+            public string[] Texts;
             public byte[] Message;
             /// <summary>Those of the changes that it took the place of, then its own. They are called in this order.</summary>
             public List<Action<ulong, Exception>> Waiting = new();
+            /// <summary>The place of the first of those among all changes, from 1.</summary>
+            public long Number;
 
             public IEnumerable<uint> Named => Drop.Concat(Set.Keys);
 
@@ -46,6 +49,9 @@ namespace Worldkeep
         /// <summary>What the node has said of the next block. It takes effect with that block.</summary>
         private (QueryException[] LeftOut, uint? Restored) announced;
 
+        /// <summary>How many changes the game has asked for.</summary>
+        public long Asked { get; private set; }
+
         public uint NewId() => nextId++;
 
         /// <summary>A change that has to wait for a connection takes the place of one that it makes pointless.</summary>
@@ -58,6 +64,7 @@ namespace Worldkeep
             Wire.CheckSize("the change", change.Message.Length, Wire.QueryBytesMax);
             if (set.Count > 0) Wire.CheckSize("the queries", SizeOf(change.ApplyTo(After(changes.Count))), Wire.QueryBytesMax);
             foreach (uint id in set.Keys) nextId = Math.Max(nextId, id + 1);
+            (change.Texts, change.Number) = (wanted.Set.Values.Select(query => query.Text).ToArray(), ++Asked);
             if (mustWait) CollapseInto(change);
             changes.Add(change);
         }
@@ -76,7 +83,7 @@ namespace Worldkeep
                 if (!earlier.Set.Keys.SequenceEqual(next.Set.Keys)) return;
                 changes.RemoveAt(at);
                 earlier.Waiting.AddRange(next.Waiting);
-                next.Waiting = earlier.Waiting;
+                (next.Waiting, next.Number) = (earlier.Waiting, earlier.Number);
                 return;
             }
         }
@@ -118,7 +125,16 @@ namespace Worldkeep
             writer.List(suspended, id => writer.Varint(id)).Bool(inHello > 0);
         }
 
-        public bool AreAllSent => sent == changes.Count;
+        /// <summary>
+        /// Whether an unsent change from before this request may ask for events, which the request would miss. A query on rows
+        /// loses nothing by being late.
+        /// </summary>
+        public bool HoldsUp(Request request, Catalog catalog)
+        {
+            for (int at = sent; catalog != null && at < changes.Count; at++)
+                if (changes[at].Number <= request.ChangesBefore && changes[at].Texts.Any(catalog.HasEventTableNamedIn)) return true;
+            return false;
+        }
 
         public bool WriteNext(Writer writer) => Unanswered.WriteNext(writer, changes, change => change.Message, ref sent);
 

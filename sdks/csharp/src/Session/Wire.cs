@@ -72,13 +72,14 @@ namespace Worldkeep
         public Shape ShapeOf(string table) => Array.Find(Shapes, shape => shape.Name == table);
     }
 
-    /// <summary>What a client needs of a schema: the calls.</summary>
+    /// <summary>What a client needs of a schema: the calls, and the names of the event tables.</summary>
     internal sealed class Catalog
     {
         /// <summary>No module has this call, so the world refuses it, and that refusal is the request's fence.</summary>
         public const uint NoSuchCall = uint.MaxValue;
 
         public readonly ulong Hash;
+        private readonly HashSet<string> eventTables;
         private readonly Dictionary<string, (uint Id, Signature Signature)> calls;
         /// <summary>Comparing types is slow, so each call remembers the last signature that fitted it.</summary>
         private readonly Dictionary<uint, Signature> fitted = new();
@@ -86,7 +87,8 @@ namespace Worldkeep
         public Catalog(Reader reader)
         {
             Hash = reader.Varint();
-            reader.List(ReadTable);
+            var names = reader.List(ReadTable).Where(table => table.HoldsEvents).Select(table => table.Name);
+            eventTables = new HashSet<string>(names, StringComparer.OrdinalIgnoreCase);
             calls = reader.List(ReadCall).GroupBy(call => call.Signature.Name)
                 .ToDictionary(named => named.Key, named => named.First());
         }
@@ -106,6 +108,16 @@ namespace Worldkeep
                 WireType.Read(reader)));
             reader.Variant(3);
             return call;
+        }
+
+        public bool HasEventTableNamedIn(string text)
+        {
+            for (int start = 0, end = 0; eventTables.Count > 0 && start < text.Length; start = ++end)
+            {
+                while (end < text.Length && text[end] < 128 && (char.IsLetterOrDigit(text[end]) || text[end] == '_')) end++;
+                if (eventTables.Contains(text.Substring(start, end - start))) return true;
+            }
+            return false;
         }
 
         public Signature Named(string name) => calls.TryGetValue(name, out var call) ? call.Signature : null;
