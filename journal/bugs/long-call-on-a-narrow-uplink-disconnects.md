@@ -1,5 +1,7 @@
 # A long call on a narrow uplink cost disconnections
 
+**Partly open.** The 16 s below [logged players out](long-call-to-a-paused-node-logs-out.md), and are now 4.5 s. So at 32 kbit/s behind 20 packets or more the bug is back.
+
 Script: `long-call-on-a-narrow-uplink-disconnects`. A model that tested the mends of the clients gave it as a lead.
 
 **How it showed.** At 32 or 64 kbit/s, behind a queue of 10 packets or more, one call of 60 KB cost each SDK several disconnections. It was first thought to cost only time,

@@ -143,11 +143,11 @@ namespace Worldkeep.Tests
             var uploads = new Uploads();
             uploads.Sent(0, 1, 1400);
             uploads.Answered(1, 1);
-            uploads.Sent(10, 2, 60_000);
-            uploads.Sent(20, 3, 60_000);
+            uploads.Sent(10, 2, 16_000);
+            uploads.Sent(20, 3, 16_000);
             Check.Equal(0.0, uploads.Patience(10));
-            Check.Equal(14_000.0, uploads.Patience(11));
-            Check.Equal(16_000.0, uploads.Patience(21));
+            Check.Equal(3000.0, uploads.Patience(11));
+            Check.Equal(4500.0, uploads.Patience(21));
             uploads.Answered(30, 2);
             Check.Equal(20.0, Math.Round(uploads.Patience(30)));
         }

@@ -324,7 +324,8 @@ export class Session {
         ? this.livePatience.factor
         : this.dialer.patience * (phase === "greeting" ? 2 : 1);
     const now = performance.now();
-    const addedMs = this.linkPatienceMs + this.uploads.patienceMs(this.heardAt);
+    // Their sum could outlast the grace period.
+    const addedMs = Math.max(this.linkPatienceMs, this.uploads.patienceMs(this.heardAt));
     const left = this.heardAt + patience * silenceMaxMs + addedMs - now;
     if (left <= 0 && secondLook) {
       this.dialer.timedOut();

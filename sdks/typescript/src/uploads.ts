@@ -12,8 +12,8 @@ const BYTES_PER_MS_MIN = 4;
  * let a first burst through at once.
  */
 const MARGIN_MS = 1000;
-/** The longest call, at the least rate. */
-const LONGEST_MS = 16_000;
+/** The node may have stopped instead, and its players are logged out after a grace period of 10 s. */
+const LONGEST_MS = 4500;
 
 /** The requests of one connection that have no outcome yet. */
 export class Uploads {

@@ -135,12 +135,12 @@ const paint = new CallDef("paint", [["picture", "string"]], { struct: [] }, "str
 
 for (const [name, steps, seconds] of [
   ["a short call", [3000, "heartbeat"], 1],
-  ["a long call", [60_000, "heartbeat"], 15],
-  ["more than it ever waits for", [60_000, 60_000, "heartbeat"], 17],
+  ["a long call", [16_000, "heartbeat"], 4],
+  ["more than it ever waits for", [60_000, "heartbeat"], 6],
   ["a long call that came after it", [60_000], 1],
   ["a long call that is answered", [60_000, "heartbeat", "answer"], 1],
   ["a long call on a wide uplink", [60_000, "answer", 60_000, "heartbeat"], 1],
-  ["a long call after a short one", [1400, "answer", 60_000, "heartbeat"], 15],
+  ["a long call after a short one", [1400, "answer", 60_000, "heartbeat"], 6],
 ] as const) {
   test(`a silence is borne for ${seconds} s with ${name}`, async (context) => {
     const { client, pass, accept, silenceBorne } = start(context);
@@ -154,9 +154,21 @@ for (const [name, steps, seconds] of [
       await new Promise(setImmediate);
       pass(STEP_MS);
     }
-    assert.equal(Math.floor(silenceBorne() / 1000), seconds);
+    assert.equal(Math.floor((STEP_MS + silenceBorne()) / 1000), seconds);
   });
 }
+
+test("a long link and a long call together stay within the grace period", async (context) => {
+  const { client, pass, accept, silenceBorne } = start(context);
+  pass(STEP_MS + 1000);
+  const socket = accept();
+  socket.receive(greeting());
+  client.send(paint, { picture: "x".repeat(60_000) });
+  await new Promise(setImmediate);
+  pass(STEP_MS);
+  socket.receive(new Frame(10).message({ tag: "Progress", value: 10 }));
+  assert.equal(silenceBorne(), 7500);
+});
 
 test("heartbeats go on through a long first snapshot", (context) => {
   const { client, endings, pass, accept } = start(context);

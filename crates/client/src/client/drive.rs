@@ -303,7 +303,9 @@ impl Client {
             return Some(effect);
         }
         if self.is_out_of_patience(now) && self.session.phase != Phase::Closing {
-            self.session.upload_patience = self.rest.uploads.patience(self.session.heard_at);
+            // The larger of the two counts, since their sum could outlast the grace period.
+            self.session.upload_patience = (self.rest.uploads.patience(self.session.heard_at))
+                .saturating_sub(self.rest.link_patience.time);
         }
         if self.is_out_of_patience(now) {
             self.rest.dialer.timed_out();

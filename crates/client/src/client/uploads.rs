@@ -12,8 +12,8 @@ const BYTES_PER_SECOND_MIN: f64 = 4000.0;
 /// The usual patience covers this much. It is also added to each measurement, since a narrow link
 /// may let a first burst through at once.
 const MARGIN: Duration = Duration::from_secs(1);
-/// The longest call, at the least rate.
-const LONGEST: Duration = Duration::from_secs(16);
+/// The node may have stopped instead, and its players are logged out after a grace period of 10 s.
+const LONGEST: Duration = Duration::from_millis(4500);
 
 struct Upload {
     sequence: u64,

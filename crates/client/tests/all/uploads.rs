@@ -1,6 +1,6 @@
 //! A silence that the client's own requests can have caused is borne, and no other.
 
-use crate::frames::Frame;
+use crate::frames::{Frame, welcome};
 use crate::harness::{Harness, config};
 use std::time::Duration;
 use worldkeep_client::protocol::ServerMessage;
@@ -40,15 +40,30 @@ fn tenths_of_a_second_borne(harness: &mut Harness) -> u128 {
 fn long_calls_get_the_time_that_a_narrow_uplink_needs_up_to_a_limit() {
     for (calls, bytes, tenths) in [
         (1, 3000, 15),
-        (1, 60_000, 155),
-        (20, 3000, 155),
-        (3, 60_000, 175),
+        (1, 16_000, 45),
+        (4, 4000, 45),
+        (1, 60_000, 60),
+        (3, 60_000, 60),
     ] {
         let mut harness = Harness::live(config());
         (0..calls).for_each(|_| paint(&mut harness, bytes));
         heartbeat(&mut harness);
         assert_eq!(tenths_of_a_second_borne(&mut harness), tenths);
     }
+}
+
+#[test]
+fn a_long_link_and_a_long_call_together_stay_within_the_grace_period() {
+    let mut harness = Harness::new(config());
+    harness.dial();
+    harness.now = harness.now + Duration::from_secs(1);
+    harness.client.connected(harness.now);
+    harness.sent();
+    let greeting = Frame::from(0).message(welcome(1, 1, 0));
+    harness.receive(greeting.block(10, true, &[], Frame::default()));
+    paint(&mut harness, 60_000);
+    heartbeat(&mut harness);
+    assert_eq!(tenths_of_a_second_borne(&mut harness), 75);
 }
 
 #[test]
@@ -63,7 +78,7 @@ fn an_answer_takes_the_time_back() {
     let mut harness = Harness::live(config());
     paint(&mut harness, 60_000);
     heartbeat(&mut harness);
-    harness.now = harness.now + Duration::from_secs(10);
+    harness.now = harness.now + Duration::from_secs(5);
     harness.effects();
     answer(&mut harness, 1);
     assert_eq!(harness.seen.endings, []);
@@ -72,7 +87,7 @@ fn an_answer_takes_the_time_back() {
 
 #[test]
 fn only_a_long_call_shows_that_the_uplink_is_wide() {
-    for (first_bytes, tenths) in [(60_000, 15), (1400, 155)] {
+    for (first_bytes, tenths) in [(60_000, 15), (1400, 60)] {
         let mut harness = Harness::live(config());
         paint(&mut harness, first_bytes);
         answer(&mut harness, 1);

@@ -224,7 +224,8 @@ namespace Worldkeep
             int patience = phase >= Phase.Live ? 1 : Dialer.Patience * (phase == Phase.Greeting ? 2 : 1);
             bool isPassedOver = now >= link.DialledAt + Dialer.AcceptPatience;
             double due = heardAt + patience * options.SilenceMax.TotalMilliseconds + linkPatience;
-            if (now >= due && phase != Phase.Closing) due += uploads.Patience(heardAt);
+            // The larger of the two counts, since their sum could outlast the grace period.
+            if (now >= due && phase != Phase.Closing) due += Math.Max(uploads.Patience(heardAt) - linkPatience, 0);
             if (!isPassedOver && now < due)
                 overdueSince = null;
             else if (now >= (overdueSince ??= now) + SecondLook)

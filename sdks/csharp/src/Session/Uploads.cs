@@ -17,8 +17,8 @@ namespace Worldkeep
         /// burst through at once.
         /// </summary>
         private const double Margin = 1000;
-        /// <summary>The longest call, at the least rate.</summary>
-        private const double Longest = 16_000;
+        /// <summary>The node may have stopped instead, and its players are logged out after a grace period of 10 s.</summary>
+        private const double Longest = 4500;
 
         private sealed class Upload
         {
