@@ -67,8 +67,9 @@ pub enum Event {
     },
     /// Everything emitted before this [`Effect::Mark`] has been applied.
     Reached(Mark),
-    /// Only a node that has clients is waited for. A replica starts out with none.
-    HasClients(bool),
+    /// The lease that this node's sessions are under, while it has clients. Only such a node is waited
+    /// for. A replica starts out with none.
+    Lease(Option<u64>),
     /// A migration has freed this much memory, which a replay of the log would take again.
     Freed(u64),
     /// An operator's command, answered by [`Effect::Reply`] with the same token.
@@ -126,8 +127,8 @@ pub enum Effect {
     Follow,
     /// For the local writer. Only between `Lead` and `Follow`.
     Inputs(Bytes),
-    /// For the writer, about once a second: the boot numbers of the nodes that serve clients and reach
-    /// this primary. That word passes any inputs that wait on the way, so it renews their leases.
+    /// For the writer, about once a second: the leases of the nodes that serve clients and reach
+    /// this primary. That word passes any inputs that wait on the way, so it renews them.
     Heard(Vec<u64>),
     /// Inputs can reach a primary, and earlier ones may have been lost: sessions send theirs again.
     RouteChanged,

@@ -56,11 +56,6 @@ impl Incarnations {
         self.all().find(|incarnation| incarnation.voter == voter)
     }
 
-    /// The boot number of the run that holds this voter's seat.
-    pub fn boot_of(&self, voter: VoterId) -> Option<u64> {
-        self.of(voter).map(|incarnation| incarnation.boot)
-    }
-
     /// Whether the run with this boot number holds a seat.
     pub fn include(&self, boot: u64) -> bool {
         self.all().any(|incarnation| incarnation.boot == boot)

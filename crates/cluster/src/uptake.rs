@@ -12,7 +12,7 @@ use worldkeep_schema::Moment;
 use crate::context::Context;
 use crate::release::Release;
 use crate::wire::{Message, Progress};
-use crate::{Effect, Peer, Uptake};
+use crate::{EdgeId, Effect, Peer, Uptake};
 
 /// A node is busy for this long after it last had entries to apply. It then reports this seldom.
 const BUSY_FOR: Duration = Duration::from_millis(250);
@@ -24,7 +24,8 @@ const COMMON_SILENCE_MAX: Duration = Duration::from_millis(500);
 /// The progress of this node and of those below it, on its way up.
 #[derive(Default)]
 pub(crate) struct Reporter {
-    has_clients: bool,
+    /// Only while this node has clients.
+    lease: Option<u64>,
     is_busy: bool,
     waiting: Vec<Progress>,
     waiting_since: Moment,
@@ -37,12 +38,12 @@ pub(crate) struct Reporter {
 }
 
 impl Reporter {
-    pub fn set_has_clients(&mut self, has_clients: bool) {
-        self.has_clients = has_clients;
+    pub fn set_lease(&mut self, lease: Option<u64>) {
+        self.lease = lease;
     }
 
     pub fn has_clients(&self) -> bool {
-        self.has_clients
+        self.lease.is_some()
     }
 
     pub fn push(&mut self, cx: &Context, progress: impl IntoIterator<Item = Progress>) {
@@ -58,7 +59,7 @@ impl Reporter {
     }
 
     /// Adds this node's own progress, if that is due.
-    pub fn advance(&mut self, cx: &mut Context, node: Peer, release: &Release, durable: u64) {
+    pub fn advance(&mut self, cx: &mut Context, release: &Release, durable: u64) {
         let applied = release.applied();
         if durable != self.fed.0 {
             self.fed = (durable, cx.now);
@@ -71,9 +72,9 @@ impl Reporter {
         if has_moved || applied >= durable {
             self.moved_at = cx.now;
         }
-        if !self.has_clients || !release.is_serving() {
+        let Some(lease) = self.lease.filter(|_| release.is_serving()) else {
             return;
-        }
+        };
         let is_busy = (applied < durable || cx.now.since(self.fed.1) < BUSY_FOR)
             && cx.now.since(self.moved_at) < cx.tuning.patience();
         let period = if is_busy { REPORT_PERIOD } else { BUSY_FOR };
@@ -81,7 +82,7 @@ impl Reporter {
         if has_moved || is_busy != was_busy || cx.is_due(self.told.1 + period) {
             self.told = (applied, cx.now);
             let progress = Progress {
-                node,
+                node: EdgeId(lease).into(),
                 applied,
                 is_busy,
                 round_trip_micros: 0,
@@ -139,11 +140,11 @@ impl Tally {
             self.count(cx);
         }
         if !self.nodes.is_empty() && cx.tick(&mut self.next_roll_call, cx.tuning.patience()) {
-            let boot = |node: &Peer| match *node {
+            let lease = |node: &Peer| match *node {
                 Peer::Edge(edge) => Some(edge.0),
-                Peer::Voter(voter) => cx.incarnations?.boot_of(voter),
+                Peer::Voter(_) => None,
             };
-            cx.emit(Effect::Heard(self.nodes.keys().filter_map(boot).collect()));
+            cx.emit(Effect::Heard(self.nodes.keys().filter_map(lease).collect()));
         }
         let uptake = Uptake {
             index: self.applied.map_or(durable, |index| index.min(durable)),

@@ -448,6 +448,7 @@ pub(crate) struct Report {
 /// How far one node with clients has applied the log.
 #[derive(Clone, Copy, Debug, Codec)]
 pub(crate) struct Progress {
+    /// The number of its lease, in the place of an edge's. Earlier releases put their own name here.
     pub node: Peer,
     pub applied: u64,
     /// Entries are coming to it, and it is applying them.

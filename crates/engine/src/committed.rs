@@ -27,7 +27,7 @@ pub struct CommittedPart {
     turns_mark: Option<Mark>,
     /// Each goes back once the shards have read so many releases.
     marks: VecDeque<(Mark, u64)>,
-    has_clients: bool,
+    lease: Option<u64>,
     /// When the batches since the last poll began to be applied, if they held a job's step.
     stepping_since: Option<Moment>,
     /// When the migration that is arriving began to, and the same for the last that was applied.
@@ -50,7 +50,7 @@ impl CommittedPart {
             applied_bytes: 0,
             turns_mark: None,
             marks: VecDeque::new(),
-            has_clients: false,
+            lease: None,
             stepping_since: None,
             migrating_since: None,
             last_migration_began: None,
@@ -219,9 +219,9 @@ impl Part for CommittedPart {
             );
         }
         post.extend(output.inputs.map(|inputs| Event::Inputs(inputs).into()));
-        if self.has_clients != self.committed.has_clients() {
-            self.has_clients = !self.has_clients;
-            post.push(Event::HasClients(self.has_clients).into());
+        if self.lease != self.committed.lease() {
+            self.lease = self.committed.lease();
+            post.push(Event::Lease(self.lease).into());
         }
         let can_go_on = self.stepping_since.is_some()
             || !(self.waiting.is_empty() || self.committed.is_backlogged());

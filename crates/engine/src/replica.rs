@@ -101,9 +101,9 @@ impl ReplicaPart {
             }),
             Effect::Follow => Mail::Writer(ToWriter::Follow),
             Effect::Inputs(inputs) => Mail::Writer(ToWriter::Inputs(inputs)),
-            Effect::Heard(boots) => {
+            Effect::Heard(leases) => {
                 let mut inputs = Vec::new();
-                for node_boot in boots {
+                for node_boot in leases {
                     Input::Alive { node_boot }.encode(&mut inputs);
                 }
                 Mail::Writer(ToWriter::Inputs(inputs.into()))

@@ -136,7 +136,7 @@ impl Edge {
                 self.release.checksums.taken(position, checksum)
             }
             Event::Reached(mark) => self.release.reached(mark),
-            Event::HasClients(has_clients) => self.reporter.set_has_clients(has_clients),
+            Event::Lease(lease) => self.reporter.set_lease(lease),
             Event::Command { token, .. } => {
                 cx.emit(Effect::Reply {
                     token,

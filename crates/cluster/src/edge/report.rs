@@ -30,7 +30,7 @@ impl Edge {
         };
         let end = self.log.end().index;
         (self.reporter).fed_at(cx.peers.arriving_at(main).unwrap_or_default());
-        (self.reporter).advance(cx, self.id.into(), &self.release, end);
+        self.reporter.advance(cx, &self.release, end);
         if !self.upstream.has_announced_route() {
             // The source has yet to show that it has this edge's history.
             self.inputs.discard();

@@ -16,7 +16,7 @@ use crate::{EdgeId, Peer, VoterId, parts};
 impl Voter {
     pub(super) fn pass_inputs(&mut self, cx: &mut Context) {
         let (id, durable) = (self.store.id(), self.durable());
-        self.reporter.advance(cx, id.into(), &self.release, durable);
+        self.reporter.advance(cx, &self.release, durable);
         let contact = self.phase.consensus().and_then(Consensus::contact);
         let previous = std::mem::replace(&mut self.route, contact);
         let primary = contact

@@ -244,7 +244,7 @@ impl Voter {
             }
             Event::Reached(mark) => self.release.reached(mark),
             Event::Freed(bytes) => self.checkpoints.freed(bytes),
-            Event::HasClients(has_clients) => self.reporter.set_has_clients(has_clients),
+            Event::Lease(lease) => self.reporter.set_lease(lease),
             Event::Command { token, command } => self.command(cx, token, command),
             Event::LinkUp(Peer::Edge(_)) | Event::Message { .. } | Event::Arriving(_) => {}
         }

@@ -86,8 +86,12 @@ fn edges_that_join_leave_a_narrow_link_to_those_that_serve() {
     catch_up(&mut cluster, ms(5_000));
 }
 
+fn lease_of(node: Name) -> u64 {
+    1_000 + u64::from(node)
+}
+
 pub fn give_clients(cluster: &mut Cluster, nodes: &[Name]) {
-    (nodes.iter()).for_each(|node| cluster.inject(*node, Event::HasClients(true)));
+    (nodes.iter()).for_each(|&node| cluster.inject(node, Event::Lease(Some(lease_of(node)))));
 }
 
 /// By how many entries the primary's writer is told that it is ahead. There are 500 in a second.
@@ -702,10 +706,10 @@ fn the_writer_hears_of_a_node_while_a_long_line_of_calls_waits_there() {
     for is_edge in [true, false] {
         let (mut cluster, node) = narrow_way_up(is_edge, 200_000);
         (0..200).for_each(|_| cluster.submit_repeats(node, 16_000));
-        let (primary, boot) = (cluster.roles()[0], cluster.process(node).boot);
+        let primary = cluster.roles()[0];
         for _ in 0..15 {
             cluster.run(ms(1_000));
-            let heard_at = cluster.process(primary).heard_at[&boot];
+            let heard_at = cluster.process(primary).heard_at[&lease_of(node)];
             assert!(cluster.now.since(heard_at) < ms(1_500));
         }
     }

@@ -124,6 +124,10 @@ impl Members {
         self.by_stream.prefetch(stream.0);
     }
 
+    pub fn lease(&self) -> u64 {
+        self.node_boot
+    }
+
     pub fn take_new_lease(&mut self) {
         assert!(self.members.is_empty());
         self.node_boot = xxhash_rust::xxh3::xxh3_64(&self.node_boot.to_le_bytes());

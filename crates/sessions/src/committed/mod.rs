@@ -199,8 +199,9 @@ impl Committed {
         self.releases.counts()
     }
 
-    pub fn has_clients(&self) -> bool {
-        !self.members.is_empty()
+    /// The lease that the sessions here are under, if there are any clients.
+    pub fn lease(&self) -> Option<u64> {
+        (!self.members.is_empty()).then(|| self.members.lease())
     }
 
     /// Does a turn's work, and returns when there will be more.

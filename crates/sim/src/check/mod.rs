@@ -4,6 +4,7 @@
 //! then holds all that one client sees against the oracle's history. [`Syncs`] knows what each
 //! voter has really synced.
 
+mod leases;
 pub(crate) mod model;
 mod oracle;
 mod syncs;
@@ -11,6 +12,7 @@ mod time;
 mod watch;
 mod witness;
 
+pub(crate) use leases::Leases;
 pub(crate) use oracle::{Ask, Asks, Oracle};
 pub(crate) use syncs::{Syncs, Unsynced};
 pub(crate) use time::TimeCheck;

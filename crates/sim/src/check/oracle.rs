@@ -14,7 +14,7 @@ use worldkeep_schema::{
 use worldkeep_state::{Applied, Receipt, World};
 
 use super::model::{Ending, Model, Row};
-use super::{Syncs, Verdict, broken, check};
+use super::{Leases, Syncs, Verdict, broken, check};
 use crate::Tally;
 use crate::game::{Edition, Step, Tag};
 
@@ -60,6 +60,7 @@ fn follow(world: &mut World, batch: &DurableBatch) -> Verdict<u64> {
 
 pub(crate) struct Oracle {
     pub syncs: Syncs,
+    pub leases: Leases,
     pub model: Model,
     /// Only decodes the records; the model says what they should have been.
     pub replica: World,
@@ -83,6 +84,7 @@ impl Oracle {
     pub fn new() -> Self {
         Oracle {
             syncs: Syncs::default(),
+            leases: Leases::default(),
             model: Model::default(),
             replica: World::new(),
             world_id: None,
@@ -107,7 +109,7 @@ impl Oracle {
         is_kept: impl Fn(Position) -> bool,
     ) {
         let old = std::mem::replace(self, Oracle::new());
-        (self.syncs, self.asks) = (old.syncs, old.asks);
+        (self.syncs, self.leases, self.asks) = (old.syncs, old.leases, old.asks);
         (self.primaries, self.leaders) = (old.primaries, old.leaders);
         let (world_id, mut erased) = (old.world_id.expect("a world"), BTreeMap::new());
         for (batch, checksum) in old.batches.into_values() {

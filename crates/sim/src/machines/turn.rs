@@ -167,6 +167,10 @@ impl Simulation {
                     self.faults.wrong_clock.is_some(),
                 )?;
             }
+            Mail::Replica(ToReplica::Event(ReplicaEvent::Inputs(inputs))) => {
+                self.oracle.leases.sent(inputs)
+            }
+            Mail::Writer(ToWriter::Inputs(inputs)) => self.oracle.leases.arrived(inputs)?,
             Mail::Disk(job) => {
                 if let Job::Append(entries) = job
                     && let Some(last) = entries.last()

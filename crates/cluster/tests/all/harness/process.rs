@@ -19,7 +19,7 @@ pub struct Process {
     pub app: App,
     pub workers: Option<(Log<MemoryDisk>, Background<MemoryDisk>)>,
     pub dials: BTreeMap<Peer, String>,
-    /// When its writer was last told of the node with each boot number.
+    /// When its writer was last told of each lease.
     pub heard_at: BTreeMap<u64, Moment>,
     /// Inputs that have not come back as records, with when each was first and last sent.
     pub unconfirmed: BTreeMap<u64, (Input, Moment, Moment)>,
@@ -194,9 +194,9 @@ impl Cluster {
                 let (term, batch) = app.run(&inputs);
                 self.answer(name, Happening::Event(Event::Propose { term, batch }));
             }
-            Effect::Heard(boots) => {
+            Effect::Heard(leases) => {
                 let now = self.now;
-                (self.process(name).heard_at).extend(boots.into_iter().map(|boot| (boot, now)));
+                (self.process(name).heard_at).extend(leases.into_iter().map(|it| (it, now)));
             }
             Effect::UplinkFull => self.process(name).uplink_full_count += 1,
             Effect::RouteChanged => {
