@@ -257,8 +257,8 @@ impl Fleet {
         }
     }
 
-    /// Waits until one look at all the nodes finds each of them serving, and none about to stop.
-    /// That look follows a claim of each for `run`, and the claims come with it.
+    /// Waits until one look at all the nodes finds each of them serving, none about to stop, and
+    /// the one that was restarted last able to lead. That look follows a claim of each for `run`, and the claims come with it.
     fn wait_for_turn(
         &self,
         run: &str,
@@ -291,7 +291,15 @@ impl Fleet {
                 claims[last] = claim_node(&self.nodes[last])?;
             }
             let looks = self.nodes.iter().zip(self.statuses());
-            let judged = looks.map(|(node, status)| judge(node, status, unsteady));
+            let judged = looks.map(|(node, status)| {
+                judge(node, status, |status| {
+                    // Only there, since a restart may be what mends a voter that cannot compile.
+                    let lacks_logic = is_last(node) && status.lacks_logic;
+                    unsteady(status).or_else(|| {
+                        lacks_logic.then(|| "it has not compiled the world's module".to_owned())
+                    })
+                })
+            });
             let statuses = judged.collect::<Result<Vec<_>, _>>()?;
             let is_lost = |(claim, status): (&Option<Boot>, &Status)| {
                 claim.as_ref().is_some_and(|it| it.boot != status.boot)

@@ -20,6 +20,8 @@ pub struct Status {
     /// The number of the voter that this node takes for the primary.
     pub primary: Option<u32>,
     pub serving: bool,
+    /// This voter has not compiled the world's module, so no call would run if it led now.
+    pub lacks_logic: bool,
     pub draining: bool,
     /// The world was restored, and keeps players out and timers waiting until it is opened.
     pub held: bool,

@@ -91,6 +91,9 @@ fn row(node: &Api, status: &Result<worldkeep_admin::Status, ApiError>) -> Vec<St
         _ => "serving",
     };
     let mut notes = vec![state.to_owned()];
+    if status.serving && status.lacks_logic {
+        notes.push("it has not compiled the module".into());
+    }
     if status.held {
         notes.push("the world is held until `worldkeep open`".into());
     }

@@ -34,6 +34,9 @@ impl Node {
                 (world.memory_bytes(), limit, largest_tables(world))
             })
         });
+        let module = visit(&router.committed, |committed| {
+            Some(committed.world()?.module()?.digest())
+        });
         let growth = (self.config.id).map(|_| {
             visit(&router.voter.writer, |it| {
                 (it.memory_refusals(), it.publish_progress())
@@ -103,7 +106,10 @@ impl Node {
             ) = growth.await;
         }
         if let Some(writer) = writer {
-            add_writer(&mut status, writer.await);
+            let writer = writer.await;
+            let ready = writer.0.ready_module;
+            status.lacks_logic = module.await.is_some_and(|digest| ready != Some(digest));
+            add_writer(&mut status, writer);
         }
         status
     }

@@ -130,6 +130,12 @@ impl Modules {
         self.active.map(|position| &self.entries[position].1)
     }
 
+    /// The digest of the world's module, once it has compiled.
+    pub(crate) fn ready(&self) -> Option<[u8; 16]> {
+        let (digest, compiled) = &self.entries[self.active?];
+        matches!(compiled, Compiled::Ready(_)).then_some(*digest)
+    }
+
     #[inline]
     pub(crate) fn logic(&mut self) -> Option<&mut (dyn Logic + 'static)> {
         match &mut self.entries[self.active?].1 {

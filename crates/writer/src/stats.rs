@@ -25,6 +25,8 @@ pub struct Stats {
     pub logic_failed: bool,
     /// The world's module is not compiled here yet, so all inputs wait.
     pub logic_pending: bool,
+    /// The digest of the module that this writer can run. Its copy of the world may be behind.
+    pub ready_module: Option<[u8; 16]>,
 }
 
 /// All runs of one call on this writer, by clients and by timers, however they ended.
@@ -58,6 +60,7 @@ impl Writer {
             ahead_bytes: self.ledger.ahead_bytes(),
             logic_failed: matches!(self.modules.active(), Some(Compiled::Failed(_))),
             logic_pending: matches!(self.modules.active(), Some(Compiled::Pending)),
+            ready_module: self.modules.ready(),
             host_failures: self.memory.host_failures,
             ..self.stats
         }

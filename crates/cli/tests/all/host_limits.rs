@@ -4,7 +4,6 @@ use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
 use std::time::Duration;
 
 use serde_json::json;
@@ -75,8 +74,7 @@ fn publish(world: &World, module: &[u8]) -> String {
 }
 
 fn club() -> Vec<u8> {
-    let club = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/club");
-    worldkeep_devtools::build_module(club).unwrap()
+    crate::guild::build("club")
 }
 
 fn buy(world: &World) {
@@ -116,6 +114,16 @@ fn a_module_that_is_too_costly_to_compile_is_refused_unless_the_world_has_it() {
         "{refused}"
     );
     world.cluster.check_running().unwrap();
+    buy(&world);
+}
+
+#[test]
+fn a_rolling_restart_waits_until_each_voter_has_compiled_the_module() {
+    let world = World::start(options().configure(|_, it| it.memory_mib = Some(16 << 10)));
+    assert!(publish(&world, &with_function(&SHOP, 2000)).starts_with("Ok"));
+    world.run(&["rolling-restart"]);
+    let lacks_logic = |node| world.cluster.admin(node).status().unwrap().lacks_logic;
+    assert_eq!([0, 1, 2].map(lacks_logic), [false; 3]);
     buy(&world);
 }
 

@@ -2,7 +2,6 @@
 
 use std::io::Write;
 use std::net::TcpStream;
-use std::path::Path;
 use std::time::{Duration, Instant};
 
 use serde_json::json;
@@ -187,8 +186,7 @@ fn a_node_that_is_behind_denies_no_outcome_or_call_that_was_confirmed() {
         );
     }
 
-    let club = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/club");
-    let club = worldkeep_devtools::build_module(club).unwrap();
+    let club = crate::guild::build("club");
     let mut world = World::without_module(options().edges(1));
     let answer = ask_after(&mut world, |voter| {
         voter.publish(&club, Default::default()).unwrap();
@@ -202,8 +200,7 @@ fn a_node_that_is_behind_denies_no_outcome_or_call_that_was_confirmed() {
 
 #[test]
 fn a_call_that_a_publish_has_changed_on_its_way_is_not_called_unknown() {
-    let club = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/club");
-    let club = worldkeep_devtools::build_module(club).unwrap();
+    let club = crate::guild::build("club");
     let mut world = World::start(options().edges(1));
     for module in [&club, &*SHOP].repeat(4) {
         let answer = ask_after(&mut world, |voter| {
