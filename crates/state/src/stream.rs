@@ -64,7 +64,7 @@ const _: () = assert!(
 
 impl Stream {
     /// Marks the cancellation that ends a stream. No other request has it: the upper half of an SDK's
-    /// mark is 0, and that of one over HTTP has its top bit set.
+    /// mark is 0, and that of a call over HTTP has its top bit set.
     pub const END_MARK: u64 = 1 << 32;
 
     pub(crate) fn new(session: Session) -> Self {

@@ -152,6 +152,36 @@ fn callers_who_hang_up_leave_no_streams_and_no_answers_behind() {
     }
 }
 
+#[test]
+fn an_administrators_calls_go_on_after_a_publish_and_a_query_that_was_given_up() {
+    let world = World::start(options());
+    let admin = world.cluster.admin(0);
+    for batch in 0..40 {
+        (admin.call("hide", json!([4 * batch, 4, "x".repeat(30_000)]))).unwrap();
+    }
+    admin.publish(&SHOP, Default::default()).unwrap();
+    let (query, began) = ("SELECT * FROM secret ORDER BY text", Instant::now());
+    admin.query(query, json!({})).unwrap();
+    let (query_time, token) = (began.elapsed(), admin.token().unwrap());
+    let body = json!({ "query": query }).to_string();
+    for step in 1..8 {
+        let mut link = TcpStream::connect(world.cluster.address(0)).unwrap();
+        let request = format!(
+            "POST /v1/query HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {token}\r\n\
+             Content-Length: {}\r\n\r\n{body}",
+            body.len()
+        );
+        link.write_all(request.as_bytes()).unwrap();
+        std::thread::sleep(query_time * step / 64);
+        drop(link);
+        std::thread::sleep(query_time);
+    }
+    for _ in 0..300 {
+        admin.call_as(None, "buy", json!(["stall"])).unwrap();
+    }
+    admin.publish(&SHOP, Default::default()).unwrap();
+}
+
 /// Asks an edge that has been paused during `change`, and has yet to hear of it.
 fn ask_after(world: &mut World, change: impl FnOnce(&Api) -> String) -> String {
     // This leaves a session open, which needs no commit for the next request.

@@ -29,6 +29,9 @@ const OUTCOMES_KEPT: usize = 64;
 /// Fewer stay if they are large. The writer refuses the calls of a stream that keeps too much, and
 /// judges that before it takes in the call's own acknowledgement.
 const KEPT_BYTES_MAX: usize = KEPT_OUTCOME_BYTES_MAX - 2 * RESULT_BYTES_MAX;
+/// Marks a publish or a command to a timer. With the connection's own mark, its outcome would pass
+/// for an SDK's in the stream's next session, which could then never acknowledge it.
+const COMMAND_MARK: u64 = 3 << 32;
 /// Long enough for a failover.
 pub(super) const PATIENCE: Duration = Duration::from_secs(10);
 
@@ -272,7 +275,8 @@ impl Session {
         action: Action,
         patience: Duration,
     ) -> Result<Outcome, HttpError> {
-        self.marked_request(action, None, patience).await
+        let mark = (!matches!(action, Action::Refuse(_))).then_some(COMMAND_MARK);
+        self.marked_request(action, mark, patience).await
     }
 
     pub async fn marked_request(
