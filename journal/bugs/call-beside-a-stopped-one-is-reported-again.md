@@ -1,4 +1,4 @@
-# A value that was had beside a stopped call was reported again after a restart
+# Open: a value that was had beside a stopped call is reported again after a restart
 
 Found by a model that tested the SDKs' mends, with `call-beside-a-stopped-one-is-reported-again`. It is in TypeScript, with `manualAcknowledge`.
 
@@ -10,8 +10,18 @@ second finishes, but the first stays in saves. A restart reports its outcome aga
 **No exact mend exists.** Waiting for the last call to finish, rather than for its promise, would end this repeat. But if the two were in one `Promise.all`, the stop has
 rejected that, and the game never gets the first value. The SDK sees the same in both cases, so it must either repeat the one or lose the other.
 
-**What was done.** It repeats. The guess [is gone](outcome-behind-promise-all-is-forgotten.md), and a `call`'s promise never counts, with or without a stop. So the case above still
-gets its repeat, now by the manual's rule. A game that keeps a `finished` listener, or reads `outcome` from `send`, gets none.
+All that the SDK can see of a promise is that its `then` is called, and with what. These programs look the same up to a save and a restart:
 
-**Tests.** "saves keep ... values that a ... had beside a stopped call", for a `Promise.all`, a promise and a listener. The second replaces a test that was expected to fail, and that
-asked for what cannot hold together with the first.
+| Program | Has the game had the first value? | The save must |
+| --- | --- | --- |
+| `show(await first)` | Yes | drop it |
+| `Promise.all([first, second])`, after the stop has rejected `second` | No | keep it |
+| `Promise.all([wrapped(), second])`, where `wrapped` is `async () => await first` | No | keep it |
+
+The first and the last both reach `first` by an `await`, so no inspection of `then`'s arguments parts them. Nor can the value tell that it was read, as `outcome` does: it may be a number.
+A later `acknowledge()` proves nothing either, since other code may call it for another outcome.
+
+**What was done.** The bug is not mended, and is wider than it was. The guess [is gone](outcome-behind-promise-all-is-forgotten.md), since it lost outcomes. So a saved `call` whose value only its
+promise has had is repeated, with or without a stop, and the manual says so. A game that keeps a `finished` listener, or reads `outcome` from `send`, gets no repeat.
+
+**Tests.** "saves keep ... values that a ... had beside a stopped call". The case of a promise is expected to fail. For a time it asserted the repeat instead. The case of a `Promise.all` holds what any mend must keep.

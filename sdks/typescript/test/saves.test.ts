@@ -424,10 +424,11 @@ test("values that no listener has had hold no call up, and saves keep only the l
 
 for (const [taker, kept] of [
   ["`Promise.all`", 2],
-  ["promise", 2],
+  ["promise", 1],
   ["listener", 0],
 ] as const) {
-  test(`saves keep ${kept} values that a ${taker} had beside a stopped call`, async (context) => {
+  const isOpen = taker === "promise";
+  test(`${isOpen ? "expected to fail: " : ""}saves keep ${kept} values that a ${taker} had beside a stopped call`, async (context) => {
     const { node, client, commit, saved } = await awaiting(context);
     if (taker === "listener") client.on("finished", () => {});
     const calls = [1, 2].map((amount) => client.call(pay, { amount }));
@@ -446,7 +447,10 @@ for (const [taker, kept] of [
     (await node.accept()).receive(frame);
     await new Promise(setImmediate);
     assert.equal(client.pendingCalls, 0);
-    assert.equal(saved(), kept);
+    const check = () => assert.equal(saved(), kept);
+    // An open bug: see journal/bugs/call-beside-a-stopped-one-is-reported-again.md.
+    if (isOpen) assert.throws(check, { actual: 2, expected: 1 });
+    else check();
   });
 }
 
