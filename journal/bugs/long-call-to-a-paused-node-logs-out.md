@@ -19,7 +19,7 @@ One call of 60 KB by the Rust client, with the kernel's shaping, three runs each
 | 32 kbit/s | 10 | none | 16 |
 | 32 kbit/s | 20 | 6, 6, 6 | 17 to 35 |
 | 32 kbit/s | 30 | 6, 5, 0 | 17 to 37 |
-| 32 kbit/s | 40 | 7, 7, 7 | 38 to 40 |
+| 32 kbit/s | 40 | 7, 7, 7, and 0 in a fourth | 18 to 40 |
 | 32 kbit/s | 60 | 0, 8, 0 | 19 to 21 |
 
 **Cost.** The last four rows. Each call finished. A client cannot tell such a silence from a paused node, so no one limit serves both. The script in `known-issues/links` shows it.
