@@ -309,6 +309,15 @@ namespace Worldkeep.Tests
             Check.Equal(Status.Connecting, node.Client.Status);
         }
 
+        public static void ClosingBeforeTheRowsSaysGoodbye()
+        {
+            var node = new FakeNode();
+            node.Welcome();
+            node.Client.Close();
+            node.Poll();
+            Check.Equal(((byte)ClientMessage.Goodbye, Status.Closing), (node.Link.Sent.Last().Last(), node.Client.Status));
+        }
+
         public static void DisposeSaysGoodbyeAndStopsAtOnce()
         {
             var node = new FakeNode().Live();

@@ -147,11 +147,13 @@ export class Session {
     if (!this.state.calls.mustSwitchNow) this.flush();
     // A listener may have closed the client meanwhile.
     if (this.stopReason) return;
-    if (this.status !== "live") {
+    if (!this.frames || this.frames.phase === "greeting") {
       this.lose(closed());
       return;
     }
-    this.send([{ tag: "Acknowledge", value: this.state.calls.acknowledged }, { tag: "Goodbye" }]);
+    // Before the rows, the node has yet to repeat the outcomes.
+    const value = this.frames.phase === "live" ? this.state.calls.acknowledged : 0;
+    this.send([{ tag: "Acknowledge", value }, { tag: "Goodbye" }]);
     this.closing = true;
     this.after(this.options.silenceMaxMs, () => this.lose(closed()));
   }

@@ -308,6 +308,17 @@ test("a listener that closes the client stops the frame at a whole transaction",
   assert.deepEqual([client.status, client.cache.offset, rows()[0]], ["stopped", 11, hero(1, 1)]);
 });
 
+test("closing before the rows says goodbye", async () => {
+  const node = new Scripted();
+  const socket = await node.accept();
+  socket.receive(new Frame(0).welcome());
+  const closed = node.client.close();
+  const [last, status] = [socket.sent.at(-1)?.tag, node.client.status];
+  socket.dispatchEvent(new Event("close"));
+  await closed;
+  assert.deepEqual([last, status], ["Goodbye", "closing"]);
+});
+
 test("a table definition that throws stops the client before the transaction", async (context) => {
   const error = new Error("unlucky");
   const table = new TableDef(heroes.name, heroes.columns, heroes.key, function (row: Hero) {

@@ -61,6 +61,8 @@ pub(super) struct Session {
     pub has_work: bool,
     /// Whether the schema is known to be current, so that calls can be given their ids.
     pub may_send: bool,
+    /// Whether this connection has brought a snapshot, or has resumed.
+    pub has_rows: bool,
     pub in_block: bool,
     pub bytes_received: u64,
     /// When the calls that a limit of 0 holds are refused.
@@ -95,6 +97,7 @@ impl Session {
             announced: Offset(0),
             has_work: false,
             may_send: false,
+            has_rows: false,
             in_block: false,
             bytes_received: 0,
             refusal_due: None,
@@ -118,6 +121,10 @@ impl Session {
         !matches!(self.phase, Phase::Offline | Phase::Stopped)
     }
 
+    fn may_say_goodbye(&self) -> bool {
+        self.may_send || self.phase == Phase::Syncing
+    }
+
     fn has_paused_too_long(&self, now: Moment) -> bool {
         now.since(self.due) + CLIENT_HEARTBEAT_PERIOD > CLIENT_SILENCE_MAX
     }
@@ -136,7 +143,7 @@ impl Client {
     pub fn reconnect(&mut self) {
         let session = &mut self.session;
         session.reopens = session.phase == Phase::Closing
-            || session.may_send && session.wish == Some(Wish::Close);
+            || session.may_say_goodbye() && session.wish == Some(Wish::Close);
         if !session.reopens {
             session.wish = Some(Wish::Reconnect);
         }
@@ -347,8 +354,9 @@ impl Client {
     }
 
     fn grant(&mut self, wish: Wish, now: Moment, handler: &mut impl Handler) -> Option<Effect> {
-        let says_goodbye = wish == Wish::Close && self.session.may_send;
+        let says_goodbye = wish == Wish::Close && self.session.may_say_goodbye();
         if says_goodbye
+            && self.session.may_send
             && !self.session.reopens
             && let Some(effect) = self.next_message(now)
         {
@@ -356,9 +364,12 @@ impl Client {
         }
         self.session.wish = None;
         if says_goodbye {
-            self.session.may_send = false;
+            let mut message = Vec::new();
+            // Before that, the node has yet to repeat the outcomes.
+            if std::mem::take(&mut self.session.may_send) {
+                ClientMessage::Acknowledge(self.rest.calls.acknowledged()).encode(&mut message);
+            }
             self.enter(Phase::Closing, now, 1);
-            let mut message = ClientMessage::Acknowledge(self.rest.calls.acknowledged()).to_bytes();
             ClientMessage::Goodbye.encode(&mut message);
             return Some(Effect::Send(message));
         }
@@ -506,6 +517,7 @@ impl Client {
         self.session.phase = Phase::Offline;
         (self.session.may_send, self.session.in_block) = (false, false);
         (self.session.held_over, self.session.refusal_due) = (None, None);
+        self.session.has_rows = false;
         self.rest.block = None;
         (self.rest.parts, self.rest.link_patience, self.rest.uploads) = Default::default();
         self.rest.queries.disconnected();

@@ -3,7 +3,6 @@
 //! A frame that does not continue from the last offset announced, or that does not fit the cache,
 //! ends the connection with the cache as it was after the last whole transaction.
 
-use super::drive::Phase;
 use super::{Client, Handler};
 use crate::{Cause, Changes, Event, Finished, Reason, Update};
 use std::time::Duration;
@@ -147,7 +146,7 @@ impl Client {
 
     #[inline]
     pub(super) fn follows_world(&self) -> bool {
-        matches!(self.session.phase, Phase::Live | Phase::Closing) && !self.session.in_block
+        self.session.has_rows && !self.session.in_block
     }
 
     #[inline]

@@ -33,10 +33,8 @@ impl Client {
                 self.use_schema(hash, schema);
                 self.tell(handler, Event::Schema);
             }
-            (ServerMessage::Resumed { shapes }, phase) => {
-                if phase != Phase::Syncing
-                    || !self.rest.resumable
-                    || !self.cache.has_shapes(&shapes)
+            (ServerMessage::Resumed { shapes }, _) => {
+                if self.session.has_rows || !self.rest.resumable || !self.cache.has_shapes(&shapes)
                 {
                     return Err(broken(
                         "the session was resumed with other tables than it had",
@@ -161,7 +159,7 @@ impl Client {
     }
 
     fn go_live(&mut self, now: Moment) {
-        self.rest.resumable = true;
+        (self.rest.resumable, self.session.has_rows) = (true, true);
         if self.session.phase == Phase::Syncing {
             self.enter(Phase::Live, now, 1);
             self.rest.dialer.live(now);

@@ -7,6 +7,7 @@ use std::time::Duration;
 use worldkeep_client::protocol::{
     CLIENT_HEARTBEAT_PERIOD, ClientMessage, MESSAGE_BYTES_MAX, ServerMessage,
 };
+use worldkeep_client::schema::Offset;
 use worldkeep_client::{CloseReason, Effect, Error, Reason, Status};
 
 #[test]
@@ -171,6 +172,36 @@ fn closing_says_goodbye_and_does_not_wait_for_ever() {
     harness.now = harness.client.next_wake().unwrap();
     assert_eq!(harness.effects(), [Effect::Disconnect]);
     assert_eq!(harness.client.stop_reason(), Some(&Reason::Closed));
+}
+
+#[test]
+fn closing_before_the_rows_says_goodbye_and_leaves_the_cache_at_its_offset() {
+    let mut harness = Harness::live(config());
+    harness.cut();
+    harness.greet();
+    harness.receive(Frame::from(10).message(welcome(1, 1, 0)));
+    harness.client.close();
+    assert_eq!(harness.sent(), [ClientMessage::Goodbye]);
+    harness.receive(Frame::from(10).message(ServerMessage::Progress(Offset(20))));
+    harness.cut();
+    assert_eq!(harness.client.stop_reason(), Some(&Reason::Closed));
+    harness.client.reconnect();
+    assert_eq!(harness.greet().resume.unwrap().offset, Some(Offset(10)));
+}
+
+/// An open bug: see journal/bugs/close-before-the-rows-sends-no-goodbye.md.
+#[test]
+#[should_panic(expected = "the login is left to its grace period")]
+fn closing_before_the_welcome_says_goodbye_once_that_comes() {
+    let mut harness = Harness::new(config());
+    harness.greet();
+    harness.client.close();
+    assert!(
+        !harness.effects().contains(&Effect::Disconnect),
+        "the login is left to its grace period"
+    );
+    harness.receive(Frame::from(0).message(welcome(1, 1, 0)));
+    assert_eq!(harness.sent(), [ClientMessage::Goodbye]);
 }
 
 #[test]

@@ -120,7 +120,7 @@ namespace Worldkeep
 
         public void Reconnect()
         {
-            reopens = phase == Phase.Closing || phase == Phase.Live && wish == Wish.Close;
+            reopens = phase == Phase.Closing || phase >= Phase.Syncing && wish == Wish.Close;
             if (!reopens) wish = Wish.Reconnect;
             (StopReason, hasAskedForToken, freshToken) = (null, false, null);
         }
@@ -151,9 +151,11 @@ namespace Worldkeep
             // The calls that wait may be the next session's.
             if (!reopens && !Requests.MustSwitchNow) Flush();
             if (StopReason != null) Requests.Stop(Ending.Closed());
-            else if (phase == Phase.Live)
+            else if (phase is Phase.Syncing or Phase.Live)
             {
-                Send(outgoing.Start(ClientMessage.Acknowledge).Varint(Requests.Acknowledged).Start(ClientMessage.Goodbye).Length);
+                // Before the rows, the node has yet to repeat the outcomes.
+                if (phase == Phase.Live) outgoing.Start(ClientMessage.Acknowledge).Varint(Requests.Acknowledged);
+                Send(outgoing.Start(ClientMessage.Goodbye).Length);
                 Enter(Phase.Closing);
             }
             else if (phase != Phase.Closing) Lose(Ending.Closed());
