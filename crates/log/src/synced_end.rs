@@ -10,7 +10,7 @@ use crate::disk::{Directory, File};
 use crate::scrub::Extent;
 use crate::{Disk, Error};
 
-const NAME: &str = "synced";
+pub(crate) const NAME: &str = "synced";
 const BYTES: usize = 20;
 
 /// The open file, unless the disk had no room for it.

@@ -83,6 +83,16 @@ pub fn check_files(
 ) -> Result<(), NodeError> {
     credentials(config)?;
     admission(config)?;
+    // Binding cannot show this while the running node holds the port.
+    if let Some(address) = peers_address(config).filter(|it| overlap(*it, config.clients.listen)) {
+        let cause = std::io::Error::new(ErrorKind::AddrInUse, "`clients.listen` has that port");
+        let key = "peers.listen";
+        return Err(NodeError::Listen {
+            key,
+            address,
+            cause,
+        });
+    }
     for (key, address) in listening_addresses(config) {
         match listen(key, address) {
             Err(NodeError::Listen { cause, .. })
@@ -98,6 +108,14 @@ pub fn check_files(
         }
     }
     Ok(())
+}
+
+/// Whether no process can listen on both. The wildcard of IPv6 takes in IPv4 too.
+fn overlap(one: SocketAddr, other: SocketAddr) -> bool {
+    let covers = |wide: SocketAddr, it: SocketAddr| {
+        wide.ip() == it.ip() || wide.ip().is_unspecified() && (wide.is_ipv6() || it.is_ipv4())
+    };
+    one.port() == other.port() && one.port() != 0 && (covers(one, other) || covers(other, one))
 }
 
 /// Each with its key in the node's file.

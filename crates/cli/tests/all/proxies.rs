@@ -67,3 +67,24 @@ fn a_check_finds_a_data_directory_that_cannot_be_made() {
         fails(&mut check(), "key `data`");
     }
 }
+
+#[test]
+fn a_check_finds_one_port_for_two_uses_and_a_file_that_cannot_be_opened() {
+    let directory = tempfile::tempdir().unwrap();
+    succeeds(program(&["init"]).arg(directory.path()));
+    let file = directory.path().join("voter1.toml");
+    let check = || program(&["node", "--check", file.to_str().unwrap()]);
+    let text = std::fs::read_to_string(&file).unwrap();
+    let with_clients_at = |address| std::fs::write(&file, text.replace("127.0.0.1:7400", address));
+    for address in ["127.0.0.1:7500", "0.0.0.0:7500"] {
+        with_clients_at(address).unwrap();
+        fails(&mut check(), "`clients.listen` has that port");
+    }
+    with_clients_at("127.0.0.2:7500").unwrap();
+    let data = directory.path().join("data1");
+    std::fs::create_dir_all(data.join("lost+found")).unwrap();
+    succeeds(&mut check());
+    // Unlike a file of another user's, this cannot be opened by root either.
+    std::fs::create_dir(data.join("synced")).unwrap();
+    fails(&mut check(), "synced");
+}

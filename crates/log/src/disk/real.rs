@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use rustix::fs::Access;
 
 use super::{Disk, DiskFile};
-use crate::Error;
+use crate::{Error, checkpoint, segment, synced_end};
 
 /// A locked directory. The lock ends when the last clone is dropped, or the process dies.
 #[derive(Clone, Debug)]
@@ -27,8 +27,9 @@ impl RealDisk {
         Ok(RealDisk { path, directory })
     }
 
-    /// Finds what would keep [`RealDisk::open`] from making or writing the directory. It changes
-    /// nothing and takes no lock, since the node that is to be replaced may be running.
+    /// Finds what would keep [`RealDisk::open`] from making or writing the directory, or the log from
+    /// opening its files. It changes nothing and takes no lock, since the node that is to be replaced
+    /// may be running.
     pub fn check(path: &Path) -> Result<(), Error> {
         let path = std::path::absolute(path).map_err(failed("find", path))?;
         let mut existing = path.ancestors().filter(|it| it.symlink_metadata().is_ok());
@@ -36,7 +37,20 @@ impl RealDisk {
         // The dot makes anything but a directory fail.
         let rights = Access::READ_OK | Access::WRITE_OK | Access::EXEC_OK;
         let allowed = rustix::fs::access(nearest.join("."), rights).map_err(io::Error::from);
-        allowed.map_err(failed("make or write the directory", &path))
+        allowed.map_err(failed("make or write the directory", &path))?;
+        let prefixes = [segment::PREFIX, checkpoint::PREFIX, synced_end::NAME];
+        for entry in fs::read_dir(&path).into_iter().flatten().flatten() {
+            let name = entry.file_name().to_string_lossy().into_owned();
+            if prefixes.iter().any(|it| name.starts_with(it))
+                // A set-aside file has a dot, and a running node may have pruned any other by now.
+                && !name.contains('.')
+                && let Err(error) = open_file(&entry.path())
+                && error.kind() != io::ErrorKind::NotFound
+            {
+                return Err(failed("open", &entry.path())(error));
+            }
+        }
+        Ok(())
     }
 
     /// The directory at the path. One that was deleted or moved away is made anew, so that a voter
@@ -57,6 +71,10 @@ fn failed(action: &'static str, path: &Path) -> impl FnOnce(io::Error) -> Error 
         path: path.display().to_string(),
         source,
     }
+}
+
+fn open_file(path: &Path) -> io::Result<File> {
+    OpenOptions::new().read(true).write(true).open(path)
 }
 
 fn lock(path: &Path) -> Result<File, Error> {
@@ -113,10 +131,7 @@ impl Disk for RealDisk {
     }
 
     fn open(&self, name: &str) -> io::Result<File> {
-        OpenOptions::new()
-            .read(true)
-            .write(true)
-            .open(self.path.join(name))
+        open_file(&self.path.join(name))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
