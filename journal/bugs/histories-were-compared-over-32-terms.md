@@ -47,7 +47,7 @@ The test of the edge first restarted the two voters and healed the network at on
 
 - Terms that an earlier release has dropped. Take a voter whose last commit is in term T, and two logs whose landmarks begin after T. In one story they passed through T, and in the other they left before it. Their landmarks and logs can be
   the same in both, and the first story is any long absence. bb8e745 also lists 1,024 terms in the world's state, so there a node could know. But that list has no log indexes, and lacks a term whose primary fell before its first
-  record, so the layer above would have to compare two states. I did not try that. `two_disks_of_a_release_that_kept_32_terms_do_not_outvote_a_running_voter` is expected to fail. The gap closes once all disks and their copies have a commit
+  record, so the layer above would have to compare two states. I did not try that. It was [since mended](forgotten-terms-beat-a-running-voter.md) for a voter that is running. The gap closes once all disks and their copies have a commit
   from this release's time in common.
 - The list ends at a million terms, since it must fit in one message.
 

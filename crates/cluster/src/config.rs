@@ -73,6 +73,8 @@ pub struct Tuning {
     pub window_bytes: usize,
     /// A checkpoint is taken after this much log, or the last checkpoint's size if that is more.
     pub checkpoint_log_bytes: u64,
+    /// For how many terms a node remembers where they began. They must all fit in one message.
+    pub terms_kept_max: usize,
 
     /// How many edges a voter feeds before it sends newcomers down the tree. Each level of the
     /// tree adds two hops to every call, so the first is wide.
@@ -101,6 +103,7 @@ impl Default for Tuning {
             tail_bytes: 16 * MIB,
             window_bytes: 8 * MIB,
             checkpoint_log_bytes: 64 * MIB as u64,
+            terms_kept_max: 1 << 20,
             voter_fanout: 32,
             fanout: 6,
             feed_messages_per_second: 8_000,

@@ -13,7 +13,7 @@ use worldkeep_schema::{Codec, DecodeError, Reader, Timestamp, WorldId, write_byt
 
 use crate::incarnation::{Incarnation, Stamp};
 use crate::roster::Roster;
-use crate::voter::{Landmarks, Standing, Testimony};
+use crate::voter::{DiskAtStart, Landmarks, Standing, Testimony};
 use crate::{EdgeId, Lane, Peer, VoterId};
 
 /// Terms and indexes are refused from here on, so arithmetic on them cannot overflow.
@@ -28,7 +28,8 @@ pub(crate) enum Message {
         is_restart: bool,
         roster: Option<Roster>,
     },
-    /// Payload: a commit that the sender has only heard of, and consent to a loss, if it knows of either.
+    /// Payload: what the sender knows of forgotten terms. Then a commit that it has only heard of, and
+    /// consent to a loss, if it knows of either.
     Answer(Answer),
     /// Step 3 of the restart rule: asks for the entries that follow `after`.
     /// Also see [`Message::ASK_LANDMARKS`].
@@ -302,6 +303,7 @@ pub(crate) struct TimeQuestion {
 pub(crate) struct Asker {
     pub has_primary: bool,
     pub committed: Place,
+    pub disk: Option<DiskAtStart>,
 }
 
 #[derive(Clone, Debug, Codec)]

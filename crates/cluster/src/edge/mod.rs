@@ -405,6 +405,7 @@ impl Edge {
             self.log.append(entry);
         }
         self.landmarks.extend(&self.log, self.log.end().index);
+        self.landmarks.keep_terms(cx.tuning.terms_kept_max);
         Ok(())
     }
 

@@ -46,6 +46,10 @@ impl Fork {
                 let (best, other) = (best.voter, others[0].voter);
                 return Some(Fork::Undecided { best, other });
             }
+            if let Some(other) = others.iter().find(|it| it.disowns(best)) {
+                let (best, other) = (best.voter, other.voter);
+                return Some(Fork::Undecided { best, other });
+            }
             return Self::unproved(best, &others);
         };
         let (mut with_best, mut with_lesser) = (vec![best], vec![lesser]);
@@ -160,6 +164,7 @@ mod tests {
             outline: Landmarks::default().outline(&log),
             is_checked: false,
             refused: Vec::new(),
+            foreign_terms: Vec::new(),
         }
     }
 
@@ -220,15 +225,15 @@ mod tests {
 
     /// Their world's state lists its latest 1,024 terms, so those two nodes could tell.
     #[test]
-    #[should_panic(expected = "the running voter loses its commits")]
-    fn two_disks_of_a_release_that_kept_32_terms_do_not_outvote_a_running_voter() {
+    #[should_panic(expected = "the third voter loses its commits")]
+    fn two_disks_of_a_release_that_kept_32_terms_do_not_outvote_a_restarted_voter() {
         let erased = |id| {
             let holding = holding(id, &Vec::from_iter((1..200).step_by(2)), 0);
             let outline = holding.outline.recent();
             Holding { outline, ..holding }
         };
-        let fork = Fork::find(&[erased(1), erased(2), checked(holding(3, &[1, 2], 0))]);
-        assert!(fork.is_some(), "the running voter loses its commits");
+        let fork = Fork::find(&[erased(1), erased(2), holding(3, &[1, 2], 0)]);
+        assert!(fork.is_some(), "the third voter loses its commits");
     }
 
     #[test]

@@ -43,7 +43,7 @@ impl Waiver {
     }
 }
 
-/// The payload of an answer.
+/// Ends the payload of an answer.
 #[derive(Codec)]
 struct Word {
     commits: Landmarks,
@@ -154,7 +154,7 @@ impl Hearsay {
         (self.nonce).filter(|_| self.missing(store).is_some() && !self.lacking.contains(&voter))
     }
 
-    /// The payload of this voter's answers.
+    /// For this voter's answers.
     pub fn to_tell(&self, store: &Store) -> Option<Bytes> {
         let commits = self.missing(store).map(|_| self.commits.clone());
         (commits.is_some() || self.waiver.is_some()).then(|| {

@@ -10,8 +10,6 @@ use worldkeep_schema::Codec;
 use crate::log::Log;
 use crate::wire::Place;
 
-/// Two for each of a million terms, which still fit in a message.
-const LANDMARKS_MAX: usize = 1 << 21;
 /// Two for each of 32 terms, and the latest.
 const RECENT_MAX: usize = 65;
 
@@ -43,8 +41,12 @@ impl Landmarks {
             earlier.extend(next);
         }
         (earlier.into_iter().rev().chain([latest])).for_each(|it| self.push(it));
-        self.0.drain(..self.0.len().saturating_sub(LANDMARKS_MAX));
         true
+    }
+
+    /// Forgets the oldest, so that about this many terms are left.
+    pub fn keep_terms(&mut self, terms: usize) {
+        self.0.drain(..self.0.len().saturating_sub(2 * terms));
     }
 
     /// Keeps only the first and the last position of a term.

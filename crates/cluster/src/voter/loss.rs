@@ -29,6 +29,8 @@ pub(super) struct Holding {
     pub is_checked: bool,
     /// The voters with which it exchanges no Raft message.
     pub refused: Vec<VoterId>,
+    /// Terms that its run has [found](super::forgotten_terms) to be of another history.
+    pub foreign_terms: Vec<u64>,
 }
 
 impl Holding {
@@ -43,6 +45,7 @@ impl Holding {
             outline: store.landmarks().clone().outline(&store.log),
             is_checked: store.was_checked,
             refused: store.standings().refused(store.roster()),
+            foreign_terms: store.forgotten_terms.foreign_to(store.id()).collect(),
         }
     }
 
@@ -57,11 +60,17 @@ impl Holding {
             outline: answer.outline.preceded_by(store.landmarks()),
             is_checked: answer.testimony.is_checked,
             refused: answer.testimony.standings.refused(answer.roster.as_ref()),
+            foreign_terms: store.forgotten_terms.foreign_to(voter).collect(),
         }
     }
 
     pub fn lacks(&self, entry: Position) -> bool {
         self.outline.rule_out(entry)
+    }
+
+    /// Whether this voter knows the other's log to be of another history, though no commit shows it.
+    pub fn disowns(&self, other: &Holding) -> bool {
+        (other.outline.positions()).any(|it| self.foreign_terms.contains(&it.term))
     }
 
     /// Whether this log is recent enough to show that it holds all of the other's commits.

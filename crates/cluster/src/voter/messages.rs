@@ -68,6 +68,7 @@ impl Voter {
             self.queries.insert(from, nonce);
             if let Ok(asker) = Asker::from_bytes(&payload) {
                 self.askers_commits.insert(from, asker.committed.0);
+                self.judge_disk(cx, asker.disk);
             }
             let seat = self.store.roster().and_then(|roster| roster.seat(from));
             if let (Phase::Running(consensus), Some(seat)) = (&mut self.phase, seat)
@@ -86,9 +87,10 @@ impl Voter {
         let is_between_holders = self.hear_stamp(cx, from, stamp);
         if let Message::Answer(answer) = &message {
             let is_from_holder = stamp.is_from_holder(from, self.store.incarnations());
+            let word = self.hear_of_forgotten_terms(cx, from, is_from_holder, &payload)?;
             self.note_report(from, answer, is_from_holder);
             self.compare_commits(from, answer);
-            self.hear_of_commits(from, is_from_holder, answer, &payload)?;
+            self.hear_of_commits(from, is_from_holder, answer, word)?;
         }
         // These count before the seats are claimed, which a voter that is gone can hold up.
         match message {
@@ -293,6 +295,8 @@ impl Voter {
             }
             let (roster, end) = (self.store.roster().cloned(), Place(self.store.log.end()));
             let their_commit = self.askers_commits.get(&voter).copied().unwrap_or_default();
+            let mut payload = vec![self.store.forgotten_terms.report(self.store.id()).into()];
+            payload.extend(self.hearsay.to_tell(&self.store));
             cx.send_with(
                 voter,
                 Message::Answer(Answer {
@@ -308,7 +312,7 @@ impl Voter {
                         is_checked: self.phase.consensus().is_some(),
                     },
                 }),
-                Payload::Joined(self.hearsay.to_tell(&self.store).as_slice()),
+                Payload::Joined(&payload),
             );
         }
     }

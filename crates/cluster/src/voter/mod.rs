@@ -14,6 +14,7 @@ mod consent;
 mod disk;
 mod edges;
 mod election;
+mod forgotten_terms;
 mod fork;
 mod founding;
 mod hearsay;
@@ -62,6 +63,7 @@ pub(crate) use clocks::Clocks;
 use commands::Pending;
 use commit_times::CommitTimes;
 use consensus::{Consensus, Contact};
+pub(crate) use forgotten_terms::DiskAtStart;
 pub(crate) use landmarks::Landmarks;
 use placement::Placement;
 use primary::Primary;
@@ -429,6 +431,7 @@ impl Voter {
             let asker = Asker {
                 has_primary: self.primary_id(cx).is_some(),
                 committed: Place(self.store.committed()),
+                disk: self.store.forgotten_terms.disk,
             };
             for member in self
                 .contacts

@@ -246,6 +246,7 @@ impl Recovery {
                 let asker = Asker {
                     has_primary: false,
                     committed: Place(store.committed()),
+                    disk: store.forgotten_terms.disk,
                 };
                 cx.send_with_value(voter, query, &asker);
             }
@@ -289,9 +290,10 @@ impl Recovery {
             let patience = cx.tuning.patience();
             let is_heard = cx.is_recent(absent.and_then(|id| heard_at.get(&id).copied()), patience);
             let may_have_more = match answers.iter().find(|(voter, _)| Some(*voter) == absent) {
-                Some((_, answer)) => {
-                    answer.end.0 > own.end.max(theirs.end)
-                        || pair.iter().all(|it| it.lacks(answer.committed.0))
+                Some((voter, answer)) => {
+                    let third = Holding::of(*voter, answer, store);
+                    third.end > own.end.max(theirs.end)
+                        || (pair.iter()).all(|it| it.lacks(third.committed) || third.disowns(it))
                 }
                 None if is_heard => cx.is_recent(Some(self.began_at), 3 * patience),
                 None => !theirs.is_checked && cx.is_recent(Some(self.began_at), patience),

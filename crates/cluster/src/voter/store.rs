@@ -11,6 +11,7 @@ use worldkeep_schema::{Codec, Moment, Reader, WorldId};
 
 use super::absence::{Standing, Standings};
 use super::checkpoints::FOUNDING;
+use super::forgotten_terms::ForgottenTerms;
 use super::landmarks::{Landmarks, are_at_odds, committed_in};
 use super::stranded::Stranded;
 use super::sync_gap::SyncGap;
@@ -142,6 +143,7 @@ pub(super) struct Store {
     pub is_loss_certain: bool,
     /// This run has passed the restart rule and gone back to it, so its disk was not put back.
     pub was_checked: bool,
+    pub forgotten_terms: ForgottenTerms,
     metadata: Metadata,
     landmarks: Landmarks,
     /// From when the latest landmark goes with a sync, if the disk lacks it.
@@ -222,6 +224,7 @@ impl Store {
             is_beyond_repair: false,
             is_loss_certain: false,
             was_checked: false,
+            forgotten_terms: ForgottenTerms::default(),
             metadata,
             latest: Ticket::default(),
             requested: Ticket::default(),
@@ -246,6 +249,7 @@ impl Store {
             store.landmarks = store.landmarks.preceded_by(&earlier);
             store.learn(cx, label.lineage);
         }
+        store.forgotten_terms = ForgottenTerms::new(&store.landmarks, store.incarnations());
         store.adopt_term(cx, disk.last().term);
         // Format 1 recorded no runs, so the voters' next ones would pass for those of newcomers.
         if store.incarnations() == Incarnations::default()
@@ -360,13 +364,16 @@ impl Store {
     pub fn is_contradicted_by(&self, theirs: Position) -> bool {
         let committed = self.committed();
         let is_replaced = || (self.log.position(theirs.index)).is_some_and(|own| own != theirs);
-        are_at_odds(committed, theirs) || theirs.index <= committed.index && is_replaced()
+        are_at_odds(committed, theirs)
+            || theirs.index <= committed.index && is_replaced()
+            || (self.forgotten_terms.foreign_to(self.id())).any(|term| term == theirs.term)
     }
 
     /// A term's first commit goes with the next sync, and later ones a few times a second.
     pub fn note_committed(&mut self, cx: &mut Context, index: u64) {
         let term = self.committed().term;
         if self.landmarks.extend(&self.log, index) {
+            self.landmarks.keep_terms(cx.tuning.terms_kept_max);
             let later = (self.landmark_due).unwrap_or(cx.now + cx.tuning.election_timeout);
             let is_first = self.committed().term > term;
             self.landmark_due = Some(if is_first { cx.now } else { later });

@@ -1,8 +1,9 @@
 //! Histories are compared across more terms than a routine message names, and past a pruned log.
 
-use worldkeep_cluster::{Command, Fatal, Role, VoterId};
+use worldkeep_cluster::{Command, Fatal, Role, Tuning, VoterId};
+use worldkeep_log::MemoryDisk;
 
-use crate::harness::{Cluster, FIRST_EDGE, Name, ms, tiny};
+use crate::harness::{Cluster, FIRST_EDGE, Name, Referee, ms, tiny};
 use crate::losses::{
     accept_loss, assert_waits_for_operator, copies, empty, put_third_out, restart_all,
     restart_from, with_commits_on_two_edges,
@@ -272,6 +273,115 @@ fn consent_does_not_cover_what_the_others_committed_while_a_voter_was_cut_off() 
         cluster.network.cuts.clear();
         assert_waits_for_operator(&mut cluster, &voters);
         restart_from(&mut cluster, whole);
+        cluster.settle();
+    }
+}
+
+/// As release bb8e745 did.
+fn forgetful() -> Tuning {
+    Tuning {
+        terms_kept_max: 32,
+        ..tiny()
+    }
+}
+
+/// Voter 3 runs, and alone has the calls of the new history. The other two are yet to hear of it.
+fn with_two_forgetful_erased_disks(
+    seed: u64,
+    restarts: usize,
+    is_third_out: bool,
+) -> (Cluster, [(Name, MemoryDisk); 2], Referee) {
+    let mut cluster = Cluster::new(seed, forgetful(), 0);
+    cluster.run(ms(500));
+    let (snapshot, referee) = (copies(&mut cluster, VOTERS), cluster.referee.clone());
+    restart_all(&mut cluster, restarts);
+    if is_third_out {
+        put_third_out(&mut cluster);
+    }
+    pass_terms(&mut cluster, PAIR, 40);
+    let erased = copies(&mut cluster, PAIR);
+    cluster.network.cuts.clear();
+    let erased_referee = std::mem::replace(&mut cluster.referee, referee);
+    cluster.tuning = tiny();
+    restart_from(&mut cluster, snapshot);
+    cluster.settle();
+    cluster.run(ms(500));
+    let right = copies(&mut cluster, PAIR);
+    cluster.isolate(3);
+    let referee = std::mem::replace(&mut cluster.referee, erased_referee);
+    restart_from(&mut cluster, erased);
+    cluster.run(ms(100));
+    (cluster, right, referee)
+}
+
+#[test]
+fn two_erased_disks_that_have_forgotten_terms_do_not_outvote_a_running_voter() {
+    for seed in 0..24 {
+        // With more restarts than its own, the erased history sends voter 3 back to the restart rule.
+        let (restarts, is_third_out) = (seed as usize % 3, seed % 2 == 1);
+        let (mut cluster, right, referee) =
+            with_two_forgetful_erased_disks(seed, restarts, is_third_out);
+        let end = cluster.status(3).log_end;
+        cluster.network.cuts.clear();
+        assert_waits_for_operator(&mut cluster, &PAIR);
+        // Their disks know of the third voter's run by now.
+        let again = copies(&mut cluster, PAIR);
+        restart_from(&mut cluster, again);
+        assert_waits_for_operator(&mut cluster, &PAIR);
+        assert_eq!(cluster.status(3).log_end, end);
+        if seed < 12 {
+            cluster.referee = referee;
+            restart_from(&mut cluster, right);
+        } else {
+            restart_from(&mut cluster, [empty(3)]);
+        }
+        cluster.settle();
+    }
+}
+
+#[test]
+fn a_running_voter_keeps_its_commits_if_two_that_have_forgotten_terms_went_on_without_it() {
+    for seed in 0..9 {
+        let (mut cluster, ..) = with_two_forgetful_erased_disks(seed, seed as usize % 3, true);
+        let end = cluster.status(3).log_end;
+        cluster.round_trip(1);
+        cluster.network.cuts.clear();
+        cluster.run(ms(10_000));
+        assert_eq!(cluster.status(3).log_end, end);
+        assert!(!cluster.is_serving(3));
+        // Whoever learns of a later claim to its seat goes back to the restart rule, and waits there.
+        let words = VOTERS.map(|it| cluster.status(it).waiting_for.unwrap_or_default());
+        let waits = words.iter().any(|it| it.starts_with("an operator"));
+        assert!(waits, "{words:?}");
+    }
+}
+
+#[test]
+fn a_voter_that_is_merely_behind_two_that_have_forgotten_terms_catches_up_by_itself() {
+    let fates = ["run", "restart", "restart one", "lose a disk"];
+    let cases = fates.map(|others| ["cut off", "out", "down"].map(|third| (others, third)));
+    for (seed, (others, third)) in (0..36).zip(cases.concat().into_iter().cycle()) {
+        let mut cluster = Cluster::new(seed, forgetful(), 0);
+        // The other two start from disks that have forgotten terms, and that know an earlier run of the third.
+        pass_terms(&mut cluster, PAIR, 40);
+        restart_all(&mut cluster, 1);
+        match third {
+            "cut off" => cluster.isolate(3),
+            "out" => put_third_out(&mut cluster),
+            _ => cluster.kill(3),
+        }
+        pass_terms(&mut cluster, PAIR, 40);
+        let [first, second] = copies(&mut cluster, PAIR);
+        match others {
+            "restart" => restart_from(&mut cluster, [first, second]),
+            "restart one" => restart_from(&mut cluster, [first]),
+            "lose a disk" => restart_from(&mut cluster, [empty(2)]),
+            _ => {}
+        }
+        if third == "down" {
+            cluster.start(3);
+        }
+        cluster.network.cuts.clear();
         cluster.settle();
     }
 }
