@@ -10,9 +10,16 @@ A model that tested the SDKs and tools found this, with `dev-builds-without-end`
 | --- | --- |
 | Ignore what changes during a build | It loses a save made then. Not built |
 | Compare contents alone | A build may read a save that is undone before it ends. Not built |
-| Stop once a build gives the same module again and leaves all contents as they were | Chosen. The script above costs two builds at the start |
+| Stop once a build gives the same module again and leaves all contents as they were | Landed first, and wrong: see below |
+| Stop once two builds in a row begin with the same contents and give the same module | Chosen. The script above costs three builds at the start, and two for a save |
 
 Builds [from nothing](publish-keeps-an-old-input.md) run every script, so one that writes the time would never settle. So a build that only follows changes made during the last one is left to Cargo, if they all have new times.
 A script that Cargo itself runs every time, and that writes other source every time, still has no last build: its source never stops changing.
 
-**Tests.** `a_build_script_that_writes_source_does_not_cause_builds_without_end` and `an_old_file_that_is_swapped_in_during_a_build_is_published`.
+**What the first mend broke.** Another model tested it, with `dev-keeps-an-undone-save` and `dev-forgets-an-included-file`.
+A save that was undone while the compiler read it, and made again before the build ended, gave the old module again, and `dev` stopped there.
+The same twice, in two builds in a row, still looks just like a script's rewrite; any later save mends it.
+And `dev` watched only what the *last* good build had included, so it missed the mend of a file that was included again. It keeps them all once more.
+
+**Tests.** `a_save_that_is_undone_and_made_again_during_its_build_is_published`, `a_file_that_an_earlier_build_included_stays_watched`,
+`a_build_script_that_writes_source_does_not_cause_builds_without_end` and `an_old_file_that_is_swapped_in_during_a_build_is_published`.

@@ -68,14 +68,14 @@ pub fn dev(
 #[derive(Default)]
 struct Game {
     watched: BTreeSet<PathBuf>,
-    /// What Cargo listed after the last build that succeeded.
-    inputs: Vec<PathBuf>,
+    /// What Cargo listed after any build that succeeded, since one that fails lists nothing.
+    inputs: BTreeSet<PathBuf>,
     /// The files as the last build is known to have read them.
     built: Option<Fingerprint>,
     /// The files as that build left them, if Cargo will see by their times what changed during it.
     left: Option<Fingerprint>,
-    /// Of the module that it made, if it made one.
-    module_hash: Option<u64>,
+    /// Hashes of the files when it began, and of the module if it made one.
+    hashes: (BTreeMap<PathBuf, Option<u64>>, Option<u64>),
     /// The module that the world is known to run.
     published: Option<Vec<u8>>,
 }
@@ -93,16 +93,17 @@ impl Game {
         let (started, mut built) = (Some(SystemTime::now()), fingerprint(&self.watched));
         let contents = BTreeMap::from_iter(built.keys().map(|file| (file.clone(), hash(file))));
         let module = build_crate(directory, reuse).map(|build| {
-            self.inputs = build.inputs;
+            self.inputs.extend(build.inputs);
             build.module
         });
         self.watch(directory);
         let left = fingerprint(&self.watched);
         // A file that is no longer watched has not been deleted.
         built.retain(|file, _| left.contains_key(file) || !file.exists());
-        // Equal contents are not enough: the build may have read a save that was then undone.
-        let module_hash = module.as_deref().ok().map(xxh3_64);
-        let is_repeat = std::mem::replace(&mut self.module_hash, module_hash) == module_hash;
+        // A rewrite with equal contents may be a save that was undone while the build read it.
+        // It is taken for a script's only if the build before began and ended as this one did.
+        let hashes = (contents.clone(), module.as_deref().ok().map(xxh3_64));
+        let is_repeat = std::mem::replace(&mut self.hashes, hashes) == self.hashes;
         let mut are_times_new = built.keys().all(|file| left.contains_key(file));
         for (file, &stamp) in &left {
             let is_new = stamp.0 >= started;

@@ -218,13 +218,13 @@ fn a_build_script_that_writes_source_does_not_cause_builds_without_end() {
         let now = std::time::SystemTime::now();
         std::fs::write("made.rs", format!("\"the-map {now:?}\"")).unwrap();
     }"#;
-    for script in [steady, changing] {
+    for (script, builds) in [(steady, 3), (changing, 2)] {
         let files = [
             ("game/Cargo.toml", ALONE),
             ("game/build.rs", script),
             ("game/src/lib.rs", &showing("include!(\"../made.rs\")")),
         ];
-        assert_eq!(develop(&files, &[], &["the-map"]), 2);
+        assert_eq!(develop(&files, &[], &["the-map"]), builds);
     }
 }
 
@@ -278,4 +278,62 @@ fn a_save_that_undoes_a_publish_of_unknown_outcome_is_published() {
     let files = [("game/Cargo.toml", ALONE), ("game/src/lib.rs", &first)];
     let saves = [("game/src/lib.rs", &*lost), ("game/src/lib.rs", &first)];
     develop(&files, &saves, &["the-first", "unanswered", "the-first"]);
+}
+
+#[test]
+fn a_save_that_is_undone_and_made_again_during_its_build_is_published() {
+    undo_and_save_again("game/unused");
+}
+
+/// A known bug: see journal/bugs/dev-builds-without-end.md.
+#[test]
+#[should_panic(expected = "no the-other-map")]
+fn a_save_that_is_undone_and_made_again_during_two_builds_in_a_row_is_published() {
+    undo_and_save_again("game/twice");
+}
+
+fn undo_and_save_again(file: &str) {
+    // It stands for a programmer who has the old text back while the compiler reads it.
+    let script = r#"fn main() {
+        let map = std::fs::read_to_string("map").unwrap();
+        let take = |file| std::fs::remove_file(file).is_ok();
+        let is_undone = map == "the-other-map" && (take("once") || take("twice"));
+        let read = if is_undone { "the-first-map" } else { &map };
+        println!("cargo::rerun-if-changed=map\ncargo::rustc-env=MAP={read}");
+        if is_undone { std::fs::write("map", map).unwrap(); }
+    }"#;
+    let files = [
+        ("game/Cargo.toml", ALONE),
+        ("game/build.rs", script),
+        ("game/map", "the-first-map"),
+        ("game/once", ""),
+        (file, ""),
+        ("game/src/lib.rs", &showing("env!(\"MAP\")")),
+    ];
+    let expected = ["the-first-map", "the-other-map"];
+    develop(&files, &[("game/map", "the-other-map")], &expected);
+}
+
+#[test]
+fn a_file_that_an_earlier_build_included_stays_watched() {
+    let [included, plain] = ["include!(\"../map\")", "\"the-plain\""].map(showing);
+    let files = [
+        ("game/Cargo.toml", ALONE),
+        ("game/map", "\"the-first\""),
+        ("game/src/lib.rs", &included),
+    ];
+    let saves = [
+        ("game/src/lib.rs", &*plain),
+        ("game/map", "typo"),
+        ("game/src/lib.rs", &included),
+        ("game/map", "\"the-mended\""),
+    ];
+    let expected = [
+        "the-first",
+        "the-plain",
+        "the-plain",
+        "the-plain",
+        "the-mended",
+    ];
+    develop(&files, &saves, &expected);
 }
