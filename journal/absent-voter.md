@@ -90,3 +90,4 @@ must now echo a new challenge, as after a restart.
 
 That last wait was taken out again later, with no other change to the simulator. Seeds 0 to 2,499 and 8,000 new ones passed without it, so a run once more takes a second voter as soon as all serve.
 A model that read that change saw that the wait had also been the only check that such a voter is let back in. One run cannot have both, so odd seeds now wait, and even ones do not.
+That left each seed with one check of the two. A seed in which the wait decides anything is now run both ways.

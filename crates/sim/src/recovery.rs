@@ -97,13 +97,14 @@ impl Simulation {
 
     /// With the short silence of these runs, a voter can be put out before it has stopped serving.
     /// One that did stop is not waited for, since it must be able to stand in as soon as it serves.
-    fn absent_voters_are_back(&self) -> Waiting {
+    fn absent_voters_are_back(&mut self) -> Waiting {
         for voter in self.operator.voters {
+            let is_in = self.phase == Phase::Outage
+                || self.away == Some(voter)
+                || self.refusals_of(voter) == 0;
+            self.had_return_to_await |= !is_in;
             wait_until!(
-                self.phase == Phase::Outage
-                    || !self.awaits_returns
-                    || self.away == Some(voter)
-                    || self.refusals_of(voter) == 0,
+                is_in || !self.awaits_returns,
                 "machine {voter} has not been let back in"
             );
         }

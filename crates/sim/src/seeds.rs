@@ -67,11 +67,27 @@ fn capture_panics() {
 pub fn run_seed(seed: u64, trace: bool) -> Report {
     capture_panics();
     let mut simulation = Simulation::new(seed, trace);
+    let mut report = run(&mut simulation, seed, trace);
+    if simulation.had_return_to_await && report.violation.is_none() {
+        let mut other = Simulation::new(seed, trace);
+        other.awaits_returns = !simulation.awaits_returns;
+        let other = run(&mut other, seed, trace);
+        if other.violation.is_some() {
+            return other;
+        }
+        report
+            .tally
+            .add("seeds run with and without the wait for a voter");
+    }
+    report
+}
+
+fn run(simulation: &mut Simulation, seed: u64, trace: bool) -> Report {
     // While tracing, a panic also prints as usual, with a backtrace if one was asked for.
     PANIC.set((!trace).then(String::new));
     let result = panic::catch_unwind(AssertUnwindSafe(|| simulation.run()));
     let problem = PANIC.take().unwrap_or_else(|| "it panicked".into());
-    let agenda = simulation.agenda;
+    let agenda = &simulation.agenda;
     Report {
         seed,
         violation: result
@@ -82,7 +98,7 @@ pub fn run_seed(seed: u64, trace: bool) -> Report {
             .err(),
         duration: Duration::from_micros(agenda.now.0),
         digest: agenda.digest,
-        tally: agenda.tally,
+        tally: agenda.tally.clone(),
     }
 }
 

@@ -61,8 +61,9 @@ pub(crate) struct Simulation {
     /// A voter that both others were seen to refuse while it did not serve, until neither does.
     pub away: Option<usize>,
     /// Whether the calm lasts until a voter that was put out while it served is back in. The wait
-    /// hides states from the outage, so only half of the runs have it.
+    /// hides states from the outage, so a seed is run both ways if it has such a voter.
     pub awaits_returns: bool,
+    pub had_return_to_await: bool,
 }
 
 impl Simulation {
@@ -90,6 +91,7 @@ impl Simulation {
             goal: None,
             away: None,
             awaits_returns: seed % 2 == 1,
+            had_return_to_await: false,
             agenda,
             scenario,
         }

@@ -79,6 +79,22 @@ namespace Worldkeep.Tests
             }
         }
 
+        public static void ASnapshotShowsWholeThoughItsRowCanNeverBeWrittenBack()
+        {
+            var table = Accounts(Codec.I64.Map(gold => gold, Throwing(Errors[0])));
+            var node = new FakeNode(new ClientOptions { Tables = new[] { table } }).Live(new Account());
+            var (cached, changes) = (node.Client.Cache.Table(table), new List<int>());
+            node.Client.Updated += _ => changes.Add(cached.Changes.Count);
+            foreach (var (offset, gold) in new[] { (2UL, Unlucky), (3UL, Unlucky), (4UL, 5L) })
+            {
+                var rows = FakeNode.Inserts(Tables.Account.Row, new[] { new Account { Gold = gold } });
+                node.Block(offset, "account", Tables.Account.Row.Type, rows);
+                node.Poll();
+                Check.Equal((Status.Live, offset, gold), (node.Client.Status, node.Client.Cache.Offset, cached.Rows.Single().Gold));
+            }
+            Check.Equal("1 0 1", string.Join(" ", changes));
+        }
+
         public static void ACodecThatThrowsWhileRowsAreComparedStopsTheClientBeforeTheSnapshot()
         {
             // A way back that throws as its row is read is not used again.

@@ -232,7 +232,8 @@ fn a_disk_of_the_erased_history_does_not_erase_the_new_one() {
 
 #[test]
 fn a_disk_of_the_erased_history_is_kept_out_while_there_is_no_primary() {
-    for (seed, restarted) in (0..12).zip([&[1, 2][..], &[1], &[2]].into_iter().cycle()) {
+    let runs = (0..12).zip([&[1, 2][..], &[1], &[2]].into_iter().cycle());
+    for ((seed, restarted), restarts_all) in runs.flat_map(|run| [(run, false), (run, true)]) {
         let (mut cluster, erased) = with_erased_disk(seed);
         for &voter in restarted {
             cluster.kill(voter);
@@ -242,9 +243,30 @@ fn a_disk_of_the_erased_history_is_kept_out_while_there_is_no_primary() {
         cluster.machine(3).disk = erased;
         cluster.machine(3).may_stop = true;
         cluster.start(3);
-        cluster.run(ms(5_000));
+        assert_nobody_serves(&mut cluster);
         assert_does_not_win(&cluster, restarted);
+        if restarts_all {
+            // It stays out alone, and when no running voter is left to speak against it.
+            VOTERS.into_iter().for_each(|voter| cluster.kill(voter));
+            for voter in [3, 1, 2] {
+                cluster.start(voter);
+                assert_nobody_serves(&mut cluster);
+            }
+            assert_does_not_win(&cluster, BOTH);
+        }
         empty_disk(&mut cluster);
+    }
+}
+
+#[track_caller]
+fn assert_nobody_serves(cluster: &mut Cluster) {
+    for _ in 0..5_000 {
+        cluster.run(ms(1));
+        assert!(
+            !VOTERS
+                .into_iter()
+                .any(|voter| cluster.is_up(voter) && cluster.is_serving(voter))
+        );
     }
 }
 

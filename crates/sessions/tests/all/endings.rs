@@ -302,7 +302,16 @@ pub mod hidden_cards {
         }
     }
 
-    module! { tables: [Note, Card], calls: [Write, Deal] }
+    /// Three cards for each text that the first note may have.
+    #[call]
+    pub fn show(cx: &Context) {
+        for n in 0..6 {
+            let (id, text, shown) = (super::NOTES + 100 + n, vec![n as u8 % 2], 1);
+            cx.insert(&Card { id, text, shown });
+        }
+    }
+
+    module! { tables: [Note, Card], calls: [Write, Deal, Show] }
 }
 
 fn among_hidden_cards(load: Load, request_work_max: usize) -> Busy {
@@ -370,6 +379,17 @@ fn such_a_read_ends_whatever_it_searches_for_and_though_its_client_is_left_behin
             (0..1500).for_each(|_| busy.step());
             busy.load = Load::Moves;
             assert_eq!(busy.ask(peer, text), Ok(0), "{standing:?}, {text}");
+
+            // Once more, where an empty answer is wrong.
+            let call = busy.rig.world().schema().call_named("show").unwrap().id;
+            let arguments = Vec::new();
+            (busy.rig).request(busy.author, Action::Call { call, arguments });
+            (0..10).for_each(|_| busy.step());
+            assert_eq!(busy.ask(peer, text), Ok(3), "{standing:?}, {text}");
+            assert_eq!(suspensions(&busy.rig, peer), []);
+            // One that was left behind has had a snapshot since its first.
+            let snapshots = count(&busy.rig, peer, |it| *it == ServerMessage::BlockEnd);
+            assert_eq!(snapshots > 1, !standing.is_empty(), "{text}");
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Queries that are built to find out about a hidden row learn nothing of it.
 
-use crate::resumes::{resume_after, resume_in_time};
+use crate::resumes::resume_after;
 use crate::row;
 use crate::stage::{Stage, identity, principal};
 use crate::tables::{Table, numbers, schema, table};
@@ -718,7 +718,12 @@ fn a_query_that_is_padded_to_the_limit_of_a_resume_learns_nothing() {
                     .unwrap()
                     .is_some()
             });
-            assert_eq!(right, wrong, "{bids} bids, {gap} commits: {text}");
+            let all = bids as usize;
+            assert_eq!(
+                [right, wrong],
+                [all; 2],
+                "{bids} bids, {gap} commits: {text}"
+            );
         }
     }
 }
@@ -800,8 +805,7 @@ fn a_replay_goes_in_short_slices_however_many_hidden_rows_fit() {
                     "SELECT c.* FROM card c JOIN tree t ON c.pin > t.height WHERE t.id = 0 AND ({ors})"
                 ),
             ] {
-                let terms = (&[Query::new(&text)][..], Duration::from_millis(10));
-                let (resumed, _, work) = resume_in_time(&mut stage, terms, |stage| {
+                let (resumed, _, work) = resume_after(&mut stage, &[Query::new(&text)], |stage| {
                     for step in 0..writes / cards.min(writes) {
                         stage.fill("card", cards.min(writes), |n| row![n, 5 + step % 2, 0]);
                         stage.put("tree", row![0, (step + 1) % 2]);

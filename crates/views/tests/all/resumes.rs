@@ -13,16 +13,17 @@ use worldkeep_views::{Deltas, Limits, REPLAY_TIME_MAX, Views};
 pub type Replayed = Result<Option<usize>, QueryError>;
 
 /// Player 1 misses `gap` on a node that has no other client, and has resumed nobody. Also returns
-/// what it is charged, and the real work of its longest turn.
+/// what it is charged, and the real work of its longest turn. It gets a slice every 10 ms, so
+/// a replay that needs too much work is given up.
 pub fn resume_after(
     stage: &mut Stage,
     queries: &[Query],
     gap: impl FnOnce(&mut Stage),
 ) -> (Replayed, usize, usize) {
-    resume_in_time(stage, (queries, Duration::ZERO), gap)
+    resume_in_time(stage, (queries, Duration::from_millis(10)), gap)
 }
 
-/// The same where time passes with each slice.
+/// The same with another time for each slice.
 pub fn resume_in_time(
     stage: &mut Stage,
     (queries, slice_time): (&[Query], Duration),

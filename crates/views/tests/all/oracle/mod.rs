@@ -17,10 +17,11 @@ use crate::tables::encode;
 use fastrand::Rng;
 use generate::Select;
 use sqlite::Sqlite;
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use worldkeep_protocol::{Query, QueryChange, QueryError, QueryErrorKind, QueryId};
-use worldkeep_schema::{Offset, Schema, TableDef, TableId, TableKind};
+use worldkeep_schema::{Offset, Schema, TableDef, TableId, TableKind, Visibility};
 use worldkeep_state::Migration;
 use worldkeep_views::Limits;
 
@@ -113,6 +114,12 @@ fn reads_in_slices_equal_sqlite_while_commits_go_on() {
         run.play();
     }
     println!("{tally:#?}");
+    for what in ["answers in the past", "answers after commits"] {
+        assert!(
+            tally.get(what).unwrap_or(&0) * 2 >= seeds.clone().count() - 1,
+            "too few {what}"
+        );
+    }
     assert!(tally["commits between slices"] > 50 * seeds.count());
     assert!(tally["refused"] * 5 < tally["changes"]);
 }
@@ -443,10 +450,25 @@ impl<'t> Run<'t> {
         let taste = self.rng.u64(..);
         let select = generate::select(&mut self.rng, &self.schema, |t| chosen_columns(taste, t));
         let query = select.query();
-        let ask =
-            |stage: &mut Stage| (stage.views).query_once(&stage.world, principal(client), &query);
+        let (has_rule, first_ruled_try) = (Cell::new(false), Cell::new(None));
+        let ask = |stage: &mut Stage| {
+            let ruled_try = has_rule.get().then(|| stage.world.offset());
+            first_ruled_try.set(first_ruled_try.get().or(ruled_try));
+            (stage.views).query_once(&stage.world, principal(client), &query)
+        };
         let mut since_asked = BTreeMap::new();
+        let mut schema = self.schema.clone();
         let mut note = |run: &mut Self| {
+            // Another schema makes it begin again, perhaps under other rules.
+            if schema != run.schema {
+                schema = run.schema.clone();
+                first_ruled_try.set(None);
+            }
+            let is_read = |it: &&TableDef| select.body.contains(&format!("{{{}}}", it.id));
+            let mut tables = run.schema.tables.iter().filter(is_read);
+            has_rule.set(
+                client != ADMIN && tables.any(|it| matches!(it.visibility, Visibility::Rule(_))),
+            );
             let rows = run.sqlite.answer(&run.schema, &select, principal(client));
             since_asked.insert(run.stage.world.offset(), rows);
         };
@@ -456,6 +478,27 @@ impl<'t> Run<'t> {
             Some(Ok(answer)) => answer,
             Some(Err(error)) => return self.refused(&error),
         };
+        let latest = self.stage.world.offset();
+        let due = first_ruled_try.get().unwrap_or(latest);
+        // It also begins again if it outlasts the history, which some runs keep short.
+        let has_outlasted =
+            due < self.stage.views.statistics().history_start && due < answer.offset;
+        assert!(
+            answer.offset == due || has_outlasted,
+            "seed {}: at {}, not {due}: {query:?}",
+            self.seed,
+            answer.offset
+        );
+        if since_asked.len() > 1 {
+            self.count(
+                if due < latest {
+                    "answers in the past"
+                } else {
+                    "answers after commits"
+                },
+                1,
+            );
+        }
         let mut reader = worldkeep_schema::Reader::new(&answer.rows);
         let next = |_| {
             answer

@@ -4,7 +4,7 @@
 
 use super::two_worlds::{PLAYER, ask_and_subscribe};
 use super::{Tally, seeds};
-use crate::resumes::{Replayed, resume_after};
+use crate::resumes::{Replayed, resume_in_time};
 use crate::row;
 use crate::stage::{Stage, identity};
 use crate::tables::{numbers, schema, table};
@@ -124,7 +124,9 @@ fn probe(rng: &mut Rng) -> Query {
 
 /// What a player sees of a resume, after a commit that moves what its query may follow.
 fn resume(stage: &mut Stage, query: &Query) -> (Replayed, usize) {
-    let (replayed, charged, _) = resume_after(stage, std::slice::from_ref(query), |stage| {
+    // A node with nothing else to do. On a slower one, time runs out in the world with more hidden rows.
+    let terms = (std::slice::from_ref(query), worldkeep_views::BRIEF_HOLD);
+    let (replayed, charged, _) = resume_in_time(stage, terms, |stage| {
         stage.put("sign", row![99, 12, 1, identity(1), ""]);
         stage.commit(|writes| writes.delete("sign", 99));
     });
