@@ -25,6 +25,10 @@ pub(crate) struct Modules {
     tried_in_force: Option<[u8; 16]>,
     /// The schema that the active module is known to be bound to.
     bound: Option<Arc<Schema>>,
+    /// They wait here, and not at the compiler, since a replay passes modules that will never run.
+    waiting: VecDeque<Module>,
+    /// The one that the compiler has.
+    under_way: Option<[u8; 16]>,
     /// For the driver to compile.
     pub(crate) requests: VecDeque<Module>,
 }
@@ -43,11 +47,18 @@ impl Modules {
         self.entries.retain(|(digest, compiled)| {
             is_wanted(*digest) || !matches!(compiled, Compiled::Failed(_))
         });
+        self.waiting.retain(|module| {
+            let digest = module.digest();
+            if !is_wanted(digest) {
+                self.entries.retain(|(each, _)| *each != digest);
+            }
+            is_wanted(digest)
+        });
         for &module in wanted.iter().flatten() {
             let entry = match self.position(module.digest()) {
                 Some(position) => self.entries.remove(position),
                 None => {
-                    self.requests.push_back(module.clone());
+                    self.waiting.push_back(module.clone());
                     if world.module().map(Module::digest) == Some(module.digest()) {
                         self.tried_in_force = Some(module.digest());
                     } else {
@@ -73,6 +84,7 @@ impl Modules {
             self.tried_in_force = Some(module.digest());
             self.retry(module);
         }
+        self.request_next();
         self.active = world
             .module()
             .and_then(|module| self.position(module.digest()));
@@ -92,7 +104,17 @@ impl Modules {
     pub(crate) fn retry(&mut self, module: &Module) {
         if let Some(entry @ Compiled::Failed(_)) = self.get(module.digest()) {
             *entry = Compiled::Pending;
-            self.requests.push_back(module.clone());
+            self.waiting.push_back(module.clone());
+            self.request_next();
+        }
+    }
+
+    fn request_next(&mut self) {
+        if self.under_way.is_none()
+            && let Some(module) = self.waiting.pop_front()
+        {
+            self.under_way = Some(module.digest());
+            self.requests.push_back(module);
         }
     }
 
@@ -101,6 +123,7 @@ impl Modules {
         digest: [u8; 16],
         result: Result<Box<dyn Logic>, CompileError>,
     ) {
+        self.under_way.take_if(|it| *it == digest);
         if let Some(entry @ Compiled::Pending) = self.get(digest) {
             *entry = result.map_or_else(Compiled::Failed, Compiled::Ready);
         }

@@ -3,7 +3,7 @@ use crate::rig::{ADMIN, Client, Rig, millis, publish};
 use worldkeep_logic::CompileError;
 use worldkeep_protocol::{Action, Publish};
 use worldkeep_schema::{Codec, Outcome, Refusal};
-use worldkeep_writer::WriterConfig;
+use worldkeep_writer::{Effect, Writer, WriterConfig};
 
 fn reply(rig: &mut Rig, client: &mut Client) -> String {
     match rig.ask(client, rig.say("first")) {
@@ -309,4 +309,29 @@ fn a_failure_of_the_host_is_no_verdict_on_a_new_module() {
     (rig.primary).compiled(digest, Err(CompileError::Host("killed".into())));
     rig.settle();
     assert_eq!(rig.outcomes[&request], try_again);
+}
+
+#[test]
+fn a_replay_compiles_the_module_in_force_without_those_that_it_has_passed() {
+    let (mut rig, mut admin) = Rig::new();
+    let (mut restarted, mut replayed) = (Writer::new(WriterConfig::default()), 0);
+    let mut replay = |rig: &Rig, writer: &mut Writer| {
+        writer.durable(&rig.log[replayed..], 1).unwrap();
+        replayed = rig.log.len();
+        writer.poll(rig.clock);
+        Vec::from_iter(std::iter::from_fn(|| match writer.next_effect()? {
+            Effect::Compile(module) => Some(module.digest()),
+            _ => panic!("a standby only compiles"),
+        }))
+    };
+    let mut asked = replay(&rig, &mut restarted);
+    for module in [&second::MODULE, &third::MODULE] {
+        let action = Action::PublishWithConsent(publish(module), vec!["note".into()]);
+        let outcome = rig.ask(&mut admin, action);
+        assert!(matches!(outcome, Outcome::Committed { .. }), "{outcome:?}");
+        asked.extend(replay(&rig, &mut restarted));
+    }
+    restarted.compiled(asked[0], Err(CompileError::Module("no matter".into())));
+    asked.extend(replay(&rig, &mut restarted));
+    assert_eq!(asked[1..], [rig.committed.module().unwrap().digest()]);
 }
