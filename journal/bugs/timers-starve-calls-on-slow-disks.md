@@ -39,4 +39,4 @@ timers and calls share the writer. Counting it as an outage would give every slo
 **Test.** `the_calls_that_a_backlog_held_run_at_once_whatever_players_were_charged_before`, which makes the debt with a costly call.
 
 **Still open.** With syncs of 1.5 s, and 40,000 timers that each write 300 bytes every 2 s, none of 5 HTTP calls in 70 s was confirmed. Without the timers they took 3 to 4.5 s. No further mend was tried:
-a wider window only moves the number of timers at which it shows. `known-issues/timers/slow-syncs-and-many-timers-hold-calls` is expected to fail.
+a wider window only moves the number of timers at which it shows. `known-issues/writer/slow-syncs-and-many-timers-hold-calls` is expected to fail.

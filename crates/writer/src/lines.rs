@@ -20,6 +20,9 @@ const SHARE_WITH_ROOM: u32 = 10;
 const MEMORY: Duration = Duration::from_secs(16);
 /// and by this much at most.
 const LAG_MAX: Duration = Duration::from_millis(25);
+/// What a weight adds ahead of a turn must stay under [`LAG_MAX`]. Otherwise the mean cost of others'
+/// long calls would put a sender of short ones behind them, and keep that mean high.
+const PRESUMED_COST_MAX: Duration = Duration::from_millis(1);
 /// Senders who keep their usual rate often have a weight up to this.
 const WEIGHT_BY_CHANCE_MAX: u32 = 3;
 
@@ -248,8 +251,8 @@ impl Lines {
     #[inline]
     pub(crate) fn rank(&self, sender: Payer, weight: u32) -> Moment {
         let full_at = self.accounts.get(sender.number()).full_at();
-        full_at.max(self.clock)
-            + self.expected_cost * (weight.saturating_sub(1) * SHARE_CLOCK_SCALE)
+        let presumed = self.expected_cost.min(PRESUMED_COST_MAX);
+        full_at.max(self.clock) + presumed * (weight.saturating_sub(1) * SHARE_CLOCK_SCALE)
     }
 
     #[inline]

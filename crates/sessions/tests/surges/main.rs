@@ -3,6 +3,7 @@
 //! `SURGES=25 cargo test -p worldkeep-sessions --test surges -- --nocapture` plays more of them.
 
 mod game;
+mod long_calls;
 mod misses;
 mod rig;
 mod way;
