@@ -14,6 +14,9 @@ Found by a model that tested the mends of the nodes. It is a gap in [the mend of
 
 An upload that finds no room gives back what it had in the same step, so one of any number gets through. It is still read to its end, without being kept, since only its length tells "too long" from "try again".
 
-**Cost.** An upload that is silent for a minute is ended, or it would keep its room. Only HTTP is counted, which is what the commands use. Administrators who publish over several WebSockets at once are checked one by one.
+That counted only HTTP, on the guess that nobody publishes over several WebSockets at once. A model that tested the mend killed the same voter with three such clients. There a message cannot be refused before its end, since its number is inside it.
+So a node takes one message of over 2 MiB at a time, and disconnects a second sender, whose SDK tries again. Counting bytes there too was only reasoned about: the one closed could be the one that had nearly finished, again and again.
 
-**Test.** `modules_that_are_sent_at_once_share_the_room_of_one`, in `crates/cli/tests/all/host_limits.rs`. Without the mend the voter dies.
+**Cost.** An upload over HTTP that is silent for a minute is ended, or it would keep its room. Eight SDK clients with 31 MiB each take about 9 s to get their answers. One module by each way can still meet.
+
+**Tests.** `modules_that_are_sent_at_once_share_the_room_of_one` and `long_modules_come_over_websockets_one_at_a_time`, in `crates/cli/tests/all/host_limits.rs`. Without the mend the voter dies.

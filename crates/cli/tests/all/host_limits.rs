@@ -204,6 +204,28 @@ fn modules_that_are_sent_at_once_share_the_room_of_one() {
 }
 
 #[test]
+fn long_modules_come_over_websockets_one_at_a_time() {
+    let (_script, options) = after("ulimit -d 419840");
+    let mut world = World::start(options);
+    let token = world.cluster.admin_token();
+    let clients = [(); 8].map(|()| world.connect(0, &token).unwrap());
+    let request = &Publish {
+        module: padded(&SHOP, 31 << 20),
+        dry_run: true,
+        allow_data_loss: false,
+    };
+    std::thread::scope(|scope| {
+        for mut client in clients {
+            scope.spawn(move || {
+                let refusal = format!("{:?}", client.publish(request.clone()));
+                assert!(refusal.contains("passing on a module of"), "{refusal}");
+            });
+        }
+    });
+    world.cluster.check_running().unwrap();
+}
+
+#[test]
 fn an_edge_that_cannot_hold_the_world_warns_and_stops_with_the_reason() {
     let (_script, options) = after(r#"grep -qs -- '^data =' "$@" || ulimit -d 307200"#);
     let mut world = World::start(options.edges(1));

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tokio::sync::{Semaphore, SemaphorePermit};
 use worldkeep_datagram::{PIECE_OVERHEAD_BYTES, Violation};
 use worldkeep_engine::ConnectionId;
 use worldkeep_net::websocket::{Decoder, Ending, Listener};
@@ -14,6 +15,10 @@ use super::datagrams::{ClientPath, Peer};
 /// Unfinished messages on one thread. Past it, a player whose own is large is dropped.
 const HELD_BYTES_MAX: usize = 64 << 20;
 const HELD_BYTES_ALWAYS_ALLOWED: usize = 4 << 10;
+/// An SDK sends nothing so long but a module.
+const UPLOAD_BYTES_MIN: usize = 2 << 20;
+/// A node has room for one long module at a time, whichever thread it comes to.
+static UPLOAD: Semaphore = Semaphore::const_new(1);
 /// Pings, pongs and fragments from one player in a second.
 const OTHER_FRAMES_MAX: u32 = 1024;
 
@@ -23,6 +28,8 @@ pub(super) struct Inbound {
     pub path: Option<Box<ClientPath>>,
     /// `None` once the connection was refused, after which its bytes are skipped.
     decoder: Option<Decoder>,
+    /// Held while a long module arrives.
+    upload: Option<SemaphorePermit<'static>>,
     other_frames: u32,
     counted_since: Moment,
 }
@@ -41,6 +48,7 @@ impl Inbound {
             connection,
             path,
             decoder: Some(Decoder::default()),
+            upload: None,
             other_frames: 0,
             counted_since: Moment(0),
         }
@@ -78,6 +86,11 @@ impl Inbound {
         };
         self.other_frames += delivery.other_frames;
         let held = decoder.held_bytes();
+        let is_upload = held > UPLOAD_BYTES_MIN;
+        self.upload = match is_upload {
+            true => self.upload.take().or_else(|| UPLOAD.try_acquire().ok()),
+            false => None,
+        };
         let refusal = match ending {
             Some(Ending::TooLarge(_)) => CloseReason::TooLarge {
                 limit: shard.message_bytes_max(self.connection) as u64,
@@ -88,6 +101,9 @@ impl Inbound {
             ),
             None if is_player && held > HELD_BYTES_ALWAYS_ALLOWED && *all_held > HELD_BYTES_MAX => {
                 CloseReason::OverLimit("too many large messages are arriving at once".to_owned())
+            }
+            None if is_upload && self.upload.is_none() => {
+                CloseReason::OverLimit("another long module is arriving".to_owned())
             }
             Some(Ending::Closed(_)) | None => {
                 *all_held += held;
@@ -125,7 +141,7 @@ impl Inbound {
 
     /// Its unfinished message must not be counted in `all_held`.
     pub fn refuse(&mut self, reason: CloseReason, shard: &mut Shard) {
-        self.decoder = None;
+        (self.decoder, self.upload) = (None, None);
         shard.close(self.connection, reason);
     }
 
