@@ -8,6 +8,8 @@ Found by a model that tested the operator's tools. It is the same kind as [a bro
 
 **Fix.** The check compares the two addresses, and opens each of the log's files as the start does. Holding both sockets at once was the first idea, and cannot work while the running node has the port.
 
+The first mend took every name that begins like one of those. A model that tested it had a folder `log-…` refuse a node that would start, so the check now reads names with the log's own function.
+
 **Left.** By reading, a wrong `clients.xdp` still passes. Its queues are the running node's, so the check cannot open them.
 
 **Test.** `a_check_finds_one_port_for_two_uses_and_a_file_that_cannot_be_opened`, in `crates/cli/tests/all/proxies.rs`.

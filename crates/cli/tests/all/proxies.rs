@@ -82,7 +82,7 @@ fn a_check_finds_one_port_for_two_uses_and_a_file_that_cannot_be_opened() {
     }
     with_clients_at("127.0.0.2:7500").unwrap();
     let data = directory.path().join("data1");
-    std::fs::create_dir_all(data.join("lost+found")).unwrap();
+    std::fs::create_dir_all(data.join("log-copies")).unwrap();
     succeeds(&mut check());
     // Unlike a file of another user's, this cannot be opened by root either.
     std::fs::create_dir(data.join("synced")).unwrap();

@@ -62,10 +62,7 @@ impl<D: Disk> Directory<D> {
 
     /// The numbers of the files called `prefix` and a number, ascending.
     pub fn numbered(&self, prefix: &str) -> Result<Vec<u64>, Error> {
-        let number_of = |name: &String| {
-            let number = name.strip_prefix(prefix)?.parse().ok()?;
-            (numbered_name(prefix, number) == *name).then_some(number)
-        };
+        let number_of = |name: &String| number_in_name(prefix, name);
         let mut numbers: Vec<u64> = self.list()?.iter().filter_map(number_of).collect();
         numbers.sort_unstable();
         Ok(numbers)
@@ -118,6 +115,11 @@ impl<D: Disk> Directory<D> {
 
 pub(crate) fn numbered_name(prefix: &str, number: u64) -> String {
     format!("{prefix}{number:012}")
+}
+
+fn number_in_name(prefix: &str, name: &str) -> Option<u64> {
+    let number = name.strip_prefix(prefix)?.parse().ok()?;
+    (numbered_name(prefix, number) == name).then_some(number)
 }
 
 /// Large files are synced after every this many bytes. Otherwise the kernel writes them back in

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 
 use rustix::fs::Access;
 
-use super::{Disk, DiskFile};
+use super::{Disk, DiskFile, number_in_name};
 use crate::{Error, checkpoint, segment, synced_end};
 
 /// A locked directory. The lock ends when the last clone is dropped, or the process dies.
@@ -38,12 +38,14 @@ impl RealDisk {
         let rights = Access::READ_OK | Access::WRITE_OK | Access::EXEC_OK;
         let allowed = rustix::fs::access(nearest.join("."), rights).map_err(io::Error::from);
         allowed.map_err(failed("make or write the directory", &path))?;
-        let prefixes = [segment::PREFIX, checkpoint::PREFIX, synced_end::NAME];
+        let prefixes = [segment::PREFIX, checkpoint::PREFIX];
         for entry in fs::read_dir(&path).into_iter().flatten().flatten() {
             let name = entry.file_name().to_string_lossy().into_owned();
-            if prefixes.iter().any(|it| name.starts_with(it))
-                // A set-aside file has a dot, and a running node may have pruned any other by now.
-                && !name.contains('.')
+            let is_numbered = prefixes
+                .iter()
+                .any(|it| number_in_name(it, &name).is_some());
+            // A running node may have pruned the file by now.
+            if (is_numbered || name == synced_end::NAME)
                 && let Err(error) = open_file(&entry.path())
                 && error.kind() != io::ErrorKind::NotFound
             {
