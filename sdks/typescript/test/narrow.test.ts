@@ -136,6 +136,7 @@ const paint = new CallDef("paint", [["picture", "string"]], { struct: [] }, "str
 for (const [name, steps, seconds] of [
   ["a short call", [3000, "heartbeat"], 1],
   ["a long call", [16_000, "heartbeat"], 4],
+  ["two calls that add up", [8000, 8000, "heartbeat"], 4],
   ["more than it ever waits for", [60_000, "heartbeat"], 6],
   ["a long call that came after it", [60_000], 1],
   ["a long call that is answered", [60_000, "heartbeat", "answer"], 1],
