@@ -318,8 +318,10 @@ export class Client {
 
   /** Logs out. Pending calls are cancelled unless they have run, and reject if no outcome comes first. */
   async close(): Promise<void> {
+    // It may stop at once, and a listener may then start it again.
+    const stopped = this.status === "stopped" ? null : this.nextOf("stopped");
     this.session.close();
-    if (this.status !== "stopped") await this.nextOf("stopped");
+    await stopped;
   }
 
   private request<A, V, E>(call: CallDef<A, V, E>, work: Work, label: number): PendingCall<V, E> {

@@ -308,6 +308,14 @@ test("a listener that closes the client stops the frame at a whole transaction",
   assert.deepEqual([client.status, client.cache.offset, rows()[0]], ["stopped", 11, hero(1, 1)]);
 });
 
+test("a close settles though a listener reconnects at the stop", async (context) => {
+  const node = new Scripted();
+  context.after(node.client.on("stopped", () => node.client.reconnect()));
+  context.after(() => node.stop());
+  const closed = node.client.close().then(() => "settled");
+  assert.equal(await Promise.race([closed, new Promise(setImmediate)]), "settled");
+});
+
 test("closing before the rows says goodbye", async () => {
   const node = new Scripted();
   const socket = await node.accept();
