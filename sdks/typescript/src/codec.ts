@@ -169,11 +169,16 @@ export function onlyFields<T>(fields: readonly string[], inner: Codec<T>): Codec
   };
 }
 
+/** Whether an option of `inner` is none. `undefined` is the unit's own value. */
+export function isAbsent(inner: Codec<unknown>, value: unknown): boolean {
+  return value === null || (value === undefined && inner !== unit);
+}
+
 export function option<T>(inner: Codec<T>): Codec<T | null> {
   return {
     read: (reader) => (bool.read(reader) ? inner.read(reader) : null),
     write(writer, value) {
-      const absent = value === null || (value === undefined && inner !== unit);
+      const absent = isAbsent(inner, value);
       bool.write(writer, !absent);
       if (!absent) inner.write(writer, value as T);
     },

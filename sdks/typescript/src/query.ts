@@ -1,6 +1,6 @@
 /** Queries and their parameters. */
 
-import { encode } from "./codec.js";
+import { encode, isAbsent } from "./codec.js";
 import type { WireQuery, WireValue } from "./protocol.js";
 import { isBytes, isDate } from "./realms.js";
 import { codecFor, isOption, type Type } from "./types.js";
@@ -79,7 +79,7 @@ function convert(type: Type, value: unknown): WireValue {
   if (type === "duration") return { tag: "Duration", value: BigInt(value as bigint) };
   if (typeof type === "string") return guess(value as Parameter, type);
   if ("option" in type) {
-    if (value === null || value === undefined) return { tag: "Option", value: null };
+    if (isAbsent(codecFor(type.option), value)) return { tag: "Option", value: null };
     const inner = isOption(type.option) ? (value as unknown[])[0] : value;
     return { tag: "Option", value: convert(type.option, inner) };
   }

@@ -48,6 +48,19 @@ test("an enum's variant and a struct's fields are sent by name", async (context)
   ]);
 });
 
+test("an option of a unit is present as `undefined`, as it is in a row", async (context) => {
+  const node = new Scripted();
+  context.after(() => node.stop());
+  const flag = (value: unknown) => new Typed({ option: { struct: [] } }, value);
+  node.client.subscribe(sql`${flag(undefined)} ${flag(null)}`).catch(() => {});
+  const [hello] = (await node.accept()).sent;
+  assert(hello?.tag === "ExtendedHello");
+  assert.deepEqual(hello.value.queries[0]?.[1].parameters, [
+    ["p1", { tag: "Option", value: { tag: "Named", value: [] } }],
+    ["p2", { tag: "Option", value: null }],
+  ]);
+});
+
 test("an f32 parameter is the number that an f32 column would hold", async (context) => {
   const node = new Scripted();
   context.after(() => node.stop());
