@@ -175,6 +175,17 @@ fn resolved(value: &Value, ty: &Type) -> Option<Value> {
             });
             Value::Struct(fields.collect::<Option<_>>()?)
         }
+        // The client's bindings may be from before or after a publish that widened the bytes.
+        (Value::Bytes(bytes), Type::List(element))
+            if matches!(**element, Type::U8 | Type::U16 | Type::U32 | Type::U64) =>
+        {
+            let items = bytes.iter().map(|&byte| Value::Unsigned(byte.into()));
+            Value::List(items.collect())
+        }
+        (Value::List(items), Type::Bytes) => {
+            let bytes = items.iter().map(|item| item.as_integer()?.try_into().ok());
+            Value::Bytes(bytes.collect::<Option<_>>()?)
+        }
         (Value::List(items), Type::List(element)) => Value::List(
             items
                 .iter()

@@ -3,11 +3,11 @@
 use crate::row;
 use crate::stage::Stage;
 use crate::stories::{around, guildmates};
-use crate::tables::{game, numbers, schema};
+use crate::tables::{game, numbers, schema, table};
 use worldkeep_protocol::Query;
 use worldkeep_protocol::QueryErrorKind::{self, Invalid, TooLarge, Unsupported};
 use worldkeep_query::check_rules;
-use worldkeep_schema::Value;
+use worldkeep_schema::{Type, Value};
 
 #[track_caller]
 fn assert_refused(stage: &mut Stage, query: Query, kind: QueryErrorKind, cause: &str) {
@@ -100,6 +100,26 @@ fn each_refusal_names_its_cause() {
         Invalid,
         "cannot be given",
     );
+}
+
+#[test]
+fn bytes_and_a_list_of_unsigned_integers_stand_for_each_other() {
+    let list = |item| Value::List(vec![Value::Unsigned(item)]);
+    let columns = [
+        ("id", Type::U32),
+        ("narrow", Type::Bytes),
+        ("wide", Type::List(Type::U16.into())),
+    ];
+    let mut stage = Stage::new(schema([table("bag", &columns)]));
+    stage.put("bag", row![1, Value::Bytes(vec![200]), list(200)]);
+    stage.put("bag", row![2, Value::Bytes(vec![0]), list(256)]);
+    let by = |column, value| {
+        Query::new(format!("SELECT * FROM bag WHERE {column} = :x")).bind("x", value)
+    };
+    for query in [by("wide", Value::Bytes(vec![200])), by("narrow", list(200))] {
+        assert_eq!(stage.ask(1, query).unwrap().len(), 1);
+    }
+    assert_refused(&mut stage, by("narrow", list(256)), Invalid, "of type");
 }
 
 #[test]
