@@ -90,6 +90,15 @@ namespace Worldkeep.Tests
                 overflows.Result.Offset));
         }
 
+        public static void ACallWaitsForASchemaThatHasComeSinceTheLastPoll()
+        {
+            var node = new FakeNode().Live();
+            node.Link.Give(node.Schema(Calls.Transfer.Signature, id: 6));
+            Transfer(node, 0);
+            node.Poll();
+            Check.Equal("1:6(000000)", node.TakeRequests());
+        }
+
         public static void ASavedCallIsNotMadeAgainInARestoredWorld()
         {
             var node = new FakeNode().Live();

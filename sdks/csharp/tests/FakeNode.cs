@@ -77,12 +77,16 @@ namespace Worldkeep.Tests
         {
             Give(Message(ServerMessage.ExtendedWelcome).Raw(new byte[32]).Varint(stream).Varint(nextSequence).Varint(0)
                 .Bool(false).Varint(1).Count(0).Varint(1));
-            call ??= Calls.Transfer.Signature;
-            var schema = Fields(Message(ServerMessage.Schema).Varint(1).Count(0).Count(1).Varint(5).String(call.Name),
+            Give(Schema(call ?? Calls.Transfer.Signature, id: 5));
+        }
+
+        public Writer Schema(Signature call, ulong id)
+        {
+            var schema = Fields(Message(ServerMessage.Schema).Varint(1).Count(0).Count(1).Varint(id).String(call.Name),
                 call.Arguments);
             call.Value.Write(schema);
             call.Error.Write(schema);
-            Give(schema.Byte(0));
+            return schema.Byte(0);
         }
 
         /// <summary>Of one table, whose id is 0 and whose first column is its key. The client is not polled.</summary>

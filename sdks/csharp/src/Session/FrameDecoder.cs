@@ -28,6 +28,8 @@ namespace Worldkeep
         public readonly ConcurrentQueue<Step> Steps = new ConcurrentQueue<Step>();
         /// <summary>The offset that the next frame must continue from. The session sets it before its Hello.</summary>
         public ulong Announced;
+        /// <summary>The last that this connection has brought. Its step may still be waiting.</summary>
+        public volatile Catalog NewestCatalog;
         private readonly Cache cache;
         private Dictionary<ulong, TableFeed> feeds = new Dictionary<ulong, TableFeed>();
         private bool isWelcomed, isLive;
@@ -149,7 +151,7 @@ namespace Worldkeep
                     if (SkipToSchema(reader)) Then(ActionFor(ServerMessage.Schema, reader));
                     return session => session.Welcomed(welcome);
                 case ServerMessage.Schema:
-                    var catalog = new Catalog(reader);
+                    var catalog = NewestCatalog = new Catalog(reader);
                     return session => session.Requests.Catalog = catalog;
                 case ServerMessage.Resumed when !isLive:
                     var shapes = Shape.ReadAll(reader);

@@ -297,6 +297,8 @@ namespace Worldkeep
 
         private bool WriteRequest()
         {
+            // The world would refuse a call under an id that it has given up.
+            if (link.Decoder.NewestCatalog is Catalog newest && newest != Requests.Catalog) return false;
             int start = outgoing.Length;
             if (!Requests.WriteNext(outgoing, Subscriptions, out ulong sequence)) return false;
             acknowledgedAt = Clock.Now;
