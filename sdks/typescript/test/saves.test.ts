@@ -471,6 +471,18 @@ for (const label of [0, 1]) {
   });
 }
 
+test("expected to fail: unread outcomes without a label need no acknowledgement", async (context) => {
+  const { client, socket, commit } = await awaiting(context);
+  for (let sequence = 1; sequence <= 256; sequence++) {
+    client.send(pay, { amount: 1 });
+    await commit(sequence);
+  }
+  client.send(pay, { amount: 1 });
+  const sent = await actions(socket);
+  // An open bug: see journal/bugs/manuals-purchase-freezes-later-moves.md.
+  assert.throws(() => assert.deepEqual(sent, ["Call"]), { actual: [] });
+});
+
 for (const [epoch, mark, kind] of [
   [2n, 0n, "committed"],
   [3n, 1n, "committed"],
