@@ -60,7 +60,8 @@ pub struct Update<'a> {
     /// marked, so rely on [`Event::Finished`].
     pub call: Option<&'a Finished>,
     /// Set on a snapshot that may not have all the events since the last update, as after a long
-    /// time away. Never set if no query was on events.
+    /// time away. Also set when a query on events takes effect after a lost connection, and a call
+    /// that was made after it may have run already.
     pub lacks_events: bool,
     /// Its size on the wire.
     pub bytes: usize,

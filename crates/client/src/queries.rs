@@ -45,6 +45,14 @@ struct Pending {
     change: QueryChange,
     /// Of its message.
     bytes: usize,
+    /// It asks for events, and a later call may have run on a connection that lost its answer.
+    may_be_overtaken: bool,
+}
+
+impl Pending {
+    fn names_events(&self, catalog: &Catalog) -> bool {
+        (self.change.set.iter()).any(|(_, query)| catalog.has_event_table_named_in(&query.text))
+    }
 }
 
 fn named_by(change: &QueryChange) -> impl Iterator<Item = QueryId> + Clone {
@@ -94,6 +102,7 @@ impl Queries {
             tickets: vec![ticket],
             change,
             bytes: 1 + own_bytes,
+            may_be_overtaken: false,
         });
         if !only_drops && let Err(error) = self.check_size() {
             self.changes.pop_back();
@@ -124,9 +133,11 @@ impl Queries {
             .take_while(|&at| self.changes[at].change.drop.is_empty())
             .find(|&at| at < last && !ids(at).is_disjoint(&own));
         if let Some(at) = nearest.filter(|&at| ids(at) == own) {
-            let mut earlier = self.changes.remove(at).expect("just found").tickets;
-            earlier.append(&mut self.changes[last - 1].tickets);
-            self.changes[last - 1].tickets = earlier;
+            let earlier = self.changes.remove(at).expect("just found");
+            let later = &mut self.changes[last - 1];
+            later.may_be_overtaken |= earlier.may_be_overtaken;
+            let own_tickets = std::mem::replace(&mut later.tickets, earlier.tickets);
+            later.tickets.extend(own_tickets);
         }
     }
 
@@ -172,9 +183,24 @@ impl Queries {
     /// A query on rows loses nothing by being late.
     pub fn holds_up(&self, call: Ticket, catalog: &Catalog) -> bool {
         (self.changes.range(self.sent..))
-            .filter(|pending| pending.tickets[0] < call)
-            .flat_map(|pending| &pending.change.set)
-            .any(|(_, query)| catalog.has_event_table_named_in(&query.text))
+            .any(|pending| pending.tickets[0] < call && pending.names_events(catalog))
+    }
+
+    /// Comes before [`Queries::disconnected`] if calls are pending. One may have run, and the changes
+    /// will take effect only on the next connection.
+    pub fn note_calls_in_doubt(&mut self, catalog: &Catalog) {
+        for pending in self.changes.iter_mut().take(self.sent).skip(self.in_hello) {
+            pending.may_be_overtaken |= pending.names_events(catalog);
+        }
+    }
+
+    /// Whether the block that has come answers a change that may have missed a call's events.
+    pub fn block_may_be_overtaken(&self, reset: bool) -> bool {
+        let answered = match reset {
+            true => self.in_hello,
+            false => self.restored.is_none().into(),
+        };
+        (self.changes.iter().take(answered)).any(|pending| pending.may_be_overtaken)
     }
 
     pub fn next_change(&mut self) -> Option<QueryChange> {

@@ -37,8 +37,8 @@ namespace Worldkeep
         /// <summary>Set if the transaction is this client's call.</summary>
         public readonly Outcome Call;
         /// <summary>
-        /// Set on a snapshot that may not have all the events since the last update, as after a long time away. Never set if no
-        /// query was on events.
+        /// Set on a snapshot that may not have all the events since the last update, as after a long time away. Also set when a
+        /// query on events takes effect after a lost connection, and a call that was made after it may have run already.
         /// </summary>
         public readonly bool LacksEvents;
 

@@ -26,13 +26,19 @@ namespace Worldkeep.Tests
             Check.Equal(11, BytesSent(node) / 100_000);
         }
 
-        /// <summary>The world has the event table `Hit`, and the node has no room for another change.</summary>
-        private static FakeNode WithNoRoomForChanges()
+        /// <summary>The world has the event table `Hit`.</summary>
+        private static FakeNode WithEventTable()
         {
             var node = new FakeNode().Live();
             var table = node.Message(ServerMessage.Schema).Varint(2).Count(1).Varint(1).String("Hit").Byte(1);
             // It has no columns, key or indexes, and is public. There are no calls.
             node.Give(table.Count(0).Count(0).Count(0).Byte(1).Count(0));
+            return node;
+        }
+
+        private static FakeNode WithNoRoomForChanges()
+        {
+            var node = WithEventTable();
             for (int count = 0; count < 512; count++) node.Client.ReplaceQuery(0, "a");
             node.Poll();
             node.Link.Sent.Clear();
@@ -61,6 +67,25 @@ namespace Worldkeep.Tests
             node.Client.ReplaceQuery(0, "SELECT * FROM hit");
             node.Poll();
             Check.Equal(true, node.TakeRequests().StartsWith("1:"));
+        }
+
+        public static void AChangeOnEventsThatACallMayHaveOvertakenAcrossACutLacksEvents()
+        {
+            foreach (var (table, hasCall, isMarked) in new[] { ("hit", true, true), ("hit", false, false), ("hero", true, false) })
+            {
+                var node = WithEventTable();
+                node.Client.ReplaceQuery(0, $"SELECT * FROM {table}");
+                if (hasCall) node.Client.Call(Bindings.Calls.Transfer, new Bindings.Transfer());
+                node.Poll();
+                node.Close(EndReason.Silent);
+                node.Client.ReplaceQuery(0, "SELECT id FROM hit");
+                node.Live();
+                string marks = "";
+                node.Client.Updated += update => marks += update.LacksEvents;
+                node.Block(1, "account", Bindings.Tables.Account.Row.Type, new Writer(), isSnapshot: false);
+                node.Poll();
+                Check.Equal($"{isMarked}", marks);
+            }
         }
 
         public static void ChangesThatCountedOnARefusedDropStayOutOfTheHello()

@@ -12,7 +12,8 @@ export class Update {
   call: Finished | null = null;
   /**
    * Set on a snapshot that may not have all the events since the last update, as after a long time
-   * away. Never set if no query was on events.
+   * away. Also set when a query on events takes effect after a lost connection, and a call that was
+   * made after it may have run already.
    */
   lacksEvents = false;
   readonly #frame: Uint8Array;

@@ -280,7 +280,9 @@ export class FrameReader {
     const { start, operations } = this.block;
     const { offset, reset } = start;
     const { cache, subscriptions, events } = this.state;
-    const lacksEvents = reset && cache.hasEventTables && !this.blockHasAllEvents;
+    const lacksEvents =
+      (reset && cache.hasEventTables && !this.blockHasAllEvents) ||
+      subscriptions.blockMayBeOvertaken(reset);
     const changes = cache.applyBlock(start, operations.finish());
     this.block = null;
     cache.offset = this.announced = offset;

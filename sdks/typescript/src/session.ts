@@ -440,7 +440,9 @@ export class Session {
     clearTimeout(this.refusalTimer);
     this.refusalTimer = undefined;
     this.state.calls.setLimit(null);
-    this.state.subscriptions.disconnected();
+    const { calls, subscriptions, schema } = this.state;
+    if (calls.length > 0) subscriptions.noteCallsInDoubt(schema?.schema ?? null);
+    subscriptions.disconnected();
     if (socket?.terminate) socket.terminate();
     else socket?.close();
 

@@ -38,6 +38,8 @@ interface Pending {
   waiting: Deferred<number>[];
   /** The place of the first of those among all changes, from 1. */
   number: number;
+  /** It asks for events, and a later call may have run on a connection that lost its answer. */
+  mayBeOvertaken?: boolean;
 }
 
 /** What a block did besides changing rows. */
@@ -95,7 +97,7 @@ export class Subscriptions {
   private collapseInto(next: Pending): void {
     const own = new Set(namedBy(next.change));
     for (let at = this.changes.length - 1; at >= this.sent; at--) {
-      const { change, waiting, number } = this.changes[at] as Pending;
+      const { change, waiting, number, mayBeOvertaken } = this.changes[at] as Pending;
       if (change.drop.length > 0 || next.change.drop.length > 0) return;
       const ids = new Set(namedBy(change));
       const shared = [...ids].filter((id) => own.has(id)).length;
@@ -105,6 +107,7 @@ export class Subscriptions {
         for (const done of next.waiting) waiting.push(done);
         next.waiting = waiting;
         next.number = number;
+        if (mayBeOvertaken) next.mayBeOvertaken = true;
       }
       return;
     }
@@ -147,16 +150,24 @@ export class Subscriptions {
    */
   holdsUp(count: number, schema: wire.Schema | null): boolean {
     if (this.sent === this.changes.length) return false;
-    const names = schema?.tables
-      .filter(({ kind }) => kind.tag === "Events")
-      .map(({ name }) => name);
-    if (!names?.length) return false;
-    // A name has only letters, digits and underscores.
-    const anyName = new RegExp(`\\b(${names.join("|")})\\b`, "i");
-    return this.changes.some(
-      ({ number, change }, at) =>
-        at >= this.sent && number <= count && change.set.some(([, { text }]) => anyName.test(text)),
-    );
+    const namesEvents = eventTest(schema);
+    return this.changes.some((it, at) => at >= this.sent && it.number <= count && namesEvents(it));
+  }
+
+  /**
+   * Comes before `disconnected` if calls are pending. One may have run, and the changes will take
+   * effect only on the next connection.
+   */
+  noteCallsInDoubt(schema: wire.Schema | null): void {
+    for (const pending of this.changes.slice(this.inHello, this.sent).filter(eventTest(schema))) {
+      pending.mayBeOvertaken = true;
+    }
+  }
+
+  /** Whether the block that has come answers a change that may have missed a call's events. */
+  blockMayBeOvertaken(reset: boolean): boolean {
+    const answered = reset ? this.inHello : Number(this.announced.restored === null);
+    return this.changes.slice(0, answered).some((pending) => pending.mayBeOvertaken);
   }
 
   next(): wire.ClientMessage | undefined {
@@ -224,6 +235,15 @@ export class Subscriptions {
   stop(error: Error): void {
     for (const done of this.changes.splice(0).flatMap(({ waiting }) => waiting)) done.reject(error);
   }
+}
+
+/** Tells whether a change names an event table. */
+function eventTest(schema: wire.Schema | null): (pending: Pending) => boolean {
+  const names = schema?.tables.filter(({ kind }) => kind.tag === "Events").map(({ name }) => name);
+  if (!names?.length) return () => false;
+  // A name has only letters, digits and underscores.
+  const anyName = new RegExp(`\\b(${names.join("|")})\\b`, "i");
+  return ({ change }) => change.set.some(([, { text }]) => anyName.test(text));
 }
 
 function namedBy(change: wire.WireChange): number[] {

@@ -105,8 +105,8 @@ test("no more bytes are unanswered than a node lets wait", async (context) => {
   assert.equal(socket.sent.map(({ tag }) => tag).join(), "Change");
 });
 
-/** The world has the event table `Hit`, and the node has no room for another change. */
-async function withNoRoomForChanges(context: TestContext) {
+/** The world has the event table `Hit`. */
+async function withEventTable(context: TestContext) {
   const node = new Scripted();
   context.after(() => node.stop());
   const socket = await node.accept();
@@ -120,9 +120,37 @@ async function withNoRoomForChanges(context: TestContext) {
     await new Promise(setImmediate);
     return socket.sent.splice(0).map(({ tag }) => tag);
   };
-  for (let count = 0; count < 512; count++) change("a");
-  assert.equal((await sent()).length, 1 + 512);
-  return { socket, change, call, sent };
+  return { node, socket, change, call, sent };
+}
+
+async function withNoRoomForChanges(context: TestContext) {
+  const world = await withEventTable(context);
+  for (let count = 0; count < 512; count++) world.change("a");
+  assert.equal((await world.sent()).length, 1 + 512);
+  return world;
+}
+
+for (const [table, hasCall, isMarked] of [
+  ["hit", true, true],
+  ["hit", false, false],
+  ["hero", true, false],
+] as const) {
+  test(`a change that a call may have overtaken lacks events: ${table}, ${hasCall}`, async (context) => {
+    const { node, change, call, sent } = await withEventTable(context);
+    change(`SELECT * FROM ${table}`);
+    if (hasCall) call().catch(() => {});
+    await sent();
+    node.client.reconnect();
+    change("SELECT id FROM hit");
+    const socket = await node.accept();
+    socket.receive(new Frame(10).welcome().snapshot(10, []));
+    await sent();
+    const marks: boolean[] = [];
+    node.client.on("update", ({ lacksEvents }) => marks.push(lacksEvents));
+    const start = { tag: "BlockStart", value: { offset: 10, reset: false, shapes: [] } } as const;
+    socket.receive(new Frame(10).message(start).message({ tag: "BlockEnd" }));
+    assert.deepEqual(marks, [isMarked]);
+  });
 }
 
 test("a call waits behind a change on events that the node has no room for", async (context) => {

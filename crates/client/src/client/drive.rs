@@ -520,6 +520,11 @@ impl Client {
         self.session.has_rows = false;
         self.rest.block = None;
         (self.rest.parts, self.rest.link_patience, self.rest.uploads) = Default::default();
+        if let Some(catalog) = &self.rest.catalog
+            && self.rest.calls.len() > 0
+        {
+            self.rest.queries.note_calls_in_doubt(catalog);
+        }
         self.rest.queries.disconnected();
         self.rest.calls.set_limit(None);
 

@@ -211,6 +211,7 @@ impl Client {
         (self.cache.offset, self.session.announced) = (offset, offset);
 
         let mut lacks_events = reset && self.rest.watches_events && !self.rest.block_has_all_events;
+        lacks_events |= self.rest.queries.block_may_be_overtaken(reset);
         self.rest.watches_events = shapes.iter().any(|shape| shape.kind == TableKind::Events);
         let (causes, left_out) = self.rest.queries.block_applied(reset)?;
         if reset {

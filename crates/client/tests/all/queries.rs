@@ -148,8 +148,8 @@ fn no_more_bytes_are_unanswered_than_a_node_lets_wait() {
     assert!(matches!(harness.sent()[..], [ClientMessage::Change(_)]));
 }
 
-/// The world has the event table `Hit`, and the node has no room for another change.
-fn with_no_room_for_changes() -> (Harness, QueryId) {
+/// The world has the event table `Hit`.
+fn with_event_table() -> (Harness, QueryId) {
     let (mut harness, [id]) = with_queries(["a"]);
     let hits = TableDef {
         id: TableId(0),
@@ -165,6 +165,11 @@ fn with_no_room_for_changes() -> (Harness, QueryId) {
         calls: Vec::new(),
     };
     harness.receive(Frame::from(1).message(ServerMessage::Schema { hash: 1, schema }));
+    (harness, id)
+}
+
+fn with_no_room_for_changes() -> (Harness, QueryId) {
+    let (mut harness, id) = with_event_table();
     for _ in 0..512 {
         harness.client.replace_query(id, "b").unwrap();
     }
@@ -193,6 +198,41 @@ fn a_call_waits_for_no_change_on_rows_and_for_no_later_one() {
     harness.client.call(&Pay { amount: 1 }).unwrap();
     harness.client.subscribe("SELECT * FROM hit").unwrap();
     assert!(matches!(harness.sent()[..], [ClientMessage::Request(_)]));
+}
+
+#[test]
+fn a_change_on_events_that_a_call_may_have_overtaken_across_a_cut_lacks_events() {
+    for (table, has_call, is_marked) in [
+        ("hit", true, true),
+        ("hit", false, false),
+        ("hero", true, false),
+    ] {
+        let (mut harness, id) = with_event_table();
+        let text = format!("SELECT * FROM {table}");
+        harness.client.replace_query(id, text.as_str()).unwrap();
+        if has_call {
+            harness.client.call(&Pay { amount: 1 }).unwrap();
+        }
+        harness.sent();
+        harness.cut();
+        harness
+            .client
+            .replace_query(id, "SELECT id FROM hit")
+            .unwrap();
+        harness.greet();
+        let resumed = ServerMessage::Resumed { shapes: Vec::new() };
+        harness.receive(Frame::from(1).message(welcome(1, 1, 0)).message(resumed));
+        harness.sent();
+        let answer = Frame::from(1).block(1, false, &[], Frame::default());
+        let mut marks = Vec::new();
+        let mut handler = |_: &mut Client, event: Event<'_>| {
+            if let Event::Update(update) = event {
+                marks.push(update.lacks_events);
+            }
+        };
+        (harness.client).received(harness.now, &answer.0, &mut handler);
+        assert_eq!(marks, [is_marked, false]);
+    }
 }
 
 #[test]

@@ -73,7 +73,7 @@ namespace Worldkeep
             if (block.Offset < Cache.Offset) throw Ending.Broken("a block is out of order");
             if (!block.IsSnapshot) Subscriptions.ExpectBlock();
             foreach (object step in Cache.StageBlock(block)) yield return step;
-            bool lacksEvents = block.IsSnapshot && watchesEvents && !block.HasAllEvents;
+            bool lacksEvents = block.IsSnapshot && watchesEvents && !block.HasAllEvents || Subscriptions.MayBeOvertaken(block);
             watchesEvents = Array.Exists(block.Shapes, shape => shape.HoldsEvents);
             Cache.Commit(block.Offset, block);
             if (block.IsSnapshot) GoLive();

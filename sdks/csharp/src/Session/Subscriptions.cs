@@ -20,6 +20,8 @@ namespace Worldkeep
             public List<Action<ulong, Exception>> Waiting = new();
             /// <summary>The place of the first of those among all changes, from 1.</summary>
             public long Number;
+            /// <summary>It asks for events, and a later call may have run on a connection that lost its answer.</summary>
+            public bool MayBeOvertaken;
 
             public IEnumerable<uint> Named => Drop.Concat(Set.Keys);
 
@@ -84,6 +86,7 @@ namespace Worldkeep
                 changes.RemoveAt(at);
                 earlier.Waiting.AddRange(next.Waiting);
                 (next.Waiting, next.Number) = (earlier.Waiting, earlier.Number);
+                next.MayBeOvertaken |= earlier.MayBeOvertaken;
                 return;
             }
         }
@@ -135,6 +138,20 @@ namespace Worldkeep
                 if (changes[at].Number <= request.ChangesBefore && changes[at].Texts.Any(catalog.HasEventTableNamedIn)) return true;
             return false;
         }
+
+        /// <summary>
+        /// Comes before `Disconnected` if calls are pending. One may have run, and the changes will take effect only on the next
+        /// connection.
+        /// </summary>
+        public void NoteCallsInDoubt(Catalog catalog)
+        {
+            for (int at = inHello; catalog != null && at < Math.Min(sent, changes.Count); at++)
+                changes[at].MayBeOvertaken |= changes[at].Texts.Any(catalog.HasEventTableNamedIn);
+        }
+
+        /// <summary>Whether the block answers a change that may have missed a call's events.</summary>
+        public bool MayBeOvertaken(Block block) =>
+            changes.Take(block.IsSnapshot ? inHello : announced.Restored == null ? 1 : 0).Any(change => change.MayBeOvertaken);
 
         public bool WriteNext(Writer writer) => Unanswered.WriteNext(writer, changes, change => change.Message, ref sent);
 
