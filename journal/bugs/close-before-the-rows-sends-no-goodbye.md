@@ -1,6 +1,6 @@
 # A close before the first rows sent no Goodbye
 
-A model that tested the clients gave it as a lead. **It is open for a close before the Welcome.**
+Found by a model that tested the SDKs as a game uses them, with `close-while-loading-does-not-log-out`, after an earlier lead. **It is open for a close before the Welcome.**
 
 **How it showed.** A TypeScript client subscribed to 12 MB of rows, and closed once it was welcomed. Its player stayed online for 10.1 to 10.5 s.
 

@@ -22,7 +22,8 @@ One call of 60 KB by the Rust client, with the kernel's shaping, three runs each
 | 32 kbit/s | 40 | 7, 7, 7, and 0 in a fourth | 18 to 40 |
 | 32 kbit/s | 60 | 0, 8, 0 | 19 to 21 |
 
-**Cost.** The last four rows. Each call finished. A client cannot tell such a silence from a paused node, so no one limit serves both. The script in `known-issues/links` shows it.
+**Cost.** The last four rows. Each call finished. A model that tested this mend also saw disconnections, and no logouts, at 40 to 64 kbit/s with several long calls and a queue of 40 to 200.
+A client cannot tell such a silence from a paused node, so no one limit serves both. The script in `known-issues/links` shows it.
 
 **Tests.** `long_calls_get_the_time_that_a_narrow_uplink_needs_up_to_a_limit` and its likes in TypeScript and C# have the new limit.
 `a_long_link_and_a_long_call_together_stay_within_the_grace_period` is in Rust and TypeScript. The C# tests have no clock of their own for it.

@@ -1,0 +1,13 @@
+# An idle C# client's call was refused after a widening
+
+Found by a model that tested the SDKs as a game uses them, with `idle-client-is-refused-after-a-widening`.
+
+**How it showed.** A program without frames called 5 s after a publish had widened a parameter, and was refused with `UnknownCall`. The same call then committed.
+
+**Cause.** `Poll` sends before it takes the steps that wait, so the call went under the old schema's id.
+
+**Fix.** No request is written while a schema that has been decoded still waits for its step. Taking all steps first was not built, since it would delay every call by a frame's budget.
+
+**Cost.** Just after a publish, `Flush` leaves calls for the poll that reaches the schema.
+
+**Test.** `ACallWaitsForASchemaThatHasComeSinceTheLastPoll`.
