@@ -12,7 +12,7 @@ at the last acknowledgement. The manuals did not say that moves need one too.
 | Option | Trouble |
 | --- | --- |
 | Let each outcome without a label go when it arrives | A game that acknowledges in batches would send only 15 to 31 calls at a time, and one that records slowly could lose a saved outcome |
-| Let it go when the window shuts, unless it was saved and has been read | A move that was pending at a save, and is awaited, still stalls the game. Six conformance scenarios hold every SDK to this stall, so it is a change of the option's meaning |
+| Let it go when the window shuts, unless it was saved and has been read | A move that was pending at a save, and is awaited, still stalls the game. Several conformance scenarios hold every SDK to this stall, so it is a change of the option's meaning |
 
 The three manuals now say to acknowledge regularly. That is no mend for a game that does not.
 

@@ -59,6 +59,19 @@ namespace Worldkeep.Tests
             Check.Equal((byte)ClientMessage.Request, afterChange.First());
         }
 
+        public static void ACallWaitsBehindAChangeOnEventsThatTheNodeHasNoBytesFor()
+        {
+            var node = WithEventTable();
+            for (int count = 0; count < 6; count++) node.Client.ReplaceQuery(0, "hit " + OfSize(100_000).Text);
+            node.Client.Call(Bindings.Calls.Transfer, new Bindings.Transfer());
+            node.Poll();
+            // Whatever follows a change is in the same message, and a change ends with its text and no parameters.
+            bool EndsWithChange() => node.Link.Sent.Last() is var last && last[last.Length - 2] == 'a';
+            Check.Equal((5, true), (BytesSent(node) / 100_000, EndsWithChange()));
+            RefuseChange(node);
+            Check.Equal((6, false), (BytesSent(node) / 100_000, EndsWithChange()));
+        }
+
         public static void ACallWaitsForNoChangeOnRowsAndForNoLaterOne()
         {
             var node = WithNoRoomForChanges();
