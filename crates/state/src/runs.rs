@@ -82,6 +82,11 @@ impl World {
         self.rows_in_order(RUNS).map(stored)
     }
 
+    /// Those of [`World::runs`] that may not go on before `time`.
+    pub fn runs_from(&self, time: Timestamp) -> impl Iterator<Item = Run> {
+        self.rows_from(RUNS, Bound::Included(time)).map(stored)
+    }
+
     pub fn run(&self, id: u64) -> Option<Run> {
         self.row_with_id(RUNS, id)
     }

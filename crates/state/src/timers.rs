@@ -98,13 +98,8 @@ impl World {
 
     /// The ticks that are due after `time`, or all of them, in order.
     pub fn ticks_after(&self, time: Option<Timestamp>) -> impl Iterator<Item = Tick> {
-        let (table, mut key) = (self.known_table(TIMERS), Vec::new());
-        let start = time.map_or(Bound::Unbounded, |time| {
-            let written = table.write_sort_key(0, &time.to_bytes(), &mut key);
-            written.expect("the index starts with a time");
-            Bound::Excluded(&key[..])
-        });
-        table.range(0, start, Bound::Unbounded).map(tick_of)
+        let start = time.map_or(Bound::Unbounded, Bound::Excluded);
+        self.rows_from(TIMERS, start).map(tick_of)
     }
 
     /// Whether its timer still waits for this tick.
@@ -132,6 +127,21 @@ impl World {
     /// Each table of scheduled work has one index, which is ordered.
     pub(crate) fn rows_in_order(&self, table: TableId) -> impl Iterator<Item = &[u8]> {
         (self.known_table(table)).range(0, Bound::Unbounded, Bound::Unbounded)
+    }
+
+    /// For a table whose index starts with a time.
+    pub(crate) fn rows_from(
+        &self,
+        table: TableId,
+        start: Bound<Timestamp>,
+    ) -> impl Iterator<Item = &[u8]> {
+        let (table, mut key) = (self.known_table(table), Vec::new());
+        let start = start.map(|time| {
+            let written = table.write_sort_key(0, &time.to_bytes(), &mut key);
+            written.expect("the index starts with a time");
+            &key[..]
+        });
+        table.range(0, start, Bound::Unbounded)
     }
 
     pub(crate) fn row_with_id<T: Codec>(&self, table: TableId, id: u64) -> Option<T> {

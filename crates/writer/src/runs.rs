@@ -3,10 +3,13 @@
 //! A step is cheap here and may be dear on a node that keeps rankings of its rows. So nodes report
 //! what steps cost them, and the pause that follows a step is set by whoever found it dearest.
 
+mod waiters;
+
 use crate::calls::{Sender, Ticket, request_cause};
 use crate::timers::{FAILURE_PAUSE, SLEEP_MAX, SLICE_TIMERS_MAX, Undone};
 use crate::{SLICE, Writer};
 use std::time::Duration;
+use waiters::Waiters;
 use worldkeep_logic::{Failure, limits};
 use worldkeep_protocol::TimerCommand;
 use worldkeep_schema::{Allowance, Moment, Outcome, Refusal};
@@ -30,6 +33,7 @@ pub(crate) struct Runs {
     retries: Allowance,
     /// The most that a recent step cost any node.
     node_cost: Duration,
+    waiters: Waiters,
 }
 
 impl Default for Runs {
@@ -38,6 +42,7 @@ impl Default for Runs {
             steps: Allowance::new(Duration::ZERO, STEP_SHARE),
             retries: RETRIES,
             node_cost: Duration::ZERO,
+            waiters: Waiters::default(),
         }
     }
 }
@@ -67,8 +72,8 @@ impl Writer {
         let mut steps = 0;
         while steps < SLICE_TIMERS_MAX
             && self.stopwatch.elapsed() < SLICE / 2
-            && let Some(run) = { self.world().runs().next() }
-            && run.at <= self.ledger.time
+            && let Some(run) =
+                (self.lead.runs.waiters).take_next(&self.ledger.world, self.ledger.time)
         {
             let call = run.timer.call;
             self.take_step(run);
@@ -82,6 +87,7 @@ impl Writer {
             let runs = &mut self.lead.runs;
             runs.steps.spend(now, took.max(runs.node_cost));
             runs.node_cost -= runs.node_cost / 4;
+            runs.waiters.end_turn();
         }
     }
 
@@ -111,6 +117,14 @@ impl Writer {
         let error = self.report_timer_error(call, &failure);
         match failure {
             Failure::Rejected if !is_job => self.record_timers(call, |it| it.end_run(&mut run)),
+            // A tick that has waited for memory is used up as any other.
+            _ if !is_job && run.timer.repeat.is_some() => {
+                let next = self.pause_after_failure(&run.timer);
+                self.record_timers(call, |change| {
+                    change.cancel(run.timer.id)?;
+                    change.move_timer(&mut run.timer, next)
+                });
+            }
             _ => self.retry_or_keep(run, &failure, error),
         }
     }
@@ -119,6 +133,7 @@ impl Writer {
     pub(crate) fn wait_for_memory(&mut self, mut run: Run, refusal: &Refusal) {
         let (call, error) = (run.timer.call, refusal.to_string());
         self.log_for_call(call, format!("put off: {error}"));
+        (self.lead.runs.waiters).add(run.timer.id, &self.ledger.world);
         // The words take memory too.
         let error = Some(error).filter(|_| !self.has_too_many_runs());
         (run.at, run.error) = (self.ledger.time + FAILURE_PAUSE, error);

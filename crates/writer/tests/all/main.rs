@@ -14,3 +14,4 @@ mod runs;
 mod sessions;
 mod statics;
 mod timers;
+mod waiters;

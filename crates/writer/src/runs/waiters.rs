@@ -1,0 +1,50 @@
+//! Keeps the runs that wait for memory from holding up the others, one of which may make room.
+//!
+//! A try of each waiter may take longer than their pause, and then they are always first in the
+//! world's order. So in every other turn the others go first. The turns between keep that order,
+//! in which every run gets to the front.
+//!
+//! Only the primary knows which runs wait. Its successor learns it by trying each of them once.
+
+use std::collections::BTreeSet;
+use worldkeep_schema::Timestamp;
+use worldkeep_state::{Run, World};
+
+#[derive(Default)]
+pub(super) struct Waiters {
+    /// The runs whose last try found no memory, among some that have been cancelled since.
+    ids: BTreeSet<u64>,
+    /// All runs before this time are waiters, so no look has to pass them again. It stays true
+    /// because a run is never set to go on in the past.
+    passed_until: Timestamp,
+    others_go_first: bool,
+}
+
+impl Waiters {
+    pub(super) fn add(&mut self, id: u64, world: &World) {
+        if self.ids.len() > 2 * world.run_count() {
+            self.ids.retain(|&id| world.run(id).is_some());
+        }
+        self.ids.insert(id);
+    }
+
+    /// Chooses among the runs that may go on. The caller must try it.
+    pub(super) fn take_next(&mut self, world: &World, now: Timestamp) -> Option<Run> {
+        let other = self.others_go_first && !self.ids.is_empty();
+        let other = other.then(|| self.first_other(world, now)).flatten();
+        let run = other.or_else(|| world.runs().next().filter(|run| run.at <= now))?;
+        self.ids.remove(&run.timer.id);
+        Some(run)
+    }
+
+    pub(super) fn end_turn(&mut self) {
+        self.others_go_first = !self.others_go_first;
+    }
+
+    fn first_other(&mut self, world: &World, now: Timestamp) -> Option<Run> {
+        let mut due = (world.runs_from(self.passed_until)).take_while(|run| run.at <= now);
+        let other = due.find(|run| !self.ids.contains(&run.timer.id));
+        self.passed_until = other.as_ref().map_or(now, |run| run.at);
+        other
+    }
+}
