@@ -28,6 +28,8 @@ struct Mark {
     served: bool,
     sides: Sides,
     takes_splices: bool,
+    /// It was taken off its topics ahead of the steps that say so.
+    is_dropped: bool,
 }
 
 impl Fanout {
@@ -42,7 +44,21 @@ impl Fanout {
 
     /// Call it whenever a slot gets a new viewer.
     pub fn set_takes_splices(&mut self, slot: u32, takes_splices: bool) {
-        self.mark(slot).takes_splices = takes_splices;
+        let mark = self.mark(slot);
+        (mark.takes_splices, mark.is_dropped) = (takes_splices, false);
+    }
+
+    /// Takes viewers who will never be sent anything again off their topics. The steps that
+    /// remove them must still be run before their slots get new viewers.
+    pub fn drop_viewers(&mut self, is_gone: impl Fn(u32) -> bool) {
+        self.watchers.retain(|_, slots| {
+            slots.retain(|&mut slot| {
+                let is_gone = is_gone(slot);
+                self.marks[slot as usize].is_dropped |= is_gone;
+                !is_gone
+            });
+            !slots.is_empty()
+        });
     }
 
     /// Calls `deliver` with a slot and one or more whole operations, perhaps often for one slot.
@@ -234,11 +250,14 @@ impl Fanout {
     }
 
     fn rewatch(&mut self, slot: u32, removed: &[TopicId], added: &[TopicId]) {
-        self.mark(slot);
+        let is_dropped = self.mark(slot).is_dropped;
         for topic in removed {
+            let Some(position) = self.watchers_of(*topic).iter().position(|&it| it == slot) else {
+                assert!(is_dropped, "slot {slot} left a topic that it did not watch");
+                continue;
+            };
             let slots = self.watchers.get_mut(topic).expect("a watched topic");
-            let position = slots.iter().position(|&other| other == slot);
-            slots.swap_remove(position.expect("a watcher"));
+            slots.swap_remove(position);
             if slots.is_empty() {
                 self.watchers.remove(topic);
             }

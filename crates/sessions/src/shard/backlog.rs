@@ -25,6 +25,8 @@ const PERIODS_MAX: usize = 12;
 const PERIODS_GROWING_MAX: usize = 4;
 /// The rest of a longer turn is not work: the thread was put aside.
 const TURN_MAX: Duration = Duration::from_millis(50);
+/// Closing a socket, and admitting its client who comes straight back, costs as much as many frames.
+const THINNED_PER_FLUSH: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Backlog {
@@ -99,6 +101,17 @@ impl Shard {
         }
     }
 
+    /// Once for each flush.
+    pub(super) fn close_some_thinned(&mut self) {
+        let count = THINNED_PER_FLUSH.min(self.thinned.len());
+        for slot in self.thinned.drain(..count) {
+            // The socket may have ended since, and the slot gone to another connection.
+            if std::mem::take(&mut self.connections[slot as usize].is_in_thinned) {
+                self.closing.push(slot);
+            }
+        }
+    }
+
     fn read_backlog(&mut self, now: Moment) {
         while self.may_read_on()
             && let Some(release) = self.backlog.releases.pop_front()
@@ -133,11 +146,21 @@ impl Shard {
         let mut total: usize = watchers.iter().map(|watcher| watcher.0).sum();
         // Less work than that is not why a thread is behind.
         let total_max = ((total as f64 * share) as usize).max(self.config.queued_bytes_max / 2);
+        let closing_before = self.closing.len();
         while total > total_max
             && let Some((cost, slot)) = watchers.pop()
         {
             total -= cost;
             self.close(ConnectionId(slot), CloseReason::Lagging);
         }
+        for slot in self.closing.drain(closing_before..) {
+            self.connections[slot as usize].is_in_thinned = true;
+            self.thinned.push_back(slot);
+            // Or its place in the pacer's queue would take a turn from those who stay.
+            let frame = &mut self.frames[slot as usize];
+            frame.ticket = frame.ticket.wrapping_add(1);
+        }
+        // Their removal is at the end of the backlog, and until then each row would visit them.
+        (self.fanout).drop_viewers(|slot| self.frames[slot as usize].limit == 0);
     }
 }

@@ -116,6 +116,8 @@ pub struct Shard {
     free: Vec<u32>,
     /// Slots whose socket is to be closed at the next flush.
     closing: Vec<u32>,
+    /// Slots that were closed to thin a crowd. Their sockets follow a few at a time.
+    thinned: VecDeque<u32>,
     /// Slots whose frames are to be sealed when the current transaction ends.
     overflowed: Vec<u32>,
     /// Slots with long frames to write, which take turns apart from the short ones.
@@ -149,6 +151,7 @@ struct Connection {
     sealed: SealedFrames,
     blocked: Option<Blocked>,
     is_in_long_writes: bool,
+    is_in_thinned: bool,
     /// Since when more live traffic has waited than an outbox holds.
     burst_since: Option<Moment>,
     heard_at: Moment,
@@ -200,6 +203,7 @@ impl Shard {
             connections: Vec::new(),
             free: Vec::new(),
             closing: Vec::new(),
+            thinned: VecDeque::new(),
             overflowed: Vec::new(),
             long_writes: VecDeque::new(),
             backlog: Backlog::default(),
@@ -300,8 +304,10 @@ impl Shard {
         let sweep_at = self.sweep(now);
         self.uplink.take_inputs(&mut output.inputs);
         output.asks.append(&mut self.asks);
-        let has_work =
-            !self.closing.is_empty() || !self.long_writes.is_empty() || self.has_backlog_to_read();
+        let has_work = !self.closing.is_empty()
+            || !self.thinned.is_empty()
+            || !self.long_writes.is_empty()
+            || self.has_backlog_to_read();
         [sweep_at, self.pacer.due(now), has_work.then_some(now)]
             .into_iter()
             .flatten()
@@ -354,7 +360,7 @@ impl Shard {
     fn forget_socket(&mut self, slot: u32) {
         let connection = &mut self.connections[slot as usize];
         assert!(connection.has_socket, "connection {slot} ended twice");
-        connection.has_socket = false;
+        (connection.has_socket, connection.is_in_thinned) = (false, false);
         connection.sealed = SealedFrames::default();
         let frame = &mut self.frames[slot as usize];
         *frame = OpenFrame::new(0, frame.ticket.wrapping_add(1));

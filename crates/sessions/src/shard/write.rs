@@ -29,6 +29,7 @@ impl Shard {
             self.write_short_frame(now, slot, sockets);
         }
         self.write_long_frames(now, sockets);
+        self.close_some_thinned();
         for slot in std::mem::take(&mut self.closing) {
             let last = self.frames[slot as usize].take(None).into_bytes();
             if last.is_empty() || sockets.send(ConnectionId(slot), &last) != Sent::Broken {

@@ -172,6 +172,74 @@ fn a_hot_row_that_outruns_the_shard_costs_only_its_watchers() {
     assert!(!rig.wire(bystander).closed && authors.iter().all(|&it| !rig.wire(it).closed));
 }
 
+/// 1,000 watch a row that changes 20,000 times a second. Stops when the shard has closed some.
+/// Returns the watchers, and a bystander whose call is at the end of the backlog.
+fn thinned_crowd() -> (Rig, Vec<Peer>, Peer) {
+    let mut rig = rig_with_room(4 * ROOM);
+    let hot = crowd(&mut rig, 1000, |_| format!("{NOTES} WHERE id = 1"));
+    let bystander = rig.join(hello(5, &[]));
+    let authors = Vec::from_iter((2000..2200).map(|player| rig.join(hello(player, &[]))));
+    for (&author, n) in authors.iter().cycle().zip(0..40_000u32) {
+        rig.request(author, rig.writing(1, n.to_le_bytes().into()));
+        if n % 20 == 0 {
+            rig.run_ms(1);
+        }
+        if rig.shard.status(rig.clock.now).dropped_for_lagging > 0 {
+            rig.request(bystander, rig.writing(2, vec![]));
+            return (rig, hot, bystander);
+        }
+    }
+    panic!("nobody was closed");
+}
+
+#[test]
+fn watchers_that_were_closed_do_not_slow_the_rest_of_the_backlog() {
+    let (mut rig, _, bystander) = thinned_crowd();
+    rig.run_ms(600);
+    assert_eq!(rig.heard(bystander).outcomes.len(), 1);
+}
+
+#[test]
+fn a_thinned_crowd_is_sent_away_a_few_at_a_time_and_the_rest_miss_nothing() {
+    let (mut rig, hot, _) = thinned_crowd();
+    let gone = |rig: &mut Rig| hot.iter().filter(|&&it| rig.wire(it).closed).count() as u64;
+    assert!(gone(&mut rig) < 50);
+    rig.run_ms(1000);
+    let dropped = rig.shard.status(rig.clock.now).dropped_for_lagging;
+    assert!((500..1000).contains(&dropped));
+    assert_eq!(gone(&mut rig), dropped);
+    for watcher in hot {
+        match rig.heard(watcher).close_reason().cloned() {
+            Some(reason) => assert_eq!(reason, CloseReason::Lagging),
+            None => {
+                let offsets = &rig.heard(watcher).transactions;
+                assert!(offsets.len() > 1000 && offsets.windows(2).all(|it| it[1] == it[0].next()));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_newcomer_in_the_slot_of_a_thinned_watcher_stays_and_gets_the_row() {
+    let (mut rig, hot, author) = thinned_crowd();
+    let open = Vec::from_iter(hot.into_iter().filter(|&it| !rig.wire(it).closed));
+    open.into_iter().for_each(|it| rig.hang_up(it));
+    rig.run_ms(1000);
+    let newcomers = Vec::from_iter((0..1000).map(|_| rig.connect()));
+    for (&newcomer, player) in newcomers.iter().zip(3000..) {
+        let query = format!("{NOTES} WHERE id = 1");
+        rig.send(newcomer, &ClientMessage::Hello(hello(player, &[&query])));
+    }
+    rig.run_ms(1000);
+    rig.write(author, 1, 10);
+    rig.run_ms(100);
+    let offset = rig.world().offset();
+    for newcomer in newcomers {
+        assert!(!rig.wire(newcomer).closed);
+        assert_eq!(rig.heard(newcomer).transactions.last(), Some(&offset));
+    }
+}
+
 #[test]
 fn those_furthest_behind_make_room_for_a_snapshot() {
     let mut rig = rig_with_room(ROOM);
