@@ -3,7 +3,9 @@
 use crate::rig::{NOTES, Peer, Rig, WORLD, hello};
 use crate::{armoury, game};
 use worldkeep_logic::native_module;
-use worldkeep_protocol::{Action, ClientMessage, CloseReason, Hello, Query, Resume, ServerMessage};
+use worldkeep_protocol::{
+    Action, ClientMessage, CloseReason, HEARTBEAT_PERIOD, Hello, Query, Resume, ServerMessage,
+};
 use worldkeep_schema::Codec;
 use worldkeep_sessions::Config;
 
@@ -237,6 +239,28 @@ fn a_newcomer_in_the_slot_of_a_thinned_watcher_stays_and_gets_the_row() {
     for newcomer in newcomers {
         assert!(!rig.wire(newcomer).closed);
         assert_eq!(rig.heard(newcomer).transactions.last(), Some(&offset));
+    }
+}
+
+/// A known issue. The thread here gets so little CPU time that a turn takes 100 ms.
+#[test]
+#[should_panic(expected = "the heartbeat waits behind the crowd's frames")]
+fn a_starved_shard_sends_a_bystanders_heartbeat_before_a_crowds_frames() {
+    let mut rig = Rig::new(Config::default());
+    crowd(&mut rig, 2000, |_| format!("{NOTES} WHERE id = 1"));
+    let (author, bystander) = (rig.join(hello(1, &[])), rig.join(hello(2, &[])));
+    let mut heard_at = rig.clock.now;
+    for n in 0..60 {
+        rig.request(author, rig.writing(1, vec![n]));
+        rig.turn();
+        if let Some(&(at, _)) = rig.wire(bystander).frames.last() {
+            heard_at = heard_at.max(at);
+        }
+        assert!(
+            rig.clock.now.since(heard_at) <= 3 * HEARTBEAT_PERIOD,
+            "the heartbeat waits behind the crowd's frames"
+        );
+        rig.clock.now = rig.clock.now + HEARTBEAT_PERIOD / 5;
     }
 }
 
