@@ -67,9 +67,9 @@ pub enum Event {
     },
     /// Everything emitted before this [`Effect::Mark`] has been applied.
     Reached(Mark),
-    /// The lease that this node's sessions are under, while it has clients. Only such a node is waited
-    /// for. A replica starts out with none.
-    Lease(Option<u64>),
+    /// The lease that this node's sessions are under, while it has clients, and when committed state is
+    /// next due to renew it. Only such a node is waited for. A replica starts out with none.
+    Lease(Option<(u64, Moment)>),
     /// A migration has freed this much memory, which a replay of the log would take again.
     Freed(u64),
     /// An operator's command, answered by [`Effect::Reply`] with the same token.

@@ -24,8 +24,8 @@ const COMMON_SILENCE_MAX: Duration = Duration::from_millis(500);
 /// The progress of this node and of those below it, on its way up.
 #[derive(Default)]
 pub(crate) struct Reporter {
-    /// Only while this node has clients.
-    lease: Option<u64>,
+    /// Only while this node has clients. With it is when committed state is next due to renew it.
+    lease: Option<(u64, Moment)>,
     is_busy: bool,
     waiting: Vec<Progress>,
     waiting_since: Moment,
@@ -38,7 +38,7 @@ pub(crate) struct Reporter {
 }
 
 impl Reporter {
-    pub fn set_lease(&mut self, lease: Option<u64>) {
+    pub fn set_lease(&mut self, lease: Option<(u64, Moment)>) {
         self.lease = lease;
     }
 
@@ -72,14 +72,16 @@ impl Reporter {
         if has_moved || applied >= durable {
             self.moved_at = cx.now;
         }
-        let Some(lease) = self.lease.filter(|_| release.is_serving()) else {
+        let Some((lease, renewal_due)) = self.lease.filter(|_| release.is_serving()) else {
             return;
         };
         let is_busy = (applied < durable || cx.now.since(self.fed.1) < BUSY_FOR)
             && cx.now.since(self.moved_at) < cx.tuning.patience();
         let period = if is_busy { REPORT_PERIOD } else { BUSY_FOR };
         let was_busy = std::mem::replace(&mut self.is_busy, is_busy);
-        if has_moved || is_busy != was_busy || cx.is_due(self.told.1 + period) {
+        // Any word renews the lease, which a node whose committed state hangs is to lose.
+        let is_alive = is_busy || cx.now <= renewal_due;
+        if has_moved || is_busy != was_busy || (is_alive && cx.is_due(self.told.1 + period)) {
             self.told = (applied, cx.now);
             let progress = Progress {
                 node: EdgeId(lease).into(),

@@ -27,7 +27,7 @@ pub struct CommittedPart {
     turns_mark: Option<Mark>,
     /// Each goes back once the shards have read so many releases.
     marks: VecDeque<(Mark, u64)>,
-    lease: Option<u64>,
+    lease: Option<(u64, Moment)>,
     /// When the batches since the last poll began to be applied, if they held a job's step.
     stepping_since: Option<Moment>,
     /// When the migration that is arriving began to, and the same for the last that was applied.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use worldkeep_cluster::{Event, Tuning};
+use worldkeep_schema::Moment;
 
 use crate::harness::{Cluster, FIRST_EDGE, Name, ms, tiny};
 
@@ -91,7 +92,9 @@ fn lease_of(node: Name) -> u64 {
 }
 
 pub fn give_clients(cluster: &mut Cluster, nodes: &[Name]) {
-    (nodes.iter()).for_each(|&node| cluster.inject(node, Event::Lease(Some(lease_of(node)))));
+    for &node in nodes {
+        cluster.inject(node, Event::Lease(Some((lease_of(node), Moment(u64::MAX)))));
+    }
 }
 
 /// By how many entries the primary's writer is told that it is ahead. There are 500 in a second.
@@ -698,6 +701,30 @@ fn a_standby_whose_calls_fill_its_link_says_so_and_goes_on_serving() {
             assert_eq!(flood_upward(&mut cluster, standby, bytes), 0);
         }
         assert_eq!(cluster.process(standby).uplink_full_count > 0, is_full);
+    }
+}
+
+#[test]
+fn the_writer_hears_of_a_node_only_while_its_committed_state_renews_the_lease() {
+    for is_edge in [true, false] {
+        let (mut cluster, node) = narrow_way_up(is_edge, 200_000);
+        let primary = cluster.roles()[0];
+        for is_renewing in [true, false, true] {
+            for _ in 0..5 {
+                if is_renewing {
+                    let lease = (lease_of(node), cluster.now + ms(1_000));
+                    cluster.inject(node, Event::Lease(Some(lease)));
+                }
+                cluster.run(ms(1_000));
+            }
+            let heard_at = cluster.process(primary).heard_at[&lease_of(node)];
+            let silence = cluster.now.since(heard_at);
+            let expected = match is_renewing {
+                true => ms(0)..ms(1_500),
+                false => ms(3_500)..ms(6_500),
+            };
+            assert!(expected.contains(&silence), "{is_renewing}: {silence:?}");
+        }
     }
 }
 

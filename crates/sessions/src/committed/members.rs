@@ -124,8 +124,8 @@ impl Members {
         self.by_stream.prefetch(stream.0);
     }
 
-    pub fn lease(&self) -> u64 {
-        self.node_boot
+    pub fn lease(&self) -> (u64, Moment) {
+        (self.node_boot, self.resend_at)
     }
 
     pub fn take_new_lease(&mut self) {

@@ -199,8 +199,8 @@ impl Committed {
         self.releases.counts()
     }
 
-    /// The lease that the sessions here are under, if there are any clients.
-    pub fn lease(&self) -> Option<u64> {
+    /// The lease that the sessions here are under and when it is next renewed, if there are any clients.
+    pub fn lease(&self) -> Option<(u64, Moment)> {
         (!self.members.is_empty()).then(|| self.members.lease())
     }
 
