@@ -2,6 +2,7 @@
 
 mod long_link;
 pub mod node;
+mod ports;
 mod relay;
 
 use crate::target::{Target, bundled, eventually, run};

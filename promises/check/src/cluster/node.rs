@@ -1,10 +1,11 @@
 //! One node's process and disk.
 
+use super::ports;
 use crate::target::{bundled, eventually};
 use anyhow::{Context, Result, bail, ensure};
 use fastrand::Rng;
 use std::fs::{self, File};
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -43,7 +44,7 @@ impl Node {
     /// Each node has a loopback address to itself, so its ports stay free while it is down.
     pub fn new(id: Option<u64>, directory: PathBuf, host: Ipv4Addr) -> Result<Node> {
         fs::create_dir_all(directory.join("disk"))?;
-        let (clients, peers) = (TcpListener::bind((host, 0))?, TcpListener::bind((host, 0))?);
+        let (clients, peers) = (ports::listen(host)?, ports::listen(host)?);
         Ok(Node {
             id,
             directory,

@@ -4,10 +4,11 @@
 //! Datagrams pass only where the links are long, and a cut loses them.
 
 use super::long_link::{self, LongLinks};
+use super::ports;
 use anyhow::Result;
 use std::collections::HashSet;
 use std::io::{Read, Write};
-use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpStream};
 use std::sync::{Arc, Mutex, Weak};
 use std::thread::{sleep, spawn};
 use std::time::Duration;
@@ -47,7 +48,7 @@ impl Network {
         (from, to): Direction,
         target: SocketAddr,
     ) -> Result<SocketAddr> {
-        let listener = TcpListener::bind((host, 0))?;
+        let listener = ports::listen(host)?;
         listener.set_nonblocking(true)?;
         let (address, cuts) = (listener.local_addr()?, Arc::downgrade(&self.cuts));
         if let Some(links) = &self.long_links {
