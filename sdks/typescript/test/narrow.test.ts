@@ -142,6 +142,7 @@ for (const [name, steps, seconds] of [
   ["a long call that is answered", [60_000, "heartbeat", "answer"], 1],
   ["a long call on a wide uplink", [60_000, "answer", 60_000, "heartbeat"], 1],
   ["a long call after a short one", [1400, "answer", 60_000, "heartbeat"], 6],
+  ["a long call after a short one", [1400, "answer", 16_000, "heartbeat"], 4],
 ] as const) {
   test(`a silence is borne for ${seconds} s with ${name}`, async (context) => {
     const { client, pass, accept, silenceBorne } = start(context);

@@ -96,20 +96,25 @@ fn a_players_far_clients_come_back_side_by_side() {
 /// The logout may be confirmed already, and have yet to reach this node.
 #[test]
 fn a_slow_hello_is_turned_away_while_the_later_login_still_shows() {
-    for has_stream in [false, true] {
-        let mut rig = Rig::new(Config::default());
-        let mut again = hello(1, &[]);
-        if has_stream {
-            let first = rig.join(again);
-            again = on_stream_of(&rig, first);
-            rig.send(first, &ClientMessage::Goodbye);
-            rig.run_ms(1000);
+    for (held_ms, has_left) in [(300, false), (300, true), (3000, false)] {
+        for has_stream in [false, true] {
+            let mut rig = Rig::new(Config::default());
+            let mut again = hello(1, &[]);
+            if has_stream {
+                let first = rig.join(again);
+                again = on_stream_of(&rig, first);
+                rig.send(first, &ClientMessage::Goodbye);
+                rig.run_ms(1000);
+            }
+            let slow = rig.connect();
+            rig.run_ms(held_ms);
+            let other = rig.join(hello(1, &[]));
+            if has_left {
+                rig.send(other, &ClientMessage::Goodbye);
+            }
+            rig.run_ms(100);
+            assert!(deliver(&mut rig, slow, again));
         }
-        let slow = rig.connect();
-        rig.run_ms(300);
-        rig.join(hello(1, &[]));
-        rig.run_ms(100);
-        assert!(deliver(&mut rig, slow, again));
     }
 }
 
