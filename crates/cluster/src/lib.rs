@@ -89,6 +89,15 @@ impl Replica {
         })
     }
 
+    /// Tells a new voter the terms in which a writer has committed anything, up to its checkpoint and
+    /// oldest first. They may be only the latest. An earlier release kept fewer in the log's metadata.
+    pub fn recall_terms(&mut self, listed: &[u64], is_from_start: bool) {
+        let Node::Voter(voter) = &mut self.node else {
+            panic!("an edge has no checkpoint");
+        };
+        voter.recall_terms(listed, is_from_start);
+    }
+
     /// The name that this node gives on its links.
     pub fn id(&self) -> Peer {
         match &self.node {

@@ -33,6 +33,7 @@ use worldkeep_cluster::{ConfigError, Replica, VoterId};
 use worldkeep_log::{Disk, Storage};
 use worldkeep_logic::Compiler;
 use worldkeep_schema::{Clock, Moment};
+use worldkeep_state::terms_of_image;
 
 pub trait Part: Send {
     type Message: Send;
@@ -95,7 +96,12 @@ impl Parts {
         compiler: Arc<dyn Compiler>,
         authenticator: &Arc<dyn Authenticator>,
     ) -> Result<(Parts, VoterParts<D>), ConfigError> {
-        let replica = Replica::voter(id, config.cluster.clone(), storage.recovered)?;
+        let listed = (storage.recovered.checkpoint.as_ref())
+            .and_then(|it| terms_of_image(storage.background.checkpoint_head(it.position)));
+        let mut replica = Replica::voter(id, config.cluster.clone(), storage.recovered)?;
+        if let Some((terms, is_from_start)) = listed {
+            replica.recall_terms(&terms, is_from_start);
+        }
         let voter = VoterParts {
             log: LogPart::new(storage.log),
             background: BackgroundPart::new(storage.background),

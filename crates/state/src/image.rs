@@ -331,6 +331,12 @@ impl ImageChecker {
     }
 }
 
+/// The terms that an image lists, oldest first, and whether it has dropped none. They are its second chunk.
+pub fn terms_of_image(first_chunks: &[Bytes]) -> Option<(Vec<u64>, bool)> {
+    let content = first_chunks.get(1)?.strip_prefix(&[TERMS])?;
+    Some(Terms::new(Codec::from_bytes(content).ok()?).listed())
+}
+
 fn load_header(reader: &mut Reader<'_>) -> Result<World, ImageError> {
     let version = u32::decode(reader)?;
     if !VERSIONS_READ.contains(&version) {

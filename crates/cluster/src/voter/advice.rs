@@ -12,6 +12,7 @@ use crate::{VOTERS, VoterId};
 /// What another voter last said of its disk.
 pub(super) struct Report {
     end: Position,
+    pub committed: Position,
     lost_through: Position,
     /// It has passed the restart rule.
     is_checked: bool,
@@ -23,6 +24,7 @@ impl Voter {
         let is_new = (self.store.incarnations()).is_first_run(from, is_from_holder);
         let report = Report {
             end: answer.end.0,
+            committed: answer.committed.0,
             lost_through: match is_new {
                 true => Position::default(),
                 false => answer.lost_through.0,

@@ -20,6 +20,11 @@ impl Voter {
         if recent.first().term <= self.store.committed().term {
             return (self.checkpoints).receive(cx, &self.store, primary, checkpoint, recent);
         }
+        // Even all may be too few. Its answer to a routine query has the terms before them.
+        let report = self.reports.get(&primary);
+        if report.is_none_or(|it| it.committed.term < recent.first().term) {
+            return;
+        }
         // A long answer must not be asked for again while it is on its way.
         let awaited_at = (self.landmarks_asked_at).map(|asked_at| {
             (cx.peers.arriving_at(primary)).map_or(asked_at, |at| at.max(asked_at))

@@ -1,5 +1,6 @@
 //! Tells a disk of another history from one that is merely far ahead, where its landmarks do not
-//! reach back to this voter's log. Only a voter that is running can.
+//! reach back to this voter's log. Only a voter that is running can, but it needs no
+//! [list of terms](super::listed_terms), and those have a limit.
 //!
 //! It passed the restart rule with the answers of voters that knew its run, and took the best of
 //! their logs. Every later term took the vote of one of them, and every message names the runs. So
@@ -12,6 +13,7 @@ use worldkeep_schema::{Codec, DecodeError, Reader};
 use super::Voter;
 use super::checkpoints::FOUNDING;
 use super::landmarks::Landmarks;
+use super::listed_terms::ListedTerms;
 use crate::VoterId;
 use crate::context::Context;
 use crate::incarnation::Incarnations;
@@ -36,6 +38,7 @@ pub(super) struct ForgottenTerms {
 struct Report {
     disk: Option<DiskAtStart>,
     foreign: Vec<u64>,
+    listed: Option<ListedTerms>,
 }
 
 impl ForgottenTerms {
@@ -51,9 +54,14 @@ impl ForgottenTerms {
         self.foreign.get(&voter).into_iter().flatten().copied()
     }
 
-    pub fn report(&self, own: VoterId) -> Vec<u8> {
+    pub fn report(&self, own: VoterId, listed: Option<ListedTerms>) -> Vec<u8> {
         let (disk, foreign) = (self.disk, self.foreign_to(own).collect());
-        Report { disk, foreign }.to_bytes()
+        Report {
+            disk,
+            foreign,
+            listed,
+        }
+        .to_bytes()
     }
 }
 
@@ -83,6 +91,7 @@ impl Voter {
             let report = Report::decode(&mut reader)?;
             self.judge_disk(cx, report.disk);
             foreign.extend(report.foreign);
+            (self.store.listed_terms).extend(report.listed.map(|listed| (from, listed)));
         }
         if is_from_holder {
             self.store.forgotten_terms.foreign.insert(from, foreign);

@@ -39,7 +39,7 @@ impl Fork {
         }
         let lacks_shared = is_unknown && lacks_shared_entry(best, &others);
         // Only a recorded commit proves that there are two histories.
-        let Some(&lesser) = others.iter().find(|it| best.lacks(it.committed)) else {
+        let Some(&lesser) = others.iter().find(|it| best.lacks_commit_of(it)) else {
             // A voter that is refused copies entries too, but its copy counts for nothing.
             let is_refused = |it: &&Holding| others.iter().any(|by| by.refused.contains(&it.voter));
             if lacks_shared && !others.iter().any(is_refused) {
@@ -54,10 +54,11 @@ impl Fork {
         };
         let (mut with_best, mut with_lesser) = (vec![best], vec![lesser]);
         if let Some(&third) = others.iter().find(|it| it.voter != lesser.voter) {
-            let commit = third.committed;
-            if lacks_shared || best.lacks(commit) {
+            if lacks_shared || best.lacks_commit_of(third) {
                 with_lesser.push(third);
-            } else if commit.index >= lesser.committed.index || lesser.lacks(commit) {
+            } else if third.committed.index >= lesser.committed.index
+                || lesser.lacks_commit_of(third)
+            {
                 with_best.push(third);
             }
         }
@@ -162,6 +163,7 @@ mod tests {
             is_loss_certain: false,
             committed: entries[entries.len() - 1 - open],
             outline: Landmarks::default().outline(&log),
+            listed_terms: Vec::new(),
             is_checked: false,
             refused: Vec::new(),
             foreign_terms: Vec::new(),
@@ -223,7 +225,7 @@ mod tests {
         assert_eq!(Fork::find(&holdings), BEST_IS_FOREIGN);
     }
 
-    /// Their world's state lists its latest 1,024 terms, so those two nodes could tell.
+    /// These tell of no list of terms: it does not reach back so far, or they still run that release.
     #[test]
     #[should_panic(expected = "the third voter loses its commits")]
     fn two_disks_of_a_release_that_kept_32_terms_do_not_outvote_a_restarted_voter() {

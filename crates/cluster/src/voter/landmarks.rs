@@ -139,6 +139,14 @@ impl Landmarks {
         commits
     }
 
+    /// The last term that has more than its opening entry, up to `commit`.
+    pub fn last_used_term(&self, commit: Position) -> Option<u64> {
+        let commits = self.ending_at(commit);
+        let mut pairs = commits.0.windows(2).map(|pair| (pair[0].0, pair[1].0));
+        let used = pairs.rfind(|(first, last)| first.term == last.term && first < last);
+        used.map(|(first, _)| first.term)
+    }
+
     /// These, and the like for the rest of `log` whether committed or not, and its end.
     pub fn outline(mut self, log: &Log) -> Landmarks {
         self.extend(log, log.end().index);

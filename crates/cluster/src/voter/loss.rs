@@ -9,6 +9,7 @@ use worldkeep_log::Position;
 
 use super::fork::Fork;
 use super::landmarks::Landmarks;
+use super::listed_terms::ListedTerms;
 use super::store::Store;
 use crate::VoterId;
 use crate::wire::Answer;
@@ -25,6 +26,7 @@ pub(super) struct Holding {
     /// The last entry that it knows to be committed.
     pub committed: Position,
     pub outline: Landmarks,
+    pub listed_terms: Vec<ListedTerms>,
     /// Its process has passed the restart rule. Of one that has gone back to it, only that one knows.
     pub is_checked: bool,
     /// The voters with which it exchanges no Raft message.
@@ -43,6 +45,7 @@ impl Holding {
             is_loss_certain: store.is_loss_certain,
             committed: store.committed(),
             outline: store.landmarks().clone().outline(&store.log),
+            listed_terms: store.listed_terms_of(store.landmarks()),
             is_checked: store.was_checked,
             refused: store.standings().refused(store.roster()),
             foreign_terms: store.forgotten_terms.foreign_to(store.id()).collect(),
@@ -50,6 +53,7 @@ impl Holding {
     }
 
     pub fn of(voter: VoterId, answer: &Answer, store: &Store) -> Self {
+        let outline = answer.outline.preceded_by(store.landmarks());
         Self {
             voter,
             term: answer.term,
@@ -57,7 +61,8 @@ impl Holding {
             lost_through: answer.lost_through.0,
             is_loss_certain: false,
             committed: answer.committed.0,
-            outline: answer.outline.preceded_by(store.landmarks()),
+            listed_terms: store.listed_terms_of(&outline),
+            outline,
             is_checked: answer.testimony.is_checked,
             refused: answer.testimony.standings.refused(answer.roster.as_ref()),
             foreign_terms: store.forgotten_terms.foreign_to(voter).collect(),
@@ -66,6 +71,11 @@ impl Holding {
 
     pub fn lacks(&self, entry: Position) -> bool {
         self.outline.rule_out(entry)
+    }
+
+    pub fn lacks_commit_of(&self, other: &Holding) -> bool {
+        self.lacks(other.committed)
+            || (self.listed_terms.iter()).any(|it| it.rule_out(&other.outline, other.committed))
     }
 
     /// Whether this voter knows the other's log to be of another history, though no commit shows it.

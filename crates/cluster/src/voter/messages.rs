@@ -295,7 +295,9 @@ impl Voter {
             }
             let (roster, end) = (self.store.roster().cloned(), Place(self.store.log.end()));
             let their_commit = self.askers_commits.get(&voter).copied().unwrap_or_default();
-            let mut payload = vec![self.store.forgotten_terms.report(self.store.id()).into()];
+            let listed = self.listed_terms_for(their_commit);
+            let report = self.store.forgotten_terms.report(self.store.id(), listed);
+            let mut payload = vec![report.into()];
             payload.extend(self.hearsay.to_tell(&self.store));
             cx.send_with(
                 voter,

@@ -21,6 +21,7 @@ mod hearsay;
 mod joining;
 mod landmarks;
 mod library;
+mod listed_terms;
 mod loss;
 mod messages;
 mod other_history;

@@ -293,7 +293,7 @@ impl Recovery {
                 Some((voter, answer)) => {
                     let third = Holding::of(*voter, answer, store);
                     third.end > own.end.max(theirs.end)
-                        || (pair.iter()).all(|it| it.lacks(third.committed) || third.disowns(it))
+                        || (pair.iter()).all(|it| it.lacks_commit_of(&third) || third.disowns(it))
                 }
                 None if is_heard => cx.is_recent(Some(self.began_at), 3 * patience),
                 None => !theirs.is_checked && cx.is_recent(Some(self.began_at), patience),
@@ -328,14 +328,15 @@ impl Recovery {
             .iter()
             .map(|(voter, answer)| Holding::of(*voter, answer, store));
         let testimony = |voter| Some(answers.iter().find(|(from, _)| *from == voter)?.1.testimony);
-        let holdings = Vec::from_iter(theirs.chain([Holding::own(store)]));
+        let own = Holding::own(store);
+        let holdings = Vec::from_iter(theirs.chain([own.clone()]));
         if founding::take_part(cx, store, &holdings) {
             return self.ask_again(cx, store);
         }
         let loss = Loss::find(&holdings);
         // After a loss, the best log may lack commits within one history too. That holds up only a
         // voter which would erase them.
-        let would_erase = |it: &Holding| it.end > store.log.end() && it.lacks(store.committed());
+        let would_erase = |it: &Holding| it.end > own.end && it.lacks_commit_of(&own);
         let is_at_stake =
             loss.is_none() || holdings.iter().any(|it| it.end == best && would_erase(it));
         let fork = Fork::find(&holdings).filter(|fork| is_at_stake && fork.holds_up(store.id()));

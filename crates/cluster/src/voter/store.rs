@@ -13,6 +13,7 @@ use super::absence::{Standing, Standings};
 use super::checkpoints::FOUNDING;
 use super::forgotten_terms::ForgottenTerms;
 use super::landmarks::{Landmarks, are_at_odds, committed_in};
+use super::listed_terms::{ListedTerms, Lists};
 use super::stranded::Stranded;
 use super::sync_gap::SyncGap;
 use crate::batch::ROSTER;
@@ -144,6 +145,7 @@ pub(super) struct Store {
     /// This run has passed the restart rule and gone back to it, so its disk was not put back.
     pub was_checked: bool,
     pub forgotten_terms: ForgottenTerms,
+    pub listed_terms: Lists,
     metadata: Metadata,
     landmarks: Landmarks,
     /// From when the latest landmark goes with a sync, if the disk lacks it.
@@ -225,6 +227,7 @@ impl Store {
             is_loss_certain: false,
             was_checked: false,
             forgotten_terms: ForgottenTerms::default(),
+            listed_terms: Lists::new(),
             metadata,
             latest: Ticket::default(),
             requested: Ticket::default(),
@@ -367,6 +370,18 @@ impl Store {
         are_at_odds(committed, theirs)
             || theirs.index <= committed.index && is_replaced()
             || (self.forgotten_terms.foreign_to(self.id())).any(|term| term == theirs.term)
+            || (self.listed_terms.values())
+                .any(|it| it.lead_to(theirs) && it.rule_out(&self.landmarks, committed))
+    }
+
+    /// What is known of the terms that came before this outline.
+    pub fn listed_terms_of(&self, outline: &Landmarks) -> Vec<ListedTerms> {
+        let applies = |listed: &&ListedTerms| outline.positions().any(|it| listed.lead_to(it));
+        self.listed_terms
+            .values()
+            .filter(applies)
+            .cloned()
+            .collect()
     }
 
     /// A term's first commit goes with the next sync, and later ones a few times a second.

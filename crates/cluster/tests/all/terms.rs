@@ -385,3 +385,124 @@ fn a_voter_that_is_merely_behind_two_that_have_forgotten_terms_catches_up_by_its
         cluster.settle();
     }
 }
+
+/// Its checkpoints list the terms from now on.
+fn forgetful_with_list(seed: u64) -> Cluster {
+    let mut cluster = Cluster::new(seed, forgetful(), 0);
+    cluster.run(ms(500));
+    for voter in VOTERS {
+        cluster.round_trip(voter);
+        let term = cluster.status(voter).term;
+        cluster.process(voter).app.list_terms(term);
+    }
+    pass_terms(&mut cluster, PAIR, 0);
+    assert_eq!(cluster.command(3, Command::Purge), Ok(()));
+    cluster.run(ms(2_000));
+    cluster
+}
+
+#[test]
+fn two_erased_disks_that_only_list_their_early_terms_do_not_outvote_the_third() {
+    for seed in 0..24 {
+        let (restarts, is_third_out) = (seed as usize % 3, seed % 2 == 1);
+        let mut cluster = forgetful_with_list(seed);
+        let (snapshot, referee) = (copies(&mut cluster, VOTERS), cluster.referee.clone());
+        restart_all(&mut cluster, restarts);
+        if is_third_out {
+            put_third_out(&mut cluster);
+        }
+        pass_terms(&mut cluster, PAIR, 40);
+        let erased = copies(&mut cluster, PAIR);
+        cluster.network.cuts.clear();
+        let erased_referee = std::mem::replace(&mut cluster.referee, referee);
+        cluster.tuning = tiny();
+        restart_from(&mut cluster, snapshot);
+        cluster.settle();
+        restart_all(&mut cluster, seed as usize / 12);
+        cluster.round_trip(3);
+        cluster.run(ms(500));
+        let [first, second, third] = copies(&mut cluster, VOTERS);
+        let end = cluster.status(3).log_end;
+
+        cluster.isolate(3);
+        let referee = std::mem::replace(&mut cluster.referee, erased_referee);
+        restart_from(&mut cluster, erased);
+        cluster.run(ms(100));
+        cluster.referee = referee;
+        restart_from(&mut cluster, [third]);
+        cluster.network.cuts.clear();
+        assert_waits_for_operator(&mut cluster, &VOTERS);
+        assert_eq!(cluster.status(3).log_end, end);
+        restart_from(&mut cluster, [first, second]);
+        cluster.settle();
+    }
+}
+
+#[test]
+fn a_voter_that_is_merely_behind_two_that_only_list_their_early_terms_catches_up_by_itself() {
+    for seed in 0..18 {
+        let mut cluster = forgetful_with_list(seed);
+        pass_terms(&mut cluster, PAIR, 2);
+        // Its last term has no record, so no world lists it.
+        if seed % 2 == 1 {
+            cluster.run(ms(100));
+            let (primary, to) = (cluster.leader().unwrap(), Some(VoterId(3)));
+            assert_eq!(cluster.command(primary, Command::HandOver { to }), Ok(()));
+            cluster.run(ms(500));
+        }
+        match seed % 3 {
+            0 => cluster.isolate(3),
+            1 => put_third_out(&mut cluster),
+            _ => cluster.kill(3),
+        }
+        pass_terms(&mut cluster, PAIR, 40);
+        let pair = copies(&mut cluster, PAIR);
+        restart_from(&mut cluster, pair);
+        if !cluster.is_up(3) {
+            cluster.start(3);
+        }
+        cluster.network.cuts.clear();
+        cluster.settle();
+    }
+}
+
+/// The pair goes back to a time when voter 3 was out, and on from there without it. Those disks know
+/// of its run. Returns whether it has kept its log once it hears them again.
+fn keeps_commits_beside_old_pair(seed: u64, terms_since: usize) -> bool {
+    let mut cluster = forgetful_with_list(seed);
+    put_third_out(&mut cluster);
+    cluster.run(ms(500));
+    let (old, referee) = (copies(&mut cluster, PAIR), cluster.referee.clone());
+    cluster.network.cuts.clear();
+    cluster.settle();
+    pass_terms(&mut cluster, PAIR, terms_since);
+    cluster.round_trip(3);
+    cluster.run(ms(500));
+    cluster.isolate(3);
+    let end = cluster.status(3).log_end;
+    cluster.referee = referee;
+    restart_from(&mut cluster, old);
+    pass_terms(&mut cluster, PAIR, 40);
+    let upgraded = copies(&mut cluster, PAIR);
+    cluster.tuning = tiny();
+    restart_from(&mut cluster, upgraded);
+    cluster.round_trip(1);
+    cluster.network.cuts.clear();
+    cluster.run(ms(10_000));
+    cluster.status(3).log_end == end && !cluster.is_serving(3)
+}
+
+#[test]
+fn a_running_voter_takes_no_checkpoint_that_does_not_list_its_last_term() {
+    for seed in 0..12 {
+        assert!(keeps_commits_beside_old_pair(seed, 4), "seed {seed}");
+    }
+}
+
+/// The list says where that term ended only by its offset, which a voter's log does not know.
+#[test]
+#[should_panic(expected = "the third voter loses its commits")]
+fn a_voter_keeps_the_end_of_a_term_that_the_others_only_list() {
+    let is_kept = keeps_commits_beside_old_pair(0, 0);
+    assert!(is_kept, "the third voter loses its commits");
+}

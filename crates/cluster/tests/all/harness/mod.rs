@@ -251,11 +251,11 @@ impl Cluster {
             for entry in &recovered.entries {
                 self.referee.synced(name % TWIN, *entry);
             }
-            Process::new(
-                boot,
-                Replica::voter(VoterId(name % TWIN), config, recovered).unwrap(),
-                Some((log, background)),
-            )
+            let listed = (recovered.checkpoint.as_ref())
+                .and_then(|it| app::terms_of_image(background.checkpoint_head(it.position)));
+            let mut replica = Replica::voter(VoterId(name % TWIN), config, recovered).unwrap();
+            listed.inspect(|terms| replica.recall_terms(terms, false));
+            Process::new(boot, replica, Some((log, background)))
         };
         process.records_at_start = self.referee.records();
         let id = process.replica.id();
