@@ -482,7 +482,8 @@ fn keeps_commits_beside_old_pair(seed: u64, terms_since: usize) -> bool {
     let end = cluster.status(3).log_end;
     cluster.referee = referee;
     restart_from(&mut cluster, old);
-    pass_terms(&mut cluster, PAIR, 40);
+    // The oldest terms that they remember must begin past its log's end, or that would show the fork.
+    pass_terms(&mut cluster, PAIR, 60);
     let upgraded = copies(&mut cluster, PAIR);
     cluster.tuning = tiny();
     restart_from(&mut cluster, upgraded);
