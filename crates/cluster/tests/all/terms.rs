@@ -471,6 +471,7 @@ fn a_voter_that_is_merely_behind_two_that_only_list_their_early_terms_catches_up
 fn keeps_commits_beside_old_pair(seed: u64, terms_since: usize) -> bool {
     let mut cluster = forgetful_with_list(seed);
     put_third_out(&mut cluster);
+    cluster.round_trip(1);
     cluster.run(ms(500));
     let (old, referee) = (copies(&mut cluster, PAIR), cluster.referee.clone());
     cluster.network.cuts.clear();
