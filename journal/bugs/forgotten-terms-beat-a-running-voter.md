@@ -21,7 +21,7 @@ outlasts a restart of the other two, and also holds if their disks send it back 
 **Cost.** One byte in a query and two in an answer, and about 50 more from a disk that has forgotten terms. No format changes, and bb8e745 ignores those bytes. I can think of one needless wait: a voter is paused, another process takes its seat,
 bb8e745 goes through 32 terms and is upgraded, that process ends, and the paused one resumes.
 
-**Left.** The third voter has restarted too, or one of them still runs bb8e745. `two_disks_of_a_release_that_kept_32_terms_do_not_outvote_a_restarted_voter` is expected to fail. Only the list in the world's state could mend that.
+**Left.** The third voter has restarted too, or one of them still runs bb8e745. `two_disks_of_a_release_that_kept_32_terms_do_not_outvote_a_restarted_voter` is expected to fail. Only the list in the world's state could mend that, and it [since has](forgotten-terms-beat-a-restarted-voter.md), within its limits.
 
 **Tests.** `two_erased_disks_that_have_forgotten_terms_do_not_outvote_a_running_voter` and `a_running_voter_keeps_its_commits_if_two_that_have_forgotten_terms_went_on_without_it` fail without the fix.
 `a_voter_that_is_merely_behind_two_that_have_forgotten_terms_catches_up_by_itself` fails with the first option. On real processes the first case now waits, and has gold 100 once the right disks are back. A voter that was paused

@@ -33,7 +33,6 @@ use worldkeep_cluster::{ConfigError, Replica, VoterId};
 use worldkeep_log::{Disk, Storage};
 use worldkeep_logic::Compiler;
 use worldkeep_schema::{Clock, Moment};
-use worldkeep_state::terms_of_image;
 
 pub trait Part: Send {
     type Message: Send;
@@ -96,11 +95,11 @@ impl Parts {
         compiler: Arc<dyn Compiler>,
         authenticator: &Arc<dyn Authenticator>,
     ) -> Result<(Parts, VoterParts<D>), ConfigError> {
-        let listed = (storage.recovered.checkpoint.as_ref())
-            .and_then(|it| terms_of_image(storage.background.checkpoint_head(it.position)));
+        let checkpoint = storage.recovered.checkpoint.as_ref().map(|it| it.position);
         let mut replica = Replica::voter(id, config.cluster.clone(), storage.recovered)?;
-        if let Some((terms, is_from_start)) = listed {
-            replica.recall_terms(&terms, is_from_start);
+        // It answers the other voters before it has loaded that.
+        for chunk in (storage.background).checkpoint_head(checkpoint.unwrap_or_default()) {
+            replica::recall_terms(&mut replica, chunk);
         }
         let voter = VoterParts {
             log: LogPart::new(storage.log),

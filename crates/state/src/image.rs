@@ -331,9 +331,9 @@ impl ImageChecker {
     }
 }
 
-/// The terms that an image lists, oldest first, and whether it has dropped none. They are its second chunk.
-pub fn terms_of_image(first_chunks: &[Bytes]) -> Option<(Vec<u64>, bool)> {
-    let content = first_chunks.get(1)?.strip_prefix(&[TERMS])?;
+/// The terms that an image's second chunk may list, oldest first, and whether it has dropped none.
+pub fn terms_in_chunk(chunk: &[u8]) -> Option<(Vec<u64>, bool)> {
+    let content = chunk.strip_prefix(&[TERMS])?;
     Some(Terms::new(Codec::from_bytes(content).ok()?).listed())
 }
 

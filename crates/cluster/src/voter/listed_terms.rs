@@ -39,13 +39,12 @@ pub(super) type Lists = BTreeMap<VoterId, ListedTerms>;
 
 impl Voter {
     pub fn recall_terms(&mut self, listed: &[u64], is_from_start: bool) {
-        let checkpoint = self.checkpoints.position().unwrap_or_default();
         let before = self.store.landmarks().first().term;
         // Format 1 listed none. A restored world also lists terms of its source, which were counted
         // apart. Those can only hide that a term is missing.
         let oldest = listed.first().filter(|_| !is_from_start);
         let from = oldest.map_or(FOUNDED_TERM, |oldest| FOUNDED_TERM.max(*oldest));
-        if from < before && before <= checkpoint.term {
+        if from < before && listed.last().is_some_and(|last| *last >= before) {
             let terms = listed.iter().copied().filter(|it| *it < before).collect();
             let listed = ListedTerms {
                 from,

@@ -489,6 +489,12 @@ fn keeps_commits_beside_old_pair(seed: u64, terms_since: usize) -> bool {
     cluster.tuning = tiny();
     restart_from(&mut cluster, upgraded);
     cluster.round_trip(1);
+    // Then both have the list only from a checkpoint that they took while they ran.
+    for voter in PAIR.into_iter().filter(|_| seed % 2 == 1) {
+        cluster.run(ms(500));
+        restart_from(&mut cluster, [empty(voter)]);
+        cluster.round_trip(voter);
+    }
     cluster.network.cuts.clear();
     cluster.run(ms(10_000));
     cluster.status(3).log_end == end && !cluster.is_serving(3)

@@ -59,8 +59,8 @@ impl State {
     }
 }
 
-pub fn terms_of_image(chunks: &[Bytes]) -> Option<Vec<u64>> {
-    Some(Vec::from_bytes(chunks.get(1)?.strip_prefix(TERMS)?).unwrap())
+pub fn terms_in_chunk(chunk: &Bytes) -> Option<Vec<u64>> {
+    Some(Vec::from_bytes(chunk.strip_prefix(TERMS)?).unwrap())
 }
 
 #[derive(Default)]
@@ -98,7 +98,7 @@ impl App {
             Restore::Chunk(chunk) if chunk.len() == BALLAST_BYTES => {}
             Restore::Chunk(chunk) => self.loading.push(chunk),
             Restore::End => {
-                self.terms = terms_of_image(&self.loading);
+                self.terms = self.loading.iter().find_map(terms_in_chunk);
                 self.loading.retain(|chunk| !chunk.starts_with(TERMS));
                 let state = State::decode(&mut Reader::new(&self.loading[0])).unwrap();
                 assert_eq!(

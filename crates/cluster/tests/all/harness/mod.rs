@@ -251,8 +251,9 @@ impl Cluster {
             for entry in &recovered.entries {
                 self.referee.synced(name % TWIN, *entry);
             }
-            let listed = (recovered.checkpoint.as_ref())
-                .and_then(|it| app::terms_of_image(background.checkpoint_head(it.position)));
+            let listed = (recovered.checkpoint.as_ref()).and_then(|it| {
+                app::terms_in_chunk(background.checkpoint_head(it.position).get(1)?)
+            });
             let mut replica = Replica::voter(VoterId(name % TWIN), config, recovered).unwrap();
             listed.inspect(|terms| replica.recall_terms(terms, false));
             Process::new(boot, replica, Some((log, background)))
