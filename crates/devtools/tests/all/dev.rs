@@ -337,3 +337,78 @@ fn a_file_that_an_earlier_build_included_stays_watched() {
     ];
     develop(&files, &saves, &expected);
 }
+
+/// A known bug: see journal/bugs/dev-misses-saves.md.
+#[test]
+#[should_panic(expected = "no the-updated")]
+fn a_lock_file_that_is_saved_during_a_build_is_published() {
+    // It stands for `cargo update`.
+    let script = r#"fn main() {
+        let lock = std::fs::read_to_string("Cargo.lock").unwrap();
+        if lock.contains("1.0.0") {
+            std::fs::write("Cargo.lock", lock.replace("1.0.0", "1.0.1")).unwrap();
+        }
+    }"#;
+    let sources = "source.crates-io.replace-with = 'vendor'\nsource.vendor.directory = '../vendor'";
+    let lock = "version = 4\n[[package]]\nname = 'rules'\nversion = '1.0.0'\n\
+                source = 'registry+https://github.com/rust-lang/crates.io-index'";
+    let rules = |version| format!("[package]\nname = 'rules'\nversion = '{version}'");
+    let manifest = format!("{ALONE}[dependencies]\nrules = '1'");
+    let files = [
+        ("game/Cargo.toml", &*manifest),
+        ("game/Cargo.lock", lock),
+        ("game/.cargo/config.toml", sources),
+        ("game/src/lib.rs", &showing("rules::WORD")),
+        ("vendor/a/.cargo-checksum.json", "{\"files\": {}}"),
+        ("vendor/a/Cargo.toml", &rules("1.0.0")),
+        (
+            "vendor/a/src/lib.rs",
+            "pub const WORD: &str = \"the-first\";",
+        ),
+        ("vendor/b/.cargo-checksum.json", "{\"files\": {}}"),
+        ("vendor/b/Cargo.toml", &rules("1.0.1")),
+        (
+            "vendor/b/src/lib.rs",
+            "pub const WORD: &str = \"the-updated\";",
+        ),
+    ];
+    let saves = [("game/build.rs", script)];
+    develop(&files, &saves, &["the-first", "the-updated"]);
+}
+
+/// It names no input, so Cargo runs it again for the file that it wrote.
+const STAMPING_SCRIPT: &str = r#"fn main() {
+    let now = std::time::SystemTime::now();
+    std::fs::write("stamp", format!("the-stamp {now:?}")).unwrap();
+}"#;
+
+/// A known bug: see journal/bugs/dev-misses-saves.md.
+#[test]
+#[should_panic(expected = "builds do not end")]
+fn a_build_script_that_names_no_input_and_writes_the_time_has_a_last_build() {
+    let files = [
+        ("game/Cargo.toml", ALONE),
+        ("game/build.rs", STAMPING_SCRIPT),
+        ("game/src/lib.rs", &showing("include_str!(\"../stamp\")")),
+    ];
+    let builds = develop(&files, &[], &["the-stamp"]);
+    assert!(builds <= 3, "builds do not end: {builds}");
+}
+
+/// A known bug: see journal/bugs/dev-misses-saves.md.
+#[test]
+#[should_panic(expected = "builds do not end")]
+fn a_build_script_may_write_a_file_that_is_no_longer_included() {
+    let [included, plain] = ["include_str!(\"../stamp\")", "\"the-plain\""].map(showing);
+    let files = [
+        ("game/Cargo.toml", ALONE),
+        ("game/stamp", "the-first"),
+        ("game/src/lib.rs", &included),
+    ];
+    let saves = [
+        ("game/src/lib.rs", &*plain),
+        ("game/build.rs", STAMPING_SCRIPT),
+    ];
+    let builds = develop(&files, &saves, &["the-first", "the-plain", "the-plain"]);
+    assert!(builds <= 5, "builds do not end: {builds}");
+}
