@@ -6,8 +6,8 @@ Found by a model that tested the SDKs as a game uses them, with `idle-client-is-
 
 **Cause.** `Poll` sends before it takes the steps that wait, so the call went under the old schema's id.
 
-**Fix.** No request is written while a schema that has been decoded still waits for its step. Taking all steps first was not built, since it would delay every call by a frame's budget.
+**Fix.** A request is written by the newest schema that has been decoded, even if its step still waits. Taking all steps first was not built, since it would delay every call by a frame's budget.
 
-**Cost.** Just after a publish, `Flush` leaves calls for the poll that reaches the schema.
+The first mend held requests until that step, which [broke `Flush`](flush-sends-no-call-after-a-publish.md).
 
 **Test.** `ACallWaitsForASchemaThatHasComeSinceTheLastPoll`.

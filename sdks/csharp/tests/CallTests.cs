@@ -99,6 +99,18 @@ namespace Worldkeep.Tests
             Check.Equal("1:6(000000)", node.TakeRequests());
         }
 
+        public static void AFlushSendsACallByASchemaThatHasComeSinceTheLastPoll()
+        {
+            foreach (ulong id in new ulong[] { 5, 6 })
+            {
+                var node = new FakeNode().Live();
+                node.Link.Give(node.Schema(Calls.Transfer.Signature, id));
+                Transfer(node, 0);
+                node.Client.Flush();
+                Check.Equal($"1:{id}(000000)", node.TakeRequests());
+            }
+        }
+
         public static void ASavedCallIsNotMadeAgainInARestoredWorld()
         {
             var node = new FakeNode().Live();

@@ -186,7 +186,7 @@ namespace Worldkeep
         public void Push(Request request)
         {
             request.Owner = identity;
-            Adapt(request);
+            Adapt(request, Catalog);
             if (pending.Count == 0 || pending[pending.Count - 1].HasNumber) Number(request, pending.Count);
             pending.Add(request);
         }
@@ -226,7 +226,7 @@ namespace Worldkeep
         {
             foreach (var request in pending)
             {
-                Adapt(request);
+                Adapt(request, Catalog);
                 if (request.HasNumber) request.SavedOn ??= DateTime.UtcNow;
                 else if (IsLimited && request.Intent == Intent.Run)
                     (request.Intent, request.IsBarredByLimit) = (Intent.Cancel, true);
@@ -330,14 +330,14 @@ namespace Worldkeep
         }
 
         /// <summary>Writes the next request that the window has room for.</summary>
-        public bool WriteNext(Writer writer, Subscriptions subscriptions, out ulong sequence)
+        public bool WriteNext(Writer writer, Subscriptions subscriptions, Catalog catalog, out ulong sequence)
         {
             var request = sent < pending.Count ? pending[sent] : null;
             sequence = request == null ? 0 : request.Id.Sequence;
             if (request?.HasNumber != true || request.MarkToLookUp != null) return false;
-            if (subscriptions.HoldsUp(request, Catalog) || !MakeRoomFor(sequence)) return false;
+            if (subscriptions.HoldsUp(request, catalog) || !MakeRoomFor(sequence)) return false;
             sent++;
-            Adapt(request);
+            Adapt(request, catalog);
             request.MayHaveRun = true;
             bool isMarked = request.Mark != 0 && request.Mark != epoch;
             writer.Start(isMarked ? ClientMessage.MarkedRequest : ClientMessage.Request).Varint(request.Id.Sequence)
@@ -346,7 +346,7 @@ namespace Worldkeep
                 writer.Count((int)RequestAction.Refuse).Count((int)Refusal.Cancelled);
             else if (request.IsPublish) writer.Count((int)RequestAction.PublishWithConsent).Raw(request.Body);
             // The id is found for each attempt, since a publish may come between two.
-            else writer.Count((int)RequestAction.Call).Varint(Catalog?.Resolve(request.Signature) ?? Catalog.NoSuchCall)
+            else writer.Count((int)RequestAction.Call).Varint(catalog?.Resolve(request.Signature) ?? Catalog.NoSuchCall)
                 .Bytes(request.Body);
             if (isMarked) writer.Varint(request.Mark);
             return true;
@@ -390,10 +390,10 @@ namespace Worldkeep
             outcome.Refusal == Refusal.MemoryFull ? KeptBytesMax + 1 : outcome.Result?.Length ?? outcome.Message.Length;
 
         /// <summary>Its outcome, and a save, then name the types that it ran with.</summary>
-        private void Adapt(Request request)
+        private void Adapt(Request request, Catalog catalog)
         {
             if (request.MayHaveRun || request.SavedOn != null) return;
-            var adapted = Catalog?.Adapted(request.Signature) ?? request.Signature;
+            var adapted = catalog?.Adapted(request.Signature) ?? request.Signature;
             if (adapted == request.Signature) return;
             try
             {

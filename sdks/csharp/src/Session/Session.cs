@@ -297,10 +297,10 @@ namespace Worldkeep
 
         private bool WriteRequest()
         {
-            // The world would refuse a call under an id that it has given up.
-            if (link.Decoder.NewestCatalog is Catalog newest && newest != Requests.Catalog) return false;
+            // The world would refuse a call under an id that it has given up. The outcome comes after the schema's step.
+            var catalog = link.Decoder.NewestCatalog ?? Requests.Catalog;
             int start = outgoing.Length;
-            if (!Requests.WriteNext(outgoing, Subscriptions, out ulong sequence)) return false;
+            if (!Requests.WriteNext(outgoing, Subscriptions, catalog, out ulong sequence)) return false;
             acknowledgedAt = Clock.Now;
             uploads.Sent(acknowledgedAt, sequence, outgoing.Length - start);
             if (mayTimeCall) (mayTimeCall, calledAt) = (false, acknowledgedAt);
