@@ -115,7 +115,7 @@ fn argument(
         scalar_of(value, kind).ok_or_else(|| invalid(format!("`:{name}` must be of type {kind}")))
     };
     match value {
-        Value::List(items) if parameter.spreads && !matches!(kind, Kind::Typed(Type::List(_))) => {
+        Value::List(items) if parameter.spreads && !is_one_list(items, kind) => {
             if items.len() > SELECTIONS_MAX {
                 return Err(too_large(format!(
                     "`:{name}` has over {SELECTIONS_MAX} values"
@@ -125,6 +125,12 @@ fn argument(
         }
         value => convert(value).map(Argument::One),
     }
+}
+
+/// Whether these are the elements of one value, and not values of their own.
+fn is_one_list(items: &[Value], kind: &Kind) -> bool {
+    let is_value = |item| !matches!(scalar_of(item, kind), None | Some(Scalar::Null));
+    matches!(kind, Kind::Typed(Type::List(_))) && !items.iter().all(is_value)
 }
 
 /// Strings also stand for identities, in hexadecimal, and for enum variants without a payload.

@@ -156,7 +156,7 @@ impl<'c> Resolver<'c> {
         };
         let (mut parts, mut constants) = (Vec::new(), Vec::new());
         for item in items {
-            match self.list_item(item, &kind, scope)? {
+            match self.list_item(item, &kind, items.len() == 1, scope)? {
                 item if item.sources() == 0 => constants.push(item),
                 item => parts.push(atom(subject.clone(), Condition::Compare(comparison, item))),
             }

@@ -139,10 +139,13 @@ impl<'c> Resolver<'c> {
         &mut self,
         item: &Expr,
         kind: &Kind,
+        is_alone: bool,
         scope: &Scope<'c>,
     ) -> Result<Term> {
+        // An empty list could be one value of a column of lists, or none. Beside others it is one.
+        let spreads = is_alone || !matches!(kind, Kind::Typed(Type::List(_)));
         match literal_of(item) {
-            Some(ast::Value::Placeholder(name)) => self.parameter(name, kind, true, scope),
+            Some(ast::Value::Placeholder(name)) => self.parameter(name, kind, spreads, scope),
             _ => self.term(item, kind, scope),
         }
     }

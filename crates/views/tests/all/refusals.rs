@@ -123,6 +123,33 @@ fn bytes_and_a_list_of_unsigned_integers_stand_for_each_other() {
 }
 
 #[test]
+fn a_parameter_alone_in_a_list_holds_the_values_of_a_column_of_lists() {
+    let list = |items: &[Value]| Value::List(items.to_vec());
+    let (empty, seven) = (list(&[]), list(&[Value::Unsigned(7)]));
+    let columns = [("id", Type::U32), ("items", Type::List(Type::U16.into()))];
+    let mut stage = Stage::new(schema([table("bag", &columns)]));
+    stage.put("bag", row![1, empty.clone()]);
+    stage.put("bag", row![2, seven.clone()]);
+    for (test, xs, ids) in [
+        ("IN (:xs)", empty.clone(), &[][..]),
+        ("NOT IN (:xs)", empty.clone(), &[1, 2]),
+        ("IN (:xs)", list(&[Value::Bytes(vec![7])]), &[2]),
+        ("IN (:xs)", list(&[list(&[])]), &[1]),
+        ("IN (:xs)", list(&[empty.clone(), seven.clone()]), &[1, 2]),
+        ("IN (:xs)", seven.clone(), &[2]),
+        ("IN (:xs, :seven)", empty.clone(), &[1, 2]),
+    ] {
+        let query = Query::new(format!("SELECT id FROM bag WHERE items {test}"));
+        let query = query.bind("xs", xs).bind("seven", seven.clone());
+        let rows = stage.ask(1, query).unwrap();
+        assert_eq!(
+            rows,
+            Vec::from_iter(ids.iter().map(|id| format!("bag {id}")))
+        );
+    }
+}
+
+#[test]
 fn distinct_is_honoured_with_the_key_and_whole_numbers_are_never_rounded() {
     let mut stage = Stage::new(game());
     stage.fill("score", 2, |n| row![n, 5]);
