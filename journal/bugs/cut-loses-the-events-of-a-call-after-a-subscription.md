@@ -15,4 +15,7 @@ Found by a model that tested the mends of the SDKs, with `cut-loses-the-events-o
 **Fix.** If a connection ends with calls pending, each change that it left unanswered and that names an event table is noted. The update that answers it has `lacks_events` set.
 **The events still do not come.** The mark may also be set when none is missing.
 
-**Tests.** `a_change_on_events_that_a_call_may_have_overtaken_across_a_cut_lacks_events`, and its likes in TypeScript and C#.
+The first mend also marked a change when every pending call was from before it, as another model showed with `events-mark-for-an-earlier-call`.
+Now only the changes from before the newest pending call are noted.
+
+**Tests.** `a_call_from_before_a_change_on_events_does_not_mark_it`, `a_change_on_events_that_a_call_may_have_overtaken_across_a_cut_lacks_events`, and its likes in TypeScript and C#.

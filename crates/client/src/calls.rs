@@ -521,6 +521,10 @@ impl Calls {
         self.pending.iter_mut().for_each(|call| call.adapt(catalog));
     }
 
+    pub fn newest(&self) -> Option<Ticket> {
+        Some(self.pending.back()?.ticket)
+    }
+
     pub fn first_unsent(&self) -> Option<Ticket> {
         Some(self.pending.get(self.sent)?.ticket)
     }

@@ -50,8 +50,10 @@ struct Pending {
 }
 
 impl Pending {
-    fn names_events(&self, catalog: &Catalog) -> bool {
-        (self.change.set.iter()).any(|(_, query)| catalog.has_event_table_named_in(&query.text))
+    fn names_events_before(&self, call: Ticket, catalog: &Catalog) -> bool {
+        self.tickets[0] < call
+            && (self.change.set.iter())
+                .any(|(_, query)| catalog.has_event_table_named_in(&query.text))
     }
 }
 
@@ -182,15 +184,14 @@ impl Queries {
     /// Whether an unsent change from before this call may ask for events, which the call would miss.
     /// A query on rows loses nothing by being late.
     pub fn holds_up(&self, call: Ticket, catalog: &Catalog) -> bool {
-        (self.changes.range(self.sent..))
-            .any(|pending| pending.tickets[0] < call && pending.names_events(catalog))
+        (self.changes.range(self.sent..)).any(|pending| pending.names_events_before(call, catalog))
     }
 
-    /// Comes before [`Queries::disconnected`] if calls are pending. One may have run, and the changes
-    /// will take effect only on the next connection.
-    pub fn note_calls_in_doubt(&mut self, catalog: &Catalog) {
+    /// Comes before [`Queries::disconnected`] if calls are pending. The last may have run, and the
+    /// changes from before it will take effect only on the next connection.
+    pub fn note_calls_in_doubt(&mut self, last: Ticket, catalog: &Catalog) {
         for pending in self.changes.iter_mut().take(self.sent).skip(self.in_hello) {
-            pending.may_be_overtaken |= pending.names_events(catalog);
+            pending.may_be_overtaken |= pending.names_events_before(last, catalog);
         }
     }
 

@@ -84,11 +84,16 @@ namespace Worldkeep.Tests
 
         public static void AChangeOnEventsThatACallMayHaveOvertakenAcrossACutLacksEvents()
         {
-            foreach (var (table, hasCall, isMarked) in new[] { ("hit", true, true), ("hit", false, false), ("hero", true, false) })
+            var cases = new[]
+            {
+                ("hit", "later", true), ("hit", "none", false), ("hit", "earlier", false), ("hero", "later", false),
+            };
+            foreach (var (table, call, isMarked) in cases)
             {
                 var node = WithEventTable();
+                if (call == "earlier") node.Client.Call(Bindings.Calls.Transfer, new Bindings.Transfer());
                 node.Client.ReplaceQuery(0, $"SELECT * FROM {table}");
-                if (hasCall) node.Client.Call(Bindings.Calls.Transfer, new Bindings.Transfer());
+                if (call == "later") node.Client.Call(Bindings.Calls.Transfer, new Bindings.Transfer());
                 node.Poll();
                 node.Close(EndReason.Silent);
                 node.Client.ReplaceQuery(0, "SELECT id FROM hit");

@@ -245,6 +245,11 @@ export class Calls {
     return this.pending.length;
   }
 
+  /** 0 if no call is pending. */
+  get changesBeforeNewest(): number {
+    return this.pending.at(-1)?.changesBefore ?? 0;
+  }
+
   /** Returns whether the stream is to be given up, although calls may depend on it. */
   evicted(): boolean {
     this.evictions++;

@@ -441,7 +441,7 @@ export class Session {
     this.refusalTimer = undefined;
     this.state.calls.setLimit(null);
     const { calls, subscriptions, schema } = this.state;
-    if (calls.length > 0) subscriptions.noteCallsInDoubt(schema?.schema ?? null);
+    subscriptions.noteCallsInDoubt(calls.changesBeforeNewest, schema?.schema ?? null);
     subscriptions.disconnected();
     if (socket?.terminate) socket.terminate();
     else socket?.close();

@@ -155,12 +155,12 @@ export class Subscriptions {
   }
 
   /**
-   * Comes before `disconnected` if calls are pending. One may have run, and the changes will take
-   * effect only on the next connection.
+   * Comes before `disconnected`. A pending call may have run behind the first `count` changes, and
+   * those will take effect only on the next connection.
    */
-  noteCallsInDoubt(schema: wire.Schema | null): void {
+  noteCallsInDoubt(count: number, schema: wire.Schema | null): void {
     for (const pending of this.changes.slice(this.inHello, this.sent).filter(eventTest(schema))) {
-      pending.mayBeOvertaken = true;
+      if (pending.number <= count) pending.mayBeOvertaken = true;
     }
   }
 

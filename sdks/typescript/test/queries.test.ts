@@ -130,15 +130,17 @@ async function withNoRoomForChanges(context: TestContext) {
   return world;
 }
 
-for (const [table, hasCall, isMarked] of [
-  ["hit", true, true],
-  ["hit", false, false],
-  ["hero", true, false],
+for (const [table, made, isMarked] of [
+  ["hit", "later", true],
+  ["hit", "none", false],
+  ["hit", "earlier", false],
+  ["hero", "later", false],
 ] as const) {
-  test(`a change that a call may have overtaken lacks events: ${table}, ${hasCall}`, async (context) => {
+  test(`a change that a call may have overtaken lacks events: ${table}, ${made}`, async (context) => {
     const { node, change, call, sent } = await withEventTable(context);
+    if (made === "earlier") call().catch(() => {});
     change(`SELECT * FROM ${table}`);
-    if (hasCall) call().catch(() => {});
+    if (made === "later") call().catch(() => {});
     await sent();
     node.client.reconnect();
     change("SELECT id FROM hit");

@@ -521,9 +521,9 @@ impl Client {
         self.rest.block = None;
         (self.rest.parts, self.rest.link_patience, self.rest.uploads) = Default::default();
         if let Some(catalog) = &self.rest.catalog
-            && self.rest.calls.len() > 0
+            && let Some(call) = self.rest.calls.newest()
         {
-            self.rest.queries.note_calls_in_doubt(catalog);
+            self.rest.queries.note_calls_in_doubt(call, catalog);
         }
         self.rest.queries.disconnected();
         self.rest.calls.set_limit(None);

@@ -213,26 +213,38 @@ fn a_change_on_events_that_a_call_may_have_overtaken_across_a_cut_lacks_events()
         if has_call {
             harness.client.call(&Pay { amount: 1 }).unwrap();
         }
-        harness.sent();
-        harness.cut();
-        harness
-            .client
-            .replace_query(id, "SELECT id FROM hit")
-            .unwrap();
-        harness.greet();
-        let resumed = ServerMessage::Resumed { shapes: Vec::new() };
-        harness.receive(Frame::from(1).message(welcome(1, 1, 0)).message(resumed));
-        harness.sent();
-        let answer = Frame::from(1).block(1, false, &[], Frame::default());
-        let mut marks = Vec::new();
-        let mut handler = |_: &mut Client, event: Event<'_>| {
-            if let Event::Update(update) = event {
-                marks.push(update.lacks_events);
-            }
-        };
-        (harness.client).received(harness.now, &answer.0, &mut handler);
-        assert_eq!(marks, [is_marked, false]);
+        assert_eq!(marks_after_a_cut(harness, id), [is_marked, false]);
     }
+}
+
+fn marks_after_a_cut(mut harness: Harness, id: QueryId) -> Vec<bool> {
+    harness.sent();
+    harness.cut();
+    harness
+        .client
+        .replace_query(id, "SELECT id FROM hit")
+        .unwrap();
+    harness.greet();
+    let resumed = ServerMessage::Resumed { shapes: Vec::new() };
+    harness.receive(Frame::from(1).message(welcome(1, 1, 0)).message(resumed));
+    harness.sent();
+    let answer = Frame::from(1).block(1, false, &[], Frame::default());
+    let mut marks = Vec::new();
+    let mut handler = |_: &mut Client, event: Event<'_>| {
+        if let Event::Update(update) = event {
+            marks.push(update.lacks_events);
+        }
+    };
+    (harness.client).received(harness.now, &answer.0, &mut handler);
+    marks
+}
+
+#[test]
+fn a_call_from_before_a_change_on_events_does_not_mark_it() {
+    let (mut harness, id) = with_event_table();
+    harness.client.call(&Pay { amount: 1 }).unwrap();
+    (harness.client.replace_query(id, "SELECT * FROM hit")).unwrap();
+    assert_eq!(marks_after_a_cut(harness, id), [false, false]);
 }
 
 #[test]

@@ -84,6 +84,8 @@ namespace Worldkeep
 
         public int Count => pending.Count;
 
+        public Request Newest => pending[pending.Count - 1];
+
         /// <summary>What the world may forget. It follows `Settled`, unless the game moves it by hand.</summary>
         public ulong Acknowledged { get; private set; }
 

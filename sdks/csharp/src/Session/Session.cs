@@ -325,7 +325,7 @@ namespace Worldkeep
             (link, phase, staging, refusalDue) = (null, Phase.Offline, null, null);
             Cache.Reset();
             Requests.SetLimit(null);
-            if (Requests.Count > 0) Subscriptions.NoteCallsInDoubt(Requests.Catalog);
+            if (Requests.Count > 0) Subscriptions.NoteCallsInDoubt(Requests.Newest, Requests.Catalog);
             Subscriptions.Disconnected();
             // A fresh token may expire before any node can be reached.
             hasAskedForToken &= reason.Reason == EndReason.Unauthenticated;

@@ -25,6 +25,9 @@ namespace Worldkeep
 
             public IEnumerable<uint> Named => Drop.Concat(Set.Keys);
 
+            public bool NamesEventsBefore(Request request, Catalog catalog) =>
+                Number <= request.ChangesBefore && Texts.Any(catalog.HasEventTableNamedIn);
+
             public QuerySet ApplyTo(QuerySet queries)
             {
                 foreach (uint id in Drop) queries.Remove(id);
@@ -135,18 +138,18 @@ namespace Worldkeep
         public bool HoldsUp(Request request, Catalog catalog)
         {
             for (int at = sent; catalog != null && at < changes.Count; at++)
-                if (changes[at].Number <= request.ChangesBefore && changes[at].Texts.Any(catalog.HasEventTableNamedIn)) return true;
+                if (changes[at].NamesEventsBefore(request, catalog)) return true;
             return false;
         }
 
         /// <summary>
-        /// Comes before `Disconnected` if calls are pending. One may have run, and the changes will take effect only on the next
-        /// connection.
+        /// Comes before `Disconnected` if calls are pending. The last may have run, and the changes from before it will take effect
+        /// only on the next connection.
         /// </summary>
-        public void NoteCallsInDoubt(Catalog catalog)
+        public void NoteCallsInDoubt(Request last, Catalog catalog)
         {
             for (int at = inHello; catalog != null && at < Math.Min(sent, changes.Count); at++)
-                changes[at].MayBeOvertaken |= changes[at].Texts.Any(catalog.HasEventTableNamedIn);
+                changes[at].MayBeOvertaken |= changes[at].NamesEventsBefore(last, catalog);
         }
 
         /// <summary>Whether the block answers a change that may have missed a call's events.</summary>
