@@ -11,3 +11,12 @@ Found by a model that tested the SDKs as a game uses them, with `idle-client-is-
 The first mend held requests until that step, which [broke `Flush`](flush-sends-no-call-after-a-publish.md).
 
 **Test.** `ACallWaitsForASchemaThatHasComeSinceTheLastPoll`.
+
+**Still open.** Another model showed with `idle-client-with-a-backlog-is-refused` that the call is still refused, 4 times of 4, if over 1 MiB of updates wait ahead of the schema.
+The connection has stopped reading by then. The call has not run, and commits if it is made again. `ACallIsSentByASchemaThatComesBehindAFullBacklog` is expected to fail.
+
+| Option, none of them built | Trouble |
+| --- | --- |
+| Read on | A client that is not polled would grow without bound |
+| Hold calls while the backlog is full | `Flush` would again send nothing, with or without a publish |
+| Make the refused call again | It would run out of order, and under another ID |

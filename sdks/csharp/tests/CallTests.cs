@@ -1,3 +1,4 @@
+using System.Threading;
 using System;
 using System.Collections.Generic;
 using System.Linq;
@@ -109,6 +110,23 @@ namespace Worldkeep.Tests
                 node.Client.Flush();
                 Check.Equal($"1:{id}(000000)", node.TakeRequests());
             }
+        }
+
+        /// <summary>A known bug, so it is expected to fail: see journal/bugs/idle-client-is-refused-after-a-widening.md.</summary>
+        public static void ACallIsSentByASchemaThatComesBehindAFullBacklog()
+        {
+            var node = new FakeNode().Live();
+            var (backlog, schema) = (new Writer().Varint(node.Offset), node.Schema(Calls.Transfer.Signature, id: 6));
+            while (backlog.Length <= 1 << 20) backlog.Byte((byte)ItemKind.Message).Count((int)ServerMessage.Term).Varint(1);
+            var reader = new Thread(() => Array.ForEach(new[] { backlog, schema }, node.Link.Give)) { IsBackground = true };
+            reader.Start();
+            while (!reader.Join(10) && (reader.ThreadState & ThreadState.WaitSleepJoin) == 0) { }
+            Transfer(node, 0);
+            node.Client.Flush();
+            string sent = node.TakeRequests();
+            node.Client.Dispose();
+            var failure = Check.Throws<Exception>(() => Check.Equal("1:6(000000)", sent));
+            Check.Equal(true, failure.Message.EndsWith("but got 1:5(000000)"));
         }
 
         public static void ASavedCallIsNotMadeAgainInARestoredWorld()
