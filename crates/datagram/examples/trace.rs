@@ -7,10 +7,12 @@
 
 use std::collections::BTreeMap;
 use std::time::Duration;
-use worldkeep_datagram::{Carriers, Keys, Path, PathId};
+use worldkeep_datagram::{Carriers, DATAGRAM_BYTES_MAX, Keys, Path, PathId};
 use worldkeep_schema::{Codec, Moment};
 
-const CONNECTIONS: u64 = 12;
+const CONNECTIONS: u64 = 13;
+/// Here only full datagrams pass and calls are rare, so that the client runs out of repeats.
+const STARVED: u64 = CONNECTIONS - 1;
 const MILLIS: u64 = 90_000;
 
 #[derive(Default)]
@@ -105,6 +107,9 @@ fn main() {
                 loss = [(); 2].map(|()| random.choice([0, 0, 2, 2, 10, 40, 100]).unwrap());
                 gap = [(); 2].map(|()| random.choice([10, 50, 500]).unwrap());
             }
+            if seed == STARVED {
+                gap[1] = 10_000;
+            }
             // Every fourth WebSocket dies in silence, and others have no need to carry anything.
             let is_websocket_dead = seed % 4 == 0 && ms > MILLIS * 2 / 3;
             let sizes = if seed % 4 == 1 { 60 } else { 9000 };
@@ -125,6 +130,7 @@ fn main() {
             for (from, input) in inputs {
                 for (is_datagram, bytes) in step(&mut ends[from], ms, input, from == 1) {
                     let times = match is_datagram {
+                        true if seed == STARVED && bytes.len() < DATAGRAM_BYTES_MAX => 0,
                         true if random.u8(..100) < loss[from] => 0,
                         true => 1 + u8::from(random.u8(..50) == 0),
                         false => u8::from(!is_websocket_dead),

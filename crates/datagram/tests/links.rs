@@ -84,6 +84,8 @@ struct Rig {
     link: Link,
     ends: [End; 2],
     client_address: Address,
+    /// It is not polled before this.
+    client_sleeps_until: u64,
     /// By time of arrival.
     under_way: BTreeMap<(u64, u64), Arrival>,
     count: u64,
@@ -112,6 +114,7 @@ impl Rig {
             link,
             ends: paths.map(end),
             client_address: 1,
+            client_sleeps_until: 0,
             under_way: BTreeMap::new(),
             count: 0,
             busy_until: 0,
@@ -219,6 +222,9 @@ impl Rig {
             }
         }
         for end in [NODE, CLIENT] {
+            if end == CLIENT && ms < self.client_sleeps_until {
+                continue;
+            }
             let (path, mut output) = (&mut self.ends[end].path, Output::default());
             let is_due = |path: &Path<_>| path.next_wake(true).is_some_and(|wake| wake <= now);
             for _ in 0..2 {
@@ -549,4 +555,54 @@ fn forged_and_damaged_datagrams_change_nothing() {
         assert_eq!(taken, Ok(false));
     }
     rig.assert_all_arrives();
+}
+
+/// Sends a call, and polls the client so seldom that it gives datagrams up before it can ask what
+/// has come. Each return to them repeats the call, until no repeat is left.
+fn use_up_the_repeats_of_a_call(rig: &mut Rig, link_of_call: Link, link_of_repeats: Link) {
+    let later_link = std::mem::replace(&mut rig.link, link_of_call);
+    rig.send(CLIENT, 16);
+    (0..100).for_each(|_| rig.step());
+    for _ in 0..5 {
+        for link in [later_link, link_of_repeats] {
+            rig.client_sleeps_until = rig.ms + 700;
+            rig.link = later_link;
+            (1..700).for_each(|_| rig.step());
+            rig.link = link;
+            rig.step();
+        }
+    }
+    rig.link = later_link;
+}
+
+#[test]
+fn a_client_that_has_no_repeats_left_returns_to_datagrams_and_comes_to_rest() {
+    let mut rig = Rig::new(GOOD, 1);
+    (0..100).for_each(|_| rig.step());
+    let loses_the_acknowledgement = Link {
+        loss: [0.0, 1.0],
+        ..GOOD
+    };
+    use_up_the_repeats_of_a_call(&mut rig, loses_the_acknowledgement, GOOD);
+    let sent = |rig: &Rig| rig.ends[CLIENT].datagrams_sent + rig.ends[CLIENT].reliable_sent;
+    let before = sent(&rig);
+    rig.assert_all_arrives();
+    assert!(sent(&rig) - before < 50, "{}", sent(&rig) - before);
+    assert_eq!(rig.uses_datagrams(), [true; 2]);
+    assert!(!rig.ends[CLIENT].path.has_websocket_died());
+}
+
+#[test]
+fn a_client_that_has_no_repeats_left_finds_that_its_websocket_is_dead() {
+    let mut rig = Rig::new(GOOD, 1);
+    (0..100).for_each(|_| rig.step());
+    rig.link.is_websocket_dead = true;
+    let loses_the_call = Link {
+        loss: [1.0, 0.0],
+        ..rig.link
+    };
+    use_up_the_repeats_of_a_call(&mut rig, loses_the_call, loses_the_call);
+    (0..5000).for_each(|_| rig.step());
+    assert!(rig.ends[NODE].waits.is_empty());
+    assert!(rig.ends[CLIENT].path.has_websocket_died());
 }

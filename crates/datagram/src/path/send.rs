@@ -234,11 +234,18 @@ impl<A: Copy + Eq> Path<A> {
             self.route.expect("a route has opened"),
             self.outgoing.kept(),
         );
-        if !self.outgoing.may_repeat(&kept) {
-            return self.fail(now, carriers);
+        if self.outgoing.may_repeat(&kept) {
+            self.sending.must_relaunch = false;
+            self.launch(now, kept, to, carriers);
+        } else if self.is_client() {
+            // A client that fails probes at once, and would be here again after a round trip.
+            // So it leaves these bytes to the WebSocket alone, as it does a large message.
+            self.finish(now, carriers);
+            self.start_check(now);
+            self.outgoing.skip(0);
+        } else {
+            self.fail(now, carriers);
         }
-        self.sending.must_relaunch = false;
-        self.launch(now, kept, to, carriers);
     }
 
     #[inline]

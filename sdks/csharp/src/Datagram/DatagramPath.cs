@@ -257,7 +257,14 @@ namespace Worldkeep
         private void Relaunch(double now)
         {
             if (outgoing.MayRepeat(outgoing.End - outgoing.KeptFrom)) Launch(now, outgoing.KeptFrom);
-            else Fail(now);
+            else
+            {
+                // To fail would be to probe at once, and to be here again after a round trip.
+                // So these bytes are left to the WebSocket alone, as a large message is.
+                Finish(now);
+                if (!AwaitsWebSocket) check.AskedAt = now;
+                outgoing.Skip(0);
+            }
             mustRelaunch = false;
         }
 

@@ -286,8 +286,15 @@ export class Path {
 
   /** Sends all that is kept by the route that has just opened. */
   private relaunch(now: number): void {
-    if (this.outgoing.mayRepeat(this.kept)) this.launch(now, this.kept);
-    else this.fail(now);
+    if (this.outgoing.mayRepeat(this.kept)) {
+      this.launch(now, this.kept);
+    } else {
+      // To fail would be to probe at once, and to be here again after a round trip.
+      // So these bytes are left to the WebSocket alone, as a large message is.
+      this.finish(now);
+      if (!this.awaitsWebSocket) this.check.askedAt = now;
+      this.outgoing.skip(0);
+    }
     this.mustRelaunch = false;
   }
 
