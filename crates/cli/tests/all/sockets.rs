@@ -115,6 +115,38 @@ fn bad_clients_are_told_why_while_others_play() {
     load.finish(&mut world, 0);
 }
 
+/// A client repeats its short calls by WebSocket before each long one, though they may have come.
+#[test]
+fn a_repeat_of_each_message_is_no_flood_but_repeats_without_end_are() {
+    let world = World::start(options());
+    for (count, repeats, expected) in [(50, 1, "binary"), (1, 20_000, "pings")] {
+        let url = format!("{}{PATH}?datagrams=1", world.cluster.urls()[0]);
+        let (mut socket, _) = tungstenite::connect(url).unwrap();
+        let token = world.cluster.player_token("ann");
+        socket.send(hello(VERSION, token, None)).unwrap();
+        let (_keys, _welcome) = (socket.read().unwrap(), socket.read().unwrap());
+        // These leave room for only 24 more in this second.
+        (0..1000).for_each(|_| socket.write(Message::Pong(Default::default())).unwrap());
+        let message = ClientMessage::Acknowledge(0).to_bytes().to_bytes();
+        for index in 0..count {
+            let piece = [((index * message.len()) as u64).to_bytes(), message.clone()].concat();
+            (0..=repeats).for_each(|_| socket.write(piece.clone().into()).unwrap());
+        }
+        socket.send(Message::Ping(Default::default())).unwrap();
+        let mut heard = Vec::new();
+        loop {
+            match socket.read().unwrap() {
+                // All has been counted. This ends a connection that is still open.
+                Message::Pong(_) => socket.send(Message::text("the end")).unwrap(),
+                Message::Close(_) => break,
+                message => heard.extend(message.into_data()),
+            }
+        }
+        let heard = String::from_utf8_lossy(&heard);
+        assert!(heard.contains(expected), "{heard}");
+    }
+}
+
 #[test]
 fn pings_are_answered_and_a_close_is_returned() {
     let world = World::without_module(options());

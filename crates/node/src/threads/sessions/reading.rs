@@ -21,6 +21,9 @@ const UPLOAD_BYTES_MIN: usize = 2 << 20;
 static UPLOAD: Semaphore = Semaphore::const_new(1);
 /// Pings, pongs and fragments from one player in a second.
 const OTHER_FRAMES_MAX: u32 = 1024;
+/// A client may send a message by both carriers, so each pays for one WebSocket piece that brings
+/// nothing. This many are saved up, which is more calls than a window holds.
+const REPEATS_MAX: u32 = 4096;
 
 /// The reading half of a connection.
 pub(super) struct Inbound {
@@ -32,6 +35,7 @@ pub(super) struct Inbound {
     upload: Option<SemaphorePermit<'static>>,
     other_frames: u32,
     counted_since: Moment,
+    repeats_left: u32,
 }
 
 /// What the socket's owner has to act on.
@@ -51,6 +55,7 @@ impl Inbound {
             upload: None,
             other_frames: 0,
             counted_since: Moment(0),
+            repeats_left: 0,
         }
     }
 
@@ -76,6 +81,7 @@ impl Inbound {
             shard,
             ping: None,
             other_frames: 0,
+            repeats_left: &mut self.repeats_left,
         };
         let has_bytes = !bytes.is_empty();
         let ending = decoder.feed(bytes, &mut delivery).err();
@@ -128,7 +134,10 @@ impl Inbound {
         let (Some(client), connection) = (&mut self.path, self.connection) else {
             return false;
         };
-        let mut deliver = |message: &[u8]| shard.received(clock, connection, message);
+        let mut deliver = |message: &[u8]| {
+            self.repeats_left = REPEATS_MAX.min(self.repeats_left + 1);
+            shard.received(clock, connection, message);
+        };
         let taken = (client.path).receive_datagram(clock.now, from, datagram, &mut deliver);
         if let Some((sent_at, delay)) = client.path.take_delay() {
             shard.learn_delay(clock.now, sent_at, delay);
@@ -158,6 +167,7 @@ struct Delivery<'a> {
     shard: &'a mut Shard,
     ping: Option<Vec<u8>>,
     other_frames: u32,
+    repeats_left: &'a mut u32,
 }
 
 impl Listener for Delivery<'_> {
@@ -182,7 +192,10 @@ impl Listener for Delivery<'_> {
         {
             close_for(&violation, self.connection, self.shard);
         }
-        self.other_frames += u32::from(count == 0);
+        match (*self.repeats_left + count).checked_sub(u32::from(count == 0)) {
+            Some(left) => *self.repeats_left = REPEATS_MAX.min(left),
+            None => self.other_frames += 1,
+        }
     }
 
     fn other_frame(&mut self, ping: Option<&[u8]>) {
