@@ -109,6 +109,10 @@ impl Writer {
                 .cancel(timer.id)
                 .and_then(|_| change.move_timer(timer, next)),
         });
+        if is_job {
+            let has_failed = matches!(ran, Err(Undone::Failure(_)));
+            self.lead.runs.waiters.note_step(call, has_failed);
+        }
         let failure = match ran {
             Ok(()) => return,
             Err(Undone::Refused(refusal)) => return self.wait_for_memory(run, &refusal),

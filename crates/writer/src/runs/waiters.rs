@@ -1,4 +1,5 @@
 //! Keeps the runs that wait for memory from holding up the others, one of which may make room.
+//! The passes of a job that fails count as waiters too, since its timers keep starting new ones.
 //!
 //! A try of each waiter may take longer than their pause, and then they are always first in the
 //! world's order. So in every other turn the others go first. The turns between keep that order,
@@ -7,14 +8,16 @@
 //! Only the primary knows which runs wait. Its successor learns it by trying each of them once.
 
 use std::collections::BTreeSet;
-use worldkeep_schema::Timestamp;
+use worldkeep_schema::{CallId, Timestamp};
 use worldkeep_state::{Run, World};
 
 #[derive(Default)]
 pub(super) struct Waiters {
     /// The runs whose last try found no memory, among some that have been cancelled since.
     ids: BTreeSet<u64>,
-    /// All runs before this time are waiters, so no look has to pass them again. It stays true
+    /// The jobs whose last step failed.
+    failing: BTreeSet<CallId>,
+    /// All runs before this time were waiters, so no look passes them again. No other joins them,
     /// because a run is never set to go on in the past.
     passed_until: Timestamp,
     others_go_first: bool,
@@ -28,9 +31,16 @@ impl Waiters {
         self.ids.insert(id);
     }
 
+    pub(super) fn note_step(&mut self, job: CallId, has_failed: bool) {
+        match has_failed {
+            true => self.failing.insert(job),
+            false => self.failing.remove(&job),
+        };
+    }
+
     /// Chooses among the runs that may go on. The caller must try it.
     pub(super) fn take_next(&mut self, world: &World, now: Timestamp) -> Option<Run> {
-        let other = self.others_go_first && !self.ids.is_empty();
+        let other = self.others_go_first && !(self.ids.is_empty() && self.failing.is_empty());
         let other = other.then(|| self.first_other(world, now)).flatten();
         let run = other.or_else(|| world.runs().next().filter(|run| run.at <= now))?;
         self.ids.remove(&run.timer.id);
@@ -43,7 +53,9 @@ impl Waiters {
 
     fn first_other(&mut self, world: &World, now: Timestamp) -> Option<Run> {
         let mut due = (world.runs_from(self.passed_until)).take_while(|run| run.at <= now);
-        let other = due.find(|run| !self.ids.contains(&run.timer.id));
+        let other = due.find(|run| {
+            !self.ids.contains(&run.timer.id) && !self.failing.contains(&run.timer.call)
+        });
         self.passed_until = other.as_ref().map_or(now, |run| run.at);
         other
     }

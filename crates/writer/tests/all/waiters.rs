@@ -69,6 +69,7 @@ pub mod game {
             match &what[..] {
                 "timers" => cx.after(period, &DropLoot {}),
                 "ticks" => cx.schedule(cx.now() + period, repeat, &DropLoot {}),
+                "repeated passes" => cx.every(period, &Duplicate::start()),
                 "passes" => cx.after(period, &Duplicate::start()),
                 _ => cx.after(Duration::ZERO, &Inspect::start()),
             };
@@ -140,6 +141,24 @@ fn jobs_share_half_of_the_turns_beside_whatever_waits_for_memory() {
             assert!(rows.iter().all(|&it| it >= 40), "{waiters}: {rows:?}");
         }
     }
+}
+
+#[test]
+fn jobs_share_half_of_the_turns_beside_one_whose_passes_keep_failing() {
+    let mut game = Game::nearly_full_with("timers", 0);
+    set_limit(&mut game.rig, 1, 4 * LIMIT, &[]);
+    assert!(game.commits("curse", ()));
+    game.plan("repeated passes", 2 * WAITERS);
+    game.run_seconds(3);
+    let failures = game.rig.committed.failure_count();
+    game.plan("inspections", 3);
+    game.run_seconds(2);
+    let rows = game.inspected();
+    assert!(
+        rows.len() == 3 && rows.iter().all(|&it| it >= 40),
+        "{rows:?}"
+    );
+    assert!(game.rig.committed.failure_count() >= failures + 120);
 }
 
 #[test]

@@ -1,0 +1,14 @@
+# Jobs that kept failing starved a healthy one
+
+Found by a model that tested [the mend for timers that wait for memory](waiting-timers-starve-the-job-that-makes-room.md). It is the same mistake, and release bb8e745 has it too.
+
+**How it showed.** With 100 repeating jobs that met an endless loop, an unrelated job took 3 of its 100 steps in 25 s, against all in 0.4 s. It was the same with 3,000 that panic.
+
+**Cause.** Each tick starts a new pass, and trying them all takes longer than their period. So they are always first in the order of runs, and the healthy job gets one step for each round.
+
+**Fix.** The passes of a job whose last step failed count as waiters, so the others go first in every second turn. It goes by the job and not by the run, since every failing pass is a new run. One step that succeeds ends it.
+Resting the failed job's timers for longer was only reasoned about; with enough of them any rest is too short.
+
+**Cost.** Beside a job that is always due, a failing job's passes get half of the turns. If only some passes of one job fail, its healthy ones are not helped.
+
+**Test.** `jobs_share_half_of_the_turns_beside_one_whose_passes_keep_failing`, in `crates/writer/tests/all/waiters.rs`. Before, each healthy job took 1 step where it now takes over 40. The finder's script passes in both forms.
