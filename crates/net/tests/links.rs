@@ -30,6 +30,13 @@ struct End {
     from_dialled: Vec<Vec<u8>>,
 }
 
+/// On a port that is free for UDP too. A link whose UDP port is taken stays on TCP.
+fn listen() -> TcpListener {
+    let listeners = std::iter::repeat_with(|| worldkeep_net::listen(([127, 0, 0, 1], 0).into()));
+    let has_udp = |it: &TcpListener| UdpSocket::bind(it.local_addr().unwrap()).is_ok();
+    listeners.map(Result::unwrap).find(has_udp).unwrap()
+}
+
 fn pair(encryption: Encryption) -> [End; 2] {
     ends([ONE, TWO], encryption)
 }
@@ -38,10 +45,7 @@ fn ends<const N: usize>(names: [Peer; N], encryption: Encryption) -> [End; N] {
     let directory = tempfile::tempdir().unwrap();
     let keys = WorldKeys::create(&directory.path().join("keys")).unwrap();
     names.map(|me| {
-        let (poll, listener) = (
-            Poll::new().unwrap(),
-            worldkeep_net::listen(([127, 0, 0, 1], 0).into()).unwrap(),
-        );
+        let (poll, listener) = (Poll::new().unwrap(), listen());
         let (established, address) = (
             Mailbox::for_poll(&poll).unwrap(),
             listener.local_addr().unwrap(),
@@ -175,7 +179,8 @@ fn a_node_learns_that_a_voter_with_a_primary_dials_it_for_another() {
 
 /// Passes bytes on, until `generation` moves past the one in which their connection began.
 fn relay_to(target: SocketAddr, generation: Arc<AtomicUsize>) -> SocketAddr {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let listener = listen();
+    listener.set_nonblocking(false).unwrap();
     let address = listener.local_addr().unwrap();
     std::thread::spawn(move || {
         for near in listener.incoming().flatten() {

@@ -1,7 +1,7 @@
 //! Finds ports that stay free for both TCP and UDP.
 
 use anyhow::{Context, Result};
-use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
 use std::sync::atomic::{AtomicU32, Ordering};
 
@@ -13,7 +13,6 @@ pub fn listen(host: Ipv4Addr) -> Result<TcpListener> {
     let next = |_| {
         let count = TRIED.fetch_add(1, Ordering::Relaxed) + std::process::id();
         let address = (host, (PORTS.start + count % PORTS.len() as u32) as u16);
-        UdpSocket::bind(address).ok()?;
         TcpListener::bind(address).ok()
     };
     (PORTS.into_iter().find_map(next)).with_context(|| format!("no port is free on {host}"))
