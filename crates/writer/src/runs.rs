@@ -111,7 +111,7 @@ impl Writer {
         });
         if is_job {
             let has_failed = matches!(ran, Err(Undone::Failure(_)));
-            self.lead.runs.waiters.note_step(call, has_failed);
+            (self.lead.runs.waiters).note_step(run.timer.id, has_failed, &self.ledger.world);
         }
         let failure = match ran {
             Ok(()) => return,

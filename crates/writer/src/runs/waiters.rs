@@ -1,5 +1,5 @@
 //! Keeps the runs that wait for memory from holding up the others, one of which may make room.
-//! The passes of a job that fails count as waiters too, since its timers keep starting new ones.
+//! A pass counts as a waiter too if its timer's last step failed, since such timers keep starting new ones.
 //!
 //! A try of each waiter may take longer than their pause, and then they are always first in the
 //! world's order. So in every other turn the others go first. The turns between keep that order,
@@ -8,15 +8,17 @@
 //! Only the primary knows which runs wait. Its successor learns it by trying each of them once.
 
 use std::collections::BTreeSet;
-use worldkeep_schema::{CallId, Timestamp};
+use worldkeep_schema::Timestamp;
 use worldkeep_state::{Run, World};
 
 #[derive(Default)]
 pub(super) struct Waiters {
     /// The runs whose last try found no memory, among some that have been cancelled since.
     ids: BTreeSet<u64>,
-    /// The jobs whose last step failed.
-    failing: BTreeSet<CallId>,
+    /// The timers whose last step failed, among some that are gone. A pass has its timer's id.
+    failing: BTreeSet<u64>,
+    /// How many of those were left when the gone were last dropped.
+    failing_kept: usize,
     /// All runs before this time were waiters, so no look passes them again. No other joins them,
     /// because a run is never set to go on in the past.
     passed_until: Timestamp,
@@ -31,10 +33,14 @@ impl Waiters {
         self.ids.insert(id);
     }
 
-    pub(super) fn note_step(&mut self, job: CallId, has_failed: bool) {
+    pub(super) fn note_step(&mut self, id: u64, has_failed: bool, world: &World) {
+        if self.failing.len() > 2 * self.failing_kept {
+            (self.failing).retain(|&id| world.run(id).is_some() || world.timer(id).is_some());
+            self.failing_kept = self.failing.len();
+        }
         match has_failed {
-            true => self.failing.insert(job),
-            false => self.failing.remove(&job),
+            true => self.failing.insert(id),
+            false => self.failing.remove(&id),
         };
     }
 
@@ -53,9 +59,8 @@ impl Waiters {
 
     fn first_other(&mut self, world: &World, now: Timestamp) -> Option<Run> {
         let mut due = (world.runs_from(self.passed_until)).take_while(|run| run.at <= now);
-        let other = due.find(|run| {
-            !self.ids.contains(&run.timer.id) && !self.failing.contains(&run.timer.call)
-        });
+        let other = due
+            .find(|run| !self.ids.contains(&run.timer.id) && !self.failing.contains(&run.timer.id));
         self.passed_until = other.as_ref().map_or(now, |run| run.at);
         other
     }

@@ -56,8 +56,9 @@ pub mod game {
     }
 
     #[job(Loot::ID, rows = 1)]
-    fn inspect(_cx: &Context, _loot: Loot) -> Result<()> {
+    fn inspect(cx: &Context, _loot: Loot) -> Result<()> {
         spend(Duration::from_millis(2));
+        ensure!(!cx.contains::<Spell>(&cx.timer().unwrap().id.0), "cursed");
         Ok(())
     }
 
@@ -70,6 +71,11 @@ pub mod game {
                 "timers" => cx.after(period, &DropLoot {}),
                 "ticks" => cx.schedule(cx.now() + period, repeat, &DropLoot {}),
                 "repeated passes" => cx.every(period, &Duplicate::start()),
+                "failing inspections" => {
+                    let id = cx.every(period, &Inspect::start());
+                    cx.insert(&Spell { id: id.0 });
+                    id
+                }
                 "passes" => cx.after(period, &Duplicate::start()),
                 _ => cx.after(Duration::ZERO, &Inspect::start()),
             };
@@ -159,6 +165,17 @@ fn jobs_share_half_of_the_turns_beside_one_whose_passes_keep_failing() {
         "{rows:?}"
     );
     assert!(game.rig.committed.failure_count() >= failures + 120);
+}
+
+#[test]
+fn a_pass_does_not_stand_back_because_another_timer_of_its_job_fails() {
+    let mut game = Game::nearly_full_with("timers", WAITERS);
+    game.plan("failing inspections", 5);
+    game.plan("inspections", 1);
+    game.run_seconds(2);
+    assert!(game.rig.committed.failure_count() > 0);
+    let rows = game.inspected();
+    assert!(rows.iter().any(|&it| it >= 80), "{rows:?}");
 }
 
 #[test]
