@@ -40,3 +40,9 @@ Two chunks of memory for each checkpoint. No format changes.
 **Tests.** `two_erased_disks_that_only_list_their_early_terms_do_not_outvote_the_third` and `a_running_voter_takes_no_checkpoint_that_does_not_list_its_last_term` fail without the list, and the second also without the standby's wait.
 `a_voter_that_is_merely_behind_two_that_only_list_their_early_terms_catches_up_by_itself` fails with the first option. On real processes no case above loses gold 100 now. A voter that was paused, down or out while two of bb8e745 went through
 40 terms caught up unasked, whether they were upgraded together or one by one.
+
+## What the mend brought
+
+A model that tested it made the false verdict happen on real nodes, 3 times of 3: `replace-voter` while a primary of bb8e745 still compiled, a standby stopped in that term, and 40 more terms before the upgrade.
+All three voters then wait, where the code before served. Nothing is lost, and emptying that standby's disk ends it. The mend stays, since the bug before it was a silent loss.
+Counting only entries that hold records would be the next thing to try. `a_voter_whose_last_term_had_entries_but_no_record_catches_up_by_itself` is expected to fail.

@@ -514,3 +514,31 @@ fn a_voter_keeps_the_end_of_a_term_that_the_others_only_list() {
     let is_kept = keeps_commits_beside_old_pair(0, 0);
     assert!(is_kept, "the third voter loses its commits");
 }
+
+/// An open bug: see journal/bugs/forgotten-terms-beat-a-restarted-voter.md. Striking the term from
+/// the list stands for one whose entries were no records, such as a change of seats.
+#[test]
+#[should_panic(expected = "the voters of one history wait")]
+fn a_voter_whose_last_term_had_entries_but_no_record_catches_up_by_itself() {
+    let mut cluster = forgetful_with_list(0);
+    let listed = cluster.status(1).term;
+    pass_terms(&mut cluster, PAIR, 2);
+    cluster.round_trip(3);
+    cluster.run(ms(500));
+    cluster.kill(3);
+    let primary = cluster.leader().unwrap();
+    let to = PAIR.into_iter().find(|it| *it != primary).map(VoterId);
+    assert_eq!(cluster.command(primary, Command::HandOver { to }), Ok(()));
+    cluster.run(ms(500));
+    for voter in PAIR {
+        cluster.process(voter).app.list_terms(listed);
+    }
+    pass_terms(&mut cluster, PAIR, 40);
+    let pair = copies(&mut cluster, PAIR);
+    restart_from(&mut cluster, pair);
+    cluster.start(3);
+    cluster.run(ms(10_000));
+    let words = VOTERS.map(|it| cluster.status(it).waiting_for.unwrap_or_default());
+    let waits = words.iter().any(|it| it.starts_with("an operator"));
+    assert!(!waits, "the voters of one history wait: {words:?}");
+}

@@ -167,6 +167,25 @@ fn jobs_share_half_of_the_turns_beside_one_whose_passes_keep_failing() {
     assert!(game.rig.committed.failure_count() >= failures + 120);
 }
 
+/// An open bug: see journal/bugs/failing-jobs-starve-a-healthy-job.md.
+#[test]
+#[should_panic(expected = "the healthy jobs are starved")]
+fn jobs_share_half_of_the_turns_beside_new_passes_that_all_fail() {
+    let mut game = Game::nearly_full_with("timers", 0);
+    set_limit(&mut game.rig, 1, 4 * LIMIT, &[]);
+    assert!(game.commits("curse", ()));
+    game.plan("inspections", 3);
+    for _ in 0..2 {
+        game.plan("passes", 2 * WAITERS);
+        game.run_seconds(1);
+    }
+    let rows = game.inspected();
+    assert!(
+        rows.iter().all(|&it| it >= 40),
+        "the healthy jobs are starved: {rows:?}"
+    );
+}
+
 #[test]
 fn a_pass_does_not_stand_back_because_another_timer_of_its_job_fails() {
     let mut game = Game::nearly_full_with("timers", WAITERS);
