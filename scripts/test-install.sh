@@ -80,7 +80,7 @@ install_from_git() {
 # The unpacked packages stand in for the registry, for the program and for the game alike.
 install_from_package() {
     local selected=() manifest package name
-    for manifest in "$repository"/crates/*/Cargo.toml; do
+    for manifest in "$repository"/{crates,engine,server}/*/Cargo.toml; do
         grep -q '^publish = false' "$manifest" ||
             selected+=(--package "$(sed -n '/^name = /{s/^name = "\(.*\)"/\1/p;q;}' "$manifest")")
     done

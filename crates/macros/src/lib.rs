@@ -1,6 +1,8 @@
-//! The attributes that declare a module. Use them through `worldkeep-module`.
+//! The attributes that declare a module, and the derives of the row encoding. Use them through
+//! `worldkeep-module` and `worldkeep-schema`.
 
 mod call;
+mod derive;
 mod listing;
 mod table;
 
@@ -51,6 +53,24 @@ pub fn job(options: TokenStream, item: TokenStream) -> TokenStream {
 #[proc_macro]
 pub fn module(input: TokenStream) -> TokenStream {
     finish(listing::expand(input.into()))
+}
+
+/// Encodes a struct as its fields in order, and an enum as its variant's index and fields.
+#[proc_macro_derive(Codec)]
+pub fn derive_codec(input: TokenStream) -> TokenStream {
+    derive::expand(input, derive::codec::expand)
+}
+
+/// Describes a struct or an enum, so that it can be a column, an argument or a result.
+#[proc_macro_derive(Typed)]
+pub fn derive_typed(input: TokenStream) -> TokenStream {
+    derive::expand(input, derive::typed::expand)
+}
+
+/// Makes a struct a table's row: `#[row(table = "name")]`, with `#[key]` on the key's fields.
+#[proc_macro_derive(Row, attributes(row, key))]
+pub fn derive_row(input: TokenStream) -> TokenStream {
+    derive::expand(input, derive::row::expand)
 }
 
 fn finish(expanded: syn::Result<Tokens>) -> TokenStream {

@@ -41,4 +41,4 @@ pub use typed::{Call, Row, Typed};
 pub use types::{Composite, Field, Type};
 pub use validate::SchemaError;
 pub use value::{TypeMismatch, Value};
-pub use worldkeep_derive::{Codec, Row, Typed};
+pub use worldkeep_macros::{Codec, Row, Typed};

@@ -5,7 +5,7 @@ using System.IO;
 namespace Worldkeep.Tests
 {
     /// <summary>
-    /// Replays the Rust client's trace from standard input. `crates/datagram/examples/trace.rs` has the format. Every datagram
+    /// Replays the Rust client's trace from standard input. `crates/transport/examples/trace.rs` has the format. Every datagram
     /// in it was sealed by ring, so this checks the cipher in both directions too.
     /// </summary>
     internal sealed class Trace : ICarriers

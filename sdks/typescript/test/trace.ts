@@ -1,4 +1,4 @@
-/** Replays the Rust client's trace from standard input. `crates/datagram/examples/trace.rs` has the format. */
+/** Replays the Rust client's trace from standard input. `crates/transport/examples/trace.rs` has the format. */
 
 import assert from "node:assert/strict";
 import { createInterface } from "node:readline";

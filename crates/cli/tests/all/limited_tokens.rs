@@ -8,7 +8,7 @@ const READS: [&str; 3] = ["/v1/schema", "/v1/admin/status", "/v1/admin/logs"];
 
 /// Taken from the router, so that a new path is covered as soon as it exists.
 fn posted_paths() -> Vec<String> {
-    let routes = include_str!("../../../node/src/http/mod.rs").lines();
+    let routes = include_str!("../../../../server/node/src/http/mod.rs").lines();
     let paths = routes.filter_map(|line| line.split_once("\", post(")?.0.split('"').nth(1));
     paths
         .map(|path| path.replace("{name}", "buy").replace("{id}", "1-1"))

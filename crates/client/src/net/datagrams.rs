@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use mio::net::UdpSocket;
 use socket2::SockRef;
-use worldkeep_datagram::{Carriers, DATAGRAM_BYTES_MAX, KEYS_MARK, Keys, Path};
 use worldkeep_schema::{Codec, Moment};
+use worldkeep_transport::datagram::{Carriers, DATAGRAM_BYTES_MAX, KEYS_MARK, Keys, Path};
 
 use super::link::Link;
 use super::socket::{SocketOptions, encode_message};

@@ -7,9 +7,9 @@ use tungstenite::handshake::client::{Response, generate_key};
 use tungstenite::handshake::derive_accept_key;
 use tungstenite::handshake::machine::TryParse;
 use tungstenite::protocol::frame::coding::OpCode;
-use worldkeep_datagram::QUERY;
 use worldkeep_protocol::FRAME_BYTES_MAX;
-use worldkeep_websocket::{self as framing, Ending, Listener};
+use worldkeep_transport::datagram::QUERY;
+use worldkeep_transport::websocket::{self as framing, Ending, Listener};
 
 use super::endpoint::Endpoint;
 

@@ -1,0 +1,229 @@
+//! Sets up one connection of a link.
+//!
+//! Beyond loopback it starts with TLS, in which both ends show a certificate of the world's
+//! authority. With or without TLS, each end then names itself and its run, and proves that it holds
+//! the world's keys, over both ends' fresh challenges. With its proof, the end that dialled sends
+//! keys for datagrams.
+//!
+//! A node hangs up on another than the one that it has dialled. A voter with a working primary first
+//! gives a different proof, so that no second world is founded on a machine that its own still calls.
+
+use std::io::{self, Error};
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+use worldkeep_auth::tls::PeerTls;
+use worldkeep_auth::{WorldKeys, random_bytes};
+use worldkeep_cluster::{EdgeId, Lane, Peer, VoterId};
+use worldkeep_config::Encryption;
+use worldkeep_schema::Codec;
+use worldkeep_transport::datagram::{Keys, PathId};
+
+use crate::{Stream, Wire};
+
+/// Ends in the version of everything that nodes say to each other.
+const MAGIC: &[u8; 8] = b"WKLINK02";
+const HELLO_BYTES: usize = MAGIC.len() + 2 + 8 + 8 + 16;
+const PROOF_BYTES: usize = 32;
+const TLS_HANDSHAKE_RECORD: u8 = 22;
+
+type Hello = [u8; HELLO_BYTES];
+
+/// Tells apart two processes that go by one name.
+pub(super) type Run = [u8; 8];
+
+/// A connection whose other end has proved who it is.
+pub(super) struct Proved {
+    pub peer: Peer,
+    pub run: Run,
+    pub lane: Lane,
+    pub keys: Keys,
+    pub wire: Wire,
+}
+
+pub(super) enum Handshake {
+    Link(Box<Proved>),
+    /// A voter with a working primary had expected another at this address, and has hung up.
+    Misdialled(VoterId),
+}
+
+/// What this node shows to others.
+pub(super) struct Credentials {
+    pub me: Peer,
+    pub run: Run,
+    pub keys: WorldKeys,
+    pub tls: PeerTls,
+    pub encryption: Encryption,
+    pub has_primary: AtomicBool,
+}
+
+impl Credentials {
+    pub async fn dial(
+        &self,
+        expected: Peer,
+        lane: Lane,
+        address: SocketAddr,
+    ) -> io::Result<Proved> {
+        let socket = TcpStream::connect(address).await?;
+        socket.set_nodelay(true)?;
+        let mut stream = if self.must_encrypt(address) {
+            let connector = TlsConnector::from(self.tls.dial.clone());
+            Stream::Tls(Box::new(
+                connector
+                    .connect(self.tls.name.clone(), socket)
+                    .await?
+                    .into(),
+            ))
+        } else {
+            Stream::Plain(socket)
+        };
+        let ours = hello(self.me, self.run, lane);
+        send(&mut stream, &ours).await?;
+        let (theirs, peer, run, _) = read_hello(&mut stream).await?;
+        let proof = read_proof(&mut stream).await?;
+        self.check_proof(&proof, &claim(b"accept", &ours, &theirs))?;
+        if peer != expected {
+            if self.has_primary.load(Ordering::Relaxed) {
+                let claim = claim(b"misdial", &ours, &theirs);
+                send(&mut stream, &self.keys.prove_membership(&claim)).await?;
+            }
+            return Err(Error::other(format!("{peer} answers there")));
+        }
+        let proof = self.keys.prove_membership(&claim(b"dial", &ours, &theirs));
+        let keys = draw_keys();
+        send(&mut stream, &[&proof[..], &keys.to_bytes()].concat()).await?;
+        Ok(Proved {
+            peer,
+            run,
+            lane,
+            keys,
+            wire: stream.into_wire()?,
+        })
+    }
+
+    pub async fn accept(&self, socket: TcpStream, from: SocketAddr) -> io::Result<Handshake> {
+        let mut first = [0];
+        socket.peek(&mut first).await?;
+        let mut stream = if first == [TLS_HANDSHAKE_RECORD] {
+            Stream::Tls(Box::new(
+                TlsAcceptor::from(self.tls.accept.clone())
+                    .accept(socket)
+                    .await?
+                    .into(),
+            ))
+        } else if self.must_encrypt(from) {
+            return Err(Error::other("it does not use TLS; check its `peers.tls`"));
+        } else {
+            Stream::Plain(socket)
+        };
+        let (theirs, peer, run, lane) = read_hello(&mut stream).await?;
+        let ours = hello(self.me, self.run, lane);
+        let proof = self
+            .keys
+            .prove_membership(&claim(b"accept", &theirs, &ours));
+        send(&mut stream, &[&ours[..], &proof].concat()).await?;
+        let proof = read_proof(&mut stream).await?;
+        if let Peer::Voter(voter) = peer
+            && (self.keys).is_member(&claim(b"misdial", &theirs, &ours), &proof)
+        {
+            return Ok(Handshake::Misdialled(voter));
+        }
+        self.check_proof(&proof, &claim(b"dial", &theirs, &ours))?;
+        let mut keys = [0; size_of::<Keys>()];
+        stream.read_exact(&mut keys).await?;
+        let keys = Keys::from_bytes(&keys).map_err(Error::other)?;
+        Ok(Handshake::Link(Box::new(Proved {
+            peer,
+            run,
+            lane,
+            keys,
+            wire: stream.into_wire()?,
+        })))
+    }
+
+    fn must_encrypt(&self, other_end: SocketAddr) -> bool {
+        self.encryption
+            .applies(other_end.ip().to_canonical().is_loopback())
+    }
+
+    fn check_proof(&self, proof: &[u8; PROOF_BYTES], claim: &[u8]) -> io::Result<()> {
+        self.keys
+            .is_member(claim, proof)
+            .then_some(())
+            .ok_or_else(|| Error::other("it holds another world's keys"))
+    }
+}
+
+pub(super) fn draw_keys() -> Keys {
+    Keys {
+        path: PathId(random_bytes()),
+        to_node: random_bytes(),
+        to_client: random_bytes(),
+    }
+}
+
+/// `side` keeps one end's proof from being passed off as the other's.
+fn claim(side: &[u8], dialler: &Hello, acceptor: &Hello) -> Vec<u8> {
+    [side, dialler, acceptor].concat()
+}
+
+fn hello(me: Peer, run: Run, lane: Lane) -> Hello {
+    let (is_edge, number) = match me {
+        Peer::Voter(VoterId(number)) => (false, number.into()),
+        Peer::Edge(EdgeId(number)) => (true, number),
+    };
+    let flags = [u8::from(lane == Lane::Bulk), u8::from(is_edge)];
+    let parts = [
+        &MAGIC[..],
+        &flags,
+        &number.to_le_bytes(),
+        &run,
+        &random_bytes::<16>(),
+    ];
+    parts.concat().try_into().expect("the parts add up")
+}
+
+async fn read_hello(stream: &mut Stream) -> io::Result<(Hello, Peer, Run, Lane)> {
+    let mut hello = [0; HELLO_BYTES];
+    stream.read_exact(&mut hello).await?;
+    let foreign = || {
+        Error::other(
+            "it is not a Worldkeep node of this version, or this is not its `peers.listen`",
+        )
+    };
+    let Some([is_bulk, is_edge, rest @ ..]) = hello.strip_prefix(MAGIC) else {
+        return Err(foreign());
+    };
+    let ([number, run, ..], _) = rest.as_chunks() else {
+        unreachable!("the parts add up");
+    };
+    let (number, run) = (u64::from_le_bytes(*number), *run);
+    let peer = match is_edge {
+        0 => Peer::Voter(VoterId(number.try_into().map_err(|_| foreign())?)),
+        _ => Peer::Edge(EdgeId(number)),
+    };
+    Ok((
+        hello,
+        peer,
+        run,
+        if *is_bulk == 0 {
+            Lane::Control
+        } else {
+            Lane::Bulk
+        },
+    ))
+}
+
+async fn read_proof(stream: &mut Stream) -> io::Result<[u8; PROOF_BYTES]> {
+    let mut proof = [0; PROOF_BYTES];
+    stream.read_exact(&mut proof).await?;
+    Ok(proof)
+}
+
+async fn send(stream: &mut Stream, bytes: &[u8]) -> io::Result<()> {
+    stream.write_all(bytes).await?;
+    stream.flush().await
+}

@@ -1,0 +1,258 @@
+//! The tunnels of one socket: who may open one, and how long it lasts.
+
+use std::collections::{BTreeSet, HashMap};
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use quinn_proto::{
+    Connection, ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Incoming, Transmit,
+};
+
+use crate::webtransport::addresses::Addresses;
+use crate::webtransport::{Certificates, http3, settings};
+
+/// A tunnel has this long, and this many datagrams, to bring a genuine one.
+const TRIAL: Duration = Duration::from_secs(5);
+const TRIAL_DATAGRAMS: u8 = 16;
+/// A packet has room for hundreds, each of which would cost a session thread as much as a packet.
+const DATAGRAMS_PER_PACKET_MAX: usize = 8;
+
+/// Names a tunnel of one [`Server`], and no later one, at one address of its browser's.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct TunnelId {
+    handle: usize,
+    serial: u32,
+    address: u32,
+}
+
+impl TunnelId {
+    /// Whether the two differ at most in the address.
+    pub fn is_same_tunnel(self, other: TunnelId) -> bool {
+        (self.handle, self.serial) == (other.handle, other.serial)
+    }
+}
+
+/// What a [`Server`] needs from its thread.
+pub trait Host {
+    /// Is held until a tunnel is confirmed, or for the whole trial even if it closes sooner.
+    type Place;
+
+    /// A peer that has proved its address wants a handshake.
+    fn admit(&mut self, from: IpAddr) -> Option<Self::Place>;
+
+    fn send_packet(&mut self, to: SocketAddr, packet: &[u8]);
+
+    fn deliver(&mut self, tunnel: TunnelId, datagram: &[u8]);
+}
+
+/// After any other method, and at the time that it returns, call [`Server::poll`].
+pub struct Server<H: Host> {
+    endpoint: Endpoint,
+    entries: HashMap<usize, Box<Entry<H::Place>>>,
+    timers: BTreeSet<(Instant, usize)>,
+    serial: u32,
+    packet: Vec<u8>,
+}
+
+struct Entry<Place> {
+    quic: Connection,
+    addresses: Addresses,
+    serial: u32,
+    trial: Option<Trial<Place>>,
+    timer: Option<Instant>,
+}
+
+struct Trial<Place> {
+    ends: Instant,
+    datagrams_left: u8,
+    _place: Place,
+}
+
+impl<Place> Entry<Place> {
+    /// Hands over the datagrams of the last packet, and drops those that are too many.
+    fn deliver(&mut self, mut deliver: impl FnMut(&[u8])) {
+        let datagrams = std::iter::from_fn(|| http3::next_datagram(&mut self.quic));
+        for (count, datagram) in datagrams.enumerate() {
+            match self.trial.as_mut().map(|trial| &mut trial.datagrams_left) {
+                _ if count >= DATAGRAMS_PER_PACKET_MAX => continue,
+                Some(0) => continue,
+                Some(left) => *left -= 1,
+                None => {}
+            }
+            deliver(&datagram);
+        }
+    }
+}
+
+impl<H: Host> Server<H> {
+    /// `number` is the first byte of each connection ID that it issues.
+    pub fn new(number: u8, certificates: Arc<Certificates>) -> Self {
+        Server {
+            endpoint: settings::endpoint(number, certificates),
+            entries: HashMap::new(),
+            timers: BTreeSet::new(),
+            serial: 0,
+            packet: Vec::new(),
+        }
+    }
+
+    pub fn tunnel_count(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// Takes whatever came to the socket.
+    pub fn receive(&mut self, now: Instant, from: SocketAddr, packet: &[u8], host: &mut H) {
+        self.packet.clear();
+        let mut route =
+            |from| (self.endpoint).handle(now, from, None, None, packet.into(), &mut self.packet);
+        let response = match route(from) {
+            Some(DatagramEvent::ConnectionEvent(ConnectionHandle(handle), mut event)) => {
+                let Some(entry) = self.entries.get_mut(&handle) else {
+                    return;
+                };
+                // QUIC knows only the first address, for the reason given with `Addresses`.
+                let first = entry.quic.remote_address();
+                if from != first
+                    && let Some(DatagramEvent::ConnectionEvent(_, disguised)) = route(first)
+                {
+                    event = disguised;
+                }
+                entry.quic.handle_event(event);
+                let id = TunnelId {
+                    handle,
+                    serial: entry.serial,
+                    address: entry.addresses.heard(from, packet.len()),
+                };
+                entry.deliver(|datagram| host.deliver(id, datagram));
+                return self.drive(now, handle, None, host);
+            }
+            Some(DatagramEvent::NewConnection(incoming)) => self.consider(now, incoming, host),
+            // A reset or a list of versions is of no use to a browser, and any noise would draw one.
+            Some(DatagramEvent::Response(_)) | None => None,
+        };
+        // quinn takes only a packet of 1,200 bytes for the start of a handshake.
+        if let Some(response) = response {
+            host.send_packet(response.destination, &self.packet[..response.size]);
+        }
+    }
+
+    /// Nothing is kept, and nothing signed, for an address that has not answered a Retry.
+    fn consider(&mut self, now: Instant, incoming: Incoming, host: &mut H) -> Option<Transmit> {
+        if !incoming.remote_address_validated() {
+            let retry = self.endpoint.retry(incoming, &mut self.packet);
+            return Some(retry.expect("only a validated address has had a Retry"));
+        }
+        let Some(place) = host.admit(incoming.remote_address().ip()) else {
+            self.endpoint.ignore(incoming);
+            return None;
+        };
+        let (ConnectionHandle(handle), quic) =
+            match self.endpoint.accept(incoming, now, &mut self.packet, None) {
+                Ok(accepted) => accepted,
+                Err(error) => return error.response,
+            };
+        self.serial = self.serial.wrapping_add(1);
+        let entry = Entry {
+            addresses: Addresses::new(quic.remote_address()),
+            quic,
+            serial: self.serial,
+            trial: Some(Trial {
+                ends: now + TRIAL,
+                datagrams_left: TRIAL_DATAGRAMS,
+                _place: place,
+            }),
+            timer: None,
+        };
+        self.entries.insert(handle, Box::new(entry));
+        self.drive(now, handle, None, host);
+        None
+    }
+
+    /// The datagram leaves in a packet of its own, so that two copies are not lost as one. An
+    /// address that is not proved gets no more bytes than came from there.
+    pub fn send(&mut self, now: Instant, id: TunnelId, datagram: &[u8], host: &mut H) {
+        self.change(now, id, host, |entry| {
+            http3::send(&mut entry.quic, datagram)
+        });
+    }
+
+    /// The tunnel has brought a genuine datagram, and may stay.
+    pub fn confirm(&mut self, now: Instant, id: TunnelId, host: &mut H) {
+        self.change(now, id, host, |entry| entry.trial = None);
+    }
+
+    /// The browser has answered a challenge that was sent to this address.
+    pub fn prove_address(&mut self, now: Instant, id: TunnelId, host: &mut H) {
+        self.change(now, id, host, |entry| entry.addresses.prove(id.address));
+    }
+
+    pub fn close(&mut self, now: Instant, id: TunnelId, host: &mut H) {
+        self.change(now, id, host, |entry| http3::close(&mut entry.quic, now));
+    }
+
+    /// Does what is due, and returns when more is.
+    pub fn poll(&mut self, now: Instant, host: &mut H) -> Option<Instant> {
+        let due: Vec<_> = self.timers.range(..=(now, usize::MAX)).copied().collect();
+        for (_, handle) in due {
+            let entry = self.entries.get_mut(&handle).expect("it has a timer");
+            match entry.trial.take_if(|trial| trial.ends <= now) {
+                Some(_) => http3::close(&mut entry.quic, now),
+                None => entry.quic.handle_timeout(now),
+            }
+            self.drive(now, handle, None, host);
+        }
+        self.timers.first().map(|&(due, _)| due)
+    }
+
+    fn change(
+        &mut self,
+        now: Instant,
+        id: TunnelId,
+        host: &mut H,
+        change: impl FnOnce(&mut Entry<H::Place>),
+    ) {
+        let entry = self.entries.get_mut(&id.handle);
+        if let Some(entry) = entry.filter(|entry| entry.serial == id.serial) {
+            change(entry);
+            self.drive(now, id.handle, Some(id.address), host);
+        }
+    }
+
+    fn drive(&mut self, now: Instant, handle: usize, address: Option<u32>, host: &mut H) {
+        let entry = self.entries.get_mut(&handle).expect("the caller found it");
+        let quic = &mut entry.quic;
+        http3::answer(quic, now);
+        while let Some(event) = quic.poll_endpoint_events() {
+            // The endpoint hears of the end below, since it then gives the handle to another.
+            if !event.is_drained()
+                && let Some(answer) = self.endpoint.handle_event(ConnectionHandle(handle), event)
+            {
+                quic.handle_event(answer);
+            }
+        }
+        self.packet.clear();
+        while let Some(Transmit { size, .. }) = quic.poll_transmit(now, 1, &mut self.packet) {
+            host.send_packet(
+                entry.addresses.destination(address, size),
+                &self.packet[..size],
+            );
+            self.packet.clear();
+        }
+
+        let trial_ends = entry.trial.as_ref().map(|trial| trial.ends);
+        let is_over = quic.is_closed() && trial_ends.is_none();
+        let timers = [quic.poll_timeout(), trial_ends];
+        let timer = timers.into_iter().flatten().min().filter(|_| !is_over);
+        if timer != entry.timer {
+            if let Some(earlier) = std::mem::replace(&mut entry.timer, timer) {
+                self.timers.remove(&(earlier, handle));
+            }
+            self.timers.extend(timer.map(|due| (due, handle)));
+        }
+        if is_over {
+            self.entries.remove(&handle);
+            (self.endpoint).handle_event(ConnectionHandle(handle), EndpointEvent::drained());
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! Founding a world, and opening one that was founded held.
+
+use std::time::{Duration, Instant};
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::StatusCode;
+use bytes::Bytes;
+use serde::Deserialize;
+use serde_json::json;
+use tokio::sync::mpsc;
+use worldkeep_cluster::{Command, CommandError, Role};
+use worldkeep_schema::{Reader, WorldId};
+use worldkeep_state::{ImageError, ImageLoader, Input};
+
+use super::error::{Answer, Json};
+use super::extract::{Admin, Empty, JsonBody, Options, next_part};
+use super::{HttpError, Shared};
+use crate::memory::BUDGET;
+
+const PARTS_AHEAD: usize = 16;
+const FOUNDING_CHECK_PERIOD: Duration = Duration::from_millis(10);
+const OPENING_CHECK_PERIOD: Duration = Duration::from_millis(50);
+/// Long enough for a failover.
+const OPENING_PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct FoundOptions {
+    held: bool,
+}
+
+/// It has a path of its own, since a proxy may drop a URL's options.
+pub(super) async fn found_held(gateway: Shared, admin: Admin, body: Body) -> Answer {
+    found(gateway, admin, Options(FoundOptions { held: true }), body).await
+}
+
+/// The body is empty for an empty world, or an image's chunks, each behind its length.
+pub(super) async fn found(
+    State(gateway): Shared,
+    _: Admin,
+    Options(FoundOptions { held }): Options<FoundOptions>,
+    body: Body,
+) -> Answer {
+    let status = gateway.node.replica_status().await;
+    // A node that holds a world has no room for another. It refuses below.
+    let can_found = status.world.is_none() && status.role != Role::Edge;
+    let image = read_image(body, can_found.then_some(held)).await?;
+    // The replica would wait too, but would still found the world after the caller had given up.
+    loop {
+        let status = gateway.node.replica_status().await;
+        if status.world.is_some() {
+            return Err(CommandError::AlreadyFounded.into());
+        }
+        if status.awaits_founding() || status.role == Role::Edge {
+            break;
+        }
+        tokio::time::sleep(FOUNDING_CHECK_PERIOD).await;
+    }
+    let world = WorldId(worldkeep_auth::random_bytes());
+    gateway
+        .node
+        .router
+        .command(Command::Found { world, image })
+        .await?;
+    tracing::info!(%world, "founded a world");
+    Json::ok(json!({ "world": world.to_string() }))
+}
+
+/// Loads the image as it arrives, so that the voter holds one world and one image at most.
+/// Without `held` it only takes the body, so that the caller gets to read its refusal.
+async fn read_image(mut body: Body, held: Option<bool>) -> Result<Vec<Bytes>, HttpError> {
+    let (sender, mut parts) = mpsc::channel(PARTS_AHEAD);
+    let loading = tokio::task::spawn_blocking(move || match held {
+        Some(held) => checked_image(std::iter::from_fn(|| parts.blocking_recv()), held),
+        None => Ok(Vec::new()),
+    });
+    while let Some(part) = next_part(&mut body).await? {
+        // A loader that has ended says why below.
+        _ = sender.send(part).await;
+    }
+    drop(sender);
+    loading.await.expect("a panic ends the process")
+}
+
+impl From<ImageError> for HttpError {
+    fn from(error: ImageError) -> Self {
+        let message = format!("the image does not load: {error}");
+        HttpError::new(StatusCode::BAD_REQUEST, "bad_image", message)
+    }
+}
+
+fn check_room(loader: &ImageLoader) -> Result<(), HttpError> {
+    let room = BUDGET.get().map_or(u64::MAX, |it| it.restore_bytes_max());
+    if loader.memory_bytes() as u64 > room {
+        let message = format!(
+            "the world takes more than the {} MiB that this voter has room for; give the voters more memory",
+            room >> 20
+        );
+        return Err(HttpError::new(
+            StatusCode::PAYLOAD_TOO_LARGE,
+            "too_large",
+            message,
+        ));
+    }
+    Ok(())
+}
+
+/// An image that does not load would stop all three voters at every start.
+fn checked_image(parts: impl Iterator<Item = Bytes>, held: bool) -> Result<Vec<Bytes>, HttpError> {
+    let (mut loader, mut unread, mut is_empty) = (ImageLoader::new(), Vec::new(), true);
+    for part in parts {
+        is_empty &= part.is_empty();
+        unread.extend_from_slice(&part);
+        let (mut reader, mut loaded) = (Reader::new(&unread), 0);
+        while let Ok(chunk) = reader.bytes() {
+            loader.push(chunk)?;
+            loaded = unread.len() - reader.rest().len();
+        }
+        unread.drain(..loaded);
+        check_room(&loader)?;
+    }
+    let mut world = match (is_empty, unread.is_empty()) {
+        (true, _) => ImageLoader::load(worldkeep_parts::empty_image())?,
+        (false, true) => loader.finish()?,
+        (false, false) => return Err(ImageError::Incomplete.into()),
+    };
+    if held {
+        world.hold();
+    }
+    Ok(world.image().collect())
+}
+
+/// Answers once the opening has committed. A world that is open stays so.
+pub(super) async fn open(
+    State(gateway): Shared,
+    Admin(caller): Admin,
+    _: JsonBody<Empty>,
+) -> Answer {
+    let start = Instant::now();
+    while start.elapsed() < OPENING_PATIENCE {
+        let status = gateway.node.status().await;
+        if status.serving && !status.held {
+            tracing::info!(by = %caller.principal.identity, "told to open the world");
+            return Json::ok(json!({ "held": false }));
+        }
+        gateway.node.router.send_to_writer(&Input::OpenWorld);
+        tokio::time::sleep(OPENING_CHECK_PERIOD).await;
+    }
+    let message = "the opening has not committed, though it still may; repeat it";
+    Err(HttpError::in_doubt(message).with("retry", true))
+}

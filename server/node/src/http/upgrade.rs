@@ -1,0 +1,77 @@
+//! Answers a WebSocket handshake, and hands the socket to a session thread.
+
+use std::io;
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::{Extension, Request, State};
+use axum::response::Response;
+use hyper::upgrade::OnUpgrade;
+use hyper_util::rt::TokioIo;
+use worldkeep_net::Stream;
+
+use super::{HttpError, Shared};
+use crate::admission::Ticket;
+use crate::node::Node;
+use crate::threads::Letter;
+use crate::threads::sessions::{Carrier, Framing, NewSocket, SLICES_QUERY, ToSessions};
+
+pub(super) async fn connect(
+    State(gateway): Shared,
+    Extension(ticket): Extension<Arc<Ticket>>,
+    mut request: Request,
+) -> Result<Response, HttpError> {
+    let response = tungstenite::handshake::server::create_response_with_body(&request, Body::empty)
+        .map_err(|error| {
+            HttpError::bad_request(format!("this path takes WebSocket connections: {error}"))
+        })?;
+    let mut query = request.uri().query().unwrap_or_default().split('&');
+    let framing = match query.clone().any(|part| part == SLICES_QUERY) {
+        true => Framing::Sliced,
+        false => Framing::Whole,
+    };
+    let carrier = query.find_map(|part| match part {
+        worldkeep_transport::datagram::QUERY => Some(Carrier::Udp),
+        worldkeep_net::webtransport::QUERY => Some(Carrier::Tunnel),
+        _ => None,
+    });
+    let upgrade = hyper::upgrade::on(&mut request);
+    tokio::spawn(async move {
+        if let Err(error) = hand_to_sessions(&gateway.node, upgrade, ticket, carrier, framing).await
+        {
+            tracing::debug!(%error, "a WebSocket broke in its handshake");
+        }
+    });
+    Ok(response)
+}
+
+async fn hand_to_sessions(
+    node: &Node,
+    upgrade: OnUpgrade,
+    ticket: Arc<Ticket>,
+    carrier: Option<Carrier>,
+    framing: Framing,
+) -> io::Result<()> {
+    let parts = upgrade
+        .await
+        .map_err(io::Error::other)?
+        .downcast::<TokioIo<Stream>>()
+        .expect("served as a `Stream`");
+    let wire = parts.io.into_inner().into_wire()?;
+    wire.limit_send_buffer(node.config.clients.send_buffer_bytes)?;
+    let threads = node.seats.iter().zip(&node.router.shards);
+    let (seat, thread) = threads
+        .min_by_key(|(seat, _)| seat.taken())
+        .expect("there is a session thread");
+    let socket = NewSocket {
+        wire,
+        // Copied, so that the handshake's buffer is freed by the thread that can use it again.
+        early_bytes: parts.read_buf.to_vec(),
+        ticket,
+        seat: seat.clone(),
+        carrier,
+        framing,
+    };
+    thread.send(Letter::Local(ToSessions::Socket(Box::new(socket))));
+    Ok(())
+}

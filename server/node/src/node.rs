@@ -1,0 +1,197 @@
+//! A running node as a whole: what it reports of its own accord, and how it drains and stops.
+
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout_at};
+use worldkeep_cluster::{Command, Role};
+use worldkeep_config::NodeConfig;
+use worldkeep_parts::ShardPart;
+
+use crate::admission::Admission;
+use crate::http;
+use crate::sign_in::Doorkeeper;
+use crate::threads::sessions::Seat;
+use crate::threads::{Router, visit};
+
+const REPORT_PERIOD: Duration = Duration::from_millis(200);
+const DRAIN_CHECK_PERIOD: Duration = Duration::from_millis(20);
+/// With a last moment for HTTP answers, a node that is told to stop does so within 20 s, whatever
+/// its peers and clients do.
+const FAREWELL_MAX: Duration = Duration::from_secs(19);
+/// The rest of that is for the hand-over, whoever is still connected.
+const DRAIN_MAX: Duration = Duration::from_secs(13);
+
+/// What the process should do once [`run`](crate::run) returns.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Exit {
+    Stop,
+    /// Run the same command again, which picks up a new program and a new configuration.
+    Restart,
+}
+
+pub(crate) struct Node {
+    pub config: NodeConfig,
+    pub router: Arc<Router>,
+    pub doorkeeper: Arc<Doorkeeper>,
+    pub admission: Arc<Admission>,
+    /// One for each session thread.
+    pub seats: Vec<Seat>,
+    pub started: Instant,
+    pub boot: u32,
+    pub restart: Notify,
+    pub http_closing: http::Closing,
+    draining: Mutex<bool>,
+    leaving: AtomicBool,
+}
+
+impl Node {
+    pub fn new(
+        config: NodeConfig,
+        router: Arc<Router>,
+        doorkeeper: Arc<Doorkeeper>,
+        admission: Arc<Admission>,
+    ) -> Arc<Self> {
+        let seats = router.shards.iter().map(|_| Seat::default()).collect();
+        let (restart, draining, leaving) = Default::default();
+        Arc::new(Self {
+            config,
+            router,
+            doorkeeper,
+            admission,
+            seats,
+            started: Instant::now(),
+            boot: u32::from_le_bytes(worldkeep_auth::random_bytes()),
+            restart,
+            http_closing: Default::default(),
+            draining,
+            leaving,
+        })
+    }
+
+    /// Returns when the node has said its farewells, or a second signal cuts them short.
+    pub async fn run(self: Arc<Self>) -> io::Result<Exit> {
+        let (mut terminate, mut interrupt) = (
+            signal(SignalKind::terminate())?,
+            signal(SignalKind::interrupt())?,
+        );
+        let mut stop_signal =
+            async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
+        tokio::spawn(Arc::clone(&self).keep_reporting());
+        tokio::spawn(Arc::clone(&self).keep_watch());
+        tokio::spawn(Arc::clone(&self).keep_memory_limit_known());
+        tokio::spawn(Arc::clone(&self).keep_reporting_memory());
+        let exit = tokio::select! {
+            () = stop_signal() => Exit::Stop,
+            () = self.restart.notified() => Exit::Restart,
+        };
+        tracing::info!(?exit, "leaving");
+        self.set_leaving();
+        let deadline = tokio::time::Instant::now() + FAREWELL_MAX;
+        let farewell = async {
+            _ = timeout_at(deadline, self.step_aside()).await;
+            self.http_closing.close(deadline).await;
+        };
+        Ok(tokio::select! {
+            () = farewell => exit,
+            () = stop_signal() => Exit::Stop,
+        })
+    }
+
+    async fn step_aside(&self) {
+        self.set_draining(true).await;
+        let began = Instant::now();
+        while self.client_count() > 0 && began.elapsed() < DRAIN_MAX {
+            sleep(DRAIN_CHECK_PERIOD).await;
+        }
+        if self.replica_status().await.role == Role::Primary
+            && let Err(error) = self.router.command(Command::HandOver { to: None }).await
+        {
+            tracing::warn!(%error, "leaving without a successor");
+        }
+    }
+
+    pub async fn set_draining(&self, draining: bool) {
+        // All threads are told before the first wait, at which a caller who hangs up would end this.
+        let visits = {
+            let mut flag = self.draining.lock().expect("a panic ends the process");
+            *flag = draining || self.is_leaving();
+            let draining = *flag;
+            let tell = |shard| {
+                visit(shard, move |shard: &mut ShardPart| {
+                    shard.sessions.set_draining(draining)
+                })
+            };
+            Vec::from_iter(self.router.shards.iter().map(tell))
+        };
+        for visit in visits {
+            visit.await;
+        }
+    }
+
+    pub fn set_leaving(&self) {
+        self.leaving.store(true, Ordering::Relaxed);
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        self.leaving.load(Ordering::Relaxed)
+    }
+
+    pub fn is_draining(&self) -> bool {
+        *self.draining.lock().expect("a panic ends the process")
+    }
+
+    pub fn client_count(&self) -> usize {
+        self.seats.iter().map(Seat::taken).sum()
+    }
+
+    pub fn replica_status(&self) -> impl Future<Output = worldkeep_cluster::Status> + use<> {
+        visit(&self.router.replica, |replica| {
+            replica.status_at(crate::clock::now())
+        })
+    }
+
+    /// Logs changes of role, and what game logic has logged.
+    async fn keep_reporting(self: Arc<Self>) {
+        let (mut reported, mut last_line) = (None, 0);
+        loop {
+            let status = self.replica_status().await;
+            let current = Some((
+                status.role,
+                status.term,
+                status.primary,
+                status.serving,
+                status.disk_low,
+            ));
+            if std::mem::replace(&mut reported, current) != current {
+                let worldkeep_cluster::Status {
+                    role,
+                    term,
+                    serving,
+                    disk_low,
+                    waiting_for,
+                    ..
+                } = status;
+                let primary = status.primary.map(|primary| primary.0);
+                tracing::info!(
+                    ?role,
+                    term = worldkeep_cluster::term_count(term),
+                    primary,
+                    serving,
+                    disk_low,
+                    waiting_for,
+                    "state"
+                );
+            }
+            for line in self.router.module_log.after(last_line) {
+                tracing::info!(target: "module", severity = line.level, source = line.source, text = line.text, "game logic");
+                last_line = line.time;
+            }
+            sleep(REPORT_PERIOD).await;
+        }
+    }
+}

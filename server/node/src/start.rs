@@ -1,0 +1,342 @@
+//! Builds a node from its configuration.
+
+use std::io::ErrorKind;
+use std::net::{SocketAddr, TcpListener};
+use std::sync::Arc;
+
+use mio::Poll;
+use mio::net::UdpSocket;
+use tokio_rustls::TlsAcceptor;
+use worldkeep_auth::tls::PeerTls;
+use worldkeep_auth::{TokenClock, WorldKeys, random_bytes};
+use worldkeep_cluster::{Member, VoterId};
+use worldkeep_config::{NodeConfig, NodeKind, Peers};
+use worldkeep_log::RealDisk;
+use worldkeep_net::{FileUse, LinkSettings, Mailbox, XdpSender};
+use worldkeep_parts::{Authenticator, Parts, VoterParts};
+
+use crate::admission::Admission;
+use crate::compiler::ConfinedCompiler;
+use crate::memory::{self, BUDGET, Budget};
+use crate::node::{Exit, Node};
+use crate::process::{self, Priority};
+use crate::sign_in::Doorkeeper;
+use crate::threads::sessions::{DATAGRAM_THREADS_MAX, Ports};
+use crate::threads::tunnels::Tunnels;
+use crate::threads::{self, Router, VoterAddresses};
+use crate::{NodeError, SuccessorCheck, http};
+
+/// What clients must leave, and the node's own files but for its session threads'.
+const OPEN_FILES_MIN: usize = FileUse::Client as usize + 64;
+/// Its polls, wakers and UDP sockets, with those of its tunnels.
+const FILES_PER_SESSION_THREAD: usize = 8;
+const SESSION_THREADS_MAX: usize = 16;
+const HTTP_THREADS_MAX: usize = 4;
+
+/// Runs a node until it is told to stop or to restart. Its threads end only with the process.
+pub fn run(config: NodeConfig, check_successor: SuccessorCheck) -> Result<Exit, NodeError> {
+    process::end_on_any_panic();
+    let watch = std::thread::Builder::new().name("memory-use".to_owned());
+    watch.spawn(|| memory::keep_watching_use())?;
+    let (keys, tls) = credentials(&config)?;
+    let listener = listen("clients.listen", config.clients.listen)?;
+    let admission = admission(&config)?;
+    let doorkeeper = Arc::new(Doorkeeper::new(&keys, &config.sign_in));
+    let udp = listen_for_datagrams(&config, listener.local_addr()?);
+    let takes_datagrams = !udp.is_empty();
+    let router = start_engine(&config, keys, doorkeeper.clone(), udp)?;
+    tracing::info!(
+        role = ?config.role,
+        id = config.id,
+        clients = %listener.local_addr()?,
+        tls = tls.is_some(),
+        datagrams = takes_datagrams,
+        threads = router.shards.len(),
+        version = env!("CARGO_PKG_VERSION"),
+        "started"
+    );
+    let node = Node::new(config, router, doorkeeper, admission);
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads((process::cpu_count() / 2).clamp(1, HTTP_THREADS_MAX))
+        .max_blocking_threads(HTTP_THREADS_MAX)
+        .thread_name("http")
+        .enable_all()
+        .build()?;
+    let exit = runtime.block_on(async {
+        tokio::spawn(http::serve(
+            Arc::clone(&node),
+            tokio::net::TcpListener::from_std(listener)?,
+            tls,
+            check_successor,
+        ));
+        node.run().await
+    });
+    runtime.shutdown_background();
+    Ok(exit?)
+}
+
+/// Checks the keys, the certificate, the data directory and the addresses that a node's file names.
+/// The node itself may be running, and holding the ports for which `may_be_held` is true.
+pub fn check_files(
+    config: &NodeConfig,
+    may_be_held: impl Fn(u16) -> bool,
+) -> Result<(), NodeError> {
+    credentials(config)?;
+    admission(config)?;
+    // Binding cannot show this while the running node holds the port.
+    if let Some(address) = peers_address(config).filter(|it| overlap(*it, config.clients.listen)) {
+        let cause = std::io::Error::new(ErrorKind::AddrInUse, "`clients.listen` has that port");
+        let key = "peers.listen";
+        return Err(NodeError::Listen {
+            key,
+            address,
+            cause,
+        });
+    }
+    for (key, address) in listening_addresses(config) {
+        match listen(key, address) {
+            Err(NodeError::Listen { cause, .. })
+                if cause.kind() == ErrorKind::AddrInUse && may_be_held(address.port()) => {}
+            bound => drop(bound?),
+        }
+    }
+    if let (Some(id), Some(data)) = (config.id, &config.data) {
+        Budget::new(config.memory_mib, session_threads(config))?;
+        RealDisk::check(data)?;
+        if let Some(metadata) = worldkeep_log::peek_at_metadata(data) {
+            worldkeep_cluster::check_owner(&metadata, VoterId(id))?;
+        }
+    }
+    Ok(())
+}
+
+/// Whether no process can listen on both. The wildcard of IPv6 takes in IPv4 too.
+fn overlap(one: SocketAddr, other: SocketAddr) -> bool {
+    let covers = |wide: SocketAddr, it: SocketAddr| {
+        wide.ip() == it.ip() || wide.ip().is_unspecified() && (wide.is_ipv6() || it.is_ipv4())
+    };
+    one.port() == other.port() && one.port() != 0 && (covers(one, other) || covers(other, one))
+}
+
+/// Each with its key in the node's file.
+pub fn listening_addresses(
+    config: &NodeConfig,
+) -> impl Iterator<Item = (&'static str, SocketAddr)> + use<> {
+    let peers = peers_address(config).map(|address| ("peers.listen", address));
+    [("clients.listen", config.clients.listen)]
+        .into_iter()
+        .chain(peers)
+}
+
+fn peers_address(config: &NodeConfig) -> Option<SocketAddr> {
+    (config.peers.listen).or((config.role == NodeKind::Voter).then_some(Peers::DEFAULT_LISTEN))
+}
+
+fn credentials(config: &NodeConfig) -> Result<(WorldKeys, Option<TlsAcceptor>), NodeError> {
+    let keys = WorldKeys::load(&config.keys).map_err(NodeError::Keys)?;
+    PeerTls::new(&keys).map_err(NodeError::Keys)?;
+    let tls = config
+        .clients
+        .encrypted()
+        .then(|| worldkeep_auth::tls::for_clients(&keys, &config.clients));
+    let tls = tls.transpose().map_err(NodeError::Certificate)?;
+    Ok((keys, tls.map(TlsAcceptor::from)))
+}
+
+pub(crate) fn cluster_config(config: &NodeConfig) -> worldkeep_cluster::Config {
+    let voters = config.peers.voters.iter().map(|voter| Member {
+        id: VoterId(voter.id),
+        address: voter.address.clone(),
+    });
+    let boot = u64::from_le_bytes(random_bytes());
+    let mut cluster = worldkeep_cluster::Config::new(boot, voters.collect());
+    cluster.tuning.redial_max = worldkeep_net::Links::redial_max();
+    if let Some(edges) = config.peers.edges_max {
+        cluster.tuning.voter_fanout = edges.get();
+        cluster.tuning.fanout = edges.get();
+    }
+    if let Some(messages) = config.peers.feed_messages_per_second {
+        cluster.tuning.feed_messages_per_second = messages.get();
+    }
+    cluster
+}
+
+fn listen(key: &'static str, address: SocketAddr) -> Result<TcpListener, NodeError> {
+    worldkeep_net::listen(address).map_err(|cause| NodeError::Listen {
+        key,
+        address,
+        cause,
+    })
+}
+
+/// A socket for each session thread, and then as many for QUIC. Or none, and clients play over
+/// their WebSockets.
+fn listen_for_datagrams(config: &NodeConfig, address: SocketAddr) -> Vec<UdpSocket> {
+    let sockets = match session_threads(config) {
+        _ if !config.clients.datagrams => Ok(Vec::new()),
+        threads @ ..=DATAGRAM_THREADS_MAX => worldkeep_net::listen_for_datagrams(address, threads),
+        _ => Err(std::io::Error::other(format!(
+            "they work with at most {DATAGRAM_THREADS_MAX} session threads"
+        ))),
+    };
+    sockets.unwrap_or_else(|error| {
+        tracing::warn!(%address, %error, "cannot take datagrams, so players on lossy links will wait longer");
+        Vec::new()
+    })
+}
+
+/// One sender for each session thread, or none.
+fn open_xdp(config: &NodeConfig) -> Result<Vec<XdpSender>, NodeError> {
+    let (Some(xdp), SocketAddr::V4(source)) = (&config.clients.xdp, config.clients.listen) else {
+        return Ok(Vec::new());
+    };
+    let open = |queue| {
+        XdpSender::open(xdp, source, queue).map_err(|cause| NodeError::Xdp {
+            device: xdp.device.clone(),
+            queue,
+            cause,
+        })
+    };
+    (0..session_threads(config) as u32).map(open).collect()
+}
+
+fn admission(config: &NodeConfig) -> Result<Arc<Admission>, NodeError> {
+    let files = process::raise_open_files_limit();
+    let files_min = OPEN_FILES_MIN + FILES_PER_SESSION_THREAD * session_threads(config);
+    if files < files_min {
+        return Err(NodeError::OpenFiles(files, files_min));
+    }
+    if FileUse::Client.files_max() < config.clients.connections_max as u64 {
+        tracing::warn!(
+            files,
+            "the limit on open files is below `clients.connections_max`"
+        );
+    }
+    Ok(Admission::new(
+        config.clients.connections_max,
+        config.clients.connections_per_address_max,
+    ))
+}
+
+/// Leaves CPUs for the threads that every call passes through: two on an edge, four on a voter.
+fn session_threads(config: &NodeConfig) -> usize {
+    let cpus = process::cpu_count();
+    let share = if config.role == NodeKind::Voter {
+        cpus / 2
+    } else {
+        cpus * 3 / 4
+    };
+    config
+        .clients
+        .threads
+        .unwrap_or(share.clamp(1, SESSION_THREADS_MAX))
+}
+
+fn engine_config(config: &NodeConfig) -> worldkeep_parts::Config {
+    let shards = session_threads(config);
+    let seed = u64::from_le_bytes(random_bytes());
+    let mut engine = worldkeep_parts::Config::new(cluster_config(config), shards as u16, seed);
+    let frames = config.clients.frames_per_second_max.unwrap_or(u64::MAX);
+    engine.sessions.frames_per_second = frames.div_ceil(shards as u64);
+    if let Some(hold) = config.clients.frame_hold_max_ms {
+        engine.sessions.hold_max = std::time::Duration::from_millis(hold);
+    }
+    engine
+}
+
+fn start_engine(
+    config: &NodeConfig,
+    keys: WorldKeys,
+    doorkeeper: Arc<Doorkeeper>,
+    udp: Vec<UdpSocket>,
+) -> Result<Arc<Router>, NodeError> {
+    let token_clock = doorkeeper.clock().clone();
+    let doorkeeper: Arc<dyn Authenticator> = doorkeeper;
+    let engine = engine_config(config);
+    let listener = peers_address(config)
+        .map(|address| listen("peers.listen", address))
+        .transpose()?;
+    let (parts, voter) = match (config.id, &config.data) {
+        (Some(id), Some(data)) => {
+            let budget = Budget::new(config.memory_mib, session_threads(config))?;
+            let budget = BUDGET.get_or_init(|| budget);
+            let storage = worldkeep_parts::open_storage(RealDisk::open(data)?, Default::default())?;
+            let compiler = Arc::new(ConfinedCompiler::new(budget.compiler_bytes_max())?);
+            let (parts, voter) =
+                Parts::voter(VoterId(id), &engine, storage, compiler, &doorkeeper)?;
+            (parts, Some(voter))
+        }
+        _ => {
+            let bound = listener.as_ref().map(TcpListener::local_addr).transpose()?;
+            let relay_address =
+                bound.map(|bound| config.peers.advertise.clone().unwrap_or(bound.to_string()));
+            (Parts::edge(&engine, relay_address, &doorkeeper)?, None)
+        }
+    };
+    let xdp = open_xdp(config)?;
+    let links = LinkSettings {
+        me: parts.replica.id(),
+        keys,
+        encryption: config.peers.tls,
+        listener,
+    };
+    Ok(spawn_parts(parts, voter, links, token_clock, udp, xdp)?)
+}
+
+fn spawn_parts(
+    parts: Parts,
+    voter: Option<VoterParts<RealDisk>>,
+    links: LinkSettings,
+    token_clock: TokenClock,
+    mut udp: Vec<UdpSocket>,
+    xdp: Vec<XdpSender>,
+) -> std::io::Result<Arc<Router>> {
+    let replica_poll = Poll::new()?;
+    let shard_polls = parts
+        .shards
+        .iter()
+        .map(|_| Poll::new())
+        .collect::<Result<Vec<_>, _>>()?;
+    let shard_mailboxes = shard_polls
+        .iter()
+        .map(Mailbox::for_poll)
+        .collect::<Result<_, _>>()?;
+    let router = Router::new(Mailbox::for_poll(&replica_poll)?, shard_mailboxes);
+    if let Some(voter) = voter {
+        let VoterAddresses {
+            log,
+            background,
+            compiler,
+            ..
+        } = &router.voter;
+        threads::spawn("log", Priority::Urgent, voter.log, log, &router)?;
+        threads::spawn(
+            "checkpoint",
+            Priority::Low,
+            voter.background,
+            background,
+            &router,
+        )?;
+        threads::spawn_writer(voter.writer, &router)?;
+        threads::spawn("compiler", Priority::Low, voter.compiler, compiler, &router)?;
+    }
+    threads::spawn(
+        "committed",
+        Priority::High,
+        parts.committed,
+        &router.committed,
+        &router,
+    )?;
+    let tunnels = Tunnels::spawn(udp.split_off(udp.len() / 2), &router)?;
+    let mut xdp = xdp.into_iter();
+    let mut ports = udp.into_iter().zip(tunnels).map(|(socket, tunnels)| Ports {
+        socket,
+        tunnels,
+        xdp: xdp.next(),
+    });
+    for (number, (shard, poll)) in parts.shards.into_iter().zip(shard_polls).enumerate() {
+        threads::sessions::spawn(number, shard, poll, ports.next(), &router)?;
+    }
+    threads::replica::spawn(parts.replica, replica_poll, links, token_clock, &router)?;
+    Ok(router)
+}

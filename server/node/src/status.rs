@@ -1,0 +1,204 @@
+//! Gathers a node's status from its threads.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use worldkeep_admin::{LinkStatus, Role, Status, VoterStatus};
+use worldkeep_cluster as cluster;
+use worldkeep_parts::ShardStatus;
+use worldkeep_writer::{CallCost, Stats, TimerErrors};
+
+use crate::memory::largest_tables;
+use crate::node::Node;
+use crate::threads::visit;
+use crate::{clock, process};
+
+impl Node {
+    /// Answers only once every thread that serves traffic has had a turn.
+    pub async fn status(&self) -> Status {
+        let router = &self.router;
+        let replica = self.replica_status();
+        // Not this machine's own wall clock, which timers do not go by.
+        let time = self.doorkeeper.clock().clone();
+        let committed = visit(&router.committed, move |committed| {
+            let world = committed.world();
+            let outcome_bytes = world.map_or(0, |world| world.kept_outcome_bytes());
+            let held = world.is_some_and(|world| world.is_held());
+            let due = world.and_then(|world| world.next_timer_due().filter(|_| !held));
+            let timer_delay = due.map(|due| time.bounds().start().since(due));
+            let counts = world.map_or((0, 0), |world| (world.run_count(), world.failure_count()));
+            (committed.status(), outcome_bytes, timer_delay, counts, held)
+        });
+        let memory = visit(&router.committed, |committed| {
+            committed.world().map(|world| {
+                let limit = world.memory_limit().map_or(0, |limit| limit.full);
+                (world.memory_bytes(), limit, largest_tables(world))
+            })
+        });
+        let module = visit(&router.committed, |committed| {
+            Some(committed.world()?.module()?.digest())
+        });
+        let growth = (self.config.id).map(|_| {
+            visit(&router.voter.writer, |it| {
+                (it.memory_refusals(), it.publish_progress())
+            })
+        });
+        let writer = self.config.id.map(|_| {
+            visit(&router.voter.writer, |writer| {
+                (writer.status(), writer.call_costs(), writer.timer_errors())
+            })
+        });
+        let shards = router
+            .shards
+            .iter()
+            .map(|shard| visit(shard, |shard| shard.sessions.status(clock::now())));
+        let shards: Vec<_> = shards.collect();
+
+        let (committed, outcome_bytes, timer_delay, (runs, failures), held) = committed.await;
+        let datagram_counts = router.datagram_counts.iter();
+        let mut status = Status {
+            id: self.config.id,
+            version: env!("CARGO_PKG_VERSION").to_owned(),
+            boot: self.boot,
+            pid: std::process::id(),
+            uptime_seconds: self.started.elapsed().as_secs_f64(),
+            draining: self.is_draining(),
+            leaving: self.is_leaving(),
+            held,
+            offset: committed.offset.0,
+            checksum: format!("{:016x}", committed.checksum),
+            rows: committed.rows,
+            streams: committed.streams as u64,
+            outcome_bytes: outcome_bytes as u64,
+            timer_delay_seconds: timer_delay.unwrap_or_default().as_secs_f64(),
+            timer_runs: runs as u64,
+            timer_failures: failures as u64,
+            history_bytes: committed.history_bytes as u64,
+            resumes: committed.resumes,
+            snapshots: committed.snapshots,
+            clients: self.client_count() as u64,
+            clients_on_datagrams: datagram_counts
+                .clone()
+                .map(|counts| counts.clients.load(Relaxed))
+                .sum(),
+            datagrams_sent: datagram_counts
+                .map(|counts| counts.sent.load(Relaxed))
+                .sum(),
+            links_on_datagrams: router.links_on_datagrams.load(Relaxed),
+            connections_refused: self.admission.refused(),
+            cpu_seconds: process::cpu_time().as_secs_f64(),
+            restore_bytes_max: crate::memory::BUDGET.get().map(|it| it.restore_bytes_max()),
+            rss_bytes: process::resident_bytes(),
+            ..of_replica(replica.await)
+        };
+        // The replica is ahead of committed state, which may still be loading an image.
+        status.serving &= committed.serving;
+        for shard in shards {
+            add_shard(&mut status, shard.await);
+        }
+        if let Some((size, limit, tables)) = memory.await {
+            (status.world_bytes, status.world_bytes_max) = (size as u64, limit as u64);
+            status.largest_tables = tables;
+        }
+        if let Some(growth) = growth {
+            (
+                (status.memory_refusals, status.memory_refusal),
+                status.publish_progress,
+            ) = growth.await;
+        }
+        if let Some(writer) = writer {
+            let writer = writer.await;
+            let ready = writer.0.ready_module;
+            status.lacks_logic = module.await.is_some_and(|digest| ready != Some(digest));
+            add_writer(&mut status, writer);
+        }
+        status
+    }
+}
+
+fn of_replica(replica: cluster::Status) -> Status {
+    let voter = |voter: cluster::VoterStatus| VoterStatus {
+        id: voter.member.id.0,
+        address: voter.member.address,
+        synced: voter.synced,
+        is_out: voter.is_out,
+    };
+    let link = |(peer, round_trip): &(cluster::Peer, std::time::Duration)| LinkStatus {
+        peer: peer.to_string(),
+        round_trip_seconds: round_trip.as_secs_f64(),
+    };
+    let sources = replica.source.iter().chain(&replica.second_source);
+    Status {
+        role: match replica.role {
+            cluster::Role::Recovering => Role::Recovering,
+            cluster::Role::Standby => Role::Standby,
+            cluster::Role::Candidate => Role::Candidate,
+            cluster::Role::Primary => Role::Primary,
+            cluster::Role::Edge => Role::Edge,
+        },
+        world: replica.world.map(|world| world.to_string()),
+        term: cluster::term_count(replica.term),
+        primary: replica.primary.map(|primary| primary.0),
+        serving: replica.serving,
+        waiting_for: replica.waiting_for,
+        voters: replica.voters.into_iter().map(voter).collect(),
+        edges: replica.descendants,
+        second_copies: replica.second_copies as u64,
+        sources: sources.map(|source| source.to_string()).collect(),
+        links: replica.round_trips.iter().map(link).collect(),
+        lag_seconds: replica.lag.as_secs_f64(),
+        log_end: replica.log_end.index,
+        log_durable: replica.durable,
+        log_released: replica.released,
+        disk_low: replica.disk_low,
+        damage_found: replica.counters.damage_found,
+        damage_unrepaired: replica.counters.damage_found - replica.counters.damage_repaired,
+        scrubbed_bytes: replica.counters.scrubbed_bytes,
+        scrub_passes: replica.counters.scrub_passes,
+        clock_error_seconds: replica.clock_error_micros as f64 / 1e6,
+        elections: replica.counters.elections,
+        syncs: replica.counters.syncs,
+        sync_seconds: replica.counters.sync_time.as_secs_f64(),
+        slow_syncs: replica.counters.slow_syncs,
+        sync_gap_seconds: replica.sync_gap.as_secs_f64(),
+        commit_seconds: replica.commit_time.map(|time| time.as_secs_f64()),
+        checkpoints: replica.counters.checkpoints,
+        purges: Some(replica.counters.purges),
+        peer_messages_sent: replica.counters.messages_sent,
+        peer_bytes_sent: replica.counters.bytes_sent,
+        ..Status::default()
+    }
+}
+
+fn add_writer(
+    status: &mut Status,
+    (writer, calls, errors): (Stats, Vec<CallCost>, Vec<TimerErrors>),
+) {
+    let cost = |call: CallCost| worldkeep_admin::CallCost {
+        name: call.name,
+        count: call.count,
+        seconds: call.time.as_secs_f64(),
+    };
+    status.calls = calls.into_iter().map(cost).collect();
+    let errors = errors.into_iter().map(|each| worldkeep_admin::TimerErrors {
+        name: each.name,
+        rejected: each.rejected,
+        failed: each.failed,
+    });
+    status.timer_errors = errors.collect();
+    status.calls_committed = writer.committed;
+    status.calls_rejected = writer.rejected;
+    status.calls_failed = writer.failed;
+    status.calls_refused = writer.refused;
+    status.writer_busy_seconds = writer.busy.as_secs_f64();
+    status.writer_queued_bytes = writer.queued_bytes as u64;
+}
+
+fn add_shard(status: &mut Status, shard: ShardStatus) {
+    status.requests += shard.requests;
+    status.frames_sent += shard.frames;
+    status.frame_bytes_sent += shard.frame_bytes;
+    status.frame_hold_seconds = status.frame_hold_seconds.max(shard.hold.as_secs_f64());
+    status.outbox_bytes += shard.queued_bytes as u64;
+    status.outbox_bytes_max = status.outbox_bytes_max.max(shard.outbox_bytes_max as u64);
+    status.evictions += shard.dropped_for_lagging;
+}

@@ -1,0 +1,108 @@
+//! One thread for each part of the engine, and the mail between them.
+
+pub(crate) mod replica;
+mod router;
+pub(crate) mod sessions;
+mod slack;
+pub(crate) mod tunnels;
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::oneshot;
+use worldkeep_net::Mailbox;
+use worldkeep_parts::{Part, Post, WriterPart};
+use worldkeep_schema::Clock;
+
+use crate::clock;
+use crate::process::{self, Priority};
+pub(crate) use router::{Courier, Router, VoterAddresses};
+
+/// What the thread of part `P` receives.
+pub(crate) enum Letter<P: Part, Local> {
+    Mail(P::Message),
+    /// Lets another thread look at the part between two messages.
+    Visit(Box<dyn FnOnce(&mut P) + Send>),
+    /// For the thread itself, about its sockets.
+    Local(Local),
+}
+
+impl<P: Part, Local> Letter<P, Local> {
+    /// Returns what is not for the part.
+    fn open(self, part: &mut P, clock: Clock, post: &mut Post) -> Option<Local> {
+        match self {
+            Letter::Mail(message) => part.handle(clock, message, post),
+            Letter::Visit(visit) => visit(part),
+            Letter::Local(local) => return Some(local),
+        }
+        None
+    }
+}
+
+pub(crate) type Address<P, Local = Infallible> = Arc<Mailbox<Letter<P, Local>>>;
+
+/// Runs `look` on the part's own thread. It is sent at once, so several visits can be under way.
+pub(crate) fn visit<
+    P: Part,
+    Local,
+    T: Send + 'static,
+    Look: FnOnce(&mut P) -> T + Send + 'static,
+>(
+    address: &Address<P, Local>,
+    look: Look,
+) -> impl Future<Output = T> + use<P, Local, T, Look> {
+    let (answer, answered) = oneshot::channel();
+    address.send(Letter::Visit(Box::new(move |part| {
+        _ = answer.send(look(part))
+    })));
+    async { answered.await.expect("parts run as long as the process") }
+}
+
+/// Runs a part that has no sockets.
+pub(crate) fn spawn<P: Part + 'static>(
+    name: &str,
+    priority: Priority,
+    part: P,
+    address: &Address<P>,
+    router: &Arc<Router>,
+) -> io::Result<()> {
+    spawn_resting(name, priority, part, address, router, || Duration::ZERO)
+}
+
+/// The writer's turns decide how many batches there are, so it is the one to use the node's slack.
+pub(crate) fn spawn_writer(writer: WriterPart, router: &Arc<Router>) -> io::Result<()> {
+    let (address, shared) = (&router.voter.writer, Arc::clone(router));
+    let slack = move || shared.slack.common();
+    spawn_resting("writer", Priority::High, writer, address, router, slack)
+}
+
+/// A turn starts at least `turn_min` after the last one did, unless that left work undone.
+fn spawn_resting<P: Part + 'static>(
+    name: &str,
+    priority: Priority,
+    mut part: P,
+    address: &Address<P>,
+    router: &Arc<Router>,
+    turn_min: impl Fn() -> Duration + Send + 'static,
+) -> io::Result<()> {
+    let (mailbox, mut courier) = (Arc::clone(address), Courier::new(router));
+    process::spawn(name, priority, move || {
+        let (mut letters, mut post) = (Vec::new(), Post::new());
+        loop {
+            let start = clock::read();
+            let wake = part.poll(start, &mut post);
+            courier.deliver(&mut post, None);
+            let turn_min = turn_min();
+            if !turn_min.is_zero() && wake.is_none_or(|wake| wake > start.now) {
+                std::thread::sleep(clock::until(start.now + turn_min));
+            }
+            mailbox.wait(wake.map(clock::until), &mut letters);
+            let clock = clock::read();
+            for letter in letters.drain(..) {
+                letter.open(&mut part, clock, &mut post);
+            }
+        }
+    })
+}

@@ -1,0 +1,197 @@
+//! Takes what a part posted to the threads that it is for.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+
+use tokio::sync::oneshot;
+use worldkeep_cluster::{Command, CommandError, Event};
+use worldkeep_log::{Lane, RealDisk};
+use worldkeep_net::{Established, Links, Mailbox};
+use worldkeep_parts::{
+    BackgroundPart, CommittedPart, CompilerPart, Link, LogPart, Mail, Part, Post, ReplicaPart,
+    ShardPart, ToReplica, WriterPart,
+};
+use worldkeep_schema::Codec;
+use worldkeep_state::Input;
+
+use super::sessions::{DatagramCounts, ToSessions};
+use super::slack::Slack;
+use super::{Address, Letter};
+use crate::module_log::ModuleLog;
+use crate::process;
+
+type Reply = oneshot::Sender<Result<(), CommandError>>;
+
+/// Every thread's address.
+pub(crate) struct Router {
+    pub replica: Address<ReplicaPart, Established>,
+    pub committed: Address<CommittedPart>,
+    pub shards: Vec<Address<ShardPart, ToSessions>>,
+    pub voter: VoterAddresses,
+    pub module_log: ModuleLog,
+    pub slack: Slack,
+    /// One for each session thread.
+    pub datagram_counts: Vec<Arc<DatagramCounts>>,
+    pub links_on_datagrams: AtomicU64,
+    next_token: AtomicU64,
+    replies: Mutex<HashMap<u64, Reply>>,
+}
+
+/// On an edge no thread reads these, and nothing is sent to them.
+pub(crate) struct VoterAddresses {
+    pub log: Address<LogPart<RealDisk>>,
+    pub background: Address<BackgroundPart<RealDisk>>,
+    pub writer: Address<WriterPart>,
+    pub compiler: Address<CompilerPart>,
+}
+
+impl Router {
+    pub fn new(
+        replica: Address<ReplicaPart, Established>,
+        shards: Vec<Address<ShardPart, ToSessions>>,
+    ) -> Arc<Self> {
+        let voter = VoterAddresses {
+            log: Mailbox::new(),
+            background: Mailbox::new(),
+            writer: Mailbox::new(),
+            compiler: Mailbox::new(),
+        };
+        let (module_log, next_token, replies) = Default::default();
+        Arc::new(Self {
+            replica,
+            committed: Mailbox::new(),
+            slack: Slack::new(shards.len()),
+            datagram_counts: shards.iter().map(|_| Arc::default()).collect(),
+            links_on_datagrams: AtomicU64::default(),
+            shards,
+            voter,
+            module_log,
+            next_token,
+            replies,
+        })
+    }
+
+    /// Gives the replica an operator's command, and waits for its answer.
+    pub async fn command(&self, command: Command) -> Result<(), CommandError> {
+        let (token, (reply, answer)) = (
+            self.next_token.fetch_add(1, Ordering::Relaxed),
+            oneshot::channel(),
+        );
+        self.replies
+            .lock()
+            .expect("a panic ends the process")
+            .insert(token, reply);
+        self.replica
+            .send(Letter::Mail(ToReplica::Event(Event::Command {
+                token,
+                command,
+            })));
+        answer.await.expect("a reply is kept until it is sent")
+    }
+
+    /// It may be lost on its way to the primary.
+    pub fn send_to_writer(&self, input: &Input) {
+        let event = Event::Inputs(input.to_bytes().into());
+        self.replica.send(Letter::Mail(ToReplica::Event(event)));
+    }
+
+    fn reply(&self, token: u64, result: Result<(), CommandError>) {
+        if let Some(reply) = self
+            .replies
+            .lock()
+            .expect("a panic ends the process")
+            .remove(&token)
+        {
+            _ = reply.send(result);
+        }
+    }
+}
+
+/// One thread's outgoing mail. Each receiver gets a whole turn's at once, and so wakes once.
+pub(crate) struct Courier {
+    router: Arc<Router>,
+    replica: Bag<ReplicaPart, Established>,
+    committed: Bag<CommittedPart>,
+    shards: Vec<Bag<ShardPart, ToSessions>>,
+    log: Bag<LogPart<RealDisk>>,
+    background: Bag<BackgroundPart<RealDisk>>,
+    writer: Bag<WriterPart>,
+    compiler: Bag<CompilerPart>,
+}
+
+struct Bag<P: Part, Local = std::convert::Infallible> {
+    address: Address<P, Local>,
+    messages: Vec<P::Message>,
+}
+
+impl<P: Part, Local> Bag<P, Local> {
+    fn new(address: &Address<P, Local>) -> Self {
+        Self {
+            address: Arc::clone(address),
+            messages: Vec::new(),
+        }
+    }
+
+    fn send(&mut self) {
+        if !self.messages.is_empty() {
+            self.address
+                .send_all(self.messages.drain(..).map(Letter::Mail));
+        }
+    }
+}
+
+impl Courier {
+    pub fn new(router: &Arc<Router>) -> Self {
+        Self {
+            router: Arc::clone(router),
+            replica: Bag::new(&router.replica),
+            committed: Bag::new(&router.committed),
+            shards: router.shards.iter().map(Bag::new).collect(),
+            log: Bag::new(&router.voter.log),
+            background: Bag::new(&router.voter.background),
+            writer: Bag::new(&router.voter.writer),
+            compiler: Bag::new(&router.voter.compiler),
+        }
+    }
+
+    /// Only the replica's thread has `links`, and only its part posts to them.
+    pub fn deliver(&mut self, post: &mut Post, mut links: Option<&mut Links>) {
+        for mail in post.drain(..) {
+            match mail {
+                Mail::Replica(message) => self.replica.messages.push(message),
+                Mail::Disk(job) if job.lane() == Lane::Log => self.log.messages.push(job),
+                Mail::Disk(job) => self.background.messages.push(job),
+                Mail::Writer(message) => self.writer.messages.push(message),
+                Mail::Compiler(job) => self.compiler.messages.push(job),
+                Mail::Committed(message) => self.committed.messages.push(message),
+                Mail::Shard(shard, message) => {
+                    self.shards[usize::from(shard)].messages.push(message)
+                }
+                Mail::Link(link) => use_link(
+                    links.as_mut().expect("only the replica posts to links"),
+                    link,
+                ),
+                Mail::Reply { token, result } => self.router.reply(token, result),
+                Mail::ModuleLog(line) => self.router.module_log.push(line),
+                Mail::Fatal(message) => process::fail(&message),
+            }
+        }
+        // Whoever a commit waits for longest goes first.
+        self.log.send();
+        self.replica.send();
+        self.writer.send();
+        self.committed.send();
+        self.shards.iter_mut().for_each(Bag::send);
+        self.background.send();
+        self.compiler.send();
+    }
+}
+
+fn use_link(links: &mut Links, link: Link) {
+    match link {
+        Link::Send { to, lane, message } => links.send(to, lane, &message),
+        Link::Dial { peer, address } => links.dial(peer, address),
+        Link::HangUp(peer) => links.hang_up(peer),
+    }
+}

@@ -1,0 +1,494 @@
+//! The connections of one session thread.
+//!
+//! A socket outlives its session: it lingers until the client has had the chance to read why it was
+//! closed, since closing a socket with unread input would reset it and destroy that last frame.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Buf;
+use mio::{Events, Registry, Token};
+use slab::Slab;
+use tokio::sync::mpsc::UnboundedSender;
+use worldkeep_net::{Scratch, Wire, websocket};
+use worldkeep_parts::{ConnectionId, Sent, Sockets};
+use worldkeep_protocol::CloseReason;
+use worldkeep_schema::{Clock, Moment};
+use worldkeep_sessions::{Shard, SharedFrame};
+use worldkeep_store::{Burst, CacheLine};
+use worldkeep_transport::datagram::{DATAGRAM_BYTES_MAX, Path};
+
+use super::datagrams::{self, Datagrams, Output, Peer};
+use super::reading::Inbound;
+use super::{Framing, NewSocket, Seat, ToSessions};
+use crate::admission::Ticket;
+use crate::clock;
+
+const READ_BYTES: usize = 16 << 10;
+const DATAGRAMS_PER_TURN: usize = 512;
+/// How many paths' memory is fetched side by side.
+const PATHS_AT_ONCE: usize = 32;
+/// Frames that wait longer show that the packet budget has no room.
+const HOLD_WITH_ROOM_MAX: Duration = Duration::from_millis(7);
+pub(super) const FRAME_BYTES_KEPT: usize = 256 << 10;
+/// For a client whose socket was full when it was closed.
+const LINGER_BLOCKED: Duration = Duration::from_secs(30);
+/// For one whose last frame is in the kernel.
+const LINGER_FLUSHED: Duration = Duration::from_secs(2);
+const LINGER_CHECK_PERIOD: Duration = Duration::from_millis(500);
+/// What all lingering sockets may hold. Past it, a blocked client loses its reason.
+const LINGERING_BYTES_MAX: usize = 32 << 20;
+
+pub(super) struct Clients {
+    /// When frames are being written.
+    pub now: Moment,
+    registry: Registry,
+    datagrams: Option<Datagrams>,
+    sockets: Slab<Socket>,
+    /// Indexed by connection.
+    ends: Vec<End>,
+    in_process: HashMap<u64, (ConnectionId, UnboundedSender<Vec<u8>>)>,
+    /// Sockets to read in the next turn. A key here may have been reused, which costs one idle read.
+    unread: Vec<usize>,
+    lingering: HashMap<usize, Lingering>,
+    lingering_bytes: usize,
+    linger_check: Moment,
+    /// The unfinished messages of all sockets.
+    held_bytes: usize,
+    scratch: Scratch,
+    frame: Vec<u8>,
+    received: Vec<[u8; DATAGRAM_BYTES_MAX]>,
+}
+
+#[derive(Clone, Copy)]
+enum End {
+    Socket(usize),
+    InProcess(u64),
+}
+
+struct Socket {
+    wire: Wire,
+    framing: Framing,
+    /// `None` while the socket lingers.
+    inbound: Option<Inbound>,
+    queued_for_read: bool,
+    _ticket: Arc<Ticket>,
+    /// Counts it among the node's clients, for whom a drain waits.
+    seat: Option<Seat>,
+}
+
+struct Lingering {
+    until: Moment,
+    bytes: usize,
+}
+
+impl Clients {
+    pub fn new(registry: Registry, datagrams: Option<Datagrams>) -> Self {
+        Self {
+            now: Moment(0),
+            registry,
+            datagrams,
+            sockets: Slab::new(),
+            ends: Vec::new(),
+            in_process: HashMap::new(),
+            unread: Vec::new(),
+            lingering: HashMap::new(),
+            lingering_bytes: 0,
+            linger_check: Moment(0),
+            held_bytes: 0,
+            scratch: Scratch::new(READ_BYTES),
+            frame: Vec::new(),
+            received: vec![[0; _]; PATHS_AT_ONCE],
+        }
+    }
+
+    pub fn handle(&mut self, clock: Clock, message: ToSessions, shard: &mut Shard) {
+        match message {
+            ToSessions::Socket(socket) => self.adopt(clock, *socket, shard),
+            ToSessions::Datagram(tunnel, mut queued) => {
+                self.take_datagram(clock, Peer::Tunnel(tunnel), &mut queued.datagram, shard);
+            }
+            ToSessions::Attach { number, frames } => {
+                let connection = self.connect(clock, End::InProcess(number), shard);
+                self.in_process.insert(number, (connection, frames));
+            }
+            ToSessions::Message { number, message } => {
+                if let Some((connection, _)) = self.in_process.get(&number) {
+                    shard.received(clock, *connection, &message);
+                }
+            }
+            ToSessions::Detach { number } => {
+                if let Some((connection, _)) = self.in_process.remove(&number) {
+                    shard.disconnected(connection);
+                }
+            }
+        }
+    }
+
+    fn adopt(&mut self, clock: Clock, new: NewSocket, shard: &mut Shard) {
+        let NewSocket {
+            mut wire,
+            mut early_bytes,
+            ticket,
+            seat,
+            carrier,
+            framing,
+        } = new;
+        let key = self.sockets.vacant_key();
+        if let Err(error) = wire.register(&self.registry, Token(key)) {
+            return tracing::warn!(%error, "cannot serve a client");
+        }
+        let datagrams = self.datagrams.as_ref().zip(carrier);
+        let (path, keys) = datagrams
+            .map(|(datagrams, carrier)| datagrams.open(clock.now, key, carrier))
+            .unzip();
+        if let Some(keys) = keys {
+            self.frame.clear();
+            websocket::write_message(&mut self.frame, &keys);
+            if wire.send(&self.frame, &mut self.scratch).is_err() {
+                return;
+            }
+        }
+        let mut inbound = Inbound::new(self.connect(clock, End::Socket(key), shard), path);
+        if let Some(limit) = &ticket.over_limit {
+            inbound.refuse(CloseReason::OverLimit(limit.to_string()), shard);
+        }
+        inbound.feed(clock, &mut early_bytes, &mut self.held_bytes, shard);
+        self.sockets.insert(Socket {
+            wire,
+            framing,
+            inbound: Some(inbound),
+            queued_for_read: true,
+            _ticket: ticket,
+            seat: Some(seat),
+        });
+        self.unread.push(key);
+    }
+
+    fn connect(&mut self, clock: Clock, end: End, shard: &mut Shard) -> ConnectionId {
+        let connection = shard.connected(clock.now);
+        let slot = connection.0 as usize;
+        self.ends.resize(self.ends.len().max(slot + 1), end);
+        self.ends[slot] = end;
+        connection
+    }
+
+    pub fn have_unread(&self) -> bool {
+        !self.unread.is_empty()
+            || (self.datagrams.as_ref()).is_some_and(|datagrams| datagrams.is_readable)
+    }
+
+    /// Acts on the sockets that are ready. Returns whether any was read.
+    pub fn serve(&mut self, clock: Clock, ready: &Events, shard: &mut Shard) -> bool {
+        for event in ready {
+            if let (datagrams::TOKEN, Some(datagrams)) = (event.token(), &mut self.datagrams) {
+                datagrams.is_readable = true;
+            }
+            let key = event.token().0;
+            let Some(socket) = self.sockets.get_mut(key) else {
+                continue;
+            };
+            if socket.wire.is_readable(event)
+                && !std::mem::replace(&mut socket.queued_for_read, true)
+            {
+                self.unread.push(key);
+            }
+            if event.is_writable()
+                && socket.wire.unsent_bytes() > 0
+                && self.flush(clock.now, key, shard).is_err()
+            {
+                self.disconnect(key, shard);
+            }
+        }
+        let any = self.have_unread();
+        self.read_datagrams(clock, shard);
+        let mut unread = std::mem::take(&mut self.unread);
+        unread.retain(|&key| {
+            self.read(clock, key, shard).unwrap_or_else(|_| {
+                self.disconnect(key, shard);
+                false
+            })
+        });
+        self.unread = unread;
+        any
+    }
+
+    fn read_datagrams(&mut self, clock: Clock, shard: &mut Shard) {
+        let mut buffers = std::mem::take(&mut self.received);
+        for _ in 0..DATAGRAMS_PER_TURN / PATHS_AT_ONCE {
+            let Some(datagrams) = self.datagrams.as_mut().filter(|each| each.is_readable) else {
+                break;
+            };
+            let received: Vec<_> = (buffers.iter_mut())
+                .map_while(|buffer| datagrams.receive(buffer))
+                .collect();
+            let keys = received.iter().map(|(bytes, _)| Datagrams::key_of(bytes));
+            self.prefetch_sockets(keys.flatten());
+            for (datagram, from) in received {
+                self.take_datagram(clock, from, datagram, shard);
+            }
+        }
+        self.received = buffers;
+    }
+
+    /// The kernel's work pushes a client out of the cache between two of its packets. Each step
+    /// here needs the last one's memory, so each is taken for all the sockets before the next.
+    fn prefetch_sockets(&self, keys: impl Iterator<Item = usize> + Clone) {
+        let sockets = keys.filter_map(|key| self.sockets.get(key));
+        let paths = (sockets.clone()).filter_map(|socket| socket.inbound.as_ref()?.path.as_deref());
+        let mut burst = Burst::default();
+        sockets.for_each(|socket| burst.add_whole(socket));
+        burst.fetch();
+        paths.clone().for_each(|client| burst.add_whole(client));
+        burst.fetch();
+        let lines = paths.flat_map(|client| client.path.memory_apart());
+        lines.for_each(|address| burst.add(CacheLine::at(address)));
+        burst.fetch();
+    }
+
+    #[inline]
+    fn take_datagram(&mut self, clock: Clock, from: Peer, datagram: &mut [u8], shard: &mut Shard) {
+        if let Some(key) = Datagrams::key_of(datagram)
+            && let Some(inbound) = (self.sockets.get_mut(key)).and_then(|to| to.inbound.as_mut())
+            && inbound.take_datagram(clock, from, datagram, shard)
+            && let (Some(datagrams), Some(client)) = (&self.datagrams, &mut inbound.path)
+        {
+            datagrams.heard(client, from);
+            if let Some(Err(_)) = self.drive_path(clock.now, key, |_, _| {}) {
+                self.disconnect(key, shard);
+            }
+        }
+    }
+
+    /// Gives each path that is due its turn. Returns when the next one is.
+    pub fn tend_paths(&mut self, now: Moment, shard: &mut Shard) -> Option<Moment> {
+        let datagrams = self.datagrams.as_mut()?;
+        datagrams.has_room = shard.hold(now) <= HOLD_WITH_ROOM_MAX;
+        for keys in datagrams.timers.take_due(now).chunks(PATHS_AT_ONCE) {
+            self.prefetch_sockets(keys.iter().copied());
+            for &key in keys {
+                if self.sockets.contains(key)
+                    && let Some(Err(_)) = self.drive_path(now, key, |_, _| {})
+                {
+                    self.disconnect(key, shard);
+                }
+            }
+        }
+        self.flush_datagrams();
+        self.datagrams.as_ref()?.timers.next()
+    }
+
+    pub fn flush_datagrams(&mut self) {
+        self.datagrams.iter_mut().for_each(Datagrams::flush);
+    }
+
+    /// `None` if the socket has no path.
+    #[inline]
+    fn drive_path(
+        &mut self,
+        now: Moment,
+        key: usize,
+        act: impl FnOnce(&mut Path<Peer>, &mut Output<'_>),
+    ) -> Option<io::Result<()>> {
+        let Socket {
+            wire,
+            framing,
+            inbound,
+            ..
+        } = &mut self.sockets[key];
+        let client = inbound.as_mut()?.path.as_deref_mut()?;
+        Some((self.datagrams.as_mut()?).drive(
+            now,
+            (key, client),
+            (wire, *framing, &mut self.scratch),
+            act,
+        ))
+    }
+
+    fn flush(&mut self, now: Moment, key: usize, shard: &mut Shard) -> io::Result<()> {
+        let socket = &mut self.sockets[key];
+        let before = socket.wire.unsent_bytes();
+        socket.wire.flush()?;
+        match &socket.inbound {
+            Some(inbound) if (1..before).contains(&socket.wire.unsent_bytes()) => {
+                shard.took_some(now, inbound.connection)
+            }
+            _ if socket.wire.unsent_bytes() > 0 => {}
+            Some(inbound) => shard.writable(inbound.connection),
+            None => self.linger(now, key)?,
+        }
+        Ok(())
+    }
+
+    /// Returns whether there is more to read.
+    fn read(&mut self, clock: Clock, key: usize, shard: &mut Shard) -> io::Result<bool> {
+        let Some(socket) = self.sockets.get_mut(key) else {
+            return Ok(false);
+        };
+        let received = socket.wire.read(&mut self.scratch)?;
+        socket.queued_for_read = received.more;
+        let Some(inbound) = &mut socket.inbound else {
+            return Ok(received.more);
+        };
+        let heard = inbound.feed(clock, received.bytes, &mut self.held_bytes, shard);
+        if heard.closed {
+            shard.disconnected(inbound.connection);
+            self.close_socket(key);
+            return Ok(true);
+        }
+        // A client that does not read gets no pongs, so they cannot pile up.
+        if let Some(ping) = heard.ping.filter(|_| socket.wire.unsent_bytes() == 0) {
+            self.frame.clear();
+            websocket::write_pong(&mut self.frame, &ping);
+            socket.wire.send(&self.frame, &mut self.scratch)?;
+        }
+        let more = socket.queued_for_read;
+        self.drive_path(clock.now, key, |_, _| {}).transpose()?;
+        Ok(more)
+    }
+
+    fn disconnect(&mut self, key: usize, shard: &mut Shard) {
+        if let Some(connection) = self.remove(key) {
+            shard.disconnected(connection);
+        }
+    }
+
+    /// Returns the socket's connection, if it still had one.
+    fn remove(&mut self, key: usize) -> Option<ConnectionId> {
+        self.lingering_bytes -= self
+            .lingering
+            .remove(&key)
+            .map_or(0, |lingering| lingering.bytes);
+        Some(self.sockets.remove(key).inbound?.end(&mut self.held_bytes))
+    }
+
+    fn close_socket(&mut self, key: usize) {
+        // If this fails, so does the next write.
+        let now = clock::now();
+        self.drive_path(now, key, |path, output| path.finish(now, output));
+        let socket = &mut self.sockets[key];
+        self.frame.clear();
+        websocket::write_close(&mut self.frame);
+        let sent = socket
+            .wire
+            .send(&self.frame, &mut self.scratch)
+            .and_then(|()| socket.wire.end_tls(&mut self.scratch));
+        socket
+            .inbound
+            .take()
+            .expect("a socket is closed once")
+            .end(&mut self.held_bytes);
+        if sent.and_then(|()| self.linger(now, key)).is_err()
+            || self.lingering_bytes > LINGERING_BYTES_MAX
+        {
+            self.remove(key);
+        }
+    }
+
+    fn linger(&mut self, now: Moment, key: usize) -> io::Result<()> {
+        let Socket { wire, seat, .. } = &mut self.sockets[key];
+        let bytes = wire.unsent_bytes();
+        // Nothing should wait for a client that may never read again.
+        seat.take_if(|_| bytes > 0);
+        let until = now
+            + if bytes > 0 {
+                LINGER_BLOCKED
+            } else {
+                LINGER_FLUSHED
+            };
+        self.lingering_bytes += bytes;
+        self.lingering_bytes -= self
+            .lingering
+            .insert(key, Lingering { until, bytes })
+            .map_or(0, |earlier| earlier.bytes);
+        if bytes == 0 {
+            wire.finish_writing()
+        } else {
+            Ok(())
+        }
+    }
+
+    #[inline]
+    fn after_sending(&mut self, key: usize, sent: io::Result<()>) -> Sent {
+        match sent {
+            Ok(()) if self.sockets[key].wire.unsent_bytes() == 0 => Sent::Done,
+            Ok(()) => Sent::Blocked,
+            Err(_) => {
+                self.remove(key);
+                Sent::Broken
+            }
+        }
+    }
+
+    /// Drops sockets that have lingered long enough. Returns when to call it again.
+    pub fn expire(&mut self, now: Moment) -> Option<Moment> {
+        if now >= self.linger_check {
+            let overdue = self
+                .lingering
+                .iter()
+                .filter(|(_, lingering)| lingering.until <= now);
+            for key in overdue.map(|(&key, _)| key).collect::<Vec<_>>() {
+                self.remove(key);
+            }
+            self.linger_check = now + LINGER_CHECK_PERIOD;
+        }
+        (!self.lingering.is_empty()).then_some(self.linger_check)
+    }
+}
+
+impl Sockets for Clients {
+    fn send(&mut self, connection: ConnectionId, frame: &[u8]) -> Sent {
+        let key = match self.ends[connection.0 as usize] {
+            End::Socket(key) => key,
+            End::InProcess(number) => {
+                // If the other end is gone, its `Detach` is on the way.
+                _ = self.in_process[&number].1.send(frame.to_vec());
+                return Sent::Done;
+            }
+        };
+        let now = self.now;
+        let by_path = self.drive_path(now, key, |path, output| path.send(now, frame, output));
+        let Socket { wire, framing, .. } = &mut self.sockets[key];
+        let sent = by_path.unwrap_or_else(|| {
+            self.frame.clear();
+            self.frame.shrink_to(FRAME_BYTES_KEPT);
+            framing.write(&mut self.frame, frame);
+            wire.send(&self.frame, &mut self.scratch)
+        });
+        self.after_sending(key, sent)
+    }
+
+    fn send_shared(&mut self, connection: ConnectionId, frame: SharedFrame) -> Sent {
+        let End::Socket(key) = self.ends[connection.0 as usize] else {
+            return self.send(connection, &frame.into_bytes());
+        };
+        let (now, length) = (self.now, frame.remaining());
+        let mut frame = Some(frame);
+        let framing = self.sockets[key].framing;
+        let mut message =
+            |path_header: &[u8]| framing.share(path_header, frame.take().expect("it goes one way"));
+        let by_path = self.drive_path(now, key, |path, output| {
+            let header = path.send_apart(now, length, output);
+            output.send_shared(message(&header));
+        });
+        let sent = by_path.unwrap_or_else(|| self.sockets[key].wire.send_shared(message(&[])));
+        self.after_sending(key, sent)
+    }
+
+    fn prefetch(&self, connections: &[ConnectionId]) {
+        let key = |connection: &ConnectionId| match self.ends[connection.0 as usize] {
+            End::Socket(key) => Some(key),
+            End::InProcess(_) => None,
+        };
+        self.prefetch_sockets(connections.iter().filter_map(key));
+    }
+
+    fn close(&mut self, connection: ConnectionId) {
+        match self.ends[connection.0 as usize] {
+            End::Socket(key) => self.close_socket(key),
+            End::InProcess(number) => _ = self.in_process.remove(&number),
+        }
+    }
+}

@@ -1,0 +1,252 @@
+//! A session thread's UDP socket, and the times at which its connections' paths need a turn.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Buf;
+use mio::net::UdpSocket;
+use mio::{Interest, Registry, Token};
+use worldkeep_auth::random_bytes;
+use worldkeep_net::{Scratch, Wire, XdpSender};
+use worldkeep_schema::{Codec, Moment};
+use worldkeep_transport::datagram::{Carriers, DATAGRAM_BYTES_MAX, KEYS_MARK, Keys, Path, PathId};
+
+use super::Framing;
+use super::timers::Timers;
+use crate::threads::tunnels::{KeptTunnel, Tunnel, Tunnels};
+
+pub(super) const TOKEN: Token = Token(usize::MAX - 1);
+/// A datagram's first byte names its thread. Higher values are QUIC's.
+pub(crate) const THREADS_MAX: usize = 64;
+
+/// How a client has said that it will send its datagrams.
+#[derive(Clone, Copy)]
+pub(crate) enum Carrier {
+    Udp,
+    Tunnel,
+}
+
+/// Where a datagram comes from, or goes to.
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub(super) enum Peer {
+    Udp(SocketAddr),
+    Tunnel(Tunnel),
+}
+
+/// One thread's figures, for the node's status.
+#[derive(Default)]
+#[repr(align(64))]
+pub(crate) struct DatagramCounts {
+    /// The clients whose frames go by datagram now.
+    pub clients: AtomicU64,
+    pub sent: AtomicU64,
+}
+
+/// The ways by which one thread's datagrams come and go.
+pub(crate) struct Ports {
+    pub socket: UdpSocket,
+    pub tunnels: Tunnels,
+    /// Sends in the socket's place.
+    pub xdp: Option<XdpSender>,
+}
+
+pub(super) struct Datagrams {
+    counts: Arc<DatagramCounts>,
+    ports: Ports,
+    thread: u8,
+    pub is_readable: bool,
+    /// Whether the packet budget has room for copies that leave alone.
+    pub has_room: bool,
+    pub timers: Timers,
+    outgoing: Vec<u8>,
+    message: Vec<u8>,
+    frame: Vec<u8>,
+}
+
+/// One connection's path.
+pub(super) struct ClientPath {
+    pub path: Path<Peer>,
+    /// A client sends its first message before it knows that it has a path.
+    pub awaits_plain_message: bool,
+    /// Set while it is counted among the clients on datagrams.
+    counted_in: Option<Arc<DatagramCounts>>,
+    /// The last to have brought a genuine datagram, so that a client keeps just one open.
+    tunnel: Option<KeptTunnel>,
+}
+
+impl Datagrams {
+    pub fn new(
+        mut ports: Ports,
+        thread: usize,
+        counts: Arc<DatagramCounts>,
+        registry: &Registry,
+    ) -> io::Result<Self> {
+        registry.register(&mut ports.socket, TOKEN, Interest::READABLE)?;
+        Ok(Self {
+            counts,
+            ports,
+            thread: thread as u8,
+            is_readable: false,
+            has_room: true,
+            timers: Timers::new(),
+            outgoing: Vec::new(),
+            message: Vec::new(),
+            frame: Vec::new(),
+        })
+    }
+
+    /// A path for the socket with this key, and what its client must be told.
+    pub fn open(&self, now: Moment, key: usize, carrier: Carrier) -> (Box<ClientPath>, Vec<u8>) {
+        let [low, middle, high, ..] = key.to_le_bytes();
+        let keys = Keys {
+            path: PathId([self.thread, low, middle, high]),
+            to_node: random_bytes(),
+            to_client: random_bytes(),
+        };
+        let path = Path::to_client(now, &keys, random_bytes());
+        let mut told = [&KEYS_MARK[..], &keys.to_bytes()].concat();
+        if let Carrier::Tunnel = carrier {
+            told.extend(self.ports.tunnels.certificate_hashes().as_flattened());
+        }
+        (
+            Box::new(ClientPath {
+                path,
+                awaits_plain_message: true,
+                counted_in: None,
+                tunnel: None,
+            }),
+            told,
+        )
+    }
+
+    /// The next datagram, and its source.
+    pub fn receive<'a>(
+        &mut self,
+        buffer: &'a mut [u8; DATAGRAM_BYTES_MAX],
+    ) -> Option<(&'a mut [u8], Peer)> {
+        let received = self.ports.socket.recv_from(buffer);
+        self.is_readable = !received
+            .as_ref()
+            .is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock);
+        let (length, from) = received.ok()?;
+        Some((&mut buffer[..length], Peer::Udp(from)))
+    }
+
+    /// The key of the socket that a datagram claims to belong to.
+    pub fn key_of(datagram: &[u8]) -> Option<usize> {
+        let PathId([_, low, middle, high]) = PathId::of(datagram)?;
+        Some(u32::from_le_bytes([low, middle, high, 0]) as usize)
+    }
+
+    /// A genuine datagram has come from there.
+    #[inline]
+    pub fn heard(&self, client: &mut ClientPath, from: Peer) {
+        if let Peer::Tunnel(tunnel) = from {
+            let is_proved = client.path.route() == Some(from);
+            (self.ports.tunnels).keep(&mut client.tunnel, tunnel, is_proved);
+        }
+    }
+
+    /// Sends the datagrams that wait for others to join them.
+    pub fn flush(&mut self) {
+        self.ports.xdp.iter_mut().for_each(XdpSender::flush);
+    }
+
+    /// Runs `act` on a path, then does what is due on it and sets its timer.
+    #[inline]
+    pub fn drive(
+        &mut self,
+        now: Moment,
+        (key, client): (usize, &mut ClientPath),
+        (wire, framing, scratch): (&mut Wire, Framing, &mut Scratch),
+        act: impl FnOnce(&mut Path<Peer>, &mut Output<'_>),
+    ) -> io::Result<()> {
+        let has_room = self.has_room;
+        let mut output = Output {
+            datagrams: self,
+            wire,
+            framing,
+            scratch,
+            result: Ok(()),
+        };
+        act(&mut client.path, &mut output);
+        let mut wake = client.path.next_wake(has_room);
+        if wake.is_some_and(|wake| wake <= now) {
+            client.path.poll(now, has_room, &mut output);
+            wake = client.path.next_wake(has_room);
+        }
+        let result = output.result;
+        if client.path.uses_datagrams() != client.counted_in.is_some() && !client.uncount() {
+            self.counts.clients.fetch_add(1, Ordering::Relaxed);
+            client.counted_in = Some(Arc::clone(&self.counts));
+        }
+        self.timers.set(now, key, wake);
+        result
+    }
+}
+
+impl Drop for ClientPath {
+    fn drop(&mut self) {
+        self.uncount();
+    }
+}
+
+impl ClientPath {
+    /// Returns whether it was counted.
+    fn uncount(&mut self) -> bool {
+        let counts = self.counted_in.take();
+        counts.is_some_and(|counts| counts.clients.fetch_sub(1, Ordering::Relaxed) > 0)
+    }
+}
+
+pub(super) struct Output<'a> {
+    datagrams: &'a mut Datagrams,
+    wire: &'a mut Wire,
+    framing: Framing,
+    scratch: &'a mut Scratch,
+    result: io::Result<()>,
+}
+
+impl Output<'_> {
+    /// Takes a whole message, as [`Framing`] gives it.
+    pub fn send_shared(&mut self, message: impl Buf + Send + 'static) {
+        if self.result.is_ok() {
+            self.result = self.wire.send_shared(message);
+        }
+    }
+}
+
+impl Carriers<Peer> for Output<'_> {
+    #[inline]
+    fn buffer(&mut self) -> &mut Vec<u8> {
+        &mut self.datagrams.outgoing
+    }
+
+    #[inline]
+    fn send_datagram(&mut self, to: Peer) {
+        self.datagrams.counts.sent.fetch_add(1, Ordering::Relaxed);
+        let (datagram, ports) = (&self.datagrams.outgoing, &mut self.datagrams.ports);
+        match (to, &mut ports.xdp) {
+            (Peer::Udp(SocketAddr::V4(address)), Some(xdp)) => xdp.send(datagram, address),
+            // A datagram that the kernel refuses is one more that is lost.
+            (Peer::Udp(address), _) => _ = ports.socket.send_to(datagram, address),
+            (Peer::Tunnel(tunnel), _) => ports.tunnels.send(tunnel, datagram),
+        }
+    }
+
+    fn send_reliably(&mut self, header: &[u8], body: &[u8]) {
+        let Datagrams { message, frame, .. } = self.datagrams;
+        for buffer in [&mut *message, &mut *frame] {
+            buffer.clear();
+            buffer.shrink_to(super::clients::FRAME_BYTES_KEPT);
+        }
+        message.extend_from_slice(header);
+        message.extend_from_slice(body);
+        self.framing.write(frame, message);
+        if self.result.is_ok() {
+            self.result = self.wire.send(frame, self.scratch);
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! A session thread: one shard of sessions, and its clients' sockets.
+//!
+//! Each connection gets one read a turn, so a client that floods waits behind the others.
+
+mod clients;
+mod datagrams;
+mod reading;
+mod slices;
+mod timers;
+
+use std::io;
+use std::sync::Arc;
+
+use mio::{Events, Poll};
+use tokio::sync::mpsc::UnboundedSender;
+use worldkeep_net::Wire;
+use worldkeep_parts::{Part, Post, ShardPart};
+
+use super::tunnels::{Queued, Tunnel};
+use super::{Courier, Router};
+use crate::admission::Ticket;
+use crate::clock;
+use crate::process::{self, Priority};
+use clients::Clients;
+use datagrams::Datagrams;
+pub(crate) use datagrams::{Carrier, DatagramCounts, Ports, THREADS_MAX as DATAGRAM_THREADS_MAX};
+pub(crate) use slices::{Framing, QUERY as SLICES_QUERY};
+
+const EVENTS_PER_TURN: usize = 512;
+
+/// Connections for a session thread.
+pub(crate) enum ToSessions {
+    Socket(Box<NewSocket>),
+    /// From a browser, and not checked yet.
+    Datagram(Tunnel, Queued),
+    /// A client inside this process, under a number that is never reused.
+    Attach {
+        number: u64,
+        frames: UnboundedSender<Vec<u8>>,
+    },
+    Message {
+        number: u64,
+        message: Vec<u8>,
+    },
+    Detach {
+        number: u64,
+    },
+}
+
+/// A WebSocket whose handshake is done.
+pub(crate) struct NewSocket {
+    pub wire: Wire,
+    /// What was read together with the handshake.
+    pub early_bytes: Vec<u8>,
+    /// What the connection holds for as long as it lasts.
+    pub ticket: Arc<Ticket>,
+    pub seat: Seat,
+    /// Set if the handshake agreed on a path for datagrams.
+    pub carrier: Option<Carrier>,
+    pub framing: Framing,
+}
+
+/// Counts things of one kind, such as a thread's sockets: each holds a clone.
+#[derive(Clone, Default)]
+pub(crate) struct Seat(Arc<()>);
+
+impl Seat {
+    pub fn taken(&self) -> usize {
+        Arc::strong_count(&self.0) - 1
+    }
+}
+
+pub(crate) fn spawn(
+    number: usize,
+    mut part: ShardPart,
+    mut poll: Poll,
+    ports: Option<Ports>,
+    router: &Arc<Router>,
+) -> io::Result<()> {
+    let (mailbox, mut courier) = (Arc::clone(&router.shards[number]), Courier::new(router));
+    let router = Arc::clone(router);
+    let counts = Arc::clone(&router.datagram_counts[number]);
+    let datagrams = ports.map(|ports| Datagrams::new(ports, number, counts, poll.registry()));
+    let mut clients = Clients::new(poll.registry().try_clone()?, datagrams.transpose()?);
+    process::spawn(format!("sessions-{number}"), Priority::Normal, move || {
+        let (mut letters, mut post) = (Vec::new(), Post::new());
+        let mut ready = Events::with_capacity(EVENTS_PER_TURN);
+        loop {
+            let clock = clock::read();
+            let paths = clients.tend_paths(clock.now, &mut part.sessions);
+            let wakes = [
+                paths,
+                part.poll(clock, &mut post),
+                clients.expire(clock.now),
+            ];
+            courier.deliver(&mut post, None);
+            let unread = clients.have_unread().then_some(clock.now);
+            let wake = wakes.into_iter().chain([unread]).flatten().min();
+            // Otherwise each call and each release would wake this thread, and then the replica's.
+            let slack = router.slack.report(number, part.sessions.hold(clock.now));
+            std::thread::sleep(wake.map_or(slack, clock::until).min(slack));
+            let timeout = wake.map(clock::until);
+            mailbox.wait_with_sockets(&mut poll, &mut ready, timeout, &mut letters);
+
+            let clock = clock::read();
+            if clients.serve(clock, &ready, &mut part.sessions) {
+                // Calls start on their way before the fan-out and the writes below take their time.
+                part.poll(clock, &mut post);
+                courier.deliver(&mut post, None);
+            }
+            for letter in letters.drain(..) {
+                if let Some(local) = letter.open(&mut part, clock, &mut post) {
+                    clients.handle(clock, local, &mut part.sessions);
+                }
+            }
+            clients.now = clock::now();
+            let frames = part.sessions.flush(clients.now, &mut clients);
+            clients.flush_datagrams();
+            part.sessions.learn_cost(clients.now, clock::now(), frames);
+        }
+    })
+}

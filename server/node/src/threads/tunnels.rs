@@ -1,0 +1,208 @@
+//! A tunnel thread: one socket's QUIC connections, which carry browsers' datagrams.
+//!
+//! Handshakes and QUIC's own work stay here, so that they hold up no session thread.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::{Instant, SystemTime};
+
+use mio::net::UdpSocket;
+use mio::{Events, Interest, Poll, Token};
+use worldkeep_net::Mailbox;
+use worldkeep_net::webtransport::{Certificates, Host, Server, TunnelId};
+use worldkeep_transport::datagram::DATAGRAM_BYTES_MAX;
+
+use super::sessions::{Seat, ToSessions};
+use super::{Letter, Router};
+use crate::admission::{Admission, Ticket};
+use crate::process::{self, Priority};
+
+/// Tunnels of the whole node that have brought no genuine datagram yet.
+const ON_TRIAL_MAX: usize = 1024;
+const ON_TRIAL_PER_ADDRESS_MAX: usize = 64;
+/// Datagrams on their way from one thread to one other. Any more are lost, as in a socket.
+const QUEUED_MAX: usize = 8192;
+const PACKETS_PER_TURN: usize = 256;
+const PACKET_BYTES_MAX: usize = 1500;
+
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub(crate) struct Tunnel {
+    thread: usize,
+    id: TunnelId,
+}
+
+/// A datagram between two threads.
+pub(crate) struct Queued {
+    pub datagram: Vec<u8>,
+    _place: Seat,
+}
+
+impl Queued {
+    fn new(datagram: &[u8], queue: &Seat) -> Option<Self> {
+        (queue.taken() < QUEUED_MAX).then(|| Queued {
+            datagram: datagram.to_vec(),
+            _place: queue.clone(),
+        })
+    }
+}
+
+enum Order {
+    Send(Queued),
+    Confirm,
+    ProveAddress,
+    Close,
+}
+
+type Address = Arc<Mailbox<(TunnelId, Order)>>;
+
+/// How one session thread reaches the tunnel threads.
+pub(crate) struct Tunnels {
+    threads: Vec<(Address, Seat)>,
+    certificates: Arc<Certificates>,
+}
+
+/// Keeps a tunnel open until it is dropped.
+pub(crate) struct KeptTunnel {
+    tunnel: Tunnel,
+    /// At the address that was proved last.
+    proved: Option<Tunnel>,
+    thread: Address,
+}
+
+impl Tunnels {
+    /// Starts a thread for each socket. Returns one `Tunnels` for each session thread.
+    pub fn spawn(sockets: Vec<UdpSocket>, router: &Arc<Router>) -> io::Result<Vec<Tunnels>> {
+        let certificates = Arc::new(Certificates::default());
+        let admission = Admission::new(ON_TRIAL_MAX, ON_TRIAL_PER_ADDRESS_MAX);
+        let mut addresses = Vec::new();
+        for (number, socket) in sockets.into_iter().enumerate() {
+            let thread = Thread {
+                number,
+                socket,
+                admission: Arc::clone(&admission),
+                router: Arc::clone(router),
+                queues: router.shards.iter().map(|_| Seat::default()).collect(),
+            };
+            addresses.push(thread.spawn(Arc::clone(&certificates))?);
+        }
+        let with_queue = |address| (Arc::clone(address), Seat::default());
+        let for_shard = |_| Tunnels {
+            threads: addresses.iter().map(with_queue).collect(),
+            certificates: Arc::clone(&certificates),
+        };
+        Ok(router.shards.iter().map(for_shard).collect())
+    }
+
+    pub fn certificate_hashes(&self) -> [[u8; 32]; 2] {
+        self.certificates.hashes(SystemTime::now())
+    }
+
+    pub fn send(&self, to: Tunnel, datagram: &[u8]) {
+        let (thread, queue) = &self.threads[to.thread];
+        if let Some(queued) = Queued::new(datagram, queue) {
+            thread.send((to.id, Order::Send(queued)));
+        }
+    }
+
+    /// The tunnel has brought a genuine datagram, so it takes the place of any other in `kept`.
+    pub fn keep(&self, kept: &mut Option<KeptTunnel>, tunnel: Tunnel, is_proved: bool) {
+        let thread = &self.threads[tunnel.thread].0;
+        kept.take_if(|KeptTunnel { tunnel: other, .. }| {
+            other.thread != tunnel.thread || !other.id.is_same_tunnel(tunnel.id)
+        });
+        let kept = kept.get_or_insert_with(|| {
+            thread.send((tunnel.id, Order::Confirm));
+            KeptTunnel {
+                tunnel,
+                proved: None,
+                thread: Arc::clone(thread),
+            }
+        });
+        if is_proved && kept.proved.replace(tunnel) != Some(tunnel) {
+            thread.send((tunnel.id, Order::ProveAddress));
+        }
+    }
+}
+
+impl Drop for KeptTunnel {
+    fn drop(&mut self) {
+        self.thread.send((self.tunnel.id, Order::Close));
+    }
+}
+
+struct Thread {
+    number: usize,
+    socket: UdpSocket,
+    admission: Arc<Admission>,
+    router: Arc<Router>,
+    /// One for each session thread.
+    queues: Vec<Seat>,
+}
+
+impl Thread {
+    fn spawn(mut self, certificates: Arc<Certificates>) -> io::Result<Address> {
+        let mut poll = Poll::new()?;
+        (poll.registry()).register(&mut self.socket, Token(0), Interest::READABLE)?;
+        let mailbox: Address = Mailbox::for_poll(&poll)?;
+        let (address, name) = (Arc::clone(&mailbox), format!("tunnels-{}", self.number));
+        process::spawn(name, Priority::Normal, move || {
+            let mut server = Server::new(self.number as u8, certificates);
+            let (mut ready, mut orders) = (Events::with_capacity(2), Vec::new());
+            loop {
+                let has_unread = self.read(&mut server);
+                let now = Instant::now();
+                let wake = server.poll(now, &mut self);
+                let timeout = (has_unread.then_some(now).or(wake)).map(|wake| wake - now);
+                mailbox.wait_with_sockets(&mut poll, &mut ready, timeout, &mut orders);
+                for (id, order) in orders.drain(..) {
+                    let now = Instant::now();
+                    match order {
+                        Order::Send(queued) => server.send(now, id, &queued.datagram, &mut self),
+                        Order::Confirm => server.confirm(now, id, &mut self),
+                        Order::ProveAddress => server.prove_address(now, id, &mut self),
+                        Order::Close => server.close(now, id, &mut self),
+                    }
+                }
+            }
+        })?;
+        Ok(address)
+    }
+
+    /// Returns whether there may be more to read.
+    fn read(&mut self, server: &mut Server<Self>) -> bool {
+        let mut packet = [0; PACKET_BYTES_MAX];
+        for _ in 0..PACKETS_PER_TURN {
+            match self.socket.recv_from(&mut packet) {
+                Ok((length, from)) => server.receive(Instant::now(), from, &packet[..length], self),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return false,
+                Err(_) => {}
+            }
+        }
+        true
+    }
+}
+
+impl Host for Thread {
+    type Place = Ticket;
+
+    fn admit(&mut self, from: IpAddr) -> Option<Ticket> {
+        (self.admission.admit(from)).filter(|ticket| ticket.over_limit.is_none())
+    }
+
+    fn send_packet(&mut self, to: SocketAddr, packet: &[u8]) {
+        // A packet that the kernel refuses is one more that is lost.
+        _ = self.socket.send_to(packet, to);
+    }
+
+    fn deliver(&mut self, id: TunnelId, datagram: &[u8]) {
+        let thread = self.number;
+        if let Some(shard) = datagram.first().map(|&first| usize::from(first))
+            && datagram.len() <= DATAGRAM_BYTES_MAX
+            && let Some(queued) = (self.queues.get(shard)).and_then(|to| Queued::new(datagram, to))
+        {
+            let message = ToSessions::Datagram(Tunnel { thread, id }, queued);
+            self.router.shards[shard].send(Letter::Local(message));
+        }
+    }
+}

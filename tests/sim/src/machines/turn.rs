@@ -1,0 +1,365 @@
+//! One turn of one thread, and the delivery of what it posted. The oracle reads all mail here.
+
+use std::time::Duration;
+
+use worldkeep_cluster::{Event as ReplicaEvent, Fatal, Peer, Restore, Role};
+use worldkeep_log::{Done, Job};
+use worldkeep_parts::{Link, Mail, Part, Post, ToCommitted, ToReplica, ToWriter};
+use worldkeep_schema::{Clock, Moment, Timestamp};
+
+use super::{Death, Machine, Process, Thread};
+use crate::agenda::millis;
+use crate::check::{Oracle, Verdict, broken, check};
+use crate::scenario::writers_time;
+use crate::simulation::{Phase, Simulation};
+
+/// The wall clock at the start of a run: some time in 2027.
+const EPOCH_MICROS: i64 = 1_800_000_000_000_000;
+/// Even a turn that does nothing takes time, or a thread that polls busily would stop the clock.
+const TURN_MIN: Duration = Duration::from_micros(20);
+
+impl Simulation {
+    pub(super) fn turn(&mut self, number: usize, thread: Thread) -> Verdict {
+        let (machine, now) = (&mut self.machines[number], self.agenda.now);
+        let Some(process) = &mut machine.process else {
+            return Ok(());
+        };
+        let mailbox = process.mailbox(thread);
+        if mailbox
+            .next_turn
+            .take_if(|planned| *planned == now)
+            .is_none()
+        {
+            return Ok(());
+        }
+        let mut mail = std::mem::take(&mut mailbox.mail);
+        if let Some(surge) = &self.surge {
+            // Work takes its time before anything comes of it.
+            if let Some(worked_on) = mailbox.worked_on.take() {
+                mailbox.mail = mail.split_off(worked_on);
+                process.wake(thread, now + TURN_MIN, &mut self.agenda);
+            } else if let Some((letters, time)) = surge.next_work(&mail) {
+                (mailbox.worked_on, mailbox.mail) = (Some(letters), mail);
+                process.pause(thread, now + time, &mut self.agenda);
+                return Ok(());
+            }
+        }
+        let writers_time_before = writers_time();
+        let clock = Clock {
+            now: Moment(now.0.wrapping_add(process.clock_lead_micros)),
+            wall: Timestamp(EPOCH_MICROS + now.0 as i64 + machine.wall_skew_micros),
+        };
+        let mut post = std::mem::take(&mut self.post);
+        if let Thread::Shard(shard) = thread {
+            self.read_sockets(number, shard, clock);
+        }
+        let process = self.machines[number]
+            .process
+            .as_mut()
+            .expect("it is taking a turn");
+        for letter in mail.drain(..) {
+            process
+                .handle(clock, letter, &mut post, &self.oracle)
+                .map_err(|violation| violation.at(number))?;
+        }
+        if thread == Thread::Committed {
+            (process.commit(clock, &mut post, &self.oracle))
+                .map_err(|violation| violation.at(number))?;
+        }
+        mail.append(&mut process.mailbox(thread).mail);
+        process.mailbox(thread).mail = mail;
+        if let Thread::Shard(shard) = thread {
+            self.write_sockets(number, shard, clock);
+        }
+        let process = self.machines[number]
+            .process
+            .as_mut()
+            .expect("it is taking a turn");
+        let wake = process.poll(thread, clock, &mut post);
+        if self.surge.is_some() {
+            process.mailbox(thread).paused_until = now + (writers_time() - writers_time_before);
+        }
+        if let Some(wake) = wake {
+            process.wake(
+                thread,
+                now + wake.since(clock.now).max(TURN_MIN),
+                &mut self.agenda,
+            );
+        }
+        let has_synced = |mail: &Mail| {
+            matches!(
+                mail,
+                Mail::Replica(ToReplica::Event(ReplicaEvent::Disk(Done::Synced { .. })))
+            )
+        };
+        let Machine {
+            process: Some(process),
+            ration,
+            ..
+        } = &mut self.machines[number]
+        else {
+            unreachable!("it is taking a turn");
+        };
+        if let Some(ration) = ration.as_mut().filter(|_| post.iter().any(has_synced))
+            && let Some(until) = ration.take(now)
+        {
+            process.pause(thread, until, &mut self.agenda);
+        }
+        for letter in post.drain(..) {
+            self.route(number, letter)
+                .map_err(|violation| violation.at(number))?;
+        }
+        self.post = post;
+        Ok(())
+    }
+
+    fn route(&mut self, machine: usize, mail: Mail) -> Verdict {
+        if self.machines[machine].process.is_none() {
+            return Ok(());
+        }
+        self.read(machine, &mail)?;
+        self.spring_ambush(machine, &mail);
+        match mail {
+            Mail::Link(link) => self.use_link(machine, link),
+            Mail::Fatal(message) => self.exit(machine, &message)?,
+            Mail::Reply { result, .. } => self.replied(result),
+            Mail::ModuleLog(_) => {}
+            mail => self.post_to(machine, mail),
+        }
+        Ok(())
+    }
+
+    /// Puts mail in the box of the thread that it is for, if the machine runs a process.
+    pub fn post_to(&mut self, machine: usize, mail: impl Into<Mail>) {
+        let (mail, machine) = (mail.into(), &mut self.machines[machine]);
+        let (Some(process), Some(thread)) = (&mut machine.process, Thread::of(&mail)) else {
+            return;
+        };
+        let delay_max = match thread {
+            Thread::Log | Thread::Background => machine.sync_delay_max,
+            Thread::Compiler => millis(100),
+            _ => self.scenario.turn_delay_max,
+        };
+        process.mailbox(thread).mail.push(mail);
+        process.nudge(thread, delay_max, &mut self.agenda);
+    }
+
+    fn read(&mut self, machine: usize, mail: &Mail) -> Verdict {
+        let process = self.machines[machine]
+            .process
+            .as_mut()
+            .expect("it has posted mail");
+        let tally = &mut self.agenda.tally;
+        let true_time = Timestamp(EPOCH_MICROS + self.agenda.now.0 as i64);
+        match mail {
+            Mail::Writer(ToWriter::Time(Some(bounds))) => {
+                process.time_check.vouched_for(bounds.earliest, true_time)
+            }
+            Mail::Replica(ToReplica::Event(ReplicaEvent::Propose { .. }))
+                if !self.faults.has_upset_time =>
+            {
+                let writer = &process.voter.as_ref().expect("a voter proposes").writer;
+                let jumps = self.faults.monotonic_jumps;
+                process.time_check.proposed(
+                    writer.time(),
+                    true_time,
+                    jumps,
+                    self.faults.wrong_clock.is_some(),
+                )?;
+            }
+            Mail::Replica(ToReplica::Event(ReplicaEvent::Inputs(inputs))) => {
+                self.oracle.leases.sent(inputs)
+            }
+            Mail::Writer(ToWriter::Inputs(inputs)) => self.oracle.leases.arrived(inputs)?,
+            Mail::Disk(job) => {
+                if let Job::Append(entries) = job
+                    && let Some(last) = entries.last()
+                    && std::mem::replace(&mut process.term_appended, last.position.term)
+                        != last.position.term
+                {
+                    let status = process.parts.replica.status();
+                    if status.role == Role::Primary {
+                        self.oracle.elected(status.term, process.boot)?;
+                    }
+                }
+                self.oracle.syncs.asked(machine, &mut process.unsynced, job);
+            }
+            Mail::Replica(ToReplica::Event(ReplicaEvent::Disk(done))) => match *done {
+                Done::Synced { token } => {
+                    self.oracle
+                        .syncs
+                        .synced(machine, &mut process.unsynced, token)
+                }
+                Done::CheckpointSaved(_) => tally.add("checkpoints saved"),
+                Done::CheckpointFailed { .. } => tally.add("checkpoints without room"),
+                _ => {}
+            },
+            Mail::Committed(ToCommitted::Restore(Restore::Begin { world })) => {
+                tally.add_many(
+                    "live nodes restored from an image",
+                    process.world_id.replace(*world).is_some().into(),
+                );
+            }
+            Mail::Committed(ToCommitted::Durable(batch)) => {
+                let Some(world_id) = process.world_id else {
+                    broken!(Ordered, "a batch came before any image")
+                };
+                self.oracle.released(world_id, batch, tally)?;
+            }
+            Mail::Replica(ToReplica::Event(ReplicaEvent::Checksum { .. })) => {
+                tally.add("checksums taken")
+            }
+            Mail::Link(Link::Dial {
+                peer: Peer::Edge(_),
+                ..
+            }) => tally.add("edges sent down the tree"),
+            Mail::Writer(ToWriter::Lead { term, .. }) => {
+                tally.add("primaries elected");
+                self.oracle.led(*term)?;
+                self.note_new_primary();
+                let is_calm = self.scenario.faults.is_empty() && self.phase != Phase::Outage;
+                check!(
+                    Progress,
+                    !is_calm || self.oracle.terms_led() == 1,
+                    "there was an election without a fault"
+                );
+            }
+            _ => {}
+        }
+        if self.agenda.is_tracing()
+            && let Some(text) = describe(mail)
+        {
+            self.agenda.trace(format_args!("m{machine} {text}"));
+        }
+        Ok(())
+    }
+
+    /// A node may stop only because its disk failed, it was replaced, it had a twin, or its history was erased.
+    fn exit(&mut self, machine: usize, message: &str) -> Verdict {
+        let process = self.machines[machine].process.as_ref();
+        if process.is_some_and(|process| process.predates_rollback)
+            && message == Fatal::HistoryChanged.to_string()
+        {
+            self.agenda.tally.add("edges stopped by a rollback");
+            self.stop(machine, Death::Killed, millis(100));
+        } else if self.machines[machine].disk.is_failing() {
+            self.agenda.tally.add("processes stopped in mid-write");
+            self.meet_doom(machine);
+        } else if !self.lost_to_twin(machine, message) && !self.had_erased_disk(machine, message) {
+            check!(
+                NoCrash,
+                self.operator.has_given_up_on(machine),
+                "the node stopped: {message}"
+            );
+            self.agenda.tally.add("replaced voters turned away");
+            self.machines[machine].in_service = false;
+            self.stop(machine, Death::Killed, Duration::ZERO);
+        }
+        Ok(())
+    }
+}
+
+impl Process {
+    fn handle(&mut self, clock: Clock, mail: Mail, post: &mut Post, oracle: &Oracle) -> Verdict {
+        match (Thread::of(&mail), mail, &mut self.voter) {
+            (_, Mail::Replica(message), _) => self.parts.replica.handle(clock, message, post),
+            (_, Mail::Committed(message), _) => {
+                self.commit(clock, post, oracle)?;
+                self.parts.committed.handle(clock, message, post)
+            }
+            (_, Mail::Shard(shard, message), _) => {
+                self.parts.shards[usize::from(shard)].handle(clock, message, post)
+            }
+            (_, Mail::Writer(message), Some(voter)) => voter.writer.handle(clock, message, post),
+            (_, Mail::Compiler(module), Some(voter)) => voter.compiler.handle(clock, module, post),
+            (Some(Thread::Log), Mail::Disk(job), Some(voter)) => voter.log.handle(clock, job, post),
+            (_, Mail::Disk(job), Some(voter)) => voter.background.handle(clock, job, post),
+            (thread, ..) => broken!(NoCrash, "an edge has no {thread:?}"),
+        }
+        Ok(())
+    }
+
+    /// Has committed state take its mail one by one, so that the world is checked after each.
+    fn commit(&mut self, clock: Clock, post: &mut Post, oracle: &Oracle) -> Verdict {
+        while let Some(message) = self.parts.committed.step(clock.now, post) {
+            self.check_commit(message, oracle)?;
+        }
+        Ok(())
+    }
+
+    fn check_commit(&self, message: ToCommitted, oracle: &Oracle) -> Verdict {
+        let changes_world = matches!(
+            message,
+            ToCommitted::Durable(_) | ToCommitted::Restore(Restore::End)
+        );
+        let position = if let ToCommitted::Durable(batch) = &message {
+            Some(batch.position())
+        } else {
+            None
+        };
+        let starts_serving = matches!(message, ToCommitted::Serving(true));
+        let Some(world) = self.parts.committed.world() else {
+            return Ok(());
+        };
+        if changes_world {
+            oracle.check_copy(position, world)?;
+        }
+        if starts_serving && self.voter.is_some() {
+            let (offset, needed) = (world.offset(), self.offset_at_start);
+            check!(
+                OnlyTimeIsLost,
+                offset >= needed,
+                "it serves at offset {offset}, but {needed} was durable before it started"
+            );
+        }
+        Ok(())
+    }
+
+    fn poll(&mut self, thread: Thread, clock: Clock, post: &mut Post) -> Option<Moment> {
+        match thread {
+            Thread::Replica => self.parts.replica.poll(clock, post),
+            Thread::Committed => self.parts.committed.poll(clock, post),
+            Thread::Shard(shard) => self.parts.shards[usize::from(shard)].poll(clock, post),
+            Thread::Log => self.voter.as_mut()?.log.poll(clock, post),
+            Thread::Background => self.voter.as_mut()?.background.poll(clock, post),
+            Thread::Writer => self.voter.as_mut()?.writer.poll(clock, post),
+            Thread::Compiler => self.voter.as_mut()?.compiler.poll(clock, post),
+        }
+    }
+}
+
+/// The mail that is worth a line in a trace.
+fn describe(mail: &Mail) -> Option<String> {
+    Some(match mail {
+        Mail::Disk(Job::Append(entries)) => format!(
+            "appends {:?} to {:?}",
+            entries.first()?.position,
+            entries.last()?.position
+        ),
+        Mail::Disk(
+            job @ (Job::EndAt(_) | Job::Sync { .. } | Job::Prune { .. } | Job::Read { .. }),
+        ) => format!("{job:?}"),
+        Mail::Replica(ToReplica::Event(ReplicaEvent::Disk(done))) => match done {
+            Done::CheckpointSaved(checkpoint) => {
+                format!("saved a checkpoint at {:?}", checkpoint.position)
+            }
+            Done::Synced { .. } | Done::Space { .. } | Done::CheckpointFailed { .. } => {
+                format!("{done:?}")
+            }
+            _ => return None,
+        },
+        Mail::Committed(ToCommitted::Durable(batch)) => format!("releases {:?}", batch.position()),
+        Mail::Committed(ToCommitted::Restore(step @ (Restore::Begin { .. } | Restore::End))) => {
+            format!("restore {step:?}")
+        }
+        Mail::Committed(ToCommitted::Serving(serving)) => format!("serving: {serving}"),
+        Mail::Committed(ToCommitted::RouteChanged) => "has a new route".into(),
+        Mail::Writer(ToWriter::Lead { term, .. }) => format!("leads term {term}"),
+        Mail::Writer(ToWriter::Follow) => "follows".into(),
+        Mail::Writer(ToWriter::DiskFull(full)) => format!("disk full: {full}"),
+        Mail::Reply { token, result } => format!("answers command {token}: {result:?}"),
+        Mail::Link(link @ (Link::Dial { .. } | Link::HangUp(_))) => format!("{link:?}"),
+        Mail::Fatal(message) => format!("exits: {message}"),
+        _ => return None,
+    })
+}

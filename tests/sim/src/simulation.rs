@@ -1,0 +1,231 @@
+//! One run: a world is founded, a storm of faults passes over it, and it must recover. Then one
+//! machine or link fails for good, often in the middle of a squall, and the rest must carry on.
+
+use std::time::Duration;
+
+use worldkeep_parts::Post;
+use worldkeep_schema::{Moment, Offset};
+
+use crate::agenda::{Agenda, Event, millis};
+use crate::check::{Oracle, Verdict, broken, check};
+use crate::faults::{FaultEvent, Faults, Operator};
+use crate::machines::{Connection, Machine, MachineEvent, Network, VOTER_MACHINES};
+use crate::players::{Player, PlayerEvent};
+use crate::scenario::Scenario;
+use crate::surge::{FIRST_SURGE_SEED, Surge};
+
+/// For founding a world without faults, and for recovering once the last fault has ended.
+const PATIENCE: Duration = Duration::from_secs(20);
+/// Ordinary runs take less than a tenth of this.
+const EVENTS_MAX: u64 = 5_000_000;
+/// No transaction of the game is larger.
+const TRANSACTION_BYTES_MAX: usize = 512;
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(crate) enum Phase {
+    Founding,
+    Storm,
+    Calm,
+    /// Faults that restart no voter, so that the outage finds nodes behind and elections under way.
+    /// In a run with absences the outage comes first, and the faults restart the other two voters.
+    Squall,
+    Outage,
+}
+
+impl Phase {
+    /// Whether all that is asked of the players is one more commit.
+    pub fn awaits_recovery(self) -> bool {
+        matches!(self, Phase::Calm | Phase::Outage)
+    }
+}
+
+pub(crate) struct Simulation {
+    pub agenda: Agenda,
+    pub scenario: Scenario,
+    pub surge: Option<Surge>,
+    pub phase: Phase,
+    pub phase_start: Moment,
+    phase_end: Moment,
+    pub oracle: Oracle,
+    pub machines: Vec<Machine>,
+    pub network: Network,
+    pub connections: Vec<Connection>,
+    pub players: Vec<Player>,
+    pub calls_made: u64,
+    pub faults: Faults,
+    pub operator: Operator,
+    /// Lent to each turn.
+    pub post: Post,
+    /// The offset that all nodes and caches must reach, once the players are done.
+    pub goal: Option<Offset>,
+    /// A voter that both others were seen to refuse while it did not serve, until neither does.
+    pub away: Option<usize>,
+    /// Whether the calm lasts until a voter that was put out while it served is back in. The wait
+    /// hides states from the outage, so a seed is run both ways if it has such a voter.
+    pub awaits_returns: bool,
+    pub had_return_to_await: bool,
+}
+
+impl Simulation {
+    pub fn new(seed: u64, tracing: bool) -> Self {
+        let mut agenda = Agenda::new(seed, tracing);
+        let mut scenario = Scenario::draw(&mut agenda);
+        let surge = (seed >= FIRST_SURGE_SEED).then(|| Surge::draw(&mut scenario, &mut agenda));
+        agenda.trace(format_args!("{scenario:?}, {surge:?}"));
+        Simulation {
+            surge,
+            phase: Phase::Founding,
+            phase_start: agenda.now,
+            phase_end: agenda.now + PATIENCE,
+            oracle: Oracle::new(),
+            machines: (0..VOTER_MACHINES + scenario.edges)
+                .map(|number| Machine::new(number, &mut agenda))
+                .collect(),
+            network: Network::default(),
+            connections: Vec::new(),
+            players: (0..scenario.players).map(Player::new).collect(),
+            calls_made: 0,
+            faults: Faults::default(),
+            operator: Operator::new(),
+            post: Post::new(),
+            goal: None,
+            away: None,
+            awaits_returns: seed % 2 == 1,
+            had_return_to_await: false,
+            agenda,
+            scenario,
+        }
+    }
+
+    pub fn run(&mut self) -> Verdict {
+        for machine in 0..self.machines.len() {
+            self.agenda
+                .within(millis(50), Event::Machine(machine, MachineEvent::Start));
+        }
+        for player in 0..self.players.len() {
+            self.agenda
+                .within(millis(50), Event::Player(player, PlayerEvent::Act));
+        }
+        self.agenda
+            .after(millis(50), Event::Fault(FaultEvent::Operate));
+        self.agenda.after(Duration::ZERO, Event::Inspect);
+        for events in 0..EVENTS_MAX {
+            match self.agenda.next().expect("an inspection is always due") {
+                Event::Machine(machine, event) => self.machine_event(machine, event)?,
+                Event::Player(player, event) => self.player_event(player, event)?,
+                Event::Fault(event) => self.fault_event(event),
+                Event::Inspect if self.inspect()? => {
+                    self.agenda.tally.add_many("events", events);
+                    self.agenda
+                        .tally
+                        .add_many("simulated seconds", self.agenda.now.0 / 1_000_000);
+                    return Ok(());
+                }
+                Event::Inspect => self.agenda.after(millis(100), Event::Inspect),
+            }
+        }
+        broken!(
+            NoCrash,
+            "something is spinning: {EVENTS_MAX} events have passed"
+        )
+    }
+
+    /// Moves on to the next phase when it is time. Returns whether the run is over.
+    fn inspect(&mut self) -> Verdict<bool> {
+        let is_late = self.agenda.now >= self.phase_end;
+        self.check_outboxes()?;
+        if self.phase == Phase::Outage && self.players_are_done().is_ok() {
+            self.note_players_back();
+        }
+        match self.phase {
+            Phase::Founding
+                if self.scenario.faults_from_start || self.oracle.model.edition.is_some() =>
+            {
+                self.enter(Phase::Storm, self.scenario.storm);
+                if let Some(surge) = &mut self.surge {
+                    surge.start = self.agenda.now;
+                }
+                self.agenda
+                    .within(self.scenario.fault_gap_max, Event::Fault(FaultEvent::Next));
+                self.agenda
+                    .after(Duration::ZERO, Event::Fault(FaultEvent::CopyDisk));
+            }
+            Phase::Founding => check!(
+                Progress,
+                !is_late,
+                "no module was published{}",
+                self.statuses()
+            ),
+            Phase::Storm if is_late => {
+                self.enter(Phase::Calm, self.scenario.fault_length_max + PATIENCE);
+                self.calm();
+            }
+            Phase::Squall if is_late => {
+                self.enter(Phase::Outage, self.scenario.fault_length_max + PATIENCE);
+                if !self.scenario.has_absences {
+                    self.begin_outage();
+                }
+            }
+            Phase::Storm | Phase::Squall => {}
+            Phase::Calm | Phase::Outage => match self.recovery() {
+                Err(missing) => check!(
+                    Progress,
+                    !is_late,
+                    "in {:?}, {missing}{}",
+                    self.phase,
+                    self.statuses()
+                ),
+                Ok(()) if self.phase == Phase::Outage => return Ok(true),
+                Ok(()) if self.agenda.now < self.faults.end => {}
+                Ok(()) if let Some(surge) = &mut self.surge => {
+                    if self.scenario.faults.is_empty() {
+                        surge.judge(&mut self.agenda)?;
+                    }
+                    return Ok(true);
+                }
+                Ok(()) if self.scenario.has_absences => {
+                    self.enter(Phase::Squall, millis(6_000));
+                    self.lose_voter_for_good();
+                }
+                Ok(()) if !self.scenario.faults.is_empty() && self.agenda.one_in(2) => {
+                    let length = self.agenda.span(millis(5_000));
+                    self.enter(Phase::Squall, length);
+                    self.agenda
+                        .after(Duration::ZERO, Event::Fault(FaultEvent::Gust));
+                }
+                Ok(()) => {
+                    self.enter(Phase::Outage, PATIENCE);
+                    self.begin_outage();
+                }
+            },
+        }
+        Ok(false)
+    }
+
+    /// An outbox may pass its bound by the one transaction that gets its client dropped.
+    fn check_outboxes(&self) -> Verdict {
+        let bound = self.scenario.node.sessions.burst_bytes_max + TRANSACTION_BYTES_MAX;
+        let processes = self
+            .machines
+            .iter()
+            .filter_map(|machine| machine.process.as_ref());
+        for shard in processes.flat_map(|process| &process.parts.shards) {
+            let held = shard.sessions.status(Moment(0)).outbox_bytes_max;
+            check!(
+                OnlyTimeIsLost,
+                held <= bound,
+                "{held} bytes waited for one client, over {bound}"
+            );
+        }
+        Ok(())
+    }
+
+    fn enter(&mut self, phase: Phase, length: Duration) {
+        self.agenda.trace(format_args!("PHASE {phase:?}"));
+        (self.phase, self.goal) = (phase, None);
+        (self.phase_start, self.phase_end) = (self.agenda.now, self.agenda.now + length);
+        self.players
+            .iter_mut()
+            .for_each(|player| player.last_word = None);
+    }
+}
