@@ -126,11 +126,9 @@ fn a_client_that_names_no_history_is_never_replayed_into_another() {
 }
 
 #[test]
-fn a_new_term_is_named_only_to_clients_that_know_the_message() {
+fn a_new_term_is_named() {
     let mut rig = Rig::new(Config::default());
-    let plain = rig.join(hello(1, &[]));
-    let extended = join_with(&mut rig, hello(2, &[]), None, 0);
+    let peer = rig.join(hello(1, &[]));
     rig.begin_term(20);
-    let was_told = |peer| rig.heard(peer).messages.contains(&ServerMessage::Term(20));
-    assert_eq!([plain, extended].map(was_told), [false, true]);
+    assert!(rig.heard(peer).messages.contains(&ServerMessage::Term(20)));
 }

@@ -17,4 +17,3 @@ mod players;
 mod requests;
 mod rig;
 mod suspended;
-mod twins;

@@ -163,7 +163,7 @@ fn a_burst_in_one_release_drops_nobody() {
 }
 
 #[test]
-fn a_small_change_to_a_long_value_is_small_for_an_extended_client() {
+fn a_small_change_to_a_long_value_is_small() {
     let mut rig = Rig::new(Config::default());
     let (author, mut text) = (rig.join(hello(1, &[])), vec![0; 60_000]);
     rig.request(author, rig.writing(1, text.clone()));
@@ -174,14 +174,12 @@ fn a_small_change_to_a_long_value_is_small_for_an_extended_client() {
         rig.send(reader, &hello);
         reader
     });
-    let plain = rig.join(hello(3, &[NOTES]));
     rig.run_ms(10);
     text[31_000] = 1;
     rig.request(author, rig.writing(1, text));
     rig.run_ms(10);
     let mut last_frame = |peer| rig.wire(peer).frames.last().unwrap().1.len();
     assert!(readers.into_iter().all(|reader| last_frame(reader) < 24));
-    assert!(last_frame(plain) > 60_000);
     assert_eq!(rig.heard(readers[0]).transactions.len(), 1);
 }
 

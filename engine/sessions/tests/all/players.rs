@@ -60,6 +60,12 @@ fn is_over_limit(rig: &Rig, peer: Peer, cause: &str) -> bool {
     matches!(rig.heard(peer).close_reason(), Some(CloseReason::OverLimit(why)) if why.contains(cause))
 }
 
+fn is_suspended(rig: &Rig, peer: Peer, cause: &str) -> bool {
+    rig.heard(peer).messages.iter().any(|message| {
+        matches!(message, ServerMessage::QueriesSuspended(why) if why[0].reason.contains(cause))
+    })
+}
+
 fn are_open(rig: &mut Rig, peers: &[Peer]) -> bool {
     (peers.iter()).all(|&peer| !rig.wire(peer).closed && !rig.wire(peer).frames.is_empty())
 }
@@ -128,7 +134,7 @@ fn a_new_connection_inherits_its_players_debt_and_an_administrator_has_none() {
 }
 
 #[test]
-fn costly_subscriptions_close_their_players_connections_for_a_while() {
+fn costly_subscriptions_are_suspended() {
     const TOP: &str = "SELECT * FROM note ORDER BY text DESC LIMIT 1";
     let mut rig = rig_with_notes(10_000);
     let (abuser, other) = (
@@ -137,14 +143,8 @@ fn costly_subscriptions_close_their_players_connections_for_a_while() {
     );
     let author = rig.join(hello(ADMIN, &[]));
     (0..50).for_each(|n| rig.write(author, n % 2, 1));
-    assert!(is_over_limit(&rig, abuser, "subscriptions cost more"));
+    assert!(is_suspended(&rig, abuser, "subscriptions cost more"));
     assert_eq!(rig.heard(other).transactions.len(), 25);
-
-    let again = rig.join(hello(ABUSER, &[ONE_NOTE]));
-    assert!(is_over_limit(&rig, again, "try again in"));
-    rig.run_ms(9_000);
-    let later = rig.join(hello(ABUSER, &[ONE_NOTE]));
-    assert!(are_open(&mut rig, &[later]));
 }
 
 #[test]
@@ -264,23 +264,4 @@ fn a_player_who_keeps_asking_for_a_large_snapshot_gets_it_each_time() {
             rig.hang_up(peer);
         }
     }
-}
-
-#[test]
-fn a_bar_on_subscribing_ends_in_a_world_where_nothing_happens() {
-    const TOP: &str = "SELECT * FROM note ORDER BY text DESC LIMIT 1";
-    let mut rig = rig_with_notes(10_000);
-    let [abuser, plain] = [&[TOP][..], &[]].map(|queries| rig.join(hello(ABUSER, queries)));
-    let author = rig.join(hello(ADMIN, &[]));
-    (0..50).for_each(|n| rig.write(author, n % 2, 1));
-    assert!(is_over_limit(&rig, abuser, "subscriptions cost more"));
-    let subscribes_after = |rig: &mut Rig, millis| {
-        rig.run_ms(millis);
-        let (drop, set) = (Vec::new(), vec![(QueryId(0), ONE_NOTE.into())]);
-        rig.send(plain, &ClientMessage::Change(QueryChange { drop, set }));
-        rig.run_ms(2);
-        rig.heard(plain).messages.pop() == Some(ServerMessage::BlockEnd)
-    };
-    assert!(!subscribes_after(&mut rig, 1_000));
-    assert!(subscribes_after(&mut rig, 8_000));
 }

@@ -106,11 +106,11 @@ fn only_the_owner_finds_an_outcome_or_takes_the_stream() {
         (2, 1, Found::Gone),
     ] {
         let (asker, request) = (rig.join(hello(player, &[])), RequestId { stream, sequence });
-        rig.send(asker, &ClientMessage::Lookup(request));
+        rig.send(asker, &ClientMessage::ExtendedLookup(request));
         rig.run_ms(1);
-        assert_eq!(
-            rig.heard(asker).messages.last(),
-            Some(&ServerMessage::Found { request, found })
+        let answer = rig.heard(asker).messages.pop();
+        assert!(
+            matches!(answer, Some(ServerMessage::ExtendedFound { request: id, found: it, .. }) if (id, &it) == (request, &found))
         );
     }
     let thief = rig.join(coming_back(&rig, owner, 2));
@@ -208,10 +208,7 @@ fn however_often_requests_are_sent_again_they_leave_in_pieces_that_a_link_takes(
 #[test]
 fn a_client_that_is_refused_again_is_paused_and_held_to_it() {
     let mut rig = rig_without_room();
-    let (old, new) = (
-        rig.join(hello(1, &[])),
-        join_with(&mut rig, hello(2, &[]), None, 0),
-    );
+    let peers = [1, 2].map(|player| rig.join(hello(player, &[])));
     let call_in_vain = |rig: &mut Rig, peer| {
         rig.request(peer, rig.writing(1, vec![1; 4000]));
         rig.run_ms(10);
@@ -220,14 +217,14 @@ fn a_client_that_is_refused_again_is_paused_and_held_to_it() {
         let is_pause = |message: &&_| matches!(message, ServerMessage::CallLimit(Some(0)));
         rig.heard(peer).messages.iter().filter(is_pause).count()
     };
-    call_in_vain(&mut rig, new);
-    assert_eq!(pauses(&rig, new), 0, "one refusal costs no other call");
-    for peer in [old, new] {
+    call_in_vain(&mut rig, peers[1]);
+    assert_eq!(pauses(&rig, peers[1]), 0, "one refusal costs no other call");
+    for peer in peers {
         (0..200).for_each(|_| call_in_vain(&mut rig, peer));
         let refusals = rig.heard(peer).outcomes.len();
         assert!((3..40).contains(&refusals), "{refusals}");
+        assert!(pauses(&rig, peer) > 0);
     }
-    assert!(pauses(&rig, old) == 0 && pauses(&rig, new) > 0);
 }
 
 #[test]
@@ -298,37 +295,6 @@ fn a_client_that_ignores_the_limit_soon_has_every_outcome_and_plays_again() {
     rig.run_ms(10);
     let outcome = rig.heard(old).outcomes.get(200).cloned();
     assert!(matches!(outcome, Some(Outcome::Committed { .. })));
-}
-
-#[test]
-fn a_client_of_the_first_release_is_told_of_full_memory_in_an_outcome_that_it_knows() {
-    let mut rig = Rig::new(Config::default());
-    let plain = rig.join(hello(1, &[]));
-    let extended = crate::history::join_with(&mut rig, hello(2, &[]), None, 0);
-    let hello = coming_back(&rig, plain, 1);
-    rig.limit_memory(1);
-    for peer in [plain, extended] {
-        rig.request(peer, rig.writing(1, vec![1]));
-    }
-    rig.run_ms(3);
-    let refusal = Refusal::MemoryFull("the table `note`".into());
-    let failed = Outcome::Failed(refusal.to_string());
-    assert_eq!(rig.heard(extended).outcomes, [Outcome::Refused(refusal)]);
-    assert_eq!(rig.heard(plain).outcomes, std::slice::from_ref(&failed));
-
-    let again = rig.join(hello);
-    let request = RequestId {
-        stream: rig.heard(again).welcome().stream,
-        sequence: 1,
-    };
-    rig.send(again, &ClientMessage::Lookup(request));
-    rig.run_ms(3);
-    assert_eq!(rig.heard(again).outcomes, std::slice::from_ref(&failed));
-    let found = Found::Outcome(failed);
-    assert_eq!(
-        rig.heard(again).messages.last(),
-        Some(&ServerMessage::Found { request, found })
-    );
 }
 
 #[test]

@@ -58,6 +58,7 @@ pub struct Heard {
     /// The transactions that were marked as its own calls.
     pub own_transactions: Vec<Offset>,
     pub offset: Offset,
+    parts: Parts,
 }
 
 impl Heard {
@@ -171,16 +172,6 @@ impl Rig {
         self.hang_up(admin);
     }
 
-    pub fn limit_memory(&mut self, size_bytes_max: u64) {
-        let input = worldkeep_state::Input::MemoryLimit {
-            voter: 1,
-            size_bytes_max,
-            voters: Vec::new(),
-        };
-        (self.writer).inputs(self.clock, worldkeep_schema::Codec::to_bytes(&input).into());
-        self.run_ms(3);
-    }
-
     pub fn begin_term(&mut self, term: u64) {
         self.writer.lead(self.clock, term);
         self.run_ms(3);
@@ -231,6 +222,16 @@ impl Rig {
     }
 
     pub fn send(&mut self, peer: Peer, message: &ClientMessage) {
+        let message = match message.clone() {
+            ClientMessage::Hello(hello) => ClientMessage::ExtendedHello(
+                hello,
+                HelloExtension {
+                    has_new_queries: true,
+                    ..HelloExtension::default()
+                },
+            ),
+            other => other,
+        };
         self.send_bytes(peer, &message.to_bytes());
     }
 
@@ -399,7 +400,13 @@ impl Rig {
                 });
             }
             Item::Outcome { outcome, .. } => heard.outcomes.push(outcome),
-            Item::Message(message) => {
+            Item::Message(mut message) => {
+                if let ServerMessage::Part { bytes, is_last } = &*message {
+                    match heard.parts.add(bytes, *is_last).unwrap() {
+                        Some(whole) => *message = whole,
+                        None => return,
+                    }
+                }
                 match &*message {
                     ServerMessage::BlockStart(block) => *block_offset = block.offset,
                     ServerMessage::BlockEnd => heard.offset = *block_offset,

@@ -82,17 +82,15 @@ fn queries_that_do_not_fit_in_one_snapshot_follow_it() {
 }
 
 #[test]
-fn a_query_that_outgrows_a_limit_costs_an_old_client_its_connection_and_a_new_one_that_query() {
+fn a_query_that_outgrows_a_limit_is_suspended_alone() {
     let views = ViewsConfig {
         rows_max: 10,
         ..ViewsConfig::default()
     };
     let mut rig = Rig::with_views(Config::default(), views);
-    let old = rig.join(hello(3, &[NOTES, FIRST_NOTE]));
     let new = join(&mut rig, &[NOTES, FIRST_NOTE], HelloExtension::default());
     fill(&mut rig, 11);
     rig.run_ms(3000);
-    assert_eq!(story(&rig, old), ["snapshot", "closed"]);
     assert_eq!(story(&rig, new), ["snapshot", "without [0]", "snapshot"]);
     let writer = rig.join(hello(4, &[]));
     rig.write(writer, 0, 2);
@@ -230,7 +228,7 @@ fn a_resume_that_one_query_spoils_still_brings_the_others_their_events() {
 }
 
 #[test]
-fn an_old_client_may_give_a_variant_only_by_name() {
+fn a_variant_by_number_is_refused_once_that_has_had_two_names() {
     let mut rig = Rig::new(Config::default());
     rig.publish(native_module(&armoury::first::MODULE).to_vec());
     let sword = Value::Enum(0, Box::new(Value::Struct(Vec::new())));
@@ -242,23 +240,6 @@ fn an_old_client_may_give_a_variant_only_by_name() {
         queries: vec![(QueryId(0), asking(kind))],
         ..hello(1, &[])
     };
-    let name = Value::from("Sword");
-    for (kind, is_refused) in [(&sword, true), (&name, false)] {
-        let peer = rig.join(greeting(kind));
-        let expected = if is_refused { "closed" } else { "snapshot" };
-        assert_eq!(story(&rig, peer), [expected]);
-
-        let (peer, query) = (rig.join(hello(2, &[])), asking(kind));
-        let (drop, set) = (Vec::new(), greeting(kind).queries);
-        rig.send(peer, &ClientMessage::Change(QueryChange { drop, set }));
-        rig.send(peer, &ClientMessage::Query { ticket: 0, query });
-        rig.run_ms(3);
-        let messages = format!("{:?}", rig.heard(peer).messages);
-        let refusals = messages.matches("is given by position").count();
-        assert_eq!(refusals, 2 * usize::from(is_refused));
-    }
-
-    // A newer program that gives a number has chosen to, and is refused once that has had two names.
     for (module, expected) in [
         (&armoury::shouting::MODULE, "snapshot"),
         (&armoury::reordered::MODULE, "closed"),
@@ -276,17 +257,4 @@ fn an_old_client_may_give_a_variant_only_by_name() {
         rig.run_ms(3);
         assert_eq!(story(&rig, peer), [expected]);
     }
-}
-
-#[test]
-fn an_old_client_is_disconnected_rather_than_miss_events_in_silence() {
-    let mut rig = shouting();
-    let [loud, quiet] = [(3, "> 5"), (4, "< 5")].map(|(player, loudness)| {
-        let shouts = format!("{SHOUTS} WHERE loudness {loudness}");
-        rig.join(hello(player, &[NOTES, &shouts]))
-    });
-    shout(&mut rig, 7, 11);
-    let [loud, quiet] = [loud, quiet].map(|peer| rig.heard(peer).close_reason().cloned());
-    assert!(matches!(loud, Some(CloseReason::Unavailable(_))));
-    assert!(matches!(quiet, Some(CloseReason::BadQuery(_))));
 }

@@ -32,7 +32,7 @@ pub struct Rig {
     /// By connection. The first is the administrator.
     pub clients: Vec<Client>,
     pub finished: Vec<(usize, Finished)>,
-    /// Which clients never hear of a limit on their calls, like those of 0.1.0.
+    /// Which clients ignore the limit on their calls.
     ignores_limit: fn(usize) -> bool,
     writer: Writer,
     writer_free_at: Moment,

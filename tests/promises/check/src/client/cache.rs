@@ -31,7 +31,6 @@ const SPLICED: u64 = 65_536;
 pub struct Cache {
     /// `None` until the first snapshot.
     pub offset: Option<u64>,
-    pub is_extended: bool,
     /// How many have been applied.
     pub splices: usize,
     rows: BTreeMap<Key, Row>,
@@ -85,9 +84,7 @@ impl Cache {
                     Some(argument),
                     inbound::outcome(&mut input)?,
                 )),
-                _ => {
-                    heard.extend(self.on_message(inbound::message(&mut input, self.is_extended)?)?)
-                }
+                _ => heard.extend(self.on_message(inbound::message(&mut input)?)?),
             }
         }
         heard.extend(open.map(Heard::Step));
@@ -142,7 +139,7 @@ impl Cache {
                 self.parts.extend(bytes);
                 if is_last {
                     let whole = std::mem::take(&mut self.parts);
-                    return self.on_message(inbound::message(&mut Reader(&whole), true)?);
+                    return self.on_message(inbound::message(&mut Reader(&whole))?);
                 }
             }
             (Message::Resumed(shapes), None) => {
@@ -193,7 +190,7 @@ impl Cache {
     }
 
     fn apply(&mut self, header: u64, input: &mut Reader, step: &mut Step) -> Result<()> {
-        let is_spliced = self.is_extended && header & 7 == 2 && header >> 3 >= SPLICED;
+        let is_spliced = header & 7 == 2 && header >> 3 >= SPLICED;
         let id = (header >> 3) - if is_spliced { SPLICED } else { 0 };
         self.splices += usize::from(is_spliced);
         let shape = self.shapes.iter().find(|shape| shape.id == id);
@@ -202,7 +199,7 @@ impl Cache {
             events.push(shape.row(input)?);
             return Ok(());
         }
-        if let (4, Cause::Snapshot(_), true) = (header & 7, &step.cause, self.is_extended) {
+        if let (4, Cause::Snapshot(_)) = (header & 7, &step.cause) {
             return shape.row(input).map(drop);
         }
         let table = Table::MODELLED

@@ -12,7 +12,6 @@ pub struct Welcome {
     pub stream: u64,
     pub next_sequence: u64,
     pub acknowledged: u64,
-    /// These two are 0 after a plain Hello.
     pub epoch: u64,
     pub term: u64,
 }
@@ -90,10 +89,8 @@ impl Shape {
     }
 }
 
-/// After a plain Hello, all that was added since release 0.1.0 is unknown.
-pub fn message(input: &mut Reader, is_extended: bool) -> Result<Message> {
+pub fn message(input: &mut Reader) -> Result<Message> {
     Ok(match input.number()? {
-        0 => Message::Welcome(welcome(input)?),
         1 => Message::Close(close_reason(input)?),
         2 => Message::Schema(schema(input)?),
         3 => Message::Resumed(input.list(Shape::read)?),
@@ -106,9 +103,9 @@ pub fn message(input: &mut Reader, is_extended: bool) -> Result<Message> {
         6 => Message::BlockEnd,
         7 => Message::QueryRefused(query_error(input)?),
         8 => rows(input)?,
-        9 => found(input)?,
+        12 => found(input)?,
         10 => Message::Progress(input.number()?),
-        11 if is_extended => {
+        11 => {
             let (plain, epoch) = (welcome(input)?, input.number()?);
             let (_marks, term) = (input.list(Reader::number)?, input.number()?);
             Message::Welcome(Welcome {
@@ -117,13 +114,13 @@ pub fn message(input: &mut Reader, is_extended: bool) -> Result<Message> {
                 ..plain
             })
         }
-        13 if is_extended => Message::Term(input.number()?),
-        14 if is_extended => Message::QueriesSuspended(input.list(query_error)?),
-        16 if is_extended => Message::Part {
+        13 => Message::Term(input.number()?),
+        14 => Message::QueriesSuspended(input.list(query_error)?),
+        16 => Message::Part {
             bytes: input.bytes()?.into(),
             is_last: input.flag()?,
         },
-        17 if is_extended => Message::CallLimit(input.option(Reader::number)?),
+        17 => Message::CallLimit(input.option(Reader::number)?),
         other => bail!("unknown message {other}"),
     })
 }
@@ -224,6 +221,7 @@ fn found(input: &mut Reader) -> Result<Message> {
         2 => Found::Gone,
         other => bail!("unknown look-up result {other}"),
     };
+    let _call_and_mark = (input.option(Reader::number)?, input.number()?);
     Ok(Message::Found { sequence, found })
 }
 
@@ -257,6 +255,8 @@ fn refusal(input: &mut Reader) -> Result<&'static str> {
         7 => "forbidden",
         8 => input.text().map(|_| "bad_module")?,
         9 => input.text().map(|_| "dry_run")?,
+        10 => input.text().map(|_| "memory_full")?,
+        11 => "publish_under_way",
         other => bail!("unknown refusal {other}"),
     })
 }

@@ -19,14 +19,10 @@ pub struct Hello {
     pub schema_hash: u64,
     /// Each has its position as its id.
     pub queries: Vec<String>,
-    pub extension: Option<Extension>,
-}
-
-#[derive(Clone, Default)]
-pub struct Extension {
     /// A term and an offset.
     pub history: Option<[u64; 2]>,
     pub settled: u64,
+    pub has_new_queries: bool,
 }
 
 fn kind(variant: u64) -> Writer {
@@ -50,12 +46,14 @@ impl Hello {
             resume: None,
             schema_hash: 0,
             queries: Vec::new(),
-            extension: None,
+            history: None,
+            settled: 0,
+            has_new_queries: true,
         }
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let out = kind(if self.extension.is_some() { 7 } else { 0 })
+        let out = kind(7)
             .number(self.version)
             .bytes(&self.token)
             .number(self.presence.into());
@@ -70,14 +68,10 @@ impl Hello {
                     .numbers(resume.offset.as_slice())
             }
         };
-        let plain = with_queries(out.number(self.schema_hash), &self.queries);
-        let Some(Extension { history, settled }) = &self.extension else {
-            return plain;
-        };
-        Writer(plain)
-            .number(history.is_some().into())
-            .numbers(history.as_slice().as_flattened())
-            .numbers(&[*settled, 0, 0])
+        Writer(with_queries(out.number(self.schema_hash), &self.queries))
+            .number(self.history.is_some().into())
+            .numbers(self.history.as_slice().as_flattened())
+            .numbers(&[self.settled, 0, self.has_new_queries.into()])
             .0
     }
 }
@@ -124,7 +118,7 @@ pub fn query(sql: &str) -> Vec<u8> {
 }
 
 pub fn lookup(stream: u64, sequence: u64) -> Vec<u8> {
-    kind(5).numbers(&[stream, sequence]).0
+    kind(9).numbers(&[stream, sequence]).0
 }
 
 pub fn goodbye() -> Vec<u8> {

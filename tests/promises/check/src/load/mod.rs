@@ -30,7 +30,7 @@ struct Shared {
     /// For each client, the highest nonce that it saw committed.
     newest_commits: [AtomicU64; PLAYERS + 1],
     refusals: AtomicU64,
-    /// Whether the players with an `ExtendedHello` watch long values, and half of them keep to limits.
+    /// Whether half of the players watch long values, and half of them keep to limits.
     tests_extensions: bool,
     call_limits: Mutex<[Option<u64>; PLAYERS]>,
 }

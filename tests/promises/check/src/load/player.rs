@@ -4,7 +4,7 @@
 use super::{Mix, Shared, WEBSOCKET_PLAYERS, workload};
 use crate::client::cache::{Cache, Heard};
 use crate::client::inbound::{Found, Message, Schema, Welcome};
-use crate::client::outbound::{self, Extension, Hello, Resume};
+use crate::client::outbound::{self, Hello, Resume};
 use crate::client::socket::{Breach, Socket};
 use crate::client::wire::Writer;
 use crate::record::{Answer, Cause, History, Outcome, Step, Table, View};
@@ -32,17 +32,9 @@ pub const TEMPORARY: [&str; 5] = [
 
 pub struct Player {
     number: usize,
-    is_extended: bool,
     tests_extensions: bool,
     /// For each call that has been sent, the epoch in which it first was.
     marks: Vec<u64>,
-    /// Whether a Hello on its stream had no offset, or may have been taken without the client's
-    /// hearing of it. Until then no twin can exist.
-    may_have_a_twin: bool,
-    /// The first call to run on a connection that was opened after that.
-    first_in_doubt: Option<u64>,
-    /// For each Welcome that passed outcomes over, the last of them.
-    last_withheld: Vec<u64>,
     token: String,
     shared: Arc<Shared>,
     rng: Rng,
@@ -65,13 +57,8 @@ pub struct Player {
 struct Link {
     /// The cache has been resumed or replaced.
     ready: bool,
-    has_schema: bool,
-    /// Whether the Hello had an offset.
-    had_offset: bool,
     last_sent: u64,
     last_outcome: u64,
-    /// Calls whose outcomes the Welcome passed over, and that have yet to be looked up.
-    withheld: Vec<u64>,
     asked: VecDeque<Asked>,
     outbox: Vec<u8>,
     closed: Option<String>,
@@ -91,8 +78,7 @@ fn sql(views: &[View]) -> Vec<String> {
 impl Player {
     pub fn new(number: usize, target: &Target, shared: Arc<Shared>, mut rng: Rng) -> Self {
         let name = format!("player-{number}");
-        let is_extended = number % 2 == 1;
-        let tests_extensions = is_extended && shared.tests_extensions;
+        let tests_extensions = number % 2 == 1 && shared.tests_extensions;
         let views = match SLOW_READERS.contains(&number) || tests_extensions {
             true => vec![
                 View::Whole(Table::Ballast),
@@ -103,12 +89,8 @@ impl Player {
         };
         Player {
             number,
-            is_extended,
             tests_extensions,
             marks: Vec::new(),
-            may_have_a_twin: false,
-            first_in_doubt: None,
-            last_withheld: Vec::new(),
             token: target.token(&name),
             shared,
             rng,
@@ -140,8 +122,6 @@ impl Player {
                 continue;
             };
             let ending = self.converse(&mut socket);
-            // The schema's hash is how such a client shows that it had a connection.
-            self.may_have_a_twin |= self.welcome.is_some() && !self.link.has_schema;
             self.history.splices += std::mem::take(&mut self.cache.splices);
             self.set_call_limit(None);
             self.history
@@ -164,14 +144,6 @@ impl Player {
                 }
             }
             sleep(Duration::from_millis(self.rng.u64(..40)));
-        }
-        // A cancellation holds for the number, whoever sent it, so it is no reason to withhold any.
-        let cancelled = Outcome::Refused("cancelled".into());
-        for sequence in self.last_withheld {
-            if self.history.calls[sequence as usize - 1].outcome() == Some(&cancelled) {
-                let complaint = format!("outcomes were withheld for the cancellation {sequence}");
-                self.history.complaints.push(complaint);
-            }
         }
         self.history
     }
@@ -212,14 +184,11 @@ impl Player {
             acknowledged: self.acknowledged,
             offset: self.cache.offset,
         });
-        self.may_have_a_twin |= resume.is_some() && self.cache.offset.is_none();
-        self.cache.is_extended = self.is_extended;
         let seen = self.history.steps.last().map_or(0, |step| step.offset);
         Hello {
-            extension: self.is_extended.then(|| Extension {
-                history: self.welcome.as_ref().map(|welcome| [welcome.term, seen]),
-                settled: self.settled,
-            }),
+            history: self.welcome.as_ref().map(|welcome| [welcome.term, seen]),
+            settled: self.settled,
+            has_new_queries: false,
             presence: true,
             resume,
             schema_hash: self.schema.hash,
@@ -232,7 +201,6 @@ impl Player {
     fn converse(&mut self, socket: &mut Socket) -> Result<String> {
         self.link = Link {
             outbox: self.hello().encode(),
-            had_offset: self.cache.offset.is_some(),
             ..Link::default()
         };
         let mut turn = Instant::now();
@@ -286,11 +254,6 @@ impl Player {
             for _ in 0..if mix == Mix::Flood { room } else { room.min(1) } {
                 self.history.calls.push(self.shared.new_call(&mut self.rng));
             }
-        }
-        let stream = self.welcome.as_ref().map_or(0, |welcome| welcome.stream);
-        for sequence in self.link.withheld.drain(..) {
-            self.link.asked.push_back(Asked::Lookup(sequence));
-            self.link.outbox.extend(outbound::lookup(stream, sequence));
         }
         // Acknowledging late makes nodes send outcomes again, and lets them be looked up.
         let looking_up = self
@@ -388,9 +351,7 @@ impl Player {
                 self.on_outcome(due, outcome, Some(cache_offset))?;
             }
             Heard::Message(Message::Welcome(welcome)) => self.on_welcome(welcome)?,
-            Heard::Message(Message::Schema(schema)) => {
-                (self.schema, self.link.has_schema) = (schema, true);
-            }
+            Heard::Message(Message::Schema(schema)) => self.schema = schema,
             Heard::Message(Message::Term(term)) => {
                 self.welcome
                     .as_mut()
@@ -425,30 +386,14 @@ impl Player {
             same_stream && Some(welcome.identity) == self.history.who,
             "welcomed as another: {welcome:?}"
         );
-        if self.may_have_a_twin {
-            self.first_in_doubt.get_or_insert(welcome.next_sequence);
-        }
-        // By docs/protocol.md, a plain Hello without an offset is denied the outcomes up to the last
-        // that could be a twin's, whatever its schema. The player looks them up instead, and all the
-        // checks of outcomes still apply.
-        let is_excused = !self.is_extended
-            && !self.link.had_offset
-            && (self.first_in_doubt).is_some_and(|first| {
-                (first..welcome.next_sequence).contains(&welcome.acknowledged)
-            });
-        if is_excused && welcome.acknowledged > self.acknowledged {
-            self.last_withheld.push(welcome.acknowledged);
-        }
         ensure!(
             (self.settled + 1..=made + 1).contains(&welcome.next_sequence)
-                && (welcome.acknowledged == self.acknowledged
-                    || is_excused && welcome.acknowledged > self.acknowledged),
+                && welcome.acknowledged == self.acknowledged,
             "{welcome:?}, with {made} calls made, {} settled and {} acknowledged",
             self.settled,
             self.acknowledged
         );
         self.link.last_outcome = welcome.acknowledged;
-        self.link.withheld = (self.settled + 1..=welcome.acknowledged).collect();
         // Starting lower than necessary repeats requests that have run.
         self.link.last_sent = self.rng.u64(self.acknowledged..welcome.next_sequence);
         self.welcome = Some(welcome);

@@ -4,7 +4,7 @@ use super::player::TEMPORARY;
 use crate::client::cache::{Cache, Heard};
 use crate::client::http::{Http, list, number};
 use crate::client::inbound::Message;
-use crate::client::outbound::{self, Extension, Hello};
+use crate::client::outbound::{self, Hello};
 use crate::client::socket::Socket;
 use crate::limits::session::Session;
 use crate::record::{Cause, LongRead, SIEVES, Source, Totals};
@@ -54,11 +54,10 @@ pub fn read_grains(target: &Target, rng: &mut Rng) -> Result<Vec<LongRead>> {
     let [mut sieve, next, asked] = [(); 3].map(|()| rng.usize(..SIEVES.len()));
     let hello = Hello {
         queries: vec![sql("*", sieve)],
-        extension: rng.bool().then(Extension::default),
+        has_new_queries: false,
         ..Hello::new(&target.token(&format!("reader-{}", rng.u64(..))))
     };
     let mut cache = Cache::default();
-    cache.is_extended = hello.extension.is_some();
     let Ok(mut socket) = Socket::open(&target.nodes[0], PATIENCE) else {
         return Ok(reads);
     };
