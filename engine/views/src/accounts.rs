@@ -11,7 +11,7 @@
 //! parameters or of hidden rows. The node pays for most of that, while its own allowance lasts.
 //! Time is the world's, so a node that is catching up charges what a live one does.
 
-use crate::budget::{Limits, TIME_PER_ROW};
+use crate::Limits;
 use crate::crowds::{Crowds, PARTS, Source, TextId};
 use crate::meter::Meter;
 use foldhash::fast::FixedState;
@@ -20,6 +20,7 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use worldkeep_schema::{Allowance, Identity, Moment, Timestamp};
+use worldkeep_search::TIME_PER_ROW;
 
 /// A player's work may take one part in this many of the thread's time.
 pub const TIME_SHARE: u32 = 20;

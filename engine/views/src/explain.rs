@@ -3,9 +3,8 @@
 //! The query is bound and read as a player's is, so what is shown is what would happen. It shows
 //! private tables and rules, and is for administrators only.
 
-use crate::budget::{Budget, Limits, TIME_PER_ROW};
+use crate::Limits;
 use crate::once;
-use crate::read::{Snapshot, UNLIMITED};
 use crate::replay::PastAnswer;
 use worldkeep_protocol::{Query, QueryError, QueryErrorKind, Rows, TableShape};
 use worldkeep_query::{
@@ -15,6 +14,7 @@ use worldkeep_query::{
 use worldkeep_schema::{
     Codec, ColumnMask, Field, Identity, Principal, TableId, TableKind, Type, Value,
 };
+use worldkeep_search::{Budget, Snapshot, TIME_PER_ROW, UNLIMITED};
 
 const KEYWORD: &str = "EXPLAIN";
 /// The parameter that names whose view is explained.

@@ -1,43 +1,13 @@
 //! Answers at once a one-off query in which no rule has a say. Any other is a [`PastAnswer`](crate::replay::PastAnswer).
 
 use crate::audience::at_most;
-use crate::budget::work;
 use crate::encoder::Encoder;
-use crate::read::{Snapshot, Start};
 use hashbrown::HashSet;
 use worldkeep_protocol::{Query, QueryError, Rows};
-use worldkeep_query::{AnchorRows, AnchorSelections, Anchors, HiddenSearch, Meter, Plan};
+use worldkeep_query::Plan;
+use worldkeep_schema::Identity;
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
-use worldkeep_schema::{ColumnMask, Identity};
-
-impl<'a> Anchors<'a> for Snapshot<'a, '_> {
-    fn read(
-        &mut self,
-        selections: AnchorSelections,
-        _: ColumnMask,
-        meter: Meter,
-    ) -> Result<AnchorRows<'a>, QueryError> {
-        let rows = self.followed_rows(&selections, meter);
-        self.budget.check().map(|()| rows)
-    }
-
-    fn charge(&mut self, steps: usize, meter: Meter) {
-        self.budget.spend_on(meter, steps);
-    }
-
-    fn prepay(&mut self, search: &HiddenSearch) -> Result<(), QueryError> {
-        Snapshot::prepay(*self, search)
-    }
-
-    fn close_rule(&mut self) -> Result<(), QueryError> {
-        self.budget.close_rule()
-    }
-
-    fn pay(&mut self, steps: usize) -> Result<(), QueryError> {
-        self.budget.spend(steps);
-        self.budget.check()
-    }
-}
+use worldkeep_search::{Snapshot, Start, work};
 
 pub(crate) fn answer(
     mut snapshot: Snapshot,

@@ -1,11 +1,11 @@
 //! Plans each text once, however many clients send it.
 
-use crate::budget::Budget;
 use crate::crowds::TextId;
 use hashbrown::HashMap;
 use std::sync::Arc;
 use worldkeep_protocol::QueryError;
 use worldkeep_query::{Catalog, Plan};
+use worldkeep_search::Budget;
 
 /// Plans that no subscription uses are dropped once about this much has been added.
 const IDLE_BYTES_MAX: usize = 4 << 20;

@@ -4,12 +4,12 @@
 //! call becomes an enum of the calls' names, and the arguments an enum of their parameters.
 
 use crate::once;
-use crate::read::Snapshot;
 use worldkeep_protocol::{Query, QueryError, Rows};
 use worldkeep_query::{Catalog, has_engine_name};
 use worldkeep_schema::{
     CallDef, Codec, Field, Principal, Reader, RowLayout, Schema, TableDef, Type, write_varint,
 };
+use worldkeep_search::Snapshot;
 use worldkeep_state::{Timer, World, timer_tables};
 
 /// What is answered here is read in one piece, so a `$` in a string or a comment must not count.

@@ -6,16 +6,15 @@ use super::routing::{Hit, Router, merge};
 use super::shift::{HiddenTables, Shift};
 use super::subscription::distinct;
 use super::{Audience, TopicIds, Watcher, WatcherId, held, lacking};
-use crate::budget::{Budget, work};
 use crate::deltas::{Sides, Span, Step, TopicId};
 use crate::meter::Meter;
-use crate::read::{HiddenWork, Snapshot};
 use crate::topics::{GroupId, Subject, Topics};
 use crate::{Deltas, Eviction};
 use smallvec::SmallVec;
 use worldkeep_query::{Catalog, too_large};
 use worldkeep_schema::TableId;
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
+use worldkeep_search::{Budget, HiddenWork, Snapshot, work};
 use worldkeep_state::Change;
 use worldkeep_store::{CacheLine, SlotId};
 

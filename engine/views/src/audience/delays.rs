@@ -3,8 +3,8 @@
 //! A bill for that would show the rows, so it costs time instead. A player who has had more than its
 //! share is *late*: its views are left behind, and catch up at the pace of its reads.
 
+use crate::Limits;
 use crate::accounts::{Accounts, BRIEF_WORK, TIME_SHARE, time_of};
-use crate::budget::Limits;
 use crate::meter::Meter;
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;

@@ -3,15 +3,14 @@
 //! They are read only if a value has gained its first partner for some topic, or lost its last.
 
 use super::matching::Matching;
-use crate::budget::{Budget, work};
 use crate::meter::Meter;
-use crate::read::{Snapshot, conceal_order};
 use crate::topics::{Fit, Group, GroupId, Topics};
 use foldhash::fast::FixedState;
 use hashbrown::{HashMap, HashSet};
 use std::cell::RefCell;
 use worldkeep_query::{Filter, Key, Table};
 use worldkeep_schema::{ColumnMask, Offset};
+use worldkeep_search::{Budget, Snapshot, conceal_order, work};
 use worldkeep_state::Change;
 
 /// Of finding out whether a partner is the first or the last, which may be known already.

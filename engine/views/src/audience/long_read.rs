@@ -13,14 +13,13 @@ use super::tries::rate_of;
 use super::{
     Audience, PlannedChange, Request, Rows, Shapes, TopicIds, Watcher, WatcherId, at_most, held,
 };
-use crate::budget::{Budget, work};
-use crate::read::Snapshot;
 use crate::{Deltas, Eviction, Viewer};
 use hashbrown::HashSet;
 use worldkeep_protocol::QueryError;
 use worldkeep_query::too_large;
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 use worldkeep_schema::{Principal, TableId};
+use worldkeep_search::{Budget, Snapshot, work};
 use worldkeep_state::Change;
 
 /// A read whose view moves by more than this small a part of what a move may take begins again.

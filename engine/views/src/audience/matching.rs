@@ -7,7 +7,6 @@ use super::joining::Joins;
 use super::routing::{Hit, Router, merge};
 use crate::Limits;
 use crate::accounts::Accounts;
-use crate::budget::work;
 use crate::deltas::{Sides, TopicId};
 use crate::meter::Meter;
 use crate::topics::{Boundary, Move, QUICK_WORK_PER_ROW, Role, Topics};
@@ -16,6 +15,7 @@ use hashbrown::HashSet;
 use smallvec::SmallVec;
 use std::cell::RefCell;
 use worldkeep_schema::{ColumnMask, TableId};
+use worldkeep_search::work;
 use worldkeep_state::Change;
 
 /// What a commit may always spend on a row that a link or a ranking has it route.

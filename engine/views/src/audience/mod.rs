@@ -20,11 +20,9 @@ pub(crate) use subscription::{Subscription, blame};
 
 use crate::accounts::Accounts;
 use crate::alterations::{Alterations, Effect};
-use crate::budget::work;
 use crate::crowds::{Source, TextId};
 use crate::deltas::TopicId;
 use crate::plans::Prepared;
-use crate::read::Snapshot;
 use crate::topics::{Role, Topics};
 use crate::{Deltas, Eviction, Limits, Viewer};
 use delays::Delays;
@@ -43,6 +41,7 @@ use worldkeep_protocol::{QUERIES_BYTES_MAX, Query, QueryError, QueryErrorKind, Q
 use worldkeep_query::{Catalog, Meter, Order, too_large};
 use worldkeep_schema::limits::{QUERIES_MAX, SNAPSHOT_BYTES_MAX};
 use worldkeep_schema::{Codec, ColumnMask, Identity, Principal, TableId};
+use worldkeep_search::{Snapshot, work};
 use worldkeep_store::{Slab, SlotId};
 
 pub(crate) struct Audience {

@@ -1,11 +1,11 @@
 //! Tells which of a viewer's topics on one table have a row.
 
 use crate::deltas::TopicId;
-use crate::read::Snapshot;
 use crate::topics::{Fit, GroupId, Subject, Topics};
 use smallvec::SmallVec;
 use worldkeep_query::{Key, Meter, Table};
 use worldkeep_schema::{ColumnMask, TableId};
+use worldkeep_search::Snapshot;
 
 #[derive(Default)]
 pub(super) struct Overlaps {

@@ -6,16 +6,15 @@ use super::overlaps::Overlaps;
 use super::routing::Hit;
 use super::shift::for_each_row;
 use super::{TopicIds, lacking};
-use crate::budget::{Budget, work};
 use crate::deltas::TopicId;
 use crate::gathered::Gathered;
-use crate::read::{Pass, Snapshot};
 use crate::topics::{GroupId, Ranking, Subject, Topics};
 use hashbrown::{HashMap, HashSet};
 use std::cell::{Cell, RefCell};
 use worldkeep_query::{Meter, Order};
 use worldkeep_schema::TableId;
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
+use worldkeep_search::{Budget, Pass, Snapshot, work};
 use worldkeep_state::Change;
 
 /// Gathering a row takes this many times as long as reading it. It only makes slices shorter.

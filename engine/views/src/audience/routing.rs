@@ -5,10 +5,8 @@
 
 use super::matching::LINK_WORK_PER_ROW;
 use crate::Limits;
-use crate::budget::{Budget, SHORT_WORK_MAX, work};
 use crate::deltas::{Sides, TopicId};
 use crate::meter::Meter;
-use crate::read::Snapshot;
 use crate::topics::{Fit, GroupId, Topics};
 use foldhash::fast::FixedState;
 use hashbrown::HashSet;
@@ -16,6 +14,7 @@ use smallvec::SmallVec;
 use std::cell::{Cell, RefCell};
 use worldkeep_query::{Filter, Link};
 use worldkeep_schema::Offset;
+use worldkeep_search::{Budget, SHORT_WORK_MAX, Snapshot, work};
 use worldkeep_state::Change;
 
 /// The long searches of one commit may together take this many times what one may.

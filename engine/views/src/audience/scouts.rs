@@ -10,15 +10,14 @@ use super::subscription::distinct;
 use super::tries::FREE_TRIES;
 use super::{Request, Rows, Subscription, TopicIds, at_most};
 use crate::Viewer;
-use crate::budget::Budget;
 use crate::deltas::TopicId;
-use crate::read::{Found, Scouting, Search, Snapshot};
 use crate::topics::{Contest, Role, Topics};
 use hashbrown::HashSet;
 use worldkeep_protocol::{QueryError, QueryId};
 use worldkeep_query::{Key, Meter, Selection};
 use worldkeep_schema::Principal;
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
+use worldkeep_search::{Budget, Found, Scouting, Search, Snapshot};
 use worldkeep_state::Change;
 
 /// How often commits may make a request need other searches than were made for it, before it

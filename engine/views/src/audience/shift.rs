@@ -2,13 +2,12 @@
 
 use super::overlaps::Overlaps;
 use super::{Subscription, TopicIds, lacking};
-use crate::budget::{Budget, work};
 use crate::deltas::TopicId;
-use crate::read::{Snapshot, conceal_order};
 use crate::topics::{ENCODED_BYTES_MAX, Field, QUICK_WORK_PER_ROW, Subject, Topics};
 use smallvec::SmallVec;
 use worldkeep_query::Meter;
 use worldkeep_schema::TableId;
+use worldkeep_search::{Budget, Snapshot, conceal_order, work};
 
 /// The rows of this many topics are fetched side by side, before any is read.
 const PREFETCHED_TOPICS_MAX: usize = 32;

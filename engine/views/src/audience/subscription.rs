@@ -3,10 +3,8 @@
 use super::TopicIds;
 use super::blame::MoveBill;
 use super::tries::Tries;
-use crate::budget::work;
 use crate::deltas::TopicId;
 use crate::plans::Prepared;
-use crate::read::{Search, Snapshot};
 use crate::topics::{Contest, Role, Topics};
 use foldhash::quality::FixedState;
 use hashbrown::HashSet;
@@ -19,6 +17,7 @@ use worldkeep_query::{
     AnchorRows, AnchorSelections, Anchors, Bound, Filter, HiddenSearch, Meter, Order, Selection,
 };
 use worldkeep_schema::{Codec, ColumnMask, DecodeError, Identity, Reader, TableId, Value};
+use worldkeep_search::{Search, Snapshot, work};
 
 /// The places of this many topics are fetched side by side, before any is looked up.
 const FORESEEN_MAX: usize = 32;

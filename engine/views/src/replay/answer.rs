@@ -7,16 +7,15 @@ use super::binding::Binding;
 use super::{Failed, KEPT_BYTES_MAX};
 use crate::Limits;
 use crate::audience::at_most;
-use crate::budget::{Budget, work};
 use crate::encoder::Encoder;
 use crate::gathered::Gathered;
-use crate::read::{Recollection, Search, Snapshot, kept_bytes, primary_key};
 use worldkeep_protocol::{Query, QueryError, Rows};
 use worldkeep_query::{
     AnchorRows, AnchorSelections, Anchors, HiddenSearch, Meter, Order, Plan, too_large,
 };
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 use worldkeep_schema::{ColumnMask, Identity, Offset};
+use worldkeep_search::{Budget, Recollection, Search, Snapshot, kept_bytes, primary_key, work};
 
 pub(crate) struct PastAnswer {
     pub offset: Offset,

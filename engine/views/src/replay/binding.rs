@@ -5,10 +5,9 @@
 
 use super::{Failed, KEPT_BYTES_MAX, VIEWER};
 use crate::audience::{Audience, Request, Rows, Shapes, Subscription};
-use crate::budget::Budget;
-use crate::read::{Recall, SharedSearch, Snapshot};
 use crate::{Deltas, Fanout, Limits};
 use worldkeep_schema::Principal;
+use worldkeep_search::{Budget, Recall, SharedSearch, Snapshot};
 
 #[derive(Clone, Copy)]
 pub(super) struct Terms<'t> {

@@ -5,16 +5,15 @@
 use super::binding::{Binding, Bound, Terms};
 use super::{Failed, KEPT_BYTES_MAX};
 use crate::audience::Subscription;
-use crate::budget::work;
 use crate::deltas::Sides;
 use crate::encoder::Encoder;
-use crate::read::{Recalled, Search, SharedSearch, Snapshot, kept_bytes, primary_key};
 use crate::topics::{Role, Subject};
 use hashbrown::HashMap;
 use std::collections::BTreeMap;
 use worldkeep_query::Key;
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 use worldkeep_schema::{Offset, TableId};
+use worldkeep_search::{Recalled, Search, SharedSearch, Snapshot, kept_bytes, primary_key, work};
 use worldkeep_state::Change;
 
 const BEFORE: usize = 0;

@@ -5,11 +5,11 @@
 use super::CHANGE_WORK;
 use super::binding::Bound;
 use crate::deltas::TopicId;
-use crate::read::Snapshot;
 use crate::topics::Subject;
 use crate::{Deltas, Limits};
 use std::collections::BTreeSet;
 use worldkeep_schema::{Offset, TableId};
+use worldkeep_search::Snapshot;
 
 /// Trying a commit's rows against the topics may take this many times what is brief.
 const TRIES_PER_BRIEF_WORK: usize = 4;

@@ -18,8 +18,6 @@ pub(crate) use order::Order;
 pub(crate) use storm::{Grant, StormBudget};
 
 use crate::audience::Subscription;
-use crate::budget::SHORT_WORK_MAX;
-use crate::read::Snapshot;
 use crate::{Limits, Viewer};
 use binding::{Binding, Terms};
 use comparison::Comparison;
@@ -28,6 +26,7 @@ use std::collections::BTreeSet;
 use worldkeep_query::Catalog;
 use worldkeep_schema::limits::{OUTBOX_BYTES_MAX, SNAPSHOT_BYTES_MAX};
 use worldkeep_schema::{Offset, Principal, TableId};
+use worldkeep_search::{SHORT_WORK_MAX, Snapshot};
 
 /// Replaying one small commit takes about as long as reading this many rows.
 const CHANGE_WORK: usize = 12;

@@ -4,13 +4,12 @@
 //! queries at once and in slices. So nothing may tell the two apart.
 
 use crate::audience::Shapes;
-use crate::budget::{Budget, work};
-use crate::read::Snapshot;
 use hashbrown::HashMap;
 use std::collections::BTreeMap;
 use worldkeep_protocol::ops::{Item, read_item};
 use worldkeep_query::{Catalog, Key};
 use worldkeep_schema::{DecodeError, Reader, RowLayout, TableId};
+use worldkeep_search::{Budget, Snapshot, work};
 
 /// As in a live transaction.
 #[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]

@@ -1,11 +1,11 @@
 //! The first rows of a ranking that no index has in order, and some more to take their places.
 
-use crate::read::Snapshot;
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use worldkeep_query::{Filter, Key, Order, Table};
 use worldkeep_schema::ColumnMask;
+use worldkeep_search::Snapshot;
 
 /// A row with a longer key makes the order too large to keep.
 const KEY_BYTES_MAX: usize = 128;

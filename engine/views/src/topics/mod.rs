@@ -14,10 +14,8 @@ pub(crate) use group::{Fit, Group, Role};
 pub(crate) use ranking::{Boundary, Contest, Field, Move, QUICK_WORK_PER_ROW, Ranking, Standing};
 
 use crate::Limits;
-use crate::budget::work;
 use crate::deltas::TopicId;
 use crate::meter::Meter;
-use crate::read::Snapshot;
 use encoded::{Encoded, Freshness};
 use group::{Form, sole_code};
 use hashbrown::{DefaultHashBuilder, HashMap};
@@ -26,6 +24,7 @@ use std::hash::{BuildHasher, Hash};
 use std::ops::{Index, IndexMut};
 use worldkeep_query::{Catalog, Selection};
 use worldkeep_schema::{ColumnMask, Offset, TableId};
+use worldkeep_search::{Snapshot, work};
 use worldkeep_store::{Slab, SlotId, SlotIndex};
 
 #[derive(Default)]

@@ -6,11 +6,10 @@
 //! in that order, and else along an order that the ranking keeps for itself.
 
 use super::kept_order::{KeptOrder, SPARE_ROWS_BOUNDS};
-use crate::budget::{Budget, work};
 use crate::deltas::TopicId;
-use crate::read::{Place, Snapshot, Start};
 use worldkeep_query::{Order, Selection, Table};
 use worldkeep_schema::TableId;
+use worldkeep_search::{Budget, Place, Snapshot, Start, work};
 
 /// Opening a ranking may take this many times its price before the rest is charged too.
 const WORK_PER_PRICE: usize = 4;

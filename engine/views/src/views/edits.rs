@@ -1,13 +1,11 @@
 //! The rows of an administrator's statement: those that it comes to, and those that it changed.
 
 use super::{Views, catalog_of, turns::ADMIN_WORK_FACTOR};
-use crate::budget::Budget;
-use crate::history::History;
-use crate::read::Snapshot;
 use crate::{Limits, once, timer_tables};
 use worldkeep_protocol::{Edit, Query, QueryError};
 use worldkeep_query::{EditStatement, contain_panic};
 use worldkeep_schema::{Offset, Principal};
+use worldkeep_search::{Budget, History, Snapshot};
 use worldkeep_state::{Change, World};
 
 impl Views {

@@ -7,7 +7,6 @@
 use super::turns::Wanted;
 use super::{CatchUp, Subscribed, Views};
 use crate::audience::{Rows, Subscription};
-use crate::budget::Budget;
 use crate::plans::Prepared;
 use crate::{Deltas, Eviction, Fanout, Steps, Viewer};
 use hashbrown::HashMap;
@@ -15,6 +14,7 @@ use worldkeep_protocol::{FRAME_BYTES_MAX, Query, QueryId};
 use worldkeep_query::Table;
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 use worldkeep_schema::{Offset, Principal, TableId};
+use worldkeep_search::Budget;
 use worldkeep_state::World;
 use worldkeep_store::{Slab, SlotId};
 

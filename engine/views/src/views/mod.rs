@@ -14,10 +14,7 @@ pub use turns::Turn;
 
 use crate::alterations::Alterations;
 use crate::audience::{Audience, Rows, Shapes, Subscription, at_most, blame};
-use crate::budget::Budget;
-use crate::history::History;
 use crate::plans::Plans;
-use crate::read::Snapshot;
 use crate::replay::{StormBudget, Transaction};
 use crate::{Deltas, Limits, Steps, Viewer};
 use events::Listeners;
@@ -32,6 +29,7 @@ use worldkeep_protocol::{Query, QueryChange, QueryError, QueryId, TableShape};
 use worldkeep_query::Catalog;
 use worldkeep_schema::limits::{QUERIES_MAX, TRANSACTION_BYTES_MAX};
 use worldkeep_schema::{ColumnMask, Identity, Offset, Principal};
+use worldkeep_search::{Budget, History, Snapshot};
 use worldkeep_state::{Applied, Change, Published, World};
 
 pub struct Views {

@@ -6,15 +6,14 @@
 
 use super::Views;
 use crate::Viewer;
-use crate::budget::Budget;
 use crate::plans::Prepared;
-use crate::read::UNLIMITED;
 use crate::replay::PastAnswer;
 use std::sync::Arc;
 use worldkeep_protocol::{Query, QueryError, Rows};
 use worldkeep_query::too_large;
 use worldkeep_schema::Identity;
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
+use worldkeep_search::{Budget, UNLIMITED};
 use worldkeep_state::World;
 
 /// One that has to wait lets go of its rows if all of them together hold more than this.

@@ -7,13 +7,12 @@
 use super::turns::Wanted;
 use super::{Resumed, Views};
 use crate::audience::{Rows, Shapes, Subscription};
-use crate::budget::Budget;
-use crate::read::{HiddenWork, UNLIMITED};
 use crate::replay::{Replay, Start, Transaction};
 use crate::{Deltas, Viewer};
 use std::time::Duration;
 use worldkeep_protocol::{Query, QueryError, QueryId};
 use worldkeep_schema::{Moment, Offset, Principal};
+use worldkeep_search::{Budget, HiddenWork, UNLIMITED};
 use worldkeep_state::World;
 
 /// A client whose replay has not caught up in this time does not keep up, and gets a snapshot. That

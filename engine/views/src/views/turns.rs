@@ -7,13 +7,12 @@
 use super::suspension::Trial;
 use super::{Subscribed, Views};
 use crate::audience::{ReadRows, Request, Rows, Subscription};
-use crate::budget::Budget;
-use crate::read::HiddenWork;
 use crate::replay::Order;
 use crate::{Deltas, Viewer, explain, once, timer_tables};
 use worldkeep_protocol::{self as protocol, Query, QueryError, QueryId};
 use worldkeep_query::{Meter, too_large};
 use worldkeep_schema::Principal;
+use worldkeep_search::{Budget, HiddenWork};
 use worldkeep_state::World;
 
 /// An administrator's request may take this many times what a player's may.

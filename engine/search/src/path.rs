@@ -1,6 +1,6 @@
 //! Chooses the index through which to find a filter's rows.
 
-use super::Snapshot;
+use crate::Snapshot;
 use crate::budget::work;
 use smallvec::SmallVec;
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
@@ -12,10 +12,10 @@ use worldkeep_state::{Rows, Table as StoredTable};
 const FEW_ROWS: usize = 256;
 /// A range is counted this far, to choose the side of a link to start from.
 const COUNTED_ROWS_MAX: usize = 256;
-pub(super) const READ_AHEAD_ROWS: usize = 64;
+pub(crate) const READ_AHEAD_ROWS: usize = 64;
 
 /// Stored rows, among which are all those of a filter.
-pub(super) enum Stored<'a> {
+pub(crate) enum Stored<'a> {
     One(Option<&'a [u8]>),
     /// From a hash index, with how many of the next rows have been asked for.
     Scattered(Rows<'a>, usize),
@@ -26,7 +26,7 @@ pub(super) enum Stored<'a> {
     All(Box<dyn Iterator<Item = &'a [u8]> + 'a>),
 }
 
-pub(super) struct ReadAhead<'a> {
+pub(crate) struct ReadAhead<'a> {
     rows: Rows<'a>,
     lead: usize,
     /// Doubles, so that a scan that ends early has read little in vain.
@@ -35,7 +35,7 @@ pub(super) struct ReadAhead<'a> {
 
 /// Greater is better. The default is that of reading the whole table.
 #[derive(Clone, Copy, Default, Eq, Ord, PartialEq, PartialOrd)]
-pub(super) struct Merit {
+pub(crate) struct Merit {
     pub unique: bool,
     pub known_columns: usize,
     pub ranged: bool,
@@ -44,7 +44,7 @@ pub(super) struct Merit {
 }
 
 /// Inclusive prefixes of an ordered index's keys.
-pub(super) struct KeyRange {
+pub(crate) struct KeyRange {
     pub low: Vec<u8>,
     pub high: Vec<u8>,
 }
@@ -102,7 +102,7 @@ fn merit(table: &Table, path: &Path, filter: &Filter) -> Merit {
     }
 }
 
-pub(super) fn best<'t>(table: &'t Table, filter: &Filter) -> (Merit, Option<&'t Path>) {
+pub(crate) fn best<'t>(table: &'t Table, filter: &Filter) -> (Merit, Option<&'t Path>) {
     let rated = table
         .paths()
         .iter()
@@ -137,7 +137,7 @@ impl<'a> Snapshot<'a, '_> {
 
     /// How many rows a scan of `filter` meets. A range is counted as far as `most`, which is then
     /// the error.
-    pub(super) fn count_candidates(self, filter: &Filter, most: usize) -> Result<usize, usize> {
+    pub(crate) fn count_candidates(self, filter: &Filter, most: usize) -> Result<usize, usize> {
         let table = self.catalog.table(filter.table);
         match open(self.stored(table), table, filter).0 {
             Stored::One(_) => Ok(1),
@@ -197,12 +197,12 @@ fn rivals<'t>(
 
 /// Whether a search for `filter` meets only rows with its key.
 #[inline]
-pub(super) fn is_keyed(table: &Table, filter: &Filter) -> bool {
+pub(crate) fn is_keyed(table: &Table, filter: &Filter) -> bool {
     has_whole_key(best(table, filter).0, filter)
 }
 
 /// The path that [`open`] takes. `None` is the whole table.
-pub(super) fn narrowest<'t>(
+pub(crate) fn narrowest<'t>(
     stored: &StoredTable,
     table: &'t Table,
     filter: &Filter,
@@ -234,7 +234,7 @@ fn narrower_rival<'t>(
 }
 
 /// Also returns whether all the rows have the filter's key.
-pub(super) fn open<'a>(
+pub(crate) fn open<'a>(
     stored: &'a StoredTable,
     table: &Table,
     filter: &Filter,
@@ -273,7 +273,7 @@ pub(super) fn open<'a>(
 
 /// The index that a rule needs, if one narrows `filter`, and the key under which all its rows are.
 #[inline]
-pub(super) fn by_rule_index(
+pub(crate) fn by_rule_index(
     stored: &StoredTable,
     table: &Table,
     filter: &Filter,
@@ -287,13 +287,13 @@ pub(super) fn by_rule_index(
 }
 
 /// The hash index that has exactly `filter`'s key, and that key.
-pub(super) fn hashed(table: &Table, filter: &Filter) -> Option<(usize, SmallVec<[u8; 32]>)> {
+pub(crate) fn hashed(table: &Table, filter: &Filter) -> Option<(usize, SmallVec<[u8; 32]>)> {
     let fits = |path: &&Path| !path.ordered && path.mask == filter.equal;
     let path = table.paths().iter().find(fits)?;
     Some((path.index?, hash_key(table, path, filter)))
 }
 
-pub(super) fn hash_key(table: &Table, path: &Path, filter: &Filter) -> SmallVec<[u8; 32]> {
+pub(crate) fn hash_key(table: &Table, path: &Path, filter: &Filter) -> SmallVec<[u8; 32]> {
     if path.mask == filter.equal && path.columns.is_sorted() {
         return SmallVec::from_slice(&filter.key);
     }
@@ -301,7 +301,7 @@ pub(super) fn hash_key(table: &Table, path: &Path, filter: &Filter) -> SmallVec<
     values.flatten().copied().collect()
 }
 
-pub(super) fn write_sort_key(table: &Table, column: u16, value: &[u8], out: &mut Vec<u8>) {
+pub(crate) fn write_sort_key(table: &Table, column: u16, value: &[u8], out: &mut Vec<u8>) {
     let ty = table.column_type(column.into());
     (ty.write_ordered(&mut Reader::new(value), out)).expect("a valid value");
 }

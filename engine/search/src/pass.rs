@@ -2,11 +2,11 @@
 //!
 //! It meets every row that stays in the selection unwritten from its start to its end.
 
-use super::Snapshot;
-use super::cursor::Cursor;
-use super::links::{Known, Links};
-use super::ordered::ties;
+use crate::Snapshot;
 use crate::budget::work;
+use crate::cursor::Cursor;
+use crate::links::{Known, Links};
+use crate::ordered::ties;
 use hashbrown::HashSet;
 use worldkeep_query::{Catalog, Filter, Key, Link, Order, Selection};
 use worldkeep_state::Change;
@@ -14,7 +14,7 @@ use worldkeep_state::Change;
 /// For how many values it remembers from step to step whether they have a partner.
 const KNOWN_MAX: usize = 1024;
 
-pub(crate) struct Pass {
+pub struct Pass {
     /// The last is read first.
     cursors: Vec<Cursor>,
     /// If it starts from the far side of a link.

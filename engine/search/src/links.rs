@@ -3,7 +3,7 @@
 //! Rows with the same values have the same partners, so a search that had to pass over any is not
 //! repeated.
 
-use super::Snapshot;
+use crate::Snapshot;
 use crate::budget::work;
 use std::collections::BTreeMap;
 use worldkeep_query::{Filter, Key, Link, Selection};
@@ -12,9 +12,9 @@ use worldkeep_query::{Filter, Key, Link, Selection};
 const KEPT_KEY_BYTES_MAX: usize = 256;
 
 /// Whether there is a partner, by the link's position and the row's values.
-pub(super) type Known = BTreeMap<(usize, Key), bool>;
+pub(crate) type Known = BTreeMap<(usize, Key), bool>;
 
-pub(super) struct Links<'a, 'b, 's> {
+pub(crate) struct Links<'a, 'b, 's> {
     snapshot: Snapshot<'a, 'b>,
     selection: &'s Selection,
     pub known: Known,

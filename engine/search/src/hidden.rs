@@ -4,7 +4,7 @@
 //! Its own work costs nothing but time. So much of it can be done at once, and then the request is
 //! *cut*: it has no result, and must be done in slices, where that work has no limit.
 
-use super::Snapshot;
+use crate::Snapshot;
 use crate::budget::{Budget, work};
 use hashbrown::HashMap;
 use std::cell::{Cell, RefCell};
@@ -12,7 +12,7 @@ use worldkeep_protocol::QueryError;
 use worldkeep_query::{AnchorRows, HiddenSearch, Key, Meter, Order, Selection, too_large};
 
 /// More work than can be done, with room to add to it.
-pub(crate) const UNLIMITED: usize = usize::MAX >> 16;
+pub const UNLIMITED: usize = usize::MAX >> 16;
 /// Of each selection. It covers making its topic, which mostly exists already.
 const SELECTION_PRICE: usize = work::LOOKUP + 4;
 /// Of binding a rule, unless that handles more values than the second.
@@ -26,17 +26,17 @@ const SORTED_IN_PLACE_MAX: usize = 1024;
 
 /// Rows that a binding needs: all that any of the selections has, or the first so many.
 #[derive(Clone, Eq, Hash, PartialEq)]
-pub(crate) struct Search {
+pub struct Search {
     pub selections: Vec<Selection>,
     pub first: Option<(Order, usize)>,
 }
 
 /// The primary keys of the rows that searches have at the latest offset, in their order.
-pub(crate) type Found = HashMap<Search, Vec<Key>>;
+pub type Found = HashMap<Search, Vec<Key>>;
 
 /// One budget's work on rows that may be hidden.
 #[derive(Default)]
-pub(crate) struct HiddenWork {
+pub struct HiddenWork {
     /// How much more searching can be done at once.
     left: Cell<usize>,
     done: Cell<usize>,
@@ -52,7 +52,7 @@ pub(crate) struct HiddenWork {
 }
 
 #[derive(Default)]
-pub(crate) struct Scouting {
+pub struct Scouting {
     found: Found,
     /// Those of `found` that the binding took.
     pub used: Vec<Search>,
@@ -277,7 +277,7 @@ impl<'a> Snapshot<'a, '_> {
 }
 
 /// Puts rows in an order that shows nothing of where they are stored, which hidden rows affect.
-pub(crate) fn conceal_order(rows: &mut [&[u8]]) {
+pub fn conceal_order(rows: &mut [&[u8]]) {
     if rows.len() < 2 {
         return;
     }

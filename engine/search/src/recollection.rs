@@ -4,8 +4,8 @@
 //! other is the old side of its first change in the history. Links are tried at the old offset, whose
 //! rows no commit can alter, so nothing that has been found is ever taken back.
 
-use super::{Pass, Search, Snapshot, UNLIMITED};
 use crate::budget::{Budget, work};
+use crate::{Pass, Search, Snapshot, UNLIMITED};
 use hashbrown::{HashMap, HashSet};
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -19,9 +19,9 @@ const ROWS_PER_STEP: usize = 32;
 const BYTES_PER_KEPT_ROW: usize = 64;
 
 /// A row after its sort key. An event's is its position in its commit, and a search for all rows has none.
-pub(crate) type Recalled = (Vec<u8>, Box<[u8]>);
+pub type Recalled = (Vec<u8>, Box<[u8]>);
 
-pub(crate) struct Recollection {
+pub struct Recollection {
     pub search: Search,
     /// How many of its selections have been begun.
     begun: usize,
@@ -45,7 +45,7 @@ struct Reading {
 
 /// What a binding at an old offset is given for the searches that were too long to do at once.
 #[derive(Default)]
-pub(crate) struct Recall {
+pub struct Recall {
     pub found: HashMap<Search, Vec<Box<[u8]>>>,
     /// How much more it may search besides.
     pub left: Cell<usize>,
@@ -53,22 +53,22 @@ pub(crate) struct Recall {
     pub wanted: RefCell<Option<Search>>,
 }
 
-pub(crate) fn primary_key(table: &Table, row: &[u8]) -> Key {
+pub fn primary_key(table: &Table, row: &[u8]) -> Key {
     table.key_of(row, key_columns(table))
 }
 
-pub(super) fn key_columns(table: &Table) -> ColumnMask {
+pub(crate) fn key_columns(table: &Table) -> ColumnMask {
     let columns = table.definition().key.iter();
     ColumnMask(columns.fold(0, |mask, &column| mask | 1 << column))
 }
 
-pub(crate) fn kept_bytes((sort_key, row): &Recalled) -> usize {
+pub fn kept_bytes((sort_key, row): &Recalled) -> usize {
     BYTES_PER_KEPT_ROW + sort_key.len() + row.len()
 }
 
 impl Recall {
     /// As [`Snapshot::search`].
-    pub(super) fn search<'a, T>(
+    pub(crate) fn search<'a, T>(
         &'a self,
         snapshot: Snapshot<'a, '_>,
         search: impl Fn() -> Search,

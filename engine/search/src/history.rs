@@ -4,8 +4,8 @@
 //! chain for those columns when it is first asked, and keeps it for the next resume. So a node
 //! that resumes nobody pays nothing for it, and one that resumes many pays once.
 
+use crate::Findings;
 use crate::budget::Budget;
-use crate::read::Findings;
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use std::cell::{Cell, RefCell};
@@ -28,7 +28,7 @@ const CHAINS_MAX: usize = 64;
 /// Passing over this many changes to other tables is as much work as reading a row.
 const SKIPS_PER_ROW: usize = 32;
 
-pub(crate) struct History {
+pub struct History {
     /// The oldest offset whose state can be read.
     start: Offset,
     /// The same for the tables that a publish has added or altered since.
@@ -77,7 +77,7 @@ struct Chains {
 }
 
 /// A row before and after a commit.
-pub(crate) type Images<'a> = [Option<&'a [u8]>; 2];
+pub type Images<'a> = [Option<&'a [u8]>; 2];
 
 impl History {
     pub fn new(start: Offset, bytes_max: usize) -> History {

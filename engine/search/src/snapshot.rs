@@ -1,25 +1,11 @@
 //! Reads the rows of a selection, at the latest offset or at any that the history reaches.
 
-mod cursor;
-mod findings;
-mod hidden;
-mod links;
-mod ordered;
-mod pass;
-mod path;
-mod recollection;
-
-pub(crate) use findings::{Findings, SharedSearch};
-pub(crate) use hidden::{Found, HiddenWork, Scouting, Search, UNLIMITED, conceal_order};
-pub(crate) use ordered::{Place, Start};
-pub(crate) use pass::Pass;
-pub(crate) use recollection::{Recall, Recalled, Recollection, kept_bytes, primary_key};
-
 use crate::budget::{Budget, work};
 use crate::history::History;
+use crate::links::Links;
+use crate::path::{self, Stored};
+use crate::recollection::{self, Recall};
 use hashbrown::HashSet;
-use links::Links;
-use path::Stored;
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use worldkeep_query::{AnchorRows, Catalog, Filter, Link, Selection, Table};
@@ -28,7 +14,7 @@ use worldkeep_state::World;
 
 /// The world at one offset. What it reads is incomplete once the budget is exhausted.
 #[derive(Clone, Copy)]
-pub(crate) struct Snapshot<'a, 'b> {
+pub struct Snapshot<'a, 'b> {
     pub catalog: &'a Catalog,
     pub world: &'a World,
     pub history: &'a History,
@@ -39,7 +25,7 @@ pub(crate) struct Snapshot<'a, 'b> {
 }
 
 /// The rows that pass a filter, and a second one if it is given.
-pub(crate) struct Scan<'a, 'f> {
+pub struct Scan<'a, 'f> {
     table: &'a Table,
     filters: (&'f Filter, Option<&'f Filter>),
     stored: Stored<'a>,
@@ -48,7 +34,7 @@ pub(crate) struct Scan<'a, 'f> {
     /// The rows written since the offset, and whether each was there at it.
     rewritten: BTreeMap<&'a [u8], bool>,
     /// The rows that pass and are no longer stored. They come first, in no useful order.
-    restored: Vec<&'a [u8]>,
+    pub(crate) restored: Vec<&'a [u8]>,
     budget: &'f Budget,
 }
 
@@ -123,7 +109,7 @@ impl<'a, 'b> Snapshot<'a, 'b> {
         self.scan_stored((filter, also), opened)
     }
 
-    fn scan_stored<'f>(
+    pub(crate) fn scan_stored<'f>(
         self,
         filters: (&'f Filter, Option<&'f Filter>),
         (stored, keyed): (Stored<'a>, bool),
@@ -147,7 +133,7 @@ impl<'a, 'b> Snapshot<'a, 'b> {
         scan
     }
 
-    fn stored(self, table: &Table) -> &'a worldkeep_state::Table {
+    pub(crate) fn stored(self, table: &Table) -> &'a worldkeep_state::Table {
         (self.world.store())
             .table(table.id())
             .expect("a table of this schema")
@@ -218,7 +204,7 @@ impl<'a, 'b> Snapshot<'a, 'b> {
         Links::new(self, selection).first_failed(row)
     }
 
-    fn tables(self, selection: &Selection, link: &Link) -> (&'a Table, &'a Table) {
+    pub(crate) fn tables(self, selection: &Selection, link: &Link) -> (&'a Table, &'a Table) {
         let table = |filter: &Filter| self.catalog.table(filter.table);
         (table(&selection.filter), table(&link.filter))
     }

@@ -3,10 +3,10 @@
 //! With an index in that order this seeks, and reads little more than it returns. An index that
 //! agrees on only the leading columns serves too, with ties read whole. Else all rows are sorted.
 
-use super::Snapshot;
-use super::links::Links;
-use super::path::{self, KeyRange, Stored};
+use crate::Snapshot;
 use crate::budget::work;
+use crate::links::Links;
+use crate::path::{self, KeyRange, Stored};
 use smallvec::SmallVec;
 use worldkeep_query::{Filter, Order, Path, Selection, SortColumn, Table};
 
@@ -20,20 +20,20 @@ const FREE_KEY_BYTES: usize = 16;
 
 /// A position in an order. The row need not exist any more.
 #[derive(Clone, Debug)]
-pub(crate) struct Place {
+pub struct Place {
     pub sort_key: Vec<u8>,
     pub row: Vec<u8>,
 }
 
 #[derive(Clone, Copy)]
-pub(crate) enum Start<'r> {
+pub enum Start<'r> {
     First,
     At(&'r [u8]),
     After(&'r [u8]),
 }
 
 /// How far an index agrees with an order.
-pub(super) struct Walk<'t> {
+pub(crate) struct Walk<'t> {
     pub path: &'t Path,
     pub descending: bool,
     /// The leading columns of the index's keys, which are fixed by the filter or in the order.
@@ -154,7 +154,7 @@ impl<'a> Snapshot<'a, '_> {
     }
 
     /// The index to walk for `count` rows, unless sorting all that another search finds is cheaper.
-    pub(super) fn best_walk(
+    pub(crate) fn best_walk(
         self,
         selection: &Selection,
         order: &Order,
@@ -328,7 +328,7 @@ impl<'t> Walk<'t> {
     }
 }
 
-pub(super) fn ties((table, columns): (&Table, &[u16]), left: &[u8], right: &[u8]) -> bool {
+pub(crate) fn ties((table, columns): (&Table, &[u16]), left: &[u8], right: &[u8]) -> bool {
     let mut columns = columns.iter().map(|&column| usize::from(column));
     columns.all(|column| table.value(left, column) == table.value(right, column))
 }

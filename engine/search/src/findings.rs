@@ -2,8 +2,8 @@
 //!
 //! A commit leaves a crowd behind at one offset, and their replays all need the same searches there.
 
-use super::{Recalled, Recollection, Search, Snapshot};
 use crate::budget::{SHORT_WORK_MAX, work};
+use crate::{Recalled, Recollection, Search, Snapshot};
 use hashbrown::HashMap;
 use std::collections::{BTreeSet, VecDeque};
 use worldkeep_schema::Offset;
@@ -15,7 +15,7 @@ const BYTES_EACH_MAX: usize = 512 << 10;
 const SAVING_MIN: usize = 4;
 
 #[derive(Default)]
-pub(crate) struct Findings {
+pub struct Findings {
     /// With the bytes that they take.
     rows: HashMap<(Offset, Search), (BTreeSet<Recalled>, usize)>,
     oldest_first: VecDeque<(Offset, Search)>,
@@ -25,7 +25,7 @@ pub(crate) struct Findings {
 }
 
 /// A search that ends as soon as another has found its rows.
-pub(crate) struct SharedSearch {
+pub struct SharedSearch {
     pub own: Recollection,
     /// The count of the findings when it last looked.
     seen: u64,

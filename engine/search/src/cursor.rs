@@ -4,15 +4,15 @@
 //! index gives that by its keys. A table and a hash index move rows only to lower positions, so
 //! they are read from the last to the first.
 
-use super::Snapshot;
-use super::path::{self, KeyRange};
+use crate::Snapshot;
 use crate::budget::work;
+use crate::path::{self, KeyRange};
 use std::ops::Bound::{Excluded, Included};
 use worldkeep_query::{Filter, Order, Path, Selection};
 use worldkeep_store::SlotId;
 
 /// It holds only until the schema changes.
-pub(crate) struct Cursor {
+pub struct Cursor {
     filter: Filter,
     rest: Rest,
 }
