@@ -3,15 +3,22 @@
 use std::fs::File;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::ops::Range;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions};
 use socket2::{Domain, Socket, Type};
 
-/// A loopback port chosen by the system. On Linux nothing but a listener with `SO_REUSEADDR` can
-/// take it while this lives, so a node can be restarted on it even on a busy machine.
+/// Below the ports that systems hand out, since a node's UDP port cannot be held for it, and any
+/// client's socket could be given it. Above those that browsers refuse.
+const PORTS: Range<u16> = 11_000..20_000;
+
+/// A loopback port for TCP and UDP. On Linux no other process can reserve it while this lives, so a
+/// node can be restarted on it even on a busy machine.
 #[derive(Debug)]
 pub struct ReservedPort {
     pub address: SocketAddr,
@@ -19,24 +26,29 @@ pub struct ReservedPort {
 }
 
 impl ReservedPort {
-    /// Reserves any free port. It is free for UDP too, though that cannot be held for a node.
+    /// Reserves any free port.
     pub fn any() -> io::Result<Self> {
-        // These are held until the end, so that the system offers none twice.
-        let mut unfit = Vec::new();
-        loop {
-            let port = Self::any_for_tcp()?;
-            match UdpSocket::bind(port.address) {
-                Err(error) if error.kind() == io::ErrorKind::AddrInUse => unfit.push(port),
-                udp => return udp.map(|_| port),
+        // Taking them in turn leaves a port unused for long after its node has gone.
+        static NEXT: LazyLock<AtomicUsize> =
+            LazyLock::new(|| fastrand::usize(..PORTS.len()).into());
+        for _ in PORTS {
+            let turn = NEXT.fetch_add(1, Ordering::Relaxed) % PORTS.len();
+            match Self::new(PORTS.start + turn as u16) {
+                Err(error) if error.kind() == io::ErrorKind::AddrInUse => {}
+                reserved => return reserved,
             }
         }
+        let problem = format!("every loopback port in {PORTS:?} is in use");
+        Err(io::Error::new(io::ErrorKind::AddrInUse, problem))
     }
 
-    fn any_for_tcp() -> io::Result<Self> {
+    fn new(port: u16) -> io::Result<Self> {
+        let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
         let holder = Socket::new(Domain::IPV4, Type::STREAM, None)?;
+        // In this order the bind fails beside another holder, and the node's listener's does not.
+        holder.bind(&address.into())?;
         holder.set_reuse_address(true)?;
-        holder.bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, 0)).into())?;
-        let address = holder.local_addr()?.as_socket().expect("an IP socket");
+        UdpSocket::bind(address)?;
         Ok(Self {
             address,
             _holder: cfg!(target_os = "linux").then_some(holder),
@@ -99,5 +111,23 @@ fn a_reserved_port_is_free_for_udp_too() {
     let taken = Vec::from_iter(others.iter().map(|other| other.local_addr().unwrap()));
     for _ in 0..3000 {
         assert!(!taken.contains(&ReservedPort::any().unwrap().address));
+    }
+}
+
+#[test]
+fn a_port_that_is_taken_for_udp_is_not_reserved() {
+    let other = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let refusal = ReservedPort::new(other.local_addr().unwrap().port()).unwrap_err();
+    assert_eq!(refusal.kind(), io::ErrorKind::AddrInUse);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_reserved_port_takes_a_listener_but_no_second_reservation() {
+    let port = ReservedPort::any().unwrap();
+    for _restart in 0..2 {
+        let refusal = ReservedPort::new(port.address.port()).unwrap_err();
+        assert_eq!(refusal.kind(), io::ErrorKind::AddrInUse);
+        std::net::TcpListener::bind(port.address).unwrap();
     }
 }

@@ -4,9 +4,12 @@ mod build;
 mod dev;
 mod new;
 mod sdk;
+mod test_game;
 mod watched;
 
 pub use build::{BuildError, build_module};
 pub use dev::{DevWorld, PublishFailure, dev};
 pub use new::{NewError, new_game};
 pub use sdk::Sdk;
+#[doc(hidden)]
+pub use test_game::test_game;

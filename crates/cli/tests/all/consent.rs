@@ -4,10 +4,9 @@ use crate::world::{World, fails, options};
 
 #[test]
 fn a_script_must_name_each_loss() {
-    let module =
-        worldkeep_devtools::build_module(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/empty"));
+    let module = worldkeep_devtools::test_game(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/empty"));
     let file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&file, module.unwrap()).unwrap();
+    std::fs::write(&file, module).unwrap();
     let empty = file.path().to_str().unwrap();
     let world = World::start(options());
     world.run(&["call", "buy", "[\"stall\"]"]);

@@ -1,22 +1,14 @@
 //! A world that runs the `guild` module, for the tests of the commands for data.
 
-use std::collections::BTreeMap;
-use std::path::Path;
 use std::process::Command;
-use std::sync::{Arc, LazyLock, Mutex, OnceLock};
+use std::sync::LazyLock;
 
 use serde_json::{Value, json};
 
 use crate::world::{World, options, succeeds};
 
-/// Each is built once, since a build compiles the SDK too.
 pub fn build(name: &str) -> Vec<u8> {
-    type Module = Arc<OnceLock<Vec<u8>>>;
-    static BUILT: Mutex<BTreeMap<String, Module>> = Mutex::new(BTreeMap::new());
-    let module = Arc::clone(BUILT.lock().unwrap().entry(name.into()).or_default());
-    let tests = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests");
-    let build = || worldkeep_devtools::build_module(tests.join(name)).unwrap();
-    module.get_or_init(build).clone()
+    worldkeep_devtools::test_game(format!("{}/tests/{name}", env!("CARGO_MANIFEST_DIR")))
 }
 
 static GUILD: LazyLock<Vec<u8>> = LazyLock::new(|| build("guild"));

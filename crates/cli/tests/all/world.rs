@@ -15,8 +15,7 @@ pub const PATIENCE: Duration = Duration::from_secs(60);
 const CLUSTERS_MAX: usize = 6;
 
 pub static SHOP: LazyLock<Vec<u8>> = LazyLock::new(|| {
-    worldkeep_devtools::build_module(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/shop"))
-        .unwrap()
+    worldkeep_devtools::test_game(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/shop"))
 });
 
 pub struct World {

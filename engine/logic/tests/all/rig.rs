@@ -29,8 +29,7 @@ pub static WASM: LazyLock<WasmCompiler> = LazyLock::new(|| WasmCompiler::new().u
 
 pub fn wasm_probe() -> Box<dyn Logic> {
     static BYTES: LazyLock<Vec<u8>> = LazyLock::new(|| {
-        worldkeep_devtools::build_module(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/probe"))
-            .unwrap()
+        worldkeep_devtools::test_game(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/probe"))
     });
     WASM.compile(&BYTES).unwrap()
 }

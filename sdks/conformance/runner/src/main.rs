@@ -31,8 +31,8 @@ fn main() -> Result<()> {
     paths.sort();
     ensure!(!paths.is_empty(), "no scenario's name contains `{only}`");
 
-    let module = worldkeep_devtools::build_module(suite.join("module"))?;
-    let next_module = worldkeep_devtools::build_module(suite.join("module-next"))?;
+    let module = worldkeep_devtools::test_game(suite.join("module"));
+    let next_module = worldkeep_devtools::test_game(suite.join("module-next"));
     let options = LocalOptions::for_tests().configure(|_, config| config.sign_in.guests = true);
     let mut cluster = LocalCluster::start(options)?;
     cluster

@@ -18,7 +18,7 @@ pub static SECOND: LazyLock<Vec<u8>> = LazyLock::new(|| build("second"));
 
 fn build(release: &str) -> Vec<u8> {
     let games = Path::new(env!("CARGO_MANIFEST_DIR")).join("games");
-    worldkeep_devtools::build_module(games.join(release)).unwrap()
+    worldkeep_devtools::test_game(games.join(release))
 }
 
 /// The first release, with accounts 0 and 1 that have `GOLD` each.

@@ -66,7 +66,11 @@ pub fn forge(cx: &Context, worth: i64) {
 #[call]
 pub fn forge_with_id(cx: &Context, id: u64) {
     let owner = cx.caller();
-    cx.insert(&Item { id, owner, worth: 0 });
+    cx.insert(&Item {
+        id,
+        owner,
+        worth: 0,
+    });
 }
 
 module! {

@@ -29,7 +29,10 @@ pub fn buy(cx: &Context, till: String) -> Result<u64> {
     ensure!(!till.is_empty(), "name a till");
     let Some(mut row) = cx.get::<Till>(&till) else {
         info!(cx, "opened {till}");
-        cx.insert(&Till { name: till, sales: 1 });
+        cx.insert(&Till {
+            name: till,
+            sales: 1,
+        });
         return Ok(1);
     };
     row.sales += 1;
@@ -46,7 +49,10 @@ pub fn grant(cx: &Context, owner: Identity, gold: u64) -> Result<()> {
 #[call(admin)]
 pub fn hide(cx: &Context, first: u64, count: u64, text: String) -> Result<()> {
     for id in first..first + count {
-        cx.insert(&Secret { id, text: text.clone() });
+        cx.insert(&Secret {
+            id,
+            text: text.clone(),
+        });
     }
     Ok(())
 }

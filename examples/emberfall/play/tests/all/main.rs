@@ -11,7 +11,9 @@ use tempfile::TempDir;
 
 const STEADY: &str = include_str!("../../../../../workloads/steady.toml");
 
-static MODULE: LazyLock<Vec<u8>> = LazyLock::new(|| emberfall::build_module().unwrap());
+static MODULE: LazyLock<Vec<u8>> = LazyLock::new(|| {
+    worldkeep_devtools::test_game(concat!(env!("CARGO_MANIFEST_DIR"), "/../module"))
+});
 
 fn steady(seconds: u32) -> String {
     STEADY.replace("seconds = 30", &format!("seconds = {seconds}"))

@@ -11,8 +11,7 @@ use worldkeep_conformance_module::{Account, Denial, Open, Transfer};
 pub const PATIENCE: Duration = Duration::from_secs(60);
 
 pub fn published() -> (LocalCluster, Connection) {
-    let module =
-        worldkeep_devtools::build_module(concat!(env!("CARGO_MANIFEST_DIR"), "/../module"));
+    let module = worldkeep_devtools::test_game(concat!(env!("CARGO_MANIFEST_DIR"), "/../module"));
     let cluster = LocalCluster::start(LocalOptions::for_tests()).unwrap();
     let mut config = Config::new(cluster.urls())
         .token(cluster.admin_token())
@@ -20,7 +19,7 @@ pub fn published() -> (LocalCluster, Connection) {
     config.manual_acknowledge = true;
     let mut world = Connection::connect_with(config, SocketOptions::default(), PATIENCE).unwrap();
     let publish = Publish {
-        module: module.unwrap(),
+        module: module,
         allow_data_loss: false,
         dry_run: false,
     };

@@ -46,7 +46,7 @@ impl Drop for Program {
 
 fn world_of(game: &str, options: LocalOptions) -> LocalCluster {
     let game = format!("{}/{game}", env!("CARGO_MANIFEST_DIR"));
-    let module = worldkeep_devtools::build_module(game).unwrap();
+    let module = worldkeep_devtools::test_game(game);
     let cluster = LocalCluster::start(options).unwrap();
     (cluster.admin(0).publish(&module, PublishOptions::default())).unwrap();
     cluster
