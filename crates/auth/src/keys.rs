@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use ring::hmac;
 use ring::rand::SystemRandom;
 
+use crate::player_keys::PlayerKeys;
 use crate::tls;
 
 /// The one public file: clients trust it when a node has no certificate of its own.
@@ -20,7 +21,7 @@ const SECRET_CHARACTERS_MIN: usize = 32;
 /// All that a node needs to prove that it belongs to a world, and to check tokens.
 #[derive(Clone)]
 pub struct WorldKeys {
-    pub(crate) player_secret: String,
+    pub(crate) players: PlayerKeys,
     pub(crate) admin_secret: String,
     pub(crate) authority_key: String,
     pub(crate) authority_certificate: String,
@@ -60,20 +61,20 @@ impl WorldKeys {
     /// Makes a new world's keys in `directory`, which must not exist.
     pub fn create(directory: &Path) -> Result<Self, KeyError> {
         let (authority_key, authority_certificate) = tls::new_authority()?;
-        let keys = Self {
-            player_secret: hex::encode(random_bytes::<32>()),
-            admin_secret: hex::encode(random_bytes::<32>()),
-            authority_key,
-            authority_certificate,
-        };
-        keys.save(directory)?;
-        Ok(keys)
+        let files = [
+            (PLAYER_KEY_FILE, hex::encode(random_bytes::<32>())),
+            (ADMIN_KEY_FILE, hex::encode(random_bytes::<32>())),
+            (AUTHORITY_KEY_FILE, authority_key),
+            (AUTHORITY_CERTIFICATE_FILE, authority_certificate),
+        ];
+        Self::save(directory, &files)?;
+        Self::load(directory)
     }
 
-    /// Reads the files that [`WorldKeys::create`] wrote.
+    /// Reads the files that [`WorldKeys::create`] wrote, and any old keys beside them.
     pub fn load(directory: &Path) -> Result<Self, KeyError> {
         Ok(Self {
-            player_secret: read_secret(directory, PLAYER_KEY_FILE)?,
+            players: PlayerKeys::load(directory)?,
             admin_secret: read_secret(directory, ADMIN_KEY_FILE)?,
             authority_key: read_text(&directory.join(AUTHORITY_KEY_FILE))?,
             authority_certificate: read_text(&directory.join(AUTHORITY_CERTIFICATE_FILE))?,
@@ -81,13 +82,7 @@ impl WorldKeys {
     }
 
     /// Writes and syncs the keys in a new `directory` that only its owner can read.
-    fn save(&self, directory: &Path) -> Result<(), KeyError> {
-        let files = [
-            (PLAYER_KEY_FILE, &self.player_secret),
-            (ADMIN_KEY_FILE, &self.admin_secret),
-            (AUTHORITY_KEY_FILE, &self.authority_key),
-            (AUTHORITY_CERTIFICATE_FILE, &self.authority_certificate),
-        ];
+    fn save(directory: &Path, files: &[(&str, String)]) -> Result<(), KeyError> {
         let write_all = || {
             let directory = std::path::absolute(directory)?;
             let missing = directory.ancestors().take_while(|path| !path.exists());
@@ -139,7 +134,7 @@ pub(crate) fn read_text(path: &Path) -> Result<String, KeyError> {
         .replace("\r\n", "\n"))
 }
 
-pub(crate) fn read_secret(directory: &Path, name: &str) -> Result<String, KeyError> {
+pub(crate) fn read_secret(directory: &Path, name: impl AsRef<Path>) -> Result<String, KeyError> {
     let path = directory.join(name);
     let secret = read_text(&path)?;
     if secret.len() < SECRET_CHARACTERS_MIN {

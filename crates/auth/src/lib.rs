@@ -21,6 +21,7 @@ mod crypto;
 mod key_set;
 mod keys;
 mod oidc;
+mod player_keys;
 pub mod tls;
 mod token;
 mod verifier;

@@ -65,6 +65,14 @@ impl Provider {
     }
 }
 
+/// Google names itself in two ways, and a player must have one identity under both.
+pub(crate) fn full_issuer(issuer: String) -> String {
+    match issuer.as_str() {
+        "accounts.google.com" => format!("https://{issuer}"),
+        _ => issuer,
+    }
+}
+
 fn keep_fresh(config: &Oidc, keys: &RwLock<Fetched>, requests: &Receiver<()>) {
     loop {
         let asked_at = Some(Instant::now());

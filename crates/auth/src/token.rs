@@ -71,7 +71,7 @@ impl Signer {
 
     /// Guests have an issuer of their own, so that no guest can share a player's identity.
     pub fn for_guests(keys: &WorldKeys) -> Self {
-        Self::new(GUEST_ISSUER, &keys.player_secret)
+        Self::new(GUEST_ISSUER, &keys.players.current)
     }
 
     /// For a node's own sessions, whose identity no player can have.
@@ -79,7 +79,7 @@ impl Signer {
         Self::new(PROBE_ISSUER, &keys.admin_secret)
     }
 
-    fn new(issuer: &'static str, secret: &str) -> Self {
+    pub(crate) fn new(issuer: &'static str, secret: &str) -> Self {
         crypto::install();
         Self {
             issuer,
@@ -105,7 +105,7 @@ impl Signer {
 
     /// A token in place of `earlier`, which must have been verified. It expires no sooner than that
     /// one, or a node whose clock is behind would trade a good token for an expired one.
-    pub fn renew(&self, earlier: &str, subject: &str, lifetime: Duration) -> String {
+    pub(crate) fn renew(&self, earlier: &str, subject: &str, lifetime: Duration) -> String {
         self.sign_until(subject, self.expiry_after(lifetime).max(expiry_of(earlier)))
     }
 

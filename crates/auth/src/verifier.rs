@@ -1,5 +1,7 @@
 //! Turns a token into an identity. Never waits on the network, so session threads may call it.
 
+use std::time::Duration;
+
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::{Algorithm, DecodingKey, Validation};
 use serde::Deserialize;
@@ -7,12 +9,13 @@ use serde_json::Value;
 use worldkeep_config::SignIn;
 use worldkeep_schema::Principal;
 
-use crate::oidc::Provider;
+use crate::oidc::{Provider, full_issuer};
+use crate::player_keys::PlayerKeys;
 use crate::token::{
     ADMIN_ISSUER, AUDIENCE, GUEST_ISSUER, METRICS_ISSUER, PLAYER_ISSUER, PROBE_ISSUER,
     READER_ISSUER, Scope, identity_of,
 };
-use crate::{TokenClock, WorldKeys, crypto};
+use crate::{Signer, TokenClock, WorldKeys, crypto};
 
 /// How far the issuer's clock may differ from ours.
 const CLOCK_SKEW_SECONDS: f64 = 30.0;
@@ -99,8 +102,8 @@ struct Lifetime {
 
 /// Checks signature, issuer, audience and expiry.
 pub struct Verifier {
-    player_key: DecodingKey,
-    admin_key: DecodingKey,
+    player_keys: PlayerKeys,
+    admin_secret: String,
     own_rules: Validation,
     guests: bool,
     providers: Vec<Provider>,
@@ -111,12 +114,9 @@ impl Verifier {
     /// Starts a thread for each OIDC provider, which keeps its keys fresh until this is dropped.
     pub fn new(keys: &WorldKeys, sign_in: &SignIn) -> Self {
         crypto::install();
-        let secret = |text: &str| {
-            DecodingKey::from_secret(text.as_bytes()).expect("a secret is never empty")
-        };
         Self {
-            player_key: secret(&keys.player_secret),
-            admin_key: secret(&keys.admin_secret),
+            player_keys: keys.players.clone(),
+            admin_secret: keys.admin_secret.clone(),
             own_rules: rules(Algorithm::HS256, AUDIENCE),
             guests: sign_in.guests,
             providers: sign_in.oidc.iter().cloned().map(Provider::start).collect(),
@@ -129,11 +129,15 @@ impl Verifier {
         &self.clock
     }
 
-    /// The subject of a guest's token, if it is one and is valid.
-    pub fn guest_subject(&self, token: &str) -> Option<String> {
+    /// If `token` is a guest's and is valid: its holder, and a token that is good for `lifetime` again.
+    /// That is never signed with an old key, so the guest outlasts those.
+    pub fn renew_guest(&self, token: &str, lifetime: Duration) -> Option<(Principal, String)> {
         let Claims { iss, sub, .. } =
             jsonwebtoken::dangerous::insecure_decode_claims(token).ok()?;
-        (iss == GUEST_ISSUER && self.verify(token).is_ok()).then_some(sub)
+        let principal = (iss == GUEST_ISSUER).then(|| self.verify(token))?.ok()?;
+        let secret = self.check_player(token, true).ok()?;
+        let signer = Signer::new(GUEST_ISSUER, &secret).with_clock(&self.clock);
+        Some((principal, signer.renew(token, &sub, lifetime)))
     }
 
     /// Who holds `token`, unless it is a limited one.
@@ -147,7 +151,8 @@ impl Verifier {
     /// Who holds `token`. The caller must enforce the scope.
     pub fn holder(&self, token: &str) -> Result<Holder, TokenError> {
         // The unchecked issuer only chooses the key, and the signature then vouches for it.
-        let claims: Claims = jsonwebtoken::dangerous::insecure_decode_claims(token)?;
+        let mut claims: Claims = jsonwebtoken::dangerous::insecure_decode_claims(token)?;
+        claims.iss = full_issuer(claims.iss);
         let Claims { iss, sub, .. } = &claims;
         let scope = match iss.as_str() {
             METRICS_ISSUER => Scope::Metrics,
@@ -158,8 +163,8 @@ impl Verifier {
         let admin = iss == ADMIN_ISSUER || iss == PROBE_ISSUER || scope != Scope::Full;
         match iss.as_str() {
             GUEST_ISSUER if !self.guests => Err(TokenError::NoGuests),
-            PLAYER_ISSUER | GUEST_ISSUER => check(token, &self.player_key, &self.own_rules),
-            _ if admin => check(token, &self.admin_key, &self.own_rules),
+            PLAYER_ISSUER | GUEST_ISSUER => self.check_player(token, iss == GUEST_ISSUER).map(drop),
+            _ if admin => self.check_own(token, &self.admin_secret),
             _ => self.check_foreign(&claims, token),
         }?;
         self.check_lifetime(token)?;
@@ -172,6 +177,24 @@ impl Verifier {
             scope,
             subject: claims.sub,
         })
+    }
+
+    /// Returns the secret with which to renew the token.
+    fn check_player(&self, token: &str, is_guest: bool) -> Result<String, TokenError> {
+        let keys = &self.player_keys;
+        for secret in keys.listed(is_guest) {
+            match self.check_own(token, secret) {
+                Err(TokenError::BadSignature) => {}
+                verdict => return verdict.map(|()| keys.current.clone()),
+            }
+        }
+        let upcoming = keys.upcoming().ok_or(TokenError::BadSignature)?;
+        self.check_own(token, &upcoming).map(|()| upcoming)
+    }
+
+    fn check_own(&self, token: &str, secret: &str) -> Result<(), TokenError> {
+        let key = DecodingKey::from_secret(secret.as_bytes()).expect("a secret is never empty");
+        check(token, &key, &self.own_rules)
     }
 
     fn check_lifetime(&self, token: &str) -> Result<(), TokenError> {

@@ -60,28 +60,25 @@ impl Doorkeeper {
     }
 
     pub fn admit_guest(&self) -> Result<SignedIn, CloseReason> {
-        self.sign_in_guest(&guest_subject(self.clock()), None)
-    }
-
-    /// Gives the holder of a guest's token a new one, which is good for a whole lifetime again.
-    pub fn renew_guest(&self, token: &str) -> Option<SignedIn> {
-        self.sign_in_guest(&self.verifier.guest_subject(token)?, Some(token))
-            .ok()
-    }
-
-    fn sign_in_guest(&self, subject: &str, earlier: Option<&str>) -> Result<SignedIn, CloseReason> {
         let refusal = || CloseReason::Unauthenticated(TokenError::NoGuests.to_string());
         let signer = self.guests.as_ref().ok_or_else(refusal)?;
+        let subject = guest_subject(self.clock());
         let principal = Principal {
-            identity: signer.identity(subject),
+            identity: signer.identity(&subject),
             admin: false,
         };
         Ok(SignedIn {
             principal,
-            new_token: Some(match earlier {
-                Some(earlier) => signer.renew(earlier, subject, GUEST_TOKEN_LIFETIME),
-                None => signer.sign(subject, GUEST_TOKEN_LIFETIME),
-            }),
+            new_token: Some(signer.sign(&subject, GUEST_TOKEN_LIFETIME)),
+        })
+    }
+
+    /// Gives the holder of a guest's token a new one, which is good for a whole lifetime again.
+    pub fn renew_guest(&self, token: &str) -> Option<SignedIn> {
+        let (principal, renewed) = self.verifier.renew_guest(token, GUEST_TOKEN_LIFETIME)?;
+        Some(SignedIn {
+            principal,
+            new_token: Some(renewed),
         })
     }
 }

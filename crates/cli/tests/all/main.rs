@@ -14,6 +14,7 @@ mod guild;
 mod host_limits;
 mod http;
 mod imports;
+mod key_changes;
 mod limited_tokens;
 mod load;
 mod lost_answers;

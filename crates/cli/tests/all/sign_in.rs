@@ -260,3 +260,27 @@ fn guests_come_in_only_where_allowed_and_keep_their_identity() {
     assert_eq!(guest.call("buy", json!(["stall"])).unwrap()["value"], 1);
     assert_eq!(refusal(guest.get("/v1/admin/status")).0, 403);
 }
+
+#[test]
+fn googles_two_names_give_one_identity() {
+    const GOOGLE: &str = "https://accounts.google.com";
+    let key = Key::new("only");
+    let stand_in = start_provider(Arc::new(Mutex::new(json!([key.published()]))));
+    let provider = Oidc {
+        issuer: GOOGLE.into(),
+        audience: "game".into(),
+        other_audiences: Vec::new(),
+        jwks_url: Some(format!("{stand_in}/keys")),
+    };
+    let world = World::start(
+        options().configure(move |_, config| config.sign_in.oidc = vec![provider.clone()]),
+    );
+    for issuer in [GOOGLE, "accounts.google.com"] {
+        let claims = json!({ "iss": issuer, "aud": "game", "sub": "ann", "exp": u32::MAX });
+        let game = world.connect(0, &key.sign(&claims)).unwrap();
+        assert_eq!(
+            game.client().identity(),
+            Some(worldkeep_auth::identity_of(GOOGLE, "ann"))
+        );
+    }
+}
