@@ -22,7 +22,9 @@ use worldkeep_state::{ImageError, RecordError, World};
 pub enum BackupError {
     #[error(transparent)]
     Io(#[from] std::io::Error),
-    #[error("this is not a Worldkeep backup")]
+    #[error(
+        "this is not a Worldkeep backup; if it is compressed, pipe it through its decompressor"
+    )]
     NotABackup,
     #[error("the backup is in format {0}, which this program cannot read")]
     Version(u8),

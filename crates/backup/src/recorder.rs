@@ -1,4 +1,4 @@
-//! Writes a backup's file.
+//! Writes a backup to a file or a pipe.
 
 use crate::frame::{CHUNK, END, FrameWriter, IMAGE, RECORDS};
 use std::fs::{File, OpenOptions, TryLockError};
@@ -13,7 +13,8 @@ const BUFFER_BYTES: usize = 256 << 10;
 #[derive(Debug)]
 pub struct Recorder {
     frames: FrameWriter<BufWriter<File>>,
-    path: PathBuf,
+    /// Only of a file that it has created.
+    path: Option<PathBuf>,
 }
 
 impl Recorder {
@@ -22,11 +23,25 @@ impl Recorder {
         let path = std::path::absolute(path)?;
         // Appending keeps a file that someone has cut short from growing back to its length, with a hole.
         let file = (OpenOptions::new().append(true).create_new(true).mode(0o600)).open(&path)?;
-        // On a file system without locks, the file only looks abandoned until it is finished.
-        _ = file.lock();
         File::open(path.parent().unwrap_or(&path))?.sync_all()?;
-        let frames = FrameWriter::new(BufWriter::with_capacity(BUFFER_BYTES, file))?;
-        Ok(Recorder { frames, path })
+        Ok(Recorder {
+            path: Some(path),
+            ..Self::to_stream(file)?
+        })
+    }
+
+    /// Writes to a pipe, or to an empty file that is open already.
+    pub fn to_stream(stream: File) -> io::Result<Self> {
+        let found = stream.metadata()?;
+        if found.is_file() {
+            if found.len() > 0 {
+                return Err(io::Error::other("it is a file that is not empty"));
+            }
+            // On a file system without locks, the file only looks abandoned until it is finished.
+            _ = stream.lock();
+        }
+        let frames = FrameWriter::new(BufWriter::with_capacity(BUFFER_BYTES, stream))?;
+        Ok(Recorder { frames, path: None })
     }
 
     /// Tells a file that has no end mark yet from one that will never have it.
@@ -54,12 +69,16 @@ impl Recorder {
     }
 
     /// Makes all so far survive a loss of power. Fails if the file no longer holds it.
+    /// A pipe is only flushed.
     pub fn sync(&mut self) -> io::Result<()> {
         self.flush()?;
         let file = self.frames.sink.get_ref();
+        if !file.metadata()?.is_file() {
+            return Ok(());
+        }
         file.sync_data()?;
         let found = file.metadata()?;
-        if found.nlink() == 0 {
+        if found.nlink() == 0 && self.path.is_some() {
             return Err(io::Error::other("its file has been deleted or replaced"));
         }
         if found.len() != self.frames.size_bytes {
@@ -74,7 +93,7 @@ impl Recorder {
     pub fn finish(mut self) -> io::Result<()> {
         self.frames.write(END, &[])?;
         self.sync()?;
-        match self.has_its_name() {
+        match self.path.as_ref().is_none_or(|path| self.is_at(path)) {
             true => Ok(()),
             false => Err(io::Error::other(
                 "its file has been moved, and is whole under its new name",
@@ -84,15 +103,15 @@ impl Recorder {
 
     /// Deletes the file, unless it has been moved or deleted: its name may be another backup's by now.
     pub fn discard(self) -> io::Result<()> {
-        match self.has_its_name() {
-            true => std::fs::remove_file(&self.path),
-            false => Ok(()),
+        match &self.path {
+            Some(path) if self.is_at(path) => std::fs::remove_file(path),
+            _ => Ok(()),
         }
     }
 
-    fn has_its_name(&self) -> bool {
+    fn is_at(&self, path: &Path) -> bool {
         let identity = |it: std::fs::Metadata| (it.dev(), it.ino());
         let own = self.frames.sink.get_ref().metadata().map(identity);
-        matches!((own, self.path.metadata().map(identity)), (Ok(own), Ok(named)) if own == named)
+        matches!((own, path.metadata().map(identity)), (Ok(own), Ok(named)) if own == named)
     }
 }

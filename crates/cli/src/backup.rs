@@ -11,6 +11,7 @@ use worldkeep_cluster::Restore as ImageStep;
 use worldkeep_config::Log;
 use worldkeep_node::{Followed, Follower};
 
+use crate::files;
 use crate::node::{load_config, start_logging};
 use crate::target::NodeFile;
 use crate::terminal::{progress, stop_flag};
@@ -22,7 +23,7 @@ const STALL_MAX: Duration = Duration::from_secs(30);
 
 #[derive(Args)]
 pub struct Backup {
-    /// The file to create
+    /// The file to create, a pipe, or - for standard output
     file: PathBuf,
     #[command(flatten)]
     node_file: NodeFile,
@@ -43,6 +44,7 @@ struct Transfer {
     follower: Follower,
     recording: Recording,
     keep_history: bool,
+    is_on_standard_output: bool,
     is_caught_up: bool,
     bytes: usize,
     synced_at: Instant,
@@ -80,17 +82,27 @@ fn obstacle(follower: &Follower) -> String {
 
 impl Backup {
     pub fn run(self) -> Result<()> {
+        let is_on_standard_output = files::is_standard_output(&self.file);
+        let name = match is_on_standard_output {
+            true => "standard output".to_owned(),
+            false => self.file.display().to_string(),
+        };
+        // First, so that a FIFO's reader sees an end whatever fails, and Ctrl-C ends the wait for one.
+        let stream = files::binary_stream(&self.file);
+        let stream = stream.and_then(|it| it.map(Recorder::to_stream).transpose());
+        let stream = stream.with_context(|| format!("cannot write to {name}"))?;
         let (stop, follower) = (
             stop_flag()?,
             follow(&self.node_file.path()?, self.keep_history)?,
         );
-        let name = self.file.display();
-        let recorder =
-            Recorder::create(&self.file).with_context(|| format!("cannot create {name}"))?;
+        let recorder = stream
+            .map_or_else(|| Recorder::create(&self.file), Ok)
+            .with_context(|| format!("cannot create {name}"))?;
         let mut transfer = Transfer {
             follower,
             recording: Recording::new(recorder),
             keep_history: self.keep_history,
+            is_on_standard_output,
             is_caught_up: false,
             bytes: 0,
             synced_at: Instant::now(),
@@ -211,10 +223,14 @@ impl Transfer {
 
     fn start_file(&mut self) -> Result<(), BackupError> {
         self.recording.start_file()?;
-        show!(
+        let line = format!(
             "image complete at offset {}",
             self.recording.world().offset()
         );
+        match self.is_on_standard_output {
+            true => progress(&line),
+            false => show!("{line}"),
+        }
         Ok(())
     }
 }

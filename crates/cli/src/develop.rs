@@ -161,7 +161,8 @@ impl Generate {
             Language::Typescript => worldkeep_codegen::typescript(&schema),
             Language::Csharp => worldkeep_codegen::csharp(&schema),
         }?;
-        let Some(out) = &self.out else {
+        let out = self.out.as_ref();
+        let Some(out) = out.filter(|out| !crate::files::is_standard_output(out)) else {
             show!("{}", source.trim_end());
             return Ok(());
         };

@@ -14,6 +14,7 @@ mod call;
 mod consent;
 mod data;
 mod develop;
+mod files;
 mod init;
 mod local;
 mod log_output;
@@ -91,7 +92,7 @@ enum Command {
     Node(node::Node),
     /// Found an empty world on three running voters that hold none
     Found(Target),
-    /// Copy a running world into a file
+    /// Copy a running world into a file or a pipe
     Backup(backup::Backup),
     /// Found a world from a backup, or check one
     Restore(restore::Restore),

@@ -12,19 +12,19 @@ use worldkeep_auth::{Scope, Signer};
 use crate::consent::{Consent, ask_at_terminal};
 use crate::target::{DEFAULT_KEYS, Target, ready_node};
 use crate::terminal::{print_table, printable, printable_line, progress};
-use crate::{call, outcome};
+use crate::{call, files, outcome};
 
 /// A `.wasm` file as it is, or a crate's directory once built.
 pub fn read_module(path: &Path) -> Result<Vec<u8>> {
     if path.is_dir() {
         return Ok(worldkeep_devtools::build_module(path)?);
     }
-    std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+    files::read(path).with_context(|| format!("cannot read {}", files::input_name(path)))
 }
 
 #[derive(Args)]
 pub struct Publish {
-    /// A .wasm file, or a crate to build
+    /// A .wasm file, - for standard input, or a crate to build
     #[arg(default_value = ".")]
     module: PathBuf,
     #[command(flatten)]

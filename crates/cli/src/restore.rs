@@ -1,17 +1,17 @@
 //! `worldkeep restore`, and `worldkeep open` for a world that it left held.
 
 use std::collections::VecDeque;
-use std::fs::File;
 use std::io::{self, BufReader, Read};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use serde_json::json;
 use worldkeep_admin::{ApiError, Fleet, FleetError, Founding};
 use worldkeep_backup::{Image, Point, Recorder, Restored, utc};
 use worldkeep_schema::{Offset, Timestamp, write_bytes, write_varint};
 
+use crate::files;
 use crate::outcome::{self, show_done};
 use crate::target::{Target, ready_node};
 use crate::terminal::progress;
@@ -22,7 +22,7 @@ const CUT_SHORT: &str = "the file has no end mark, so it may lack the latest com
 
 #[derive(Args)]
 pub struct Restore {
-    /// A file from `worldkeep backup`
+    /// A file from `worldkeep backup`, a pipe, or - for standard input
     file: PathBuf,
     /// Restore the world as it was just after this commit [default: the backup's last]
     #[arg(long)]
@@ -45,13 +45,18 @@ pub struct Restore {
 
 impl Restore {
     pub fn run(self) -> Result<()> {
-        let name = self.file.display();
-        let file = File::open(&self.file).with_context(|| format!("cannot read {name}"))?;
+        let name = files::input_name(&self.file);
+        let file = files::open(&self.file).with_context(|| format!("cannot read {name}"))?;
         let fleet = (!self.check).then(|| self.target.fleet()).transpose()?;
         let is_growing = Recorder::is_writing(&file);
         progress(&format!("reading {name}"));
-        let restored = worldkeep_backup::restore(BufReader::new(file), self.point())
-            .context(name.to_string())?;
+        let restored =
+            worldkeep_backup::restore(BufReader::new(&file), self.point()).context(name.clone())?;
+        let is_piped = files::is_pipe(&file);
+        if is_piped {
+            // Its writer would fail if the part after the point were left unread.
+            io::copy(&mut &file, &mut io::sink()).context(name.clone())?;
+        }
         let summary = format!(
             "offset {}, {} rows, checksum {:016x}, as of {}",
             restored.offset,
@@ -67,6 +72,13 @@ impl Restore {
             return self.judge(&restored, is_cut_short, &summary);
         };
         if is_cut_short {
+            // The transfer may have broken off, while the backup itself is whole.
+            ensure!(
+                !is_piped,
+                "nothing was restored: {name} was cut short after offset {0}; \
+                 send it again, or give up any later commits with --offset {0}",
+                restored.offset
+            );
             progress(&format!("warning: {CUT_SHORT}"));
         }
         check_room(&fleet, restored.memory_bytes as u64)?;
@@ -120,7 +132,7 @@ impl Restore {
         if !faults.is_empty() {
             bail!(
                 "{} is not whole: {}",
-                self.file.display(),
+                files::input_name(&self.file),
                 faults.join("; ")
             );
         }

@@ -65,7 +65,11 @@ impl Changes {
             offset: after,
         });
         let (mut is_abandoned, mut is_cut_short) = (false, false);
+        let may_wait_at_any_step = self.follow && replay.is_piped();
         loop {
+            if may_wait_at_any_step {
+                out.flush()?;
+            }
             let offset = replay.world().offset();
             if offset == after {
                 unproven.take_if(|mark| replay.world().has_passed(*mark) != Some(false));

@@ -84,7 +84,7 @@ impl Import {
         let table = table_of_rows(&schema, &self.table)?;
         let refusal = || format!("nothing was imported from {}", self.file.display());
         progress(&format!("reading {}", self.file.display()));
-        let text = std::fs::read(&self.file).with_context(refusal)?;
+        let text = crate::files::read(&self.file).with_context(refusal)?;
         // This comes first, so that a file which no longer fits its table can be mended.
         let from_row = match self.request_id {
             Some(resumption) => resumption.find_next_row(&mut nodes, &text, self.from_row)?,

@@ -5,7 +5,7 @@ use std::io::BufReader;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use clap::Args;
 use worldkeep_backup::{BackupError, Gap, Reader, Recorder};
 use worldkeep_cluster::{DurableBatch, Restore as ImageStep};
@@ -14,6 +14,7 @@ use worldkeep_schema::WorldId;
 use worldkeep_state::{Applied, Cause, ImageLoader, World};
 
 use crate::backup::{follow, next_followed};
+use crate::files;
 use crate::target::NodeFile;
 
 const POLL_PERIOD: Duration = Duration::from_millis(50);
@@ -23,7 +24,7 @@ const POLL_PERIOD: Duration = Duration::from_millis(50);
 pub struct Source {
     #[command(flatten)]
     node_file: NodeFile,
-    /// Read this backup instead of a running world
+    /// Read this backup instead of a running world; - is standard input
     #[arg(long, value_name = "FILE", conflicts_with = "config")]
     backup: Option<PathBuf>,
 }
@@ -69,11 +70,11 @@ impl Source {
 impl Replay {
     pub fn of_backup(path: &Path) -> Result<Replay> {
         let open = || -> Result<Replay, BackupError> {
-            let file = File::open(path)?;
+            let file = files::open(path)?;
             let reader = Reader::new(BufReader::new(file.try_clone()?))?;
             Ok(Replay::Backup(Box::new(reader), file))
         };
-        open().with_context(|| format!("cannot read {}", path.display()))
+        open().with_context(|| format!("cannot read {}", files::input_name(path)))
     }
 
     pub fn of_world(config: &Path, is_past_wanted: bool) -> Result<Replay> {
@@ -125,6 +126,11 @@ impl Replay {
         matches!(self, Replay::Backup(reader, file) if !reader.is_finished() && !Recorder::is_writing(file))
     }
 
+    /// If so, a step waits for the next record, and is never [`Step::Current`].
+    pub fn is_piped(&self) -> bool {
+        matches!(self, Replay::Backup(_, file) if files::is_pipe(file))
+    }
+
     pub fn step(&mut self) -> Result<Step> {
         self.step_with(|_| {})
     }
@@ -136,13 +142,19 @@ impl Replay {
                 before_publish(world);
             }
         };
-        let reader = match self {
+        let (reader, file) = match self {
             Replay::Live(live) => return live.step(look),
-            Replay::Backup(reader, _) => reader,
+            Replay::Backup(reader, file) => (reader, file),
         };
         Ok(match reader.advance_after(look) {
             Ok(true) => Step::Record,
             Ok(false) if reader.is_finished() => Step::End,
+            Ok(false) if files::is_pipe(file) => {
+                bail!(
+                    "the backup was cut short after offset {}",
+                    reader.world().offset()
+                )
+            }
             Ok(false) => {
                 std::thread::sleep(POLL_PERIOD);
                 Step::Current

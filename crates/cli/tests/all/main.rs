@@ -25,6 +25,7 @@ mod operations;
 mod other_worlds;
 mod outcomes;
 mod output;
+mod pipes;
 mod previous_module;
 mod proxies;
 mod purge;
