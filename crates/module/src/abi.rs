@@ -123,8 +123,8 @@ ops! {
     SkipIds,
     /// Nothing. Rows back to back, and their number.
     All,
-    /// The values of an index's columns. Rows, as for `All`.
-    Filter,
+    /// As `Filter`, but in a unique index, values with a `None` find nothing.
+    Find,
     /// A [`Range`]. Rows, as for `All`.
     Scan,
     /// An event.
@@ -147,6 +147,10 @@ ops! {
     EndStep,
     /// An identity, then a reason as text.
     EndSessions,
+    /// The values of an index's columns. Rows, as for `All`.
+    Filter,
+    /// A place in a job's index, as in [`StepEnd`]. The next row's place, that row and 1; or 0.
+    NextRow,
 }
 
 /// The table and index that a request is about, where it has one.
@@ -185,7 +189,7 @@ pub struct Schedule {
 pub struct StepEnd {
     pub pass: TimerId,
     pub rows: u32,
-    /// The last row's values in the job's index, or `None` if no row is left.
+    /// The last row's place in the job's index, or `None` if no row is left.
     pub place: Option<Vec<u8>>,
 }
 

@@ -11,7 +11,7 @@ use worldkeep_schema::{Codec, Reader};
 /// An index of table `T` whose columns hold a `V`: one value, or a tuple.
 pub struct Index<T, V, Order, Uniqueness> {
     position: u32,
-    pub(crate) value_of: fn(&T) -> V,
+    columns: PhantomData<fn(&T) -> V>,
     kind: PhantomData<(Order, Uniqueness)>,
 }
 
@@ -19,17 +19,17 @@ pub struct Index<T, V, Order, Uniqueness> {
 pub struct Hashed;
 /// Marks an index that can be scanned. `Columns` nests their types: `(A, (B, ()))`.
 pub struct Ordered<Columns>(PhantomData<Columns>);
-/// Marks an index in which no two rows agree.
+/// Marks an index in which no two rows agree, unless they have a `None` in it.
 pub struct Unique;
 /// Marks an index in which rows may agree.
 pub struct Repeating;
 
 impl<T: Table, V, Order, Uniqueness> Index<T, V, Order, Uniqueness> {
     #[doc(hidden)]
-    pub const fn new(position: u32, value_of: fn(&T) -> V) -> Self {
+    pub const fn new(position: u32) -> Self {
         Index {
             position,
-            value_of,
+            columns: PhantomData,
             kind: PhantomData,
         }
     }
@@ -45,13 +45,14 @@ impl<T: Table, V, Order, Uniqueness> Index<T, V, Order, Uniqueness> {
 }
 
 impl<'a> Context<'a> {
-    /// The row with this value in a unique index.
+    /// The row with this value in a unique index. A value with a `None` in it names no row, since
+    /// any number may have it; [`filter`](Context::filter) lists those.
     pub fn find<T: Table, V: Codec, O>(
         &self,
         index: Index<T, V, O, Unique>,
         value: &V,
     ) -> Option<T> {
-        self.request_row(Op::Filter, index.subject(), value)
+        self.request_row(Op::Find, index.subject(), value)
     }
 
     /// The rows with this value, in no particular order.

@@ -1,6 +1,6 @@
 //! A job's steps. The host keeps each pass's place, and decides when its next step runs.
 
-use crate::abi::{Edge, Op, StepEnd, Subject};
+use crate::abi::{Op, StepEnd, Subject};
 use crate::declare::decode;
 use crate::{Context, Index, Ordered, Table, Unique};
 use worldkeep_schema::Codec;
@@ -22,13 +22,12 @@ impl Context<'_> {
         let mut visited = 0;
         while visited < rows && !self.has_cancelled_itself.get() {
             // One row at a time, since each visit may change or delete the rows that follow.
-            let mut scan = self.scan(index());
-            if let Some(values) = place.take() {
-                let exclusive = true;
-                scan.range.lower = Edge { values, exclusive };
-            }
-            let Some(row) = scan.first() else { break };
-            place = Some((index().value_of)(&row).to_bytes());
+            let from = place.take();
+            let write = |out: &mut Vec<u8>| from.encode(out);
+            let read = |count, next: &[u8]| (count > 0).then(|| decode::<(Vec<u8>, T)>(next));
+            let next = self.request(Op::NextRow, index().subject(), write, read);
+            let Some((its_place, row)) = next else { break };
+            place = Some(its_place);
             visited += 1;
             visit(row)?;
         }

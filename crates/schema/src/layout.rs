@@ -203,6 +203,15 @@ impl RowLayout {
         values.is_empty()
     }
 
+    /// Whether any of these columns is optional and holds `None`.
+    #[inline]
+    pub fn has_none(&self, row: &[u8], columns: &[u16]) -> bool {
+        columns.iter().map(|&it| usize::from(it)).any(|column| {
+            matches!(self.column_type(column), Type::Option(_))
+                && row[self.leading_length(row, column)] == 0
+        })
+    }
+
     /// As [`RowLayout::has_values`], for the key's columns.
     #[inline(always)]
     pub fn has_key(&self, row: &[u8], key: &[u8]) -> bool {

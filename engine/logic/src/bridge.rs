@@ -7,7 +7,9 @@ use crate::{Level, TimerId};
 use std::ops::Bound;
 use worldkeep_module::abi::{Conflict, Edge, Op, Range, Schedule, StepEnd, Subject};
 use worldkeep_schema::short::append;
-use worldkeep_schema::{CallId, Codec, DecodeError, Identity, IndexKind, Reader, Schema, TableId};
+use worldkeep_schema::{
+    CallId, Codec, DecodeError, Identity, IndexDef, IndexKind, Reader, Schema, TableId,
+};
 use worldkeep_state::{Place, Table, Transaction, TransactionError};
 
 /// What ends an entry, other than a reply.
@@ -102,6 +104,8 @@ pub(crate) struct Bridge<'a, 'w> {
     /// Whether the entry is a [chained step](crate::chained_step).
     pub is_chained_step: bool,
     pub shortened_step: Option<ShortenedStep>,
+    /// A step has begun at a place that [is ahead](Place::is_ahead), and has read no row yet.
+    is_place_ahead: bool,
 }
 
 impl<'a, 'w> Bridge<'a, 'w> {
@@ -120,6 +124,7 @@ impl<'a, 'w> Bridge<'a, 'w> {
             first_scan: None,
             is_chained_step: false,
             shortened_step: None,
+            is_place_ahead: false,
         }
     }
 
@@ -164,11 +169,29 @@ impl<'a, 'w> Bridge<'a, 'w> {
             Op::All => write_rows(tx.table(id()?)?.rows(), scan_bytes, output),
             Op::Filter => {
                 let table = tx.indexed_table(id()?)?;
-                index_kind(table, index)?;
+                index_of(table, index)?;
                 write_rows(table.lookup(index, input), scan_bytes, output)
+            }
+            Op::Find => {
+                let table = tx.indexed_table(id()?)?;
+                let def = index_of(table, index)?;
+                let is_named =
+                    |row: &&[u8]| !(def.unique && table.layout().has_none(row, &def.columns));
+                write_rows(
+                    table.lookup(index, input).take_while(is_named),
+                    scan_bytes,
+                    output,
+                )
+            }
+            Op::NextRow => {
+                let exclusive = !std::mem::take(&mut self.is_place_ahead);
+                let place = Option::from_bytes(input)?.map(|values| Edge { values, exclusive });
+                next_row(tx.table(id()?)?, index, &place.unwrap_or_default(), output)
             }
             Op::Scan => {
                 let (table, mut range) = (tx.table(id()?)?, Range::from_bytes(input)?);
+                // A stored module may be older than `NextRow`, and begin its step with a scan.
+                range.lower.exclusive &= !std::mem::take(&mut self.is_place_ahead);
                 let is_first = self.first_scan.is_none();
                 self.first_scan.get_or_insert(subject);
                 if !(self.is_chained_step && is_first && range.limit > 1) {
@@ -186,6 +209,7 @@ impl<'a, 'w> Bridge<'a, 'w> {
             Op::StartStep => {
                 let run = tx.world().run(TimerId::from_bytes(input)?.0);
                 let run = run.ok_or_else(|| Fault::Other("a job has no pass under way".into()))?;
+                self.is_place_ahead = run.place.as_ref().is_some_and(Place::is_ahead);
                 answer(run.place.map(|place| place.values), output)
             }
             Op::EndStep => end_step(tx, (id()?, index), input),
@@ -215,9 +239,8 @@ fn listed<Id: Copy>(ids: &[Id], position: u32, what: &str) -> Result<Id, Fault> 
 }
 
 #[inline]
-fn index_kind(table: &Table, index: usize) -> Result<IndexKind, Fault> {
-    let kind = table.def().indexes.get(index).map(|index| index.kind);
-    kind.ok_or_else(|| {
+fn index_of(table: &Table, index: usize) -> Result<&IndexDef, Fault> {
+    table.def().indexes.get(index).ok_or_else(|| {
         Fault::Other(format!(
             "`{}` has no index number {index}",
             table.def().name
@@ -272,7 +295,30 @@ fn scan(
     bytes_max: usize,
     output: &mut Vec<u8>,
 ) -> Result<u32, Fault> {
-    if index_kind(table, index)? != IndexKind::Ordered {
+    let rows = rows_between(table, index, &range.lower, &range.upper)?;
+    let limit = range.limit as usize;
+    match range.descending {
+        true => write_rows(rows.rev().take(limit), bytes_max, output),
+        false => write_rows(rows.take(limit), bytes_max, output),
+    }
+}
+
+fn next_row(table: &Table, index: usize, from: &Edge, output: &mut Vec<u8>) -> Result<u32, Fault> {
+    let Some(row) = rows_between(table, index, from, &Edge::default())?.next() else {
+        return Ok(0);
+    };
+    Place::values_of(table, index, row).encode(output);
+    append(output, row);
+    Ok(1)
+}
+
+fn rows_between<'t>(
+    table: &'t Table,
+    index: usize,
+    lower: &Edge,
+    upper: &Edge,
+) -> Result<impl DoubleEndedIterator<Item = &'t [u8]> + use<'t>, Fault> {
+    if index_of(table, index)?.kind != IndexKind::Ordered {
         return Err(Fault::Other("only an ordered index can be scanned".into()));
     }
     let bound = |edge: &Edge| {
@@ -283,17 +329,12 @@ fn scan(
             false => Bound::Included(key),
         })
     };
-    let (lower, upper) = (bound(&range.lower)?, bound(&range.upper)?);
-    let rows = table.range(
+    let (lower, upper) = (bound(lower)?, bound(upper)?);
+    Ok(table.range(
         index,
         lower.as_ref().map(Vec::as_slice),
         upper.as_ref().map(Vec::as_slice),
-    );
-    let limit = range.limit as usize;
-    match range.descending {
-        true => write_rows(rows.rev().take(limit), bytes_max, output),
-        false => write_rows(rows.take(limit), bytes_max, output),
-    }
+    ))
 }
 
 fn schedule(tx: &mut Transaction<'_>, binding: &Binding, input: &[u8]) -> Result<TimerId, Fault> {
@@ -314,10 +355,10 @@ fn end_step(
 ) -> Result<u32, Fault> {
     let StepEnd { pass, rows, place } = StepEnd::from_bytes(input)?;
     let table = tx.table(id)?;
-    index_kind(table, index)?;
+    let columns = &index_of(table, index)?.columns;
     let place = place.map(|values| Place {
         table: id,
-        columns: table.def().indexes[index].columns.clone(),
+        columns: columns.clone(),
         values,
     });
     Ok(tx.end_step(pass.0, rows, place)?.into())

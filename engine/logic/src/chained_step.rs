@@ -8,7 +8,7 @@
 use crate::bridge::Fault;
 use std::time::Duration;
 use worldkeep_schema::{Access, CallDef, CallId, Codec, Field, Reader, Timestamp, Type};
-use worldkeep_state::{Table, Transaction};
+use worldkeep_state::{Place, Table, Transaction};
 
 /// What such a module waits after all the rows of a step.
 const PAUSE: Duration = Duration::from_millis(1);
@@ -36,8 +36,7 @@ pub(crate) struct ShortenedStep {
 impl ShortenedStep {
     #[cold]
     pub(crate) fn new(rows_wanted: u32, table: &Table, index: usize, row: &[u8]) -> Self {
-        let (columns, mut place) = (&table.def().indexes[index].columns, Vec::new());
-        table.layout().write_columns(row, columns, &mut place);
+        let place = Place::values_of(table, index, row);
         ShortenedStep { rows_wanted, place }
     }
 

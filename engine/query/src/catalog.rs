@@ -113,7 +113,11 @@ impl Catalog {
             let has_all =
                 |path: &Path| path.known_prefix(columns) == columns.0.count_ones() as usize;
             let table = self.table(table);
-            !table.is_identified_by(columns) && !table.paths.iter().any(has_all)
+            // The rule may ask for NULL in an optional column.
+            let is_optional = |&it: &usize| matches!(table.column_type(it), Type::Option(_));
+            let optional = (0..table.layout.column_count()).filter(is_optional);
+            let non_null = ColumnMask(optional.fold(columns.0, |mask, it| mask & !(1 << it)));
+            !table.is_identified_by(non_null) && !table.paths.iter().any(has_all)
         });
         lacking.sort_unstable_by_key(|&(table, columns)| (table, columns.0));
         lacking.dedup();
@@ -271,7 +275,7 @@ impl Table {
         (self.paths.iter()).any(|p| p.columns[..p.known_prefix(known)].contains(&(column as u16)))
     }
 
-    /// Whether at most one row has any given values in `columns`.
+    /// Whether at most one row has any given values in `columns`, of which none is NULL.
     pub fn is_identified_by(&self, columns: ColumnMask) -> bool {
         (self.paths.iter()).any(|path| path.unique && path.is_covered_by(columns))
     }

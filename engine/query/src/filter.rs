@@ -5,7 +5,7 @@
 use crate::{Comparison, Scalar, Table};
 use smallvec::SmallVec;
 use std::ops::{Bound, RangeBounds};
-use worldkeep_schema::{ColumnMask, TableId};
+use worldkeep_schema::{ColumnMask, TableId, Type};
 
 /// The encoded values of some columns, in the table's order.
 pub type Key = SmallVec<[u8; 16]>;
@@ -182,6 +182,20 @@ impl Filter {
     pub fn value_of(&self, table: &Table, column: usize) -> Option<&[u8]> {
         let mut values = table.split_key(&self.key, self.equal);
         values.find_map(|(at, value)| (at == column).then_some(value))
+    }
+
+    /// The columns that it fixes at something other than NULL, which many rows may have even in a
+    /// unique index.
+    #[inline]
+    pub fn non_null(&self, table: &Table) -> ColumnMask {
+        // The common case, since a NULL is a zero.
+        if !self.key.contains(&0) {
+            return self.equal;
+        }
+        let is_optional = |column| matches!(table.column_type(column), Type::Option(_));
+        let values = table.split_key(&self.key, self.equal);
+        let nulls = values.filter(|&(column, value)| value == [0] && is_optional(column));
+        ColumnMask(nulls.fold(self.equal.0, |mask, (column, _)| mask & !(1 << column)))
     }
 
     /// Whether `other` has no condition that this filter lacks.

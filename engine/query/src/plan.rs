@@ -318,6 +318,13 @@ impl Step {
         let fixing = self.conditions.iter().filter(|(_, c)| c.is_fixing());
         ColumnMask(fixing.fold(0, |mask, (column, _)| mask | 1 << column))
     }
+
+    /// The columns that it fixes at NULL, which picks no one row even in a unique index.
+    pub fn nulls(&self) -> ColumnMask {
+        let nulls =
+            (self.conditions.iter()).filter(|(_, c)| *c == Condition::Null { negated: false });
+        ColumnMask(nulls.fold(0, |mask, (column, _)| mask | 1 << column))
+    }
 }
 
 /// Plans one branch, using up its atoms.
@@ -373,8 +380,7 @@ impl<'a> Planner<'a> {
     }
 
     fn anchor(&mut self, source: usize) -> Anchor {
-        let is_narrow = self.tables[source].is_identified_by(self.fixed(source))
-            || !self.viewers(source).is_empty();
+        let is_narrow = self.is_identified(source) || !self.viewers(source).is_empty();
         let (step, checks) = self.step(source);
         self.known |= 1 << source;
         self.undecided &= !(1 << source);
@@ -412,7 +418,7 @@ impl<'a> Planner<'a> {
         let (sources, near) = (self.undecided(), self.target);
         let few = |&&source: &&usize| {
             let table = self.tables[source];
-            table.is_identified_by(self.fixed(source)) || table.is_indexed_by(self.viewers(source))
+            self.is_identified(source) || table.is_indexed_by(self.viewers(source))
         };
         sources.iter().find(few).copied().or_else(|| {
             let is_unlinked = |&&s: &&usize| near.and_then(|n| self.link_columns(n, s)).is_none();
@@ -434,6 +440,12 @@ impl<'a> Planner<'a> {
         });
         let by_rule = self.rule(source).map_or(0, |rule| rule.fixed().0);
         ColumnMask(fixing.fold(by_rule, |mask, (column, _)| mask | 1 << column))
+    }
+
+    /// Whether one row of `source` at most has the values known so far.
+    fn is_identified(&self, source: usize) -> bool {
+        let nulls = self.rule(source).map_or(0, |rule| rule.nulls().0);
+        self.tables[source].is_identified_by(ColumnMask(self.fixed(source).0 & !nulls))
     }
 
     fn rule(&self, source: usize) -> Option<&Rule> {

@@ -59,6 +59,12 @@ impl Rule {
         ColumnMask(masks.reduce(|all, next| all & next).unwrap_or(0))
     }
 
+    /// The columns that some branch fixes at NULL.
+    pub fn nulls(&self) -> ColumnMask {
+        let targets = self.plan.branches.iter().flat_map(|branch| &branch.target);
+        ColumnMask(targets.fold(0, |mask, step| mask | step.nulls().0))
+    }
+
     /// For each of its links, the far table and the columns whose values it looks up there.
     pub fn lookups<'r>(
         &'r self,
@@ -114,7 +120,8 @@ impl Shape {
             }
         }
         for joined in &branch.links {
-            let known = (joined.on.iter()).fold(joined.step.fixed().0, |m, on| m | 1 << on.1);
+            let fixed = joined.step.fixed().0 & !joined.step.nulls().0;
+            let known = (joined.on.iter()).fold(fixed, |m, on| m | 1 << on.1);
             shape.links.push(link(joined.step.table, known));
             shape.tests += joined
                 .step

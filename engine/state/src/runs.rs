@@ -6,10 +6,10 @@
 
 use crate::system::{FAILURES, RUNS};
 use crate::timers::{self, stored};
-use crate::{Timer, Transaction, TransactionError, World};
+use crate::{Place, Timer, Transaction, TransactionError, World};
 use std::ops::Bound;
 use std::time::Duration;
-use worldkeep_schema::{Codec, Field, IndexDef, IndexKind, TableId, Timestamp, Type};
+use worldkeep_schema::{Codec, Field, Timestamp, Type};
 
 /// How many failures are kept for each call. One call's cannot push out another's.
 pub const FAILURES_MAX: usize = 1000;
@@ -31,14 +31,6 @@ pub struct Run {
     pub attempts: u32,
     /// What went wrong the last time.
     pub error: Option<String>,
-}
-
-/// The last row that a pass has visited, as its values in the columns of the job's index.
-#[derive(Clone, Debug, Codec, Eq, PartialEq)]
-pub struct Place {
-    pub table: TableId,
-    pub columns: Vec<u16>,
-    pub values: Vec<u8>,
 }
 
 pub(crate) fn columns() -> Vec<Field> {
@@ -102,27 +94,6 @@ impl World {
 
     pub fn failure_count(&self) -> usize {
         self.known_table(FAILURES).len()
-    }
-
-    /// The place of the last row at or before this one. A pass has the same rows ahead of it from
-    /// both, and this holds nothing of a row that is gone. The indexes must have caught up.
-    pub fn place_of_present_row(&self, place: &Place) -> Option<Place> {
-        let table = self.table(place.table)?;
-        let is_its = |it: &IndexDef| it.kind == IndexKind::Ordered && it.columns == place.columns;
-        let mut key = Vec::new();
-        let index = (table.def().indexes.iter().position(is_its))
-            .filter(|&index| table.write_sort_key(index, &place.values, &mut key).is_ok());
-        // A module may hand in any bytes. With those the pass fails, and must not start over.
-        let Some(index) = index else {
-            return Some(place.clone());
-        };
-        let row = (table.range(index, Bound::Unbounded, Bound::Included(&key))).next_back()?;
-        let columns = place.columns.iter();
-        let values = columns.flat_map(|&column| table.layout().column(row, column.into()));
-        Some(Place {
-            values: values.copied().collect(),
-            ..place.clone()
-        })
     }
 }
 

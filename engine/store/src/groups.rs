@@ -59,6 +59,11 @@ impl Groups {
     }
 
     #[inline]
+    pub(crate) fn is_empty(&self) -> bool {
+        self.groups.is_empty()
+    }
+
+    #[inline]
     pub(crate) fn members(&self, key: &[u8]) -> &[SlotId] {
         assert!(self.postponed.is_empty(), "the index is behind its table");
         let group = self.find(key, self.hash(key));

@@ -1,4 +1,6 @@
 //! Secondary indexes. All three kinds tolerate duplicates, the unique ones included.
+//!
+//! As NULL does in SQL, a `None` in a unique index's columns exempts its row from uniqueness.
 
 use crate::groups::{Groups, group_bytes};
 use crate::small_bytes::SmallBytes;
@@ -34,7 +36,8 @@ pub(crate) struct Index {
 
 #[derive(Clone, Debug)]
 enum Entries {
-    Unique(SlotIndex),
+    /// The rows that have a `None` may agree, so they are kept in groups.
+    Unique(SlotIndex, Box<Groups>),
     Grouped(Groups),
     /// By the sort key of the index's columns, then of the primary key.
     Ordered(BTreeMap<SmallBytes, SlotId>),
@@ -43,7 +46,7 @@ enum Entries {
 impl Index {
     pub(crate) fn new(def: IndexDef) -> Self {
         let entries = match def.kind {
-            IndexKind::Hash if def.unique => Entries::Unique(SlotIndex::default()),
+            IndexKind::Hash if def.unique => Entries::Unique(SlotIndex::default(), Box::default()),
             IndexKind::Hash => Entries::Grouped(Groups::default()),
             IndexKind::Ordered => Entries::Ordered(BTreeMap::new()),
         };
@@ -71,11 +74,8 @@ impl Index {
             return Some(index);
         }
         for (slot, row) in table.rows.iter() {
-            if index.def.unique {
-                index.write_key(table.layout, row, &mut key);
-                if index.find(table, &key).next().is_some() {
-                    return None;
-                }
+            if index.rivals(table, row, &mut key).next().is_some() {
+                return None;
             }
             index.insert(table, slot, &mut key);
         }
@@ -92,8 +92,9 @@ impl Index {
             entries.push((SmallBytes::new(&key), slot, indexed_bytes));
         }
         entries.sort_unstable_by(|(a, ..), (b, ..)| a.cmp(b));
-        let clash = |[(a, _, indexed_bytes), (b, ..)]: &[(SmallBytes, SlotId, u32); 2]| {
+        let clash = |[(a, slot, indexed_bytes), (b, ..)]: &[(SmallBytes, SlotId, u32); 2]| {
             b.starts_with(&a[..*indexed_bytes as usize])
+                && !table.layout.has_none(&table.rows[*slot], &self.def.columns)
         };
         if self.def.unique && entries.array_windows().any(clash) {
             return None;
@@ -104,6 +105,21 @@ impl Index {
                 .map(|(key, slot, _)| (key, slot))
                 .collect(),
         )
+    }
+
+    /// The rows that hold the unique values which `row` needs, itself included.
+    #[inline]
+    pub(crate) fn rivals<'a>(
+        &'a self,
+        table: Indexed<'a>,
+        row: &[u8],
+        key: &mut Vec<u8>,
+    ) -> Rows<'a> {
+        if !self.def.unique || table.layout.has_none(row, &self.def.columns) {
+            return Rows::none(table);
+        }
+        self.write_key(table.layout, row, key);
+        self.find(table, key)
     }
 
     /// Replaces `key` with what this index files `row` under, without the primary key.
@@ -120,7 +136,10 @@ impl Index {
         let row = &table.rows[slot];
         self.write_key(table.layout, row, key);
         match &mut self.entries {
-            Entries::Unique(slots) => slots.insert(key, slot),
+            Entries::Unique(_, groups) if table.layout.has_none(row, &self.def.columns) => {
+                groups.insert(key, slot)
+            }
+            Entries::Unique(slots, _) => slots.insert(key, slot),
             Entries::Grouped(groups) if self.postpones => groups.insert_later(key, slot),
             Entries::Grouped(groups) => groups.insert(key, slot),
             Entries::Ordered(tree) => {
@@ -140,7 +159,10 @@ impl Index {
             self.write_key(table.layout, row, key);
         }
         match &mut self.entries {
-            Entries::Unique(slots) => slots.remove(key, slot),
+            Entries::Unique(_, groups) if table.layout.has_none(row, &self.def.columns) => {
+                groups.remove(slot)
+            }
+            Entries::Unique(slots, _) => slots.remove(key, slot),
             Entries::Grouped(groups) if self.postpones => groups.remove_later(slot),
             Entries::Grouped(groups) => groups.remove(slot),
             Entries::Ordered(tree) => {
@@ -155,7 +177,7 @@ impl Index {
 
     /// The row in this slot is about to move to another. [`Index::end_move`] must follow.
     pub(crate) fn begin_move(&mut self, table: Indexed<'_>, from: SlotId, key: &mut Vec<u8>) {
-        if self.groups().is_none() {
+        if self.groups_of(table, from).is_none() {
             self.remove(table, from, key);
         }
     }
@@ -166,16 +188,26 @@ impl Index {
         (from, to): (SlotId, SlotId),
         key: &mut Vec<u8>,
     ) {
+        match self.groups_of(table, to) {
+            Some(groups) => groups.follow_move(from, to),
+            None => self.insert(table, to, key),
+        }
+    }
+
+    /// Those among which the row in this slot belongs, if it does in any.
+    fn groups_of(&mut self, table: Indexed<'_>, slot: SlotId) -> Option<&mut Groups> {
+        let has_none = || table.layout.has_none(&table.rows[slot], &self.def.columns);
         match &mut self.entries {
-            Entries::Grouped(groups) => groups.follow_move(from, to),
-            _ => self.insert(table, to, key),
+            Entries::Unique(_, groups) if has_none() => Some(groups),
+            Entries::Grouped(groups) => Some(groups),
+            _ => None,
         }
     }
 
     /// As [`Table::size_bytes`](crate::Table::size_bytes), for an index of this many rows.
     pub(crate) fn size_bytes(&self, rows: usize) -> usize {
         match &self.entries {
-            Entries::Unique(_) => rows * SlotIndex::ENTRY_BYTES,
+            Entries::Unique(_, groups) => rows * SlotIndex::ENTRY_BYTES + groups.size_bytes(),
             Entries::Grouped(groups) => rows * MEMBER_BYTES + groups.size_bytes(),
             Entries::Ordered(_) => rows * TREE_ENTRY_BYTES + self.long_key_bytes,
         }
@@ -185,7 +217,10 @@ impl Index {
     pub(crate) fn bytes_for(&self, layout: &RowLayout, row: &[u8], key: &mut Vec<u8>) -> usize {
         self.write_key(layout, row, key);
         match &self.entries {
-            Entries::Unique(_) => SlotIndex::ENTRY_BYTES,
+            Entries::Unique(..) if layout.has_none(row, &self.def.columns) => {
+                SlotIndex::ENTRY_BYTES + group_bytes(key)
+            }
+            Entries::Unique(..) => SlotIndex::ENTRY_BYTES,
             Entries::Grouped(_) => MEMBER_BYTES + group_bytes(key),
             Entries::Ordered(_) => {
                 layout.write_ordered(row, layout.key_columns(), key);
@@ -196,8 +231,10 @@ impl Index {
 
     /// No row has a slot past these any more.
     pub(crate) fn truncate(&mut self, slot_count: u32) {
-        if let Entries::Grouped(groups) = &mut self.entries {
-            groups.truncate(slot_count);
+        match &mut self.entries {
+            Entries::Unique(_, groups) => groups.truncate(slot_count),
+            Entries::Grouped(groups) => groups.truncate(slot_count),
+            Entries::Ordered(_) => {}
         }
     }
 
@@ -221,13 +258,13 @@ impl Index {
     pub(crate) fn find<'a>(&'a self, table: Indexed<'a>, key: &[u8]) -> Rows<'a> {
         let columns = &self.def.columns;
         let slots = match &self.entries {
-            Entries::Unique(slots) => Slots::One(
-                slots
-                    .find(key, |slot| {
-                        table.layout.has_values(&table.rows[slot], columns, key)
-                    })
-                    .into_iter(),
-            ),
+            Entries::Unique(slots, groups) => {
+                let has_key = |slot| table.layout.has_values(&table.rows[slot], columns, key);
+                match slots.find(key, has_key) {
+                    None if !groups.is_empty() => Slots::Group(groups.members(key).iter()),
+                    found => Slots::One(found.into_iter()),
+                }
+            }
             Entries::Grouped(groups) => Slots::Group(groups.members(key).iter()),
             Entries::Ordered(_) => {
                 return self.range(table, Bound::Included(key), Bound::Included(key));

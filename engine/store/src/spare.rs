@@ -14,7 +14,7 @@ pub(crate) struct Spare {
     /// It has the rows in the slots below this, which is `u32::MAX` once it has been built.
     end: u32,
     rows: usize,
-    /// For a unique index: its rows, less its different keys.
+    /// For a unique index: its rows that have no `None`, less their different keys.
     clashes: usize,
     /// Whether it is kept only in case the table goes back.
     is_dropped: bool,
@@ -90,9 +90,7 @@ impl Spare {
     }
 
     fn has_key_of(&self, table: Indexed<'_>, slot: SlotId, key: &mut Vec<u8>) -> bool {
-        self.index.def.unique && {
-            self.index.write_key(table.layout, &table.rows[slot], key);
-            self.index.find(table, key).next().is_some()
-        }
+        let mut rivals = self.index.rivals(table, &table.rows[slot], key);
+        rivals.next().is_some()
     }
 }

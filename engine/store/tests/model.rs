@@ -374,3 +374,27 @@ fn an_index_that_is_built_within_a_limit_stops_just_past_it() {
         assert!(table.index_bytes() < needed / 8);
     }
 }
+
+#[test]
+fn rows_with_none_in_a_unique_index_are_all_found_as_the_table_shrinks() {
+    let mut def = def(1);
+    def.columns[0].ty = Type::Option(Box::new(Type::String));
+    let mut table = Table::new(def);
+    let name = |id: u32| id.is_multiple_of(3).then(|| id.to_string());
+    for id in 0..9000u32 {
+        let row = (name(id), id, 0u8, 0i32).to_bytes();
+        assert!(
+            table
+                .conflict(&row, ColumnMask::ALL, &mut Vec::new())
+                .is_none()
+        );
+        table.insert(&row);
+    }
+    (0..8700u32).for_each(|id| table.remove(table.find(&id.to_bytes()).unwrap()));
+    assert!(table.slot_count() < 2000);
+    for (id, count) in [(1, 200), (8997, 1), (3, 0)] {
+        let key = name(id).to_bytes();
+        assert!(table.lookup(BY_NAME, &key).all(|row| row.starts_with(&key)));
+        assert_eq!(table.lookup(BY_NAME, &key).count(), count);
+    }
+}

@@ -281,7 +281,7 @@ impl<'a, 'b> Notes<'a, 'b> {
             self.note(what, far.id(), how, String::new(), None);
         }
         if let Some((order, _)) =
-            ranked.filter(|_| walked.is_none() && !table.is_identified_by(filter.equal))
+            ranked.filter(|_| walked.is_none() && !table.is_identified_by(filter.non_null(table)))
         {
             let key = &table.definition().key;
             let mut sorted = Vec::from_iter(order.columns().iter().map(|sort| sort.column));
@@ -333,7 +333,8 @@ impl<'a, 'b> Notes<'a, 'b> {
             .map(|range| range.0)
             .max_by_key(|&c| narrows(c));
         let wanted = Vec::from_iter(equal_columns(table, filter).chain(ranged));
-        let is_served = table.is_identified_by(filter.equal) || wanted.iter().all(|&c| narrows(c));
+        let is_served =
+            table.is_identified_by(filter.non_null(table)) || wanted.iter().all(|&c| narrows(c));
         let lacks = match (is_served, ranged) {
             (true, _) => String::new(),
             (false, None) => format!("an index on {}", names(table, wanted)),

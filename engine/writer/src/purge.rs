@@ -25,10 +25,8 @@ impl Writer {
     }
 
     pub(crate) fn leave_erased_row(&mut self, run: &mut Run) {
-        if let Some(place) = &run.place {
-            self.ledger.world.catch_up_indexes();
-            run.place = self.world().place_of_present_row(place);
-        }
+        let moved = (run.place.as_ref()).and_then(|it| self.world().place_past_erased_row(it));
+        run.place = moved.or(run.place.take());
     }
 
     fn purge_runs(&mut self) {

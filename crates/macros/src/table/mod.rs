@@ -127,8 +127,7 @@ fn index_declaration(table: &Table, index: &Index) -> Tokens {
 }
 
 fn index_constant(table: &Table, position: u32, index: &Index) -> Tokens {
-    let columns = table.columns_of(index);
-    let (idents, types): (Vec<_>, Vec<_>) = columns.map(|c| (&c.ident, &c.ty)).unzip();
+    let types = Vec::from_iter(table.columns_of(index).map(|column| &column.ty));
     let nested = types
         .iter()
         .rfold(quote!(()), |rest, ty| quote!((#ty, #rest)));
@@ -152,8 +151,6 @@ fn index_constant(table: &Table, position: u32, index: &Index) -> Tokens {
             (#(#types),*),
             ::worldkeep_module::#order,
             ::worldkeep_module::#uniqueness,
-        > = ::worldkeep_module::Index::new(#position, |row| {
-            (#(::core::clone::Clone::clone(&row.#idents)),*)
-        });
+        > = ::worldkeep_module::Index::new(#position);
     }
 }

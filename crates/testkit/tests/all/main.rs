@@ -3,3 +3,4 @@ mod jobs;
 mod players;
 mod publishing;
 mod time;
+mod unique_none;

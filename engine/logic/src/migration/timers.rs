@@ -199,25 +199,41 @@ fn move_place(
     };
     let mut place = start_of(&plan.schema, new.job?).filter(|it| it.table == old_place.table)?;
     let old_table = world.schema().table(place.table)?;
-    let (mut old, mut old_columns) = (Reader::new(&old_place.values), Vec::new());
-    let values = &mut place.values;
-    for &column in &place.columns {
-        let (old_column, recode) = match plan.rewrites.get(&place.table) {
-            None => (usize::from(column), None),
-            Some(rewrite) => match rewrite.source(column.into())? {
-                Source::Old(old, recode) if keeps_order(recode) => (*old, Some(recode)),
-                _ => return None,
-            },
-        };
-        let ty = &old_table.columns.get(old_column)?.ty;
-        let value = old.span(|value| ty.skip(value)).ok()?;
-        match recode {
-            Some(recode) => recode.apply(&mut Reader::new(value), values).ok()?,
-            None => values.extend_from_slice(value),
+    let source = |column: u16| match plan.rewrites.get(&old_place.table) {
+        None => Some((column, None)),
+        Some(rewrite) => match rewrite.source(column.into())? {
+            Source::Old(old, recode) if keeps_order(recode) => Some((*old as u16, Some(recode))),
+            _ => None,
+        },
+    };
+    let mut old = Reader::new(&old_place.values);
+    let mut carry = |old: &mut Reader<'_>, old_columns: &[u16], columns: &[u16]| {
+        for (&column, &old_column) in columns.iter().zip(old_columns) {
+            let (_, recode) = source(column).filter(|it| it.0 == old_column)?;
+            if old_place.values.is_empty() {
+                continue;
+            }
+            let ty = &old_table.columns.get(usize::from(old_column))?.ty;
+            let value = old.span(|value| ty.skip(value)).ok()?;
+            match recode {
+                Some(recode) => recode
+                    .apply(&mut Reader::new(value), &mut place.values)
+                    .ok()?,
+                None => place.values.extend_from_slice(value),
+            }
         }
-        old_columns.push(old_column as u16);
+        (columns.len() == old_columns.len()).then_some(())
+    };
+    carry(&mut old, old_place.index_columns(), &place.columns)?;
+    if !old.is_empty() {
+        carry(
+            &mut old,
+            &old_table.key,
+            &plan.schema.table(old_table.id)?.key,
+        )?;
     }
-    (old.is_empty() && old_place.columns == old_columns).then(|| run.place = Some(place))
+    let place = place.ahead_if(old_place.is_ahead());
+    old.is_empty().then(|| run.place = Some(place))
 }
 
 /// A place in the job's index that has no values yet.

@@ -216,6 +216,14 @@ impl Domains<'_> {
         lists.map(Values::len).sum()
     }
 
+    /// The columns that are listed as NULL.
+    pub fn nulls(&self) -> ColumnMask {
+        let is_null =
+            |domain: &Domain| matches!(domain.listed.as_deref(), Some([Scalar::Null, ..]));
+        let nulls = self.columns.iter().filter(|it| is_null(&it.1));
+        ColumnMask(nulls.fold(0, |mask, (column, _)| mask | 1 << column))
+    }
+
     /// How many tests they give each filter at most.
     pub fn test_count(&self) -> usize {
         let tests = self
@@ -343,7 +351,9 @@ impl Domains<'_> {
             .columns
             .iter()
             .all(|(_, domain)| domain.listed.is_some())
-            || self.table.is_identified_by(listed)
+            || self
+                .table
+                .is_identified_by(ColumnMask(listed.0 & !self.nulls().0))
         {
             return;
         }

@@ -152,7 +152,9 @@ impl<'a> Binder<'a, '_, '_> {
         }
         Ok(Selected {
             is_hidden: true,
-            equal: ColumnMask(listed.0 | rule.fixed().0),
+            equal: ColumnMask(
+                (listed.0 | rule.fixed().0) & !(own.domains.nulls().0 | rule.nulls().0),
+            ),
             ..all
         })
     }
@@ -185,7 +187,7 @@ impl<'a> Binder<'a, '_, '_> {
             bytes: own.bytes(),
             is_hidden: true,
             tests: tests + shape.links.len(),
-            equal: listed,
+            equal: ColumnMask(listed.0 & !own.domains.nulls().0),
         };
         if selected.count() > SELECTIONS_MAX {
             return Err(too_many_selections());

@@ -52,7 +52,7 @@ pub(super) struct Selected {
     pub bytes: usize,
     /// Whether a rule had a part in them.
     pub is_hidden: bool,
-    /// The most tests that any has, and the columns that all fix.
+    /// The most tests that any has, and the columns that all fix at other than NULL.
     pub tests: usize,
     pub equal: ColumnMask,
 }
@@ -286,7 +286,7 @@ impl<'a> Binder<'a, '_, '_> {
         conditions.multiply(&mut self.scratch, |found| {
             selected.most += 1;
             selected.tests = selected.tests.max(found.filter.tests.len());
-            selected.equal = found.filter.equal;
+            selected.equal = found.filter.non_null(conditions.domains.table);
             give(found);
         });
         Ok(selected)

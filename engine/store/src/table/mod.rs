@@ -250,7 +250,8 @@ impl Table {
     }
 
     /// The rows whose indexed columns, encoded and joined, are `values`. A hash index needs all of
-    /// its columns; an ordered one takes any number of leading ones.
+    /// its columns; an ordered one takes any number of leading ones. Even a unique index may have
+    /// many rows for values with a `None`.
     #[inline]
     pub fn lookup(&self, index: usize, values: &[u8]) -> Rows<'_> {
         if self.indexes[index].def.kind == IndexKind::Hash {
@@ -293,6 +294,7 @@ impl Table {
     }
 
     /// A unique index on one of the `changed` columns in which another row has `row`'s values.
+    /// Values with a `None` among them conflict with nothing.
     #[inline]
     pub fn conflict(
         &self,
@@ -306,8 +308,7 @@ impl Table {
         let mut unique = (self.indexes.iter())
             .filter(|index| index.def.unique && index.mask.intersects(changed));
         let clash = unique.find(|index| {
-            index.write_key(&self.layout, row, scratch);
-            let mut holders = index.find(self.indexed(), scratch);
+            let mut holders = index.rivals(self.indexed(), row, scratch);
             holders.any(|other| self.layout.changed(row, other).intersects(self.key_mask))
         });
         clash.map(|index| &index.def)

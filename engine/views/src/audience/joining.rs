@@ -70,7 +70,7 @@ impl Partner<'_> {
         let is_steady = |(peers, _): &(Filter, _)| {
             has_any(after, peers) && has_any(after.at(Offset(after.offset.0 - 1)), peers)
         };
-        if self.table.is_identified_by(peers.equal) {
+        if self.table.is_identified_by(peers.non_null(self.table)) {
             return true;
         }
         let key = (peers, filter.clone());

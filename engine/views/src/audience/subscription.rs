@@ -320,7 +320,7 @@ impl<'a> Anchors<'a> for Follower<'a, '_, '_> {
                             && links.iter().any(|link| link.kind.of_rule)
                             && !snapshot.scan(filter).any(|row| visible.contains(row))
                     };
-                    let is_one = table.is_identified_by(filter.equal) && !may_be_hidden();
+                    let is_one = table.is_identified_by(filter.non_null(table)) && !may_be_hidden();
                     self.add_partners((snapshot, meter), &selection, is_one);
                     links.iter().for_each(|link| used.0 |= link.columns().0.0);
                     // Its partners change with the row, even while it has none.

@@ -197,11 +197,8 @@ impl<'a, 'b> Snapshot<'a, 'b> {
     /// Whether trying one row against `selection` may pass over many partners.
     pub fn has_crowded_link(self, selection: &Selection) -> bool {
         selection.links.iter().any(|link| {
-            let known = ColumnMask(link.columns().1.0 | link.filter.equal.0);
-            !self
-                .catalog
-                .table(link.filter.table)
-                .is_identified_by(known)
+            let far = self.catalog.table(link.filter.table);
+            !far.is_identified_by(ColumnMask(link.columns().1.0 | link.filter.non_null(far).0))
         })
     }
 

@@ -229,7 +229,7 @@ impl<'a> Snapshot<'a, '_> {
                 && walk.known_columns == filter.equal.0.count_ones() as usize
                 && covered == filter.tests.len()
         };
-        table.is_identified_by(filter.equal)
+        table.is_identified_by(filter.non_null(table))
             || selection.links.is_empty() && Walk::best(table, filter, order).is_some_and(is_direct)
     }
 

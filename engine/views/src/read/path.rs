@@ -95,7 +95,9 @@ fn merit(table: &Table, path: &Path, filter: &Filter) -> Merit {
     let known_columns = path.known_prefix(filter.equal);
     let (known, rest) = path.columns.split_at(known_columns);
     Merit {
-        unique: path.unique && rest.is_empty(),
+        unique: path.unique
+            && rest.is_empty()
+            && (path.index.is_none() || path.is_covered_by(filter.non_null(table))),
         known_columns,
         ranged: path.ordered && rest.first().and_then(|c| range_on(filter, c)).is_some(),
         guarded: ColumnMask::of(known).intersects(table.rule_columns()),
@@ -283,7 +285,7 @@ pub(super) fn by_rule_index(
     let (position, index) = usable.max_by_key(|(_, index)| index.columns.len())?;
     let values = (index.columns.iter()).filter_map(|&it| filter.value_of(table, it.into()));
     let key = SmallVec::<[u8; 32]>::from_iter(values.flatten().copied());
-    (!table.is_identified_by(filter.equal)).then_some((position, key))
+    (!table.is_identified_by(filter.non_null(table))).then_some((position, key))
 }
 
 /// The hash index that has exactly `filter`'s key, and that key.
