@@ -10,6 +10,12 @@ Found by a model that tested the operator's tools. It is the same kind as [a bro
 
 The first mend took every name that begins like one of those. A model that tested it had a folder `log-…` refuse a node that would start, so the check now reads names with the log's own function.
 
-**Left.** By reading, a wrong `clients.xdp` still passes. Its queues are the running node's, so the check cannot open them.
+Models that tested later found three more files that passed.
 
-**Test.** `a_check_finds_one_port_for_two_uses_and_a_file_that_cannot_be_opened`, in `crates/cli/tests/all/proxies.rs`.
+| Fault | Mend |
+| --- | --- |
+| A wrong `clients.xdp` | It had been left, on the wrong guess that the running node's queues could not be tried. The kernel judges the privilege, the device and the queue's number before it answers "busy", so the check opens each queue and excuses that answer. It must excuse a want of locked memory too, which the running node may hold. |
+| A log file that is a link to nothing | "Not found" was excused, since a running node prunes its files. A link that is still there is not. |
+| An expired certificate, which a rolling restart then gave to a working node | rustls judges each certificate's dates against an empty set of roots, which spares a second parser. The start only logs the error: refusing there would keep a crashed voter from coming back. |
+
+**Tests.** Those named `a_check_...` in `crates/cli/tests/all/proxies.rs` and `server/net/src/xdp.rs`.

@@ -20,9 +20,16 @@ never looked at it. The plain text was axum's own rejection of the path.
 Paths that take no query now share one layer that refuses it, and commands that take no body refuse a field in one: `purge` and `restart`
 had ignored `{"dry_run": true}` too. `/health`, `/ready`, `/metrics` and the console still take any query, since monitors add their own.
 
-**What is left.** `?dry_run=true` and `?held=true` still work for programs that use them. Refusing them would help nobody: behind such a
-proxy the node never sees them.
+**What no node can know.** A program of the user's own may still send `publish?dry_run=true` or `found?held=true`, without the header. Once a
+proxy has dropped the query, that is byte for byte the request that the manual gives for a real publish or founding. So whatever a node does
+with the one, it does with the other:
 
-**Cost.** A dry run and a held restore from this program need upgraded nodes.
+| Option | Verdict |
+| --- | --- |
+| Refuse a bare publish, or one that bears a proxy's headers | It breaks the documented request, and nginx adds no such header by default. |
+| Refuse `?dry_run=true` | It breaks those who have no such proxy, and never reaches those who have. |
+| Read `X-Original-URI` and its like | Only a proxy that was set up with this in mind sends them. |
 
-**Tests.** `crates/cli/tests/all/url_options.rs`. All three fail against the last release's nodes.
+Both forms therefore work as before, and the manual steers programs to the paths. The `worldkeep` command uses only those.
+
+**Tests.** `crates/cli/tests/all/url_options.rs`.

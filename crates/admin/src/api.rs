@@ -86,11 +86,7 @@ impl Api {
             credential: None,
             directory_id: None,
             timeout: REQUEST_TIMEOUT,
-            agent: ureq::Agent::with_parts(
-                config.build(),
-                MarkingConnector::default(),
-                NumbersFirst::default(),
-            ),
+            agent: agent(config.build()),
         })
     }
 
@@ -127,6 +123,14 @@ impl Api {
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self {
             timeout,
+            ..self.clone()
+        }
+    }
+
+    /// The same, but sharing no connection with this one, so that a balancer chooses a node afresh.
+    pub fn reconnected(&self) -> Self {
+        Self {
+            agent: agent(self.agent.config().clone()),
             ..self.clone()
         }
     }
@@ -355,6 +359,10 @@ impl Api {
             was_sent: true,
         }
     }
+}
+
+fn agent(config: ureq::config::Config) -> ureq::Agent {
+    ureq::Agent::with_parts(config, MarkingConnector::default(), NumbersFirst::default())
 }
 
 #[cfg(test)]

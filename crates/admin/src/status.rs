@@ -10,13 +10,18 @@ pub struct Status {
     pub id: Option<u32>,
     pub role: Role,
     pub version: String,
+    /// The start of the hash of the source's commit, or `unknown`.
+    pub commit: String,
     pub pid: u32,
     /// Differs in every run of the node.
     pub boot: u32,
     pub uptime_seconds: f64,
     /// Names the history, once the node holds one.
     pub world: Option<String>,
+    /// A count of elections, which a restore or a rollback may repeat.
     pub term: u64,
+    /// The term at `offset`, as `changes` and `export` print it. It names one history.
+    pub full_term: String,
     /// The number of the voter that this node takes for the primary.
     pub primary: Option<u32>,
     pub serving: bool,
@@ -77,6 +82,8 @@ pub struct Status {
     pub log_durable: u64,
     pub log_released: u64,
     pub disk_low: bool,
+    /// On the primary: every call is refused, since no two disks have room for it.
+    pub disks_full: bool,
     /// Findings of damaged or missing files, and those of them whose files are not replaced yet.
     pub damage_found: u64,
     pub damage_unrepaired: u64,

@@ -11,11 +11,14 @@ use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
     Issuer, KeyPair, KeyUsagePurpose,
 };
+use rustls::CertificateError::{Expired, ExpiredContext, NotValidYet, NotValidYetContext};
+use rustls::Error::InvalidCertificate;
+use rustls::client::verify_server_cert_signed_by_trust_anchor;
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::ring::kx_group;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::WebPkiClientVerifier;
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::sign::CertifiedKey;
 use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
@@ -133,6 +136,31 @@ pub fn for_clients(keys: &WorldKeys, clients: &Clients) -> Result<Arc<ServerConf
     // figure includes a header of 5 bytes.
     config.max_fragment_size = Some((4 << 10) + 5);
     Ok(Arc::new(config))
+}
+
+/// Fails if a certificate of the chain in `file` has expired, or is not valid yet.
+pub fn check_dates(file: &Path) -> Result<(), KeyError> {
+    let algorithms = provider().signature_verification_algorithms.all;
+    for (number, member) in (1..).zip(read_certificates(file)?) {
+        // Only clients know whom they trust. The dates are judged before an issuer is looked for.
+        let verdict = ParsedCertificate::try_from(&member).and_then(|parsed| {
+            verify_server_cert_signed_by_trust_anchor(
+                &parsed,
+                &RootCertStore::empty(),
+                &[],
+                UnixTime::now(),
+                algorithms,
+            )
+        });
+        let problem = match verdict {
+            Err(InvalidCertificate(Expired | ExpiredContext { .. })) => "has expired",
+            Err(InvalidCertificate(NotValidYet | NotValidYetContext { .. })) => "is not valid yet",
+            _ => continue,
+        };
+        let problem = format!("its certificate {number} {problem}, by this machine's clock");
+        return Err(KeyError::malformed(file, problem));
+    }
+    Ok(())
 }
 
 fn read_credentials(certificate: &Path, key: &Path) -> Result<Credentials, KeyError> {

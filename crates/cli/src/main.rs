@@ -10,10 +10,12 @@ macro_rules! show {
 mod accept_loss;
 mod allocator;
 mod backup;
+mod balancer;
 mod call;
 mod consent;
 mod data;
 mod develop;
+mod drain;
 mod files;
 mod init;
 mod local;
@@ -39,9 +41,17 @@ use target::Target;
 #[global_allocator]
 static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
+const COMMIT: &str = env!("WORLDKEEP_COMMIT");
+const VERSION: &str = concat!(
+    env!("CARGO_PKG_VERSION"),
+    " (",
+    env!("WORLDKEEP_COMMIT"),
+    ")"
+);
+
 /// A database that is also the game server.
 #[derive(Parser)]
-#[command(version)]
+#[command(version = VERSION)]
 struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -101,7 +111,7 @@ enum Command {
     /// Delete the world's past, and so all erased rows, from the voters' disks
     Purge(Target),
     /// Send a node's clients to other nodes
-    Drain(operate::Drain),
+    Drain(drain::Drain),
     /// Make another voter the primary
     HandOver(operate::HandOver),
     /// Restart all nodes one by one, with no call failing
@@ -113,7 +123,11 @@ enum Command {
     /// Go on from the best log that is left, after two voters have lost data
     AcceptLoss(accept_loss::AcceptLoss),
     #[command(hide = true, name = worldkeep_node::COMPILE_COMMAND)]
-    CompileForNode { bytes_max: u64 },
+    CompileForNode {
+        bytes_max: u64,
+        #[arg(action = clap::ArgAction::Set)]
+        spares_addresses: bool,
+    },
 }
 
 fn main() -> ExitCode {
@@ -121,9 +135,12 @@ fn main() -> ExitCode {
     // SAFETY: it installs no handler.
     unsafe { libc::signal(libc::SIGCHLD, libc::SIG_DFL) };
     let result = match Cli::parse().command {
-        Command::CompileForNode { bytes_max } => {
+        Command::CompileForNode {
+            bytes_max,
+            spares_addresses,
+        } => {
             allocator::stop_when_exhausted("out of memory".to_owned());
-            return worldkeep_node::compile_for_node(bytes_max);
+            return worldkeep_node::compile_for_node(bytes_max, spares_addresses);
         }
         Command::New(command) => command.run(),
         Command::Dev(command) => command.run(),

@@ -89,6 +89,7 @@ impl Node {
         let ports = Vec::from_iter(ports).join(",");
         let exit = worldkeep_node::run(
             config,
+            crate::COMMIT,
             Box::new(move || check_successor(&successor, &ports)),
         );
         match exit.with_context(|| self.file.display().to_string())? {

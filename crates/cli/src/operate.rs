@@ -7,6 +7,7 @@ use clap::Args;
 use serde_json::json;
 use worldkeep_admin::FleetError;
 
+use crate::balancer;
 use crate::outcome::{self, SEE_STATUS, show_done};
 use crate::target::Target;
 use crate::terminal::progress;
@@ -31,6 +32,7 @@ pub struct RollingRestart {
 impl RollingRestart {
     pub fn run(self) -> Result<()> {
         let fleet = self.target.fleet()?;
+        (fleet.ask_all(balancer::check_absent).into_iter()).collect::<Result<()>>()?;
         let result = match &self.old_keys {
             Some(old_keys) => fleet.restart_from_keys(old_keys, &mut progress),
             None => fleet.restart_in_turn(&mut progress),
@@ -46,35 +48,6 @@ impl RollingRestart {
         show_done(format_args!(
             "all {count} nodes were restarted and are serving"
         ))
-    }
-}
-
-#[derive(Args)]
-pub struct Drain {
-    /// The node's client port
-    url: String,
-    /// Take clients again
-    #[arg(long)]
-    undo: bool,
-    #[command(flatten)]
-    target: Target,
-}
-
-impl Drain {
-    pub fn run(mut self) -> Result<()> {
-        self.target.nodes = vec![self.url];
-        let fleet = self.target.fleet()?;
-        if !self.undo {
-            return outcome::of_fleet(fleet.drain(&mut progress));
-        }
-        let (node, url) = (&fleet.nodes[0], fleet.nodes[0].url());
-        let answer = node.change("/v1/admin/drain", &json!({ "undo": true }), "clients");
-        outcome::of(answer, SEE_STATUS)?;
-        progress(&match node.status().is_ok_and(|status| status.serving) {
-            true => format!("{url} takes clients again"),
-            false => format!("{url} is no longer drained, and will take clients once it serves"),
-        });
-        Ok(())
     }
 }
 

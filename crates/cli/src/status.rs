@@ -1,5 +1,6 @@
 //! Commands that only look: `status`, `console` and `logs`.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
@@ -12,6 +13,9 @@ use crate::terminal::{output_is_closed, print_table, printable_line, progress};
 
 const FOLLOW_PERIOD: Duration = Duration::from_millis(250);
 const LOGS_TIMEOUT: Duration = Duration::from_secs(2);
+const HEADER: [&str; 10] = [
+    "NODE", "ROLE", "TERM", "OFFSET", "CHECKSUM", "ROWS", "CLIENTS", "MEMORY", "VERSION", "STATE",
+];
 
 #[derive(Args)]
 pub struct Status {
@@ -37,12 +41,9 @@ impl Status {
                 show!("{object}");
             }
         } else {
-            let header = [
-                "NODE", "ROLE", "TERM", "OFFSET", "CHECKSUM", "ROWS", "CLIENTS", "MEMORY", "STATE",
-            ];
             let rows = answers.map(|(node, status)| row(node, status));
             print_table(
-                &[header.map(str::to_owned).to_vec()]
+                &[HEADER.map(str::to_owned).to_vec()]
                     .into_iter()
                     .chain(rows)
                     .collect::<Vec<_>>(),
@@ -59,6 +60,13 @@ impl Status {
             "{serving} of {} nodes are serving",
             statuses.len()
         );
+        // Two voters' disks show it even if the primary is not among the nodes.
+        let answers = || statuses.iter().flatten();
+        let low = BTreeSet::from_iter(answers().filter(|it| it.disk_low).map(|it| it.id));
+        ensure!(
+            low.len() < 2 && !answers().any(|status| status.disks_full),
+            "every call is refused, since the voters' disks are full; free some space"
+        );
         Ok(())
     }
 }
@@ -67,7 +75,14 @@ fn row(node: &Api, status: &Result<worldkeep_admin::Status, ApiError>) -> Vec<St
     let mut row = vec![node.url().to_owned()];
     let status = match status {
         Ok(status) => status,
-        Err(error) => return [row, vec!["-".to_owned(); 7], vec![error.to_string()]].concat(),
+        Err(error) => {
+            return [
+                row,
+                vec!["-".to_owned(); HEADER.len() - 2],
+                vec![error.to_string()],
+            ]
+            .concat();
+        }
     };
     let role = status.role.name();
     row.push(
@@ -84,6 +99,7 @@ fn row(node: &Api, status: &Result<worldkeep_admin::Status, ApiError>) -> Vec<St
         status.rows.to_string(),
         status.clients.to_string(),
         format!("{} MiB", status.rss_bytes >> 20),
+        format!("{}+{}", status.version, status.commit),
     ]);
     let state = match status {
         _ if !status.serving => status.waiting_for.as_deref().unwrap_or("loading the world"),

@@ -45,8 +45,6 @@ impl XdpSender {
     /// Needs `CAP_NET_RAW`, and a queue that no other sender has.
     pub fn open(config: &Xdp, source: SocketAddrV4, queue: u32) -> io::Result<Self> {
         let deadline = Instant::now() + QUEUE_PATIENCE;
-        let is_busy =
-            |error: &io::Error| matches!(error.raw_os_error(), Some(libc::EBUSY | libc::ENOBUFS));
         loop {
             match Self::open_now(config, source, queue) {
                 Err(error) if is_busy(&error) && Instant::now() < deadline => {
@@ -54,6 +52,15 @@ impl XdpSender {
                 }
                 opened => return opened,
             }
+        }
+    }
+
+    /// Finds what would keep [`XdpSender::open`] from working once a running node has ended. The
+    /// kernel looks at the privilege, the device and the queue's number before it says "busy".
+    pub fn check(config: &Xdp, source: SocketAddrV4, queue: u32) -> io::Result<()> {
+        match Self::open_now(config, source, queue) {
+            Err(error) if !is_busy(&error) => Err(error),
+            _ => Ok(()),
         }
     }
 
@@ -115,6 +122,11 @@ impl XdpSender {
         // SAFETY: no bytes are read.
         unsafe { libc::send(socket, std::ptr::null(), 0, libc::MSG_DONTWAIT) };
     }
+}
+
+/// Whether another sender may be holding the queue, or the locked memory.
+fn is_busy(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::EBUSY | libc::ENOBUFS))
 }
 
 fn cause_of(error: SocketError) -> io::Error {
@@ -197,13 +209,29 @@ mod on_a_device {
         ip("link set near up");
     }
 
-    fn open() -> io::Result<XdpSender> {
-        let config = Xdp {
-            device: "near".into(),
+    const SOURCE: SocketAddrV4 = SocketAddrV4::new(std::net::Ipv4Addr::new(192, 0, 2, 1), 7400);
+
+    fn device(name: &str) -> Xdp {
+        Xdp {
+            device: name.into(),
             device_mac: Mac([4; 6]),
             gateway_mac: Mac([2; 6]),
-        };
-        XdpSender::open(&config, "192.0.2.1:7400".parse().unwrap(), 0)
+        }
+    }
+
+    fn open() -> io::Result<XdpSender> {
+        XdpSender::open(&device("near"), SOURCE, 0)
+    }
+
+    #[test]
+    #[ignore = "needs root and `ip`"]
+    fn a_check_excuses_a_held_queue_but_no_missing_one() {
+        lay_veth_pair();
+        let check = |name, queue| XdpSender::check(&device(name), SOURCE, queue);
+        check("near", 0).unwrap();
+        let _holder = open().unwrap();
+        check("near", 0).unwrap();
+        assert!(check("near", 9999).is_err() && check("nowhere", 0).is_err());
     }
 
     #[test]

@@ -12,6 +12,10 @@ impl XdpSender {
         Err(io::Error::other("it works only on Linux"))
     }
 
+    pub fn check(config: &Xdp, source: SocketAddrV4, queue: u32) -> io::Result<()> {
+        Self::open(config, source, queue).map(drop)
+    }
+
     pub fn send(&mut self, _: &[u8], _: SocketAddrV4) {}
 
     pub fn flush(&mut self) {}

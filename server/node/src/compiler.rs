@@ -12,7 +12,7 @@ use worldkeep_logic::{CompileError, Compiler, Logic, WasmCompiler};
 
 use crate::{Program, memory, process};
 
-/// The program must answer this, and a number of bytes, with [`compile_for_node`].
+/// The program must answer this, and the two arguments after it, with [`compile_for_node`].
 pub const COMPILE_COMMAND: &str = "compile-for-node";
 /// The exit status with which the output is why the module is refused.
 const REFUSED: u8 = 3;
@@ -55,10 +55,16 @@ impl ConfinedCompiler {
         bytes_max: u64,
         time_max: Duration,
     ) -> Result<Box<dyn Logic>, CompileError> {
-        let machine_code =
-            run_compiler(&self.program, module, bytes_max, time_max).map_err(|error| {
-                CompileError::Host(format!("this voter could not run its compiler: {error}"))
-            })??;
+        let machine_code = run_compiler(
+            &self.program,
+            self.wasm.spares_addresses(),
+            module,
+            bytes_max,
+            time_max,
+        )
+        .map_err(|error| {
+            CompileError::Host(format!("this voter could not run its compiler: {error}"))
+        })??;
         // SAFETY: this very program has written it, and then ended with success.
         unsafe { self.wasm.load(&machine_code) }
     }
@@ -92,11 +98,12 @@ impl Compiler for ConfinedCompiler {
 
 /// Fails if this process cannot run a compiler and hear its verdict, whatever that is.
 pub fn check_compiler() -> io::Result<()> {
-    run_compiler(&Program::this()?, &[], u64::MAX, NEW_TIME_MAX).map(drop)
+    run_compiler(&Program::this()?, false, &[], u64::MAX, NEW_TIME_MAX).map(drop)
 }
 
 fn run_compiler(
     program: &Program,
+    spares_addresses: bool,
     module: &[u8],
     bytes_max: u64,
     time_max: Duration,
@@ -107,6 +114,8 @@ fn run_compiler(
         .args([
             COMPILE_COMMAND,
             &bytes_max.saturating_mul(DATA_PER_HELD_BYTE).to_string(),
+            // The child must not choose, since the limits that it inherits may have changed.
+            &spares_addresses.to_string(),
         ])
         // The allocator's first reserve would otherwise be larger than the limit.
         .env("MIMALLOC_ARENA_RESERVE", "32MiB")
@@ -191,11 +200,11 @@ fn await_output(
 }
 
 /// The compiler's own process: a module comes on standard input, and its machine code goes out.
-pub fn compile_for_node(bytes_max: u64) -> ExitCode {
+pub fn compile_for_node(bytes_max: u64, spares_addresses: bool) -> ExitCode {
     const BROKEN: u8 = 2;
     ExitCode::from(
         confine(bytes_max)
-            .and_then(|()| compile_input())
+            .and_then(|()| compile_input(spares_addresses))
             .unwrap_or(BROKEN),
     )
 }
@@ -212,10 +221,11 @@ fn confine(bytes_max: u64) -> io::Result<()> {
     Ok(setrlimit(Resource::Data, Rlimit { current, ..limit })?)
 }
 
-fn compile_input() -> io::Result<u8> {
+fn compile_input(spares_addresses: bool) -> io::Result<u8> {
     let mut module = Vec::new();
     io::stdin().read_to_end(&mut module)?;
-    let (output, status) = match WasmCompiler::new().and_then(|it| it.machine_code(&module)) {
+    let compiler = WasmCompiler::with_layout(spares_addresses);
+    let (output, status) = match compiler.and_then(|it| it.machine_code(&module)) {
         Ok(machine_code) => (machine_code, 0),
         Err(CompileError::Module(problem)) => (problem.into_bytes(), REFUSED),
         Err(CompileError::Host(problem)) => return Err(io::Error::other(problem)),

@@ -36,6 +36,7 @@ pub enum Exit {
 
 pub(crate) struct Node {
     pub config: NodeConfig,
+    pub commit: &'static str,
     pub router: Arc<Router>,
     pub doorkeeper: Arc<Doorkeeper>,
     pub admission: Arc<Admission>,
@@ -52,6 +53,7 @@ pub(crate) struct Node {
 impl Node {
     pub fn new(
         config: NodeConfig,
+        commit: &'static str,
         router: Arc<Router>,
         doorkeeper: Arc<Doorkeeper>,
         admission: Arc<Admission>,
@@ -60,6 +62,7 @@ impl Node {
         let (restart, draining, leaving) = Default::default();
         Arc::new(Self {
             config,
+            commit,
             router,
             doorkeeper,
             admission,

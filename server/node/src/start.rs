@@ -1,7 +1,7 @@
 //! Builds a node from its configuration.
 
 use std::io::ErrorKind;
-use std::net::{SocketAddr, TcpListener};
+use std::net::{SocketAddr, SocketAddrV4, TcpListener};
 use std::sync::Arc;
 
 use mio::Poll;
@@ -10,7 +10,7 @@ use tokio_rustls::TlsAcceptor;
 use worldkeep_auth::tls::PeerTls;
 use worldkeep_auth::{TokenClock, WorldKeys, random_bytes};
 use worldkeep_cluster::{Member, VoterId};
-use worldkeep_config::{NodeConfig, NodeKind, Peers};
+use worldkeep_config::{NodeConfig, NodeKind, Peers, Xdp};
 use worldkeep_log::RealDisk;
 use worldkeep_net::{FileUse, LinkSettings, Mailbox, XdpSender};
 use worldkeep_parts::{Authenticator, Parts, VoterParts};
@@ -34,11 +34,20 @@ const SESSION_THREADS_MAX: usize = 16;
 const HTTP_THREADS_MAX: usize = 4;
 
 /// Runs a node until it is told to stop or to restart. Its threads end only with the process.
-pub fn run(config: NodeConfig, check_successor: SuccessorCheck) -> Result<Exit, NodeError> {
+/// `commit` is the one that the program was built from.
+pub fn run(
+    config: NodeConfig,
+    commit: &'static str,
+    check_successor: SuccessorCheck,
+) -> Result<Exit, NodeError> {
     process::end_on_any_panic();
     let watch = std::thread::Builder::new().name("memory-use".to_owned());
     watch.spawn(|| memory::keep_watching_use())?;
     let (keys, tls) = credentials(&config)?;
+    // A voter that crashed must come back all the same, or it could stop the world.
+    if let Err(error) = check_certificate_dates(&config) {
+        tracing::error!("clients will refuse this node: {error}");
+    }
     let listener = listen("clients.listen", config.clients.listen)?;
     let admission = admission(&config)?;
     let doorkeeper = Arc::new(Doorkeeper::new(&keys, &config.sign_in));
@@ -53,9 +62,10 @@ pub fn run(config: NodeConfig, check_successor: SuccessorCheck) -> Result<Exit, 
         datagrams = takes_datagrams,
         threads = router.shards.len(),
         version = env!("CARGO_PKG_VERSION"),
+        commit,
         "started"
     );
-    let node = Node::new(config, router, doorkeeper, admission);
+    let node = Node::new(config, commit, router, doorkeeper, admission);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads((process::cpu_count() / 2).clamp(1, HTTP_THREADS_MAX))
         .max_blocking_threads(HTTP_THREADS_MAX)
@@ -75,13 +85,15 @@ pub fn run(config: NodeConfig, check_successor: SuccessorCheck) -> Result<Exit, 
     Ok(exit?)
 }
 
-/// Checks the keys, the certificate, the data directory and the addresses that a node's file names.
-/// The node itself may be running, and holding the ports for which `may_be_held` is true.
+/// Checks the keys, the certificate, the data directory, the addresses and the device that a node's
+/// file names. The node itself may be running, and holding the ports
+/// for which `may_be_held` is true.
 pub fn check_files(
     config: &NodeConfig,
     may_be_held: impl Fn(u16) -> bool,
 ) -> Result<(), NodeError> {
     credentials(config)?;
+    check_certificate_dates(config)?;
     admission(config)?;
     // Binding cannot show this while the running node holds the port.
     if let Some(address) = peers_address(config).filter(|it| overlap(*it, config.clients.listen)) {
@@ -100,6 +112,7 @@ pub fn check_files(
             bound => drop(bound?),
         }
     }
+    for_each_xdp_queue(config, XdpSender::check)?;
     if let (Some(id), Some(data)) = (config.id, &config.data) {
         Budget::new(config.memory_mib, session_threads(config))?;
         RealDisk::check(data)?;
@@ -141,6 +154,15 @@ fn credentials(config: &NodeConfig) -> Result<(WorldKeys, Option<TlsAcceptor>), 
         .then(|| worldkeep_auth::tls::for_clients(&keys, &config.clients));
     let tls = tls.transpose().map_err(NodeError::Certificate)?;
     Ok((keys, tls.map(TlsAcceptor::from)))
+}
+
+fn check_certificate_dates(config: &NodeConfig) -> Result<(), NodeError> {
+    match &config.clients.certificate {
+        Some(file) if config.clients.encrypted() => {
+            worldkeep_auth::tls::check_dates(file).map_err(NodeError::Certificate)
+        }
+        _ => Ok(()),
+    }
 }
 
 pub(crate) fn cluster_config(config: &NodeConfig) -> worldkeep_cluster::Config {
@@ -185,13 +207,16 @@ fn listen_for_datagrams(config: &NodeConfig, address: SocketAddr) -> Vec<UdpSock
     })
 }
 
-/// One sender for each session thread, or none.
-fn open_xdp(config: &NodeConfig) -> Result<Vec<XdpSender>, NodeError> {
+/// There is a queue for each session thread, or none.
+fn for_each_xdp_queue<T>(
+    config: &NodeConfig,
+    open: fn(&Xdp, SocketAddrV4, u32) -> std::io::Result<T>,
+) -> Result<Vec<T>, NodeError> {
     let (Some(xdp), SocketAddr::V4(source)) = (&config.clients.xdp, config.clients.listen) else {
         return Ok(Vec::new());
     };
     let open = |queue| {
-        XdpSender::open(xdp, source, queue).map_err(|cause| NodeError::Xdp {
+        open(xdp, source, queue).map_err(|cause| NodeError::Xdp {
             device: xdp.device.clone(),
             queue,
             cause,
@@ -273,7 +298,7 @@ fn start_engine(
             (Parts::edge(&engine, relay_address, &doorkeeper)?, None)
         }
     };
-    let xdp = open_xdp(config)?;
+    let xdp = for_each_xdp_queue(config, XdpSender::open)?;
     let links = LinkSettings {
         me: parts.replica.id(),
         keys,

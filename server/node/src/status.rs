@@ -16,7 +16,6 @@ impl Node {
     /// Answers only once every thread that serves traffic has had a turn.
     pub async fn status(&self) -> Status {
         let router = &self.router;
-        let replica = self.replica_status();
         // Not this machine's own wall clock, which timers do not go by.
         let time = self.doorkeeper.clock().clone();
         let committed = visit(&router.committed, move |committed| {
@@ -26,7 +25,15 @@ impl Node {
             let due = world.and_then(|world| world.next_timer_due().filter(|_| !held));
             let timer_delay = due.map(|due| time.bounds().start().since(due));
             let counts = world.map_or((0, 0), |world| (world.run_count(), world.failure_count()));
-            (committed.status(), outcome_bytes, timer_delay, counts, held)
+            let term = world.map_or(0, |world| world.history_mark().term);
+            (
+                committed.status(),
+                term,
+                outcome_bytes,
+                timer_delay,
+                counts,
+                held,
+            )
         });
         let memory = visit(&router.committed, |committed| {
             committed.world().map(|world| {
@@ -53,11 +60,13 @@ impl Node {
             .map(|shard| visit(shard, |shard| shard.sessions.status(clock::now())));
         let shards: Vec<_> = shards.collect();
 
-        let (committed, outcome_bytes, timer_delay, (runs, failures), held) = committed.await;
+        let (committed, term, outcome_bytes, timer_delay, (runs, failures), held) = committed.await;
         let datagram_counts = router.datagram_counts.iter();
         let mut status = Status {
             id: self.config.id,
             version: env!("CARGO_PKG_VERSION").to_owned(),
+            commit: self.commit.to_owned(),
+            full_term: term.to_string(),
             boot: self.boot,
             pid: std::process::id(),
             uptime_seconds: self.started.elapsed().as_secs_f64(),
@@ -88,7 +97,8 @@ impl Node {
             cpu_seconds: process::cpu_time().as_secs_f64(),
             restore_bytes_max: crate::memory::BUDGET.get().map(|it| it.restore_bytes_max()),
             rss_bytes: process::resident_bytes(),
-            ..of_replica(replica.await)
+            // Asked last, so that its term is never older than the offset.
+            ..of_replica(self.replica_status().await)
         };
         // The replica is ahead of committed state, which may still be loading an image.
         status.serving &= committed.serving;
@@ -185,6 +195,7 @@ fn add_writer(
         failed: each.failed,
     });
     status.timer_errors = errors.collect();
+    status.disks_full = writer.disk_full && status.role == Role::Primary;
     status.calls_committed = writer.committed;
     status.calls_rejected = writer.rejected;
     status.calls_failed = writer.failed;

@@ -477,3 +477,37 @@ fn the_lowest_limit_on_files_that_is_accepted_lets_a_player_in() {
     let token = world.cluster.player_token("ann");
     (0..3).for_each(|node| drop(world.connect(node, &token).unwrap()));
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_limit_on_addresses_may_come_or_go_while_voters_run() {
+    for (at_start, later) in [("unlimited", 1 << 44), ("17179869184", libc::RLIM_INFINITY)] {
+        let (_script, options) = after(&format!("ulimit -S -v {at_start}"));
+        let world = World::without_module(options);
+        let limit = libc::rlimit {
+            rlim_cur: later,
+            rlim_max: libc::RLIM_INFINITY,
+        };
+        for node in 0..3 {
+            let pid = world.cluster.pid(node).unwrap() as libc::pid_t;
+            // SAFETY: it only reads `limit`.
+            let result =
+                unsafe { libc::prlimit(pid, libc::RLIMIT_AS, &limit, std::ptr::null_mut()) };
+            assert_eq!(result, 0);
+        }
+        let published = publish(&world, &SHOP);
+        assert!(published.starts_with("Ok"), "{published}");
+        buy(&world);
+    }
+}
+
+#[test]
+fn a_restarted_voter_is_ready_only_once_it_could_lead() {
+    let mut world = World::start(options().configure(|_, it| it.memory_mib = Some(16 << 10)));
+    assert!(publish(&world, &with_function(&SHOP, 2000)).starts_with("Ok"));
+    let standby = (world.cluster.primary().unwrap() + 1) % 3;
+    world.cluster.restart(standby).unwrap();
+    let voter = world.cluster.admin(standby);
+    eventually("readiness", || voter.get_bytes("/ready").ok());
+    assert!(!voter.status().unwrap().lacks_logic);
+}

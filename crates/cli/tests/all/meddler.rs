@@ -27,6 +27,12 @@ impl Message {
         self.head[0].starts_with(&format!("POST {path}"))
     }
 
+    pub fn send_to(&self, node: &Api) -> Option<Self> {
+        let socket = TcpStream::connect(node.url().trim_start_matches("http://")).ok()?;
+        self.write(&socket).ok()?;
+        Self::read(&socket).ok()
+    }
+
     fn read(socket: &TcpStream) -> io::Result<Self> {
         let (mut from, mut body) = (BufReader::new(socket), Vec::new());
         let lines = from.by_ref().lines().map_while(Result::ok);
@@ -51,15 +57,11 @@ pub fn start(
     node: &Api,
     meddle: impl Fn(Message, Forward<'_>) -> Option<Message> + Send + Sync + 'static,
 ) -> String {
-    let node = node.url().trim_start_matches("http://").to_owned();
+    let node = node.clone();
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap().to_string();
     let serve = Arc::new(move |client: TcpStream| {
-        let forward = |request: &Message| {
-            let socket = TcpStream::connect(&node).ok()?;
-            request.write(&socket).ok()?;
-            Message::read(&socket).ok()
-        };
+        let forward = |request: &Message| request.send_to(&node);
         let answer = meddle(Message::read(&client).ok()?, &forward)?;
         answer.write(&client).ok()
     });

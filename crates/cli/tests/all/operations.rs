@@ -430,3 +430,15 @@ fn a_rolling_restart_that_another_has_overtaken_restarts_no_further_node() {
     // A run that has died keeps no other out.
     world.run(&["rolling-restart"]);
 }
+
+#[test]
+fn the_status_and_the_version_show_the_commit() {
+    let world = World::without_module(options());
+    let (version, commit) = (env!("CARGO_PKG_VERSION"), env!("WORLDKEEP_COMMIT"));
+    assert_eq!(
+        world.run(&["--version"]),
+        format!("worldkeep {version} ({commit})\n")
+    );
+    let table = world.run(&["status"]);
+    assert_eq!(table.matches(&format!(" {version}+{commit} ")).count(), 3);
+}

@@ -2,9 +2,11 @@
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use serde_json::{Value, json};
 
+use crate::meddler;
 use crate::world::{World, fails, options, program, succeeds};
 
 /// Sends the whole request before it reads, as many clients do.
@@ -87,4 +89,98 @@ fn a_check_finds_one_port_for_two_uses_and_a_file_that_cannot_be_opened() {
     // Unlike a file of another user's, this cannot be opened by root either.
     std::fs::create_dir(data.join("synced")).unwrap();
     fails(&mut check(), "synced");
+    std::fs::remove_dir(data.join("synced")).unwrap();
+    std::os::unix::fs::symlink("moved", data.join("log-000000000001")).unwrap();
+    fails(&mut check(), "log-000000000001");
+}
+
+#[test]
+fn a_check_finds_a_certificate_that_is_out_of_date_but_a_voter_still_starts_with_it() {
+    let mut world = World::without_module(options());
+    let (directory, key) = (
+        world.cluster.node_directory(0),
+        rcgen::KeyPair::generate().unwrap(),
+    );
+    let certificate = |(from, until)| {
+        let mut params = rcgen::CertificateParams::default();
+        params.not_before = rcgen::date_time_ymd(from, 1, 1);
+        params.not_after = rcgen::date_time_ymd(until, 1, 1);
+        params.self_signed(&key).unwrap().pem()
+    };
+    let [file, chain, private] = ["next.toml", "chain.pem", "key.pem"].map(|it| directory.join(it));
+    std::fs::write(&private, key.serialize_pem()).unwrap();
+    let config = world.cluster.config_mut(0);
+    (config.clients.certificate, config.clients.private_key) = (Some(chain.clone()), Some(private));
+    config.save(&file).unwrap();
+    let check = |years: [(i32, i32); 2]| {
+        std::fs::write(&chain, years.map(certificate).concat()).unwrap();
+        program(&["node", "--check", file.to_str().unwrap()])
+    };
+    let (past, present, future) = ((2000, 2001), (2000, 3000), (2999, 3000));
+    succeeds(&mut check([present, present]));
+    fails(
+        &mut check([future, present]),
+        "certificate 1 is not valid yet",
+    );
+    fails(&mut check([present, past]), "certificate 2 has expired");
+    fails(&mut check([past, present]), "certificate 1 has expired");
+
+    world.cluster.restart(0).unwrap();
+    crate::world::eventually("the voter to serve", || {
+        let log = world.cluster.log(0);
+        log.split_once("has expired")?
+            .1
+            .contains("serving=true")
+            .then_some(())
+    });
+}
+
+/// Sends each request to the next of these nodes.
+fn round_robin(world: &World, nodes: &[usize]) -> String {
+    let nodes = Vec::from_iter(nodes.iter().map(|&node| world.cluster.admin(node)));
+    let turn = AtomicUsize::new(0);
+    meddler::start(&nodes[0].clone(), move |request, _| {
+        request.send_to(&nodes[turn.fetch_add(1, Relaxed) % nodes.len()])
+    })
+}
+
+#[test]
+fn a_command_for_one_node_is_not_misled_by_a_url_of_several() {
+    let world = World::without_module(options());
+    let all = round_robin(&world, &[0, 1, 2]);
+    let is_drained = |node| world.cluster.admin(node).status().unwrap().draining;
+    fails(&mut world.command(&["drain", &all]), "several nodes");
+    fails(
+        &mut world.command(&["rolling-restart", "--node", &all]),
+        "several nodes",
+    );
+    for node in 0..3 {
+        let own = world.cluster.admin(node).url().to_owned();
+        world.run(&["drain", &own]);
+        let another = round_robin(&world, &[(node + 1) % 3]);
+        fails(&mut world.command(&["drain", &another, "--undo"]), &own);
+        world.run(&["drain", &all, "--undo"]);
+        assert!(!(0..3).any(is_drained));
+        world.run(&["drain", &own, "--undo"]);
+    }
+}
+
+#[test]
+#[ignore = "needs root and `ip`"]
+fn a_check_finds_a_device_that_is_not_there() {
+    let directory = tempfile::tempdir().unwrap();
+    succeeds(program(&["init"]).arg(directory.path()));
+    let file = directory.path().join("voter1.toml");
+    let text = std::fs::read_to_string(&file).unwrap();
+    let mac = "'02:02:02:02:02:02'";
+    let xdp = format!("[clients.xdp]\ndevice = 'nowhere'\ndevice_mac = {mac}\ngateway_mac = {mac}");
+    std::fs::write(
+        &file,
+        text.replace("127.0.0.1:7400", "192.0.2.1:7400") + &xdp,
+    )
+    .unwrap();
+    let script = r#"ip link set lo up; ip address add 192.0.2.1 dev lo; "$0" node "$1" --check"#;
+    let mut check = std::process::Command::new("unshare");
+    check.args(["--net", "sh", "-ec", script, crate::world::PROGRAM]);
+    fails(check.arg(file), "no such device");
 }

@@ -44,10 +44,10 @@ impl RealDisk {
             let is_numbered = prefixes
                 .iter()
                 .any(|it| number_in_name(it, &name).is_some());
-            // A running node may have pruned the file by now.
+            // A running node may have pruned the file by now. A link that leads nowhere is still there.
             if (is_numbered || name == synced_end::NAME)
                 && let Err(error) = open_file(&entry.path())
-                && error.kind() != io::ErrorKind::NotFound
+                && (error.kind() != io::ErrorKind::NotFound || entry.path().is_symlink())
             {
                 return Err(failed("open", &entry.path())(error));
             }

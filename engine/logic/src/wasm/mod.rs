@@ -31,6 +31,7 @@ const GUARD_BYTES: u64 = 64 << 10;
 pub struct WasmCompiler {
     linker: Linker<Guest>,
     ticker: Ticker,
+    spares_addresses: bool,
 }
 
 impl WasmCompiler {
@@ -38,11 +39,21 @@ impl WasmCompiler {
     pub const THREAD_STACK_BYTES: usize = 2 * FRAMES_BYTES_MAX;
 
     pub fn new() -> Result<Self, CompileError> {
-        Self::start()
+        Self::with_layout(getrlimit(Resource::As).current.is_some())
+    }
+
+    /// Machine code loads only where [`WasmCompiler::spares_addresses`] is as it was for its maker.
+    pub fn with_layout(spares_addresses: bool) -> Result<Self, CompileError> {
+        Self::start(spares_addresses)
             .map_err(|error| CompileError::Host(format!("cannot start wasmtime: {error:#}")))
     }
 
-    fn start() -> wasmtime::Result<Self> {
+    /// Whether instances reserve few addresses, as they must under a limit on those.
+    pub fn spares_addresses(&self) -> bool {
+        self.spares_addresses
+    }
+
+    fn start(spares_addresses: bool) -> wasmtime::Result<Self> {
         let mut config = Config::new();
         config
             .epoch_interruption(true)
@@ -58,7 +69,7 @@ impl WasmCompiler {
             .wasm_multi_memory(false)
             .wasm_memory64(false);
         // An instance would reserve over 4 GiB of addresses, which spares the code its bounds checks.
-        if getrlimit(Resource::As).current.is_some() {
+        if spares_addresses {
             config
                 .memory_reservation(limits::CALL.memory_bytes as u64)
                 .memory_reservation_for_growth(GROWTH_BYTES)
@@ -68,6 +79,7 @@ impl WasmCompiler {
         Ok(WasmCompiler {
             linker: imports::linker(&engine)?,
             ticker: Ticker::start(engine)?,
+            spares_addresses,
         })
     }
 

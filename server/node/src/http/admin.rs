@@ -138,6 +138,8 @@ async fn send_publish(
 #[serde(default, deny_unknown_fields)]
 pub(super) struct Drain {
     undo: bool,
+    /// Names the node that is meant, where one address stands for several.
+    boot: Option<u32>,
 }
 
 pub(super) async fn drain(
@@ -145,6 +147,14 @@ pub(super) async fn drain(
     _: Admin,
     JsonBody(drain): JsonBody<Drain>,
 ) -> Answer {
+    if drain.boot.is_some_and(|boot| boot != gateway.node.boot) {
+        let message = "this is another node than was meant, or it has restarted";
+        return Err(HttpError::new(
+            StatusCode::MISDIRECTED_REQUEST,
+            "wrong_node",
+            message,
+        ));
+    }
     if drain.undo && gateway.node.is_leaving() {
         let message = "the node is about to stop or restart, so it takes no clients";
         return Err(HttpError::new(StatusCode::CONFLICT, "refused", message));

@@ -69,6 +69,9 @@ fn writes_are_refused_before_the_disk_fills_and_a_full_one_loses_nothing() {
     eventually("every voter reports its disk", || (0..3).all(is_low));
     let lag = refused_at.elapsed();
     assert!(lag.as_secs() < 2, "each looks once a second, not {lag:?}");
+    let complaint = status_complaint(&cluster).unwrap();
+    assert!(complaint.contains("disks are full"), "{complaint}");
+    eventually("readiness, for reads", || admin.get_bytes("/ready").is_ok());
 
     // With no byte left, a voter that restarts must come back too.
     assert!(fill(&ballast, usize::MAX));
@@ -78,9 +81,19 @@ fn writes_are_refused_before_the_disk_fills_and_a_full_one_loses_nothing() {
 
     std::fs::remove_file(&ballast).unwrap();
     assert_eq!(pay("committed"), before + 1);
+    eventually("a good status", || status_complaint(&cluster).is_none());
     (0..3).for_each(|node| cluster.restart(node).unwrap());
     cluster.wait_until_agreed().unwrap();
     assert_eq!(balance(&cluster), before + 1);
+}
+
+/// What `worldkeep status` says, if it fails.
+fn status_complaint(cluster: &LocalCluster) -> Option<String> {
+    let urls = [0, 1, 2].map(|node| cluster.admin(node).url().to_owned());
+    let mut command = Command::new(worldkeep_admin::workspace_binary());
+    command.args(["status", "--node", &urls.join(","), "--keys"]);
+    let output = command.arg(cluster.keys()).output().unwrap();
+    (!output.status.success()).then(|| String::from_utf8(output.stderr).unwrap())
 }
 
 /// Appends to `file`, and returns whether the disk ran out.
