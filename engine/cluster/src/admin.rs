@@ -66,7 +66,7 @@ pub enum CommandError {
     #[error("this needs an answer from {0}, and none came; nothing was changed")]
     Unanswered(VoterId),
     #[error(
-        "this needs an answer from {0}, which runs but gave none; nothing was changed. An earlier release cannot answer: upgrade {0} and repeat the command. If it has this release, check its links"
+        "this needs an answer from {0}, which runs but gave none; nothing was changed. Check the links to {0}, and repeat the command"
     )]
     RunsButUnanswered(VoterId),
     #[error("this needs a second voter that is reachable and in step, and there is none")]

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use worldkeep_log::Job;
-use worldkeep_schema::{Clock, Codec, Moment, WorldId};
+use worldkeep_schema::{Clock, Moment, WorldId};
 
 use crate::incarnation::Incarnations;
 use crate::owed::Owed;
@@ -148,10 +148,6 @@ impl Context {
         let stamp = known.map(|known| known.stamp(self.boot, self.unchecked_term));
         let encoded = wire::encode(self.world, stamp, &message, payload);
         self.send_encoded(to, message.lane(), encoded);
-    }
-
-    pub fn send_with_value(&mut self, to: impl Into<Peer>, message: Message, value: &impl Codec) {
-        self.send_with(to, message, Payload::Joined(&[value.to_bytes().into()]));
     }
 
     pub fn send_encoded(&mut self, to: Peer, lane: Lane, message: Bytes) {

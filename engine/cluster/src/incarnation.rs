@@ -61,11 +61,6 @@ impl Incarnations {
         self.all().any(|incarnation| incarnation.boot == boot)
     }
 
-    /// Whether these record a run of `voter`, and not the one with this boot number.
-    pub fn has_other_run(&self, voter: VoterId, boot: u64) -> bool {
-        (self.of(voter)).is_some_and(|it| it.boot != boot && it.boot != 0)
-    }
-
     /// How many seats have passed to other runs since `earlier`.
     pub fn changes_since(&self, earlier: Incarnations) -> usize {
         self.all().filter(|it| !earlier.include(it.boot)).count()

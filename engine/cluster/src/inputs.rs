@@ -203,14 +203,13 @@ impl Inputs {
         {
             return due;
         }
-        let takes_parts = cx.peers.takes_parts(to);
         let part_bytes = (room / 4)
             .min(cx.tuning.entry_bytes_max)
             .max(PART_BYTES_MIN);
         let (mut total, mut bundle_bytes) = (0, 0);
         while total < room {
             self.sent_at = Some(cx.now);
-            if let Some(large) = self.waiting.pop_front_if(|it| it.is_large && takes_parts) {
+            if let Some(large) = self.waiting.pop_front_if(|it| it.is_large) {
                 self.outgoing.push(cx, large.inputs);
             } else if (self.parts_ahead == 0 || self.waiting.is_empty())
                 && let Some(part) = self.outgoing.take(cx, to, part_bytes)

@@ -3,11 +3,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use bytes::Bytes;
 use worldkeep_schema::Moment;
 
 use crate::context::Context;
-use crate::wire::{Message, Payload, Received, TimeQuestion};
+use crate::wire::{Message, Received, TimeQuestion};
 use crate::{Lane, Peer};
 
 /// A peer that is heard is pinged this often at most.
@@ -31,7 +30,6 @@ struct Link {
     arriving_at: Option<Moment>,
     is_in_message: bool,
     heard_at: Option<Moment>,
-    takes_parts: bool,
 }
 
 impl Peers {
@@ -84,11 +82,6 @@ impl Peers {
         (self.links.get(&peer.into())).is_some_and(|link| link.is_in_message)
     }
 
-    /// Not so of a node of an earlier release, during an upgrade.
-    pub fn takes_parts(&self, peer: Peer) -> bool {
-        self.links.get(&peer).is_some_and(|link| link.takes_parts)
-    }
-
     pub fn arriving(&mut self, now: Moment, peer: Peer) {
         if let Some(link) = self.links.get_mut(&peer) {
             (link.arriving_at, link.is_in_message) = (Some(now), true);
@@ -101,15 +94,9 @@ pub(crate) fn hear(cx: &mut Context, from: Peer, received: &Received) -> bool {
     if let Some(link) = cx.peers.links.get_mut(&from) {
         link.heard_at = Some(cx.now);
         link.is_in_message &= received.message.lane() != Lane::Bulk;
-        if let Message::Pong(_) = received.message {
-            link.takes_parts = !received.payload.is_empty();
-        }
     }
     match received.message {
-        Message::Ping(question) => {
-            let takes_parts = [Bytes::from_static(&[1])];
-            cx.send_with(from, Message::Pong(question), Payload::Joined(&takes_parts));
-        }
+        Message::Ping(question) => cx.send(from, Message::Pong(question)),
         Message::Pong(question) => measure(cx, from, question),
         _ => {
             ping_if_due(cx, from);
@@ -133,7 +120,6 @@ pub(crate) fn ping_if_due(cx: &mut Context, peer: Peer) {
                 arriving_at: None,
                 is_in_message: false,
                 heard_at: None,
-                takes_parts: false,
             };
             links.insert(peer, link);
         }

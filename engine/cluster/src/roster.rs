@@ -174,6 +174,10 @@ impl Contacts {
         &self.members
     }
 
+    pub fn dialled(&self) -> impl Iterator<Item = VoterId> {
+        self.dialled.keys().copied()
+    }
+
     pub fn former(&self) -> impl Iterator<Item = VoterId> {
         self.former.iter().map(|(member, _)| member.id)
     }

@@ -12,7 +12,7 @@ use worldkeep_schema::Moment;
 use crate::context::Context;
 use crate::release::Release;
 use crate::wire::{Message, Progress};
-use crate::{EdgeId, Effect, Peer, Uptake};
+use crate::{Effect, Peer, Uptake};
 
 /// A node is busy for this long after it last had entries to apply. It then reports this seldom.
 const BUSY_FOR: Duration = Duration::from_millis(250);
@@ -84,7 +84,7 @@ impl Reporter {
         if has_moved || is_busy != was_busy || (is_alive && cx.is_due(self.told.1 + period)) {
             self.told = (applied, cx.now);
             let progress = Progress {
-                node: EdgeId(lease).into(),
+                lease,
                 applied,
                 is_busy,
                 round_trip_micros: 0,
@@ -116,8 +116,8 @@ pub(crate) fn send_progress(cx: &mut Context, to: Peer, mut all: Vec<Progress>) 
 /// The primary's view of all nodes with clients.
 #[derive(Default)]
 pub(crate) struct Tally {
-    /// The latest word of each, and when it came.
-    nodes: BTreeMap<Peer, (Progress, Moment)>,
+    /// The latest word of each, by its lease, and when it came.
+    nodes: BTreeMap<u64, (Progress, Moment)>,
     /// The slowest node that is waited for, unless all of those keep up.
     applied: Option<u64>,
     round_trip: Duration,
@@ -133,20 +133,16 @@ impl Tally {
         }
         for progress in news {
             // The slower of an edge's two ways brings old news.
-            let known = self.nodes.get(&progress.node);
+            let known = self.nodes.get(&progress.lease);
             if known.is_none_or(|(known, _)| known.applied <= progress.applied) {
-                self.nodes.insert(progress.node, (progress, cx.now));
+                self.nodes.insert(progress.lease, (progress, cx.now));
             }
         }
         if !self.nodes.is_empty() && cx.tick(&mut self.next_count, REPORT_PERIOD / 2) {
             self.count(cx);
         }
         if !self.nodes.is_empty() && cx.tick(&mut self.next_roll_call, cx.tuning.patience()) {
-            let lease = |node: &Peer| match *node {
-                Peer::Edge(edge) => Some(edge.0),
-                Peer::Voter(_) => None,
-            };
-            cx.emit(Effect::Heard(self.nodes.keys().filter_map(lease).collect()));
+            cx.emit(Effect::Heard(self.nodes.keys().copied().collect()));
         }
         let uptake = Uptake {
             index: self.applied.map_or(durable, |index| index.min(durable)),

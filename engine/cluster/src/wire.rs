@@ -1,20 +1,25 @@
 //! The messages between nodes.
 //!
-//! A message is the sender's world, a [`Stamp`] if it is between voters, a [`Message`], and then a
-//! payload that runs to its end and is never copied on receipt. Raft's messages have forms of their
-//! own here, so no byte from a peer reaches a protobuf parser, and no peer can name one of Raft's
-//! internal messages.
+//! A message is a header, a [`Message`], and then a payload that runs to its end and is never copied
+//! on receipt. The header has the sender's world, and a [`Stamp`] if it is between voters.
+//!
+//! The header and the message each begin with their length, and a reader skips what follows the
+//! fields that it knows. So a later version may add fields at the end of either. It may also add
+//! variants at the end of an enum, but sends those only to nodes whose handshake has a feature for them.
+//!
+//! Raft's messages have forms of their own here, so no byte from a peer reaches a protobuf parser,
+//! and no peer can name one of Raft's internal messages.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use worldkeep_log::{Checkpoint, Entry, Position};
-use worldkeep_schema::{Codec, DecodeError, Reader, Timestamp, WorldId, write_bytes};
+use worldkeep_schema::{Codec, DecodeError, Reader, Timestamp, WorldId, write_bytes, write_varint};
 
 use crate::incarnation::{Incarnation, Stamp};
 use crate::roster::Roster;
-use crate::voter::{DiskAtStart, Landmarks, Standing, Testimony};
-use crate::{EdgeId, Lane, Peer, VoterId};
+use crate::voter::{Landmarks, Standing, Testimony, Word};
+use crate::{EdgeId, Lane, VoterId};
 
 /// Terms and indexes are refused from here on, so arithmetic on them cannot overflow.
 const NUMBER_LIMIT: u64 = 1 << 62;
@@ -22,17 +27,16 @@ const NUMBER_LIMIT: u64 = 1 << 62;
 #[derive(Clone, Debug, Codec)]
 pub(crate) enum Message {
     /// Step 1 of the restart rule. Voters also ask it now and then, to compare rosters.
-    /// Payload: an [`Asker`].
     Query {
         nonce: u64,
         is_restart: bool,
         roster: Option<Roster>,
+        has_primary: bool,
+        /// The last commit of each voter, as far as the sender knows. The answer's outline decides these.
+        commits: Vec<Place>,
     },
-    /// Payload: what the sender knows of forgotten terms. Then a commit that it has only heard of, and
-    /// consent to a loss, if it knows of either.
     Answer(Answer),
     /// Step 3 of the restart rule: asks for the entries that follow `after`.
-    /// Also see [`Message::ASK_LANDMARKS`].
     Copy {
         nonce: u64,
         after: Place,
@@ -41,6 +45,9 @@ pub(crate) enum Message {
     },
     /// Payload: entries.
     Copied(Copied),
+    AskLandmarks,
+    /// A voter's newest checkpoint, and all of its landmarks.
+    Landmarks(Manifest, Landmarks),
     Raft {
         term: u64,
         message: Raft,
@@ -64,10 +71,9 @@ pub(crate) enum Message {
         found: bool,
     },
 
-    /// An edge looks for a source. Payload: the recent [`Landmarks`] of its log, and those around
-    /// the receiver's last commit.
-    Seek,
-    /// Payload: that commit, as a [`Place`].
+    /// An edge looks for a source. It names the recent landmarks of its log, and those around the
+    /// receiver's last commit.
+    Seek(Landmarks),
     Offer(Offer),
     /// Starts a feed behind this index.
     Follow {
@@ -101,7 +107,6 @@ pub(crate) enum Message {
 
     /// Measures a link of any kind.
     Ping(TimeQuestion),
-    /// Payload: one byte, if the sender knows [`Message::Part`].
     Pong(TimeQuestion),
 
     /// Between running voters. A ping may be padded, and both wait in line with the entries.
@@ -298,14 +303,6 @@ pub(crate) struct TimeQuestion {
     pub asked_at: u64,
 }
 
-/// What a query says of its sender. One of the last release says nothing.
-#[derive(Clone, Copy, Codec)]
-pub(crate) struct Asker {
-    pub has_primary: bool,
-    pub committed: Place,
-    pub disk: Option<DiskAtStart>,
-}
-
 #[derive(Clone, Debug, Codec)]
 pub(crate) struct Answer {
     pub nonce: u64,
@@ -317,9 +314,10 @@ pub(crate) struct Answer {
     pub lost_through: Place,
     /// The last entry that it knows to be committed.
     pub committed: Place,
-    /// Of its recent terms, and of those around the asker's last commit.
+    /// Of its recent terms, and of those around the commits in the query.
     pub outline: Landmarks,
     pub testimony: Testimony,
+    pub word: Word,
 }
 
 #[derive(Clone, Debug, Codec)]
@@ -362,6 +360,8 @@ pub(crate) struct Offer {
     /// It can feed an edge that has the log up to here.
     pub base: u64,
     pub durable: Place,
+    /// The last entry that its disk knows to be committed. After a restart that is past `durable`.
+    pub committed: Place,
     /// `None` while it is busy sending it to others.
     pub checkpoint: Option<Manifest>,
 }
@@ -450,8 +450,7 @@ pub(crate) struct Report {
 /// How far one node with clients has applied the log.
 #[derive(Clone, Copy, Debug, Codec)]
 pub(crate) struct Progress {
-    /// The number of its lease, in the place of an edge's. Earlier releases put their own name here.
-    pub node: Peer,
+    pub lease: u64,
     pub applied: u64,
     /// Entries are coming to it, and it is applying them.
     pub is_busy: bool,
@@ -477,13 +476,6 @@ pub(crate) struct Received {
 }
 
 impl Message {
-    /// No log reaches back this far, so the answer is a checkpoint with all of the voter's landmarks.
-    pub const ASK_LANDMARKS: Message = Message::Copy {
-        nonce: 0,
-        after: Place(Position { term: 0, index: 0 }),
-        wants_window: false,
-    };
-
     pub fn lane(&self) -> Lane {
         match self {
             // What speaks of entries stays in line with them.
@@ -494,6 +486,7 @@ impl Message {
             | Message::BulkPing(_)
             | Message::BulkPong(_)
             | Message::Copied(_)
+            | Message::Landmarks(..)
             | Message::Inputs(_)
             | Message::Part(_)
             | Message::Chunk { .. }
@@ -582,8 +575,8 @@ pub(crate) fn encode(
         Payload::Joined(parts) => parts.iter().map(Bytes::len).sum(),
     };
     let mut out = Vec::with_capacity(HEADER_BYTES + payload_bytes);
-    (world, stamp).encode(&mut out);
-    message.encode(&mut out);
+    write_with_length(&mut out, &(world, stamp));
+    write_with_length(&mut out, message);
     match payload {
         Payload::None => {}
         Payload::Entries(entries) => {
@@ -597,9 +590,22 @@ pub(crate) fn encode(
     out.into()
 }
 
+fn write_with_length(out: &mut Vec<u8>, fields: &impl Codec) {
+    let start = out.len();
+    fields.encode(out);
+    let length = out.len() - start;
+    write_varint(out, length as u64);
+    out[start..].rotate_left(length);
+}
+
+fn read_known_fields<T: Codec>(reader: &mut Reader<'_>) -> Result<T, DecodeError> {
+    T::decode(&mut Reader::new(reader.bytes()?))
+}
+
 pub(crate) fn decode(bytes: &Bytes) -> Result<Received, DecodeError> {
     let mut reader = Reader::new(bytes);
-    let (world, stamp, message) = <(Option<WorldId>, Option<Stamp>, Message)>::decode(&mut reader)?;
+    let (world, stamp) = read_known_fields(&mut reader)?;
+    let message: Message = read_known_fields(&mut reader)?;
     bounded(message.largest_number())?;
     Ok(Received {
         world,
@@ -634,4 +640,22 @@ pub(crate) fn decode_entries(
         });
     }
     Ok(entries)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fields_that_a_later_version_adds_are_skipped() {
+        let world = Some(WorldId([7; 16]));
+        let mut bytes = Vec::new();
+        write_with_length(&mut bytes, &(world, None::<Stamp>, 5_u64));
+        write_with_length(&mut bytes, &(Message::Receipt(9), vec![1_u8; 300]));
+        bytes.extend(b"payload");
+        let received = decode(&bytes.into()).unwrap();
+        assert_eq!(received.world, world);
+        assert!(matches!(received.message, Message::Receipt(9)));
+        assert_eq!(received.payload, "payload");
+    }
 }

@@ -79,11 +79,6 @@ impl<D: Disk> Background<D> {
         }
     }
 
-    /// The first two chunks of a checkpoint, as they were read when it was verified.
-    pub fn checkpoint_head(&self, position: Position) -> &[Bytes] {
-        checkpoint::find(&self.saved, position).map_or(&[], |saved| &saved.head)
-    }
-
     /// Takes one turn at the jobs, reads first. The jobs in `output` must be passed on, since one
     /// of them calls for the next turn. After an error the lane must not be used again.
     ///

@@ -12,8 +12,6 @@ use crate::{Checkpoint, Checks, Disk, Error, ImageCheck, Position};
 pub(crate) const PREFIX: &str = "checkpoint-";
 pub(crate) const UNFINISHED: &str = "checkpoint.unfinished";
 
-const HEAD_CHUNKS: usize = 2;
-
 pub(crate) fn name(index: u64) -> String {
     numbered_name(PREFIX, index)
 }
@@ -84,8 +82,6 @@ pub(crate) struct Saved {
     pub checkpoint: Checkpoint,
     /// The offset and checksum of the start record, each chunk and the end record.
     records: Vec<(u64, u32)>,
-    /// Its first chunks.
-    pub head: Vec<Bytes>,
 }
 
 pub(crate) fn find(all: &[Saved], position: Position) -> Option<&Saved> {
@@ -138,7 +134,6 @@ impl Reading {
             so_far: Saved {
                 checkpoint,
                 records,
-                head: Vec::new(),
             },
             offset: start.len() as u64,
             check: (checks.image)(),
@@ -150,7 +145,6 @@ impl Reading {
         let Saved {
             checkpoint,
             records,
-            head,
         } = &mut self.so_far;
         let wrong = |reason| Error::WrongImage {
             path: file.path.clone(),
@@ -163,9 +157,6 @@ impl Reading {
             match Record::decode(&mut &record[..]) {
                 Some(Record::Chunk { number, data }) if number == checkpoint.chunk_count => {
                     (self.check)(Some(data)).map_err(wrong)?;
-                    if head.len() < HEAD_CHUNKS {
-                        head.push(record.slice_ref(data));
-                    }
                     checkpoint.chunk_count += 1;
                     checkpoint.data_bytes += data.len() as u64;
                     self.offset += record.len() as u64;

@@ -2,16 +2,10 @@
 
 use crate::copies::Copies;
 use crate::{Link, Mail, Part, Post, ToCommitted, ToReplica, ToShard, ToWriter};
-use worldkeep_cluster::{Effect, Event, Mark, Peer, Replica, Restore, Status, TimeBounds};
+use worldkeep_cluster::{Effect, Event, Mark, Peer, Replica, Status, TimeBounds};
 use worldkeep_schema::Codec;
 use worldkeep_schema::{Clock, Moment};
-use worldkeep_state::{Input, terms_in_chunk};
-
-pub(crate) fn recall_terms(replica: &mut Replica, chunk: &[u8]) {
-    if let Some((terms, is_from_start)) = terms_in_chunk(chunk) {
-        replica.recall_terms(&terms, is_from_start);
-    }
-}
+use worldkeep_state::Input;
 
 pub struct ReplicaPart {
     replica: Replica,
@@ -165,9 +159,6 @@ impl Part for ReplicaPart {
         self.replica.set_wall_clock(clock);
         let wake = self.replica.advance(clock.now);
         while let Some(effect) = self.replica.poll_effect() {
-            if let Effect::Restore(Restore::Chunk(chunk)) = &effect {
-                recall_terms(&mut self.replica, chunk);
-            }
             self.address(effect, post);
         }
         Some(wake)

@@ -331,12 +331,6 @@ impl ImageChecker {
     }
 }
 
-/// The terms that an image's second chunk may list, oldest first, and whether it has dropped none.
-pub fn terms_in_chunk(chunk: &[u8]) -> Option<(Vec<u64>, bool)> {
-    let content = chunk.strip_prefix(&[TERMS])?;
-    Some(Terms::new(Codec::from_bytes(content).ok()?).listed())
-}
-
 fn load_header(reader: &mut Reader<'_>) -> Result<World, ImageError> {
     let version = u32::decode(reader)?;
     if !VERSIONS_READ.contains(&version) {

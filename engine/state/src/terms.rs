@@ -67,12 +67,6 @@ impl Terms {
         start.last_stream.0.checked_add(distance).map(StreamId)
     }
 
-    /// Their numbers, and whether none has been dropped.
-    pub(crate) fn listed(&self) -> (Vec<u64>, bool) {
-        let terms = self.starts.iter().map(|start| start.term);
-        (terms.collect(), self.starts.len() < TERMS_KEPT_MAX)
-    }
-
     pub(crate) fn to_bytes(&self) -> Option<Vec<u8>> {
         (!self.starts.is_empty()).then(|| self.starts.to_bytes())
     }

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use worldkeep_log::Position;
-use worldkeep_schema::{Codec, DecodeError, Moment, WorldId};
+use worldkeep_schema::{DecodeError, Moment, WorldId};
 
 use crate::context::Context;
 use crate::download::Download;
@@ -24,7 +24,7 @@ use crate::roster::{Contacts, Roster};
 use crate::uptake::Reporter;
 use crate::voter::Clocks;
 use crate::voter::Landmarks;
-use crate::wire::{self, Beacon, Manifest, Message, Offer, Place, Received, Supply};
+use crate::wire::{self, Beacon, Manifest, Message, Offer, Received};
 use crate::{
     CommandError, Config, EdgeId, Effect, Event, Fatal, Peer, Role, Status, VoterId, VoterStatus,
 };
@@ -122,7 +122,7 @@ impl Edge {
                 self.upstream.link_up(cx, peer, &self.landmarks);
                 let source = self.bootstrap.as_ref().map(|it| it.download.source());
                 if source.map(Peer::from) == Some(peer) && self.earlier.is_none() {
-                    cx.send(peer, Message::ASK_LANDMARKS);
+                    cx.send(peer, Message::AskLandmarks);
                 }
             }
             Event::LinkDown(peer) => {
@@ -185,9 +185,7 @@ impl Edge {
                 self.clocks.answered(cx, voter, question, wall);
                 self.clocks.agree(cx.clock());
             }
-            (Peer::Voter(voter), Message::Offer(offer)) => {
-                self.offered(cx, voter, world, offer, &payload)
-            }
+            (Peer::Voter(voter), Message::Offer(offer)) => self.offered(cx, voter, world, offer),
             (
                 Peer::Voter(_),
                 Message::Chunk {
@@ -202,11 +200,7 @@ impl Edge {
                         .receive(cx, manifest, chunk, found.then_some(payload));
                 }
             }
-            (Peer::Voter(_), Message::Copied(copied)) => {
-                if let Supply::Checkpoint(_, landmarks) = copied.supply {
-                    self.earlier = Some(landmarks);
-                }
-            }
+            (Peer::Voter(_), Message::Landmarks(_, landmarks)) => self.earlier = Some(landmarks),
             (_, Message::Feed { after, beacon }) => {
                 self.fed(cx, from, after.0, beacon, &payload)?
             }
@@ -255,14 +249,7 @@ impl Edge {
         Ok(())
     }
 
-    fn offered(
-        &mut self,
-        cx: &mut Context,
-        voter: VoterId,
-        world: Option<WorldId>,
-        offer: Offer,
-        payload: &[u8],
-    ) {
+    fn offered(&mut self, cx: &mut Context, voter: VoterId, world: Option<WorldId>, offer: Offer) {
         let roster = Roster::merged(self.roster.as_ref(), offer.roster.clone());
         if world.is_none() || roster.seat(voter).is_none() {
             return;
@@ -273,9 +260,7 @@ impl Edge {
         self.release.accompanied(cx, offer.beacon.alone_millis);
         let has_state = self.release.released().is_some();
         let end = self.log.end().index;
-        if let Ok(Place(commit)) = Place::from_bytes(payload) {
-            (self.upstream).note_commit(cx, voter, commit, &self.landmarks);
-        }
+        (self.upstream).note_commit(cx, voter, offer.committed.0, &self.landmarks);
         if self.bootstrap.is_some() || (self.wants_past && !has_state) {
             return;
         }
@@ -313,9 +298,9 @@ impl Edge {
 
     fn begin_download(&mut self, cx: &mut Context, voter: VoterId, manifest: Manifest) {
         self.upstream.leave(cx);
-        // The answer comes ahead of the chunks. A voter of the last release gives none.
+        // The answer comes ahead of the chunks.
         self.earlier = None;
-        cx.send(voter, Message::ASK_LANDMARKS);
+        cx.send(voter, Message::AskLandmarks);
         // If the download fails, the checkpoint may be gone, so the search begins again.
         self.past_search = None;
         self.bootstrap = Some(Bootstrap {

@@ -390,7 +390,7 @@ impl Upstream {
 
     fn seek(&self, cx: &mut Context, voter: VoterId, log: &Landmarks) {
         let commit = self.commits.get(&voter).copied().unwrap_or_default();
-        cx.send_with_value(voter, Message::Seek, &log.recent_and_around(commit));
+        cx.send(voter, Message::Seek(log.recent_and_around(&[commit])));
     }
 
     /// A voter that is far behind could not compare what it was told, and may be about to vote.
@@ -402,7 +402,7 @@ impl Upstream {
         log: &Landmarks,
     ) {
         let known = self.commits.insert(voter, commit).unwrap_or_default();
-        if known.term != commit.term && log.recent_and_around(commit) != log.recent() {
+        if known.term != commit.term && log.recent_and_around(&[commit]) != log.recent() {
             self.seek(cx, voter, log);
         }
     }

@@ -5,9 +5,9 @@
 
 use super::Voter;
 use super::landmarks::Landmarks;
-use crate::VoterId;
 use crate::context::Context;
-use crate::wire::{Copied, Manifest, Message, Supply};
+use crate::wire::{Manifest, Message};
+use crate::{Peer, VoterId};
 
 impl Voter {
     pub(super) fn fall_behind(
@@ -18,12 +18,7 @@ impl Voter {
         recent: &Landmarks,
     ) {
         if recent.first().term <= self.store.committed().term {
-            return (self.checkpoints).receive(cx, &self.store, primary, checkpoint, recent);
-        }
-        // Even all may be too few. Its answer to a routine query has the terms before them.
-        let report = self.reports.get(&primary);
-        if report.is_none_or(|it| it.committed.term < recent.first().term) {
-            return;
+            return self.take_checkpoint(cx, primary, checkpoint, recent);
         }
         // A long answer must not be asked for again while it is on its way.
         let awaited_at = (self.landmarks_asked_at).map(|asked_at| {
@@ -33,21 +28,45 @@ impl Voter {
             && !cx.is_recent(awaited_at, cx.tuning.election_timeout)
         {
             self.landmarks_asked_at = Some(cx.now);
-            cx.send(primary, Message::ASK_LANDMARKS);
+            cx.send(primary, Message::AskLandmarks);
         }
     }
 
-    pub(super) fn hear_landmarks(&mut self, cx: &mut Context, from: VoterId, copied: Copied) {
-        let (0, Supply::Checkpoint(checkpoint, landmarks)) = (copied.nonce, copied.supply) else {
-            return;
-        };
-        if self.landmarks_asked_at.take().is_none() || self.store.log.covers(checkpoint.position.0)
+    pub(super) fn tell_landmarks(&self, cx: &mut Context, to: Peer) {
+        if let Some(checkpoint) = self.checkpoints.manifest(cx) {
+            cx.send(
+                to,
+                Message::Landmarks(checkpoint, self.store.landmarks().clone()),
+            );
+        }
+    }
+
+    pub(super) fn hear_landmarks(
+        &mut self,
+        cx: &mut Context,
+        from: VoterId,
+        checkpoint: Manifest,
+        all: &Landmarks,
+    ) {
+        if self.landmarks_asked_at.take().is_some() && !self.store.log.covers(checkpoint.position.0)
         {
-            return;
+            self.take_checkpoint(cx, from, checkpoint, all);
         }
-        if (landmarks.positions()).any(|it| self.store.is_contradicted_by(it)) {
-            return self.leave_other_history(cx, from);
+    }
+
+    fn take_checkpoint(
+        &mut self,
+        cx: &mut Context,
+        from: VoterId,
+        checkpoint: Manifest,
+        landmarks: &Landmarks,
+    ) {
+        if (self
+            .checkpoints
+            .receive(cx, &self.store, from, checkpoint, landmarks))
+        .is_err()
+        {
+            self.leave_other_history(cx, from);
         }
-        (self.checkpoints).receive(cx, &self.store, from, checkpoint, &landmarks);
     }
 }

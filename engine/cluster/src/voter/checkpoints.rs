@@ -28,6 +28,9 @@ const STEP_PERIOD: Duration = Duration::from_millis(32);
 /// In a quiet world, each entry is followed by a group that records its commit.
 const COMMIT_GROUP_BYTES: u64 = 45;
 
+/// A peer's checkpoint is not shown to include this voter's last commit.
+pub(super) struct Unproved;
+
 pub(super) struct Checkpoints {
     newest: Option<Checkpoint>,
     /// The one before, unless that is damaged. It may be pruned.
@@ -183,7 +186,7 @@ impl Checkpoints {
         !busy && cx.now >= self.not_before
     }
 
-    /// Fetches a peer's checkpoint, if it [would](Self::would_receive).
+    /// Fetches a peer's checkpoint, if it [would](Self::would_receive). That will replace the whole log.
     pub fn receive(
         &mut self,
         cx: &mut Context,
@@ -191,7 +194,10 @@ impl Checkpoints {
         from: VoterId,
         manifest: Manifest,
         landmarks: &Landmarks,
-    ) {
+    ) -> Result<(), Unproved> {
+        if !store.is_continued_by(landmarks) {
+            return Err(Unproved);
+        }
         if let Some(lineage) = store.lineage().filter(|_| self.would_receive(cx, from)) {
             let download = Download::new(cx, from, manifest);
             self.begin(
@@ -202,6 +208,7 @@ impl Checkpoints {
                 Source::Peer(download),
             );
         }
+        Ok(())
     }
 
     pub fn peer_chunk(

@@ -3,7 +3,6 @@
 use worldkeep_schema::Moment;
 
 use super::consensus::{Consensus, Contact};
-use super::supply::CopyRequest;
 use super::{Phase, Voter};
 use crate::context::Context;
 use crate::inputs::Due;
@@ -130,14 +129,11 @@ impl Voter {
 
     pub(super) fn hear_edge(&mut self, cx: &mut Context, edge: EdgeId, received: Received) {
         match received.message {
-            Message::Seek => {
-                self.hear_of_edges_log(received.world, &received.payload);
+            Message::Seek(landmarks) => {
+                self.hear_of_edges_log(received.world, landmarks);
                 self.offer(cx, edge);
             }
-            Message::Copy { after, .. } if after.0.index == 0 => {
-                let mut request = CopyRequest::new(cx, 0, after.0, false);
-                request.answer(cx, &self.store, &self.checkpoints, edge);
-            }
+            Message::AskLandmarks => self.tell_landmarks(cx, edge.into()),
             Message::AskTime(question) => cx.send(edge, Message::Time(question, cx.clock().wall)),
             Message::AskExtent { nonce } => self.tell_extent(cx, edge, nonce),
             Message::AskChecksums(places) => self.release.checksums.answer(cx, edge.into(), places),
@@ -201,10 +197,11 @@ impl Voter {
             children: self.feed.children() as u32,
             base: self.store.log.base().index,
             durable: Place((self.store.log.position(self.durable())).unwrap_or_default()),
+            committed: Place(self.store.committed()),
             checkpoint: self.checkpoints.manifest(cx).filter(|_| {
                 self.uploads.admits(edge.into()) && !self.store.are_uploads_stalled(cx)
             }),
         };
-        cx.send_with_value(edge, Message::Offer(offer), &Place(self.store.committed()));
+        cx.send(edge, Message::Offer(offer));
     }
 }

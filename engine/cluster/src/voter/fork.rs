@@ -4,10 +4,12 @@
 //! of, one of those two disks is from an erased history, and taking the best log could replace
 //! confirmed calls. Only a voter that is running shows which it is. A majority of disks does not,
 //! since two may have been put back as well as one. Otherwise an operator must say.
+//!
+//! The burden of proof is on the best log. If its landmarks do not reach back to another disk's
+//! commits, that counts as a fork too, though it bans no disk.
 
 use worldkeep_log::Position;
 
-use super::checkpoints::FOUNDING;
 use super::loss::Holding;
 use crate::VoterId;
 
@@ -22,9 +24,13 @@ pub(super) enum Fork {
     RunsAlone(VoterId),
     /// The best log lacks what this other disk has, or may have, committed, and nothing shows which of them is right.
     Undecided { best: VoterId, other: VoterId },
-    /// What this voter knows of the best log does not reach back to this other disk's commits, and
-    /// the third does not speak for it.
-    Unproved { best: VoterId, other: VoterId },
+    /// The best log's landmarks do not reach back to this other disk's commits. It `waits_alone` if
+    /// it has restarted, and a running voter has the history of the best log.
+    Unproved {
+        best: VoterId,
+        other: VoterId,
+        waits_alone: bool,
+    },
 }
 
 impl Fork {
@@ -46,16 +52,15 @@ impl Fork {
                 let (best, other) = (best.voter, others[0].voter);
                 return Some(Fork::Undecided { best, other });
             }
-            if let Some(other) = others.iter().find(|it| it.disowns(best)) {
-                let (best, other) = (best.voter, other.voter);
-                return Some(Fork::Undecided { best, other });
-            }
             return Self::unproved(best, &others);
         };
         let (mut with_best, mut with_lesser) = (vec![best], vec![lesser]);
         if let Some(&third) = others.iter().find(|it| it.voter != lesser.voter) {
             if lacks_shared || best.lacks_commit_of(third) {
                 with_lesser.push(third);
+            } else if !best.has_commits_of(third) {
+                let (best, other) = (best.voter, lesser.voter);
+                return Some(Fork::Undecided { best, other });
             } else if third.committed.index >= lesser.committed.index
                 || lesser.lacks_commit_of(third)
             {
@@ -75,19 +80,15 @@ impl Fork {
         })
     }
 
-    /// A log that only reaches back to the founding is in every history, and so speaks for none.
     fn unproved(best: &Holding, others: &[&Holding]) -> Option<Fork> {
-        let has_commits = |it: &&&Holding| it.committed.max(it.end) > FOUNDING;
-        let others = Vec::from_iter(others.iter().filter(has_commits));
-        let recent = best.outline.unbroken_from();
-        let is_old = |it: &Holding| it.committed.term < recent.term;
-        // An old commit that the best log holds clears that disk, but speaks for no other.
-        let open = (others.iter()).filter(|it| !(is_old(it) && best.outline.include(it.committed)));
-        let other = open.max_by_key(|it| it.end)?;
-        let is_proved = best.is_checked || others.iter().any(|it| best.vouches_for(it));
-        (is_old(other) && !is_proved).then_some(Fork::Unproved {
+        let other = others.iter().find(|it| !best.has_commits_of(it))?;
+        let mut rest = (others.iter().chain([&best])).filter(|it| it.voter != other.voter);
+        Some(Fork::Unproved {
             best: best.voter,
             other: other.voter,
+            waits_alone: !other.is_checked
+                && rest.clone().all(|it| best.has_commits_of(it))
+                && rest.any(|it| it.is_checked),
         })
     }
 
@@ -95,6 +96,11 @@ impl Fork {
     pub fn holds_up(self, voter: VoterId) -> bool {
         match self {
             Fork::LesserIsForeign(foreign) => foreign == voter,
+            Fork::Unproved {
+                other,
+                waits_alone: true,
+                ..
+            } => other == voter,
             _ => true,
         }
     }
@@ -116,7 +122,7 @@ impl Fork {
                 format!("{best} and {other} hold different histories"),
                 "each voter whose disk was put back last",
             ),
-            Fork::Unproved { best, other } => (
+            Fork::Unproved { best, other, .. } => (
                 format!(
                     "{best} is too many terms ahead to show that it has the history of {other}"
                 ),
@@ -163,10 +169,8 @@ mod tests {
             is_loss_certain: false,
             committed: entries[entries.len() - 1 - open],
             outline: Landmarks::default().outline(&log),
-            listed_terms: Vec::new(),
             is_checked: false,
             refused: Vec::new(),
-            foreign_terms: Vec::new(),
         }
     }
 
@@ -225,17 +229,26 @@ mod tests {
         assert_eq!(Fork::find(&holdings), BEST_IS_FOREIGN);
     }
 
-    /// These tell of no list of terms: it does not reach back so far, or they still run that release.
+    fn with_32_of_100_terms(id: u32) -> Holding {
+        let holding = holding(id, &Vec::from_iter((1..200).step_by(2)), 0);
+        let outline = holding.outline.recent();
+        Holding { outline, ..holding }
+    }
+
     #[test]
-    #[should_panic(expected = "the third voter loses its commits")]
     fn two_disks_of_a_release_that_kept_32_terms_do_not_outvote_a_restarted_voter() {
-        let erased = |id| {
-            let holding = holding(id, &Vec::from_iter((1..200).step_by(2)), 0);
-            let outline = holding.outline.recent();
-            Holding { outline, ..holding }
-        };
+        let erased = with_32_of_100_terms;
         let fork = Fork::find(&[erased(1), erased(2), holding(3, &[1, 2], 0)]);
-        assert!(fork.is_some(), "the third voter loses its commits");
+        let fork = fork.expect("the third voter loses its commits");
+        assert!((1..=3).all(|voter| fork.holds_up(VoterId(voter))));
+    }
+
+    #[test]
+    fn a_disk_that_cannot_be_compared_waits_alone_beside_a_running_voter() {
+        let pair = [checked(with_32_of_100_terms(1)), with_32_of_100_terms(2)];
+        let fork = Fork::find(&[&pair[..], &[holding(3, &[1, 3], 0)]].concat()).unwrap();
+        let waiting = [1, 2, 3].map(|voter| fork.holds_up(VoterId(voter)));
+        assert_eq!(waiting, [false, false, true]);
     }
 
     #[test]

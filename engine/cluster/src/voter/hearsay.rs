@@ -14,9 +14,8 @@
 
 use std::collections::BTreeSet;
 
-use bytes::Bytes;
 use worldkeep_log::Position;
-use worldkeep_schema::{Codec, DecodeError, WorldId};
+use worldkeep_schema::{Codec, WorldId};
 
 use super::landmarks::{Landmarks, are_at_odds};
 use super::store::Store;
@@ -27,7 +26,7 @@ use crate::wire::{Answer, Place, Raft};
 use crate::{Role, VoterId};
 
 /// An operator's consent to going on from the best log.
-#[derive(Clone, Copy, Codec)]
+#[derive(Clone, Copy, Debug, Codec)]
 struct Waiver {
     /// The end of that log.
     kept: Place,
@@ -43,9 +42,10 @@ impl Waiver {
     }
 }
 
-/// Ends the payload of an answer.
-#[derive(Codec)]
-struct Word {
+/// What a voter passes on in its answers.
+#[derive(Clone, Debug, Codec)]
+pub(crate) struct Word {
+    /// They end at a commit that it has only heard of, or are empty.
     commits: Landmarks,
     waiver: Option<Waiver>,
 }
@@ -154,36 +154,25 @@ impl Hearsay {
         (self.nonce).filter(|_| self.missing(store).is_some() && !self.lacking.contains(&voter))
     }
 
-    /// For this voter's answers.
-    pub fn to_tell(&self, store: &Store) -> Option<Bytes> {
+    pub fn to_tell(&self, store: &Store) -> Word {
         let commits = self.missing(store).map(|_| self.commits.clone());
-        (commits.is_some() || self.waiver.is_some()).then(|| {
-            let (commits, waiver) = (commits.unwrap_or_default(), self.waiver);
-            Word { commits, waiver }.to_bytes().into()
-        })
+        let (commits, waiver) = (commits.unwrap_or_default(), self.waiver);
+        Word { commits, waiver }
     }
 }
 
 impl Voter {
-    pub(super) fn hear_of_commits(
-        &mut self,
-        from: VoterId,
-        is_from_holder: bool,
-        answer: &Answer,
-        payload: &[u8],
-    ) -> Result<(), DecodeError> {
+    pub(super) fn hear_of_commits(&mut self, from: VoterId, is_from_holder: bool, answer: &Answer) {
         let (hearsay, committed) = (&mut self.hearsay, answer.committed.0);
-        if !payload.is_empty() {
-            let Word { commits, waiver } = Word::from_bytes(payload)?;
-            if let Some(waiver) = waiver.filter(|_| is_from_holder)
-                && !waiver.has_lapsed(&self.store)
-                && self.store.term() <= waiver.term
-                && self.store.committed() <= waiver.kept.0
-            {
-                hearsay.waive(waiver);
-            }
-            hearsay.hear(&self.store, commits);
+        let Word { commits, waiver } = answer.word.clone();
+        if let Some(waiver) = waiver.filter(|_| is_from_holder)
+            && !waiver.has_lapsed(&self.store)
+            && self.store.term() <= waiver.term
+            && self.store.committed() <= waiver.kept.0
+        {
+            hearsay.waive(waiver);
         }
+        hearsay.hear(&self.store, commits);
         (hearsay.waiver).take_if(|it| is_from_holder && committed > it.kept.0);
         hearsay.hear(&self.store, answer.outline.ending_at(committed));
         if is_from_holder {
@@ -197,13 +186,12 @@ impl Voter {
                 hearsay.lacking.insert(from);
             }
         }
-        Ok(())
     }
 
     /// An edge may have outlived a rollback of all disks, after which it is the edge that stops. One
     /// whose log has passed through a term of this run has not.
-    pub(super) fn hear_of_edges_log(&mut self, world: Option<WorldId>, payload: &[u8]) {
-        let (Some(world), Ok(commits)) = (world, Landmarks::from_bytes(payload)) else {
+    pub(super) fn hear_of_edges_log(&mut self, world: Option<WorldId>, commits: Landmarks) {
+        let Some(world) = world else {
             return;
         };
         let hearsay = &mut self.hearsay;

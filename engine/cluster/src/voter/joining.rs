@@ -8,13 +8,13 @@
 
 use std::collections::BTreeMap;
 
-use worldkeep_schema::{Codec, Moment, WorldId};
+use worldkeep_schema::{Moment, WorldId};
 
 use super::Voter;
 use super::checkpoints::FOUNDING;
 use crate::VoterId;
 use crate::context::Context;
-use crate::wire::{Asker, Change, Message, Received};
+use crate::wire::{Change, Message, Received};
 
 /// What a voter has heard before it had a world.
 #[derive(Default)]
@@ -43,10 +43,7 @@ impl Voter {
         from: VoterId,
         is_dialled: bool,
         &Received {
-            world,
-            ref message,
-            ref payload,
-            ..
+            world, ref message, ..
         }: &Received,
     ) -> bool {
         if self.store.lineage().is_some() {
@@ -66,9 +63,13 @@ impl Voter {
             self.heard_at.insert(from, cx.now);
         } else if world.is_some() {
             self.joining.stranger = Some((from, cx.now));
-            if matches!(message, Message::Query { .. })
-                && Asker::from_bytes(payload).is_ok_and(|it| it.has_primary)
-            {
+            if matches!(
+                message,
+                Message::Query {
+                    has_primary: true,
+                    ..
+                }
+            ) {
                 self.joining.hear_live_stranger(cx, from);
             }
             return true;

@@ -2,11 +2,14 @@
 //! both sides of each change of term, and the latest. They tell whether any other position is of the same history.
 //!
 //! A checkpoint carries all that lead up to it, and the log gives the rest. What is written or sent
-//! often has only the recent ones, and those around the commit that the receiver would compare.
+//! often has only the recent ones, and those around the commits that the receiver would compare.
+
+use std::collections::BTreeSet;
 
 use worldkeep_log::Position;
 use worldkeep_schema::Codec;
 
+use super::checkpoints::FOUNDING;
 use crate::log::Log;
 use crate::wire::Place;
 
@@ -60,19 +63,19 @@ impl Landmarks {
     }
 
     pub fn recent(&self) -> Landmarks {
-        self.recent_and_around(Position::default())
+        self.recent_and_around(&[])
     }
 
-    /// Those that also tell whether `commit` is of this history. They may have a gap.
-    pub fn recent_and_around(&self, commit: Position) -> Landmarks {
-        let recent = self.0.len().saturating_sub(RECENT_MAX);
-        let before = self.0.partition_point(|it| it.0.term < commit.term);
-        let through = self.0.partition_point(|it| it.0.term <= commit.term);
-        let around = match commit.index {
-            0 => 0..0,
-            _ => before.saturating_sub(1).min(recent)..(through + 1).min(recent),
-        };
-        Self([&self.0[around], &self.0[recent..]].concat())
+    /// Those that also tell whether each of `commits` is of this history. They may have gaps.
+    pub fn recent_and_around(&self, commits: &[Position]) -> Landmarks {
+        let all = self.0.len();
+        let around = commits.iter().filter(|it| it.index > 0).flat_map(|commit| {
+            let before = self.0.partition_point(|it| it.0.term < commit.term);
+            let through = self.0.partition_point(|it| it.0.term <= commit.term);
+            before.saturating_sub(1)..(through + 1).min(all)
+        });
+        let chosen = BTreeSet::from_iter(around.chain(all.saturating_sub(RECENT_MAX)..all));
+        Self(chosen.into_iter().map(|at| self.0[at]).collect())
     }
 
     /// Begins with the earlier ones of `other`, if that has the first term of these. Two logs that
@@ -93,17 +96,18 @@ impl Landmarks {
         all
     }
 
-    /// The first of those that lead up to the last without a gap.
-    pub fn unbroken_from(&self) -> Position {
-        let has_gap =
-            |one: Position, next: Position| one.term != next.term && one.index + 1 != next.index;
-        let gap = self.0.windows(2).rfind(|it| has_gap(it[0].0, it[1].0));
-        gap.map_or(self.first(), |it| it[1].0)
-    }
-
     /// Whether the log with these landmarks surely holds a position.
     pub fn include(&self, other: Position) -> bool {
         (self.positions()).any(|own| own.term == other.term && own.index >= other.index)
+    }
+
+    /// Whether it surely holds `commit`, of another log with that outline. A later entry that both
+    /// logs hold shows it too. A log that ends at the founding is in every history.
+    pub fn prove(&self, commit: Position, outline: &Landmarks) -> bool {
+        let later = outline.positions().filter(|it| *it > commit);
+        commit.index == 0
+            || outline.last() <= FOUNDING
+            || later.chain([commit]).any(|it| self.include(it))
     }
 
     /// Whether `earlier` and the latest of these are enough to rebuild them, within one term.
@@ -137,14 +141,6 @@ impl Landmarks {
         let mut commits = self.up_to(commit);
         commits.push(commit);
         commits
-    }
-
-    /// The last term that has more than its opening entry, up to `commit`.
-    pub fn last_used_term(&self, commit: Position) -> Option<u64> {
-        let commits = self.ending_at(commit);
-        let mut pairs = commits.0.windows(2).map(|pair| (pair[0].0, pair[1].0));
-        let used = pairs.rfind(|(first, last)| first.term == last.term && first < last);
-        used.map(|(first, _)| first.term)
     }
 
     /// These, and the like for the rest of `log` whether committed or not, and its end.
@@ -200,13 +196,14 @@ mod tests {
         all.extend(&Log::of(Position::default(), &entries), 299);
         assert_eq!(all.recent().preceded_by(&all.up_to(entries[280])), all);
         for commit in (1..210).flat_map(|term| (1..310).map(move |index| at(term, index))) {
-            let few = all.recent_and_around(commit);
+            let few = all.recent_and_around(&[commit]);
             assert!(few.0.len() <= RECENT_MAX + 4 && few.positions().is_sorted());
             assert_eq!(few.rule_out(commit), !entries.contains(&commit));
             assert!(few.rule_out(commit) || few.include(commit));
         }
-        let few = all.recent_and_around(entries[10]);
-        assert_eq!(few.unbroken_from(), all.recent().first());
+        let few = all.recent_and_around(&[entries[90], entries[10]]);
+        assert!(few.include(entries[10]) && few.include(entries[90]));
+        assert!(!few.include(entries[50]) && !few.rule_out(entries[50]));
     }
 
     #[test]

@@ -9,7 +9,6 @@ use worldkeep_log::Position;
 
 use super::fork::Fork;
 use super::landmarks::Landmarks;
-use super::listed_terms::ListedTerms;
 use super::store::Store;
 use crate::VoterId;
 use crate::wire::Answer;
@@ -26,13 +25,10 @@ pub(super) struct Holding {
     /// The last entry that it knows to be committed.
     pub committed: Position,
     pub outline: Landmarks,
-    pub listed_terms: Vec<ListedTerms>,
     /// Its process has passed the restart rule. Of one that has gone back to it, only that one knows.
     pub is_checked: bool,
     /// The voters with which it exchanges no Raft message.
     pub refused: Vec<VoterId>,
-    /// Terms that its run has [found](super::forgotten_terms) to be of another history.
-    pub foreign_terms: Vec<u64>,
 }
 
 impl Holding {
@@ -45,10 +41,8 @@ impl Holding {
             is_loss_certain: store.is_loss_certain,
             committed: store.committed(),
             outline: store.landmarks().clone().outline(&store.log),
-            listed_terms: store.listed_terms_of(store.landmarks()),
             is_checked: store.was_checked,
             refused: store.standings().refused(store.roster()),
-            foreign_terms: store.forgotten_terms.foreign_to(store.id()).collect(),
         }
     }
 
@@ -61,11 +55,9 @@ impl Holding {
             lost_through: answer.lost_through.0,
             is_loss_certain: false,
             committed: answer.committed.0,
-            listed_terms: store.listed_terms_of(&outline),
             outline,
             is_checked: answer.testimony.is_checked,
             refused: answer.testimony.standings.refused(answer.roster.as_ref()),
-            foreign_terms: store.forgotten_terms.foreign_to(voter).collect(),
         }
     }
 
@@ -75,20 +67,11 @@ impl Holding {
 
     pub fn lacks_commit_of(&self, other: &Holding) -> bool {
         self.lacks(other.committed)
-            || (self.listed_terms.iter()).any(|it| it.rule_out(&other.outline, other.committed))
     }
 
-    /// Whether this voter knows the other's log to be of another history, though no commit shows it.
-    pub fn disowns(&self, other: &Holding) -> bool {
-        (other.outline.positions()).any(|it| self.foreign_terms.contains(&it.term))
-    }
-
-    /// Whether this log is recent enough to show that it holds all of the other's commits.
-    pub fn vouches_for(&self, other: &Holding) -> bool {
-        let recent = self.outline.unbroken_from();
-        let is_held = |it: Position| it.term >= recent.term && !self.lacks(it);
-        let mut positions = other.outline.positions();
-        positions.any(|it| it.index > 0 && it >= other.committed && is_held(it))
+    /// If this log's landmarks do not reach back to those commits, it neither has nor lacks them.
+    pub fn has_commits_of(&self, other: &Holding) -> bool {
+        !self.lacks_commit_of(other) && self.outline.prove(other.committed, &other.outline)
     }
 }
 

@@ -1,7 +1,7 @@
 //! Hands a voter's messages to the part that they are for, and keeps out voters without a seat.
 
 use bytes::Bytes;
-use worldkeep_schema::{Codec, DecodeError, Moment, WorldId};
+use worldkeep_schema::{DecodeError, Moment, WorldId};
 
 use super::other_history::would_erase_commits;
 use super::recovery::successors;
@@ -10,7 +10,7 @@ use super::supply::CopyRequest;
 use super::{Phase, Testimony, Voter};
 use crate::context::Context;
 use crate::roster::Roster;
-use crate::wire::{self, Answer, Asker, Message, Payload, Place, Raft, Received};
+use crate::wire::{self, Answer, Message, Place, Raft, Received};
 use crate::{Fatal, Peer, VoterId};
 
 impl Voter {
@@ -36,7 +36,7 @@ impl Voter {
 
     /// An edge of another world is still made an offer, from which it learns of this one.
     pub fn heard_other_world(&mut self, cx: &mut Context, from: Peer, received: &Received) {
-        if let (Peer::Edge(edge), Message::Seek) = (from, &received.message) {
+        if let (Peer::Edge(edge), Message::Seek(_)) = (from, &received.message) {
             self.offer(cx, edge);
         }
     }
@@ -61,15 +61,15 @@ impl Voter {
             self.hear_roster(cx, from, world, roster.as_ref());
         }
         if let Message::Query {
-            nonce, is_restart, ..
+            nonce,
+            is_restart,
+            ref commits,
+            ..
         } = message
         {
             // Even a voter that was removed is answered, which is how it finds out.
             self.queries.insert(from, nonce);
-            if let Ok(asker) = Asker::from_bytes(&payload) {
-                self.askers_commits.insert(from, asker.committed.0);
-                self.judge_disk(cx, asker.disk);
-            }
+            (self.askers_commits).insert(from, commits.iter().map(|it| it.0).collect());
             let seat = self.store.roster().and_then(|roster| roster.seat(from));
             if let (Phase::Running(consensus), Some(seat)) = (&mut self.phase, seat)
                 && is_restart
@@ -87,10 +87,9 @@ impl Voter {
         let is_between_holders = self.hear_stamp(cx, from, stamp);
         if let Message::Answer(answer) = &message {
             let is_from_holder = stamp.is_from_holder(from, self.store.incarnations());
-            let word = self.hear_of_forgotten_terms(cx, from, is_from_holder, &payload)?;
             self.note_report(from, answer, is_from_holder);
             self.compare_commits(from, answer);
-            self.hear_of_commits(from, is_from_holder, answer, word)?;
+            self.hear_of_commits(from, is_from_holder, answer);
         }
         // These count before the seats are claimed, which a voter that is gone can hold up.
         match message {
@@ -171,7 +170,10 @@ impl Voter {
             (Message::Copied(copied), Phase::Recovering(recovery)) => {
                 recovery.copied(cx, &mut self.store, &mut self.checkpoints, copied, &payload)?;
             }
-            (Message::Copied(copied), Phase::Running(_)) => self.hear_landmarks(cx, from, copied),
+            (Message::AskLandmarks, _) => self.tell_landmarks(cx, from.into()),
+            (Message::Landmarks(checkpoint, landmarks), Phase::Running(_)) => {
+                self.hear_landmarks(cx, from, checkpoint, &landmarks)
+            }
             (Message::Raft { term, message }, _) => {
                 self.hear_raft(cx, from, term, &message, &payload)?
             }
@@ -294,12 +296,11 @@ impl Voter {
                 continue;
             }
             let (roster, end) = (self.store.roster().cloned(), Place(self.store.log.end()));
-            let their_commit = self.askers_commits.get(&voter).copied().unwrap_or_default();
-            let listed = self.listed_terms_for(their_commit);
-            let report = self.store.forgotten_terms.report(self.store.id(), listed);
-            let mut payload = vec![report.into()];
-            payload.extend(self.hearsay.to_tell(&self.store));
-            cx.send_with(
+            let commits = self
+                .askers_commits
+                .get(&voter)
+                .map_or(&[][..], Vec::as_slice);
+            cx.send(
                 voter,
                 Message::Answer(Answer {
                     nonce,
@@ -308,13 +309,13 @@ impl Voter {
                     end,
                     lost_through: Place(self.store.lost_through()),
                     committed: Place(self.store.committed()),
-                    outline: self.store.outline_for(their_commit),
+                    outline: self.store.outline_for(commits),
                     testimony: Testimony {
                         standings: self.store.standings(),
                         is_checked: self.phase.consensus().is_some(),
                     },
+                    word: self.hearsay.to_tell(&self.store),
                 }),
-                Payload::Joined(&payload),
             );
         }
     }

@@ -14,14 +14,12 @@ mod consent;
 mod disk;
 mod edges;
 mod election;
-mod forgotten_terms;
 mod fork;
 mod founding;
 mod hearsay;
 mod joining;
 mod landmarks;
 mod library;
-mod listed_terms;
 mod loss;
 mod messages;
 mod other_history;
@@ -52,7 +50,7 @@ use crate::release::Release;
 use crate::roster::{Contacts, Roster, Seat};
 use crate::uplink::Uplink;
 use crate::uptake::{Reporter, Tally};
-use crate::wire::{Asker, Health, Message, Place};
+use crate::wire::{Health, Message};
 use crate::{Config, ConfigError, Event, Fatal, Peer, Role, Status, VOTERS, VoterId, VoterStatus};
 use absence::Absence;
 pub(crate) use absence::{Standing, Testimony};
@@ -64,12 +62,12 @@ pub(crate) use clocks::Clocks;
 use commands::Pending;
 use commit_times::CommitTimes;
 use consensus::{Consensus, Contact};
-pub(crate) use forgotten_terms::DiskAtStart;
+pub(crate) use hearsay::Word;
 pub(crate) use landmarks::Landmarks;
 use placement::Placement;
 use primary::Primary;
 use purge::Purges;
-use recovery::Recovery;
+use recovery::{Recovery, commits_to_compare};
 use repair::Repairs;
 use store::{Lineage, Store};
 pub use store::{check_owner, world_of_checkpoint, world_of_log};
@@ -116,8 +114,8 @@ pub(crate) struct Voter {
     /// Requests of other voters that wait for the disk, with their nonces.
     queries: BTreeMap<VoterId, u64>,
     copy_requests: BTreeMap<VoterId, CopyRequest>,
-    /// The last commit that each has named in a query.
-    askers_commits: BTreeMap<VoterId, Position>,
+    /// The commits that each has named in its last query.
+    askers_commits: BTreeMap<VoterId, Vec<Position>>,
     landmarks_asked_at: Option<Moment>,
     pending: Option<Pending>,
 }
@@ -274,7 +272,8 @@ impl Voter {
 
     /// Of two voters, the higher dials. But nobody dials one that was replaced, so a voter that
     /// cannot serve also dials those that it does not hear, and may learn from them why. One that
-    /// is [joining] dials both.
+    /// is [joining] dials both. Nobody may dial a twin either, so those links last until the claim
+    /// to the seat is decided.
     fn keep_links(&mut self, cx: &mut Context) {
         let (id, now, patience) = (self.store.id(), cx.now, cx.tuning.patience());
         let is_missed = |other| {
@@ -282,7 +281,9 @@ impl Voter {
             !self.release.is_serving() && now.since(*heard_at) >= patience
         };
         let is_empty = self.store.lineage().is_none();
-        let dials = |other| other < id || (other > id && (is_empty || is_missed(other)));
+        let kept = Vec::from_iter(self.contacts.dialled().filter(|_| self.is_claiming()));
+        let is_needed = |other| is_empty || is_missed(other) || kept.contains(&other);
+        let dials = |other| other < id || (other > id && is_needed(other));
         self.contacts.update(cx, self.store.roster(), dials);
     }
 
@@ -339,6 +340,7 @@ impl Voter {
                 &self.checkpoints,
                 &self.contacts,
                 &self.heard_at,
+                &self.reports,
             )
             && let Some(seat) = self.store.seat()
         {
@@ -429,26 +431,22 @@ impl Voter {
             for voter in self.contacts.former() {
                 self.queries.entry(voter).or_default();
             }
-            let asker = Asker {
-                has_primary: self.primary_id(cx).is_some(),
-                committed: Place(self.store.committed()),
-                disk: self.store.forgotten_terms.disk,
-            };
             for member in self
                 .contacts
                 .members()
                 .iter()
                 .filter(|member| member.id != self.store.id())
             {
-                cx.send_with_value(
+                cx.send(
                     member.id,
                     Message::Query {
                         nonce: (self.hearsay.nonce_for(&self.store, member.id))
                             .unwrap_or_else(|| self.challenge_for(member.id)),
                         is_restart: false,
                         roster: self.store.roster().cloned(),
+                        has_primary: self.primary_id(cx).is_some(),
+                        commits: commits_to_compare(&self.store, &self.contacts, &self.reports),
                     },
-                    &asker,
                 );
             }
         }

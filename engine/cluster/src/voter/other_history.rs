@@ -43,7 +43,7 @@ pub(super) fn would_erase_commits(
 impl Voter {
     /// Goes back to the restart rule, which finds the fork and waits for an operator.
     pub(super) fn leave_other_history(&mut self, cx: &mut Context, primary: VoterId) {
-        tracing::error!("the primary, {primary}, lacks entries that this voter has committed");
+        tracing::error!("the primary, {primary}, is not shown to have this voter's commits");
         self.store.record_committed(cx);
         self.recover_again(cx);
     }

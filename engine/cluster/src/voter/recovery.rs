@@ -21,6 +21,7 @@ use bytes::Bytes;
 use worldkeep_log::{Entry, Position};
 use worldkeep_schema::{DecodeError, Moment};
 
+use super::advice::Report;
 use super::checkpoints::{Checkpoints, FOUNDING};
 use super::fork::Fork;
 use super::founding;
@@ -30,7 +31,7 @@ use super::{Standing, Voter};
 use crate::context::Context;
 use crate::roster::{Contacts, Roster, Seat};
 use crate::transfer::{Setbacks, Transfer};
-use crate::wire::{self, Answer, Asker, Copied, Message, Place, Supply};
+use crate::wire::{self, Answer, Copied, Message, Place, Supply};
 use crate::{CommandError, VoterId};
 
 pub(super) struct Recovery {
@@ -189,6 +190,7 @@ impl Recovery {
         checkpoints: &Checkpoints,
         contacts: &Contacts,
         heard_at: &BTreeMap<VoterId, Moment>,
+        reports: &BTreeMap<VoterId, Report>,
     ) -> bool {
         if self.roster.as_ref() != store.roster() {
             *self = Self::new(cx, store);
@@ -205,7 +207,7 @@ impl Recovery {
             return false;
         }
         if let Step::Asking { .. } = self.step {
-            self.ask(cx, store, contacts, heard_at);
+            self.ask(cx, store, contacts, heard_at, reports);
         }
         if let Step::Copying(_) = self.step {
             self.copy(cx, store, checkpoints);
@@ -228,6 +230,7 @@ impl Recovery {
         store: &mut Store,
         contacts: &Contacts,
         heard_at: &BTreeMap<VoterId, Moment>,
+        reports: &BTreeMap<VoterId, Report>,
     ) {
         let unanswered = self.unanswered(store, contacts);
         if successors(store, contacts).is_empty() {
@@ -242,13 +245,10 @@ impl Recovery {
                     nonce: self.nonce,
                     is_restart: true,
                     roster: self.roster.clone(),
-                };
-                let asker = Asker {
                     has_primary: false,
-                    committed: Place(store.committed()),
-                    disk: store.forgotten_terms.disk,
+                    commits: commits_to_compare(store, contacts, reports),
                 };
-                cx.send_with_value(voter, query, &asker);
+                cx.send(voter, query);
             }
         }
     }
@@ -293,7 +293,7 @@ impl Recovery {
                 Some((voter, answer)) => {
                     let third = Holding::of(*voter, answer, store);
                     third.end > own.end.max(theirs.end)
-                        || (pair.iter()).all(|it| it.lacks_commit_of(&third) || third.disowns(it))
+                        || (pair.iter()).all(|it| !it.has_commits_of(&third))
                 }
                 None if is_heard => cx.is_recent(Some(self.began_at), 3 * patience),
                 None => !theirs.is_checked && cx.is_recent(Some(self.began_at), patience),
@@ -336,7 +336,7 @@ impl Recovery {
         let loss = Loss::find(&holdings);
         // After a loss, the best log may lack commits within one history too. That holds up only a
         // voter which would erase them.
-        let would_erase = |it: &Holding| it.end > own.end && it.lacks_commit_of(&own);
+        let would_erase = |it: &Holding| it.end > own.end && !it.has_commits_of(&own);
         let is_at_stake =
             loss.is_none() || holdings.iter().any(|it| it.end == best && would_erase(it));
         let fork = Fork::find(&holdings).filter(|fork| is_at_stake && fork.holds_up(store.id()));
@@ -514,6 +514,17 @@ impl Voter {
     }
 }
 
+/// This voter's last commit, and the last that each other has reported.
+pub(super) fn commits_to_compare(
+    store: &Store,
+    contacts: &Contacts,
+    reports: &BTreeMap<VoterId, Report>,
+) -> Vec<Place> {
+    let reported =
+        (contacts.members().iter()).filter_map(|it| Some(reports.get(&it.id)?.committed));
+    reported.chain([store.committed()]).map(Place).collect()
+}
+
 /// The voters that, by the configuration, have taken the place of all that the disk knows. Those
 /// may be running again, and know no better. The successors have higher ids, so they will dial.
 pub(super) fn successors(store: &Store, contacts: &Contacts) -> Vec<VoterId> {
@@ -568,9 +579,9 @@ impl Copying {
                 manifest.position.0.max(committed)
             }
             Supply::Checkpoint(manifest, landmarks) => {
-                checkpoints.receive(cx, store, self.transfer.source(), manifest, &landmarks);
                 self.awaits_checkpoint = true;
-                return true;
+                let source = self.transfer.source();
+                return (checkpoints.receive(cx, store, source, manifest, &landmarks)).is_ok();
             }
         };
         std::mem::replace(&mut self.after, after) != after

@@ -11,9 +11,7 @@ use worldkeep_schema::{Codec, Moment, Reader, WorldId};
 
 use super::absence::{Standing, Standings};
 use super::checkpoints::FOUNDING;
-use super::forgotten_terms::ForgottenTerms;
 use super::landmarks::{Landmarks, are_at_odds, committed_in};
-use super::listed_terms::{ListedTerms, Lists};
 use super::stranded::Stranded;
 use super::sync_gap::SyncGap;
 use crate::batch::ROSTER;
@@ -144,8 +142,6 @@ pub(super) struct Store {
     pub is_loss_certain: bool,
     /// This run has passed the restart rule and gone back to it, so its disk was not put back.
     pub was_checked: bool,
-    pub forgotten_terms: ForgottenTerms,
-    pub listed_terms: Lists,
     metadata: Metadata,
     landmarks: Landmarks,
     /// From when the latest landmark goes with a sync, if the disk lacks it.
@@ -226,8 +222,6 @@ impl Store {
             is_beyond_repair: false,
             is_loss_certain: false,
             was_checked: false,
-            forgotten_terms: ForgottenTerms::default(),
-            listed_terms: Lists::new(),
             metadata,
             latest: Ticket::default(),
             requested: Ticket::default(),
@@ -252,7 +246,6 @@ impl Store {
             store.landmarks = store.landmarks.preceded_by(&earlier);
             store.learn(cx, label.lineage);
         }
-        store.forgotten_terms = ForgottenTerms::new(&store.landmarks, store.incarnations());
         store.adopt_term(cx, disk.last().term);
         // Format 1 recorded no runs, so the voters' next ones would pass for those of newcomers.
         if store.incarnations() == Incarnations::default()
@@ -353,9 +346,9 @@ impl Store {
         }
     }
 
-    /// The log's outline, for a voter that has this commit.
-    pub fn outline_for(&self, commit: Position) -> Landmarks {
-        self.landmarks.recent_and_around(commit).outline(&self.log)
+    /// The log's outline, for a voter that would compare these commits with it.
+    pub fn outline_for(&self, commits: &[Position]) -> Landmarks {
+        self.landmarks.recent_and_around(commits).outline(&self.log)
     }
 
     /// The last entry that is known to be committed.
@@ -367,21 +360,13 @@ impl Store {
     pub fn is_contradicted_by(&self, theirs: Position) -> bool {
         let committed = self.committed();
         let is_replaced = || (self.log.position(theirs.index)).is_some_and(|own| own != theirs);
-        are_at_odds(committed, theirs)
-            || theirs.index <= committed.index && is_replaced()
-            || (self.forgotten_terms.foreign_to(self.id())).any(|term| term == theirs.term)
-            || (self.listed_terms.values())
-                .any(|it| it.lead_to(theirs) && it.rule_out(&self.landmarks, committed))
+        are_at_odds(committed, theirs) || theirs.index <= committed.index && is_replaced()
     }
 
-    /// What is known of the terms that came before this outline.
-    pub fn listed_terms_of(&self, outline: &Landmarks) -> Vec<ListedTerms> {
-        let applies = |listed: &&ListedTerms| outline.positions().any(|it| listed.lead_to(it));
-        self.listed_terms
-            .values()
-            .filter(applies)
-            .cloned()
-            .collect()
+    /// Whether these landmarks show that their log has all that this voter knows to be committed.
+    pub fn is_continued_by(&self, theirs: &Landmarks) -> bool {
+        theirs.prove(self.committed(), &self.outline_for(&[]))
+            && !theirs.positions().any(|it| self.is_contradicted_by(it))
     }
 
     /// A term's first commit goes with the next sync, and later ones a few times a second.

@@ -4,7 +4,7 @@ use worldkeep_log::Position;
 
 use super::checkpoints::Checkpoints;
 use super::store::Store;
-use crate::Peer;
+use crate::VoterId;
 use crate::context::Context;
 use crate::log::{Read, weight};
 use crate::wire::{Copied, Message, Payload, Place, Supply};
@@ -36,7 +36,7 @@ impl CopyRequest {
         cx: &mut Context,
         store: &Store,
         checkpoints: &Checkpoints,
-        to: impl Into<Peer> + Copy,
+        to: VoterId,
     ) -> bool {
         let (log, end) = (&store.log, store.log.end());
         loop {

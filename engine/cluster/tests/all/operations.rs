@@ -310,9 +310,8 @@ fn handing_over_to_the_primary_itself_succeeds_and_changes_nothing() {
     assert_eq!(cluster.status(primary).term, term);
 }
 
-/// A voter of an earlier release is heard too, and drops the question unread.
 #[test]
-fn a_removal_that_a_running_voter_does_not_answer_says_to_upgrade_it() {
+fn a_removal_that_a_running_voter_does_not_answer_says_to_check_its_links() {
     let mut cluster = Cluster::new(30, tiny(), 0);
     let [asked, deaf, gone] = cluster.roles();
     cluster.kill(gone);
@@ -321,7 +320,7 @@ fn a_removal_that_a_running_voter_does_not_answer_says_to_upgrade_it() {
     let refusal = cluster.command(asked, Command::Remove(VoterId(gone)));
     let refusal = refusal.unwrap_err().to_string();
     assert!(
-        refusal.contains(&format!("upgrade voter {deaf}")),
+        refusal.contains(&format!("links to voter {deaf}")),
         "{refusal}"
     );
     cluster.kill(deaf);

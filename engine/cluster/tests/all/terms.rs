@@ -331,7 +331,13 @@ fn two_erased_disks_that_have_forgotten_terms_do_not_outvote_a_running_voter() {
         assert_eq!(cluster.status(3).log_end, end);
         if seed < 12 {
             cluster.referee = referee;
+            let was_running = cluster.status(3).role != Role::Recovering;
             restart_from(&mut cluster, right);
+            // It has heard of commits that it could not place, and that no voter holds now.
+            if was_running {
+                assert_waits_for_operator(&mut cluster, &VOTERS);
+                accept_loss(&mut cluster, &VOTERS);
+            }
         } else {
             restart_from(&mut cluster, [empty(3)]);
         }
@@ -357,7 +363,7 @@ fn a_running_voter_keeps_its_commits_if_two_that_have_forgotten_terms_went_on_wi
 }
 
 #[test]
-fn a_voter_that_is_merely_behind_two_that_have_forgotten_terms_catches_up_by_itself() {
+fn a_voter_that_is_behind_the_terms_that_the_others_remember_keeps_its_log_until_it_is_emptied() {
     let fates = ["run", "restart", "restart one", "lose a disk"];
     let cases = fates.map(|others| ["cut off", "out", "down"].map(|third| (others, third)));
     for (seed, (others, third)) in (0..36).zip(cases.concat().into_iter().cycle()) {
@@ -381,20 +387,43 @@ fn a_voter_that_is_merely_behind_two_that_have_forgotten_terms_catches_up_by_its
         if third == "down" {
             cluster.start(3);
         }
+        let end = cluster.status(3).log_end;
         cluster.network.cuts.clear();
+        cluster.run(ms(10_000));
+        assert_eq!(cluster.status(3).log_end, end);
+        match (others, third) {
+            ("restart", _) => assert_waits_for_operator(&mut cluster, &PAIR),
+            // Two voters run, and no primary tells the third to check its log.
+            ("restart one", "out") => assert_waits_for_operator(&mut cluster, &[1]),
+            ("lose a disk", "out") => assert_waits_for_operator(&mut cluster, &[2]),
+            _ => {
+                assert_waits_for_operator(&mut cluster, &[3]);
+                PAIR.into_iter().for_each(|it| _ = cluster.round_trip(it));
+            }
+        }
+        restart_from(&mut cluster, [empty(3)]);
+        if (others, third) == ("lose a disk", "out") {
+            assert_waits_for_operator(&mut cluster, &[2, 3]);
+            accept_loss(&mut cluster, &VOTERS);
+        }
         cluster.settle();
     }
 }
 
-/// Its checkpoints list the terms from now on.
-fn forgetful_with_list(seed: u64) -> Cluster {
+#[test]
+fn voters_that_have_forgotten_terms_and_are_level_restart_together() {
+    for seed in 0..6 {
+        let mut cluster = Cluster::new(seed, forgetful(), 0);
+        pass_terms(&mut cluster, PAIR, 40 + 8 * seed as usize);
+        cluster.tuning = tiny();
+        restart_all(&mut cluster, 2);
+    }
+}
+
+fn forgetful_and_pruned(seed: u64) -> Cluster {
     let mut cluster = Cluster::new(seed, forgetful(), 0);
     cluster.run(ms(500));
-    for voter in VOTERS {
-        cluster.round_trip(voter);
-        let term = cluster.status(voter).term;
-        cluster.process(voter).app.list_terms(term);
-    }
+    VOTERS.into_iter().for_each(|it| _ = cluster.round_trip(it));
     pass_terms(&mut cluster, PAIR, 0);
     assert_eq!(cluster.command(3, Command::Purge), Ok(()));
     cluster.run(ms(2_000));
@@ -402,10 +431,10 @@ fn forgetful_with_list(seed: u64) -> Cluster {
 }
 
 #[test]
-fn two_erased_disks_that_only_list_their_early_terms_do_not_outvote_the_third() {
+fn two_erased_disks_that_have_forgotten_terms_do_not_outvote_a_restarted_voter() {
     for seed in 0..24 {
         let (restarts, is_third_out) = (seed as usize % 3, seed % 2 == 1);
-        let mut cluster = forgetful_with_list(seed);
+        let mut cluster = forgetful_and_pruned(seed);
         let (snapshot, referee) = (copies(&mut cluster, VOTERS), cluster.referee.clone());
         restart_all(&mut cluster, restarts);
         if is_third_out {
@@ -438,38 +467,10 @@ fn two_erased_disks_that_only_list_their_early_terms_do_not_outvote_the_third() 
     }
 }
 
-#[test]
-fn a_voter_that_is_merely_behind_two_that_only_list_their_early_terms_catches_up_by_itself() {
-    for seed in 0..18 {
-        let mut cluster = forgetful_with_list(seed);
-        pass_terms(&mut cluster, PAIR, 2);
-        // Its last term has no record, so no world lists it.
-        if seed % 2 == 1 {
-            cluster.run(ms(100));
-            let (primary, to) = (cluster.leader().unwrap(), Some(VoterId(3)));
-            assert_eq!(cluster.command(primary, Command::HandOver { to }), Ok(()));
-            cluster.run(ms(500));
-        }
-        match seed % 3 {
-            0 => cluster.isolate(3),
-            1 => put_third_out(&mut cluster),
-            _ => cluster.kill(3),
-        }
-        pass_terms(&mut cluster, PAIR, 40);
-        let pair = copies(&mut cluster, PAIR);
-        restart_from(&mut cluster, pair);
-        if !cluster.is_up(3) {
-            cluster.start(3);
-        }
-        cluster.network.cuts.clear();
-        cluster.settle();
-    }
-}
-
 /// The pair goes back to a time when voter 3 was out, and on from there without it. Those disks know
 /// of its run. Returns whether it has kept its log once it hears them again.
 fn keeps_commits_beside_old_pair(seed: u64, terms_since: usize) -> bool {
-    let mut cluster = forgetful_with_list(seed);
+    let mut cluster = forgetful_and_pruned(seed);
     put_third_out(&mut cluster);
     cluster.round_trip(1);
     cluster.run(ms(500));
@@ -489,7 +490,7 @@ fn keeps_commits_beside_old_pair(seed: u64, terms_since: usize) -> bool {
     cluster.tuning = tiny();
     restart_from(&mut cluster, upgraded);
     cluster.round_trip(1);
-    // Then both have the list only from a checkpoint that they took while they ran.
+    // Then both have their landmarks only from a checkpoint that they took while they ran.
     for voter in PAIR.into_iter().filter(|_| seed % 2 == 1) {
         cluster.run(ms(500));
         restart_from(&mut cluster, [empty(voter)]);
@@ -501,44 +502,15 @@ fn keeps_commits_beside_old_pair(seed: u64, terms_since: usize) -> bool {
 }
 
 #[test]
-fn a_running_voter_takes_no_checkpoint_that_does_not_list_its_last_term() {
+fn a_running_voter_takes_no_checkpoint_that_has_forgotten_its_last_term() {
     for seed in 0..12 {
         assert!(keeps_commits_beside_old_pair(seed, 4), "seed {seed}");
     }
 }
 
-/// The list says where that term ended only by its offset, which a voter's log does not know.
 #[test]
-#[should_panic(expected = "the third voter loses its commits")]
-fn a_voter_keeps_the_end_of_a_term_that_the_others_only_list() {
-    let is_kept = keeps_commits_beside_old_pair(0, 0);
-    assert!(is_kept, "the third voter loses its commits");
-}
-
-/// An open bug: see journal/bugs/forgotten-terms-beat-a-restarted-voter.md. Striking the term from
-/// the list stands for one whose entries were no records, such as a change of seats.
-#[test]
-#[should_panic(expected = "the voters of one history wait")]
-fn a_voter_whose_last_term_had_entries_but_no_record_catches_up_by_itself() {
-    let mut cluster = forgetful_with_list(0);
-    let listed = cluster.status(1).term;
-    pass_terms(&mut cluster, PAIR, 2);
-    cluster.round_trip(3);
-    cluster.run(ms(500));
-    cluster.kill(3);
-    let primary = cluster.leader().unwrap();
-    let to = PAIR.into_iter().find(|it| *it != primary).map(VoterId);
-    assert_eq!(cluster.command(primary, Command::HandOver { to }), Ok(()));
-    cluster.run(ms(500));
-    for voter in PAIR {
-        cluster.process(voter).app.list_terms(listed);
+fn a_voter_keeps_the_end_of_a_term_that_the_others_have_forgotten() {
+    for seed in 0..12 {
+        assert!(keeps_commits_beside_old_pair(seed, 0), "seed {seed}");
     }
-    pass_terms(&mut cluster, PAIR, 40);
-    let pair = copies(&mut cluster, PAIR);
-    restart_from(&mut cluster, pair);
-    cluster.start(3);
-    cluster.run(ms(10_000));
-    let words = VOTERS.map(|it| cluster.status(it).waiting_for.unwrap_or_default());
-    let waits = words.iter().any(|it| it.starts_with("an operator"));
-    assert!(!waits, "the voters of one history wait: {words:?}");
 }

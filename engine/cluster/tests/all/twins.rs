@@ -39,6 +39,26 @@ fn a_twin_of_a_working_voter_stops_and_disturbs_nobody() {
     }
 }
 
+/// Nobody dials it, so its own links must last until the holder has echoed.
+#[test]
+fn a_twin_of_the_lowest_voter_stops_though_the_holder_is_slow_to_echo() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::new(seed, tiny(), 0);
+        cluster.network.separate(&[1], &[2, 3], ms(20));
+        cluster.run(ms(25 * seed));
+        let disk = match seed % 2 {
+            0 => cluster.machine(1).disk.copy(),
+            _ => MemoryDisk::default(),
+        };
+        cluster.machine(1 + TWIN).is_unlisted = true;
+        let twin = start_twin(&mut cluster, 1, disk);
+        cluster.run_until(ms(3_000), "the twin to stop", |cluster| {
+            !cluster.is_up(twin)
+        });
+        assert_lost(&mut cluster, twin);
+    }
+}
+
 #[test]
 fn the_loser_stays_out_while_the_holder_restarts() {
     let mut cluster = Cluster::new(2, tiny(), 0);

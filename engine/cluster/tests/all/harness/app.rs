@@ -15,8 +15,6 @@ const IMAGE_CHUNKS: u64 = 7;
 const BALLAST_BYTES: usize = 256 << 10;
 /// The id of inputs that leave no record, like repeats of calls that the writer has already.
 pub const REPEAT: u64 = 0;
-/// Begins an image's second chunk, if that lists terms.
-const TERMS: &[u8] = b"terms";
 
 #[derive(Clone, Copy, Debug, Default, Codec, Eq, PartialEq)]
 pub struct State {
@@ -59,10 +57,6 @@ impl State {
     }
 }
 
-pub fn terms_in_chunk(chunk: &Bytes) -> Option<Vec<u64>> {
-    Some(Vec::from_bytes(chunk.strip_prefix(TERMS)?).unwrap())
-}
-
 #[derive(Default)]
 pub struct App {
     /// `None` while an image loads.
@@ -76,8 +70,6 @@ pub struct App {
     /// The term and the state of a writer that runs ahead.
     pub leading: Option<(u64, State)>,
     pub unbroken_after: Option<u64>,
-    /// The terms that have records, if the image that it loaded lists them.
-    terms: Option<Vec<u64>>,
     loading: Vec<Bytes>,
     image: Option<(ImageId, VecDeque<Bytes>)>,
 }
@@ -98,8 +90,6 @@ impl App {
             Restore::Chunk(chunk) if chunk.len() == BALLAST_BYTES => {}
             Restore::Chunk(chunk) => self.loading.push(chunk),
             Restore::End => {
-                self.terms = self.loading.iter().find_map(terms_in_chunk);
-                self.loading.retain(|chunk| !chunk.starts_with(TERMS));
                 let state = State::decode(&mut Reader::new(&self.loading[0])).unwrap();
                 assert_eq!(
                     std::mem::take(&mut self.loading),
@@ -123,10 +113,6 @@ impl App {
             .committed
             .as_mut()
             .expect("a batch came before the image");
-        if let Some(terms) = &mut self.terms {
-            terms.push(batch.term());
-            terms.dedup();
-        }
         let mut reader = Reader::new(batch.records());
         let mut inputs = Vec::new();
         while !reader.is_empty() {
@@ -136,11 +122,6 @@ impl App {
             inputs.push(record.input);
         }
         inputs
-    }
-
-    /// From now on, as a real world does from its start.
-    pub fn list_terms(&mut self, so_far: u64) {
-        self.terms = Some(vec![so_far]);
     }
 
     /// Runs inputs, and returns the term and the proposal.
@@ -168,9 +149,6 @@ impl App {
 
     pub fn take_image(&mut self, image: ImageId) {
         let mut chunks = self.committed.expect("an image of nothing").image();
-        if let Some(terms) = &self.terms {
-            chunks.insert(1, [TERMS, &terms.to_bytes()].concat().into());
-        }
         let ballast = (0..self.ballast_chunks).map(|_| Bytes::from(vec![7; BALLAST_BYTES]));
         chunks.extend(ballast);
         self.image = Some((image, chunks.into()));

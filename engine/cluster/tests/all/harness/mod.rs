@@ -95,6 +95,8 @@ pub struct Machine {
     pub chunks_stalled_until: Moment,
     pub app_stalled_until: Moment,
     paused_until: Moment,
+    /// No configuration has its address, so it has only the links that it dials.
+    pub is_unlisted: bool,
     /// Whether the test expects a fatal effect here.
     pub may_stop: bool,
     pub fatal: Option<Fatal>,
@@ -251,11 +253,7 @@ impl Cluster {
             for entry in &recovered.entries {
                 self.referee.synced(name % TWIN, *entry);
             }
-            let listed = (recovered.checkpoint.as_ref()).and_then(|it| {
-                app::terms_in_chunk(background.checkpoint_head(it.position).get(1)?)
-            });
-            let mut replica = Replica::voter(VoterId(name % TWIN), config, recovered).unwrap();
-            listed.inspect(|terms| replica.recall_terms(terms, false));
+            let replica = Replica::voter(VoterId(name % TWIN), config, recovered).unwrap();
             Process::new(boot, replica, Some((log, background)))
         };
         process.records_at_start = self.referee.records();
@@ -272,12 +270,13 @@ impl Cluster {
 
     /// The machines that run as `peer`, where one of the two has dialled the other.
     fn linked(&self, name: Name, peer: Peer) -> Vec<Name> {
+        let is_listed = |name: Name| !self.machines[&name].is_unlisted;
         let is_linked = |other: &Name| {
             let both = self.running(name).zip(self.running(*other));
             both.is_some_and(|(here, there)| {
                 there.replica.id() == peer
-                    && (here.dials.contains_key(&peer)
-                        || there.dials.contains_key(&here.replica.id()))
+                    && (here.dials.contains_key(&peer) && is_listed(*other)
+                        || there.dials.contains_key(&here.replica.id()) && is_listed(name))
             })
         };
         let candidates = match peer {

@@ -7,7 +7,7 @@ use worldkeep_cluster::{Effect, Event, Peer, Replica, Role, TimeBounds, Uptake};
 use worldkeep_log::{Background, Job, Lane, Log, MemoryDisk, Output, Position};
 use worldkeep_schema::{Clock, Codec, Moment, Timestamp};
 
-use super::app::{App, Input, terms_in_chunk};
+use super::app::{App, Input};
 use super::{Cluster, Happening, Name};
 
 /// As sessions do, inputs are sent again until they commit.
@@ -146,12 +146,7 @@ impl Cluster {
             }
             Effect::HangUp(peer) => drop(process.dials.remove(&peer)),
             Effect::Disk(job) => process.lanes[job.lane() as usize].0.push(job),
-            Effect::Restore(step) => {
-                if let worldkeep_cluster::Restore::Chunk(chunk) = &step {
-                    terms_in_chunk(chunk).inspect(|it| process.replica.recall_terms(it, false));
-                }
-                app.restore(step, &mut self.referee)
-            }
+            Effect::Restore(step) => app.restore(step, &mut self.referee),
             Effect::Durable(batch) => {
                 process.released_bytes += batch.records().len();
                 for input in app.apply(&batch, &mut self.referee) {
