@@ -5,14 +5,17 @@
 //! the world's keys, over both ends' fresh challenges. With its proof, the end that dialled sends
 //! keys for datagrams.
 //!
+//! Each end also names its features. A node passes over those that it does not know, and uses one of
+//! its own only with a peer that names it too. So nodes of two versions can serve side by side.
+//!
 //! A node hangs up on another than the one that it has dialled. A voter with a working primary first
 //! gives a different proof, so that no second world is founded on a machine that its own still calls.
 
-use std::io::{self, Error};
+use std::io::{self, Error, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use worldkeep_auth::tls::PeerTls;
@@ -24,9 +27,13 @@ use worldkeep_transport::datagram::{Keys, PathId};
 
 use crate::{Stream, Wire};
 
-/// Ends in the version of everything that nodes say to each other.
-const MAGIC: &[u8; 8] = b"WKLINK02";
-const HELLO_BYTES: usize = MAGIC.len() + 2 + 8 + 8 + 16;
+/// Changes only if nodes of two versions can no longer work together.
+const MAGIC: &[u8; 8] = b"WKLINK03";
+/// Those of the releases before 0.2.0.
+const OLD_MAGICS: [&[u8]; 2] = [b"WKLINK01", b"WKLINK02"];
+/// One bit for each addition since [`MAGIC`] that a peer must know of.
+const FEATURES: u64 = 0;
+const HELLO_BYTES: usize = MAGIC.len() + 2 + 8 + 8 + 8 + 16;
 const PROOF_BYTES: usize = 32;
 const TLS_HANDSHAKE_RECORD: u8 = 22;
 
@@ -82,7 +89,7 @@ impl Credentials {
         };
         let ours = hello(self.me, self.run, lane);
         send(&mut stream, &ours).await?;
-        let (theirs, peer, run, _) = read_hello(&mut stream).await?;
+        let (theirs, peer, run, _) = read_hello(&mut stream).await.map_err(explain_hang_up)?;
         let proof = read_proof(&mut stream).await?;
         self.check_proof(&proof, &claim(b"accept", &ours, &theirs))?;
         if peer != expected {
@@ -119,7 +126,14 @@ impl Credentials {
         } else {
             Stream::Plain(socket)
         };
-        let (theirs, peer, run, lane) = read_hello(&mut stream).await?;
+        let greeting = read_hello(&mut stream).await;
+        if (greeting.as_ref()).is_err_and(|error| error.kind() == ErrorKind::Unsupported) {
+            // From this, the other node too can tell its operator that the versions differ.
+            _ = send(&mut stream, &hello(self.me, self.run, Lane::Control)).await;
+            // A close with unread bytes would reset the connection before it has read that.
+            _ = stream.read(&mut [0; HELLO_BYTES]).await;
+        }
+        let (theirs, peer, run, lane) = greeting?;
         let ours = hello(self.me, self.run, lane);
         let proof = self
             .keys
@@ -181,21 +195,46 @@ fn hello(me: Peer, run: Run, lane: Lane) -> Hello {
         &flags,
         &number.to_le_bytes(),
         &run,
+        &FEATURES.to_le_bytes(),
         &random_bytes::<16>(),
     ];
     parts.concat().try_into().expect("the parts add up")
 }
 
-async fn read_hello(stream: &mut Stream) -> io::Result<(Hello, Peer, Run, Lane)> {
-    let mut hello = [0; HELLO_BYTES];
-    stream.read_exact(&mut hello).await?;
+fn older_node(finding: &str) -> Error {
+    let advice = "stop all nodes, install this version on each, and start them again";
+    Error::new(ErrorKind::Unsupported, format!("{finding} {advice}"))
+}
+
+fn explain_hang_up(error: Error) -> Error {
+    match error.kind() {
+        ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset => older_node(
+            "it hung up without a greeting, and its log may say why. If it runs a version before 0.2.0,",
+        ),
+        _ => error,
+    }
+}
+
+async fn read_hello(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<(Hello, Peer, Run, Lane)> {
     let foreign = || {
         Error::other(
             "it is not a Worldkeep node of this version, or this is not its `peers.listen`",
         )
     };
-    let Some([is_bulk, is_edge, rest @ ..]) = hello.strip_prefix(MAGIC) else {
+    let mut hello = [0; HELLO_BYTES];
+    let (magic, rest) = hello.split_at_mut(MAGIC.len());
+    stream.read_exact(magic).await?;
+    if OLD_MAGICS.contains(&&*magic) {
+        return Err(older_node(
+            "it runs a version before 0.2.0, which cannot work beside this one:",
+        ));
+    }
+    if magic != MAGIC {
         return Err(foreign());
+    }
+    stream.read_exact(rest).await?;
+    let [is_bulk, is_edge, rest @ ..] = &hello[MAGIC.len()..] else {
+        unreachable!("the parts add up");
     };
     let ([number, run, ..], _) = rest.as_chunks() else {
         unreachable!("the parts add up");
@@ -226,4 +265,26 @@ async fn read_proof(stream: &mut Stream) -> io::Result<[u8; PROOF_BYTES]> {
 async fn send(stream: &mut Stream, bytes: &[u8]) -> io::Result<()> {
     stream.write_all(bytes).await?;
     stream.flush().await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn features_of_a_later_version_are_passed_over() {
+        let (me, run) = (Peer::Voter(VoterId(2)), [7; 8]);
+        let mut later = hello(me, run, Lane::Bulk);
+        later[HELLO_BYTES - 24..][..8].fill(u8::MAX);
+        let read = read_hello(&mut &later[..]).await.unwrap();
+        assert_eq!(read, (later, me, run, Lane::Bulk));
+    }
+
+    #[tokio::test]
+    async fn an_older_node_is_refused_with_the_steps_of_the_upgrade() {
+        for mut greeting in OLD_MAGICS {
+            let refusal = read_hello(&mut greeting).await.unwrap_err().to_string();
+            assert!(refusal.contains("before 0.2.0") && refusal.contains("stop all nodes"));
+        }
+    }
 }
