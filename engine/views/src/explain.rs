@@ -3,9 +3,8 @@
 //! The query is bound and read as a player's is, so what is shown is what would happen. It shows
 //! private tables and rules, and is for administrators only.
 
-use crate::budget::{Budget, Limits, TIME_PER_ROW};
+use crate::Limits;
 use crate::once;
-use crate::read::{Snapshot, UNLIMITED};
 use crate::replay::PastAnswer;
 use worldkeep_protocol::{Query, QueryError, QueryErrorKind, Rows, TableShape};
 use worldkeep_query::{
@@ -15,6 +14,7 @@ use worldkeep_query::{
 use worldkeep_schema::{
     Codec, ColumnMask, Field, Identity, Principal, TableId, TableKind, Type, Value,
 };
+use worldkeep_search::{Budget, Snapshot, TIME_PER_ROW, UNLIMITED};
 
 const KEYWORD: &str = "EXPLAIN";
 /// The parameter that names whose view is explained.
@@ -281,7 +281,7 @@ impl<'a, 'b> Notes<'a, 'b> {
             self.note(what, far.id(), how, String::new(), None);
         }
         if let Some((order, _)) =
-            ranked.filter(|_| walked.is_none() && !table.is_identified_by(filter.equal))
+            ranked.filter(|_| walked.is_none() && !table.is_identified_by(filter.non_null(table)))
         {
             let key = &table.definition().key;
             let mut sorted = Vec::from_iter(order.columns().iter().map(|sort| sort.column));
@@ -333,7 +333,8 @@ impl<'a, 'b> Notes<'a, 'b> {
             .map(|range| range.0)
             .max_by_key(|&c| narrows(c));
         let wanted = Vec::from_iter(equal_columns(table, filter).chain(ranged));
-        let is_served = table.is_identified_by(filter.equal) || wanted.iter().all(|&c| narrows(c));
+        let is_served =
+            table.is_identified_by(filter.non_null(table)) || wanted.iter().all(|&c| narrows(c));
         let lacks = match (is_served, ranged) {
             (true, _) => String::new(),
             (false, None) => format!("an index on {}", names(table, wanted)),
