@@ -22,6 +22,7 @@ interface Options {
   token: string;
   node?: number;
   saved?: string;
+  saved_calls?: (keyof typeof calls)[];
   manual_acknowledge?: boolean;
   presence?: boolean;
   fresh_token?: boolean;
@@ -74,8 +75,8 @@ class Adapter {
       tables: options.bindings ? bindings[options.bindings] : tables,
     });
     this.client = client;
-    // The suite saves only transfers.
-    this.pending = Array.from({ length: client.pendingCalls }, () => calls.transfer);
+    const savedCall = (_: unknown, at: number) => calls[options.saved_calls?.[at] ?? "transfer"];
+    this.pending = Array.from({ length: client.pendingCalls }, savedCall);
 
     if (options.throwing_handler) {
       const slip = new Error("a slip");

@@ -3,6 +3,7 @@
 
 mod adapter;
 mod limiter;
+mod old_saves;
 mod pattern;
 mod scenario;
 
@@ -11,6 +12,8 @@ use serde_json::json;
 use std::path::Path;
 use std::time::Instant;
 use worldkeep_admin::{LocalCluster, LocalOptions, PublishOptions};
+
+const OLD_SAVES: &str = "old-saves";
 
 fn main() -> Result<()> {
     let command: Vec<String> = std::env::args().skip(1).collect();
@@ -29,7 +32,11 @@ fn main() -> Result<()> {
             .is_some_and(|name| name.to_string_lossy().contains(&only))
     });
     paths.sort();
-    ensure!(!paths.is_empty(), "no scenario's name contains `{only}`");
+    let loads_old_saves = OLD_SAVES.contains(&only);
+    ensure!(
+        loads_old_saves || !paths.is_empty(),
+        "no scenario's name contains `{only}`"
+    );
 
     let module = worldkeep_devtools::build_module(suite.join("module"))?;
     let next_module = worldkeep_devtools::build_module(suite.join("module-next"))?;
@@ -39,7 +46,10 @@ fn main() -> Result<()> {
         .admin(0)
         .publish(&module, PublishOptions::default())?;
 
-    let mut failures = 0;
+    let mut passes = Vec::new();
+    if loads_old_saves {
+        passes.push(report(OLD_SAVES, || old_saves::play(&command)));
+    }
     for path in &paths {
         let name = path.file_stem().unwrap_or_default().to_string_lossy();
         let text = std::fs::read_to_string(path)?;
@@ -50,23 +60,30 @@ fn main() -> Result<()> {
             reset["outcome"] == "committed",
             "cannot reset the world: {reset}"
         );
-
-        let started = Instant::now();
-        match scenario::play(&name, &scenario, &mut cluster, &command, &next_module) {
-            Ok(()) => println!("ok    {name} ({:.1} s)", started.elapsed().as_secs_f64()),
-            Err(error) if error.is::<scenario::NoDatagrams>() => {
-                println!("skip  {name}: {}", error.root_cause())
-            }
-            Err(error) => {
-                failures += 1;
-                println!("FAIL  {name}: {error:#}");
-            }
-        }
+        let play = || scenario::play(&name, &scenario, &mut cluster, &command, &next_module);
+        passes.push(report(&name, play));
     }
+    let failures = passes.iter().filter(|passed| !**passed).count();
     ensure!(
         failures == 0,
         "{failures} of {} scenarios failed",
-        paths.len()
+        passes.len()
     );
     Ok(())
+}
+
+/// Plays a scenario, prints how it went, and returns false if it failed.
+fn report(name: &str, play: impl FnOnce() -> Result<()>) -> bool {
+    let started = Instant::now();
+    match play() {
+        Ok(()) => println!("ok    {name} ({:.1} s)", started.elapsed().as_secs_f64()),
+        Err(error) if error.is::<scenario::NoDatagrams>() => {
+            println!("skip  {name}: {}", error.root_cause())
+        }
+        Err(error) => {
+            println!("FAIL  {name}: {error:#}");
+            return false;
+        }
+    }
+    true
 }

@@ -38,6 +38,14 @@ fn main() -> Result<()> {
     }
     let id = pool.add(Client::new(config), SocketOptions::default())?;
     let mut reporter = Reporter::default();
+    for (name, ticket) in options["saved_calls"]
+        .as_array()
+        .into_iter()
+        .flatten()
+        .zip(1..)
+    {
+        reporter.names.insert(Ticket(ticket), text(name)?.into());
+    }
     loop {
         match lines.try_recv() {
             Ok(line) => obey(

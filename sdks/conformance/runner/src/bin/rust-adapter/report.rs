@@ -80,7 +80,7 @@ impl Reporter {
     }
 
     fn outcome(&self, client: &Client, ticket: Ticket, outcome: Option<&Outcome>) -> Json {
-        // A call from a save has no name here, and the suite saves only transfers.
+        // A call from a save is a transfer, unless `saved_calls` names it.
         let name = self.names.get(&ticket).map_or("transfer", String::as_str);
         let call = client.schema().and_then(|schema| schema.call_named(name));
         match outcome {
