@@ -26,7 +26,7 @@ fn of_package() -> Option<String> {
 
 fn of_checkout() -> Option<String> {
     // The sources may only have been unpacked inside some other repository.
-    git(&["ls-files", "--error-unmatch", "build.rs"])?;
+    git(&["ls-files", "--error-unmatch", "Cargo.toml"])?;
     let branch = git(&["rev-parse", "--symbolic-full-name", "HEAD"])?;
     // A packed branch has no file, but its next commit shows in the log.
     for name in ["HEAD", &branch, "logs/HEAD", "reftable"] {

@@ -19,6 +19,7 @@ use crate::threads::sessions::Seat;
 use crate::threads::{Router, visit};
 
 const REPORT_PERIOD: Duration = Duration::from_millis(200);
+const START_CHECK_PERIOD: Duration = Duration::from_millis(20);
 const DRAIN_CHECK_PERIOD: Duration = Duration::from_millis(20);
 /// With a last moment for HTTP answers, a node that is told to stop does so within 20 s, whatever
 /// its peers and clients do.
@@ -48,6 +49,7 @@ pub(crate) struct Node {
     pub http_closing: http::Closing,
     draining: Mutex<bool>,
     leaving: AtomicBool,
+    starting: AtomicBool,
 }
 
 impl Node {
@@ -73,6 +75,7 @@ impl Node {
             http_closing: Default::default(),
             draining,
             leaving,
+            starting: AtomicBool::new(true),
         })
     }
 
@@ -85,6 +88,7 @@ impl Node {
         let mut stop_signal =
             async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
         tokio::spawn(Arc::clone(&self).keep_reporting());
+        tokio::spawn(Arc::clone(&self).finish_starting());
         tokio::spawn(Arc::clone(&self).keep_watch());
         tokio::spawn(Arc::clone(&self).keep_memory_limit_known());
         tokio::spawn(Arc::clone(&self).keep_reporting_memory());
@@ -156,6 +160,22 @@ impl Node {
         visit(&self.router.replica, |replica| {
             replica.status_at(crate::clock::now())
         })
+    }
+
+    /// Whether it has yet to serve with the world's module compiled. No later publish changes that.
+    pub fn is_starting(&self) -> bool {
+        self.starting.load(Ordering::Relaxed)
+    }
+
+    async fn finish_starting(self: Arc<Self>) {
+        loop {
+            let status = self.status().await;
+            if status.serving && !status.lacks_logic {
+                break;
+            }
+            sleep(START_CHECK_PERIOD).await;
+        }
+        self.starting.store(false, Ordering::Relaxed);
     }
 
     /// Logs changes of role, and what game logic has logged.

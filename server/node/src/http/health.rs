@@ -30,7 +30,6 @@ pub(super) struct Probe {
 #[derive(Default)]
 struct Commits {
     round_trips: Arc<Mutex<RoundTrips>>,
-    has_been_ready: bool,
     verdict: Option<(Moment, Result<Duration, HttpError>)>,
 }
 
@@ -64,8 +63,7 @@ pub(super) async fn ready(State(gateway): Shared) -> Answer {
         match &commits.verdict {
             Some((at, verdict)) if clock::now().since(*at) < VERDICT_KEPT => verdict.clone(),
             _ => {
-                let verdict = judge(&gateway.node, &commits).await;
-                commits.has_been_ready |= verdict.is_ok();
+                let verdict = judge(&gateway.node, &commits.round_trips).await;
                 commits.verdict.insert((clock::now(), verdict)).1.clone()
             }
         }
@@ -74,17 +72,19 @@ pub(super) async fn ready(State(gateway): Shared) -> Answer {
     Json::ok(json!({ "ready": true, "commit_seconds": commit_time.as_secs_f64() }))
 }
 
-async fn judge(node: &Arc<Node>, commits: &Commits) -> Result<Duration, HttpError> {
+async fn judge(
+    node: &Arc<Node>,
+    round_trips: &Arc<Mutex<RoundTrips>>,
+) -> Result<Duration, HttpError> {
     let judging = async {
-        let mut round_trips = Arc::clone(&commits.round_trips).lock_owned().await;
+        let mut round_trips = Arc::clone(round_trips).lock_owned().await;
         let sender = Arc::clone(node);
         let trip = tokio::spawn(async move { round_trips.make(&sender, COMMIT_PATIENCE).await });
         let commit_time = trip.await.expect("a panic ends the process")?;
         let problem = if node.logic_failed().await {
             "this voter cannot compile the world's module"
-        // A supervisor stops the next voter once this one is ready, so it must be able to lead by
-        // then. A later publish must not cost it its clients.
-        } else if !commits.has_been_ready && node.status().await.lacks_logic {
+        } else if node.is_starting() && node.status().await.lacks_logic {
+            // A supervisor stops the next voter once this one is ready, so it must be able to lead.
             "this voter has not compiled the world's module yet"
         } else {
             return Ok(commit_time);
