@@ -81,11 +81,15 @@ async fn judge(
         let sender = Arc::clone(node);
         let trip = tokio::spawn(async move { round_trips.make(&sender, COMMIT_PATIENCE).await });
         let commit_time = trip.await.expect("a panic ends the process")?;
-        if node.logic_failed().await {
-            let error = HttpError::unavailable("this voter cannot compile the world's module");
-            return Err(error.with("commits", true));
-        }
-        Ok(commit_time)
+        let problem = if node.logic_failed().await {
+            "this voter cannot compile the world's module"
+        } else if node.is_starting() && node.status().await.lacks_logic {
+            // A supervisor stops the next voter once this one is ready, so it must be able to lead.
+            "this voter has not compiled the world's module yet"
+        } else {
+            return Ok(commit_time);
+        };
+        Err(HttpError::unavailable(problem).with("commits", true))
     };
     (timeout(COMMIT_PATIENCE, judging).await)
         .unwrap_or_else(|_| Err(HttpError::unavailable("a commit took too long")))
