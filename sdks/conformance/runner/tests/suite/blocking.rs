@@ -19,7 +19,7 @@ pub fn published() -> (LocalCluster, Connection) {
     config.manual_acknowledge = true;
     let mut world = Connection::connect_with(config, SocketOptions::default(), PATIENCE).unwrap();
     let publish = Publish {
-        module: module,
+        module,
         allow_data_loss: false,
         dry_run: false,
     };
