@@ -16,7 +16,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 use worldkeep_protocol::{
     Action, CLIENT_HEARTBEAT_PERIOD, ClientMessage, Found, HistoryMark, Origin, Request, Resume,
-    Welcome, WelcomeExtension,
+    Welcome,
 };
 use worldkeep_schema::limits::{KEPT_OUTCOME_BYTES_MAX, REQUESTS_IN_FLIGHT_MAX, RESULT_BYTES_MAX};
 use worldkeep_schema::{
@@ -319,7 +319,7 @@ impl Calls {
             if let Some(&Lookup::Due { mark }) = call.lookup.as_deref()
                 && let Some(request) = call.unknown_as()
             {
-                questions.push(call.ticket, ClientMessage::ExtendedLookup(request));
+                questions.push(call.ticket, ClientMessage::Lookup(request));
                 call.lookup = Some(Box::new(Lookup::Asked { mark }));
             }
         }
@@ -448,11 +448,7 @@ impl Calls {
         self.lose_stream();
     }
 
-    pub fn welcomed(
-        &mut self,
-        welcome: &Welcome,
-        extension: &WelcomeExtension,
-    ) -> Result<(), Reason> {
+    pub fn welcomed(&mut self, welcome: &Welcome) -> Result<(), Reason> {
         let stream = (welcome.world, welcome.stream);
         let settled = self.settled.max(welcome.acknowledged);
         if *self.stream.get_or_insert(stream) != stream || welcome.next_sequence <= settled {
@@ -472,7 +468,7 @@ impl Calls {
 
         let highest = self.pending.iter().rev().find_map(|call| call.sequence);
         let mut next = welcome.next_sequence.max(highest.unwrap_or(0) + 1);
-        self.epoch = extension.epoch;
+        self.epoch = welcome.mark;
         self.identity = (!self.has_switched).then_some(welcome.identity);
         let may_number = self.may_number();
         for call in &mut self.pending {
@@ -485,7 +481,7 @@ impl Calls {
                 Some(sequence) => {
                     // A client with the same save may have sent it.
                     call.may_have_run |= sequence < welcome.next_sequence;
-                    let kept = extension
+                    let kept = welcome
                         .marks
                         .get(sequence.wrapping_sub(self.expected) as usize);
                     call.id_taken = kept.is_some_and(|&mark| match call.mark {
@@ -555,15 +551,12 @@ impl Calls {
             _ => Action::Refuse(Refusal::Cancelled),
         };
         self.told = self.acknowledged;
-        let request = Request {
+        Some(ClientMessage::Request(Request {
             sequence,
             acknowledged: self.acknowledged,
+            mark: Some(call.mark).filter(|&mark| mark != 0 && mark != self.epoch),
             action,
-        };
-        Some(match call.mark {
-            mark if mark == 0 || mark == self.epoch => ClientMessage::Request(request),
-            mark => ClientMessage::MarkedRequest(request, mark),
-        })
+        }))
     }
 
     /// What is forgettable must get no call refused. So the oldest of it is acknowledged, and for

@@ -18,6 +18,7 @@ mod event;
 mod held;
 #[cfg(feature = "net")]
 mod net;
+mod publish;
 mod queries;
 mod saved;
 mod token;
@@ -29,10 +30,9 @@ pub use error::{CallError, Error, Reason};
 pub use event::{Cause, Event, Finished, QueryRows, Ticket, Update};
 #[cfg(feature = "net")]
 pub use net::{ClientId, Conditions, Connection, Pool, SocketOptions, Traffic, Trust, Waker};
+pub use publish::Publish;
 pub use saved::{Intent, Saved, SavedCall, SavedRequest};
 pub use token::TokenRequest;
 pub use worldkeep_protocol as protocol;
-pub use worldkeep_protocol::{
-    CloseReason, Found, Publish, Query, QueryChange, QueryError, QueryId,
-};
+pub use worldkeep_protocol::{CloseReason, Found, Query, QueryChange, QueryError, QueryId};
 pub use worldkeep_schema as schema;

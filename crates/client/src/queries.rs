@@ -5,8 +5,8 @@ use crate::catalog::Catalog;
 use crate::{Cause, Error, Reason, Ticket};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use worldkeep_protocol::{
-    ClientMessage, HelloExtension, QUERIES_BYTES_MAX, Query, QueryChange, QueryError,
-    QueryErrorKind, QueryId, UNANSWERED_BYTES_MAX, UNANSWERED_MAX,
+    ClientMessage, Hello, QUERIES_BYTES_MAX, Query, QueryChange, QueryError, QueryErrorKind,
+    QueryId, UNANSWERED_BYTES_MAX, UNANSWERED_MAX,
 };
 use worldkeep_schema::{Codec, Value, limits};
 
@@ -173,12 +173,12 @@ impl Queries {
     }
 
     /// Follows [`Queries::for_hello`].
-    pub fn describe_hello(&self, extension: &mut HelloExtension) {
+    pub fn describe_hello(&self, hello: &mut Hello) {
         let changed = (self.changes.iter().take(self.in_hello)).flat_map(|p| named_by(&p.change));
         let changed = BTreeSet::from_iter(changed);
         let suspended = self.suspended.keys().filter(|id| !changed.contains(id));
-        extension.suspended = suspended.copied().collect();
-        extension.has_new_queries = self.in_hello > 0;
+        hello.suspended = suspended.copied().collect();
+        hello.has_new_queries = self.in_hello > 0;
     }
 
     /// Whether an unsent change from before this call may ask for events, which the call would miss.

@@ -1,9 +1,14 @@
 //! Messages from a client.
 
-use crate::{Edit, HistoryMark, Query, QueryChange, QueryId};
-use worldkeep_schema::{CallId, Codec, Offset, Refusal, RequestId, StreamId, WorldId};
+use crate::framing::{read_sized, write_sized};
+use crate::{Edit, Features, HistoryMark, Query, QueryChange, QueryId, VERSION};
+use std::convert::identity;
+use worldkeep_schema::{
+    CallId, Codec, DecodeError, Offset, Reader, Refusal, RequestId, StreamId, WorldId,
+};
 
-#[derive(Clone, Debug, Codec, PartialEq)]
+/// Its encoding starts with its length, but for a Hello, which takes all of its WebSocket message.
+#[derive(Clone, Debug, PartialEq)]
 pub enum ClientMessage {
     /// The first message. Send nothing else until the Welcome.
     Hello(Hello),
@@ -21,17 +26,82 @@ pub enum ClientMessage {
     Lookup(RequestId),
     /// Ends the session now, instead of after the grace period.
     Goodbye,
-    /// In place of `Hello`, from a client that knows all that was added after release 0.1.0.
-    ExtendedHello(Hello, HelloExtension),
-    /// A request with this mark. A plain `Request` gets its connection's own.
-    MarkedRequest(Request, u64),
-    /// Like `Lookup`, but answered by `ExtendedFound`.
-    ExtendedLookup(RequestId),
+    /// The number of a later version's message, which a node passes over.
+    Unknown(u64),
 }
 
-/// What a client says at the start, beyond its [`Hello`].
-#[derive(Clone, Debug, Default, Codec, PartialEq)]
-pub struct HelloExtension {
+/// Also stands where any other message has its length, which is never 0.
+const HELLO: u64 = 0;
+const REQUEST: u64 = 1;
+const ACKNOWLEDGE: u64 = 2;
+const CHANGE: u64 = 3;
+const QUERY: u64 = 4;
+const LOOKUP: u64 = 5;
+const GOODBYE: u64 = 6;
+
+impl Codec for ClientMessage {
+    fn encode(&self, out: &mut Vec<u8>) {
+        let body = |out: &mut Vec<u8>| match self {
+            Self::Hello(hello) => write_variant(out, HELLO, hello),
+            Self::Request(request) => write_variant(out, REQUEST, request),
+            Self::Acknowledge(through) => write_variant(out, ACKNOWLEDGE, through),
+            Self::Change(change) => write_variant(out, CHANGE, change),
+            Self::Query { ticket, query } => {
+                write_variant(out, QUERY, ticket);
+                query.encode(out);
+            }
+            Self::Lookup(request) => write_variant(out, LOOKUP, request),
+            Self::Goodbye => GOODBYE.encode(out),
+            Self::Unknown(number) => number.encode(out),
+        };
+        match self {
+            Self::Hello(_) => body(out),
+            _ => write_sized(out, identity, body),
+        }
+    }
+
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let length = reader.length()?;
+        if length as u64 == HELLO {
+            return read_sized(reader, reader.rest().len(), Hello::decode).map(Self::Hello);
+        }
+        read_sized(reader, length, |reader| {
+            Ok(match reader.varint()? {
+                REQUEST => Self::Request(Codec::decode(reader)?),
+                ACKNOWLEDGE => Self::Acknowledge(Codec::decode(reader)?),
+                CHANGE => Self::Change(Codec::decode(reader)?),
+                QUERY => Self::Query {
+                    ticket: Codec::decode(reader)?,
+                    query: Codec::decode(reader)?,
+                },
+                LOOKUP => Self::Lookup(Codec::decode(reader)?),
+                GOODBYE => Self::Goodbye,
+                number => Self::Unknown(number),
+            })
+        })
+    }
+}
+
+fn write_variant(out: &mut Vec<u8>, number: u64, fields: &impl Codec) {
+    number.encode(out);
+    fields.encode(out);
+}
+
+#[derive(Clone, Debug, Codec, PartialEq)]
+pub struct Hello {
+    /// First, so that every version can read it.
+    pub version: u32,
+    /// Those that the client wants.
+    pub features: Features,
+    /// Empty to come in as a new guest.
+    pub token: String,
+    /// Whether this session counts as its identity being online, and so runs the hooks.
+    pub presence: bool,
+    /// `None` asks for a new stream.
+    pub resume: Option<Resume>,
+    /// The hash of the schema that the client holds, or 0.
+    pub schema_hash: u64,
+    pub queries: Vec<(QueryId, Query)>,
     /// The latest that the client has seen, on any stream. A world that has not come by way of it
     /// answers `OtherWorld`.
     pub history: Option<HistoryMark>,
@@ -45,19 +115,23 @@ pub struct HelloExtension {
     pub has_new_queries: bool,
 }
 
-#[derive(Clone, Debug, Codec, PartialEq)]
-pub struct Hello {
-    /// First, so that every version can read it.
-    pub version: u32,
-    /// Empty to come in as a new guest.
-    pub token: String,
-    /// Whether this session counts as its identity being online, and so runs the hooks.
-    pub presence: bool,
-    /// `None` asks for a new stream.
-    pub resume: Option<Resume>,
-    /// The hash of the schema that the client holds, or 0.
-    pub schema_hash: u64,
-    pub queries: Vec<(QueryId, Query)>,
+impl Hello {
+    /// Asks for a new stream, without presence or queries.
+    pub fn new(token: impl Into<String>) -> Self {
+        Hello {
+            version: VERSION,
+            features: Features::default(),
+            token: token.into(),
+            presence: false,
+            resume: None,
+            schema_hash: 0,
+            queries: Vec::new(),
+            history: None,
+            settled: 0,
+            suspended: Vec::new(),
+            has_new_queries: false,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Codec, PartialEq)]
@@ -78,6 +152,8 @@ pub struct Request {
     /// As in [`ClientMessage::Acknowledge`]. `sequence` may be at most
     /// `limits::REQUESTS_IN_FLIGHT_MAX` above it.
     pub acknowledged: u64,
+    /// That of the connection which numbered it, unless it is this one.
+    pub mark: Option<u64>,
     pub action: Action,
 }
 
@@ -93,8 +169,6 @@ pub enum Action {
     Publish(Publish),
     /// For administrators. It commits with no value, or is refused if nothing has the id.
     Timer(TimerCommand),
-    /// With the names of the losses that are agreed to.
-    PublishWithConsent(Publish, Vec<String>),
     /// For administrators.
     Edit(Box<Edit>),
     /// For administrators: an `INSERT`, `UPDATE` or `DELETE`, whose rows the writer finds. It ends as
@@ -117,8 +191,22 @@ pub enum TimerCommand {
 #[derive(Clone, Debug, Codec, PartialEq)]
 pub struct Publish {
     pub module: Vec<u8>,
-    /// Counts for nothing, since it names no loss. It keeps its place for clients of 0.1.0.
-    pub allow_data_loss: bool,
     /// Only plans the migration; the outcome is `Refusal::DryRun`.
     pub dry_run: bool,
+    /// The names of the plan's steps that are agreed to.
+    pub consent: Vec<String>,
+    /// It is refused unless this is still the number of the world's last publish.
+    pub only_after: Option<u64>,
+}
+
+impl Publish {
+    /// Consents to nothing.
+    pub fn new(module: impl Into<Vec<u8>>) -> Self {
+        Publish {
+            module: module.into(),
+            dry_run: false,
+            consent: Vec::new(),
+            only_after: None,
+        }
+    }
 }

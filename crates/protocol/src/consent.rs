@@ -2,7 +2,6 @@
 //! plan would lose or reveal, in the words that agree to it.
 
 const REQUEST: &str = "To consent, publish with --allow-data-loss=";
-const ONLY_AFTER: &str = "after:";
 
 /// The line that asks for consent to `names`.
 pub fn request(names: &[&str]) -> String {
@@ -18,16 +17,4 @@ pub fn requested_in(text: &str) -> Option<Vec<String>> {
 /// Whether the name stands for showing a table to more players, which destroys nothing.
 pub fn only_reveals(name: &str) -> bool {
     name.starts_with("public:") || name.starts_with("rule:")
-}
-
-/// The name that limits consent to a world whose last publish still has this number. It is no action
-/// of its own, since a primary of an earlier release would drop that without an answer.
-pub fn only_after(last_publish: u64) -> String {
-    format!("{ONLY_AFTER}{last_publish}")
-}
-
-/// Whether one of the `names` is an [`only_after`] of another publish than this one.
-pub fn is_overtaken(names: &[String], last_publish: u64) -> bool {
-    let current = only_after(last_publish);
-    (names.iter()).any(|name| name.starts_with(ONLY_AFTER) && *name != current)
 }

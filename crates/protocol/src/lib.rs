@@ -1,12 +1,14 @@
 //! What clients and nodes say to each other, in binary WebSocket messages.
 //!
 //! A client's message holds one or more [`ClientMessage`]s, back to back. A node's message is a
-//! frame: the offset that it continues from, then items (see [`ops`]). `docs/protocol.md` is the
-//! specification.
+//! frame, or [a part](Parts) of one: the offset that it continues from, then items (see [`ops`]).
+//! `docs/protocol.md` is the specification.
 
 mod client;
 pub mod consent;
 mod edit;
+mod features;
+mod framing;
 mod history;
 pub mod ops;
 mod parts;
@@ -14,19 +16,18 @@ mod query;
 mod server;
 pub mod splice;
 
-pub use client::{
-    Action, ClientMessage, Hello, HelloExtension, Publish, Request, Resume, TimerCommand,
-};
+pub use client::{Action, ClientMessage, Hello, Publish, Request, Resume, TimerCommand};
 pub use edit::{Edit, EditEffect, EditError, RowEdit};
+pub use features::Features;
 pub use history::HistoryMark;
 pub use parts::Parts;
 pub use query::{Query, QueryChange, QueryError, QueryErrorKind, QueryId, Rows, TableShape};
-pub use server::{Block, CloseReason, Found, Origin, ServerMessage, Welcome, WelcomeExtension};
+pub use server::{Block, CloseReason, Found, Origin, ServerMessage, Welcome};
 
 use std::time::Duration;
 use worldkeep_schema::limits;
 
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 /// Where a node accepts WebSocket connections.
 pub const PATH: &str = "/v1/connect";
 /// The largest WebSocket message from a player.

@@ -1,14 +1,16 @@
 //! The items of a frame.
 //!
 //! A frame starts with a varint: the offset that it continues from, which is the last one that
-//! this connection announced in a transaction, a finished block or a `Progress`. Before any of
+//! this connection announced in a transaction, a block or a `Progress`. Before any of
 //! those it is the Hello's resume offset, or 0.
 //!
 //! Each item starts with a varint whose low three bits are its kind and whose other bits are an
 //! argument. A transaction is a `Transaction` item and the row operations after it, with the
 //! caller's `Committed` last. It ends at the next other item, or with the frame.
 
-use crate::ServerMessage;
+use crate::framing::{read_sized, write_sized};
+use crate::{Block, CloseReason, ServerMessage};
+use std::convert::identity;
 use worldkeep_schema::{Codec, DecodeError, Outcome, Reader, RowLayout, TableId, write_varint};
 
 const KIND_BITS: u32 = 3;
@@ -35,7 +37,7 @@ pub enum Item<'a> {
     Insert(TableId),
     /// A key and a patch follow. The key is in the cache.
     Update(TableId),
-    /// An update with a [splice](crate::splice) for its patch. Only after an `ExtendedHello`.
+    /// An update with a [splice](crate::splice) for its patch.
     Splice(TableId),
     /// A key follows, which is in the cache.
     Delete(TableId),
@@ -52,6 +54,8 @@ pub enum Item<'a> {
         outcome: Outcome,
     },
     Message(Box<ServerMessage>),
+    /// A later version's message, which only ends the open transaction.
+    Unknown,
 }
 
 #[inline]
@@ -79,9 +83,27 @@ pub fn read_item<'a>(reader: &mut Reader<'a>) -> Result<Item<'a>, DecodeError> {
         },
         OUTCOME => Item::Outcome {
             sequence: argument,
-            outcome: Outcome::decode(reader)?,
+            outcome: Outcome::decode(&mut Reader::new(reader.bytes()?))?,
         },
-        _ => Item::Message(Box::decode(reader)?),
+        _ => read_message(reader, length()?)?,
+    })
+}
+
+fn read_message<'a>(reader: &mut Reader<'a>, length: usize) -> Result<Item<'a>, DecodeError> {
+    let length = if length == 0 {
+        reader.rest().len()
+    } else {
+        length
+    };
+    read_sized(reader, length, |reader| {
+        let mut fields = reader.clone();
+        fields.varint()?;
+        match Box::decode(reader) {
+            Err(DecodeError::UnknownVariant(_)) if reader.rest().len() == fields.rest().len() => {
+                Ok(Item::Unknown)
+            }
+            message => message.map(Item::Message),
+        }
     })
 }
 
@@ -147,10 +169,30 @@ pub fn write_committed(out: &mut Vec<u8>, value: &[u8]) {
 
 pub fn write_outcome(out: &mut Vec<u8>, sequence: u64, outcome: &Outcome) {
     write_header(out, OUTCOME, sequence);
-    outcome.encode(out);
+    write_sized(out, identity, |out| outcome.encode(out));
 }
 
 pub fn write_message(out: &mut Vec<u8>, message: &ServerMessage) {
+    write_sized(out, message_header, |out| message.encode(out));
+}
+
+/// All of a [`ServerMessage::Block`] but its operations, which must follow.
+pub fn write_block_start(out: &mut Vec<u8>, block: &Block, operation_bytes: usize) {
+    let header = |length| message_header(length + operation_bytes as u64);
+    write_sized(out, header, |out| {
+        ServerMessage::Block(block.clone(), Vec::new()).encode(out);
+        // That ended with the length of no operations.
+        out.pop();
+        write_varint(out, operation_bytes as u64);
+    });
+}
+
+/// A `Close` without a length, which is the form that every version can read.
+pub fn write_close_for_other_version(out: &mut Vec<u8>, reason: CloseReason) {
     write_header(out, MESSAGE, 0);
-    message.encode(out);
+    ServerMessage::Close(reason).encode(out);
+}
+
+fn message_header(length: u64) -> u64 {
+    length << KIND_BITS | MESSAGE
 }

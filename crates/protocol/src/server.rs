@@ -1,8 +1,8 @@
 //! Messages from a node, other than rows and outcomes.
 
-use crate::{QueryError, QueryId, Rows, TableShape};
+use crate::{Features, QueryError, QueryId, Rows, TableShape};
 use worldkeep_schema::{
-    CallId, Codec, Identity, Offset, Outcome, RequestId, Schema, StreamId, WorldId,
+    CallId, Codec, Identity, Offset, OtherReason, Outcome, RequestId, Schema, StreamId, WorldId,
 };
 
 #[derive(Clone, Debug, Codec, PartialEq)]
@@ -13,40 +13,25 @@ pub enum ServerMessage {
     /// The last message.
     Close(CloseReason),
     /// Also sent after a publish that changes the schema.
-    Schema {
-        hash: u64,
-        schema: Schema,
-    },
+    Schema { hash: u64, schema: Schema },
     /// The cache stands: the transactions that it missed follow, encoded in these shapes.
-    Resumed {
-        shapes: Vec<TableShape>,
-    },
-    /// Opens a block: the bytes of the `Piece`s that follow, joined, are row operations. They are
-    /// applied at once at `BlockEnd`. Nothing else comes in between.
-    BlockStart(Block),
-    Piece(Vec<u8>),
-    BlockEnd,
+    Resumed { shapes: Vec<TableShape> },
+    /// With its row operations, which are applied at once.
+    Block(Block, Vec<u8>),
     /// The oldest unanswered `Change` was refused, and the queries are as they were.
     ChangeRefused(QueryError),
     Rows {
         ticket: u32,
         rows: Result<Rows, QueryError>,
     },
-    Found {
-        request: RequestId,
-        found: Found,
-    },
-    /// Nothing else up to this offset touches the client's queries. Also the heartbeat.
-    Progress(Offset),
-    /// In place of `Welcome`, in answer to an `ExtendedHello`. This variant and those after it are
-    /// never sent in answer to a plain `Hello`.
-    ExtendedWelcome(Welcome, WelcomeExtension),
     /// `origin` is the default unless an outcome was found.
-    ExtendedFound {
+    Found {
         request: RequestId,
         found: Found,
         origin: Origin,
     },
+    /// Nothing else up to this offset touches the client's queries. Also the heartbeat.
+    Progress(Offset),
     /// What follows belongs to this term.
     Term(u64),
     /// The snapshot that follows leaves out these standing queries. The node keeps trying each,
@@ -54,31 +39,15 @@ pub enum ServerMessage {
     QueriesSuspended(Vec<QueryError>),
     /// The block that follows answers no `Change`: it has the rows of this suspended query.
     QueryRestored(QueryId),
-    /// Joined, the parts up to the last are one other message. A browser sees nothing of a frame
-    /// until it is whole, so a large one would look like a silent node.
-    Part {
-        bytes: Vec<u8>,
-        is_last: bool,
-    },
     /// While this many of the client's requests have no outcome, it should refuse new ones itself,
     /// before they get a number. If it does not, they wait at the node. `None` lifts the limit.
     CallLimit(Option<u32>),
 }
 
-/// What a node says at the start, beyond its [`Welcome`].
-#[derive(Clone, Debug, Default, Codec, PartialEq)]
-pub struct WelcomeExtension {
-    /// No other connection to this stream has had this number, so it is a mark of the client's own.
-    /// It is 1 on the first connection, and 2 on none but the second. Otherwise it is no count.
-    pub epoch: u64,
-    /// The marks of the outcomes that are about to be sent again, in order.
-    pub marks: Vec<u64>,
-    /// The latest term so far. See [`HistoryMark`](crate::HistoryMark).
-    pub term: u64,
-}
-
 #[derive(Clone, Debug, Codec, PartialEq)]
 pub struct Welcome {
+    /// Those that the node offers.
+    pub features: Features,
     pub world: WorldId,
     pub identity: Identity,
     pub stream: StreamId,
@@ -90,6 +59,13 @@ pub struct Welcome {
     pub acknowledged: u64,
     /// A new guest's token, to come back with.
     pub token: Option<String>,
+    /// No other connection to this stream has had it. It is 1 on the first connection, and 2 on none
+    /// but the second. Otherwise it is no count.
+    pub mark: u64,
+    /// The marks of the outcomes that are about to be sent again, in order.
+    pub marks: Vec<u64>,
+    /// The latest term so far. See [`HistoryMark`](crate::HistoryMark).
+    pub term: u64,
 }
 
 #[derive(Clone, Debug, Codec, PartialEq)]
@@ -99,6 +75,8 @@ pub struct Block {
     /// True for a snapshot, which replaces the whole cache and is never the answer to a `Change`.
     /// False for the answer to the oldest unanswered `Change`, or after `QueryRestored`.
     pub reset: bool,
+    /// Whether a snapshot ends with all the events of the transactions that it stands for.
+    pub has_all_events: bool,
     /// The shapes in force from here on, this block included. The cache drops every table that is
     /// not listed or whose shape has changed before it applies the block.
     pub shapes: Vec<TableShape>,
@@ -135,10 +113,13 @@ pub enum Found {
     Gone,
 }
 
+/// Logs hold it, and shipped clients read it, so a new reason must be an `Other`.
 #[derive(Clone, Debug, Codec, Eq, PartialEq, thiserror::Error)]
 pub enum CloseReason {
     /// First, so that every version can read it.
-    #[error("this node speaks protocol version {supported}")]
+    #[error(
+        "this node speaks protocol version {supported}: upgrade the nodes to the release of this client's SDK"
+    )]
     UnsupportedVersion { supported: u32 },
     #[error("protocol violation: {0}")]
     Malformed(String),
@@ -148,7 +129,7 @@ pub enum CloseReason {
     Unauthenticated(String),
     #[error("the game refused the connection: {0}")]
     Denied(String),
-    /// One of the Hello's queries, or after a plain `Hello` a standing one that cannot be served.
+    /// One of the Hello's queries, if it had new ones.
     #[error("bad query: {0}")]
     BadQuery(QueryError),
     #[error("this is another world, or it has gone back to a backup or a snapshot")]
@@ -165,15 +146,20 @@ pub enum CloseReason {
     OverLimit(String),
     #[error("this node cannot serve now: {0}")]
     Unavailable(String),
+    #[error(transparent)]
+    Other(Box<OtherReason>),
 }
 
 impl CloseReason {
     /// Whether connecting again as before, preferably to another node, may succeed.
     pub fn is_temporary(&self) -> bool {
         use CloseReason::*;
-        matches!(
-            self,
-            Superseded | Lagging | Silent | OverLimit(_) | Unavailable(_)
-        )
+        match self {
+            Other(reason) => reason.is_temporary,
+            _ => matches!(
+                self,
+                Superseded | Lagging | Silent | OverLimit(_) | Unavailable(_)
+            ),
+        }
     }
 }

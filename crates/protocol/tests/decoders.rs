@@ -5,8 +5,6 @@ use worldkeep_schema::*;
 fn hello() -> ClientMessage {
     let query = Query::new("SELECT * FROM item WHERE owner = :me").bind("me", Some(7u32));
     ClientMessage::Hello(Hello {
-        version: VERSION,
-        token: "token".into(),
         presence: true,
         resume: Some(Resume {
             world: WorldId([9; 16]),
@@ -14,8 +12,8 @@ fn hello() -> ClientMessage {
             acknowledged: 5,
             offset: Some(Offset(70_000)),
         }),
-        schema_hash: 0,
         queries: vec![(QueryId(1), query)],
+        ..Hello::new("token")
     })
 }
 

@@ -34,7 +34,7 @@ pub use ids::{CallId, Identity, Offset, Principal, RequestId, StreamId, TableId,
 #[cfg(feature = "json")]
 pub use json::JsonError;
 pub use layout::{ColumnMask, RowLayout};
-pub use outcome::{Outcome, Refusal};
+pub use outcome::{OtherReason, Outcome, Refusal};
 pub use reader::{DecodeError, Reader};
 pub use time::{Clock, Missed, Moment, Repeat, Timestamp};
 pub use typed::{Call, Row, Typed};

@@ -15,6 +15,7 @@ pub enum Outcome {
     Refused(Refusal),
 }
 
+/// Logs hold it, and shipped clients read it, so a new reason must be an `Other`.
 #[derive(Clone, Debug, Codec, Eq, PartialEq, thiserror::Error)]
 pub enum Refusal {
     #[error("the world is overloaded; try again shortly")]
@@ -43,21 +44,19 @@ pub enum Refusal {
     MemoryFull(String),
     #[error("another publish is under way; try again when it has ended")]
     PublishUnderWay,
+    #[error(transparent)]
+    Other(Box<OtherReason>),
 }
 
-impl Outcome {
-    /// The nearest outcome that a client which sent a plain `Hello` can read, if this one is not.
-    pub fn for_plain_hello(&self) -> Option<Outcome> {
-        match self {
-            Outcome::Refused(refusal @ Refusal::MemoryFull(_)) => {
-                Some(Outcome::Failed(refusal.to_string()))
-            }
-            Outcome::Refused(Refusal::PublishUnderWay) => {
-                Some(Outcome::Refused(Refusal::Overloaded))
-            }
-            _ => None,
-        }
-    }
+/// A reason to refuse a request or to close a connection, which says all that a client of an earlier
+/// version needs to act on it.
+#[derive(Clone, Debug, Codec, Eq, PartialEq, thiserror::Error)]
+#[error("{message}")]
+pub struct OtherReason {
+    pub name: String,
+    /// Whether trying again may succeed.
+    pub is_temporary: bool,
+    pub message: String,
 }
 
 impl Refusal {
@@ -70,6 +69,6 @@ impl Refusal {
                 | Refusal::DiskFull
                 | Refusal::MemoryFull(_)
                 | Refusal::PublishUnderWay
-        )
+        ) || matches!(self, Refusal::Other(reason) if reason.is_temporary)
     }
 }

@@ -1,15 +1,12 @@
 //! What shards and committed state say to each other.
 
-use crate::epoch_stamp::EpochStamp;
 use crate::event_tables::EventTables;
 use bytes::Bytes;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::time::Duration;
-use worldkeep_protocol::{
-    Block, CloseReason, Hello, HelloExtension, Query, QueryChange, Welcome, WelcomeExtension,
-};
+use worldkeep_protocol::{Block, CloseReason, Hello, Query, QueryChange, Welcome};
 use worldkeep_schema::{Moment, Offset, Outcome, Principal, RequestId};
 use worldkeep_state::MemoryLimit;
 use worldkeep_views::{Deltas, Steps, Viewer};
@@ -34,8 +31,6 @@ pub(crate) enum Question {
 #[derive(Debug)]
 pub(crate) struct Greeting {
     pub hello: Hello,
-    /// `None` for a client of release 0.1.0.
-    pub extension: Option<HelloExtension>,
     pub principal: Principal,
     pub new_token: Option<String>,
     /// When the connection began, and how much later its Hello came.
@@ -48,7 +43,6 @@ pub(crate) enum Read {
     Change(QueryChange),
     Query { ticket: u32, query: Query },
     Lookup(RequestId),
-    ExtendedLookup(RequestId),
 }
 
 /// Counts one player's requests that are on their way to the writer, from all its connections to
@@ -95,9 +89,7 @@ pub(crate) enum News {
     Admitted,
     Welcome {
         welcome: Welcome,
-        extension: Option<WelcomeExtension>,
         epoch: u64,
-        stamp: Option<EpochStamp>,
         window: Option<CallWindow>,
         event_tables: EventTables,
     },
@@ -110,7 +102,6 @@ pub(crate) enum News {
     Block {
         block: Block,
         ops: Vec<u8>,
-        has_all_events: bool,
     },
     /// A missed transaction.
     Replay {

@@ -143,12 +143,7 @@ impl Writer {
                 dry_run,
             } => self.edit_by_statement(ticket, sender, &statement, (by, dry_run)),
             Action::Timer(command) => self.command_timer(ticket, sender, command),
-            Action::Publish(publish) => {
-                self.begin_publish(ticket, sender.principal, publish, Vec::new())
-            }
-            Action::PublishWithConsent(publish, consent) => {
-                self.begin_publish(ticket, sender.principal, publish, consent)
-            }
+            Action::Publish(publish) => self.begin_publish(ticket, sender.principal, publish),
         }
         self.charge(payer_of(sender.principal, ticket.request.stream));
     }

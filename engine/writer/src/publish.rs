@@ -91,13 +91,7 @@ impl Publishing {
 }
 
 impl Writer {
-    pub(crate) fn begin_publish(
-        &mut self,
-        ticket: Ticket,
-        publisher: Principal,
-        publish: Publish,
-        consent: Vec<String>,
-    ) {
+    pub(crate) fn begin_publish(&mut self, ticket: Ticket, publisher: Principal, publish: Publish) {
         match self.lead.publishing.as_ref().map(|current| current.ticket) {
             Some(current) if (current.request, current.epoch) == (ticket.request, ticket.epoch) => {
                 return;
@@ -105,11 +99,14 @@ impl Writer {
             Some(current) if self.sender_in_turn(current).is_none() => self.end_publish(),
             _ => {}
         }
-        if let Err(refusal) = self.admit_publish(publisher, &publish, &consent) {
+        if let Err(refusal) = self.admit_publish(publisher, &publish) {
             return self.refuse(ticket, None, refusal);
         }
         let Publish {
-            module, dry_run, ..
+            module,
+            dry_run,
+            consent,
+            ..
         } = publish;
         if !dry_run {
             self.record_pieces(&module);
@@ -129,21 +126,16 @@ impl Writer {
         });
     }
 
-    fn admit_publish(
-        &self,
-        publisher: Principal,
-        publish: &Publish,
-        names: &[String],
-    ) -> Result<(), Refusal> {
+    fn admit_publish(&self, publisher: Principal, publish: &Publish) -> Result<(), Refusal> {
         let last = migration::last_publish(self.world()).unwrap_or(0);
         check_size(publish.module.len(), MODULE_BYTES_MAX)?;
         match () {
             () if !publisher.admin => Err(Refusal::Forbidden),
             () if self.disk_full => Err(Refusal::DiskFull),
             () if self.lead.publishing.is_some() => Err(Refusal::PublishUnderWay),
-            () if consent::is_overtaken(names, last) => Err(Refusal::BadModule(
-                "another publish came after the one that it was to undo".into(),
-            )),
+            () if publish.only_after.is_some_and(|number| number != last) => Err(
+                Refusal::BadModule("another publish came after the one that it was to undo".into()),
+            ),
             // Every voter holds a staged module, so one that cannot fit is not staged.
             () => (self.world().admit_module(publish.module.len())).map_err(bad_module),
         }

@@ -189,11 +189,7 @@ impl Voter {
     }
 
     fn publish(&mut self, admin: StreamId) {
-        let publish = Publish {
-            module: native_module(&game::MODULE),
-            allow_data_loss: false,
-            dry_run: false,
-        };
+        let publish = Publish::new(native_module(&game::MODULE));
         self.ask(admin, &Action::Publish(publish), 1, true);
     }
 }

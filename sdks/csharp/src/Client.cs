@@ -249,8 +249,8 @@ namespace Worldkeep
         public PendingCall<string, string> Publish(byte[] module, IEnumerable<string> consent = null, bool dryRun = false)
         {
             Wire.CheckSize("the module", module.Length, Wire.ModuleBytesMax);
-            var body = new Writer().Bytes(module).Bool(false).Bool(dryRun);
-            body.List(consent?.ToArray() ?? Array.Empty<string>(), name => body.String(name));
+            var body = new Writer().Bytes(module).Bool(dryRun);
+            body.List(consent?.ToArray() ?? Array.Empty<string>(), name => body.String(name)).Bool(false);
             return Submit(Request.Publish, body.ToArray(), 0);
         }
 

@@ -163,7 +163,7 @@ namespace Worldkeep.Tests
                 var node = new FakeNode().Live(Accounts(2));
                 var frame = round % 2 == 0
                     ? SetGold(SetGold(node.Transaction(), 0, 5), 1, 5)
-                    : node.Message((ServerMessage)random.Next(19));
+                    : node.Message((ServerMessage)random.Next((int)ServerMessage.Unknown + 1));
                 for (int left = random.Next(12); left > 0; left--)
                     frame.Byte(random.Next(2) == 0 ? random.Next(4) : random.Next(256));
                 frame.Buffer[random.Next(frame.Length)] ^= (byte)(random.Next(2) * random.Next(256));

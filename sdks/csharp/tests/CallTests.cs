@@ -51,8 +51,7 @@ namespace Worldkeep.Tests
             Transfer(first, 1);
             var node = new FakeNode(new ClientOptions { Tables = Tables.All, Saved = first.Client.Save() }).Live();
             Check.Equal("1:Cancelled", node.TakeRequests());
-            node.Give(node.Frame().Byte(1 << 3 | (int)ItemKind.Outcome).Byte((int)OutcomeKind.Refused)
-                .Byte((int)Refusal.Cancelled));
+            node.Give(node.Outcome(1, OutcomeKind.Refused).Byte((int)Refusal.Cancelled).End());
             Check.Equal("1 0-0 Unknown", Finished(node));
         }
 
@@ -117,7 +116,7 @@ namespace Worldkeep.Tests
         {
             var node = new FakeNode().Live();
             var (backlog, schema) = (new Writer().Varint(node.Offset), node.Schema(Calls.Transfer.Signature, id: 6));
-            while (backlog.Length <= 1 << 20) backlog.Byte((byte)ItemKind.Message).Count((int)ServerMessage.Term).Varint(1);
+            while (backlog.Length <= 1 << 20) backlog.Byte(2 << 3 | (int)ItemKind.Message).Count((int)ServerMessage.Term).Varint(1);
             var reader = new Thread(() => Array.ForEach(new[] { backlog, schema }, node.Link.Give)) { IsBackground = true };
             reader.Start();
             while (!reader.Join(10) && (reader.ThreadState & ThreadState.WaitSleepJoin) == 0) { }
@@ -138,8 +137,7 @@ namespace Worldkeep.Tests
             node.Client.Save();
             node.Close(EndReason.OtherWorld);
             Check.Equal("1:Cancelled", node.Live().TakeRequests());
-            node.Give(node.Frame().Byte(1 << 3 | (int)ItemKind.Outcome).Byte((int)OutcomeKind.Refused)
-                .Byte((int)Refusal.Cancelled));
+            node.Give(node.Outcome(1, OutcomeKind.Refused).Byte((int)Refusal.Cancelled).End());
             Check.Equal("1 7-1 Unknown", Finished(node));
         }
 
@@ -153,8 +151,7 @@ namespace Worldkeep.Tests
             first.Close(EndReason.OtherWorld);
             var node = new FakeNode(new ClientOptions { Tables = Tables.All, Saved = first.Client.Save() }).Live();
             Check.Equal("1:Cancelled", node.TakeRequests());
-            node.Give(node.Frame().Byte(1 << 3 | (int)ItemKind.Outcome).Byte((int)OutcomeKind.Refused)
-                .Byte((int)Refusal.Cancelled));
+            node.Give(node.Outcome(1, OutcomeKind.Refused).Byte((int)Refusal.Cancelled).End());
             Check.Equal("1 7-1 Unknown", Finished(node));
         }
 
@@ -184,7 +181,7 @@ namespace Worldkeep.Tests
             {
                 var found = node.Client.Lookup(new RequestId(3, 1), Calls.Transfer);
                 node.Poll();
-                node.Give(node.Message(ServerMessage.ExtendedFound).Varint(3).Varint(1).Byte(0).Byte(0).Varint(1)
+                node.Give(node.Message(ServerMessage.Found).Varint(3).Varint(1).Byte(0).Byte(0).Varint(1)
                     .Bytes(new byte[1]).Bool(true).Count(call).Varint(1));
                 Check.Equal(kind, found.Result.Kind);
             }
@@ -255,7 +252,7 @@ namespace Worldkeep.Tests
             System.Threading.Thread.Sleep(1100);
             node.Client.Subscribe("SELECT * FROM account");
             node.Poll();
-            Check.Equal(true, node.Link.Sent.Exists(sent => Hex.Format(sent) == "0201"));
+            Check.Equal(true, node.Link.Sent.Exists(sent => Hex.Format(sent) == "020201"));
         }
 
         public static void UnreadOutcomesAreAcknowledgedBeforeTheyGetCallsRefused()
@@ -268,9 +265,9 @@ namespace Worldkeep.Tests
                 node.Client.Save();
                 node.Poll();
                 var request = node.Link.Sent.ConvertAll(sent => new Reader(sent))
-                    .Find(sent => (ClientMessage)sent.Int() == ClientMessage.Request);
+                    .Find(sent => sent.Int() > 0 && (ClientMessage)sent.Int() == ClientMessage.Request);
                 Check.Equal((sequence, sequence - Math.Min(sequence, 65)), (request.Varint(), request.Varint()));
-                node.Give(node.Frame().Varint(sequence << 3 | (int)ItemKind.Outcome).Byte((byte)OutcomeKind.Failed).Bytes(new byte[4096]));
+                node.Give(node.Outcome(sequence, OutcomeKind.Failed).Bytes(new byte[4096]).End());
                 node.Client.Acknowledge();
             }
         }
@@ -293,7 +290,7 @@ namespace Worldkeep.Tests
                     {
                         Check.Equal(true, sizes.Skip((int)through).Sum() <= 512 << 10);
                         sizes.Add(size);
-                        frame.Count(sizes.Count << 3 | (int)ItemKind.Outcome).Byte((byte)OutcomeKind.Failed).Bytes(new byte[size]);
+                        node.Outcome((ulong)sizes.Count, OutcomeKind.Failed, frame).Bytes(new byte[size]).End();
                     }
                     node.Give(frame);
                 }

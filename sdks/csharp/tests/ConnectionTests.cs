@@ -75,7 +75,7 @@ namespace Worldkeep.Tests
                 node.Link.Sent.Clear();
                 typeof(Session).GetField("sentAt", hidden).SetValue(session, Clock.Now - quiet);
                 node.Poll();
-                return string.Join(" ", node.Link.Sent.Select(message => (ClientMessage)message[0]));
+                return string.Join(" ", node.Link.Sent.Select(message => (ClientMessage)message[1]));
             }
             Check.Equal("", SentAfter(Session.HeartbeatPeriod));
             node.Welcome();

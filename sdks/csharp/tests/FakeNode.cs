@@ -55,6 +55,7 @@ namespace Worldkeep.Tests
 
         public Writer Frame() => new Writer().Varint(Offset);
 
+        /// <summary>Its length is 0, so it takes the rest of the frame.</summary>
         public Writer Message(ServerMessage message) => Frame().Byte((int)ItemKind.Message).Count((int)message);
 
         public void Give(Writer frame)
@@ -75,7 +76,7 @@ namespace Worldkeep.Tests
         /// <summary>A Welcome and a schema whose only call is `transfer`.</summary>
         public void Welcome(ulong stream = Stream, ulong nextSequence = 1, Signature call = null)
         {
-            Give(Message(ServerMessage.ExtendedWelcome).Raw(new byte[32]).Varint(stream).Varint(nextSequence).Varint(0)
+            Give(Message(ServerMessage.Welcome).Varint(0).Raw(new byte[32]).Varint(stream).Varint(nextSequence).Varint(0)
                 .Bool(false).Varint(1).Count(0).Varint(1));
             Give(Schema(call ?? Calls.Transfer.Signature, id: 5));
         }
@@ -92,14 +93,10 @@ namespace Worldkeep.Tests
         /// <summary>Of one table, whose id is 0 and whose first column is its key. The client is not polled.</summary>
         public void Block(ulong offset, string table, WireType row, Writer operations, bool isSnapshot = true)
         {
-            var frame = Message(ServerMessage.BlockStart).Varint(offset).Bool(isSnapshot).Count(1).Count(0).String(table).Byte(0);
-            Link.Give(Fields(frame, row).Count(1).Count(0));
-            for (var left = new Reader().Over(operations); left.Left > 0;)
-            {
-                int count = Math.Min(left.Left, 1000);
-                Link.Give(Message(ServerMessage.Piece).Count(count).Raw(left, count));
-            }
-            Link.Give(Message(ServerMessage.BlockEnd));
+            var frame = Message(ServerMessage.Block).Varint(offset).Bool(isSnapshot).Bool(false);
+            Fields(frame.Count(1).Count(0).String(table).Byte(0), row).Count(1).Count(0).Count(operations.Length).Raw(operations);
+            for (var left = new Reader().Over(frame); left.Left > 0;)
+                Link.Give(new Writer().Byte(left.Left > 1000 ? 0x81 : 0x82).Byte(0).Raw(left, Math.Min(left.Left, 1000)));
             Offset = offset;
         }
 
@@ -123,7 +120,11 @@ namespace Worldkeep.Tests
         }
 
         public void Commit(ulong sequence, long value) =>
-            Give(Frame().Varint(sequence << 3 | (int)ItemKind.Outcome).Byte(0).Varint(Offset).Bytes(Codec.I64.Encode(value)));
+            Give(Outcome(sequence, OutcomeKind.Committed).Varint(Offset).Bytes(Codec.I64.Encode(value)).End());
+
+        /// <summary>Starts an outcome, in a new frame unless one is given. `End` must follow its fields.</summary>
+        public Writer Outcome(ulong sequence, OutcomeKind kind, Writer frame = null) =>
+            (frame ?? Frame()).Varint(sequence << 3 | (int)ItemKind.Outcome).StartSized().Count((int)kind);
 
         /// <summary>The requests that this connection has brought since the last look, as their numbers and actions.</summary>
         public string TakeRequests(List<ulong> acknowledged = null)
@@ -131,9 +132,11 @@ namespace Worldkeep.Tests
             var requests = new List<string>();
             foreach (var reader in Link.Sent.Select(message => new Reader(message)))
             {
-                while (reader.Left > 0 && (ClientMessage)reader.Int() is ClientMessage.Request)
+                while (reader.Left > 0 && reader.Int() > 0 && (ClientMessage)reader.Int() is ClientMessage.Request)
                 {
-                    var (sequence, through, action, id) = (reader.Varint(), reader.Varint(), (RequestAction)reader.Int(), reader.U32());
+                    var (sequence, through) = (reader.Varint(), reader.Varint());
+                    if (reader.Bool()) reader.Varint();
+                    var (action, id) = ((RequestAction)reader.Int(), reader.U32());
                     acknowledged?.Add(through);
                     requests.Add(action == RequestAction.Call ? $"{sequence}:{id}({Hex.Format(reader.Bytes())})" : $"{sequence}:{(Refusal)id}");
                 }

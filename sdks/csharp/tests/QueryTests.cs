@@ -54,8 +54,8 @@ namespace Worldkeep.Tests
             node.Poll();
             Check.Equal(0, BytesSent(node));
             RefuseChange(node);
-            // The change ends with its text and a count of no parameters, and the request follows in the same message.
-            var afterChange = node.Link.Sent.Single().SkipWhile(it => it != 'h').Skip("hiT".Length + 1);
+            // The change ends with its text and a count of no parameters, and the request follows after its length.
+            var afterChange = node.Link.Sent.Single().SkipWhile(it => it != 'h').Skip("hiT".Length + 2);
             Check.Equal((byte)ClientMessage.Request, afterChange.First());
         }
 

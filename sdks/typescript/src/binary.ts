@@ -184,6 +184,20 @@ export class Writer {
     return true;
   }
 
+  /** Puts the length of what `write` adds before it. */
+  sized(write: () => void): void {
+    const start = this.length;
+    this.byte(0);
+    write();
+    const length = this.length - start - 1;
+    this.bytes[start] = length;
+    if (length < 0x80) return;
+    const added = this.bytes.slice(start + 1, this.length);
+    this.length = start;
+    this.number(length);
+    this.raw(added);
+  }
+
   hex(text: string): void {
     for (let at = 0; at < text.length; at += 2) {
       this.byte((digitAt(text, at) << 4) | digitAt(text, at + 1));

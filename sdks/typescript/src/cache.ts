@@ -217,7 +217,7 @@ export class RowCache implements Cache {
   }
 
   /** Returns the block's net effect. */
-  applyBlock(block: Block, operations: Uint8Array): Changes {
+  applyBlock(block: Block): Changes {
     const { byId, byName } = this;
     const stores = block.shapes.map((shape) => {
       const kept = block.reset ? undefined : this.holding(shape);
@@ -228,7 +228,7 @@ export class RowCache implements Cache {
 
     const changes = new Changes();
     try {
-      for (const reader = new Reader(operations); reader.left > 0; ) {
+      for (const reader = new Reader(block.operations); reader.left > 0; ) {
         const header = reader.number();
         if (!isRowOperation(header & 7)) throw broken("a block holds more than rows");
         this.apply(header & 7, header >> 3, reader, changes);

@@ -271,7 +271,7 @@ export class Calls {
       const { lookup } = call;
       if (!lookup || lookup.isAsked) continue;
       lookup.isAsked = true;
-      questions.push({ tag: "ExtendedLookup", value: lookup.request }).then(
+      questions.push({ tag: "Lookup", value: lookup.request }).then(
         (answer) => {
           call.found = ownOutcome(answer, lookup.mark);
           call.lookup = null;
@@ -532,7 +532,7 @@ export class Calls {
   }
 
   welcomed(welcome: wire.Welcome): void {
-    const { world, stream, nextSequence, acknowledged, identity, epoch, marks } = welcome;
+    const { world, stream, nextSequence, acknowledged, identity, mark: epoch, marks } = welcome;
     this.stream ??= { world, stream };
     const settled = Math.max(this.settled, acknowledged);
     if (this.stream.world !== world || this.stream.stream !== stream || nextSequence <= settled) {
@@ -590,10 +590,9 @@ export class Calls {
     this.sent++;
     this.adapt(call);
     call.mayHaveRun = true;
-    const { sequence, mark } = call;
-    const value = { sequence, acknowledged, action: this.action(call) };
-    if (mark === 0n || mark === this.epoch) return { tag: "Request", value };
-    return { tag: "MarkedRequest", value: { ...value, mark } };
+    const mark = call.mark === 0n || call.mark === this.epoch ? null : call.mark;
+    const value = { sequence: call.sequence, acknowledged, mark, action: this.action(call) };
+    return { tag: "Request", value };
   }
 
   private makeRoomFor(sequence: number): boolean {
@@ -632,7 +631,7 @@ export class Calls {
 
   private action({ work, definition, intent }: Pending): wire.Action {
     if (!work || intent !== "Run") return { tag: "Refuse", value: { tag: "Cancelled" } };
-    if ("module" in work) return { tag: "PublishWithConsent", value: work };
+    if ("module" in work) return { tag: "Publish", value: work };
     return { tag: "Call", value: { call: this.resolve(definition), arguments: work.arguments } };
   }
 
@@ -746,7 +745,7 @@ export class Calls {
 
 /** Release 0.1.0 saved no mark, and any twin's connection came after the stream's first. */
 function ownOutcome(answer: Answer, mark: bigint): wire.WireOutcome | null {
-  if (answer.tag !== "ExtendedFound" || answer.value.found.tag !== "Outcome") return null;
+  if (answer.tag !== "Found" || answer.value.found.tag !== "Outcome") return null;
   return answer.value.mark === (mark || 1n) ? answer.value.found.value : null;
 }
 
@@ -771,7 +770,9 @@ export function decodeOutcome<V, E>(
   if (outcome.tag === "Failed") return { kind: "failed", message: outcome.value };
   if (outcome.tag === "Refused") {
     const refusal = outcome.value;
-    return { kind: "refused", refusal, temporary: TEMPORARY.includes(refusal.tag) };
+    const temporary =
+      refusal.tag === "Other" ? refusal.value.isTemporary : TEMPORARY.includes(refusal.tag);
+    return { kind: "refused", refusal, temporary };
   }
   try {
     if (outcome.tag === "Rejected") {

@@ -240,7 +240,7 @@ export class Client {
   lookup(request: wire.RequestId): Promise<Found<Uint8Array, Uint8Array>>;
   lookup<A, V, E>(request: wire.RequestId, call: CallDef<A, V, E>): Promise<Found<V, E>>;
   async lookup(request: wire.RequestId, given?: CallDef): Promise<Found<unknown, unknown>> {
-    const answer = await this.ask<"ExtendedFound">({ tag: "ExtendedLookup", value: request });
+    const answer = await this.ask<"Found">({ tag: "Lookup", value: request });
     const { found } = answer;
     if (found.tag !== "Outcome") return { kind: found.tag === "Gone" ? "gone" : "pending" };
     const call = given && answer.mark !== 0n ? this.state.calls.adapted(given) : given;
@@ -289,9 +289,9 @@ export class Client {
     const consent = Array.isArray(options.allowDataLoss) ? [...options.allowDataLoss] : [];
     const publish = {
       module: new Uint8Array(module),
-      allowDataLoss: false,
       dryRun: options.dryRun ?? false,
       consent,
+      onlyAfter: null,
     };
     return this.state.calls.resultOf(this.request(PUBLISH, publish, 0));
   }

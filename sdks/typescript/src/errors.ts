@@ -36,7 +36,12 @@ export function incompatible(problem: string): ConnectionError {
 }
 
 export function closedBy(close: CloseReason): ConnectionError {
-  return new ConnectionError("node", `the node closed the connection: ${describe(close)}`, close);
+  const advice =
+    close.tag === "UnsupportedVersion"
+      ? "; upgrade the nodes to the release of this client's SDK"
+      : "";
+  const message = `the node closed the connection: ${describe(close)}${advice}`;
+  return new ConnectionError("node", message, close);
 }
 
 export class QueryError extends Error {

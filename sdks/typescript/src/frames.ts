@@ -5,7 +5,7 @@
  * throws, and leaves the cache as it was after the last whole transaction.
  */
 
-import { Reader, Writer } from "./binary.js";
+import { Reader } from "./binary.js";
 import { Changes, isRowOperation, type RowCache } from "./cache.js";
 import type { Calls, Finished } from "./calls.js";
 import { broken, closedBy, QueryError } from "./errors.js";
@@ -37,6 +37,14 @@ export function report({ calls, events }: State, call: Finished): void {
 
 const NO_TAG = new Reader(new Uint8Array(0));
 
+/** The next item, if it is a message. */
+function peekAtMessage(frame: Reader): wire.ServerMessage | null {
+  if (frame.left === 0) return null;
+  const reader = new Reader(frame.bytes.subarray(frame.position));
+  const header = reader.number();
+  return header % 8 === Item.Message ? wire.readMessage(reader, Math.floor(header / 8)) : null;
+}
+
 export class FrameReader {
   phase: "greeting" | "syncing" | "live" = "greeting";
   /** Set once the connection is given up, which a listener may do in the middle of a frame. */
@@ -45,10 +53,6 @@ export class FrameReader {
   readonly tokenSent: string;
   private unfinished: Reader | null = null;
   private open: Update | null = null;
-  private parts: Writer | null = null;
-  private block: { readonly start: wire.Block; readonly operations: Writer } | null = null;
-  /** Whether it has had the empty piece, by which a node says that no event is missing. */
-  private blockHasAllEvents = false;
 
   constructor(
     private readonly state: State,
@@ -93,10 +97,8 @@ export class FrameReader {
 
   /** A node that could not read the Hello does not know its offset, and may still say why. */
   private explainGap(from: number, reader: Reader): never {
-    if (reader.left > 0 && reader.number() === Item.Message) {
-      const message = wire.serverMessage.read(reader);
-      if (message.tag === "Close") throw closedBy(message.value);
-    }
+    const message = peekAtMessage(reader);
+    if (message?.tag === "Close") throw closedBy(message.value);
     throw broken(`a frame continues from offset ${from}, but the last was ${this.announced}`);
   }
 
@@ -114,34 +116,22 @@ export class FrameReader {
     this.commit(null);
     if (this.abandoned) return false;
     if (kind === Item.Transaction) this.begin(reader, argument);
-    else if (kind === Item.Outcome) this.outcome(argument, wire.outcome.read(reader));
-    else this.nextMessage(reader);
+    else if (kind === Item.Outcome) this.outcome(argument, wire.sizedOutcome.read(reader));
+    else this.nextMessage(reader, argument);
     return kind === Item.Transaction;
   }
 
-  private nextMessage(reader: Reader): void {
-    const message = wire.serverMessage.read(reader);
-    if (message.tag === "ExtendedWelcome") this.peekAtSchema(reader);
-    this.message(message);
-  }
-
-  /** A Welcome numbers the calls, and a listener's save then fixes their types. So its schema goes first. */
-  private peekAtSchema(reader: Reader): void {
-    const { position } = reader;
-    if (reader.left > 0 && reader.number() === Item.Message) {
-      const next = wire.serverMessage.read(reader);
-      if (next.tag === "Schema") this.state.calls.useSchema(next.value.schema);
-    }
-    reader.position = position;
-  }
-
-  private get followsWorld(): boolean {
-    return this.phase === "live" && !this.block;
+  private nextMessage(reader: Reader, length: number): void {
+    const message = wire.readMessage(reader, length);
+    // A Welcome numbers the calls, and a listener's save then fixes their types. So its schema goes first.
+    const next = message?.tag === "Welcome" ? peekAtMessage(reader) : null;
+    if (next?.tag === "Schema") this.state.calls.useSchema(next.value.schema);
+    if (message) this.message(message);
   }
 
   private begin(reader: Reader, tagLength: number): void {
     const advance = reader.number();
-    if (advance === 0 || !this.followsWorld) throw broken("a transaction is out of order");
+    if (advance === 0 || this.phase !== "live") throw broken("a transaction is out of order");
     const offset = this.announced + advance;
     this.open = new Update("transaction", offset, new Changes(), reader, tagLength);
   }
@@ -171,13 +161,12 @@ export class FrameReader {
 
   private message(message: wire.ServerMessage): void {
     if (message.tag === "Close") throw closedBy(message.value);
-    if (message.tag === "Welcome") throw broken("the Welcome lacks its extension");
-    if ((message.tag === "ExtendedWelcome") !== (this.phase === "greeting")) {
+    if ((message.tag === "Welcome") !== (this.phase === "greeting")) {
       throw broken("the Welcome is missing or repeated");
     }
     const { state } = this;
     switch (message.tag) {
-      case "ExtendedWelcome":
+      case "Welcome":
         this.welcome(message.value);
         break;
       case "Schema":
@@ -188,21 +177,8 @@ export class FrameReader {
       case "Resumed":
         this.resume(message.value);
         break;
-      case "Part":
-        this.part(message.value.bytes, message.value.isLast);
-        break;
-      case "BlockStart":
-        this.startBlock(message.value);
-        break;
-      case "Piece":
-        if (!this.block || this.block.operations.length > wire.BLOCK_BYTES_MAX) {
-          throw broken("a piece is outside a block, or the block is too large");
-        }
-        this.block.operations.raw(message.value);
-        this.blockHasAllEvents ||= message.value.length === 0;
-        break;
-      case "BlockEnd":
-        this.endBlock();
+      case "Block":
+        this.block(message.value);
         break;
       case "ChangeRefused":
         state.subscriptions.answer(new QueryError(message.value));
@@ -225,17 +201,6 @@ export class FrameReader {
       default:
         state.questions.answer(message);
     }
-  }
-
-  private part(bytes: Uint8Array, isLast: boolean): void {
-    this.parts ??= new Writer();
-    this.parts.raw(bytes);
-    if (this.parts.length > wire.BLOCK_BYTES_MAX) throw broken("a message in parts is too large");
-    if (!isLast) return;
-    const whole = wire.serverMessage.read(new Reader(this.parts.finish()));
-    this.parts = null;
-    if (whole.tag === "Part") throw broken("a part is inside a part");
-    this.message(whole);
   }
 
   private welcome(welcome: wire.Welcome): void {
@@ -261,36 +226,27 @@ export class FrameReader {
   private progress(offset: number): void {
     if (offset < this.announced) throw broken("the offset went back");
     this.announced = offset;
-    if (this.followsWorld && offset > this.state.cache.offset) {
+    if (this.phase === "live" && offset > this.state.cache.offset) {
       this.state.cache.offset = offset;
       this.state.events.emit("progress", offset);
     }
   }
 
-  private startBlock(start: wire.Block): void {
-    if (this.block || start.offset < this.state.cache.offset)
-      throw broken("a block is out of order");
-    if (!start.reset) this.state.subscriptions.expectBlock();
-    this.block = { start, operations: new Writer() };
-    this.blockHasAllEvents = false;
-  }
-
-  private endBlock(): void {
-    if (!this.block) throw broken("a block ends that did not start");
-    const { start, operations } = this.block;
-    const { offset, reset } = start;
+  private block(block: wire.Block): void {
+    const { offset, reset } = block;
     const { cache, subscriptions, events } = this.state;
+    if (offset < cache.offset) throw broken("a block is out of order");
+    if (!reset) subscriptions.expectBlock();
     const lacksEvents =
-      (reset && cache.hasEventTables && !this.blockHasAllEvents) ||
+      (reset && cache.hasEventTables && !block.hasAllEvents) ||
       subscriptions.blockMayBeOvertaken(reset);
-    const changes = cache.applyBlock(start, operations.finish());
-    this.block = null;
+    const changes = cache.applyBlock(block);
     cache.offset = this.announced = offset;
     if (reset) {
       this.phase = "live";
       this.state.resumable = true;
     }
-    const { leftOut, restored } = subscriptions.blockApplied(start);
+    const { leftOut, restored } = subscriptions.blockApplied(block);
     const cause = reset ? "snapshot" : "queries";
     const update = new Update(cause, offset, changes, NO_TAG, 0);
     update.lacksEvents = lacksEvents;

@@ -1,8 +1,8 @@
 /**
  * By what factor a live node may be silent for longer than usual.
  *
- * Some links show a message only late: those through a proxy with long TLS records, those to a node
- * that sends no slices, and the very narrowest. The same message would then end each connection.
+ * Some links show a message only late: those through a proxy with long TLS records,
+ * and the very narrowest. The same message would then end each connection.
  */
 
 const FACTOR_MAX = 32;

@@ -1,17 +1,21 @@
-/** Version 1 of the wire protocol. Fields and variants are in their order on the wire. */
+/** Version 2 of the wire protocol. Fields and variants are in their order on the wire. */
 
+import { Reader } from "./binary.js";
 import * as c from "./codec.js";
 import { fieldsCodec, typeCodec } from "./types.js";
 
-export const VERSION = 1;
+export const VERSION = 2;
 export const PATH = "/v1/connect";
 export const NODE_HEARTBEAT_MS = 500;
 export const CLIENT_HEARTBEAT_MS = 15_000;
 export const MESSAGE_BYTES_MAX = 256 << 10;
-export const BLOCK_BYTES_MAX = 32 << 20;
+export const FRAME_BYTES_MAX = 32 << 20;
 export const MODULE_BYTES_MAX = 32 << 20;
 export const ARGUMENT_BYTES_MAX = 64 << 10;
 export const REQUESTS_IN_FLIGHT_MAX = 256;
+
+/** Bits of a Hello's and a Welcome's `features`. */
+export const Feature = { ShortParts: 1n } as const;
 
 /** The low three bits of an item's header. */
 export const Item = {
@@ -75,6 +79,9 @@ export const requestId = c.mapped(
   },
 );
 
+/** Stands for each refusal and reason to close that a later version adds. */
+const otherReason = c.struct({ name: c.string, isTemporary: c.bool, message: c.string });
+
 const refusal = c.variants({
   Overloaded: c.unit,
   OverBudget: c.unit,
@@ -88,23 +95,26 @@ const refusal = c.variants({
   DryRun: c.string,
   MemoryFull: c.string,
   PublishUnderWay: c.unit,
+  Other: otherReason,
 });
 
-export const outcome = c.variants({
+const outcome = c.variants({
   Committed: c.struct({ offset: c.counter, value: c.bytes }),
   Rejected: c.bytes,
   Failed: c.string,
   Refused: refusal,
 });
 
-const unconsented = { module: c.bytes, allowDataLoss: c.bool, dryRun: c.bool };
-const publish = c.struct({ ...unconsented, consent: c.list(c.string) });
+const publish = c.struct({
+  module: c.bytes,
+  dryRun: c.bool,
+  consent: c.list(c.string),
+  onlyAfter: c.option(c.u64),
+});
 const action = c.variants({
   Call: c.struct({ call: c.u32, arguments: c.bytes }),
   Refuse: refusal,
-  Publish: c.struct(unconsented),
-  Timer: c.variants({ Retry: c.u64, Cancel: c.u64 }),
-  PublishWithConsent: publish,
+  Publish: publish,
 });
 const resume = c.struct({
   world: c.opaqueId,
@@ -113,36 +123,54 @@ const resume = c.struct({
   offset: c.option(c.counter),
 });
 
-const hello = {
+export const historyMark = c.struct({ term: c.u64, offset: c.counter });
+const hello = c.struct({
   version: c.u32,
+  features: c.u64,
   token: c.string,
   presence: c.bool,
   resume: c.option(resume),
   schemaHash: c.u64,
   queries,
-};
-export const historyMark = c.struct({ term: c.u64, offset: c.counter });
-const helloExtension = {
   history: c.option(historyMark),
   settled: c.counter,
   suspended: c.list(c.u32),
   hasNewQueries: c.bool,
-};
+});
 
-const request = { sequence: c.counter, acknowledged: c.counter, action };
-
-export const clientMessage = c.variants({
-  Hello: c.struct(hello),
-  Request: c.struct(request),
+const clientVariants = c.variants({
+  Hello: hello,
+  Request: c.struct({
+    sequence: c.counter,
+    acknowledged: c.counter,
+    mark: c.option(c.u64),
+    action,
+  }),
   Acknowledge: c.counter,
   Change: queryChange,
   Query: c.struct({ ticket: c.u32, query }),
   Lookup: requestId,
   Goodbye: c.unit,
-  ExtendedHello: c.struct({ ...hello, ...helloExtension }),
-  MarkedRequest: c.struct({ ...request, mark: c.u64 }),
-  ExtendedLookup: requestId,
 });
+const sizedClientMessage = sized(clientVariants);
+
+/** A Hello has no length, and takes all of its WebSocket message. */
+export const clientMessage: typeof clientVariants = {
+  read: (reader) =>
+    (reader.bytes[reader.position] === 0 ? clientVariants : sizedClientMessage).read(reader),
+  write: (writer, message) =>
+    (message.tag === "Hello" ? clientVariants : sizedClientMessage).write(writer, message),
+};
+
+/** A value after its length, so that the fields of a later version can be passed over. */
+function sized<T>(codec: c.Codec<T>): c.Codec<T> {
+  return {
+    read: (reader) => codec.read(new Reader(reader.take(reader.length()))),
+    write: (writer, value) => writer.sized(() => codec.write(writer, value)),
+  };
+}
+
+export const sizedOutcome = sized(outcome);
 
 const table = {
   id: c.u16,
@@ -192,45 +220,61 @@ const closeReason = c.variants({
   Silent: c.unit,
   OverLimit: c.string,
   Unavailable: c.string,
+  Other: otherReason,
 });
 
-const plainWelcome = {
+const welcome = c.struct({
+  features: c.u64,
   world: c.opaqueId,
   identity: c.opaqueId,
   stream: c.u64,
   nextSequence: c.counter,
   acknowledged: c.counter,
   token: c.option(c.string),
-};
-const welcomeExtension = { epoch: c.u64, marks: c.list(c.u64), term: c.u64 };
-const welcome = c.struct({ ...plainWelcome, ...welcomeExtension });
-const block = c.struct({ offset: c.counter, reset: c.bool, shapes: c.list(shape) });
+  mark: c.u64,
+  marks: c.list(c.u64),
+  term: c.u64,
+});
+const block = c.struct({
+  offset: c.counter,
+  reset: c.bool,
+  hasAllEvents: c.bool,
+  shapes: c.list(shape),
+  operations: c.bytes,
+});
 const rows = c.struct({ offset: c.counter, shape, count: c.counter, rows: c.bytes });
 const found = {
   request: requestId,
   found: c.variants({ Outcome: outcome, Pending: c.unit, Gone: c.unit }),
+  call: c.option(c.u32),
+  mark: c.u64,
 };
 
-export const serverMessage = c.variants({
-  Welcome: c.struct(plainWelcome),
+const serverMessages = {
+  Welcome: welcome,
   Close: closeReason,
   Schema: c.struct({ hash: c.u64, schema }),
   Resumed: c.list(shape),
-  BlockStart: block,
-  Piece: c.bytes,
-  BlockEnd: c.unit,
+  Block: block,
   ChangeRefused: queryError,
   Rows: c.struct({ ticket: c.u32, rows: c.variants({ Ok: rows, Err: queryError }) }),
   Found: c.struct(found),
   Progress: c.counter,
-  ExtendedWelcome: welcome,
-  ExtendedFound: c.struct({ ...found, call: c.option(c.u32), mark: c.u64 }),
   Term: c.u64,
   QueriesSuspended: c.list(queryError),
   QueryRestored: c.u32,
-  Part: c.struct({ bytes: c.bytes, isLast: c.bool }),
   CallLimit: c.option(c.u32),
-});
+};
+export const serverMessage = c.variants(serverMessages);
+const SERVER_MESSAGES = Object.keys(serverMessages).length;
+
+/** Reads an item of the kind `Message`. It is `null` if only a later version knows it. */
+export function readMessage(reader: Reader, length: number): ServerMessage | null {
+  const fields = new Reader(reader.take(length || reader.left));
+  if (fields.number() >= SERVER_MESSAGES) return null;
+  fields.position = 0;
+  return serverMessage.read(fields);
+}
 
 export type Action = c.ValueOf<typeof action>;
 export type Block = c.ValueOf<typeof block>;

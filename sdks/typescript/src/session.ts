@@ -5,10 +5,10 @@ import type { Dialer } from "./dialer.js";
 import { broken, ConnectionError, closedBy, incompatible } from "./errors.js";
 import { FrameReader, report, type State } from "./frames.js";
 import { Pacer } from "./pacer.js";
+import { Parts } from "./parts.js";
 import { LivePatience } from "./patience.js";
 import * as wire from "./protocol.js";
 import { isArrayBuffer, isBytes } from "./realms.js";
-import { askForSlices, Slices } from "./slices.js";
 import { isSamePlayer } from "./token.js";
 import { Uploads } from "./uploads.js";
 
@@ -23,8 +23,6 @@ export interface Socket {
   /** Closes without the handshake, where that is possible. */
   terminate?(): void;
   readonly usesDatagrams?: boolean;
-  /** When part of a message last came, by `performance.now()`, if it joins slices itself. */
-  readonly slicedAt?: number;
 }
 
 /** `offline`: between connections, with the cache still exact for its offset. */
@@ -54,7 +52,7 @@ export class Session {
   bytesReceived = 0;
   private socket: Socket | null = null;
   private frames: FrameReader | null = null;
-  private slices = new Slices();
+  private parts = new Parts();
   private uploads = new Uploads();
   private readonly livePatience = new LivePatience();
   private readonly pacer: Pacer | null;
@@ -174,10 +172,16 @@ export class Session {
     this.timer = timer;
   }
 
+  /** It always has a query, so that whoever opens the socket can add to it with `&`. */
+  private get url(): string {
+    const { url } = this.dialer;
+    return `${url}${url.includes("?") ? "&" : "?"}protocol=${wire.VERSION}`;
+  }
+
   private connect(): void {
     let socket: Socket;
     try {
-      socket = this.options.openSocket(askForSlices(this.dialer.url));
+      socket = this.options.openSocket(this.url);
     } catch (error) {
       // Such as a browser's ban on ws:// from a secure page, which no retry will lift.
       this.stop(new ConnectionError("network", String(error)));
@@ -197,7 +201,7 @@ export class Session {
       });
     });
     this.socket = socket;
-    this.slices = new Slices();
+    this.parts = new Parts();
     this.uploads = new Uploads();
     // Node's sockets would copy each message to make an `ArrayBuffer` of it.
     if (socket.binaryType !== "nodebuffer") socket.binaryType = "arraybuffer";
@@ -228,6 +232,8 @@ export class Session {
     const { queries, suspended, hasNewQueries } = subscriptions.forHello(resumable);
     const hello = {
       version: wire.VERSION,
+      // A WebSocket shows nothing of a message until all of it has come.
+      features: wire.Feature.ShortParts,
       token,
       presence: this.options.presence,
       resume: calls.resume(offset, token),
@@ -243,7 +249,7 @@ export class Session {
     this.timedCall = null;
     this.frames = new FrameReader(this.state, offset ?? 0, this.dialer.node);
     this.heardAt = this.acknowledgedAt = performance.now();
-    this.send([{ tag: "ExtendedHello", value: hello }]);
+    this.send([{ tag: "Hello", value: hello }]);
   }
 
   private receive(data: unknown): void {
@@ -255,7 +261,7 @@ export class Session {
     }
     let frame: Uint8Array | null;
     try {
-      frame = this.slices.join(bytes);
+      frame = this.parts.join(bytes);
     } catch (error) {
       if (!(error instanceof DecodeError)) throw error;
       this.lose(broken(error.message));
@@ -318,7 +324,6 @@ export class Session {
   /** Notices a silent node, and keeps up the client's own heartbeat. */
   private watch(secondLook = false): void {
     const { silenceMaxMs } = this.options;
-    this.hear(this.socket?.slicedAt ?? 0);
     const phase = this.frames?.phase;
     // A Welcome takes a commit, which may have to wait for an election.
     const patience =
@@ -362,7 +367,7 @@ export class Session {
       const next = () => source.next(subscriptions);
       for (let message = next(); message; message = next()) messages.push(message);
     }
-    const hasRequest = messages.some(({ tag }) => tag.endsWith("Request"));
+    const hasRequest = messages.some(({ tag }) => tag === "Request");
     const now = performance.now();
     if (hasRequest) this.acknowledgedAt = now;
     else if (now - this.acknowledgedAt >= calls.acknowledgementDelayMs) {
@@ -414,7 +419,7 @@ export class Session {
     for (const message of messages) {
       const start = writer.length;
       wire.clientMessage.write(writer, message);
-      if (message.tag === "Request" || message.tag === "MarkedRequest") {
+      if (message.tag === "Request") {
         this.uploads.sent(performance.now(), message.value.sequence, writer.length - start);
       }
       if (start > 0 && writer.length > wire.MESSAGE_BYTES_MAX) {
@@ -534,6 +539,7 @@ export class Session {
         this.giveUpStream(close?.tag === "StreamGone");
         return "here";
       default:
+        if (close?.tag === "Other" && close.value.isTemporary) return "elsewhere";
         return close?.tag === "BadQuery" && state.subscriptions.blameHello() ? "here" : "stop";
     }
   }

@@ -260,8 +260,8 @@ function apply(queries: QuerySet, change: wire.WireChange): QuerySet {
   return queries;
 }
 
-type Question = Extract<wire.ClientMessage, { tag: "Query" | "ExtendedLookup" }>;
-export type Answer = Extract<wire.ServerMessage, { tag: "Rows" | "Found" | "ExtendedFound" }>;
+type Question = Extract<wire.ClientMessage, { tag: "Query" | "Lookup" }>;
+export type Answer = Extract<wire.ServerMessage, { tag: "Rows" | "Found" }>;
 
 /** One-off queries and look-ups that have no answer yet. A node answers them in order. */
 export class Questions {
@@ -291,7 +291,7 @@ export class Questions {
     const fits =
       answer.tag === "Rows"
         ? question?.tag === "Query" && question.value.ticket === answer.value.ticket
-        : question?.tag === "ExtendedLookup" && answer.tag === "ExtendedFound";
+        : question?.tag === "Lookup" && answer.tag === "Found";
     if (!fits) throw broken("an answer to no question");
     this.sent--;
     this.open.shift()?.done.resolve(answer);

@@ -34,7 +34,7 @@ async function live(context: TestContext, options: Partial<ClientOptions> = {}) 
 
 function resumeOf(socket: FakeSocket) {
   const [hello] = socket.sent;
-  assert(hello?.tag === "ExtendedHello");
+  assert(hello?.tag === "Hello");
   return hello.value.resume;
 }
 
@@ -54,7 +54,7 @@ test("a frame that overtakes another is not applied", async (context) => {
 
 function historyOf(socket: FakeSocket) {
   const [hello] = socket.sent;
-  assert(hello?.tag === "ExtendedHello");
+  assert(hello?.tag === "Hello");
   return hello.value.history;
 }
 
@@ -405,19 +405,18 @@ test("a refused token is replaced once by the game while the client waits", asyn
   socket.receive(new Frame(10).message(expired));
   const next = await node.accept();
   const [hello] = next.sent;
-  assert(hello?.tag === "ExtendedHello");
+  assert(hello?.tag === "Hello");
   assert.deepEqual([hello.value.token, hello.value.resume?.offset], ["fresh 1", 10]);
   next.receive(new Frame(10).message(expired));
   assert.deepEqual([client.status, asked], ["stopped", 1]);
 });
 
-test("a message in parts takes effect with its last one", async (context) => {
+test("a frame in parts takes effect with its last one", async (context) => {
   const { socket, client } = await live(context);
-  const whole = new Frame(null).message({ tag: "Progress", value: 300 }).writer.finish().slice(1);
+  const whole = new Frame(10).message({ tag: "Progress", value: 300 }).writer.finish();
   for (const [at, byte] of whole.entries()) {
     assert.equal(client.cache.offset, 10);
-    const value = { bytes: Uint8Array.of(byte), isLast: at === whole.length - 1 };
-    socket.receive(new Frame(10).message({ tag: "Part", value }));
+    socket.receive(Uint8Array.of(at === whole.length - 1 ? 0x82 : 0x81, 0, byte));
   }
   assert.equal(client.cache.offset, 300);
 });

@@ -2,6 +2,7 @@
 
 import { Client, type ClientOptions, type Socket, TableDef } from "worldkeep";
 import { Reader, Writer } from "../dist/binary.js";
+import { encode } from "../dist/codec.js";
 import * as wire from "../dist/protocol.js";
 import { Item } from "../dist/protocol.js";
 import { codecFor } from "../dist/types.js";
@@ -62,31 +63,33 @@ export class Frame {
   }
 
   message(message: wire.ServerMessage): this {
-    this.writer.number(Item.Message);
-    wire.serverMessage.write(this.writer, message);
+    const bytes = encode(wire.serverMessage, message);
+    this.writer.number(8 * bytes.length + Item.Message);
+    this.writer.raw(bytes);
     return this;
   }
 
   outcome(sequence: number, outcome: wire.WireOutcome): this {
     this.writer.number(8 * sequence + Item.Outcome);
-    wire.outcome.write(this.writer, outcome);
+    wire.sizedOutcome.write(this.writer, outcome);
     return this;
   }
 
   welcome(stream = 1n, fields: Partial<wire.Welcome> = {}): this {
     const [world, identity] = ["01".repeat(16), "02".repeat(16)];
     const value = {
+      features: 0n,
       world,
       identity,
       stream,
       nextSequence: 1,
       acknowledged: 0,
       token: null,
-      epoch: 1n,
+      mark: 1n,
       marks: [],
       term: 7n,
     };
-    return this.message({ tag: "ExtendedWelcome", value: { ...value, ...fields } });
+    return this.message({ tag: "Welcome", value: { ...value, ...fields } });
   }
 
   snapshot(offset: number, rows: readonly Row[]): this {
@@ -94,9 +97,16 @@ export class Frame {
     const key = this.table.key.map((name) => columns.findIndex((column) => column[0] === name));
     const shapes = [{ id: 1, name, kind: { tag: "Rows" }, columns, key }] as const;
     const piece = rows.reduce((all: Frame, row) => all.insert(row), new Frame(null, this.table));
-    return this.message({ tag: "BlockStart", value: { offset, reset: true, shapes } })
-      .message({ tag: "Piece", value: piece.writer.finish() })
-      .message({ tag: "BlockEnd" });
+    return this.block({ offset, reset: true, shapes, operations: piece.writer.finish() });
+  }
+
+  /** By default, the answer to a change that leaves no queries. */
+  block(fields: Partial<wire.Block> = {}): this {
+    const empty = { offset: 10, reset: false, hasAllEvents: false, shapes: [] };
+    return this.message({
+      tag: "Block",
+      value: { ...empty, operations: new Uint8Array(), ...fields },
+    });
   }
 
   private columns(row: Row, wanted: (name: string) => boolean): this {

@@ -5,6 +5,7 @@ import { type TestContext, test } from "node:test";
 import { CallDef, type Socket } from "worldkeep";
 import { Writer } from "../dist/binary.js";
 import { Client } from "../dist/client.js";
+import { Feature } from "../dist/protocol.js";
 import { FakeSocket, Frame, heroes } from "./frames.js";
 
 const SILENCE_MS = 1500;
@@ -66,32 +67,30 @@ function start(context: TestContext, isBrowser = false) {
   return { client, endings, pass, accept, silenceBorne };
 }
 
-function slicesOf(message: Uint8Array): Uint8Array[] {
-  const first = new Writer();
-  first.raw(Uint8Array.of(0x81, 0));
-  first.number(message.length);
-  first.raw(message.subarray(0, 1));
-  return [first.finish(), ...[...message.subarray(1)].map((byte) => Uint8Array.of(byte))];
+function partsOf(frame: Frame): Uint8Array[] {
+  const bytes = [...frame.writer.finish()];
+  return bytes.map((byte, at) => Uint8Array.of(at === bytes.length - 1 ? 0x82 : 0x81, 0, byte));
 }
 
 const greeting = (from = 0) => new Frame(from).welcome().snapshot(10, []);
 
 for (const carrier of ["a given socket", "a browser's", "a browser's with datagrams"]) {
-  test(`each slice of a long transaction is a sign of life, on ${carrier}`, (context) => {
+  test(`each part of a long transaction is a sign of life, on ${carrier}`, (context) => {
     const { client, endings, pass, accept, silenceBorne } = start(
       context,
       carrier.includes("browser"),
     );
     const socket = accept();
-    assert.match(socket.url, /\?slices=1/);
+    const [hello] = socket.sent;
+    assert(hello?.tag === "Hello" && hello.value.features & Feature.ShortParts);
     const hasPath = carrier.includes("datagrams");
     if (hasPath) {
       socket.send = () => {};
       socket.receive(Uint8Array.of(0x80, 0, ...new Uint8Array(4 + 4 * 32)));
     }
     const stream = new Writer();
-    const carried = (frame: Frame) => {
-      const [bytes, piece] = [frame.writer.finish(), new Writer()];
+    const carried = (bytes: Uint8Array) => {
+      const piece = new Writer();
       if (!hasPath) return bytes;
       piece.number(stream.length);
       for (const writer of [piece, stream]) {
@@ -100,21 +99,21 @@ for (const carrier of ["a given socket", "a browser's", "a browser's with datagr
       }
       return piece.finish();
     };
-    socket.receive(carried(greeting()));
-    for (const slice of slicesOf(carried(new Frame(10).transaction().insert({ id: 1, gold: 5 })))) {
+    socket.receive(carried(greeting().writer.finish()));
+    for (const part of partsOf(new Frame(10).transaction().insert({ id: 1, gold: 5 }))) {
       pass(SILENCE_MS - STEP_MS);
-      socket.receive(slice);
+      socket.receive(carried(part));
     }
     assert.deepEqual([endings, [...client.cache.table(heroes)]], [[], [{ id: 1, gold: 5 }]]);
     assert.equal(silenceBorne(), SILENCE_MS);
   });
 }
 
-test("slices that do not add up end the connection", (context) => {
+test("parts without an end are not kept for ever", (context) => {
   const { endings, accept } = start(context);
-  accept().receive(Uint8Array.of(0x81, 0, 1, 0, 0));
-  accept().receive(Uint8Array.of(0x81, 0, 0xff, 0xff, 0xff, 0x7f));
-  assert.deepEqual(endings, ["protocol", "protocol"]);
+  const [socket, part] = [accept(), new Uint8Array(1 << 20).fill(0x81, 0, 1)];
+  for (let count = 0; count < 33; count++) socket.receive(part);
+  assert.deepEqual(endings, ["protocol"]);
 });
 
 test("patience grows while silences repeat, and returns once frames are prompt", (context) => {

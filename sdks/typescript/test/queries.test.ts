@@ -28,8 +28,7 @@ test("replacements that wait for a connection collapse into the last", async (co
     socket.sent.flatMap((sent) => (sent.tag === "Change" ? sent.value.set : [])),
     [0, 1].map((id) => [id, { text: "at 99", parameters: [] }]),
   );
-  const start = { tag: "BlockStart", value: { offset: 10, reset: false, shapes: [] } } as const;
-  for (const _ of [0, 1]) socket.receive(new Frame(10).message(start).message({ tag: "BlockEnd" }));
+  for (const _ of [0, 1]) socket.receive(new Frame(10).block());
   assert.deepEqual(new Set(await Promise.all(moves)), new Set([10]));
   assert.deepEqual([...last.values()], [99, 99], "the replacement that stands settles last");
 });
@@ -41,7 +40,7 @@ test("an enum's variant and a struct's fields are sent by name", async (context)
   const sword = new Typed(type, { tag: "Sword", value: { edge: true } });
   node.client.subscribe(sql`kind = ${sword}`).catch(() => {});
   const [hello] = (await node.accept()).sent;
-  assert(hello?.tag === "ExtendedHello");
+  assert(hello?.tag === "Hello");
   const fields = { tag: "Named", value: [["edge", { tag: "Bool", value: true }]] };
   assert.deepEqual(hello.value.queries[0]?.[1].parameters, [
     ["p1", { tag: "Named", value: [["Sword", fields]] }],
@@ -54,7 +53,7 @@ test("an option of a unit is present as `undefined`, as it is in a row", async (
   const flag = (value: unknown) => new Typed({ option: { struct: [] } }, value);
   node.client.subscribe(sql`${flag(undefined)} ${flag(null)}`).catch(() => {});
   const [hello] = (await node.accept()).sent;
-  assert(hello?.tag === "ExtendedHello");
+  assert(hello?.tag === "Hello");
   assert.deepEqual(hello.value.queries[0]?.[1].parameters, [
     ["p1", { tag: "Option", value: { tag: "Named", value: [] } }],
     ["p2", { tag: "Option", value: null }],
@@ -66,7 +65,7 @@ test("an f32 parameter is the number that an f32 column would hold", async (cont
   context.after(() => node.stop());
   node.client.subscribe(sql`x = ${new Typed("f32", 0.1)}`).catch(() => {});
   const [hello] = (await node.accept()).sent;
-  assert(hello?.tag === "ExtendedHello");
+  assert(hello?.tag === "Hello");
   assert.deepEqual(hello.value.queries[0]?.[1].parameters, [
     ["p1", { tag: "Float", value: Math.fround(0.1) }],
   ]);
@@ -149,8 +148,7 @@ for (const [table, made, isMarked] of [
     await sent();
     const marks: boolean[] = [];
     node.client.on("update", ({ lacksEvents }) => marks.push(lacksEvents));
-    const start = { tag: "BlockStart", value: { offset: 10, reset: false, shapes: [] } } as const;
-    socket.receive(new Frame(10).message(start).message({ tag: "BlockEnd" }));
+    socket.receive(new Frame(10).block());
     assert.deepEqual(marks, [isMarked]);
   });
 }
@@ -188,7 +186,7 @@ test("changes that counted on a refused drop stay out of the Hello", async (cont
   // A gap in the offsets costs a snapshot.
   socket.receive(new Frame(70));
   const [hello] = (await node.accept()).sent;
-  assert(hello?.tag === "ExtendedHello");
+  assert(hello?.tag === "Hello");
   assert.equal(hello.value.queries.map(([id]) => id).join(), "0");
 });
 
@@ -199,6 +197,6 @@ test("a parameter that a node could not decode is refused", async (context) => {
   const refused = node.client.query(sql`${nested(33)}`).catch((error: Error) => error.message);
   node.client.subscribe(sql`${nested(32)}`).catch(() => {});
   const [hello] = (await node.accept()).sent;
-  assert(hello?.tag === "ExtendedHello" && hello.value.queries.length === 1);
+  assert(hello?.tag === "Hello" && hello.value.queries.length === 1);
   assert.match(String(await Promise.race([refused, "waiting"])), /nested more than 32/);
 });

@@ -18,7 +18,7 @@ const FIRST_RELEASE_SAVE =
 /** `marks` are those of the requests that have committed. */
 async function connect(node: Scripted, epoch: bigint, marks: bigint[] = []) {
   const socket = await node.accept();
-  const frame = new Frame(0).welcome(1n, { epoch, marks, nextSequence: marks.length + 1 });
+  const frame = new Frame(0).welcome(1n, { mark: epoch, marks, nextSequence: marks.length + 1 });
   frame.snapshot(10, []);
   const value = { offset: 5, value: new Uint8Array() };
   for (const at of marks.keys()) frame.outcome(at + 1, { tag: "Committed", value });
@@ -337,10 +337,10 @@ for (const [mark, kind] of [
     const socket = await node.accept();
     socket.receive(new Frame(0).welcome(2n).snapshot(10, []));
     await new Promise(setImmediate);
-    assert.deepEqual(socket.sent.splice(0).slice(1), [{ tag: "ExtendedLookup", value: "1-1" }]);
+    assert.deepEqual(socket.sent.splice(0).slice(1), [{ tag: "Lookup", value: "1-1" }]);
     const value = { tag: "Committed", value: { offset: 5, value: new Uint8Array() } } as const;
     const found = { request: "1-1", found: { tag: "Outcome", value }, call: 0, mark } as const;
-    socket.receive(new Frame(10).message({ tag: "ExtendedFound", value: found }));
+    socket.receive(new Frame(10).message({ tag: "Found", value: found }));
     assert.deepEqual(await actions(socket), ["Refuse"]);
     socket.receive(new Frame(10).outcome(1, { tag: "Refused", value: { tag: "Cancelled" } }));
     const { request, label, outcome } = await finished;
@@ -440,7 +440,7 @@ for (const [taker, kept] of [
     void client.close();
     await new Promise(setImmediate);
     client.reconnect();
-    const frame = new Frame(10).welcome(1n, { epoch: 2n, marks: [1n, 1n], nextSequence: 3 });
+    const frame = new Frame(10).welcome(1n, { mark: 2n, marks: [1n, 1n], nextSequence: 3 });
     frame.snapshot(10, []);
     const value = { offset: 5, value: new Uint8Array() };
     for (const sequence of [1, 2]) frame.outcome(sequence, { tag: "Committed", value });

@@ -280,6 +280,7 @@ fn a_name_that_is_not_the_tokens_is_not_shown() {
         let request = ClientMessage::Request(Request {
             sequence,
             acknowledged: 0,
+            mark: None,
             action,
         });
         socket.send(request.to_bytes().into()).unwrap();

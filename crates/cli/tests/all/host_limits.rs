@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde_json::json;
 use tempfile::TempDir;
 use worldkeep_admin::{ApiError, LocalCluster, LocalOptions, PublishOptions};
-use worldkeep_protocol::Publish;
+use worldkeep_client::Publish;
 use worldkeep_schema::{Reader, write_bytes, write_varint};
 
 use crate::memory::hide_secrets;

@@ -7,14 +7,13 @@ use std::sync::mpsc;
 use serde_json::json;
 use worldkeep_client::{Config, Connection};
 use worldkeep_config::Encryption;
-use worldkeep_protocol::{PATH, VERSION};
-use worldkeep_schema::Reader;
+use worldkeep_protocol::{ClientMessage, Features, Hello, PATH, Parts, QueryId};
+use worldkeep_schema::{Codec, Reader};
 
-use crate::sockets::hello;
 use crate::world::{PATIENCE, World, options};
 
 const SECRETS: &str = "SELECT * FROM secret";
-/// Of a slice or a TLS record, with what leads or seals it.
+/// Of a part or a TLS record, with what leads or seals it.
 const SHORT_BYTES_MAX: usize = (4 << 10) + 32;
 
 /// Commits 60 kB of this letter.
@@ -24,11 +23,11 @@ fn hide(world: &World, first: u64, letter: &str) {
 }
 
 #[test]
-fn a_client_that_asks_gets_snapshots_and_long_transactions_in_slices() {
-    for (query, is_sliced) in [
-        ("", false),
-        ("slices=1", true),
-        ("slices=1&datagrams=1", true),
+fn a_client_that_asks_gets_snapshots_and_long_transactions_in_short_parts() {
+    for (query, features) in [
+        ("", Features::default()),
+        ("", Features::SHORT_PARTS),
+        ("datagrams=1", Features::SHORT_PARTS),
     ] {
         let world = World::start(options());
         hide(&world, 0, "x");
@@ -36,25 +35,26 @@ fn a_client_that_asks_gets_snapshots_and_long_transactions_in_slices() {
         stream.set_read_timeout(Some(PATIENCE)).unwrap();
         let url = format!("{}{PATH}?{query}", world.cluster.urls()[0]);
         let mut socket = tungstenite::client(url, stream).unwrap().0;
-        let token = world.cluster.admin_token();
-        socket.send(hello(VERSION, token, Some(SECRETS))).unwrap();
-        let mut next_slice = || {
-            let slice = socket.read().unwrap().into_data();
-            assert!(!is_sliced || slice.len() <= SHORT_BYTES_MAX);
-            slice
+        let hello = Hello {
+            features,
+            queries: vec![(QueryId(0), SECRETS.into())],
+            ..Hello::new(world.cluster.admin_token())
         };
+        (socket.send(ClientMessage::Hello(hello).to_bytes().into())).unwrap();
+        let has_path = !query.is_empty();
+        if has_path {
+            socket.read().expect("the path's keys");
+        }
+        let mut parts = Parts::default();
         let mut next_count_of = |letter: u8| {
-            let mut message = next_slice().to_vec();
-            if let Some(rest) = message.strip_prefix(&[0x81, 0]) {
-                let mut reader = Reader::new(rest);
-                let length = reader.varint().unwrap() as usize;
-                message = reader.rest().to_vec();
-                while message.len() < length {
-                    message.extend(next_slice());
-                }
-                assert!(is_sliced && message.len() == length);
+            let message = socket.read().unwrap().into_data();
+            assert!(!features.has(Features::SHORT_PARTS) || message.len() <= SHORT_BYTES_MAX);
+            let mut message = Reader::new(&message);
+            if has_path {
+                <(u64, u64)>::decode(&mut message).expect("a position and a length");
             }
-            message.iter().filter(|&&byte| byte == letter).count()
+            let frame = parts.join(message.rest()).unwrap().unwrap_or_default();
+            frame.iter().filter(|&&byte| byte == letter).count()
         };
         let mut count = 0;
         while count < 60_000 {

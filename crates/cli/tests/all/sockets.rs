@@ -29,21 +29,14 @@ pub fn hello(version: u32, token: String, query: Option<&str>) -> Message {
         .map(|text| (QueryId(1), text.into()))
         .into_iter()
         .collect();
-    let hello = Hello {
+    ClientMessage::Hello(Hello {
         version,
-        token,
-        presence: false,
-        resume: None,
-        schema_hash: 0,
         queries,
-    };
-    let extension = worldkeep_protocol::HelloExtension {
         has_new_queries: true,
-        ..Default::default()
-    };
-    ClientMessage::ExtendedHello(hello, extension)
-        .to_bytes()
-        .into()
+        ..Hello::new(token)
+    })
+    .to_bytes()
+    .into()
 }
 
 /// Reads to the end, which must be orderly, and returns the reason in the last frame.

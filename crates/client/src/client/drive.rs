@@ -11,8 +11,8 @@ use crate::token::Answer;
 use crate::{Event, Reason};
 use std::time::Duration;
 use worldkeep_protocol::{
-    CLIENT_HEARTBEAT_PERIOD, CLIENT_SILENCE_MAX, ClientMessage, CloseReason, Hello, HelloExtension,
-    MESSAGE_BYTES_MAX, VERSION,
+    CLIENT_HEARTBEAT_PERIOD, CLIENT_SILENCE_MAX, ClientMessage, CloseReason, Hello,
+    MESSAGE_BYTES_MAX,
 };
 use worldkeep_schema::{Codec, Moment, Offset};
 
@@ -63,7 +63,6 @@ pub(super) struct Session {
     pub may_send: bool,
     /// Whether this connection has brought a snapshot, or has resumed.
     pub has_rows: bool,
-    pub in_block: bool,
     pub bytes_received: u64,
     /// When the calls that a limit of 0 holds are refused.
     pub refusal_due: Option<Moment>,
@@ -98,7 +97,6 @@ impl Session {
             has_work: false,
             may_send: false,
             has_rows: false,
-            in_block: false,
             bytes_received: 0,
             refusal_due: None,
             wish: None,
@@ -406,26 +404,22 @@ impl Client {
         rest.catalog = rest.catalog.take().or_else(|| rest.shared_catalog.newest());
         rest.questions.ask_again();
         rest.token_is_new = false;
-        let hello = Hello {
-            version: VERSION,
-            token: rest.token.clone(),
+        let mut hello = Hello {
             presence: rest.presence,
             resume: rest.calls.resume(offset, &rest.token),
             schema_hash: rest.catalog.as_ref().map_or(0, |catalog| catalog.hash),
             queries: rest.queries.for_hello(rest.resumable),
+            settled: rest.calls.settled(),
+            ..Hello::new(rest.token.clone())
         };
         self.session.phase = Phase::Greeting;
         self.session.announced = offset.unwrap_or_default();
         self.session.due = now + CLIENT_HEARTBEAT_PERIOD;
         self.session.early_heartbeat = Some(self.session.due);
         self.session.acknowledged_at = now;
-        let mut extension = HelloExtension {
-            history: self.history_mark(),
-            settled: self.rest.calls.settled(),
-            ..HelloExtension::default()
-        };
-        self.rest.queries.describe_hello(&mut extension);
-        Effect::Send(ClientMessage::ExtendedHello(hello, extension).to_bytes())
+        hello.history = self.history_mark();
+        self.rest.queries.describe_hello(&mut hello);
+        Effect::Send(ClientMessage::Hello(hello).to_bytes())
     }
 
     /// It acknowledges nothing, since the node has yet to repeat the outcomes. None follows a pause
@@ -451,9 +445,7 @@ impl Client {
         while let Some(message) = self.next_waiting(now) {
             let start = bytes.len();
             message.encode(&mut bytes);
-            if let ClientMessage::Request(request) | ClientMessage::MarkedRequest(request, _) =
-                &message
-            {
+            if let ClientMessage::Request(request) = &message {
                 (self.rest.uploads).sent(now, request.sequence, bytes.len() - start);
             }
             if start > 0 && bytes.len() > MESSAGE_BYTES_MAX {
@@ -515,10 +507,8 @@ impl Client {
         }
         self.session.must_disconnect |= self.session.is_connected();
         self.session.phase = Phase::Offline;
-        (self.session.may_send, self.session.in_block) = (false, false);
+        (self.session.may_send, self.session.has_rows) = (false, false);
         (self.session.held_over, self.session.refusal_due) = (None, None);
-        self.session.has_rows = false;
-        self.rest.block = None;
         (self.rest.parts, self.rest.link_patience, self.rest.uploads) = Default::default();
         if let Some(catalog) = &self.rest.catalog
             && let Some(call) = self.rest.calls.newest()

@@ -55,7 +55,11 @@ impl Client {
         }
         self.heard(now);
         self.session.bytes_received += frame.len() as u64;
-        match self.read_frame(now, frame, changes, handler, is_late) {
+        let frame = self.rest.parts.join(frame).unwrap_or_else(|error| {
+            self.lose(now, error.into(), handler);
+            None
+        })?;
+        match self.read_frame(now, &frame, changes, handler, is_late) {
             Ok(0) => None,
             Ok(bytes_left) => {
                 let mut rest = self.session.announced.0.to_bytes();
@@ -116,11 +120,12 @@ impl Client {
                 }
                 Item::Outcome { sequence, outcome } => self.outcome(sequence, outcome, handler)?,
                 Item::Message(message) => {
-                    if matches!(*message, ServerMessage::ExtendedWelcome(..)) {
+                    if matches!(*message, ServerMessage::Welcome(_)) {
                         self.peek_at_schema(reader.clone());
                     }
                     self.message(now, *message, changes, handler)?;
                 }
+                Item::Unknown => {}
                 _ => return Err(broken("a row or a result outside a transaction")),
             }
         }
@@ -145,14 +150,9 @@ impl Client {
     }
 
     #[inline]
-    pub(super) fn follows_world(&self) -> bool {
-        self.session.has_rows && !self.session.in_block
-    }
-
-    #[inline]
     fn advanced(&self, advance: u64) -> Result<Offset, Reason> {
         match self.session.announced.0.checked_add(advance) {
-            Some(offset) if advance > 0 && self.follows_world() => Ok(Offset(offset)),
+            Some(offset) if advance > 0 && self.session.has_rows => Ok(Offset(offset)),
             _ => Err(broken("a transaction is out of order")),
         }
     }

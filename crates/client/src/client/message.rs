@@ -5,9 +5,7 @@ use super::frame::broken;
 use super::{Client, Handler};
 use crate::{Changes, Event, QueryRows, Reason, Update};
 use worldkeep_protocol::ops::{self, Item};
-use worldkeep_protocol::{
-    Block, ClientMessage, FRAME_BYTES_MAX, ServerMessage, Welcome, WelcomeExtension,
-};
+use worldkeep_protocol::{Block, ClientMessage, ServerMessage, Welcome};
 use worldkeep_schema::{Moment, Offset, Reader, Schema, TableKind};
 
 impl Client {
@@ -22,10 +20,10 @@ impl Client {
         self.session.has_work |= !matches!(message, ServerMessage::Progress(_));
         match (message, self.session.phase) {
             (ServerMessage::Close(reason), _) => return Err(Reason::Node(reason)),
-            (ServerMessage::ExtendedWelcome(welcome, extension), Phase::Greeting) => {
-                self.welcome(now, welcome, &extension, handler)?;
+            (ServerMessage::Welcome(welcome), Phase::Greeting) => {
+                self.welcome(now, welcome, handler)?;
             }
-            (ServerMessage::Welcome(_) | ServerMessage::ExtendedWelcome(..), _)
+            (ServerMessage::Welcome(_), _)
             | (_, Phase::Opening | Phase::Opened | Phase::Greeting) => {
                 return Err(broken("the Welcome is missing or repeated"));
             }
@@ -43,23 +41,9 @@ impl Client {
                 self.go_live(now);
                 self.tell(handler, Event::Resumed);
             }
-            (ServerMessage::Part { bytes, is_last }, _) => {
-                if let Some(whole) = self.rest.parts.add(&bytes, is_last)? {
-                    self.message(now, whole, changes, handler)?;
-                }
+            (ServerMessage::Block(block, operations), _) => {
+                self.block(now, block, &operations, changes, handler)?;
             }
-            (ServerMessage::BlockStart(block), _) => self.start_block(block)?,
-            (ServerMessage::Piece(piece), _) => match &mut self.rest.block {
-                Some(_) if piece.is_empty() => self.rest.block_has_all_events = true,
-                Some((_, bytes)) if bytes.is_empty() => *bytes = piece,
-                Some((_, bytes)) if bytes.len() <= FRAME_BYTES_MAX => bytes.extend(piece),
-                _ => {
-                    return Err(broken(
-                        "a piece is outside a block, or the block is too large",
-                    ));
-                }
-            },
-            (ServerMessage::BlockEnd, _) => self.end_block(now, changes, handler)?,
             (ServerMessage::ChangeRefused(error), _) => {
                 for ticket in self.rest.queries.answer(false)? {
                     let (ticket, error) = (Some(ticket), &error);
@@ -86,18 +70,15 @@ impl Client {
                     },
                 );
             }
-            (ServerMessage::Found { .. }, _) => {
-                return Err(broken("an answer lacks its extension"));
-            }
             (
-                ServerMessage::ExtendedFound {
+                ServerMessage::Found {
                     request,
                     found,
                     origin,
                 },
                 _,
             ) => {
-                let question = ClientMessage::ExtendedLookup(request);
+                let question = ClientMessage::Lookup(request);
                 let ticket = self.rest.questions.answer(|asked| *asked == question)?;
                 if self.rest.calls.take_found(ticket, &found, origin) {
                     return Ok(());
@@ -139,12 +120,11 @@ impl Client {
         &mut self,
         now: Moment,
         welcome: Welcome,
-        extension: &WelcomeExtension,
         handler: &mut impl Handler,
     ) -> Result<(), Reason> {
-        self.rest.calls.welcomed(&welcome, extension)?;
+        self.rest.calls.welcomed(&welcome)?;
         self.rest.calls.look_up_left(&mut self.rest.questions);
-        self.enter_term(extension.term);
+        self.enter_term(welcome.term);
         self.rest.identity = Some(welcome.identity);
         self.rest.renewal.start_afresh();
         if let Some(token) = welcome.token.filter(|_| !self.rest.token_is_new) {
@@ -172,45 +152,38 @@ impl Client {
             return Err(broken("the offset went back"));
         }
         self.session.announced = offset;
-        if self.follows_world() && offset > self.cache.offset {
+        if self.session.has_rows && offset > self.cache.offset {
             self.cache.offset = offset;
             self.tell(handler, Event::Progress(offset));
         }
         Ok(())
     }
 
-    fn start_block(&mut self, block: Block) -> Result<(), Reason> {
-        if self.session.in_block || block.offset < self.cache.offset {
-            return Err(broken("a block is out of order"));
-        }
-        if !block.reset {
-            self.rest.queries.expect_block()?;
-        }
-        self.session.in_block = true;
-        self.rest.block = Some((block, Vec::new()));
-        self.rest.block_has_all_events = false;
-        Ok(())
-    }
-
-    fn end_block(
+    fn block(
         &mut self,
         now: Moment,
+        block: Block,
+        operations: &[u8],
         changes: &mut Changes,
         handler: &mut impl Handler,
     ) -> Result<(), Reason> {
-        let (block, operations) =
-            (self.rest.block.take()).ok_or_else(|| broken("a block ends that did not start"))?;
         let Block {
             offset,
             reset,
+            has_all_events,
             shapes,
         } = block;
-        self.session.in_block = false;
+        if offset < self.cache.offset {
+            return Err(broken("a block is out of order"));
+        }
+        if !reset {
+            self.rest.queries.expect_block()?;
+        }
         self.cache
-            .apply_block(&shapes, reset, &operations, &self.rest.row_types, changes)?;
+            .apply_block(&shapes, reset, operations, &self.rest.row_types, changes)?;
         (self.cache.offset, self.session.announced) = (offset, offset);
 
-        let mut lacks_events = reset && self.rest.watches_events && !self.rest.block_has_all_events;
+        let mut lacks_events = reset && self.rest.watches_events && !has_all_events;
         lacks_events |= self.rest.queries.block_may_be_overtaken(reset);
         self.rest.watches_events = shapes.iter().any(|shape| shape.kind == TableKind::Events);
         let (causes, left_out) = self.rest.queries.block_applied(reset)?;

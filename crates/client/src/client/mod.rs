@@ -19,13 +19,13 @@ use crate::catalog::{Catalog, SharedCatalog, Target};
 use crate::dialer::Dialer;
 use crate::queries::{Queries, Questions, check_depth};
 use crate::token::{Renewal, is_same_player};
-use crate::{Cache, Changes, Config, Error, Event, Reason, Saved, Ticket};
+use crate::{Cache, Changes, Config, Error, Event, Publish, Reason, Saved, Ticket};
 use drive::{Phase, Session};
 use std::sync::Arc;
 use std::time::Duration;
 use worldkeep_protocol::{
-    Action, Block, ClientMessage, HistoryMark, Parts, Publish, QUERIES_BYTES_MAX, Query,
-    QueryChange, QueryError, QueryId,
+    Action, ClientMessage, HistoryMark, Parts, QUERIES_BYTES_MAX, Query, QueryChange, QueryError,
+    QueryId,
 };
 use worldkeep_schema::limits::{ARGUMENT_BYTES_MAX, MODULE_BYTES_MAX};
 use worldkeep_schema::{
@@ -53,10 +53,6 @@ struct Rest {
     queries: Queries,
     questions: Questions,
     dialer: Dialer,
-    /// The block that is arriving, and its operations so far.
-    block: Option<(Block, Vec<u8>)>,
-    /// Whether that block has had the empty piece, by which a node says that no event is missing.
-    block_has_all_events: bool,
     /// As of the last block.
     watches_events: bool,
     parts: Parts,
@@ -110,8 +106,6 @@ impl Client {
             queries: Queries::default(),
             questions: Questions::default(),
             dialer,
-            block: None,
-            block_has_all_events: false,
             watches_events: false,
             parts: Parts::default(),
             resumable: false,
@@ -300,7 +294,7 @@ impl Client {
         let ticket = self.next_ticket();
         self.rest
             .questions
-            .push(ticket, ClientMessage::ExtendedLookup(request));
+            .push(ticket, ClientMessage::Lookup(request));
         ticket
     }
 
@@ -343,7 +337,12 @@ impl Client {
         consent: Vec<String>,
     ) -> Result<Ticket, Error> {
         Error::check_size("the module", publish.module.len(), MODULE_BYTES_MAX)?;
-        let action = Action::PublishWithConsent(publish, consent);
+        let action = Action::Publish(worldkeep_protocol::Publish {
+            module: publish.module,
+            dry_run: publish.dry_run,
+            consent,
+            only_after: None,
+        });
         self.push_request(Work::Publish(Some(Box::new(action))), 0)
     }
 

@@ -8,13 +8,13 @@
 use super::{ClientId, Pool, SocketOptions, Waker};
 use crate::held::{FINISHED_MAX, HeldEvents};
 use crate::{
-    Cache, CallError, Cause, Client, Config, Error, Event, Finished, Handler, QueryRows, Status,
-    Ticket,
+    Cache, CallError, Cause, Client, Config, Error, Event, Finished, Handler, Publish, QueryRows,
+    Status, Ticket,
 };
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::time::{Duration, Instant};
-use worldkeep_protocol::{Found, Publish, Query, QueryChange, QueryId};
+use worldkeep_protocol::{Found, Query, QueryChange, QueryId};
 use worldkeep_schema::{Call, Offset, RequestId, Schema, Value};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);

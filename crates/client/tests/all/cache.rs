@@ -3,7 +3,7 @@
 use crate::frames::{Frame, shape};
 use crate::harness::{Harness, Hero, config, hero, heroes};
 use std::collections::BTreeSet;
-use worldkeep_client::protocol::{Block, ServerMessage, ops};
+use worldkeep_client::protocol::{Parts, ops};
 use worldkeep_client::schema::{Codec, DecodeError, Field, Offset, Reader, Row, Type, Typed};
 use worldkeep_client::{Cause, Change, Client, Config, Event, Reason, Status};
 
@@ -47,18 +47,11 @@ fn a_snapshot_appears_at_once_as_its_difference() {
     let rows = Frame::default()
         .insert(&heroes(), &hero(1, 100))
         .insert(&heroes(), &hero(3, 7));
-    let block = Block {
-        offset: Offset(20),
-        reset: true,
-        shapes: vec![heroes()],
-    };
-    harness.receive(
-        Frame::from(10)
-            .message(ServerMessage::BlockStart(block))
-            .message(ServerMessage::Piece(rows.0)),
-    );
+    let frame = Frame::from(10).block(20, true, &[heroes()], rows).0;
+    let (first, last) = frame.split_at(frame.len() - 1);
+    harness.receive(Frame([&Parts::prefix(false), first].concat()));
     assert_eq!(harness.rows(), [hero(1, 100), hero(2, 100)]);
-    harness.receive(Frame::from(10).message(ServerMessage::BlockEnd));
+    harness.receive(Frame([&Parts::prefix(true), last].concat()));
     let difference = vec![Change::Delete(hero(2, 100)), Change::Insert(hero(3, 7))];
     assert_eq!(harness.seen.updates, [(Cause::Snapshot, 20, difference)]);
 }

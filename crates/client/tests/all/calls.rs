@@ -381,5 +381,5 @@ fn a_look_up_asks_for_the_outcome_as_this_release_knows_it() {
     let ticket = pay(&mut harness, 1)[0];
     let request = harness.client.request_id(ticket).unwrap();
     harness.client.lookup(request);
-    assert!((harness.sent()).contains(&ClientMessage::ExtendedLookup(request)));
+    assert!((harness.sent()).contains(&ClientMessage::Lookup(request)));
 }

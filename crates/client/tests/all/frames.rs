@@ -1,6 +1,6 @@
 //! Writes what a node would send.
 
-use worldkeep_client::protocol::{Block, ServerMessage, TableShape, Welcome, ops};
+use worldkeep_client::protocol::{Block, Features, ServerMessage, TableShape, Welcome, ops};
 use worldkeep_client::schema::{
     Codec, Identity, Offset, Row, StreamId, TableId, TableKind, WorldId,
 };
@@ -16,15 +16,18 @@ pub fn shape<R: Row>(table: u16) -> TableShape {
 }
 
 pub fn welcome(stream: u64, next_sequence: u64, acknowledged: u64) -> ServerMessage {
-    let welcome = Welcome {
+    ServerMessage::Welcome(Welcome {
+        features: Features::default(),
         world: WorldId([1; 16]),
         identity: Identity([2; 16]),
         stream: StreamId(stream),
         next_sequence,
         acknowledged,
         token: None,
-    };
-    ServerMessage::ExtendedWelcome(welcome, Default::default())
+        mark: 0,
+        marks: Vec::new(),
+        term: 0,
+    })
 }
 
 /// A frame, or with `default` a block's operations.
@@ -64,14 +67,12 @@ impl Frame {
 
     pub fn block(self, offset: u64, reset: bool, shapes: &[TableShape], rows: Frame) -> Self {
         let (offset, shapes) = (Offset(offset), shapes.to_vec());
-        let (first, second) = rows.0.split_at(rows.0.len() / 2);
-        self.message(ServerMessage::BlockStart(Block {
+        let block = Block {
             offset,
             reset,
+            has_all_events: false,
             shapes,
-        }))
-        .message(ServerMessage::Piece(first.into()))
-        .message(ServerMessage::Piece(second.into()))
-        .message(ServerMessage::BlockEnd)
+        };
+        self.message(ServerMessage::Block(block, rows.0))
     }
 }

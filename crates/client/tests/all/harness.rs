@@ -161,7 +161,7 @@ impl Harness {
         self.dial();
         self.client.connected(self.now);
         match &self.sent()[..] {
-            [ClientMessage::ExtendedHello(hello, _)] => hello.clone(),
+            [ClientMessage::Hello(hello)] => hello.clone(),
             other => panic!("expected only a Hello, got {other:?}"),
         }
     }

@@ -3,7 +3,7 @@
 use crate::frames::{Frame, welcome};
 use crate::harness::{Harness, Pay, config, hero, heroes};
 use worldkeep_client::protocol::{
-    ClientMessage, HelloExtension, QueryErrorKind, QueryId, Rows, ServerMessage,
+    ClientMessage, Hello, QueryErrorKind, QueryId, Rows, ServerMessage,
 };
 use worldkeep_client::{Cause, Client, Error, Event, Query, QueryError};
 use worldkeep_schema::{
@@ -28,16 +28,15 @@ fn suspending(id: QueryId) -> Frame {
     }]))
 }
 
-/// Returns the Hello's extension.
-fn resume(harness: &mut Harness) -> HelloExtension {
+fn resume(harness: &mut Harness) -> Hello {
     harness.dial();
     harness.client.connected(harness.now);
-    let Some(ClientMessage::ExtendedHello(_, extension)) = harness.sent().pop() else {
+    let Some(ClientMessage::Hello(hello)) = harness.sent().pop() else {
         panic!("no Hello");
     };
     let resumed = ServerMessage::Resumed { shapes: Vec::new() };
     harness.receive(Frame::from(1).message(welcome(1, 1, 0)).message(resumed));
-    extension
+    hello
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use crate::frames::{Frame, welcome};
 use crate::harness::{Harness, Pay, config, schema};
 use std::time::Duration;
-use worldkeep_client::protocol::{Action, ClientMessage, Found, Origin, ServerMessage};
+use worldkeep_client::protocol::{Action, ClientMessage, Found, Origin, Request, ServerMessage};
 use worldkeep_client::schema::{
     Call, Codec, Identity, Offset, Outcome, Refusal, StreamId, Type, Typed, WorldId,
 };
@@ -40,10 +40,10 @@ impl Greeting {
     fn meet(self, harness: &mut Harness) -> Option<StreamId> {
         let resume = harness.greet().resume;
         let mut message = welcome(self.stream, self.kept.len() as u64 + 1, 0);
-        if let ServerMessage::ExtendedWelcome(welcome, extension) = &mut message {
+        if let ServerMessage::Welcome(welcome) = &mut message {
             welcome.identity = Identity([self.identity; 16]);
-            extension.epoch = self.epoch;
-            extension.marks = self.kept.iter().map(|kept| kept.0).collect();
+            welcome.mark = self.epoch;
+            welcome.marks = self.kept.iter().map(|kept| kept.0).collect();
         }
         let from = resume.as_ref().and_then(|resume| resume.offset);
         let mut frame = (Frame::from(from.unwrap_or_default().0).message(message))
@@ -82,9 +82,7 @@ fn only_result(harness: &Harness) -> Result<(), CallError<String>> {
 
 fn actions(harness: &mut Harness) -> Vec<Action> {
     let action = |message| match message {
-        ClientMessage::Request(request) | ClientMessage::MarkedRequest(request, _) => {
-            request.action
-        }
+        ClientMessage::Request(request) => request.action,
         other => panic!("unexpected {other:?}"),
     };
     harness.sent().into_iter().map(action).collect()
@@ -114,8 +112,8 @@ fn a_call_keeps_its_mark_on_a_later_connection() {
     assert!(matches!(
         harness.sent()[..],
         [
-            ClientMessage::MarkedRequest(_, 1),
-            ClientMessage::Request(_)
+            ClientMessage::Request(Request { mark: Some(1), .. }),
+            ClientMessage::Request(Request { mark: None, .. })
         ]
     ));
 }
@@ -153,10 +151,10 @@ fn a_client_that_is_shut_out_looks_its_call_up_and_takes_only_its_own_outcome() 
         }
         let stream = 2;
         assert_eq!(Greeting { stream, ..epoch(1) }.meet(&mut harness), None);
-        let [ClientMessage::ExtendedLookup(request)] = harness.sent()[..] else {
+        let [ClientMessage::Lookup(request)] = harness.sent()[..] else {
             panic!("it did not wait for a look-up");
         };
-        harness.receive(Frame::from(10).message(ServerMessage::ExtendedFound {
+        harness.receive(Frame::from(10).message(ServerMessage::Found {
             request,
             found: Found::Outcome(Outcome::Failed("no".into())),
             origin: Origin { call: None, mark },
@@ -450,7 +448,7 @@ fn a_guests_renewal_does_not_replace_a_token_that_was_set_meanwhile() {
     harness.greet();
     harness.client.set_token("an account's");
     let mut message = welcome(1, 1, 0);
-    if let ServerMessage::ExtendedWelcome(welcome, _) = &mut message {
+    if let ServerMessage::Welcome(welcome) = &mut message {
         welcome.token = Some("the guest's".into());
     }
     harness.receive(Frame::from(0).message(message));

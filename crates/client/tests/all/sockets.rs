@@ -215,7 +215,7 @@ fn paying_node(length: u64) -> (Connection, mpsc::Receiver<()>) {
             let bytes = socket.read().ok()?.into_data();
             let mut reader = Reader::new(&bytes);
             while let Ok(message) = ClientMessage::decode(&mut reader) {
-                if let ClientMessage::Request(_) | ClientMessage::MarkedRequest(..) = message {
+                if let ClientMessage::Request(_) = message {
                     offset += length;
                     let frame = burst(Frame::from(offset)).committed();
                     socket.send(Message::Binary(frame.0.into())).ok()?;

@@ -152,11 +152,7 @@ pub fn run() {
     // A custom section makes it another module, which is staged and compiled like any other.
     let second = [&first[..], b"\0\x02\x01v"].concat();
     for (sequence, name, module) in [(1, "first", first), (2, "code_only", second)] {
-        let action = Action::Publish(Publish {
-            module,
-            allow_data_loss: false,
-            dry_run: false,
-        });
+        let action = Action::Publish(Publish::new(module));
         let request = Input::Request {
             stream: StreamId(1),
             epoch: 1,

@@ -15,14 +15,13 @@ pub(super) fn proved_offset(
 ) -> Result<Option<Offset>, CloseReason> {
     let resume = greeting.hello.resume.as_ref();
     let offset = resume.and_then(|resume| resume.offset);
-    let extension = greeting.extension.as_ref();
-    let mark = extension.and_then(|extension| extension.history);
+    let mark = greeting.hello.history;
     let has_passed = mark.and_then(|mark| world.has_passed(mark));
     // An outcome that takes no offset does not show in a mark.
     let stream = resume.and_then(|resume| world.stream(resume.stream));
     let own_stream = stream.filter(|stream| stream.owner() == greeting.principal.identity);
-    let has_lost_outcomes = (own_stream.zip(extension))
-        .is_some_and(|(stream, extension)| extension.settled >= stream.next_sequence());
+    let has_lost_outcomes =
+        own_stream.is_some_and(|stream| greeting.hello.settled >= stream.next_sequence());
     if has_passed == Some(false) || has_lost_outcomes || offset > Some(world.offset()) {
         return Err(CloseReason::OtherWorld);
     }

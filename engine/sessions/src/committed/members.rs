@@ -148,7 +148,7 @@ impl Members {
             principal: greeting.principal,
             stage,
             has_queries: false,
-            may_suspend: greeting.extension.is_some(),
+            may_suspend: true,
         };
         assert!(
             self.members.insert(viewer, member).is_none(),

@@ -90,24 +90,13 @@ impl Committed {
                 let rows = views.query_once(world, principal, query);
                 News::Bulk(item(&ServerMessage::Rows { ticket, rows }))
             }
-            Read::Lookup(request) | Read::ExtendedLookup(request) => {
+            Read::Lookup(request) => {
                 let world = self.world().expect("members need a world");
                 let (found, origin) = look_up(world, principal.identity, request);
-                News::Items(item(&match read {
-                    Read::Lookup(_) => ServerMessage::Found {
-                        request,
-                        found: match found {
-                            Found::Outcome(it) => {
-                                Found::Outcome(it.for_plain_hello().unwrap_or(it))
-                            }
-                            other => other,
-                        },
-                    },
-                    _ => ServerMessage::ExtendedFound {
-                        request,
-                        found,
-                        origin,
-                    },
+                News::Items(item(&ServerMessage::Found {
+                    request,
+                    found,
+                    origin,
                 }))
             }
         };
@@ -167,10 +156,10 @@ pub(super) fn send_block(
             block: Block {
                 offset,
                 reset,
+                has_all_events: rows.has_all_events,
                 shapes: rows.shapes,
             },
             ops: rows.ops,
-            has_all_events: rows.has_all_events,
         },
     );
 }

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
-use worldkeep_protocol::{CloseReason, HelloExtension, Query, QueryError, QueryId};
+use worldkeep_protocol::{CloseReason, Hello, Query, QueryError, QueryId};
 use worldkeep_schema::{Offset, Principal};
 use worldkeep_state::World;
 use worldkeep_views::{Deltas, Gap, Resumed, Subscribed, Viewer, Views, check_ids};
@@ -23,12 +23,10 @@ pub(super) enum Start {
 }
 
 impl<'h> Asked<'h> {
-    pub fn new(
-        queries: &'h [(QueryId, Query)],
-        extension: Option<&HelloExtension>,
-    ) -> Result<Self, CloseReason> {
+    pub fn new(hello: &'h Hello) -> Result<Self, CloseReason> {
+        let queries = &hello.queries[..];
         check_ids(queries.iter().map(|(id, _)| *id)).map_err(CloseReason::BadQuery)?;
-        let ids = BTreeSet::from_iter(extension.iter().flat_map(|extension| &extension.suspended));
+        let ids = BTreeSet::from_iter(&hello.suspended);
         let (mut wanted, mut suspended) = (Cow::Borrowed(queries), Vec::new());
         if !ids.is_empty() {
             suspended.extend(wanted.to_mut().extract_if(.., |(id, _)| ids.contains(id)));
@@ -36,7 +34,7 @@ impl<'h> Asked<'h> {
         Ok(Asked {
             wanted,
             suspended,
-            may_suspend: extension.is_some_and(|extension| !extension.has_new_queries),
+            may_suspend: !hello.has_new_queries,
         })
     }
 

@@ -5,11 +5,11 @@ use super::members::Stage;
 use super::reads::{item, send_block};
 use super::start::{Asked, Start};
 use super::{Committed, Loaded};
-use crate::epoch_stamp::{EpochStamp, last_outcome_of_another};
+use crate::marks::mark_of;
 use crate::messages::{Greeting, News, Notice, Release};
 use std::cell::OnceCell;
 use std::iter::Peekable;
-use worldkeep_protocol::{CloseReason, ServerMessage, Welcome, WelcomeExtension, ops};
+use worldkeep_protocol::{CloseReason, Features, ServerMessage, Welcome, ops};
 use worldkeep_schema::{Offset, Outcome};
 use worldkeep_views::{Transaction, Viewer};
 
@@ -45,7 +45,7 @@ impl Committed {
             true => self.check_may_watch(viewer).map_err(CloseReason::OverLimit),
             false => Ok(()),
         };
-        let (hello, extension) = (&greeting.hello, greeting.extension.as_ref());
+        let hello = &greeting.hello;
         let principal = greeting.principal;
         let Loaded {
             id,
@@ -76,12 +76,7 @@ impl Committed {
         } else {
             &schemas.players
         };
-        let (mut stamp, mut withheld) = (None, 0);
-        if extension.is_none() {
-            stamp = EpochStamp::new(hello, epoch);
-            withheld = last_outcome_of_another(hello, stream).unwrap_or(0);
-        }
-        let asked = may_watch.and_then(|()| Asked::new(&hello.queries, extension));
+        let asked = may_watch.and_then(|()| Asked::new(hello));
         let started = asked.and_then(|asked| {
             let start = asked.start(
                 views,
@@ -95,32 +90,31 @@ impl Committed {
             return Ok(None);
         };
 
-        let acknowledged = acknowledged.max(stream.acknowledged()).max(withheld);
+        let acknowledged = acknowledged.max(stream.acknowledged());
+        let (marks, term) = (stream.marks_after(acknowledged), world.history_mark().term);
         let welcome = Welcome {
+            features: Features::OFFERED,
             world: *id,
             identity: principal.identity,
             stream: stream_id,
             next_sequence: stream.next_sequence(),
             acknowledged,
             token: greeting.new_token.clone(),
+            mark: mark_of(epoch, term, &marks),
+            marks,
+            term,
         };
         let window = self.players.window(principal);
         release.tell(
             viewer,
             News::Welcome {
                 welcome,
-                extension: extension.map(|_| WelcomeExtension {
-                    epoch,
-                    marks: stream.marks_after(acknowledged),
-                    term: world.history_mark().term,
-                }),
                 epoch,
-                stamp,
                 window,
                 event_tables: schema.event_tables.clone(),
             },
         );
-        if schema.hash != hello.schema_hash || stamp.is_some() {
+        if schema.hash != hello.schema_hash {
             release.tell(viewer, News::Schema(schema.item.clone()));
         }
         // The login has committed even if its queries are refused. A client that did not hear of

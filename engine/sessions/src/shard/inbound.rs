@@ -3,16 +3,14 @@
 use super::requests::{Worth, screen};
 use super::{ConnectionId, Phase, Shard};
 use crate::messages::{Greeting, Question, Read};
-use worldkeep_protocol::{
-    ClientMessage, CloseReason, DECODED_BYTES_MAX, Hello, HelloExtension, Query, VERSION,
-};
-use worldkeep_schema::{Clock, Codec, DecodeError, Moment, Reader, Value};
+use worldkeep_protocol::{ClientMessage, CloseReason, DECODED_BYTES_MAX, Features, Hello, VERSION};
+use worldkeep_schema::{Clock, Codec, DecodeError, Moment, Reader};
 
 /// Messages that change nothing, in one sweep's time. A reconnect repeats a window of requests.
 const IDLE_MESSAGES_MAX: u32 = 2048;
-/// The encodings of the two variants of `ClientMessage` that start with the client's version.
-const HELLO: u8 = 0;
-const EXTENDED_HELLO: u8 = 7;
+/// The bytes that have come before a Hello's version. Version 1 had two kinds of Hello.
+const HELLO_STARTS: [u8; 2] = [0, 7];
+const NO_HELLO: &str = "the first message must be a Hello";
 
 impl Shard {
     /// One binary WebSocket message has arrived.
@@ -49,14 +47,11 @@ impl Shard {
                 Phase::Ended => return Ok(()),
                 Phase::Greeting => {
                     check_version(reader.clone())?;
-                    let (message, held) = decode(&mut reader)?;
-                    let (hello, extension) = match message {
-                        ClientMessage::Hello(hello) => (hello, None),
-                        ClientMessage::ExtendedHello(hello, extension) => (hello, Some(extension)),
-                        _ => unreachable!("its variant was checked"),
+                    let (ClientMessage::Hello(hello), held) = decode(&mut reader)? else {
+                        return Err(malformed(NO_HELLO));
                     };
                     self.connections[id.0 as usize].hello_bytes = held;
-                    self.greet(clock, id.0, hello, extension)?;
+                    self.greet(clock, id.0, hello)?;
                     self.count_held(clock.now, held);
                 }
                 Phase::Opening | Phase::Admitted => {
@@ -73,30 +68,21 @@ impl Shard {
         }
     }
 
-    fn greet(
-        &mut self,
-        clock: Clock,
-        slot: u32,
-        mut hello: Hello,
-        extension: Option<HelloExtension>,
-    ) -> Result<(), CloseReason> {
+    fn greet(&mut self, clock: Clock, slot: u32, hello: Hello) -> Result<(), CloseReason> {
         let from = hello.resume.as_ref().and_then(|resume| resume.offset);
         self.frames[slot as usize].start_at(from.unwrap_or_default());
-        self.fanout.set_takes_splices(slot, extension.is_some());
+        self.fanout.set_takes_splices(slot, true);
         if self.draining {
             return Err(CloseReason::Unavailable("it is being drained".into()));
         }
         let signed_in = self.authenticator.sign_in(&hello.token, clock.wall)?;
-        if extension.is_none() {
-            (hello.queries.iter_mut()).for_each(|(_, query)| note_unknown_order(query));
-        }
         let connection = &mut self.connections[slot as usize];
         connection.phase = Phase::Opening;
         connection.is_viewer = true;
+        connection.wants_short_parts = hello.features.has(Features::SHORT_PARTS);
         connection.admin = signed_in.principal.admin;
         let greeting = Greeting {
             hello,
-            extension,
             principal: signed_in.principal,
             new_token: signed_in.new_token,
             accepted_at: connection.heard_at,
@@ -110,7 +96,7 @@ impl Shard {
         &mut self,
         now: Moment,
         slot: u32,
-        mut message: ClientMessage,
+        message: ClientMessage,
         bytes: usize,
         held: usize,
     ) -> Result<(), CloseReason> {
@@ -119,14 +105,6 @@ impl Shard {
             unreachable!("the caller checked the phase");
         };
         connection.heard_at = now;
-        match &mut message {
-            _ if session.is_extended => {}
-            ClientMessage::Change(change) => {
-                (change.set.iter_mut()).for_each(|(_, query)| note_unknown_order(query));
-            }
-            ClientMessage::Query { query, .. } => note_unknown_order(query),
-            _ => {}
-        }
         let mut held_for_reads = 0;
         let mut read = |read: Read| {
             held_for_reads = held;
@@ -141,19 +119,14 @@ impl Shard {
                 .push(read, bytes, held, is_awaited)
                 .map(|()| Worth::Something)
         };
-        let mark = match message {
-            ClientMessage::MarkedRequest(_, mark) => Some(mark),
-            _ => None,
-        };
         let worth = match message {
-            ClientMessage::Hello(_) | ClientMessage::ExtendedHello(..) => {
+            ClientMessage::Hello(_) => {
                 return Err(malformed("a second Hello"));
             }
             ClientMessage::Change(change) => read(Read::Change(change))?,
             ClientMessage::Query { ticket, query } => read(Read::Query { ticket, query })?,
             ClientMessage::Lookup(request) => read(Read::Lookup(request))?,
-            ClientMessage::ExtendedLookup(request) => read(Read::ExtendedLookup(request))?,
-            ClientMessage::Request(mut request) | ClientMessage::MarkedRequest(mut request, _) => {
+            ClientMessage::Request(mut request) => {
                 // A client with nothing pending always gets one small request in, so that a few
                 // heavy callers cannot shut out the rest.
                 let has_room = self.uplink.pending_bytes < self.config.request_bytes_max
@@ -165,7 +138,7 @@ impl Shard {
                     self.memory_limit,
                 )?;
                 self.status.requests += 1;
-                let worth = (session.requests).accept(now, request, mark, &mut self.uplink)?;
+                let worth = (session.requests).accept(now, request, &mut self.uplink)?;
                 held_for_reads = session.requests.parked_bytes().min(bytes);
                 let frame = &mut self.frames[slot as usize];
                 if session.tell_limit(frame) {
@@ -180,6 +153,7 @@ impl Shard {
                 session.said_goodbye = true;
                 Worth::Nothing
             }
+            ClientMessage::Unknown(_) => Worth::Nothing,
         };
         connection.idle_messages += u32::from(matches!(worth, Worth::Nothing));
         if connection.idle_messages > IDLE_MESSAGES_MAX {
@@ -211,20 +185,18 @@ impl Shard {
     }
 }
 
-fn note_unknown_order(query: &mut Query) {
-    if (query.parameters.iter()).any(|(_, value)| value.is_positional()) {
-        query.parameters.reserve_exact(1);
-        (query.parameters).push((Value::UNKNOWN_ORDER.into(), true.into()));
-    }
-}
-
 /// Reads the version before the rest, which another version may lay out differently.
 fn check_version(mut reader: Reader<'_>) -> Result<(), CloseReason> {
-    if ![HELLO, EXTENDED_HELLO].contains(&reader.byte().map_err(undecodable)?) {
-        return Err(malformed("the first message must be a Hello"));
+    if !HELLO_STARTS.contains(&reader.byte().map_err(undecodable)?) {
+        return Err(malformed(NO_HELLO));
     }
     match u32::decode(&mut reader).map_err(undecodable)? {
         VERSION => Ok(()),
+        // Such a client shows its player the words of no other reason, and stops at this one.
+        earlier @ ..VERSION => Err(CloseReason::Denied(format!(
+            "this client is too old for the server: update the game. It speaks protocol version \
+             {earlier}, and must be rebuilt with an SDK for version {VERSION}, from Worldkeep 0.2.0 on"
+        ))),
         _ => Err(CloseReason::UnsupportedVersion { supported: VERSION }),
     }
 }

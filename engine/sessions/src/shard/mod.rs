@@ -11,6 +11,7 @@ mod overdue;
 mod pacer;
 mod reads;
 mod requests;
+mod sealed;
 mod shared;
 mod sweep;
 mod usual_rate;
@@ -24,16 +25,19 @@ use crate::messages::{Ask, Question};
 use backlog::Backlog;
 use bytes::Bytes;
 use held::Held;
-use outbox::{OpenFrame, SealedFrames};
+use outbox::OpenFrame;
 use pacer::Pacer;
 use reads::Reads;
 use requests::{Requests, Uplink};
+use sealed::SealedFrames;
 use shared::{Portion, Shared};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 use sweep::Sweep;
-use worldkeep_protocol::{ADMIN_MESSAGE_BYTES_MAX, CloseReason, MESSAGE_BYTES_MAX};
+use worldkeep_protocol::{
+    ADMIN_MESSAGE_BYTES_MAX, CloseReason, MESSAGE_BYTES_MAX, ServerMessage, ops,
+};
 use worldkeep_schema::{Moment, Offset, Principal, Timestamp};
 use worldkeep_state::MemoryLimit;
 use worldkeep_views::{Fanout, Viewer};
@@ -45,7 +49,7 @@ pub struct ConnectionId(pub u32);
 
 /// A shard's sockets.
 pub trait Sockets {
-    /// Takes the whole frame, as one binary message.
+    /// Takes the whole frame or part, as one binary message.
     fn send(&mut self, connection: ConnectionId, frame: &[u8]) -> Sent;
 
     /// The same for a long frame that others share. Sockets that can should keep it as it is, and
@@ -64,7 +68,7 @@ pub trait Sockets {
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Sent {
     Done,
-    /// Some of the frame is still buffered. Only a closing frame follows before [`Shard::writable`].
+    /// Some of the frame is still buffered. Only a connection's last frames follow before [`Shard::writable`].
     Blocked,
     /// The connection is gone, as if by [`Shard::disconnected`].
     Broken,
@@ -146,6 +150,7 @@ struct Connection {
     /// Whether committed state knows this slot. It is not reused until it has been forgotten.
     is_viewer: bool,
     admin: bool,
+    wants_short_parts: bool,
     /// The memory that its Hello takes until the Welcome.
     hello_bytes: usize,
     sealed: SealedFrames,
@@ -189,8 +194,6 @@ struct Session {
     reads: Reads,
     event_tables: EventTables,
     said_goodbye: bool,
-    /// Whether the client sent an `ExtendedHello`.
-    is_extended: bool,
 }
 
 impl Shard {
@@ -253,6 +256,7 @@ impl Shard {
     /// Ends a connection, and tells its client why.
     pub fn close(&mut self, connection: ConnectionId, reason: CloseReason) {
         let slot = connection.0;
+        let has_unknown_version = matches!(self.connections[slot as usize].phase, Phase::Greeting);
         if !self.end_session(slot) {
             return;
         }
@@ -262,10 +266,11 @@ impl Shard {
         // A client that the game has thrown out does not come back for its last outcomes. One
         // whose queries are refused needs its Welcome, to come back on the same stream.
         match reason {
+            _ if has_unknown_version => ops::write_close_for_other_version(frame.items(), reason),
             CloseReason::Denied(_) | CloseReason::BadQuery(_) | CloseReason::OverLimit(_)
                 if sealed.bytes() + frame.len() <= self.config.outbox_bytes_max =>
             {
-                frame.end_with_close(sealed, reason)
+                frame.message(&ServerMessage::Close(reason))
             }
             _ => frame.replace_with_close(sealed, reason),
         }

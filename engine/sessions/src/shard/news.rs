@@ -7,7 +7,6 @@ use super::requests::Requests;
 use super::shared::Portion;
 use super::{ConnectionId, Phase, Session, Shard};
 use crate::event_tables::EventTables;
-use crate::marks::with_mark;
 use crate::messages::{News, Notice, Release};
 use bytes::Bytes;
 use worldkeep_protocol::{ServerMessage, ops};
@@ -19,8 +18,7 @@ impl Session {
     /// Returns whether the limit on calls had changed.
     #[inline]
     pub(super) fn tell_limit(&mut self, frame: &mut OpenFrame) -> bool {
-        let change = self.is_extended.then(|| self.requests.take_limit());
-        (change.flatten())
+        (self.requests.take_limit())
             .map(|limit| frame.message(&ServerMessage::CallLimit(limit)))
             .is_some()
     }
@@ -78,33 +76,31 @@ impl Shard {
         let portions = schemas.each_ref().map(|(item, _)| self.shared.share(item));
         for slot in 0..self.connections.len() {
             let kind = usize::from(self.connections[slot].admin);
-            let (item, event_tables) = &schemas[kind];
+            let (_, event_tables) = &schemas[kind];
             if let Phase::Live(session) = &mut self.connections[slot].phase {
                 session.event_tables = event_tables.clone();
             }
             self.add_news(now, slot as u32, |shard| {
-                shard.write_schema(slot, item, &portions[kind])
+                shard.write_schema(slot, &portions[kind])
             });
         }
     }
 
     /// Returns whether the connection is live.
-    fn write_schema(&mut self, slot: usize, item: &[u8], whole: &Portion) -> bool {
-        let Phase::Live(session) = &self.connections[slot].phase else {
-            return false;
-        };
-        let (frame, stamp) = (&mut self.frames[slot], session.requests.epoch_stamp());
-        let out = frame.items();
-        let written = stamp.map_or(0, |stamp| stamp.write_schema_start(item, out));
-        frame.share(whole.part(written..whole.len()));
-        true
+    fn write_schema(&mut self, slot: usize, item: &Portion) -> bool {
+        let is_live = matches!(self.connections[slot].phase, Phase::Live(_));
+        if is_live {
+            self.frames[slot].items();
+            self.frames[slot].share(item.clone());
+        }
+        is_live
     }
 
     /// It goes to everyone at once, so it waits for the packet budget.
     fn announce_term(&mut self, now: Moment, term: u64) {
         let connections = self.connections.iter().zip(&mut self.frames);
         for (slot, (connection, frame)) in (0..).zip(connections) {
-            if matches!(&connection.phase, Phase::Live(session) if session.is_extended) {
+            if matches!(&connection.phase, Phase::Live(_)) {
                 frame.message(&ServerMessage::Term(term));
                 self.pacer.schedule(now, slot, frame);
             }
@@ -232,7 +228,6 @@ impl Shard {
     fn write_news(&mut self, now: Moment, slot: u32, news: &News) -> bool {
         let connection = &mut self.connections[slot as usize];
         let frame = &mut self.frames[slot as usize];
-        let piece_bytes = self.config.asked_frame_bytes();
         match (news, &mut connection.phase) {
             (News::Admitted, Phase::Opening) => {
                 (connection.phase, connection.written_at) = (Phase::Admitted, now);
@@ -241,9 +236,7 @@ impl Shard {
             (
                 News::Welcome {
                     welcome,
-                    extension,
                     epoch,
-                    stamp,
                     window,
                     event_tables,
                 },
@@ -251,22 +244,13 @@ impl Shard {
             ) => {
                 // Its client had to be silent until now.
                 connection.heard_at = now;
-                let extension = extension.as_ref().map(with_mark);
-                let mark = match &extension {
-                    Some(extension) => extension.epoch,
-                    None => stamp.and_then(|stamp| stamp.mark()).unwrap_or(*epoch),
-                };
                 connection.phase = Phase::Live(Session {
-                    requests: Requests::new(welcome, *epoch, mark, *stamp, window.clone()),
+                    requests: Requests::new(welcome, *epoch, window.clone()),
                     reads: Reads::default(),
                     event_tables: event_tables.clone(),
                     said_goodbye: false,
-                    is_extended: extension.is_some(),
                 });
-                frame.message(&match extension {
-                    Some(extension) => ServerMessage::ExtendedWelcome(welcome.clone(), extension),
-                    None => ServerMessage::Welcome(welcome.clone()),
-                });
+                frame.message(&ServerMessage::Welcome(welcome.clone()));
             }
             (News::Admitted | News::Welcome { .. } | News::Left | News::Close(_), _)
             | (_, Phase::Greeting | Phase::Opening | Phase::Admitted | Phase::Ended) => {
@@ -274,32 +258,27 @@ impl Shard {
             }
             (News::Schema(item), Phase::Live(_)) => {
                 let whole = self.shared.share(item);
-                return self.write_schema(slot as usize, item, &whole);
+                return self.write_schema(slot as usize, &whole);
             }
             (News::Items(items), Phase::Live(_)) => frame.items().extend_from_slice(items),
-            (News::Bulk(item), Phase::Live(session))
-                if session.is_extended && item.len() > piece_bytes =>
-            {
-                frame.parts(&mut connection.sealed, item, piece_bytes);
-            }
-            (News::Bulk(items), Phase::Live(_)) => {
-                frame.items().extend_from_slice(items);
-                frame.seal(&mut connection.sealed);
-            }
-            (
-                News::Block {
-                    block,
-                    ops,
-                    has_all_events,
-                },
-                Phase::Live(_),
-            ) => {
-                frame.block(
-                    (&mut connection.sealed, &mut self.shared),
-                    (block, *has_all_events),
-                    ops,
-                    (self.config.frame_bytes(), piece_bytes),
+            (News::Bulk(item), Phase::Live(_)) => {
+                frame.answer(
+                    &mut connection.sealed,
+                    &mut self.shared,
+                    &self.config,
+                    (&[], item),
                 );
+            }
+            (News::Block { block, ops }, Phase::Live(_)) => {
+                let mut start = Vec::new();
+                ops::write_block_start(&mut start, block, ops.len());
+                frame.answer(
+                    &mut connection.sealed,
+                    &mut self.shared,
+                    &self.config,
+                    (&start, ops),
+                );
+                frame.announce(block.offset);
             }
             (
                 News::Replay {
@@ -335,8 +314,7 @@ impl Shard {
                     session.requests.throttle();
                 }
                 session.tell_limit(frame);
-                let older = outcome.for_plain_hello().filter(|_| !session.is_extended);
-                ops::write_outcome(frame.items(), *sequence, older.as_ref().unwrap_or(outcome));
+                ops::write_outcome(frame.items(), *sequence, outcome);
             }
             (News::Answered, Phase::Live(session)) => {
                 if session.reads.finish() {

@@ -1,19 +1,19 @@
 //! What waits to be written to one client.
 //!
 //! Items gather in one open frame, which is only ever cut between transactions. Snapshots and
-//! backlogs are sealed frames that queue ahead of it, so that they can leave a piece at a time.
+//! backlogs are sealed frames that queue ahead of it, so that they can leave a part at a time.
 //! In place of bytes that others get too, a frame may have portions of what the shard holds once.
 
-use super::shared::{Portion, Shared, SharedFrame};
-use bytes::Bytes;
-use std::collections::VecDeque;
-use worldkeep_protocol::{Block, CloseReason, ServerMessage, ops};
+use super::sealed::{SealedFrame, SealedFrames};
+use super::shared::{Portion, Shared};
+use crate::Config;
+use worldkeep_protocol::{CloseReason, ServerMessage, ops};
 use worldkeep_schema::{Codec, Moment, Offset, Reader, write_varint};
 use worldkeep_store::CacheLine;
 
 /// An open frame's buffer is kept for the next one unless it grew past this.
 const KEPT_CAPACITY_MAX: usize = 2048;
-/// A shorter piece of a block is not worth a search for its like.
+/// A shorter piece of an answer is not worth a search for its like.
 const SHARED_PIECE_BYTES_MIN: usize = 4 << 10;
 /// What a portion takes of a frame's own memory.
 pub(super) const PORTION_BYTES: usize = size_of::<(usize, Portion)>();
@@ -40,23 +40,6 @@ struct Portions {
     /// Each with its place among the frame's own bytes.
     all: Vec<(usize, Portion)>,
     len: usize,
-}
-
-pub(super) struct SealedFrame {
-    pub bytes: Vec<u8>,
-    pub portions: Vec<(usize, Portion)>,
-    /// With the portions.
-    pub len: usize,
-    /// When it was sealed, unless it is something that the client asked for.
-    pub live_since: Option<Moment>,
-}
-
-#[derive(Default)]
-pub(super) struct SealedFrames {
-    frames: VecDeque<SealedFrame>,
-    bytes: usize,
-    own_bytes: usize,
-    live_bytes: usize,
 }
 
 impl OpenFrame {
@@ -153,6 +136,11 @@ impl OpenFrame {
 
     pub fn progress(&mut self, offset: Offset) {
         self.message(&ServerMessage::Progress(offset));
+        self.announce(offset);
+    }
+
+    /// Follows a message that brings the client's cache to `offset`.
+    pub fn announce(&mut self, offset: Offset) {
         (self.announced, self.is_behind) = (offset, false);
     }
 
@@ -178,66 +166,39 @@ impl OpenFrame {
         }
     }
 
-    /// Queues a block. Its last piece stays in the open frame, where live traffic can join it.
-    /// Players who log in together, or after a publish, mostly get the same pieces, which are
-    /// held once, in buffers of `held_bytes`.
-    pub fn block(
+    /// Queues one item that the client asked for. A long one gets a frame of its own, so that nothing
+    /// before it waits for its last part. Players who log in together, or after a publish, mostly get
+    /// the same `body`, which is held once, in pieces that are freed as they leave.
+    pub fn answer(
         &mut self,
-        (sealed, shared): (&mut SealedFrames, &mut Shared),
-        (block, has_all_events): (&Block, bool),
-        ops: &[u8],
-        (held_bytes, piece_bytes): (usize, usize),
+        sealed: &mut SealedFrames,
+        shared: &mut Shared,
+        config: &Config,
+        (start, body): (&[u8], &[u8]),
     ) {
-        self.message(&ServerMessage::BlockStart(block.clone()));
-        // It says so in a way that clients of earlier releases pass over.
-        if has_all_events {
-            self.message(&ServerMessage::Piece(Vec::new()));
+        let is_long = body.len() > config.asked_frame_bytes();
+        if is_long && !self.bytes.is_empty() {
+            self.seal(sealed);
         }
-        for (number, held) in ops.chunks(held_bytes).enumerate() {
-            let buffer = (held.len() >= SHARED_PIECE_BYTES_MIN).then(|| shared.share(held));
-            for (start, piece) in (0..).step_by(piece_bytes).zip(held.chunks(piece_bytes)) {
-                if number > 0 || start > 0 {
-                    self.seal(sealed);
-                }
-                let Some(buffer) = &buffer else {
-                    self.message(&ServerMessage::Piece(piece.to_vec()));
-                    continue;
-                };
-                // The message ends with the length of its bytes, and then has those.
-                self.message(&ServerMessage::Piece(Vec::new()));
-                self.bytes.pop();
-                write_varint(&mut self.bytes, piece.len() as u64);
-                self.share(buffer.part(start..start + piece.len()));
+        self.items().extend_from_slice(start);
+        for piece in body.chunks(config.frame_bytes()) {
+            match piece.len() {
+                SHARED_PIECE_BYTES_MIN.. => self.share(shared.share(piece)),
+                _ => self.bytes.extend_from_slice(piece),
             }
         }
-        self.message(&ServerMessage::BlockEnd);
-        (self.announced, self.is_behind) = (block.offset, false);
-    }
-
-    /// Queues an item that holds one message, with each part of it in a frame of its own.
-    pub fn parts(&mut self, sealed: &mut SealedFrames, item: &[u8], part_bytes: usize) {
-        let mut reader = Reader::new(item);
-        reader.varint().expect("an item has a header");
-        let mut parts = reader.rest().chunks(part_bytes).peekable();
-        while let Some(part) = parts.next() {
-            let (bytes, is_last) = (part.to_vec(), parts.peek().is_none());
-            self.message(&ServerMessage::Part { bytes, is_last });
+        if is_long {
             self.seal(sealed);
         }
     }
 
     /// Leaves it empty.
     pub fn take(&mut self, live_since: Option<Moment>) -> SealedFrame {
-        let (len, mut bytes) = (self.len(), std::mem::take(&mut self.bytes));
+        let mut bytes = std::mem::take(&mut self.bytes);
         let mut portions = self.portions.take().unwrap_or_default().all;
         bytes.shrink_to_fit();
         portions.shrink_to_fit();
-        SealedFrame {
-            bytes,
-            portions,
-            len,
-            live_since,
-        }
+        SealedFrame::new(bytes, portions, live_since)
     }
 
     pub fn seal(&mut self, sealed: &mut SealedFrames) {
@@ -249,88 +210,14 @@ impl OpenFrame {
         sealed.push(self.take(Some(now)));
     }
 
-    /// Joins all that waits into one frame, which ends by saying why the connection does.
-    pub fn end_with_close(&mut self, sealed: &mut SealedFrames, reason: CloseReason) {
-        self.message(&ServerMessage::Close(reason));
-        self.seal(sealed);
-        while let Some(frame) = sealed.pop() {
-            let frame = frame.into_bytes();
-            let mut items = Reader::new(&frame);
-            if !self.bytes.is_empty() {
-                Offset::decode(&mut items).expect("a frame starts with an offset");
-            }
-            self.bytes.extend_from_slice(items.rest());
-        }
-    }
-
     /// Drops all that waits, in favour of one frame that says why the connection ends.
     pub fn replace_with_close(&mut self, sealed: &mut SealedFrames, reason: CloseReason) {
-        let oldest = sealed
-            .frames
-            .front()
-            .map_or(&self.bytes, |frame| &frame.bytes);
+        let oldest = sealed.oldest().map_or(&self.bytes, |frame| &frame.bytes);
         if let Ok(from) = Offset::decode(&mut Reader::new(oldest)) {
             self.announced = from;
         }
         *sealed = SealedFrames::default();
         (self.bytes, self.portions) = (Vec::new(), None);
         self.message(&ServerMessage::Close(reason));
-    }
-}
-
-impl SealedFrames {
-    pub fn bytes(&self) -> usize {
-        self.bytes
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.frames.is_empty()
-    }
-
-    pub fn live_bytes(&self) -> usize {
-        self.live_bytes
-    }
-
-    /// Their memory, without what is shared.
-    pub fn own_bytes(&self) -> usize {
-        self.own_bytes
-    }
-
-    pub fn portions(&self) -> impl Iterator<Item = &(usize, Portion)> {
-        self.frames.iter().flat_map(|frame| &frame.portions)
-    }
-
-    pub fn next_live_since(&self) -> Option<Moment> {
-        self.frames.front()?.live_since
-    }
-
-    fn push(&mut self, frame: SealedFrame) {
-        self.bytes += frame.len;
-        self.own_bytes += frame.own_bytes();
-        self.live_bytes += frame.live_bytes();
-        self.frames.push_back(frame);
-    }
-
-    /// The oldest frame.
-    pub fn pop(&mut self) -> Option<SealedFrame> {
-        let frame = self.frames.pop_front()?;
-        self.bytes -= frame.len;
-        self.own_bytes -= frame.own_bytes();
-        self.live_bytes -= frame.live_bytes();
-        Some(frame)
-    }
-}
-
-impl SealedFrame {
-    pub fn into_bytes(self) -> Bytes {
-        SharedFrame::new(self.bytes.into(), &self.portions).into_bytes()
-    }
-
-    pub fn own_bytes(&self) -> usize {
-        self.bytes.len() + size_of_val(&self.portions[..])
-    }
-
-    pub fn live_bytes(&self) -> usize {
-        self.live_since.map_or(0, |_| self.len)
     }
 }

@@ -6,7 +6,6 @@
 use super::call_limit::CallLimit;
 use super::overdue::{self, Overdue};
 use super::usual_rate::UsualRate;
-use crate::epoch_stamp::EpochStamp;
 use crate::messages::CallWindow;
 use bytes::Bytes;
 use std::collections::VecDeque;
@@ -58,7 +57,6 @@ pub(super) struct Requests {
     epoch: u64,
     /// Of the requests that bring none.
     mark: u64,
-    stamp: Option<EpochStamp>,
     /// Every request up to this one has an outcome.
     settled: u64,
     acknowledged: u64,
@@ -141,18 +139,11 @@ impl Uplink {
 }
 
 impl Requests {
-    pub fn new(
-        welcome: &Welcome,
-        epoch: u64,
-        mark: u64,
-        stamp: Option<EpochStamp>,
-        window: Option<CallWindow>,
-    ) -> Self {
+    pub fn new(welcome: &Welcome, epoch: u64, window: Option<CallWindow>) -> Self {
         Requests {
             stream: welcome.stream,
             epoch,
-            mark,
-            stamp,
+            mark: welcome.mark,
             settled: welcome.next_sequence - 1,
             acknowledged: 0,
             owes_acknowledgement: false,
@@ -174,10 +165,6 @@ impl Requests {
             overdue: Overdue::default(),
             rate: UsualRate::default(),
         }
-    }
-
-    pub fn epoch_stamp(&self) -> Option<EpochStamp> {
-        self.stamp
     }
 
     pub fn is_idle(&self) -> bool {
@@ -221,12 +208,12 @@ impl Requests {
         &mut self,
         now: Moment,
         request: Request,
-        mark: Option<u64>,
         uplink: &mut Uplink,
     ) -> Result<Worth, CloseReason> {
         let Request {
             sequence,
             acknowledged,
+            mark,
             action,
         } = request;
         let expected = self.next_sequence();
@@ -353,7 +340,7 @@ impl Requests {
         }
     }
 
-    /// The limit on calls, if it has changed. Only for a client that is then told.
+    /// The limit on calls, if it has changed. The client must then be told.
     #[inline]
     pub fn take_limit(&mut self) -> Option<Option<u32>> {
         self.limit.take_change(self.sizes.len())
@@ -523,18 +510,14 @@ pub(super) fn screen(
             let problem = "the only refusal that a client may ask for is Cancelled";
             return Err(CloseReason::Malformed(problem.into()));
         }
-        Action::Publish(_)
-        | Action::PublishWithConsent(..)
-        | Action::Timer(_)
-        | Action::Edit(_)
-        | Action::Statement { .. }
+        Action::Publish(_) | Action::Timer(_) | Action::Edit(_) | Action::Statement { .. }
             if !admin =>
         {
             return Ok(Action::Refuse(Refusal::Forbidden));
         }
         Action::Timer(_) => return Ok(action),
         Action::Edit(_) | Action::Statement { .. } => (action.to_bytes().len(), Edit::BYTES_MAX),
-        Action::Publish(publish) | Action::PublishWithConsent(publish, _) => {
+        Action::Publish(publish) => {
             // The writer knows what the world leaves, but its way there takes memory too.
             let bytes = publish.module.len();
             match memory

@@ -155,12 +155,16 @@ impl Portion {
         Portion { buffer, spans, len }
     }
 
-    /// Some of what [`Shared::share`] returned.
-    pub fn part(&self, range: Range<usize>) -> Portion {
-        Portion::new(
-            self.buffer.clone(),
-            Spans::One(range.start as u32..range.end as u32),
-        )
+    /// Appends these of its bytes.
+    pub fn copy(&self, mut range: Range<usize>, out: &mut Vec<u8>) {
+        for span in self.spans.all() {
+            let bytes = at(&self.buffer.bytes, span);
+            out.extend_from_slice(&bytes[range.start.min(bytes.len())..range.end.min(bytes.len())]);
+            if range.end <= bytes.len() {
+                return;
+            }
+            range = range.start.saturating_sub(bytes.len())..range.end - bytes.len();
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -212,19 +216,13 @@ impl SharedFrame {
     }
 
     /// What is unread, in order.
-    pub fn chunks(&self) -> impl Iterator<Item = &[u8]> {
+    fn chunks(&self) -> impl Iterator<Item = &[u8]> {
         let (mut spans_read, mut bytes_read) = self.read;
         let chunks = self.pieces.iter().flat_map(move |(bytes, spans)| {
             let unread = &spans.all()[std::mem::take(&mut spans_read)..];
             unread.iter().map(move |span| at(bytes, span))
         });
         chunks.map(move |chunk| &chunk[std::mem::take(&mut bytes_read)..])
-    }
-}
-
-impl From<Bytes> for SharedFrame {
-    fn from(bytes: Bytes) -> Self {
-        SharedFrame::new(bytes, &[])
     }
 }
 

@@ -89,7 +89,7 @@ impl Shard {
                 return Err(drained());
             }
             // A client that gave up would only join the line again, with its read wasted. A frame
-            // without items is all that every release takes before the Welcome.
+            // without items is all that may come before the Welcome.
             Phase::Admitted => {
                 if !frame.scheduled && now.since(connection.written_at) >= QUIET_MAX {
                     frame.items();

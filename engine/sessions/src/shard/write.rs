@@ -1,6 +1,6 @@
 //! Hands frames to the sockets.
 
-use super::outbox::SealedFrame;
+use super::sealed::{PartBytes, SealedFrame};
 use super::{Blocked, ConnectionId, Phase, Sent, Shard, SharedFrame, Sockets};
 use std::time::Duration;
 use worldkeep_schema::Moment;
@@ -12,6 +12,8 @@ const FRAMES_PER_FLUSH: usize = 96;
 const LONG_BYTES_PER_FLUSH: usize = 1 << 20;
 /// A frame that may fit in datagrams is joined, even if it has shared bytes.
 const JOINED_BYTES_MAX: usize = 8 << 10;
+/// For a client that sees only whole messages. It takes half a second at 64 kbit/s.
+const SHORT_PART_BYTES: usize = 4 << 10;
 /// Of a longer frame, the processor fetches the rest by itself.
 const PREFETCHED_BYTES_MAX: usize = 512;
 
@@ -31,8 +33,7 @@ impl Shard {
         self.write_long_frames(now, sockets);
         self.close_some_thinned();
         for slot in std::mem::take(&mut self.closing) {
-            let last = self.frames[slot as usize].take(None).into_bytes();
-            if last.is_empty() || sockets.send(ConnectionId(slot), &last) != Sent::Broken {
+            if self.write_last_frames(slot, sockets) != Sent::Broken {
                 sockets.close(ConnectionId(slot));
             }
             self.forget_socket(slot);
@@ -93,6 +94,31 @@ impl Shard {
         sockets.prefetch(&upcoming);
     }
 
+    fn part_bytes(&self, slot: u32) -> PartBytes {
+        let live = match self.connections[slot as usize].wants_short_parts {
+            true => SHORT_PART_BYTES,
+            false => usize::MAX,
+        };
+        let asked = live.min(self.config.asked_frame_bytes());
+        PartBytes { live, asked }
+    }
+
+    /// Gives the socket all that waits, whether or not it has room.
+    fn write_last_frames(&mut self, slot: u32, sockets: &mut impl Sockets) -> Sent {
+        let part_bytes = self.part_bytes(slot);
+        let sealed = &mut self.connections[slot as usize].sealed;
+        if self.frames[slot as usize].len() > 0 {
+            self.frames[slot as usize].seal(sealed);
+        }
+        while let Some(frame) = sealed.pop(part_bytes) {
+            let bytes = SharedFrame::new(frame.bytes.into(), &frame.portions).into_bytes();
+            if sockets.send(ConnectionId(slot), &bytes) == Sent::Broken {
+                return Sent::Broken;
+            }
+        }
+        Sent::Done
+    }
+
     fn write_short_frame(&mut self, now: Moment, slot: u32, sockets: &mut impl Sockets) {
         let connection = &mut self.connections[slot as usize];
         let frame = &mut self.frames[slot as usize];
@@ -105,6 +131,9 @@ impl Shard {
         } else if !connection.sealed.is_empty() {
             (frame.scheduled, connection.is_in_long_writes) = (true, true);
             self.long_writes.push_back(slot);
+        } else if connection.wants_short_parts && frame.len() > SHORT_PART_BYTES {
+            frame.seal_live(now, &mut connection.sealed);
+            self.write_short_frame(now, slot, sockets);
         } else if !frame.portions().is_empty() {
             let frame = frame.take(Some(now));
             self.write_sealed(now, slot, frame, sockets);
@@ -128,6 +157,7 @@ impl Shard {
             && self.status.frames < until_frames
             && let Some(slot) = self.long_writes.pop_front()
         {
+            let part_bytes = self.part_bytes(slot);
             let connection = &mut self.connections[slot as usize];
             // The slot may have gone to another connection since.
             if !std::mem::take(&mut connection.is_in_long_writes)
@@ -135,7 +165,10 @@ impl Shard {
             {
                 continue;
             }
-            let frame = connection.sealed.pop().expect("it waited with one");
+            let frame = connection
+                .sealed
+                .pop(part_bytes)
+                .expect("it waited with one");
             if self.write_sealed(now, slot, frame, sockets) == Sent::Done {
                 self.frames[slot as usize].scheduled = false;
                 self.write_short_frame(now, slot, sockets);
@@ -153,7 +186,7 @@ impl Shard {
     ) -> Sent {
         let (id, own_bytes, live_bytes) =
             (ConnectionId(slot), frame.own_bytes(), frame.live_bytes());
-        // A client of an earlier release says nothing until it has read its first snapshot.
+        // A client says nothing until it has read its Welcome, whose frame may have a long schema.
         if frame.live_since.is_none() {
             self.heard(now, id);
         }

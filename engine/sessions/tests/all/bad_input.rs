@@ -19,7 +19,7 @@ fn a_bad_hello_is_refused_with_its_cause() {
                 version: 99,
                 ..hello(1, &[])
             },
-            "version 1",
+            "version 2",
         ),
         (
             Hello {
@@ -56,13 +56,14 @@ fn a_protocol_violation_ends_that_connection_with_its_cause() {
         ClientMessage::Request(Request {
             sequence,
             acknowledged,
+            mark: None,
             action,
         })
         .to_bytes()
     };
     let cases = [
         (vec![], "ends in the middle"),
-        (vec![200, 1], "no variant number 200"),
+        (vec![6, 1, 1, 0, 0, 200, 1], "no variant number 200"),
         (vec![0; MESSAGE_BYTES_MAX + 1], "over the limit"),
         (
             ClientMessage::Hello(hello(1, &[])).to_bytes(),
@@ -118,14 +119,7 @@ fn a_bad_request_is_refused_and_the_next_one_runs() {
             arguments: vec![0; ARGUMENT_BYTES_MAX + 1],
         },
     );
-    rig.request(
-        peer,
-        Action::Publish(Publish {
-            module: vec![],
-            allow_data_loss: true,
-            dry_run: false,
-        }),
-    );
+    rig.request(peer, Action::Publish(Publish::new(vec![])));
     rig.write(peer, 1, 8);
     let outcomes = rig.heard(peer).outcomes;
     use {Outcome::Refused, Refusal::*};
@@ -153,6 +147,7 @@ fn damaged_messages_never_harm_another_client() {
         ClientMessage::Request(Request {
             sequence: 1,
             acknowledged: 0,
+            mark: None,
             action: rig.writing(1, vec![1, 2]),
         }),
         ClientMessage::Change(QueryChange {

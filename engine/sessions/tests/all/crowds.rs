@@ -109,7 +109,7 @@ fn the_same_snapshot_is_held_once() {
     expect_all_to_stay(&mut rig, &readers, ROOM);
     for reader in readers {
         let pieces = rig.heard(reader).messages.into_iter().map(|it| match it {
-            ServerMessage::Piece(bytes) => bytes.len(),
+            ServerMessage::Block(_, bytes) => bytes.len(),
             _ => 0,
         });
         assert!((300_000..301_000).contains(&pieces.sum::<usize>()));

@@ -1,7 +1,7 @@
 //! Every read and login ends while the load that delays it lasts.
 
 use crate::game::Fill;
-use crate::rig::{Peer, Rig, hello};
+use crate::rig::{Peer, Rig, hello, standing};
 use std::time::Duration;
 use worldkeep_logic::native_module;
 use worldkeep_protocol::*;
@@ -44,7 +44,7 @@ fn rig_with(notes: u32, views: ViewsConfig) -> Rig {
 
 fn join(rig: &mut Rig, player: u32, queries: &[&str]) -> Peer {
     let peer = rig.connect();
-    let hello = ClientMessage::ExtendedHello(hello(player, queries), HelloExtension::default());
+    let hello = ClientMessage::Hello(standing(player, queries));
     rig.send(peer, &hello);
     peer
 }
@@ -56,7 +56,7 @@ fn count(rig: &Rig, peer: Peer, is_wanted: impl Fn(&ServerMessage) -> bool) -> u
 }
 
 fn is_in(rig: &Rig, peer: Peer) -> bool {
-    count(rig, peer, |it| *it == ServerMessage::BlockEnd) > 0
+    count(rig, peer, |it| matches!(it, ServerMessage::Block(..))) > 0
 }
 
 impl Busy {
@@ -103,12 +103,7 @@ impl Busy {
         let (ticket, query) = (self.requests, Query::new(text));
         self.rig.send(peer, &ClientMessage::Query { ticket, query });
         self.until(text, |rig| {
-            let mut parts = Parts::default();
-            let whole = |message| match message {
-                ServerMessage::Part { bytes, is_last } => parts.add(&bytes, is_last).unwrap(),
-                other => Some(other),
-            };
-            let mut messages = rig.heard(peer).messages.into_iter().filter_map(whole);
+            let mut messages = rig.heard(peer).messages.into_iter();
             messages.find_map(|message| match message {
                 ServerMessage::Rows { ticket: of, rows } if of == ticket => {
                     Some(rows.map(|rows| rows.count).map_err(|error| error.reason))
@@ -151,7 +146,7 @@ fn every_kind_of_read_is_answered_under_every_kind_of_load() {
                 let drop = Vec::new();
                 (busy.rig).send(peer, &ClientMessage::Change(QueryChange { drop, set }));
                 let is_added =
-                    |it: &ServerMessage| matches!(it, ServerMessage::BlockStart(it) if !it.reset);
+                    |it: &ServerMessage| matches!(it, ServerMessage::Block(it, _) if !it.reset);
                 busy.until(text, |rig| (count(rig, peer, is_added) > 0).then_some(()));
                 busy.rig.hang_up(peer);
 
@@ -321,11 +316,7 @@ fn among_hidden_cards(load: Load, request_work_max: usize) -> Busy {
     };
     let mut rig = rig_with(0, views);
     let author = rig.join(hello(ADMIN, &[]));
-    let publish = Publish {
-        module: native_module(&hidden_cards::MODULE).to_vec(),
-        allow_data_loss: true,
-        dry_run: false,
-    };
+    let publish = Publish::new(native_module(&hidden_cards::MODULE).to_vec());
     rig.request(author, Action::Publish(publish));
     rig.run_ms(10);
     let call = rig.world().schema().call_named("deal").unwrap().id;
@@ -388,7 +379,7 @@ fn such_a_read_ends_whatever_it_searches_for_and_though_its_client_is_left_behin
             assert_eq!(busy.ask(peer, text), Ok(3), "{standing:?}, {text}");
             assert_eq!(suspensions(&busy.rig, peer), []);
             // One that was left behind has had a snapshot since its first.
-            let snapshots = count(&busy.rig, peer, |it| *it == ServerMessage::BlockEnd);
+            let snapshots = count(&busy.rig, peer, |it| matches!(it, ServerMessage::Block(..)));
             assert_eq!(snapshots > 1, !standing.is_empty(), "{text}");
         }
     }

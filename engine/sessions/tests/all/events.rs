@@ -2,18 +2,15 @@
 
 use crate::armoury;
 use crate::players::rig_with_notes;
-use crate::rig::{Peer, Rig, hello};
+use crate::rig::{Peer, Rig, hello, standing};
 use worldkeep_logic::native_module;
 use worldkeep_protocol::*;
 use worldkeep_schema::{Codec, Outcome};
 use worldkeep_sessions::Config;
 
 fn join(rig: &mut Rig, queries: &[&str]) -> Peer {
-    let (peer, hello) = (rig.connect(), hello(1, queries));
-    rig.send(
-        peer,
-        &ClientMessage::ExtendedHello(hello, Default::default()),
-    );
+    let (peer, hello) = (rig.connect(), standing(1, queries));
+    rig.send(peer, &ClientMessage::Hello(hello));
     rig.run_ms(20);
     peer
 }
@@ -46,7 +43,7 @@ fn a_call_waits_for_the_subscriptions_that_were_made_before_it() {
         let is_answer = |it: &ServerMessage| {
             matches!(
                 it,
-                ServerMessage::BlockEnd | ServerMessage::ChangeRefused(_)
+                ServerMessage::Block(..) | ServerMessage::ChangeRefused(_)
             )
         };
         while rig

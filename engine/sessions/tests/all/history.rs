@@ -30,15 +30,12 @@ fn resuming(stream: StreamId, offset: Offset) -> Hello {
 }
 
 pub fn join_with(rig: &mut Rig, hello: Hello, history: Option<HistoryMark>, settled: u64) -> Peer {
-    let peer = rig.connect();
-    let extension = HelloExtension {
+    rig.join(Hello {
         history,
         settled,
-        ..HelloExtension::default()
-    };
-    rig.send(peer, &ClientMessage::ExtendedHello(hello, extension));
-    rig.run_ms(3);
-    peer
+        has_new_queries: false,
+        ..hello
+    })
 }
 
 fn resume_from(rig: &mut Rig, stream: StreamId, mark: HistoryMark) -> Heard {
@@ -115,7 +112,7 @@ fn a_client_that_names_no_history_is_never_replayed_into_another() {
     let (mut ahead, _) = history(21, 5);
     let peer = ahead.join(hello.clone());
     let heard = ahead.heard(peer);
-    assert!(!was_resumed(&heard) && heard.messages.contains(&ServerMessage::BlockEnd));
+    assert!(!was_resumed(&heard) && heard.has_block());
 
     let (mut behind, _) = history(21, 1);
     let peer = behind.join(hello);

@@ -174,7 +174,7 @@ fn a_client_past_the_limit_on_watching_connections_is_told_its_stream() {
         heard.close_reason(),
         Some(CloseReason::OverLimit(_))
     ));
-    let is_welcome = |message| matches!(message, &ServerMessage::ExtendedWelcome(..));
+    let is_welcome = |message| matches!(message, &ServerMessage::Welcome(_));
     assert!(
         rig.world().stream_count() == streams || heard.messages.iter().any(is_welcome),
         "the login committed, but its client was not told its stream"

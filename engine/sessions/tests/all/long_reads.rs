@@ -2,7 +2,7 @@
 
 use crate::game::Fill;
 use crate::players::rig_with_notes;
-use crate::rig::{NOTES, Peer, Rig, hello};
+use crate::rig::{NOTES, Peer, Rig, hello, standing};
 use worldkeep_logic::native_module;
 use worldkeep_protocol::*;
 use worldkeep_schema::{Codec, Outcome};
@@ -16,7 +16,7 @@ fn blocks(rig: &Rig, peer: Peer) -> Vec<Block> {
         .messages
         .into_iter()
         .filter_map(|it| match it {
-            ServerMessage::BlockStart(block) => Some(block),
+            ServerMessage::Block(block, _) => Some(block),
             _ => None,
         });
     blocks.collect()
@@ -193,11 +193,7 @@ fn slow_reads_end_at_their_players_pace_and_keep_no_other_read_waiting() {
     };
     let mut rig = Rig::with_views(Config::default(), views);
     let admin = rig.join(hello(0, &[]));
-    let publish = Publish {
-        module: native_module(&casino::MODULE).to_vec(),
-        allow_data_loss: true,
-        dry_run: false,
-    };
+    let publish = Publish::new(native_module(&casino::MODULE).to_vec());
     rig.request(admin, Action::Publish(publish));
     rig.run_ms(10);
     let call = rig.world().schema().call_named("deal").unwrap().id;
@@ -257,7 +253,7 @@ fn walk_over(notes: u32, pause_ms: usize) {
         rig.run_ms(1);
     }
     let walker = rig.connect();
-    let hello = ClientMessage::ExtendedHello(hello(1, &[FOLLOWER]), HelloExtension::default());
+    let hello = ClientMessage::Hello(standing(1, &[FOLLOWER]));
     rig.send(walker, &hello);
     rig.run_ms(5000);
     for step in 1..=6000 / pause_ms {

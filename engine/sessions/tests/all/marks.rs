@@ -7,7 +7,7 @@ use worldkeep_protocol::*;
 use worldkeep_sessions::Config;
 
 /// As a client that has loaded a save of `earlier`. Returns what its Welcome says.
-fn load_save_of(rig: &mut Rig, earlier: Peer) -> (Peer, WelcomeExtension) {
+fn load_save_of(rig: &mut Rig, earlier: Peer) -> (Peer, Welcome) {
     let resume = Some(Resume {
         world: WORLD,
         stream: rig.heard(earlier).welcome().stream,
@@ -19,10 +19,7 @@ fn load_save_of(rig: &mut Rig, earlier: Peer) -> (Peer, WelcomeExtension) {
         ..hello(1, &[])
     };
     let peer = join_with(rig, hello, None, 0);
-    match rig.heard(peer).messages.remove(0) {
-        ServerMessage::ExtendedWelcome(_, extension) => (peer, extension),
-        other => panic!("{other:?} came first"),
-    }
+    (peer, rig.heard(peer).welcome().clone())
 }
 
 fn with_a_player() -> (Rig, Peer) {
@@ -39,7 +36,7 @@ fn no_mark_of_an_erased_connection_is_given_out_again() {
         let (mut rig, first) = with_a_player();
         term.into_iter().for_each(|term| rig.begin_term(term));
         for _ in 0..4 {
-            let mark = load_save_of(&mut rig, first).1.epoch;
+            let mark = load_save_of(&mut rig, first).1.mark;
             assert!((2..1 << 32).contains(&mark), "{mark} is no mark of an SDK");
             assert!(marks.insert(mark), "{mark} was given out twice");
         }
@@ -53,5 +50,5 @@ fn an_outcome_keeps_its_connections_mark_through_a_failover() {
     rig.request(second, rig.writing(1, vec![1]));
     rig.run_ms(3);
     rig.begin_term(20);
-    assert_eq!(load_save_of(&mut rig, first).1.marks, [own.epoch]);
+    assert_eq!(load_save_of(&mut rig, first).1.marks, [own.mark]);
 }

@@ -1,7 +1,7 @@
 //! A client on a narrow link is slow, and not silent.
 
 use crate::rig::{NOTES, Rig, hello};
-use worldkeep_protocol::{CLIENT_SILENCE_MAX, ClientMessage, CloseReason, ServerMessage};
+use worldkeep_protocol::{CLIENT_SILENCE_MAX, ClientMessage, CloseReason};
 use worldkeep_sessions::Config;
 
 #[test]
@@ -13,11 +13,7 @@ fn a_client_that_is_mute_until_it_has_its_snapshot_gets_it_at_64_kbit() {
     rig.wire(reader).stalled = true;
     rig.send(reader, &ClientMessage::Hello(hello(2, &[NOTES])));
     rig.run_ms(3);
-    while !rig
-        .heard(reader)
-        .messages
-        .contains(&ServerMessage::BlockEnd)
-    {
+    while !rig.heard(reader).has_block() {
         let takes_ms = rig.wire(reader).frames.last().unwrap().1.len() as u64 / 8;
         assert!(takes_ms < 1200, "a browser would give the node up");
         rig.run_ms(takes_ms);

@@ -1,6 +1,6 @@
-use crate::rig::{NOTES, Peer, Rig, hello};
+use crate::rig::{NOTES, Peer, Rig, hello, standing};
 use std::time::Duration;
-use worldkeep_protocol::{ClientMessage, CloseReason, HEARTBEAT_PERIOD, Query, ServerMessage};
+use worldkeep_protocol::{ClientMessage, CloseReason, HEARTBEAT_PERIOD, Query};
 use worldkeep_schema::limits::OUTBOX_BYTES_MAX;
 use worldkeep_sessions::{CommittedOutput, Config, ViewsConfig};
 
@@ -170,7 +170,7 @@ fn a_small_change_to_a_long_value_is_small() {
     let overlapping = "SELECT * FROM note WHERE id = 1";
     let readers = [&[NOTES][..], &[NOTES, overlapping]].map(|queries| {
         let reader = rig.connect();
-        let hello = ClientMessage::ExtendedHello(hello(2, queries), Default::default());
+        let hello = ClientMessage::Hello(standing(2, queries));
         rig.send(reader, &hello);
         reader
     });
@@ -229,7 +229,7 @@ fn a_snapshot_larger_than_an_outbox_arrives_in_pieces_before_later_transactions(
     rig.unstall(reader);
     rig.run_ms(2);
     let heard = rig.heard(reader);
-    assert!(heard.messages.contains(&ServerMessage::BlockEnd));
+    assert!(heard.has_block());
     assert_eq!(heard.transactions, [rig.world().offset()]);
     let largest = rig
         .wire(reader)

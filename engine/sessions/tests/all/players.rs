@@ -162,7 +162,10 @@ fn a_player_has_subscriptions_on_few_connections_and_may_still_replace_one() {
         let drop = vec![QueryId(0)];
         rig.send(peer, &ClientMessage::Change(QueryChange { drop, set }));
         rig.run_ms(2);
-        rig.heard(peer).messages.pop() == Some(ServerMessage::BlockEnd)
+        matches!(
+            rig.heard(peer).messages.pop(),
+            Some(ServerMessage::Block(..))
+        )
     };
     let one = || vec![(QueryId(0), ONE_NOTE.into())];
     assert!(!change(&mut rig, plain, one()));
@@ -260,7 +263,7 @@ fn a_player_who_keeps_asking_for_a_large_snapshot_gets_it_each_time() {
         for _ in 0..6 {
             let peer = rig.join(hello(OTHER, &[ALL]));
             rig.run_ms(400);
-            assert!(rig.heard(peer).messages.contains(&ServerMessage::BlockEnd));
+            assert!(rig.heard(peer).has_block());
             rig.hang_up(peer);
         }
     }

@@ -106,11 +106,11 @@ fn only_the_owner_finds_an_outcome_or_takes_the_stream() {
         (2, 1, Found::Gone),
     ] {
         let (asker, request) = (rig.join(hello(player, &[])), RequestId { stream, sequence });
-        rig.send(asker, &ClientMessage::ExtendedLookup(request));
+        rig.send(asker, &ClientMessage::Lookup(request));
         rig.run_ms(1);
         let answer = rig.heard(asker).messages.pop();
         assert!(
-            matches!(answer, Some(ServerMessage::ExtendedFound { request: id, found: it, .. }) if (id, &it) == (request, &found))
+            matches!(answer, Some(ServerMessage::Found { request: id, found: it, .. }) if (id, &it) == (request, &found))
         );
     }
     let thief = rig.join(coming_back(&rig, owner, 2));
@@ -322,9 +322,8 @@ fn a_large_request_travels_alone_and_is_given_time_before_it_is_repeated() {
     rig.has_primary = false;
     let large = || {
         Action::Publish(Publish {
-            module: vec![0; 200_000],
-            allow_data_loss: false,
             dry_run: true,
+            ..Publish::new(vec![0; 200_000])
         })
     };
     for action in [rig.writing(1, vec![1]), large(), rig.writing(2, vec![1])] {
@@ -361,9 +360,8 @@ fn a_lost_request_of_any_size_is_repeated_within_seconds_and_then_more_rarely() 
     rig.has_primary = false;
     rig.pieces.clear();
     let publish = Publish {
-        module: vec![0; 16 << 20],
-        allow_data_loss: false,
         dry_run: true,
+        ..Publish::new(vec![0; 16 << 20])
     };
     rig.request(admin, Action::Publish(publish));
     // After about 1.5 and 4.5 s.

@@ -58,7 +58,6 @@ pub struct Heard {
     /// The transactions that were marked as its own calls.
     pub own_transactions: Vec<Offset>,
     pub offset: Offset,
-    parts: Parts,
 }
 
 impl Heard {
@@ -69,9 +68,13 @@ impl Heard {
         }
     }
 
+    pub fn has_block(&self) -> bool {
+        (self.messages.iter()).any(|it| matches!(it, ServerMessage::Block(..)))
+    }
+
     pub fn welcome(&self) -> &Welcome {
         match &self.messages[0] {
-            ServerMessage::Welcome(welcome) | ServerMessage::ExtendedWelcome(welcome, _) => welcome,
+            ServerMessage::Welcome(welcome) => welcome,
             other => panic!("{other:?} came first"),
         }
     }
@@ -114,15 +117,21 @@ impl Authenticator for Numbers {
 
 pub fn hello(player: u32, queries: &[&str]) -> Hello {
     Hello {
-        version: VERSION,
-        token: player.to_string(),
         presence: player != 0,
-        resume: None,
-        schema_hash: 0,
         queries: (0..)
             .map(QueryId)
             .zip(queries.iter().map(|&text| text.into()))
             .collect(),
+        has_new_queries: true,
+        ..Hello::new(player.to_string())
+    }
+}
+
+/// With queries that an earlier connection had, which are suspended if they cannot be served.
+pub fn standing(player: u32, queries: &[&str]) -> Hello {
+    Hello {
+        has_new_queries: false,
+        ..hello(player, queries)
     }
 }
 
@@ -156,14 +165,7 @@ impl Rig {
 
     pub fn publish(&mut self, module: Vec<u8>) {
         let admin = self.join(hello(0, &[]));
-        self.request(
-            admin,
-            Action::Publish(Publish {
-                module,
-                allow_data_loss: false,
-                dry_run: false,
-            }),
-        );
+        self.request(admin, Action::Publish(Publish::new(module)));
         self.run_ms(5);
         assert!(matches!(
             self.heard(admin).outcomes[..],
@@ -222,16 +224,6 @@ impl Rig {
     }
 
     pub fn send(&mut self, peer: Peer, message: &ClientMessage) {
-        let message = match message.clone() {
-            ClientMessage::Hello(hello) => ClientMessage::ExtendedHello(
-                hello,
-                HelloExtension {
-                    has_new_queries: true,
-                    ..HelloExtension::default()
-                },
-            ),
-            other => other,
-        };
         self.send_bytes(peer, &message.to_bytes());
     }
 
@@ -254,6 +246,7 @@ impl Rig {
             &ClientMessage::Request(Request {
                 sequence,
                 acknowledged: 0,
+                mark: None,
                 action,
             }),
         );
@@ -348,9 +341,11 @@ impl Rig {
 
     /// Decodes a connection's frames, and checks that each continues from the last.
     pub fn heard(&self, peer: Peer) -> Heard {
-        let (mut heard, mut block_offset) = (Heard::default(), Offset(0));
-        for (number, (_, frame)) in self.wires.all[peer.0].frames.iter().enumerate() {
-            let mut reader = Reader::new(frame);
+        let (mut heard, mut parts) = (Heard::default(), Parts::default());
+        let messages = self.wires.all[peer.0].frames.iter();
+        let frames = messages.filter_map(|(_, message)| parts.join(message).unwrap());
+        for (number, frame) in frames.enumerate() {
+            let mut reader = Reader::new(&frame);
             let from = Offset::decode(&mut reader).unwrap();
             assert!(
                 number == 0 || from == heard.offset,
@@ -358,13 +353,13 @@ impl Rig {
             );
             heard.offset = from;
             while !reader.is_empty() {
-                self.read_item(&mut reader, &mut heard, &mut block_offset);
+                self.read_item(&mut reader, &mut heard);
             }
         }
         heard
     }
 
-    fn read_item(&self, reader: &mut Reader<'_>, heard: &mut Heard, block_offset: &mut Offset) {
+    fn read_item(&self, reader: &mut Reader<'_>, heard: &mut Heard) {
         let layout = |table| self.world().table(table).unwrap().layout();
         match ops::read_item(reader).unwrap() {
             Item::Transaction { advance, .. } => {
@@ -400,16 +395,10 @@ impl Rig {
                 });
             }
             Item::Outcome { outcome, .. } => heard.outcomes.push(outcome),
-            Item::Message(mut message) => {
-                if let ServerMessage::Part { bytes, is_last } = &*message {
-                    match heard.parts.add(bytes, *is_last).unwrap() {
-                        Some(whole) => *message = whole,
-                        None => return,
-                    }
-                }
+            Item::Unknown => panic!("the node sent a message that has no name"),
+            Item::Message(message) => {
                 match &*message {
-                    ServerMessage::BlockStart(block) => *block_offset = block.offset,
-                    ServerMessage::BlockEnd => heard.offset = *block_offset,
+                    ServerMessage::Block(block, _) => heard.offset = block.offset,
                     ServerMessage::Progress(offset) => heard.offset = *offset,
                     _ => {}
                 }

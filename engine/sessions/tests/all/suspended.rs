@@ -1,6 +1,6 @@
 //! A standing query that cannot be served is suspended, and comes back when it can.
 
-use crate::rig::{NOTES, Peer, Rig, hello};
+use crate::rig::{NOTES, Peer, Rig, hello, standing};
 use crate::{armoury, game};
 use worldkeep_logic::native_module;
 use worldkeep_protocol::*;
@@ -9,20 +9,14 @@ use worldkeep_sessions::{Config, ViewsConfig};
 
 const FIRST_NOTE: &str = "SELECT * FROM note WHERE id = 0";
 
-fn join(rig: &mut Rig, queries: &[&str], extension: HelloExtension) -> Peer {
-    let peer = rig.connect();
-    rig.send(
-        peer,
-        &ClientMessage::ExtendedHello(hello(1, queries), extension),
-    );
-    rig.run_ms(3);
-    peer
+fn join(rig: &mut Rig, queries: &[&str]) -> Peer {
+    rig.join(standing(1, queries))
 }
 
 /// What a connection has heard of its queries.
 fn story(rig: &Rig, peer: Peer) -> Vec<String> {
     let line = |message: ServerMessage| match message {
-        ServerMessage::BlockStart(block) => {
+        ServerMessage::Block(block, _) => {
             Some(if block.reset { "snapshot" } else { "rows" }.into())
         }
         ServerMessage::QueriesSuspended(errors) => {
@@ -64,11 +58,7 @@ fn queries_that_do_not_fit_in_one_snapshot_follow_it() {
     let mut rig = with_work_max(1000);
     fill(&mut rig, 600);
     let scans = [1, 2, 3, 4].map(|n| format!("SELECT * FROM note WHERE text = X'0{n}'"));
-    let peer = join(
-        &mut rig,
-        &scans.each_ref().map(String::as_str),
-        HelloExtension::default(),
-    );
+    let peer = join(&mut rig, &scans.each_ref().map(String::as_str));
     rig.run_ms(1100);
     let expected = [
         "without [2, 3]",
@@ -88,7 +78,7 @@ fn a_query_that_outgrows_a_limit_is_suspended_alone() {
         ..ViewsConfig::default()
     };
     let mut rig = Rig::with_views(Config::default(), views);
-    let new = join(&mut rig, &[NOTES, FIRST_NOTE], HelloExtension::default());
+    let new = join(&mut rig, &[NOTES, FIRST_NOTE]);
     fill(&mut rig, 11);
     rig.run_ms(3000);
     assert_eq!(story(&rig, new), ["snapshot", "without [0]", "snapshot"]);
@@ -104,31 +94,26 @@ fn a_query_that_outgrows_a_limit_is_suspended_alone() {
 fn a_hello_is_refused_whole_only_if_it_has_new_queries() {
     let mut rig = Rig::new(Config::default());
     let queries = ["SELECT * FROM nowhere", NOTES, "nonsense"];
-    let standing = join(&mut rig, &queries, HelloExtension::default());
+    let standing = join(&mut rig, &queries);
     assert_eq!(story(&rig, standing), ["without [0, 2]", "snapshot"]);
-    let extension = HelloExtension {
-        has_new_queries: true,
-        ..HelloExtension::default()
-    };
-    let fresh = join(&mut rig, &queries, extension);
+    let fresh = rig.join(hello(1, &queries));
     assert_eq!(story(&rig, fresh), ["closed"]);
 }
 
 #[test]
 fn a_query_that_another_node_suspended_is_tried_at_once() {
     let mut rig = Rig::new(Config::default());
-    let extension = HelloExtension {
+    let peer = rig.join(Hello {
         suspended: vec![QueryId(1)],
-        ..HelloExtension::default()
-    };
-    let peer = join(&mut rig, &[FIRST_NOTE, NOTES], extension);
+        ..standing(1, &[FIRST_NOTE, NOTES])
+    });
     assert_eq!(story(&rig, peer), ["snapshot", "restored 1", "rows"]);
 }
 
 #[test]
 fn a_query_can_be_dropped_however_large_it_has_grown_and_never_comes_back() {
     let mut rig = with_work_max(1000);
-    let peer = join(&mut rig, &[NOTES, FIRST_NOTE], HelloExtension::default());
+    let peer = join(&mut rig, &[NOTES, FIRST_NOTE]);
     fill(&mut rig, 1500);
     change(&mut rig, peer, &[0]);
     rig.run_ms(1100);
@@ -167,8 +152,8 @@ fn shout(rig: &mut Rig, loudness: u64, notes: u32) {
 fn shouts_in_snapshots(rig: &Rig, peer: Peer) -> Vec<u64> {
     let mut shouts = Vec::new();
     for message in rig.heard(peer).messages {
-        if let ServerMessage::Piece(piece) = message {
-            let mut reader = Reader::new(&piece);
+        if let ServerMessage::Block(_, operations) = message {
+            let mut reader = Reader::new(&operations);
             while !reader.is_empty() {
                 assert!(matches!(
                     ops::read_item(&mut reader),
@@ -185,9 +170,9 @@ fn shouts_in_snapshots(rig: &Rig, peer: Peer) -> Vec<u64> {
 fn the_commit_that_suspends_a_query_still_brings_the_others_their_events_once() {
     let mut rig = shouting();
     let loud = "SELECT * FROM shout WHERE loudness > 5";
-    let both = join(&mut rig, &[NOTES, SHOUTS, loud], HelloExtension::default());
+    let both = join(&mut rig, &[NOTES, SHOUTS, loud]);
     let quiet = "SELECT * FROM shout WHERE loudness < 5";
-    let other = join(&mut rig, &[NOTES, quiet], HelloExtension::default());
+    let other = join(&mut rig, &[NOTES, quiet]);
     shout(&mut rig, 7, 11);
     assert_eq!(story(&rig, both), ["snapshot", "without [0]", "snapshot"]);
     assert_eq!(shouts_in_snapshots(&rig, both), [7]);
@@ -197,7 +182,7 @@ fn the_commit_that_suspends_a_query_still_brings_the_others_their_events_once() 
 #[test]
 fn a_resume_that_one_query_spoils_still_brings_the_others_their_events() {
     let mut rig = shouting();
-    let first = join(&mut rig, &[NOTES, SHOUTS], HelloExtension::default());
+    let first = join(&mut rig, &[NOTES, SHOUTS]);
     shout(&mut rig, 1, 0);
     rig.run_ms(100);
     let heard = rig.heard(first);
@@ -211,18 +196,10 @@ fn a_resume_that_one_query_spoils_still_brings_the_others_their_events() {
         acknowledged: 0,
         offset: Some(heard.offset),
     });
-    let (peer, hello) = (
-        rig.connect(),
-        Hello {
-            resume,
-            ..hello(1, &[NOTES, SHOUTS])
-        },
-    );
-    rig.send(
-        peer,
-        &ClientMessage::ExtendedHello(hello, HelloExtension::default()),
-    );
-    rig.run_ms(3);
+    let peer = rig.join(Hello {
+        resume,
+        ..standing(1, &[NOTES, SHOUTS])
+    });
     assert_eq!(story(&rig, peer), ["without [0]", "snapshot"]);
     assert_eq!(shouts_in_snapshots(&rig, peer), [2, 3, 4]);
 }
@@ -245,16 +222,7 @@ fn a_variant_by_number_is_refused_once_that_has_had_two_names() {
         (&armoury::reordered::MODULE, "closed"),
     ] {
         rig.publish(native_module(module).to_vec());
-        let extension = HelloExtension {
-            has_new_queries: true,
-            ..HelloExtension::default()
-        };
-        let peer = rig.connect();
-        rig.send(
-            peer,
-            &ClientMessage::ExtendedHello(greeting(&sword), extension),
-        );
-        rig.run_ms(3);
+        let peer = rig.join(greeting(&sword));
         assert_eq!(story(&rig, peer), [expected]);
     }
 }

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 use worldkeep_client::{Client, CloseReason, Effect as ClientEffect, Event, Finished};
 use worldkeep_logic::{Compiler, NativeCompiler, native_module};
+use worldkeep_protocol::ServerMessage;
 use worldkeep_protocol::ops::{Item, read_item};
-use worldkeep_protocol::{Publish, ServerMessage};
 use worldkeep_schema::{Clock, Identity, Moment, Principal, Reader, Timestamp, WorldId};
 use worldkeep_sessions::{
     Authenticator, Committed, CommittedOutput, Config, ConnectionId, Sent, Shard, ShardOutput,
@@ -140,7 +140,7 @@ impl Rig {
         rig.committed.load(WorldId::default(), World::new());
         rig.committed.set_serving(true);
         rig.writer.lead(clock_at(rig.now), TERM);
-        let publish = Publish {
+        let publish = worldkeep_client::Publish {
             module: native_module(&game::MODULE).to_vec(),
             allow_data_loss: false,
             dry_run: false,

@@ -12,6 +12,10 @@ fn reply(rig: &mut Rig, client: &mut Client) -> String {
     }
 }
 
+fn with_consent(publish: Publish, consent: Vec<String>) -> Action {
+    Action::Publish(Publish { consent, ..publish })
+}
+
 #[test]
 fn others_play_on_while_a_module_compiles_and_the_publisher_waits() {
     let (mut rig, mut admin) = Rig::new();
@@ -84,7 +88,7 @@ fn a_publish_that_is_refused_changes_nothing() {
     }
     rig.ask(
         &mut admin,
-        Action::PublishWithConsent(publish(&third::MODULE), vec!["note".into()]),
+        with_consent(publish(&third::MODULE), vec!["note".into()]),
     );
     assert!(rig.committed.schema().table_named("note").is_none());
 }
@@ -221,7 +225,7 @@ fn a_primary_that_cannot_compile_the_module_skips_no_hook_or_timer_and_takes_a_n
     );
     assert_eq!(rig.committed.timer_count(), 1);
     let consent = vec!["timers:tick".into()];
-    let replacement = Action::PublishWithConsent(publish(&second::MODULE), consent);
+    let replacement = with_consent(publish(&second::MODULE), consent);
     let outcome = rig.ask(&mut admin, replacement);
     assert!(matches!(outcome, Outcome::Committed { .. }), "{outcome:?}");
     assert_eq!(reply(&mut rig, &mut admin), "second");
@@ -233,14 +237,10 @@ fn a_primary_that_cannot_compile_the_module_skips_no_hook_or_timer_and_takes_a_n
 fn consent_covers_only_what_it_names() {
     let (mut rig, mut admin) = Rig::new();
     rig.ask(&mut admin, rig.say("precious"));
-    let unnamed = Publish {
-        allow_data_loss: true,
-        ..publish(&third::MODULE)
-    };
     let other = vec!["note.text".into(), "timers:tick".into()];
     for action in [
-        Action::Publish(unnamed.clone()),
-        Action::PublishWithConsent(unnamed, other),
+        Action::Publish(publish(&third::MODULE)),
+        with_consent(publish(&third::MODULE), other),
     ] {
         let Outcome::Refused(Refusal::BadModule(why)) = rig.ask(&mut admin, action) else {
             panic!("it was published")
@@ -326,7 +326,7 @@ fn a_replay_compiles_the_module_in_force_without_those_that_it_has_passed() {
     };
     let mut asked = replay(&rig, &mut restarted);
     for module in [&second::MODULE, &third::MODULE] {
-        let action = Action::PublishWithConsent(publish(module), vec!["note".into()]);
+        let action = with_consent(publish(module), vec!["note".into()]);
         let outcome = rig.ask(&mut admin, action);
         assert!(matches!(outcome, Outcome::Committed { .. }), "{outcome:?}");
         asked.extend(replay(&rig, &mut restarted));

@@ -15,11 +15,7 @@ fn purge(rig: &mut Rig, client: &mut Client) {
 }
 
 fn fail_to_publish(rig: &mut Rig, admin: &mut Client) {
-    let publish = Publish {
-        module: b"no module".to_vec(),
-        allow_data_loss: false,
-        dry_run: false,
-    };
+    let publish = Publish::new(b"no module".to_vec());
     let outcome = rig.ask(admin, Action::Publish(publish));
     assert!(matches!(outcome, Outcome::Refused(Refusal::BadModule(_))));
 }

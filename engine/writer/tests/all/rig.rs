@@ -44,11 +44,7 @@ pub fn identity(player: u16) -> Identity {
 }
 
 pub fn publish(module: &worldkeep_module::Module) -> Publish {
-    Publish {
-        module: native_module(module),
-        allow_data_loss: false,
-        dry_run: false,
-    }
+    Publish::new(native_module(module))
 }
 
 #[derive(Clone, Debug)]

@@ -52,11 +52,7 @@ fn open(stream: StreamId, world: &World) -> Bytes {
 /// Also returns the longest that one call took to insert its rows.
 pub fn seed(plan: &Plan) -> Result<(Stage, Duration)> {
     let mut stage = Stage::new(World::new(), native_logic()?);
-    let action = Action::Publish(Publish {
-        module: Vec::new(),
-        allow_data_loss: false,
-        dry_run: false,
-    });
+    let action = Action::Publish(Publish::new(Vec::new()));
     stage.play(&[open(*ADMIN, stage.world())])?;
     stage.play(&[Input::Request {
         stream: *ADMIN,

@@ -9,10 +9,8 @@ use std::sync::{Arc, Mutex};
 use std::thread::spawn;
 use tungstenite::protocol::frame::coding::{Data, OpCode};
 use tungstenite::protocol::frame::{Frame, FrameSocket};
-use worldkeep_protocol::ServerMessage;
+use worldkeep_protocol::{Parts, ServerMessage, ops};
 use worldkeep_schema::{Codec, Reader};
-
-const MESSAGE_ITEM: u8 = 7;
 
 #[derive(Clone, Default)]
 pub struct Limiter {
@@ -24,8 +22,7 @@ pub struct Limiter {
 impl Limiter {
     pub fn set(&self, limit: Option<u32>) {
         let mut news = self.news.lock().expect("no holder panics");
-        news.push(MESSAGE_ITEM);
-        ServerMessage::CallLimit(limit).encode(&mut news);
+        ops::write_message(&mut news, &ServerMessage::CallLimit(limit));
     }
 
     /// Stops the connection on which the client next sends, and keeps it open to the node. The
@@ -74,10 +71,8 @@ impl Limiter {
         node.set_nodelay(true)?;
         let mut from_client = BufReader::new(client.try_clone()?);
         let mut from_node = BufReader::new(node.try_clone()?);
-        // Frames that went by datagram would be sealed, and those in slices cut up.
-        let request = read_head(&mut from_client)?
-            .replace("datagrams=1", "datagrams=0")
-            .replace("slices=1", "slices=0");
+        // Frames that went by datagram would be sealed.
+        let request = read_head(&mut from_client)?.replace("datagrams=1", "datagrams=0");
         node.write_all(request.as_bytes())?;
         client.write_all(read_head(&mut from_node)?.as_bytes())?;
         let limiter = self.clone();
@@ -87,11 +82,15 @@ impl Limiter {
         });
         let (mut from_node, mut to_client) =
             (FrameSocket::new(from_node), FrameSocket::new(client));
+        let mut parts = Parts::default();
         while let Some(mut frame) = from_node.read(None)? {
             let binary = OpCode::Data(Data::Binary);
             if frame.header().opcode == binary {
+                let Some(whole) = parts.join(frame.payload())? else {
+                    continue;
+                };
                 let news = std::mem::take(&mut *self.news.lock().expect("no holder panics"));
-                let mut reader = Reader::new(frame.payload());
+                let mut reader = Reader::new(&whole);
                 let offset = u64::decode(&mut reader)?.to_bytes();
                 frame = Frame::message([&offset, &news, reader.rest()].concat(), binary, true);
             }

@@ -23,6 +23,8 @@ namespace Worldkeep
         Dropped,
         /// <summary>By <see cref="Client.Close"/>.</summary>
         Closed,
+        /// <summary>The node gave a reason that a later version has added.</summary>
+        Other,
     }
 
     public sealed class ConnectionException : Exception
@@ -34,6 +36,9 @@ namespace Worldkeep
 
         /// <summary>For `Denied`, exactly the game's words.</summary>
         public string Detail { get; }
+
+        /// <summary>For `Other`, whether the node said that connecting again may succeed.</summary>
+        internal bool IsTemporary;
     }
 
     internal static class Ending
@@ -59,10 +64,16 @@ namespace Worldkeep
         /// <summary>Reads a `CloseReason`.</summary>
         public static ConnectionException Read(Reader reader)
         {
-            var reason = (EndReason)reader.Variant((int)EndReason.Unavailable + 1);
+            var reason = (EndReason)reader.Variant((int)EndReason.Unavailable + 2);
+            if (reason > EndReason.Unavailable)
+            {
+                var (isTemporary, text) = Wire.ReadOtherReason(reader);
+                return new ConnectionException(EndReason.Other, text) { IsTemporary = isTemporary };
+            }
             return new ConnectionException(reason, reason switch
             {
-                EndReason.UnsupportedVersion => $"this node speaks protocol version {reader.U32()}",
+                EndReason.UnsupportedVersion =>
+                    $"this node speaks protocol version {reader.U32()}: upgrade the nodes to the release of this client's SDK",
                 EndReason.TooLarge => $"a message was over the limit of {reader.Varint()} bytes",
                 EndReason.BadQuery => QueryException.Read(reader).Message,
                 EndReason.Malformed or EndReason.Unauthenticated or EndReason.Denied or EndReason.OverLimit

@@ -23,6 +23,8 @@ namespace Worldkeep
     {
         /// <summary>Added to the table of an update that has a splice for its patch.</summary>
         private const ulong Spliced = 1 << 16;
+        /// <summary>A part of a frame starts with one of these and a 0, as no frame does.</summary>
+        private const byte MoreParts = 0x81, LastPart = 0x82;
         private const int RowsPerStep = 128;
 
         public readonly ConcurrentQueue<Step> Steps = new ConcurrentQueue<Step>();
@@ -37,20 +39,36 @@ namespace Worldkeep
         private (TableFeed Feed, int Count) run;
         /// <summary>Set while a transaction is open.</summary>
         private byte[] tag;
-        private Block block;
-        private Writer pieces, parts;
+        private Writer parts;
+        /// <summary>Of one message or outcome, which may have more fields than this version reads.</summary>
+        private readonly Reader fields = new Reader();
 
         public FrameDecoder(Cache cache) => this.cache = cache;
 
-        /// <summary>Once it has thrown, it must be given no more.</summary>
-        public void Decode(Reader frame)
+        /// <summary>Takes a frame or a part of one. Once it has thrown, it must be given no more.</summary>
+        public void Decode(Reader message)
+        {
+            int part = message.Left >= 2 && message.Buffer[message.Position + 1] == 0 ? message.Buffer[message.Position] : 0;
+            if (part is MoreParts or LastPart)
+            {
+                message.Skip(2);
+                if ((parts ??= new Writer()).Raw(message, message.Left).Length > Wire.FrameBytesMax)
+                    throw Ending.Broken("a frame in parts is too large");
+                if (part == MoreParts) return;
+                (message, parts) = (new Reader().Over(parts), null);
+            }
+            Frame(message);
+            // It would keep a long frame's memory.
+            fields.Over(Array.Empty<byte>(), 0, 0);
+        }
+
+        private void Frame(Reader frame)
         {
             ulong from = frame.Varint();
             if (from != Announced)
             {
                 // A node that could not read the Hello does not know its offset, and may still say why.
-                bool isClose = frame.Left > 2 && frame.Byte() == (int)ItemKind.Message && frame.Byte() == (int)ServerMessage.Close;
-                if (isClose) throw Ending.Read(frame);
+                if (SkipTo(ServerMessage.Close, frame)) throw Ending.Read(fields);
                 throw Ending.Broken($"a frame continues from offset {from}, but the last was {Announced}");
             }
             while (frame.Left > 0) Item(frame);
@@ -71,14 +89,17 @@ namespace Worldkeep
                 return;
             }
             EndTransaction(null);
-            if (kind == ItemKind.Message) Message(reader, isInParts: false);
+            if (kind == ItemKind.Message) Message(Open(reader, argument), reader);
             else if (!isWelcomed) throw Ending.Broken("the Welcome is missing");
             else if (kind == ItemKind.Outcome)
-                Steps.Enqueue(new Step { Kind = StepKind.Outcome, Number = argument, Subject = WireOutcome.Read(reader) });
+            {
+                var outcome = WireOutcome.Read(reader.Take(reader.Length(), fields));
+                Steps.Enqueue(new Step { Kind = StepKind.Outcome, Number = argument, Subject = outcome });
+            }
             else
             {
                 ulong offset = Announced + reader.Varint();
-                if (offset <= Announced || !isLive || block != null) throw Ending.Broken("a transaction is out of order");
+                if (offset <= Announced || !isLive) throw Ending.Broken("a transaction is out of order");
                 (Announced, tag) = (offset, reader.Raw(Length(argument)));
             }
         }
@@ -112,44 +133,39 @@ namespace Worldkeep
             tag = null;
         }
 
-        private void Message(Reader reader, bool isInParts)
+        /// <summary>Takes a whole message from the frame, and leaves `fields` after its number.</summary>
+        private ServerMessage Open(Reader frame, ulong length)
         {
-            var message = (ServerMessage)reader.Variant((int)ServerMessage.CallLimit + 1);
-            if (message == ServerMessage.Close) throw Ending.Read(reader);
-            if (message == ServerMessage.ExtendedWelcome == isWelcomed) throw Ending.Broken("the Welcome is missing or repeated");
+            frame.Take(length == 0 ? frame.Left : Length(length), fields);
+            return (ServerMessage)Math.Min(fields.Varint(), (ulong)ServerMessage.Unknown);
+        }
+
+        private void Message(ServerMessage message, Reader frame)
+        {
+            if (message == ServerMessage.Unknown) return;
+            if (message == ServerMessage.Close) throw Ending.Read(fields);
+            if (message == ServerMessage.Welcome == isWelcomed) throw Ending.Broken("the Welcome is missing or repeated");
             isWelcomed = true;
             switch (message)
             {
-                case ServerMessage.Progress: Progress(reader.Varint()); break;
-                case ServerMessage.BlockStart:
-                    if (block != null) throw Ending.Broken("a block starts inside a block");
-                    (block, pieces) = (new Block(reader), new Writer());
-                    break;
-                case ServerMessage.Piece:
-                    int before = pieces?.Length ?? throw Ending.Broken("a piece is outside a block");
-                    Append(pieces, reader);
-                    block.HasAllEvents |= pieces.Length == before;
-                    break;
-                case ServerMessage.BlockEnd: EndBlock(); break;
-                case ServerMessage.Part when !isInParts:
-                    Append(parts ??= new Writer(), reader);
-                    if (!reader.Bool()) break;
-                    Message(new Reader().Over(parts), isInParts: true);
-                    parts = null;
-                    break;
-                default: Then(ActionFor(message, reader)); break;
+                case ServerMessage.Welcome: Welcomed(new Welcome(fields), frame); break;
+                case ServerMessage.Progress: Progress(fields.Varint()); break;
+                case ServerMessage.Block: ReadBlock(new Block(fields), fields.Take(fields.Length(), fields)); break;
+                default: Then(ActionFor(message, fields)); break;
             }
+        }
+
+        private void Welcomed(Welcome welcome, Reader frame)
+        {
+            // A Welcome numbers the calls, and a handler's save then fixes their types. So its schema goes first.
+            if (SkipTo(ServerMessage.Schema, frame)) Then(ActionFor(ServerMessage.Schema, fields));
+            Then(session => session.Welcomed(welcome));
         }
 
         private Action<Session> ActionFor(ServerMessage message, Reader reader)
         {
             switch (message)
             {
-                case ServerMessage.ExtendedWelcome:
-                    var welcome = new Welcome(reader);
-                    // A Welcome numbers the calls, and a handler's save then fixes their types. So its schema goes first.
-                    if (SkipToSchema(reader)) Then(ActionFor(ServerMessage.Schema, reader));
-                    return session => session.Welcomed(welcome);
                 case ServerMessage.Schema:
                     var catalog = NewestCatalog = new Catalog(reader);
                     return session => session.Requests.Catalog = catalog;
@@ -164,7 +180,7 @@ namespace Worldkeep
                 case ServerMessage.Rows:
                     var rows = new RowsAnswer(reader);
                     return session => session.Questions.Answer(rows);
-                case ServerMessage.ExtendedFound:
+                case ServerMessage.Found:
                     var found = new FoundAnswer(reader);
                     return session => session.Questions.Answer(found);
                 case ServerMessage.Term:
@@ -183,19 +199,14 @@ namespace Worldkeep
             }
         }
 
-        /// <summary>Reads nothing unless the next item is a schema.</summary>
-        private static bool SkipToSchema(Reader reader)
+        /// <summary>Opens the next item if it is this message, and otherwise reads nothing.</summary>
+        private bool SkipTo(ServerMessage message, Reader frame)
         {
-            int start = reader.Position;
-            if (reader.Left > 2 && reader.Byte() == (int)ItemKind.Message && reader.Byte() == (int)ServerMessage.Schema) return true;
-            reader.Position = start;
+            int start = frame.Position;
+            ulong header = frame.Left > 0 ? frame.Varint() : 0;
+            if ((ItemKind)(header & 7) == ItemKind.Message && Open(frame, header >> 3) == message) return true;
+            frame.Position = start;
             return false;
-        }
-
-        private static void Append(Writer whole, Reader reader)
-        {
-            if (whole.Length > Wire.FrameBytesMax) throw Ending.Broken("a block or a message in parts is too large");
-            whole.Raw(reader, reader.Length());
         }
 
         private void Progress(ulong offset)
@@ -203,7 +214,7 @@ namespace Worldkeep
             if (offset < Announced) throw Ending.Broken("the offset went back");
             Announced = offset;
             // Even one that moves nothing shows that the node is there.
-            Steps.Enqueue(new Step { Kind = StepKind.Progress, Number = isLive && block == null ? offset : 0 });
+            Steps.Enqueue(new Step { Kind = StepKind.Progress, Number = isLive ? offset : 0 });
         }
 
         /// <summary>Returns the feeds that are new.</summary>
@@ -219,12 +230,12 @@ namespace Worldkeep
             return feeds.Values.Except(old.Values).ToArray();
         }
 
-        private void EndBlock()
+        private void ReadBlock(Block block, Reader reader)
         {
-            if (block == null || !(isLive || block.IsSnapshot)) throw Ending.Broken("a block is out of order");
+            if (!isLive && !block.IsSnapshot) throw Ending.Broken("a block is out of order");
             block.Filled = UseShapes(block.Shapes, keepsRows: !block.IsSnapshot);
             foreach (var feed in block.Filled) feed.StartFilling();
-            for (var reader = new Reader().Over(pieces); reader.Left > 0;)
+            while (reader.Left > 0)
             {
                 ulong header = reader.Varint();
                 if (!IsRowOperation((ItemKind)(header & 7))) throw Ending.Broken("a block holds more than rows");
@@ -233,7 +244,7 @@ namespace Worldkeep
             foreach (var feed in block.Filled) feed.StopFilling();
             EndRun();
             Steps.Enqueue(new Step { Kind = StepKind.Block, Subject = block });
-            (Announced, isLive, block, pieces) = (block.Offset, true, null, null);
+            (Announced, isLive) = (block.Offset, true);
         }
     }
 }

@@ -49,6 +49,8 @@ namespace Worldkeep
     {
         Overloaded, OverBudget, DiskFull, Cancelled, UnknownCall, BadArguments, TooLarge, Forbidden, BadModule, DryRun,
         MemoryFull, PublishUnderWay,
+        /// <summary>One that a later version has added. The outcome's message starts with its name.</summary>
+        Other,
     }
 
     /// <summary>An outcome apart from its request.</summary>
@@ -63,6 +65,8 @@ namespace Worldkeep
         public byte[] Result;
         public Refusal? Refusal;
         public string Message = "";
+        /// <summary>Only for the refusal `Other`.</summary>
+        public bool IsTemporary;
 
         public static WireOutcome Committed(ulong offset, byte[] value) => new WireOutcome { Offset = offset, Result = value };
 
@@ -74,16 +78,23 @@ namespace Worldkeep
             OutcomeKind.Committed => Committed(reader.Varint(), reader.Bytes()),
             OutcomeKind.Rejected => new WireOutcome { Kind = OutcomeKind.Rejected, Result = reader.Bytes() },
             OutcomeKind.Failed => new WireOutcome { Kind = OutcomeKind.Failed, Message = reader.String() },
-            _ => ReadRefusal((Refusal)reader.Variant((int)Worldkeep.Refusal.PublishUnderWay + 1), reader),
+            _ => ReadRefusal((Refusal)reader.Variant((int)Worldkeep.Refusal.Other + 1), reader),
         };
 
-        private static WireOutcome ReadRefusal(Refusal refusal, Reader reader) => Refused(refusal, refusal switch
+        private static WireOutcome ReadRefusal(Refusal refusal, Reader reader)
+        {
+            var outcome = Refused(refusal, ReadDetail(refusal, reader));
+            if (refusal == Worldkeep.Refusal.Other) (outcome.IsTemporary, outcome.Message) = Wire.ReadOtherReason(reader);
+            return outcome;
+        }
+
+        private static string ReadDetail(Refusal refusal, Reader reader) => refusal switch
         {
             Worldkeep.Refusal.TooLarge => $"the request has {reader.Varint()} bytes, over the limit of {reader.Varint()}",
             Worldkeep.Refusal.BadArguments or Worldkeep.Refusal.BadModule or Worldkeep.Refusal.DryRun
                 or Worldkeep.Refusal.MemoryFull => reader.String(),
             _ => "",
-        });
+        };
     }
 
     /// <summary>How a request ended.</summary>
@@ -116,7 +127,7 @@ namespace Worldkeep
         /// <summary>Whether it was refused, and the same call may succeed later.</summary>
         public bool IsTemporary =>
             Refusal is Worldkeep.Refusal.Overloaded or Worldkeep.Refusal.OverBudget or Worldkeep.Refusal.DiskFull
-                or Worldkeep.Refusal.MemoryFull or Worldkeep.Refusal.PublishUnderWay;
+                or Worldkeep.Refusal.MemoryFull or Worldkeep.Refusal.PublishUnderWay || wire.IsTemporary;
 
         /// <summary>More about a failure or a refusal. It may be empty.</summary>
         public string Message => wire.Message;

@@ -102,7 +102,7 @@ namespace Worldkeep
         public void Ask<TRow>(Query query, Func<Shape, TableDef<TRow>> def, Pending<QueryRows<TRow>> pending) where TRow : struct
         {
             uint ticket = nextTicket++;
-            var message = new Writer().Start(ClientMessage.Query).Varint(ticket).Raw(query.Encode());
+            var message = new Writer().Start(ClientMessage.Query).Varint(ticket).Raw(query.Encode()).End();
             Wire.CheckSize("the query", message.Length, Wire.QueryBytesMax);
             Push<RowsAnswer, QueryRows<TRow>>(message, pending, rows => rows.Ticket == ticket,
                 rows => rows.Error == null ? rows.Read(def(rows.Shape)) : throw rows.Error);
@@ -124,7 +124,7 @@ namespace Worldkeep
         }
 
         private static Writer LookupOf(RequestId request) =>
-            new Writer().Start(ClientMessage.ExtendedLookup).Varint(request.Stream).Varint(request.Sequence);
+            new Writer().Start(ClientMessage.Lookup).Varint(request.Stream).Varint(request.Sequence).End();
 
         private void Push<TAnswer, T>(Writer message, Pending<T> pending, Func<TAnswer, bool> fits, Func<TAnswer, T> read)
         {

@@ -174,7 +174,7 @@ namespace Worldkeep
         public void WriteAcknowledgement(Writer writer)
         {
             if (sent > 0 && Acknowledged == told) Acknowledged = Math.Max(Acknowledged, forgettable);
-            writer.Start(ClientMessage.Acknowledge).Varint(told = Acknowledged);
+            writer.Start(ClientMessage.Acknowledge).Varint(told = Acknowledged).End();
         }
 
         private void DropTaken() => unseen.RemoveAll(request => request.IsTaken);
@@ -302,7 +302,7 @@ namespace Worldkeep
             (tokenWelcomed, shutOuts) = (welcome.Token ?? tokenSent, 0);
             (Settled, Acknowledged, Expected) = (settled, Math.Max(Acknowledged, welcome.Acknowledged), welcome.Acknowledged + 1);
             told = welcome.Acknowledged;
-            (epoch, identity) = (welcome.Epoch, hasSwitched ? null : welcome.Identity);
+            (epoch, identity) = (welcome.Mark, hasSwitched ? null : welcome.Identity);
             nextSequence = Math.Max(welcome.NextSequence, (pending.FindLast(request => request.HasNumber)?.Id.Sequence ?? 0) + 1);
             foreach (var request in pending)
             {
@@ -342,15 +342,15 @@ namespace Worldkeep
             Adapt(request, catalog);
             request.MayHaveRun = true;
             bool isMarked = request.Mark != 0 && request.Mark != epoch;
-            writer.Start(isMarked ? ClientMessage.MarkedRequest : ClientMessage.Request).Varint(request.Id.Sequence)
-                .Varint(told = Acknowledged);
+            writer.Start(ClientMessage.Request).Varint(request.Id.Sequence).Varint(told = Acknowledged).Bool(isMarked);
+            if (isMarked) writer.Varint(request.Mark);
             if (request.Body == null || request.Intent != Intent.Run)
                 writer.Count((int)RequestAction.Refuse).Count((int)Refusal.Cancelled);
-            else if (request.IsPublish) writer.Count((int)RequestAction.PublishWithConsent).Raw(request.Body);
+            else if (request.IsPublish) writer.Count((int)RequestAction.Publish).Raw(request.Body);
             // The id is found for each attempt, since a publish may come between two.
             else writer.Count((int)RequestAction.Call).Varint(catalog?.Resolve(request.Signature) ?? Catalog.NoSuchCall)
                 .Bytes(request.Body);
-            if (isMarked) writer.Varint(request.Mark);
+            writer.End();
             return true;
         }
 

@@ -154,8 +154,8 @@ namespace Worldkeep
             else if (phase is Phase.Syncing or Phase.Live)
             {
                 // Before the rows, the node has yet to repeat the outcomes.
-                if (phase == Phase.Live) outgoing.Start(ClientMessage.Acknowledge).Varint(Requests.Acknowledged);
-                Send(outgoing.Start(ClientMessage.Goodbye).Length);
+                if (phase == Phase.Live) outgoing.Start(ClientMessage.Acknowledge).Varint(Requests.Acknowledged).End();
+                Send(outgoing.Start(ClientMessage.Goodbye).End().Length);
                 Enter(Phase.Closing);
             }
             else if (phase != Phase.Closing) Lose(Ending.Closed());
@@ -207,10 +207,10 @@ namespace Worldkeep
                 isResumable = false;
             }
             link.Decoder.Announced = isResumable ? Cache.Offset : 0;
-            outgoing.Start(ClientMessage.ExtendedHello).Count(Wire.Version).String(token).Bool(options.Presence);
+            outgoing.Count((int)ClientMessage.Hello).Count(Wire.Version).Varint(0).String(token).Bool(options.Presence);
             Requests.WriteResume(outgoing, isResumable ? Cache.Offset : (ulong?)null, token);
             Subscriptions.WriteHello(outgoing.Varint(Requests.Catalog?.Hash ?? 0), isResumable);
-            Subscriptions.WriteHelloExtension(HistoryMark.Write(outgoing, History).Varint(Requests.Settled));
+            Subscriptions.WriteHelloEnd(HistoryMark.Write(outgoing, History).Varint(Requests.Settled));
             Questions.AskAgain();
             Send(outgoing.Length);
             acknowledgedAt = sentAt;
@@ -264,7 +264,7 @@ namespace Worldkeep
             if (phase == Phase.Syncing)
             {
                 // The rows may take long on a narrow link. Nothing is acknowledged until the node has repeated the outcomes.
-                if (!isDropped && quiet >= HeartbeatPeriod) Send(outgoing.Start(ClientMessage.Acknowledge).Varint(0).Length);
+                if (!isDropped && quiet >= HeartbeatPeriod) Send(outgoing.Start(ClientMessage.Acknowledge).Varint(0).End().Length);
                 return;
             }
             if (isDropped || Requests.MustLeaveNow)
@@ -329,7 +329,7 @@ namespace Worldkeep
             Subscriptions.Disconnected();
             // A fresh token may expire before any node can be reached.
             hasAskedForToken &= reason.Reason == EndReason.Unauthenticated;
-            var (recovery, node) = (Recover(reason.Reason), Dialer.Node);
+            var (recovery, node) = (reason.IsTemporary ? Recovery.Elsewhere : Recover(reason.Reason), Dialer.Node);
             if (recovery == Recovery.Stop)
             {
                 StopReason = reason;

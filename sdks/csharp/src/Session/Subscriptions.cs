@@ -65,7 +65,7 @@ namespace Worldkeep
             var set = new QuerySet(wanted.Set.ToDictionary(query => query.Key, query => query.Value.Encode()));
             var change = new Change { Drop = wanted.Drop.ToArray(), Set = set, Waiting = { answer } };
             var message = new Writer().Start(ClientMessage.Change);
-            change.Message = WriteQueries(message.List(change.Drop, id => message.Varint(id)), set).ToArray();
+            change.Message = WriteQueries(message.List(change.Drop, id => message.Varint(id)), set).End().ToArray();
             Wire.CheckSize("the change", change.Message.Length, Wire.QueryBytesMax);
             if (set.Count > 0) Wire.CheckSize("the queries", SizeOf(change.ApplyTo(After(changes.Count))), Wire.QueryBytesMax);
             foreach (uint id in set.Keys) nextId = Math.Max(nextId, id + 1);
@@ -125,7 +125,7 @@ namespace Worldkeep
             WriteQueries(writer, After(inHello));
         }
 
-        public void WriteHelloExtension(Writer writer)
+        public void WriteHelloEnd(Writer writer)
         {
             uint[] suspended = Suspended.Keys.Except(changes.Take(inHello).SelectMany(change => change.Named)).ToArray();
             writer.List(suspended, id => writer.Varint(id)).Bool(inHello > 0);

@@ -7,22 +7,21 @@ namespace Worldkeep
     // The enums are in the order of their numbers on the wire.
     internal enum ItemKind : byte { Transaction, Insert, Update, Delete, Event, Committed, Outcome, Message }
 
-    internal enum ClientMessage
-    {
-        Hello, Request, Acknowledge, Change, Query, Lookup, Goodbye, ExtendedHello, MarkedRequest, ExtendedLookup,
-    }
+    internal enum ClientMessage { Hello, Request, Acknowledge, Change, Query, Lookup, Goodbye }
 
-    internal enum RequestAction { Call, Refuse, Publish, Timer, PublishWithConsent }
+    internal enum RequestAction { Call, Refuse, Publish }
 
     internal enum ServerMessage
     {
-        Welcome, Close, Schema, Resumed, BlockStart, Piece, BlockEnd, ChangeRefused, Rows, Found, Progress,
-        ExtendedWelcome, ExtendedFound, Term, QueriesSuspended, QueryRestored, Part, CallLimit,
+        Welcome, Close, Schema, Resumed, Block, ChangeRefused, Rows, Found, Progress, Term, QueriesSuspended, QueryRestored,
+        CallLimit,
+        /// <summary>Any that a later version has added.</summary>
+        Unknown,
     }
 
     internal static class Wire
     {
-        public const int Version = 1;
+        public const int Version = 2;
         public const string Path = "/v1/connect";
         public const int MessageBytesMax = 256 << 10;
         /// <summary>All queries must fit in one Hello, beside a token.</summary>
@@ -32,7 +31,15 @@ namespace Worldkeep
         public const int ArgumentBytesMax = 64 << 10;
         public const ulong RequestsInFlightMax = 256;
 
-        public static Writer Start(this Writer writer, ClientMessage message) => writer.Count((int)message);
+        /// <summary>For any message but the Hello, which has no length. <see cref="Writer.End"/> must follow its fields.</summary>
+        public static Writer Start(this Writer writer, ClientMessage message) => writer.StartSized().Count((int)message);
+
+        /// <summary>It stands for each refusal and reason to close that a later version adds.</summary>
+        public static (bool IsTemporary, string Text) ReadOtherReason(Reader reader)
+        {
+            string name = reader.String();
+            return (reader.Bool(), $"{name}: {reader.String()}");
+        }
 
         public static void CheckSize(string what, int bytes, int limit)
         {
@@ -44,30 +51,30 @@ namespace Worldkeep
     {
         /// <summary>A world's ID has the form of an identity.</summary>
         public readonly Identity World, Identity;
-        public readonly ulong Stream, NextSequence, Acknowledged, Epoch, Term;
+        public readonly ulong Features, Stream, NextSequence, Acknowledged, Mark, Term;
         public readonly string Token;
         public readonly ulong[] Marks;
 
         public Welcome(Reader reader)
         {
-            (World, Identity) = (new Identity(reader), new Identity(reader));
+            (Features, World, Identity) = (reader.Varint(), new Identity(reader), new Identity(reader));
             (Stream, NextSequence, Acknowledged) = (reader.Varint(), reader.Varint(), reader.Varint());
             Token = reader.Bool() ? reader.String() : null;
-            (Epoch, Marks, Term) = (reader.Varint(), reader.List(r => r.Varint()), reader.Varint());
+            (Mark, Marks, Term) = (reader.Varint(), reader.List(r => r.Varint()), reader.Varint());
         }
     }
 
     internal sealed class Block
     {
         public readonly ulong Offset;
-        public readonly bool IsSnapshot;
+        public readonly bool IsSnapshot, HasAllEvents;
         public readonly Shape[] Shapes;
         /// <summary>The tables whose rows it replaces.</summary>
         public TableFeed[] Filled;
-        /// <summary>Whether it has had the empty piece, by which a node says that no event is missing.</summary>
-        public bool HasAllEvents;
 
-        public Block(Reader reader) => (Offset, IsSnapshot, Shapes) = (reader.Varint(), reader.Bool(), Shape.ReadAll(reader));
+        /// <summary>Leaves the reader at the operations.</summary>
+        public Block(Reader reader) =>
+            (Offset, IsSnapshot, HasAllEvents, Shapes) = (reader.Varint(), reader.Bool(), reader.Bool(), Shape.ReadAll(reader));
 
         public Shape ShapeOf(string table) => Array.Find(Shapes, shape => shape.Name == table);
     }

@@ -57,6 +57,9 @@ namespace Worldkeep
             return Position - count;
         }
 
+        /// <summary>Takes this many bytes, for a reader that may leave some of them.</summary>
+        public Reader Take(int count, Reader into) => into.Over(Buffer, Skip(count), count);
+
         public ulong Varint()
         {
             ulong value = Byte();

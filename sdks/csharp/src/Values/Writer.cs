@@ -8,6 +8,7 @@ namespace Worldkeep
     {
         public byte[] Buffer = new byte[64];
         public int Length;
+        private int sizedFrom;
 
         public Writer Clear()
         {
@@ -27,6 +28,22 @@ namespace Worldkeep
         {
             Length -= count;
             Array.Copy(Buffer, count, Buffer, 0, Length);
+        }
+
+        /// <summary>What is written from here until <see cref="End"/> gets its length put before it.</summary>
+        public Writer StartSized()
+        {
+            sizedFrom = Length;
+            return this;
+        }
+
+        public Writer End()
+        {
+            int count = Length - sizedFrom, end = Count(count).Length;
+            Array.Copy(Buffer, sizedFrom, Buffer, end - count, count);
+            Length = sizedFrom;
+            Count(count).Length = end;
+            return this;
         }
 
         public Writer Byte(int value)

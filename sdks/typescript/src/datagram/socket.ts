@@ -2,7 +2,6 @@
 
 import { DecodeError, Reader } from "../binary.js";
 import type { Socket } from "../session.js";
-import { Slices, withQuery } from "../slices.js";
 import { Path } from "./path.js";
 import { Tunnel } from "./tunnel.js";
 
@@ -20,8 +19,6 @@ export function openBrowserSocket(url: string, wantsDatagrams: boolean): Socket 
 
 class DatagramSocket implements Socket {
   binaryType = "arraybuffer";
-  slicedAt = 0;
-  private readonly slices = new Slices();
   private readonly webSocket: WebSocket;
   private readonly listeners = new Map<string, (event: never) => void>();
   private readonly ending = new AbortController();
@@ -31,7 +28,7 @@ class DatagramSocket implements Socket {
   private timerDue = Infinity;
 
   constructor(url: string) {
-    const webSocket = new WebSocket(withQuery(url, QUERY));
+    const webSocket = new WebSocket(`${url}&${QUERY}`);
     const { signal } = this.ending;
     this.webSocket = webSocket;
     webSocket.binaryType = "arraybuffer";
@@ -40,11 +37,10 @@ class DatagramSocket implements Socket {
     webSocket.onmessage = ({ data }) => {
       if (typeof data === "string") return this.emit("message", { data });
       const bytes = new Uint8Array(data as ArrayBuffer);
-      // Only the first message tells, since a later slice may start with any bytes.
       isPlain ??= KEYS_MARK.some((byte, at) => bytes[at] !== byte);
       if (isPlain) return this.emit("message", { data });
       this.take((now) =>
-        this.path ? this.receiveReliable(this.path, now, bytes) : this.start(now, url, bytes),
+        this.path ? this.path.receiveReliable(now, bytes) : this.start(now, url, bytes),
       );
     };
     webSocket.onerror = (event) => this.emit("error", event);
@@ -95,14 +91,6 @@ class DatagramSocket implements Socket {
       },
       received: (datagram) => this.take((now) => path.receiveDatagram(now, datagram)),
     });
-    return [];
-  }
-
-  private receiveReliable(path: Path, now: number, bytes: Uint8Array): Uint8Array[] {
-    const piece = this.slices.join(bytes);
-    if (piece) return path.receiveReliable(now, piece);
-    this.slicedAt = now;
-    path.heardWebSocket();
     return [];
   }
 

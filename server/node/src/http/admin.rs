@@ -7,7 +7,7 @@ use serde::Deserialize;
 use serde_json::json;
 use worldkeep_admin::Api;
 use worldkeep_cluster::{Command, Member, VoterId};
-use worldkeep_protocol::{Action, Publish, consent};
+use worldkeep_protocol::{Action, Publish};
 use worldkeep_schema::limits::RESULT_BYTES_MAX;
 use worldkeep_schema::{Codec, Outcome, Refusal};
 
@@ -91,13 +91,12 @@ async fn send_publish(
     });
     let (module, _room) = gateway.uploads.read(body, limit.await).await?;
     let names = options.allow_data_loss.split_terminator(',');
-    let publish = Publish {
+    let action = Action::Publish(Publish {
         module,
-        allow_data_loss: false,
         dry_run: options.dry_run,
-    };
-    let names = (names.map(String::from)).chain(after.map(consent::only_after));
-    let action = Action::PublishWithConsent(publish, names.collect());
+        consent: names.map(String::from).collect(),
+        only_after: after,
+    });
     let mut session = gateway.pool.take(&caller, None).await?;
     // Its outcome may take hours, and be too long to keep.
     session.stay_out();

@@ -270,6 +270,8 @@ pub(super) fn refusal_error(refusal: &Refusal) -> HttpError {
         Refusal::Forbidden => (StatusCode::FORBIDDEN, "forbidden"),
         Refusal::BadModule(_) => (StatusCode::BAD_REQUEST, "bad_module"),
         Refusal::DryRun(_) => (StatusCode::CONFLICT, "dry_run"),
+        Refusal::Other(it) if it.is_temporary => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
+        Refusal::Other(_) => (StatusCode::BAD_REQUEST, "bad_request"),
     };
     HttpError::new(status, code, refusal)
 }

@@ -10,8 +10,8 @@ use tokio::sync::mpsc::{self, UnboundedReceiver};
 use worldkeep_parts::{CommittedPart, ShardPart};
 use worldkeep_protocol::ops::{self, Item};
 use worldkeep_protocol::{
-    Action, CLIENT_HEARTBEAT_PERIOD, ClientMessage, CloseReason, Found, Hello, HelloExtension,
-    Origin, Parts, Query, Request, Resume, Rows, ServerMessage, VERSION,
+    Action, CLIENT_HEARTBEAT_PERIOD, ClientMessage, CloseReason, Found, Hello, Origin, Parts,
+    Query, Request, Resume, Rows, ServerMessage,
 };
 use worldkeep_schema::limits::{KEPT_OUTCOME_BYTES_MAX, REQUESTS_IN_FLIGHT_MAX, RESULT_BYTES_MAX};
 use worldkeep_schema::{
@@ -50,8 +50,6 @@ pub(super) struct Session {
     frames: UnboundedReceiver<Vec<u8>>,
     heard: VecDeque<Heard>,
     parts: Parts,
-    /// The offset of a block that has not ended.
-    block_offset: Offset,
     acknowledged: u64,
     /// The outcomes after `acknowledged`, oldest first.
     kept: VecDeque<Kept>,
@@ -99,7 +97,7 @@ impl Session {
         number: u64,
         frames: UnboundedReceiver<Vec<u8>>,
     ) -> Self {
-        let (heard, block_offset, schema) = Default::default();
+        let (heard, schema) = Default::default();
         Self {
             thread,
             committed,
@@ -108,7 +106,6 @@ impl Session {
             frames,
             heard,
             parts: Parts::default(),
-            block_offset,
             acknowledged: 0,
             kept: VecDeque::new(),
             earlier_marks: VecDeque::new(),
@@ -150,22 +147,13 @@ impl Session {
             acknowledged: 0,
             offset: None,
         });
-        let (token, queries) = (token.to_owned(), Vec::new());
-        let hello = Hello {
-            version: VERSION,
-            token,
-            presence: false,
+        session.send(ClientMessage::Hello(Hello {
             resume,
-            schema_hash: 0,
-            queries,
-        };
-        session.send(ClientMessage::ExtendedHello(
-            hello,
-            HelloExtension::default(),
-        ));
+            ..Hello::new(token)
+        }));
         session
             .wait_for_message(PATIENCE, |message| {
-                matches!(message, ServerMessage::BlockEnd).then_some(())
+                matches!(message, ServerMessage::Block(..)).then_some(())
             })
             .await?;
         // The kept outcomes follow, perhaps in later frames. A request must know of them all, to
@@ -292,15 +280,12 @@ impl Session {
         self.next_sequence += 1;
         self.make_room_for(&action);
         let acknowledged = self.acknowledged;
-        let request = Request {
+        self.send(ClientMessage::Request(Request {
             sequence,
             acknowledged,
+            mark,
             action,
-        };
-        self.send(match mark {
-            Some(mark) => ClientMessage::MarkedRequest(request, mark),
-            None => ClientMessage::Request(request),
-        });
+        }));
         let ours = |heard| match heard {
             Heard::Outcome(of, outcome) if of.is_none_or(|of| of == sequence) => Some(outcome),
             _ => None,
@@ -309,9 +294,9 @@ impl Session {
     }
 
     pub async fn look_up(&mut self, request: RequestId) -> Result<(Found, Origin), HttpError> {
-        self.send(ClientMessage::ExtendedLookup(request));
+        self.send(ClientMessage::Lookup(request));
         self.wait_for_message(PATIENCE, |message| match message {
-            ServerMessage::ExtendedFound { found, origin, .. } => Some((found, origin)),
+            ServerMessage::Found { found, origin, .. } => Some((found, origin)),
             _ => None,
         })
         .await
@@ -421,12 +406,15 @@ impl Session {
         }
     }
 
-    fn read(&mut self, frame: &[u8]) {
-        self.read_items(&mut Reader::new(frame))
-            .expect("this node wrote the frame");
+    fn read(&mut self, message: &[u8]) {
+        self.read_items(message).expect("this node wrote the frame");
     }
 
-    fn read_items(&mut self, reader: &mut Reader<'_>) -> Result<(), DecodeError> {
+    fn read_items(&mut self, message: &[u8]) -> Result<(), DecodeError> {
+        let Some(frame) = self.parts.join(message)? else {
+            return Ok(());
+        };
+        let reader = &mut Reader::new(&frame);
         let mut offset = Offset(reader.varint()?);
         while !reader.is_empty() {
             match ops::read_item(reader)? {
@@ -461,24 +449,15 @@ impl Session {
 
     fn hear(&mut self, message: Box<ServerMessage>, offset: &mut Offset) {
         match *message {
-            ServerMessage::ExtendedWelcome(welcome, extension) => {
-                // A primary of an earlier release gives such a stream a session.
-                self.has_ended = extension.marks.last() == Some(&Stream::END_MARK);
-                self.earlier_marks = extension.marks.into();
+            ServerMessage::Welcome(welcome) => {
+                self.earlier_marks = welcome.marks.into();
                 (self.stream, self.next_sequence) = (welcome.stream, welcome.next_sequence);
                 self.acknowledged = welcome.acknowledged;
             }
             ServerMessage::Schema { schema, .. } => self.schema = Arc::new(schema),
-            ServerMessage::Part { bytes, is_last } => {
-                let whole = self.parts.add(&bytes, is_last);
-                if let Some(whole) = whole.expect("this node wrote the parts") {
-                    self.hear(Box::new(whole), offset);
-                }
-            }
             ServerMessage::Progress(progress) => *offset = progress,
-            ServerMessage::BlockStart(block) => self.block_offset = block.offset,
-            ServerMessage::BlockEnd => {
-                *offset = self.block_offset;
+            ServerMessage::Block(ref block, _) => {
+                *offset = block.offset;
                 self.heard.push_back(Heard::Message(message));
             }
             _ => self.heard.push_back(Heard::Message(message)),

@@ -14,7 +14,7 @@ use super::{HttpError, Shared};
 use crate::admission::Ticket;
 use crate::node::Node;
 use crate::threads::Letter;
-use crate::threads::sessions::{Carrier, Framing, NewSocket, SLICES_QUERY, ToSessions};
+use crate::threads::sessions::{Carrier, NewSocket, ToSessions};
 
 pub(super) async fn connect(
     State(gateway): Shared,
@@ -26,10 +26,6 @@ pub(super) async fn connect(
             HttpError::bad_request(format!("this path takes WebSocket connections: {error}"))
         })?;
     let mut query = request.uri().query().unwrap_or_default().split('&');
-    let framing = match query.clone().any(|part| part == SLICES_QUERY) {
-        true => Framing::Sliced,
-        false => Framing::Whole,
-    };
     let carrier = query.find_map(|part| match part {
         worldkeep_transport::datagram::QUERY => Some(Carrier::Udp),
         worldkeep_net::webtransport::QUERY => Some(Carrier::Tunnel),
@@ -37,8 +33,7 @@ pub(super) async fn connect(
     });
     let upgrade = hyper::upgrade::on(&mut request);
     tokio::spawn(async move {
-        if let Err(error) = hand_to_sessions(&gateway.node, upgrade, ticket, carrier, framing).await
-        {
+        if let Err(error) = hand_to_sessions(&gateway.node, upgrade, ticket, carrier).await {
             tracing::debug!(%error, "a WebSocket broke in its handshake");
         }
     });
@@ -50,7 +45,6 @@ async fn hand_to_sessions(
     upgrade: OnUpgrade,
     ticket: Arc<Ticket>,
     carrier: Option<Carrier>,
-    framing: Framing,
 ) -> io::Result<()> {
     let parts = upgrade
         .await
@@ -70,7 +64,6 @@ async fn hand_to_sessions(
         ticket,
         seat: seat.clone(),
         carrier,
-        framing,
     };
     thread.send(Letter::Local(ToSessions::Socket(Box::new(socket))));
     Ok(())

@@ -259,7 +259,7 @@ impl Simulation {
         };
         let mut reader = Reader::new(message);
         while !reader.is_empty() {
-            let (ClientMessage::Request(request) | ClientMessage::MarkedRequest(request, _)) =
+            let ClientMessage::Request(request) =
                 Codec::decode(&mut reader).expect("a client's message")
             else {
                 continue;
@@ -278,7 +278,7 @@ impl Simulation {
                         step,
                     }
                 }
-                Action::Publish(publish) | Action::PublishWithConsent(publish, _) => {
+                Action::Publish(publish) => {
                     let is_it =
                         |edition: &Edition| native_module(edition.module()) == publish.module;
                     Ask::Publish(Edition::ALL.into_iter().find(is_it).expect("an edition"))

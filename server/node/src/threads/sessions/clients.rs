@@ -8,7 +8,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Buf;
+use bytes::{Buf, Bytes};
 use mio::{Events, Registry, Token};
 use slab::Slab;
 use tokio::sync::mpsc::UnboundedSender;
@@ -22,7 +22,7 @@ use worldkeep_transport::datagram::{DATAGRAM_BYTES_MAX, Path};
 
 use super::datagrams::{self, Datagrams, Output, Peer};
 use super::reading::Inbound;
-use super::{Framing, NewSocket, Seat, ToSessions};
+use super::{NewSocket, Seat, ToSessions};
 use crate::admission::Ticket;
 use crate::clock;
 
@@ -70,7 +70,6 @@ enum End {
 
 struct Socket {
     wire: Wire,
-    framing: Framing,
     /// `None` while the socket lingers.
     inbound: Option<Inbound>,
     queued_for_read: bool,
@@ -134,7 +133,6 @@ impl Clients {
             ticket,
             seat,
             carrier,
-            framing,
         } = new;
         let key = self.sockets.vacant_key();
         if let Err(error) = wire.register(&self.registry, Token(key)) {
@@ -158,7 +156,6 @@ impl Clients {
         inbound.feed(clock, &mut early_bytes, &mut self.held_bytes, shard);
         self.sockets.insert(Socket {
             wire,
-            framing,
             inbound: Some(inbound),
             queued_for_read: true,
             _ticket: ticket,
@@ -292,19 +289,9 @@ impl Clients {
         key: usize,
         act: impl FnOnce(&mut Path<Peer>, &mut Output<'_>),
     ) -> Option<io::Result<()>> {
-        let Socket {
-            wire,
-            framing,
-            inbound,
-            ..
-        } = &mut self.sockets[key];
+        let Socket { wire, inbound, .. } = &mut self.sockets[key];
         let client = inbound.as_mut()?.path.as_deref_mut()?;
-        Some((self.datagrams.as_mut()?).drive(
-            now,
-            (key, client),
-            (wire, *framing, &mut self.scratch),
-            act,
-        ))
+        Some((self.datagrams.as_mut()?).drive(now, (key, client), (wire, &mut self.scratch), act))
     }
 
     fn flush(&mut self, now: Moment, key: usize, shard: &mut Shard) -> io::Result<()> {
@@ -450,11 +437,11 @@ impl Sockets for Clients {
         };
         let now = self.now;
         let by_path = self.drive_path(now, key, |path, output| path.send(now, frame, output));
-        let Socket { wire, framing, .. } = &mut self.sockets[key];
+        let wire = &mut self.sockets[key].wire;
         let sent = by_path.unwrap_or_else(|| {
             self.frame.clear();
             self.frame.shrink_to(FRAME_BYTES_KEPT);
-            framing.write(&mut self.frame, frame);
+            websocket::write_message(&mut self.frame, frame);
             wire.send(&self.frame, &mut self.scratch)
         });
         self.after_sending(key, sent)
@@ -466,9 +453,12 @@ impl Sockets for Clients {
         };
         let (now, length) = (self.now, frame.remaining());
         let mut frame = Some(frame);
-        let framing = self.sockets[key].framing;
-        let mut message =
-            |path_header: &[u8]| framing.share(path_header, frame.take().expect("it goes one way"));
+        let mut message = |path_header: &[u8]| {
+            let mut start = Vec::new();
+            websocket::write_message_header(&mut start, path_header.len() + length);
+            start.extend_from_slice(path_header);
+            Bytes::from(start).chain(frame.take().expect("it goes one way"))
+        };
         let by_path = self.drive_path(now, key, |path, output| {
             let header = path.send_apart(now, length, output);
             output.send_shared(message(&header));

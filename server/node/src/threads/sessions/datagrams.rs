@@ -9,11 +9,10 @@ use bytes::Buf;
 use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
 use worldkeep_auth::random_bytes;
-use worldkeep_net::{Scratch, Wire, XdpSender};
+use worldkeep_net::{Scratch, Wire, XdpSender, websocket};
 use worldkeep_schema::{Codec, Moment};
 use worldkeep_transport::datagram::{Carriers, DATAGRAM_BYTES_MAX, KEYS_MARK, Keys, Path, PathId};
 
-use super::Framing;
 use super::timers::Timers;
 use crate::threads::tunnels::{KeptTunnel, Tunnel, Tunnels};
 
@@ -160,14 +159,13 @@ impl Datagrams {
         &mut self,
         now: Moment,
         (key, client): (usize, &mut ClientPath),
-        (wire, framing, scratch): (&mut Wire, Framing, &mut Scratch),
+        (wire, scratch): (&mut Wire, &mut Scratch),
         act: impl FnOnce(&mut Path<Peer>, &mut Output<'_>),
     ) -> io::Result<()> {
         let has_room = self.has_room;
         let mut output = Output {
             datagrams: self,
             wire,
-            framing,
             scratch,
             result: Ok(()),
         };
@@ -204,13 +202,12 @@ impl ClientPath {
 pub(super) struct Output<'a> {
     datagrams: &'a mut Datagrams,
     wire: &'a mut Wire,
-    framing: Framing,
     scratch: &'a mut Scratch,
     result: io::Result<()>,
 }
 
 impl Output<'_> {
-    /// Takes a whole message, as [`Framing`] gives it.
+    /// Takes a whole WebSocket message, with its header.
     pub fn send_shared(&mut self, message: impl Buf + Send + 'static) {
         if self.result.is_ok() {
             self.result = self.wire.send_shared(message);
@@ -244,7 +241,7 @@ impl Carriers<Peer> for Output<'_> {
         }
         message.extend_from_slice(header);
         message.extend_from_slice(body);
-        self.framing.write(frame, message);
+        websocket::write_message(frame, message);
         if self.result.is_ok() {
             self.result = self.wire.send(frame, self.scratch);
         }

@@ -5,7 +5,6 @@
 mod clients;
 mod datagrams;
 mod reading;
-mod slices;
 mod timers;
 
 use std::io;
@@ -24,7 +23,6 @@ use crate::process::{self, Priority};
 use clients::Clients;
 use datagrams::Datagrams;
 pub(crate) use datagrams::{Carrier, DatagramCounts, Ports, THREADS_MAX as DATAGRAM_THREADS_MAX};
-pub(crate) use slices::{Framing, QUERY as SLICES_QUERY};
 
 const EVENTS_PER_TURN: usize = 512;
 
@@ -57,7 +55,6 @@ pub(crate) struct NewSocket {
     pub seat: Seat,
     /// Set if the handshake agreed on a path for datagrams.
     pub carrier: Option<Carrier>,
-    pub framing: Framing,
 }
 
 /// Counts things of one kind, such as a thread's sockets: each holds a clone.

@@ -1,6 +1,6 @@
 //! Turns frames into moves of a cache, and fails on any frame that the protocol does not allow.
 
-use super::inbound::{self, Message, Shape};
+use super::inbound::{self, Block, Message, Shape};
 use super::wire::{Column, Reader, Writer};
 use crate::record::{Cause, Change, Key, Outcome, Row, Step, Table};
 use anyhow::{Context, Result, bail, ensure};
@@ -17,13 +17,6 @@ pub enum Heard {
     Gap(String),
 }
 
-struct Block {
-    offset: u64,
-    reset: bool,
-    shapes: Vec<Shape>,
-    bytes: Vec<u8>,
-}
-
 /// Added to the table in an update that has a splice.
 const SPLICED: u64 = 65_536;
 
@@ -36,21 +29,32 @@ pub struct Cache {
     rows: BTreeMap<Key, Row>,
     /// The encoding of each long value, which a splice edits. No table has two in a row.
     long_values: BTreeMap<Key, Vec<u8>>,
-    /// The parts of a message so far.
+    /// The parts of a frame so far.
     parts: Vec<u8>,
     shapes: Vec<Shape>,
-    block: Option<Block>,
     /// The keys that the step under way has changed.
     touched: BTreeSet<Key>,
 }
 
 impl Cache {
     pub fn disconnected(&mut self) {
-        self.block = None;
         self.parts.clear();
     }
 
-    pub fn read_frame(&mut self, frame: &[u8]) -> Result<Vec<Heard>> {
+    /// Takes a frame, or a part of one.
+    pub fn read_frame(&mut self, message: &[u8]) -> Result<Vec<Heard>> {
+        let [kind @ (129 | 130), 0, part @ ..] = message else {
+            return self.read_items(message);
+        };
+        self.parts.extend(part);
+        if *kind == 129 {
+            return Ok(Vec::new());
+        }
+        let frame = std::mem::take(&mut self.parts);
+        self.read_items(&frame)
+    }
+
+    fn read_items(&mut self, frame: &[u8]) -> Result<Vec<Heard>> {
         let mut input = Reader(frame);
         let (from, announced) = (input.number()?, self.offset.unwrap_or(0));
         let mut heard = Vec::new();
@@ -58,10 +62,6 @@ impl Cache {
         while !input.0.is_empty() {
             let header = input.number()?;
             let (kind, argument) = (header & 7, header >> 3);
-            ensure!(
-                kind == 7 || self.block.is_none(),
-                "item {kind} inside a block"
-            );
             if let 1..=4 = kind {
                 let step = open
                     .as_mut()
@@ -82,9 +82,15 @@ impl Cache {
                 }
                 6 => heard.push(Heard::Outcome(
                     Some(argument),
-                    inbound::outcome(&mut input)?,
+                    inbound::outcome(&mut Reader(input.bytes()?))?,
                 )),
-                _ => heard.extend(self.on_message(inbound::message(&mut input)?)?),
+                _ => {
+                    let length = Some(argument as usize).filter(|&length| length > 0);
+                    let mut fields = Reader(input.take(length.unwrap_or(input.0.len()))?);
+                    let message = inbound::message(&mut fields)?;
+                    ensure!(fields.0.is_empty(), "{message:?} has undocumented fields");
+                    heard.extend(self.on_message(message)?);
+                }
             }
         }
         heard.extend(open.map(Heard::Step));
@@ -110,43 +116,13 @@ impl Cache {
     }
 
     fn on_message(&mut self, message: Message) -> Result<Option<Heard>> {
-        match (message, &mut self.block) {
-            (Message::Piece(piece), Some(block)) => block.bytes.extend(piece),
-            (Message::BlockEnd, Some(_)) => {
-                return self.end_block().map(|step| Some(Heard::Step(step)));
-            }
-            (message @ Message::Close(_), _) => return Ok(Some(Heard::Message(message))),
-            (message, Some(_)) => bail!("{message:?} inside a block"),
-            (Message::Piece(_) | Message::BlockEnd, None) => {
-                bail!("part of a block that has no start")
-            }
-            (
-                Message::BlockStart {
-                    offset,
-                    reset,
-                    shapes,
-                },
-                None,
-            ) => {
-                self.block = Some(Block {
-                    offset,
-                    reset,
-                    shapes,
-                    bytes: Vec::new(),
-                })
-            }
-            (Message::Part { bytes, is_last }, None) => {
-                self.parts.extend(bytes);
-                if is_last {
-                    let whole = std::mem::take(&mut self.parts);
-                    return self.on_message(inbound::message(&mut Reader(&whole))?);
-                }
-            }
-            (Message::Resumed(shapes), None) => {
+        match message {
+            Message::Block(block) => return Ok(Some(Heard::Step(self.apply_block(block)?))),
+            Message::Resumed(shapes) => {
                 self.shapes.clone_from(&shapes);
                 return Ok(Some(Heard::Message(Message::Resumed(shapes))));
             }
-            (Message::Progress(offset), None) if self.offset.is_some() => {
+            Message::Progress(offset) if self.offset.is_some() => {
                 self.offset = Some(offset);
                 return Ok(Some(Heard::Step(Step {
                     offset,
@@ -154,15 +130,14 @@ impl Cache {
                     changes: Vec::new(),
                 })));
             }
-            (Message::Progress(0), None) => {}
-            (Message::Progress(offset), None) => bail!("progress to {offset} before any snapshot"),
-            (message, None) => return Ok(Some(Heard::Message(message))),
+            Message::Progress(0) => {}
+            Message::Progress(offset) => bail!("progress to {offset} before any snapshot"),
+            message => return Ok(Some(Heard::Message(message))),
         }
         Ok(None)
     }
 
-    fn end_block(&mut self) -> Result<Step> {
-        let block = self.block.take().context("no block is open")?;
+    fn apply_block(&mut self, block: Block) -> Result<Step> {
         let stays = |table: Table| {
             let same = |shape: &Shape| shape.name == table.name() && self.shapes.contains(shape);
             !block.reset && block.shapes.iter().any(same)

@@ -12,7 +12,7 @@ pub struct Welcome {
     pub stream: u64,
     pub next_sequence: u64,
     pub acknowledged: u64,
-    pub epoch: u64,
+    pub mark: u64,
     pub term: u64,
 }
 
@@ -31,6 +31,14 @@ pub struct Shape {
 }
 
 #[derive(Debug)]
+pub struct Block {
+    pub offset: u64,
+    pub reset: bool,
+    pub shapes: Vec<Shape>,
+    pub bytes: Vec<u8>,
+}
+
+#[derive(Debug)]
 pub enum Found {
     Outcome(Outcome),
     Pending,
@@ -44,13 +52,7 @@ pub enum Message {
     Close(String),
     Schema(Schema),
     Resumed(Vec<Shape>),
-    BlockStart {
-        offset: u64,
-        reset: bool,
-        shapes: Vec<Shape>,
-    },
-    Piece(Vec<u8>),
-    BlockEnd,
+    Block(Block),
     QueryRefused(String),
     Rows {
         offset: u64,
@@ -63,10 +65,6 @@ pub enum Message {
     Progress(u64),
     Term(u64),
     QueriesSuspended(Vec<String>),
-    Part {
-        bytes: Vec<u8>,
-        is_last: bool,
-    },
     CallLimit(Option<u64>),
 }
 
@@ -91,51 +89,48 @@ impl Shape {
 
 pub fn message(input: &mut Reader) -> Result<Message> {
     Ok(match input.number()? {
+        0 => Message::Welcome(welcome(input)?),
         1 => Message::Close(close_reason(input)?),
         2 => Message::Schema(schema(input)?),
         3 => Message::Resumed(input.list(Shape::read)?),
-        4 => Message::BlockStart {
-            offset: input.number()?,
-            reset: input.flag()?,
-            shapes: input.list(Shape::read)?,
-        },
-        5 => Message::Piece(input.bytes()?.into()),
-        6 => Message::BlockEnd,
-        7 => Message::QueryRefused(query_error(input)?),
-        8 => rows(input)?,
-        12 => found(input)?,
-        10 => Message::Progress(input.number()?),
-        11 => {
-            let (plain, epoch) = (welcome(input)?, input.number()?);
-            let (_marks, term) = (input.list(Reader::number)?, input.number()?);
-            Message::Welcome(Welcome {
-                epoch,
-                term,
-                ..plain
-            })
-        }
-        13 => Message::Term(input.number()?),
-        14 => Message::QueriesSuspended(input.list(query_error)?),
-        16 => Message::Part {
-            bytes: input.bytes()?.into(),
-            is_last: input.flag()?,
-        },
-        17 => Message::CallLimit(input.option(Reader::number)?),
+        4 => Message::Block(block(input)?),
+        5 => Message::QueryRefused(query_error(input)?),
+        6 => rows(input)?,
+        7 => found(input)?,
+        8 => Message::Progress(input.number()?),
+        9 => Message::Term(input.number()?),
+        10 => Message::QueriesSuspended(input.list(query_error)?),
+        12 => Message::CallLimit(input.option(Reader::number)?),
         other => bail!("unknown message {other}"),
     })
 }
 
+fn block(input: &mut Reader) -> Result<Block> {
+    let offset = input.number()?;
+    let (reset, _has_all_events) = (input.flag()?, input.flag()?);
+    Ok(Block {
+        offset,
+        reset,
+        shapes: input.list(Shape::read)?,
+        bytes: input.bytes()?.into(),
+    })
+}
+
 fn welcome(input: &mut Reader) -> Result<Welcome> {
-    let welcome = Welcome {
+    let _features = input.number()?;
+    let mut welcome = Welcome {
         world: input.take(16)?.into(),
         identity: input.column(Column::Identity)?,
         stream: input.number()?,
         next_sequence: input.number()?,
         acknowledged: input.number()?,
-        epoch: 0,
+        mark: 0,
         term: 0,
     };
     input.option(Reader::text)?;
+    welcome.mark = input.number()?;
+    let _marks = input.list(Reader::number)?;
+    welcome.term = input.number()?;
     Ok(welcome)
 }
 

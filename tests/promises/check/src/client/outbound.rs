@@ -1,6 +1,7 @@
 //! Messages from a client.
 
-use super::wire::Writer;
+use super::wire::{Reader, Writer};
+use anyhow::Result;
 
 #[derive(Clone)]
 pub struct Resume {
@@ -13,6 +14,7 @@ pub struct Resume {
 #[derive(Clone)]
 pub struct Hello {
     pub version: u64,
+    pub features: u64,
     pub token: String,
     pub presence: bool,
     pub resume: Option<Resume>,
@@ -29,18 +31,23 @@ fn kind(variant: u64) -> Writer {
     Writer::default().number(variant)
 }
 
-fn with_queries(out: Writer, queries: &[String]) -> Vec<u8> {
+/// Every message but the Hello follows its length.
+pub fn sized(message: Writer) -> Vec<u8> {
+    Writer::default().bytes(message.0).0
+}
+
+fn with_queries(out: Writer, queries: &[String]) -> Writer {
     let each = |out: Writer, (id, sql)| out.number(id).bytes(sql).number(0);
     (0..)
         .zip(queries)
         .fold(out.number(queries.len() as u64), each)
-        .0
 }
 
 impl Hello {
     pub fn new(token: &str) -> Self {
         Hello {
-            version: 1,
+            version: 2,
+            features: 0,
             token: token.into(),
             presence: false,
             resume: None,
@@ -53,8 +60,8 @@ impl Hello {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let out = kind(7)
-            .number(self.version)
+        let out = kind(0)
+            .numbers(&[self.version, self.features])
             .bytes(&self.token)
             .number(self.presence.into());
         let out = match &self.resume {
@@ -68,7 +75,7 @@ impl Hello {
                     .numbers(resume.offset.as_slice())
             }
         };
-        Writer(with_queries(out.number(self.schema_hash), &self.queries))
+        with_queries(out.number(self.schema_hash), &self.queries)
             .number(self.history.is_some().into())
             .numbers(self.history.as_slice().as_flattened())
             .numbers(&[self.settled, 0, self.has_new_queries.into()])
@@ -76,51 +83,47 @@ impl Hello {
     }
 }
 
-/// Makes a `MarkedRequest` of a `Request`.
-pub fn marked(request: &[u8], mark: u64) -> Vec<u8> {
-    kind(8).raw(&request[1..]).number(mark).0
+/// Gives a request that has no mark this one.
+pub fn marked(request: &[u8], mark: u64) -> Result<Vec<u8>> {
+    let mut fields = Reader(Reader(request).bytes()?);
+    let start = [fields.number()?, fields.number()?, fields.number()?];
+    let out = Writer::default().numbers(&start).numbers(&[1, mark]);
+    Ok(sized(out.raw(&fields.0[1..])))
 }
 
 pub fn call(sequence: u64, acknowledged: u64, call: u64, arguments: &[u8]) -> Vec<u8> {
-    kind(1)
-        .numbers(&[sequence, acknowledged, 0, call])
-        .bytes(arguments)
-        .0
+    let start = kind(1).numbers(&[sequence, acknowledged, 0, 0, call]);
+    sized(start.bytes(arguments))
 }
 
 pub fn cancel(sequence: u64, acknowledged: u64) -> Vec<u8> {
-    kind(1).numbers(&[sequence, acknowledged, 1, 3]).0
+    sized(kind(1).numbers(&[sequence, acknowledged, 0, 1, 3]))
 }
 
 pub fn publish(sequence: u64, module: &[u8]) -> Vec<u8> {
-    kind(1)
-        .numbers(&[sequence, 0, 2])
-        .bytes(module)
-        .numbers(&[0, 0])
-        .0
+    let start = kind(1).numbers(&[sequence, 0, 0, 2]);
+    sized(start.bytes(module).numbers(&[0, 0, 0]))
 }
 
 pub fn acknowledge(sequence: u64) -> Vec<u8> {
-    kind(2).number(sequence).0
+    sized(kind(2).number(sequence))
 }
 
 /// Replaces the queries with ids below `old_count`.
 pub fn change(old_count: u64, queries: &[String]) -> Vec<u8> {
     let dropped: Vec<u64> = (queries.len() as u64..old_count).collect();
-    with_queries(
-        kind(3).number(dropped.len() as u64).numbers(&dropped),
-        queries,
-    )
+    let start = kind(3).number(dropped.len() as u64).numbers(&dropped);
+    sized(with_queries(start, queries))
 }
 
 pub fn query(sql: &str) -> Vec<u8> {
-    kind(4).number(0).bytes(sql).number(0).0
+    sized(kind(4).number(0).bytes(sql).number(0))
 }
 
 pub fn lookup(stream: u64, sequence: u64) -> Vec<u8> {
-    kind(9).numbers(&[stream, sequence]).0
+    sized(kind(5).numbers(&[stream, sequence]))
 }
 
 pub fn goodbye() -> Vec<u8> {
-    kind(6).0
+    sized(kind(6))
 }

@@ -49,7 +49,7 @@ pub fn messages(target: &Target) -> Result<()> {
     Session::expect_close(
         target,
         Hello {
-            version: 2,
+            version: 3,
             ..hello.clone()
         }
         .encode(),
@@ -58,15 +58,19 @@ pub fn messages(target: &Target) -> Result<()> {
     Session::expect_close(target, outbound::acknowledge(0), "Malformed").context("no Hello")?;
     let malformed = [
         ("a second Hello", hello.encode()),
-        ("an unknown message", vec![99]),
-        ("a padded varint", vec![2, 0x80, 0]),
-        ("half a message", vec![1, 1]),
+        ("an unknown action", vec![5, 1, 1, 0, 0, 99]),
+        ("a padded varint", vec![3, 2, 0x80, 0]),
+        ("half a message", vec![6, 1, 1]),
+        ("a length that is too short", vec![1, 2, 0]),
         (
             "a length that lies",
             Writer::default().numbers(&[1, 1, 0, 0, 0, u64::MAX]).0,
         ),
         ("a gap in the sequence", outbound::cancel(2, 0)),
-        ("a refusal that is not a cancellation", vec![1, 1, 0, 1, 0]),
+        (
+            "a refusal that is not a cancellation",
+            vec![6, 1, 1, 0, 0, 1, 0],
+        ),
     ];
     for (what, message) in malformed {
         Session::open(target, "prober")?
@@ -75,7 +79,7 @@ pub fn messages(target: &Target) -> Result<()> {
     }
 
     let mut session = Session::open(target, "prober")?;
-    let largest = outbound::call(1, 0, 0, &vec![0; MESSAGE_BYTES_MAX - 8]);
+    let largest = outbound::call(1, 0, 0, &vec![0; MESSAGE_BYTES_MAX - 12]);
     assert_eq!(largest.len(), MESSAGE_BYTES_MAX);
     session.send(largest);
     session.outcome().context("a message of the largest size")?;

@@ -57,7 +57,7 @@ pub fn good(target: &Target) -> Result<()> {
     ensure!(pong.as_deref() == Some(b"between"), "the pong was {pong:?}");
 
     // The largest message, split so that all three forms of length are used.
-    let largest = outbound::call(2, 0, 0, &vec![0; MESSAGE_BYTES_MAX - 8]);
+    let largest = outbound::call(2, 0, 0, &vec![0; MESSAGE_BYTES_MAX - 12]);
     let fragments = [
         frame(BINARY, &largest[..125]),
         frame(CONTINUATION, &largest[125..251]),

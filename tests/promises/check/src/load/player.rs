@@ -33,7 +33,7 @@ pub const TEMPORARY: [&str; 5] = [
 pub struct Player {
     number: usize,
     tests_extensions: bool,
-    /// For each call that has been sent, the epoch in which it first was.
+    /// For each call that has been sent, the mark of the connection on which it first was.
     marks: Vec<u64>,
     token: String,
     shared: Arc<Shared>,
@@ -189,6 +189,8 @@ impl Player {
             history: self.welcome.as_ref().map(|welcome| [welcome.term, seen]),
             settled: self.settled,
             has_new_queries: false,
+            // Half of the connections ask for short parts.
+            features: self.history.closes.len() as u64 % 2,
             presence: true,
             resume,
             schema_hash: self.schema.hash,
@@ -272,10 +274,10 @@ impl Player {
         while self.link.last_sent < (self.history.calls.len() as u64).min(self.acknowledged + 256) {
             self.link.last_sent += 1;
             let mut request = self.request(self.link.last_sent)?;
-            let epoch = self.welcome.as_ref().map_or(0, |welcome| welcome.epoch);
+            let own = self.welcome.as_ref().map_or(0, |welcome| welcome.mark);
             match self.marks.get(self.link.last_sent as usize - 1) {
-                None => self.marks.push(epoch),
-                Some(&mark) if mark != epoch => request = outbound::marked(&request, mark),
+                None => self.marks.push(own),
+                Some(&mark) if mark != own => request = outbound::marked(&request, mark)?,
                 Some(_) => {}
             }
             self.link.outbox.extend(request);

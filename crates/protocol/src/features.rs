@@ -1,0 +1,18 @@
+//! What a client and a node may agree on beyond the core of the protocol.
+
+use worldkeep_schema::Codec;
+
+/// A set of features. One is in force if both the Hello and the Welcome have it.
+#[derive(Clone, Copy, Debug, Default, Codec, Eq, PartialEq)]
+pub struct Features(pub u64);
+
+impl Features {
+    /// The client sees only whole WebSocket messages, so a long one would look like silence.
+    pub const SHORT_PARTS: Features = Features(1);
+    /// All that a node offers.
+    pub const OFFERED: Features = Features::SHORT_PARTS;
+
+    pub fn has(self, feature: Features) -> bool {
+        self.0 & feature.0 == feature.0
+    }
+}
