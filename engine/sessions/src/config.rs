@@ -24,7 +24,7 @@ pub struct Config {
     pub queued_bytes_max: usize,
     /// A client whose socket takes nothing for this long is dropped.
     pub stall_max: Duration,
-    /// The size of a full frame of live traffic. No part of a longer frame is larger.
+    /// The size of a full frame of live traffic.
     pub piece_bytes: usize,
     /// Arguments kept for requests that have no outcome yet. Past it, new ones are refused.
     pub request_bytes_max: usize,
@@ -64,8 +64,8 @@ impl Config {
         self.piece_bytes.min(self.outbox_bytes_max / 2)
     }
 
-    /// The same for snapshots, answers and replays. A longer one leaves in parts of this size, so that
-    /// a socket holds little of it, and other clients' frames go in between.
+    /// The same for snapshots, answers and replays. A longer answer leaves in parts of this size, so
+    /// that a socket holds little of it, and other clients' frames go in between.
     pub(crate) fn asked_frame_bytes(&self) -> usize {
         self.frame_bytes().min(8 * KIB)
     }

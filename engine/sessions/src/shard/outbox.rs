@@ -188,7 +188,9 @@ impl OpenFrame {
             }
         }
         if is_long {
-            self.seal(sealed);
+            let mut frame = self.take(None);
+            frame.part_bytes = config.asked_frame_bytes();
+            sealed.push(frame);
         }
     }
 

@@ -13,6 +13,8 @@ pub(super) struct SealedFrame {
     pub len: usize,
     /// When it was sealed, unless it is something that the client asked for.
     pub live_since: Option<Moment>,
+    /// No more than this leaves at once, whatever its client could take.
+    pub part_bytes: usize,
     /// How much has left in parts: of `bytes`, and of the first portion.
     cut: (usize, usize),
 }
@@ -23,13 +25,6 @@ pub(super) struct SealedFrames {
     bytes: usize,
     own_bytes: usize,
     live_bytes: usize,
-}
-
-/// How much of a frame one message may have.
-#[derive(Clone, Copy)]
-pub(super) struct PartBytes {
-    pub live: usize,
-    pub asked: usize,
 }
 
 impl SealedFrames {
@@ -67,13 +62,13 @@ impl SealedFrames {
         self.frames.push_back(frame);
     }
 
-    /// The next message to write: the oldest frame, or a part of it.
-    pub fn pop(&mut self, most: PartBytes) -> Option<SealedFrame> {
+    /// The next message to write: the oldest frame, or at most `part_bytes` of it.
+    pub fn pop(&mut self, part_bytes: usize) -> Option<SealedFrame> {
         let mut frame = self.frames.pop_front()?;
         self.bytes -= frame.len;
         self.own_bytes -= frame.own_bytes();
         self.live_bytes -= frame.live_bytes();
-        let bytes_max = frame.live_since.map_or(most.asked, |_| most.live);
+        let bytes_max = part_bytes.min(frame.part_bytes);
         if frame.len <= bytes_max && frame.cut == (0, 0) {
             return Some(frame);
         }
@@ -103,6 +98,7 @@ impl SealedFrame {
             bytes,
             portions,
             live_since,
+            part_bytes: usize::MAX,
             cut: (0, 0),
         }
     }

@@ -1,6 +1,6 @@
 //! Hands frames to the sockets.
 
-use super::sealed::{PartBytes, SealedFrame};
+use super::sealed::SealedFrame;
 use super::{Blocked, ConnectionId, Phase, Sent, Shard, SharedFrame, Sockets};
 use std::time::Duration;
 use worldkeep_schema::Moment;
@@ -94,13 +94,11 @@ impl Shard {
         sockets.prefetch(&upcoming);
     }
 
-    fn part_bytes(&self, slot: u32) -> PartBytes {
-        let live = match self.connections[slot as usize].wants_short_parts {
+    fn part_bytes(&self, slot: u32) -> usize {
+        match self.connections[slot as usize].wants_short_parts {
             true => SHORT_PART_BYTES,
             false => usize::MAX,
-        };
-        let asked = live.min(self.config.asked_frame_bytes());
-        PartBytes { live, asked }
+        }
     }
 
     /// Gives the socket all that waits, whether or not it has room.

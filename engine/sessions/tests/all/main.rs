@@ -17,3 +17,4 @@ mod players;
 mod requests;
 mod rig;
 mod suspended;
+mod versions;

@@ -160,18 +160,13 @@ export class Path {
     else [this.acks.due, this.acks.position] = [Infinity, this.incoming.position];
   }
 
-  /** Bytes have come by the WebSocket, if only part of a message. */
-  heardWebSocket(): void {
-    this.check.misses = 0;
-  }
-
   /** One WebSocket message has come. Returns the node's messages that it completes. */
   receiveReliable(now: number, message: Uint8Array): Uint8Array[] {
     const piece = readPiece(new Reader(message));
     if (piece.position > this.incoming.position) {
       throw new DecodeError("a piece on the WebSocket leaves a gap");
     }
-    this.heardWebSocket();
+    this.check.misses = 0;
     return this.takePiece(now, piece);
   }
 
