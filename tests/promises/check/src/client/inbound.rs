@@ -65,6 +65,7 @@ pub enum Message {
     Progress(u64),
     Term(u64),
     QueriesSuspended(Vec<String>),
+    QueryRestored,
     CallLimit(Option<u64>),
 }
 
@@ -100,6 +101,7 @@ pub fn message(input: &mut Reader) -> Result<Message> {
         8 => Message::Progress(input.number()?),
         9 => Message::Term(input.number()?),
         10 => Message::QueriesSuspended(input.list(query_error)?),
+        11 => input.number().map(|_| Message::QueryRestored)?,
         12 => Message::CallLimit(input.option(Reader::number)?),
         other => bail!("unknown message {other}"),
     })

@@ -53,7 +53,7 @@ pub fn messages(target: &Target) -> Result<()> {
             ..hello.clone()
         }
         .encode(),
-        "UnsupportedVersion: 1",
+        "UnsupportedVersion: 2",
     )?;
     Session::expect_close(target, outbound::acknowledge(0), "Malformed").context("no Hello")?;
     let malformed = [

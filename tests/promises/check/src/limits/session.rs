@@ -69,6 +69,7 @@ impl Session {
             match session.next()? {
                 Heard::Message(Message::Welcome(welcome)) => session.welcome = Some(welcome),
                 Heard::Message(Message::Schema(schema)) => session.schema = schema,
+                Heard::Message(Message::Term(_)) => {}
                 Heard::Message(Message::Close(reason)) => return Ok(Err(reason)),
                 Heard::Step(step) if matches!(step.cause, Cause::Snapshot(_)) => {
                     return Ok(Ok(session));
@@ -138,6 +139,7 @@ impl Session {
         while start.elapsed() < STUCK {
             match self.next()? {
                 Heard::Gap(complaint) => bail!(complaint),
+                Heard::Message(Message::Term(_) | Message::CallLimit(_)) => {}
                 heard if wanted(&heard) => return Ok(heard),
                 _ => {}
             }
