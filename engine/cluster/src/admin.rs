@@ -102,6 +102,8 @@ pub struct Status {
     pub serving: bool,
     /// What keeps this node from serving, in words for an operator.
     pub waiting_for: Option<String>,
+    /// What this run of a voter has heard of another history.
+    pub erased: Option<ErasedEntries>,
     pub log_end: Position,
     /// The index up to which entries are known to be durable.
     pub durable: u64,
@@ -129,6 +131,18 @@ pub struct Status {
     /// The shortest of the last seconds, for each link in use.
     pub round_trips: Vec<(Peer, Duration)>,
     pub counters: Counters,
+}
+
+/// Indexes of entries that another node knows as committed, and that this voter's history lacks.
+/// The first may be too low, if the two histories parted over 32 terms ago.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, thiserror::Error)]
+#[error(
+    "another node has held confirmed log entries {first} to {last}, which this voter's history lacks; \
+     if disks were put back, the calls in those entries are lost"
+)]
+pub struct ErasedEntries {
+    pub first: u64,
+    pub last: u64,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq)]

@@ -3,7 +3,7 @@
 //! Every node takes a checksum at the same places in the log, and also where its log ends, which is
 //! the same place on all once the world is idle. It asks the voters for theirs a while later.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use worldkeep_log::Position;
@@ -26,7 +26,9 @@ pub(crate) struct Checksums {
     last: Option<Position>,
     /// Those two as of the last round, which gives the voters time to get there.
     next_questions: [Option<Position>; 2],
-    /// The voters' checksums in this round.
+    /// A common place that is asked about again at this time, for voters that lag.
+    late_question: (Option<Position>, Moment),
+    /// The voters' checksums in the last rounds.
     answers: BTreeMap<Position, BTreeMap<VoterId, u64>>,
     next_round: Moment,
     /// The highest index at which a voter had the same.
@@ -75,11 +77,18 @@ impl Checksums {
         }
         self.take(cx, boundary);
         let due = std::mem::replace(&mut self.next_questions, [self.common, self.last]);
-        let due = due.into_iter().flatten();
-        self.answers = (due.filter(|position| self.own_at(*position).is_some()))
-            .map(|position| (position, BTreeMap::new()))
-            .collect();
-        let places = Vec::from_iter(self.answers.keys().copied().map(Place));
+        let (late, late_at) = &mut self.late_question;
+        let late = (cx.tick(late_at, cx.tuning.contact_timeout))
+            .then(|| std::mem::replace(late, self.common));
+        if late.is_some() {
+            self.answers.clear();
+        }
+        let due = due.into_iter().chain(late).flatten();
+        let due = BTreeSet::from_iter(due.filter(|position| self.own_at(*position).is_some()));
+        for position in &due {
+            self.answers.entry(*position).or_default();
+        }
+        let places = Vec::from_iter(due.into_iter().map(Place));
         for voter in voters.filter(|_| !places.is_empty()) {
             cx.send(voter.id, Message::AskChecksums(places.clone()));
         }
@@ -99,7 +108,9 @@ impl Checksums {
             else {
                 continue;
             };
-            answers.insert(from, theirs);
+            if answers.insert(from, theirs) == Some(theirs) {
+                continue;
+            }
             let differing = Vec::from_iter(answers.values().filter(|answer| **answer != own));
             if theirs == own {
                 self.agreed = self.agreed.max(position.index);

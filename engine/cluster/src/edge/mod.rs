@@ -428,7 +428,7 @@ impl Edge {
         self.release.advance(cx, &self.log, end);
         // Less often than a voter, since hundreds of edges ask the same three.
         let voters = self.contacts.members().iter();
-        (self.release).ask_for_checksums(cx, voters, 3 * cx.tuning.patience());
+        (self.release).ask_for_checksums(cx, voters, cx.tuning.patience() / 2);
         if let Some(released) = self.release.released() {
             self.log.evict(released, cx.tuning.tail_bytes);
             self.log.prune(self.log.evicted_through());
@@ -506,6 +506,7 @@ impl Edge {
                 (None, None) => Some("a voter that is serving".into()),
                 (None, Some(_)) => self.release.waiting_for(cx),
             },
+            erased: None,
             log_end: self.log.end(),
             durable: beacon.tip.max(self.log.end().index),
             released: self.release.released().unwrap_or(0),

@@ -11,6 +11,8 @@
 //! An operator gives up all that lies past the best log, whoever may tell of it. So the voters pass
 //! that on too, and heed no such word until the world has gone on, or could have without
 //! any of them knowing.
+//!
+//! Word that comes once the world has gone on can save nothing, but the voter tells its operator.
 
 use std::collections::BTreeSet;
 
@@ -23,7 +25,7 @@ use super::{Phase, Voter};
 use crate::context::Context;
 use crate::incarnation::Incarnations;
 use crate::wire::{Answer, Place, Raft};
-use crate::{Role, VoterId};
+use crate::{ErasedEntries, Role, VOTERS, VoterId};
 
 /// An operator's consent to going on from the best log.
 #[derive(Clone, Copy, Debug, Codec)]
@@ -48,6 +50,7 @@ pub(crate) struct Word {
     /// They end at a commit that it has only heard of, or are empty.
     commits: Landmarks,
     waiver: Option<Waiver>,
+    has_heard_edges: bool,
 }
 
 #[derive(Default)]
@@ -70,8 +73,12 @@ pub(super) struct Hearsay {
     /// The term of this voter's last commit, and the later ones that it has been in. Empty until the run
     /// has served, so that no erased history has any, or holds a waiver, which silences such a history.
     terms: BTreeSet<u64>,
-    /// This run has yet to serve, and knows that a disk has lost data.
-    knows_of_lost_data: bool,
+    /// This run has yet to serve, and knows that a disk has lost data or takes no part.
+    misses_a_disk: bool,
+    /// Some voter has run for as long as an edge can take to dial it again.
+    has_heard_edges: bool,
+    /// The furthest commit of another process that this voter's history has replaced.
+    erased: Option<ErasedEntries>,
     /// The longest log of an edge that has passed through none of those terms.
     unproved: Option<(WorldId, Landmarks)>,
 }
@@ -83,7 +90,7 @@ impl Hearsay {
 
     fn hear(&mut self, store: &Store, commits: Landmarks) {
         let commit = commits.last();
-        if commits.positions().any(|it| store.is_contradicted_by(it)) {
+        if self.note_if_erased(store, &commits) {
             self.foreign_term = commit.term;
             if commits.include(self.commits.last()) {
                 self.give_up();
@@ -108,6 +115,22 @@ impl Hearsay {
         }
     }
 
+    /// Returns whether this voter's commits have taken the place of some of these.
+    fn note_if_erased(&mut self, store: &Store, commits: &Landmarks) -> bool {
+        let last = commits.last().index;
+        let is_erased = commits.positions().any(|it| store.is_contradicted_by(it));
+        if is_erased && self.erased.is_none_or(|known| known.last < last) {
+            let first = store.landmarks().shared_through(commits) + 1;
+            let erased = self.erased.insert(ErasedEntries { first, last });
+            tracing::error!("{erased}");
+        }
+        is_erased
+    }
+
+    pub fn erased(&self) -> Option<ErasedEntries> {
+        self.erased
+    }
+
     pub fn accept_loss(&mut self, store: &Store, kept: Position) {
         let (kept, term, runs) = (Place(kept), store.term(), store.incarnations());
         self.waived = Landmarks::default();
@@ -122,7 +145,7 @@ impl Hearsay {
     }
 
     fn note_lost_data(&mut self, lost_through: Position) {
-        self.knows_of_lost_data |= self.terms.is_empty() && lost_through != Position::default();
+        self.misses_a_disk |= self.terms.is_empty() && lost_through != Position::default();
     }
 
     fn give_up(&mut self) {
@@ -144,7 +167,10 @@ impl Hearsay {
                 false
             }
             Raft::Solicit { end, .. } => self.missing(store).is_some_and(|it| end.0 < it),
-            Raft::Vote { granted, .. } => granted && self.missing(store).is_some(),
+            Raft::Vote { granted, .. } => {
+                let awaits_edges = self.misses_a_disk && !self.has_heard_edges;
+                granted && (awaits_edges || self.missing(store).is_some())
+            }
             _ => false,
         }
     }
@@ -156,15 +182,23 @@ impl Hearsay {
 
     pub fn to_tell(&self, store: &Store) -> Word {
         let commits = self.missing(store).map(|_| self.commits.clone());
-        let (commits, waiver) = (commits.unwrap_or_default(), self.waiver);
-        Word { commits, waiver }
+        Word {
+            commits: commits.unwrap_or_default(),
+            waiver: self.waiver,
+            has_heard_edges: self.has_heard_edges,
+        }
     }
 }
 
 impl Voter {
     pub(super) fn hear_of_commits(&mut self, from: VoterId, is_from_holder: bool, answer: &Answer) {
         let (hearsay, committed) = (&mut self.hearsay, answer.committed.0);
-        let Word { commits, waiver } = answer.word.clone();
+        let Word {
+            commits,
+            waiver,
+            has_heard_edges,
+        } = answer.word.clone();
+        hearsay.has_heard_edges |= has_heard_edges && is_from_holder;
         if let Some(waiver) = waiver.filter(|_| is_from_holder)
             && !waiver.has_lapsed(&self.store)
             && self.store.term() <= waiver.term
@@ -205,14 +239,19 @@ impl Voter {
         }
     }
 
-    /// A rollback leaves whole disks. Beside one that has lost data, any edge may hold the only copy.
+    /// A rollback leaves three whole disks. With fewer, any edge may hold the only copy of a commit.
     fn heed_unproved_edge(&mut self, cx: &Context) {
-        let hearsay = &mut self.hearsay;
+        let is_pair = self.voter_that_is_out().is_some() || self.contacts.members().len() < VOTERS;
+        let (hearsay, is_serving) = (&mut self.hearsay, self.release.is_serving());
+        hearsay.has_heard_edges |= !cx.is_recent(Some(self.started_at), cx.tuning.redial_max);
         hearsay.note_lost_data(self.store.lost_through());
-        hearsay.knows_of_lost_data &= !self.release.is_serving();
-        let counts = |world: WorldId| hearsay.knows_of_lost_data && cx.world == Some(world);
-        if let Some((_, commits)) = hearsay.unproved.take_if(|(world, _)| counts(*world)) {
-            hearsay.hear(&self.store, commits);
+        hearsay.misses_a_disk |= is_pair && hearsay.terms.is_empty();
+        hearsay.misses_a_disk &= !is_serving;
+        let counts = |world| (is_serving || hearsay.misses_a_disk) && cx.world == Some(world);
+        match hearsay.unproved.take_if(|(world, _)| counts(*world)) {
+            Some((_, commits)) if is_serving => _ = hearsay.note_if_erased(&self.store, &commits),
+            Some((_, commits)) => hearsay.hear(&self.store, commits),
+            None => {}
         }
     }
 

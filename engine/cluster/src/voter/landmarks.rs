@@ -101,6 +101,16 @@ impl Landmarks {
         (self.positions()).any(|own| own.term == other.term && own.index >= other.index)
     }
 
+    /// The index up to which the two logs are known to be the same.
+    pub fn shared_through(&self, other: &Landmarks) -> u64 {
+        let shared = |theirs: Position| {
+            let through = self.0.partition_point(|it| it.0.term <= theirs.term);
+            let Place(own) = self.0[..through].last()?;
+            (own.term == theirs.term).then(|| own.index.min(theirs.index))
+        };
+        other.positions().filter_map(shared).max().unwrap_or(0)
+    }
+
     /// Whether it surely holds `commit`, of another log with that outline. A later entry that both
     /// logs hold shows it too. A log that ends at the founding is in every history.
     pub fn prove(&self, commit: Position, outline: &Landmarks) -> bool {

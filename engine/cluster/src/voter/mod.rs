@@ -405,7 +405,7 @@ impl Voter {
             self.adopt_roster(cx, roster);
         }
         let others = (self.contacts.members().iter()).filter(|member| member.id != self.store.id());
-        (self.release).ask_for_checksums(cx, others, cx.tuning.patience());
+        (self.release).ask_for_checksums(cx, others, cx.tuning.election_timeout);
         if let Phase::Running(consensus) = &mut self.phase
             && let unbroken_after =
                 (consensus.handed_over_term(&self.store)).or(self.has_seen_no_world.then_some(0))
@@ -478,6 +478,7 @@ impl Voter {
                 _ => (self.release.waiting_for(cx))
                     .map(|reason| self.world_awaits(cx).unwrap_or(reason)),
             },
+            erased: self.hearsay.erased(),
             log_end: self.store.log.end(),
             durable: self.durable(),
             released: self.release.released().unwrap_or(0),

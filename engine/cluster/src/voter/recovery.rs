@@ -165,6 +165,8 @@ impl Recovery {
             && answers.iter().all(|(voter, _)| *voter != from)
         {
             answers.push((from, answer));
+            // So that the same disks give the same verdict, which is logged only once.
+            answers.sort_by_key(|(voter, _)| *voter);
         }
     }
 

@@ -25,7 +25,7 @@ fn a_node_that_differs_from_two_voters_stops_whether_the_world_is_busy_or_idle()
         let node = cluster.roles().get(role).copied().unwrap_or(FIRST_EDGE);
         spoil(&mut cluster, node);
         cluster.submit(node, 10);
-        let limit = ms(if node == FIRST_EDGE { 6_100 } else { 2_100 });
+        let limit = ms(if node == FIRST_EDGE { 1_100 } else { 500 });
         match is_busy {
             true => cluster.run_loaded(limit),
             false => cluster.run(limit),
@@ -41,6 +41,13 @@ fn a_node_that_differs_from_two_voters_stops_whether_the_world_is_busy_or_idle()
 fn a_voter_whose_checkpoint_may_differ_stays_out_until_it_is_emptied() {
     let mut cluster = Cluster::new(2, tiny(), 0);
     spoil(&mut cluster, 2);
+    // One voter alone cannot show that it differs.
+    let silent = if cluster.leader() == Some(1) { 3 } else { 1 };
+    cluster.isolate(silent);
+    let before = cluster.status(2).checkpoint;
+    cluster.run_loaded(ms(2_000));
+    assert!(cluster.status(2).checkpoint > before);
+    cluster.network.cuts.clear();
     cluster.run_loaded(ms(3_000));
     for _ in 0..2 {
         assert_eq!(cluster.machine(2).fatal.take(), Some(Fatal::DivergedOnDisk));
@@ -49,6 +56,22 @@ fn a_voter_whose_checkpoint_may_differ_stays_out_until_it_is_emptied() {
     cluster.machine(2).disk = MemoryDisk::default();
     cluster.start(2);
     cluster.settle();
+}
+
+#[test]
+fn a_node_that_differs_stops_though_the_voters_apply_their_logs_seconds_later() {
+    let mut cluster = Cluster::new(4, Tuning::default(), 1);
+    cluster.run_loaded(ms(1_000));
+    spoil(&mut cluster, FIRST_EDGE);
+    let [_, standbys @ ..] = cluster.roles();
+    for _ in 0..5 {
+        for voter in standbys {
+            cluster.machine(voter).app_stalled_until = cluster.now + ms(1_490);
+        }
+        cluster.run_loaded(ms(1_490));
+    }
+    let fatal = cluster.machine(FIRST_EDGE).fatal.take();
+    assert!(matches!(fatal, Some(Fatal::Diverged(_))), "{fatal:?}");
 }
 
 #[test]

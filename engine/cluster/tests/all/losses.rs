@@ -592,3 +592,58 @@ fn a_voter_that_has_waited_for_consent_can_stand_after_it_has_pruned_its_log() {
     cluster.network.cuts.clear();
     cluster.settle();
 }
+
+#[test]
+fn two_old_disks_that_cannot_reach_the_third_voter_heed_an_edge() {
+    for (seed, edges_delay) in (0..12).zip([0, 0, 2_000, 2_000].into_iter().cycle()) {
+        let mut cluster = Cluster::new(seed, tiny(), 1);
+        put_third_out(&mut cluster);
+        cluster.run(ms(500));
+        let (old, referee) = (copies(&mut cluster, [1, 2]), cluster.referee.clone());
+        cluster.network.cuts.clear();
+        cluster.settle();
+        cluster.run(ms(500));
+        cluster.kill(3);
+        let is_given_up = seed % 2 == 1;
+        if is_given_up {
+            cluster.referee = referee;
+        }
+        cluster.tuning.redial_max = ms(2_200);
+        cluster.isolate(FIRST_EDGE);
+        restart_from(&mut cluster, old);
+        cluster.run(ms(edges_delay));
+        cluster.network.cuts.clear();
+        cluster.run(ms(8_000));
+        assert_eq!(cluster.leader(), None);
+        let words = cluster.status(1).waiting_for.unwrap();
+        assert!(
+            words.contains("voter 3; start it, since it may hold the only copy"),
+            "{words}"
+        );
+        if is_given_up {
+            cluster.machine(FIRST_EDGE).may_stop = true;
+            assert_eq!(cluster.command(1, Command::Remove(VoterId(3))), Ok(()));
+            assert_waits_for_operator(&mut cluster, &[1, 2]);
+            accept_loss(&mut cluster, &[1, 2]);
+            cluster.round_trip(1);
+        } else {
+            cluster.start(3);
+            cluster.settle();
+        }
+    }
+}
+
+#[test]
+fn voters_that_all_restart_beside_a_lost_disk_wait_for_an_edge_to_dial_again() {
+    for seed in 0..8 {
+        let mut cluster = Cluster::new(seed, tiny(), 1);
+        let [second, third] = copies(&mut cluster, [2, 3]);
+        cluster.round_trip(FIRST_EDGE);
+        cluster.tuning.redial_max = ms(2_200);
+        cluster.isolate(FIRST_EDGE);
+        restart_from(&mut cluster, [empty(1), second, third]);
+        cluster.run(ms(2_000));
+        cluster.network.cuts.clear();
+        assert_waits_for_operator(&mut cluster, &VOTERS);
+    }
+}

@@ -1,6 +1,6 @@
 //! All three disks go back to a snapshot and a copy of the erased history turns up.
 
-use worldkeep_cluster::{Fatal, Role, Tuning};
+use worldkeep_cluster::{ErasedEntries, Fatal, Role, Tuning};
 use worldkeep_log::MemoryDisk;
 
 use crate::harness::{Cluster, FIRST_EDGE, Referee, ms, tiny};
@@ -52,6 +52,32 @@ fn an_edge_stops_rather_than_join_two_histories() {
             cluster.machine(FIRST_EDGE).fatal,
             Some(Fatal::HistoryChanged)
         );
+    }
+}
+
+#[test]
+fn the_voters_tell_which_entries_an_edge_had_before_the_rollback() {
+    for (seed, hears_at_once) in (0..8).zip([true, false].into_iter().cycle()) {
+        let mut cluster = Cluster::new(seed, Tuning::default(), 1);
+        let kept = cluster.status(1).log_end.index;
+        let put_back = snapshot_all(&mut cluster);
+        pass_terms(&mut cluster, seed as usize / 2);
+        assert!(VOTERS.iter().all(|it| cluster.status(*it).erased.is_none()));
+        let last = cluster.status(FIRST_EDGE).log_end.index;
+
+        restart_voters(&mut cluster, put_back);
+        cluster.machine(FIRST_EDGE).may_stop = true;
+        if !hears_at_once {
+            cluster.isolate(FIRST_EDGE);
+        }
+        cluster.round_trip(1);
+        cluster.network.cuts.clear();
+        cluster.run(ms(2_000));
+        let erased = Some(ErasedEntries {
+            first: kept + 1,
+            last,
+        });
+        assert_eq!(VOTERS.map(|it| cluster.status(it).erased), [erased; 3]);
     }
 }
 
@@ -339,7 +365,11 @@ fn a_disk_of_the_erased_history_is_kept_out_however_far_it_has_pruned_and_the_ot
             cluster.settle();
         }
         let erased = Erased::keep(&mut cluster);
-        restart_voters(&mut cluster, put_back);
+        restart_voters(&mut cluster, |cluster| {
+            // A message that outlived the rollback would tell the new runs of the erased ones.
+            cluster.run(cluster.backlog());
+            put_back(cluster)
+        });
         cluster.settle();
         if lags {
             // Voter 1 misses a term, so only voter 2 will have the latest commits.
