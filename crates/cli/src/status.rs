@@ -91,7 +91,7 @@ fn row(node: &Api, status: &Result<worldkeep_admin::Status, ApiError>) -> Vec<St
             .map_or(role.to_owned(), |id| format!("{role} {id}")),
     );
     row.extend([
-        status.term.to_string(),
+        status.full_term.clone(),
         status.offset.to_string(),
         status.checksum.clone(),
     ]);

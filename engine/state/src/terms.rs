@@ -81,6 +81,11 @@ impl World {
         }
     }
 
+    /// Its latest terms, oldest first. One may come several times in a row.
+    pub fn terms(&self) -> impl Iterator<Item = u64> {
+        self.terms.starts.iter().map(|start| start.term)
+    }
+
     /// Whether this world came by way of `mark`. `None` if that is too long ago to tell.
     pub fn has_passed(&self, mark: HistoryMark) -> Option<bool> {
         let starts = &self.terms.starts;

@@ -2,11 +2,12 @@
 
 mod key_change;
 mod selection;
+mod start;
 
 use std::io::{self, BufWriter, Write};
 use std::sync::atomic::Ordering;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use clap::Args;
 use serde_json::{Map, Value as Json, json};
 use worldkeep_auth::admin_identity;
@@ -28,7 +29,7 @@ pub struct Changes {
     /// Start after this offset, or fail [default: as far back as possible]
     #[arg(long, value_name = "OFFSET")]
     after: Option<u64>,
-    /// The term in that offset's line; fail if the world has since taken another course
+    /// The term from that offset's line, export or status; fail if the world has since taken another course
     #[arg(long, requires = "after")]
     term: Option<u64>,
     /// Go on until Ctrl-C, or until a backup ends
@@ -72,7 +73,7 @@ impl Changes {
             }
             let offset = replay.world().offset();
             if offset == after {
-                unproven.take_if(|mark| replay.world().has_passed(*mark) != Some(false));
+                unproven.take_if(|mark| start::check(replay.world(), *mark).is_ok());
             }
             if stop.load(Ordering::Relaxed) {
                 ensure!(self.follow, "stopped after offset {offset}");
@@ -87,8 +88,8 @@ impl Changes {
                 Step::Record => {
                     let is_shown = applied.offset > Some(after);
                     // Its term may have begun after its commit, but not after the next one.
-                    if is_shown {
-                        refuse(unproven)?;
+                    if is_shown && let Some(mark) = unproven.take() {
+                        start::check(world, mark)?;
                     }
                     if let Some(published) = &applied.published {
                         let next = selection.after_publish(world, published, old_rows.as_ref())?;
@@ -129,8 +130,9 @@ impl Changes {
                             offset >= after,
                             "there is no offset {after}; the latest is {offset}"
                         );
-                        unproven.take_if(|mark| world.has_passed(*mark) != Some(false));
-                        refuse(unproven)?;
+                        if let Some(mark) = unproven.take() {
+                            start::check(world, mark)?;
+                        }
                     }
                     selection.check()?;
                     out.flush()?;
@@ -156,16 +158,6 @@ impl Changes {
         );
         Ok(())
     }
-}
-
-fn refuse(unproven: Option<HistoryMark>) -> Result<()> {
-    if let Some(HistoryMark { term, offset }) = unproven {
-        bail!(
-            "offset {offset} of term {term} is not in this world's past, as after a restore or a rollback; \
-             start afresh from an export"
-        );
-    }
-    Ok(())
 }
 
 /// Adds `changes` to the object `commit` one at a time, since a publish may have millions.

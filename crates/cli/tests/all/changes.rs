@@ -326,3 +326,37 @@ fn a_key_is_retyped_in_the_feed_as_the_publish_retyped_it() {
     assert_eq!(items("616e6e"), json!(["stick", "stick", "club"]));
     assert_eq!(items("ann"), json!(["sword", "sword"]));
 }
+
+#[test]
+fn a_feed_starts_from_a_status_unless_a_restore_has_erased_that() {
+    let mut world = World::start(options());
+    let (_directory, file) = backup_place();
+    succeeds(&mut following(&world, &["backup", &file]));
+    let status_between_two_sales = |world: &mut World| {
+        call(world, "ann", "buy", json!(["stall"]));
+        let status = world.cluster.wait_until_agreed().unwrap();
+        call(world, "ann", "buy", json!(["stall"]));
+        (status.offset, status.term.to_string(), status.full_term)
+    };
+    let feed = |world: &World, offset: u64, term: &str| {
+        following(
+            world,
+            &["changes", "--after", &offset.to_string(), "--term", term],
+        )
+    };
+    let (offset, count, term) = status_between_two_sales(&mut world);
+    world.run_once_accepted(&["hand-over"]);
+    for term in [&count, &term] {
+        assert_eq!(json_lines(&mut feed(&world, offset, term)).len(), 1);
+    }
+
+    crate::rollbacks::empty_all(&mut world);
+    world.run_once_accepted(&["restore", &file]);
+    world.cluster.wait_until_serving().unwrap();
+    let (new_offset, _, new_term) = status_between_two_sales(&mut world);
+    assert_eq!(
+        json_lines(&mut feed(&world, new_offset, &new_term)).len(),
+        1
+    );
+    fails(&mut feed(&world, offset, &term), "not in this world's past");
+}
