@@ -8,11 +8,12 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
+use worldkeep_api::{DIRECTORY_HEADER, PUBLISH_PATIENCE, QUERY_HEADER, directory_id};
 use worldkeep_auth::{AUTHORITY_CERTIFICATE_FILE, Signer, TokenError};
 
 use crate::error::{MarkingConnector, NotSent};
 use crate::resolver::NumbersFirst;
-use crate::{ApiError, LocalCluster, Status};
+use crate::{ApiError, Status};
 
 const ADMIN_TOKEN_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -25,7 +26,7 @@ const RESPONSE_BYTES_MAX: u64 = 256 << 20;
 pub struct Api {
     url: String,
     credential: Option<Credential>,
-    /// From [`LocalCluster::directory_id`], if only the cluster that runs there may answer.
+    /// From [`directory_id`], if only the cluster that runs there may answer.
     directory_id: Option<String>,
     timeout: Duration,
     agent: ureq::Agent,
@@ -47,15 +48,6 @@ pub struct PublishOptions {
 }
 
 impl Api {
-    /// How long a node waits for a publish. Giving up cancels it, and a large table takes minutes.
-    pub const PUBLISH_PATIENCE: Duration = Duration::from_secs(6 * 3600);
-
-    /// A node refuses a request that has this header, unless it holds its own directory's id.
-    pub const DIRECTORY_HEADER: &str = "worldkeep-directory";
-
-    /// Repeats the URL's query, which a proxy may drop. A node reads it in the query's place.
-    pub const QUERY_HEADER: &str = "worldkeep-query";
-
     /// `node` is a URL, or `host:port` for plain HTTP. With TLS, the node's certificate must come
     /// from the PEM `authority`, or without one from a public authority.
     pub fn new(node: &str, authority: Option<&Path>) -> Result<Self, ApiError> {
@@ -114,7 +106,7 @@ impl Api {
     /// The same, but refused by any node whose keys are not in the directory that `keys` is in.
     pub fn only_beside(&self, keys: &Path) -> std::io::Result<Self> {
         Ok(Self {
-            directory_id: Some(LocalCluster::directory_id(keys)?),
+            directory_id: Some(directory_id(keys)?),
             ..self.clone()
         })
     }
@@ -191,7 +183,7 @@ impl Api {
         parameters: Value,
     ) -> Result<Value, ApiError> {
         let mut body = json!({ "query": text, "parameters": parameters });
-        // A node of 0.1.0 refuses the field, and may be asked before it is upgraded.
+        // Without the field, the answer shows every commit that has been confirmed.
         if min_offset > 0 {
             body["min_offset"] = min_offset.into();
         }
@@ -219,7 +211,7 @@ impl Api {
             "/v1/admin/{action}?allow_data_loss={}",
             options.consent.join(",")
         );
-        let patient = self.with_timeout(Self::PUBLISH_PATIENCE + self.timeout);
+        let patient = self.with_timeout(PUBLISH_PATIENCE + self.timeout);
         let answer = patient.change_with_bytes(&path, module, "report")?;
         Ok(answer["report"].as_str().unwrap_or_default().to_owned())
     }
@@ -294,10 +286,10 @@ impl Api {
         let mut request = request.config().timeout_global(Some(self.timeout)).build();
         let query = request.uri_ref().and_then(|uri| uri.query());
         if let Some(query) = query.map(str::to_owned) {
-            request = request.header(Self::QUERY_HEADER, query);
+            request = request.header(QUERY_HEADER, query);
         }
         if let Some(id) = &self.directory_id {
-            request = request.header(Self::DIRECTORY_HEADER, id);
+            request = request.header(DIRECTORY_HEADER, id);
         }
         match self.token() {
             Some(token) => request.header("authorization", format!("Bearer {token}")),

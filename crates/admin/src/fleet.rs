@@ -32,8 +32,6 @@ pub enum FleetError {
     DifferentWorlds(String, String),
     #[error("the world was founded, but {0} has been emptied since, and serves another world")]
     Supplanted(String),
-    #[error("voters of different releases cannot found a world together; upgrade voter {0} first")]
-    MixedReleases(u32),
     #[error("nothing was restarted: {0}")]
     Unsafe(String),
     #[error("the remaining nodes were not restarted: {0}")]
@@ -213,7 +211,7 @@ impl Fleet {
         let mut last = None;
         loop {
             // Nodes crash and roles move while this runs, so each turn goes by a fresh look at all.
-            let (statuses, claims) = running.wait_for_turn(&run, last, progress)?;
+            let statuses = running.wait_for_turn(&run, last, progress)?;
             if statuses.iter().any(|status| status.world != world) {
                 let reason = "another world has taken the place of this one";
                 return Err(FleetError::Interrupted(reason.to_owned()));
@@ -231,10 +229,7 @@ impl Fleet {
                 .map_err(FleetError::Interrupted)?;
             waiting.retain(|node| *node != next);
             let (node, count) = (&running.nodes[next], self.nodes.len());
-            let body = match claims[next] {
-                Some(_) => json!({ "run": run }),
-                None => json!({}),
-            };
+            let body = json!({ "run": run });
             let leaving: Boot =
                 (node.post("/v1/admin/restart", &body)).map_err(FleetError::of_change)?;
             progress(&format!(
@@ -258,13 +253,13 @@ impl Fleet {
     }
 
     /// Waits until one look at all the nodes finds each of them serving, none about to stop, and
-    /// the one that was restarted last able to lead. That look follows a claim of each for `run`, and the claims come with it.
+    /// the one that was restarted last able to lead. That look follows a claim of each for `run`.
     fn wait_for_turn(
         &self,
         run: &str,
         last_restarted: Option<usize>,
         progress: Progress<'_>,
-    ) -> Result<(Vec<Status>, Vec<Option<Boot>>), FleetError> {
+    ) -> Result<Vec<Status>, FleetError> {
         keep_trying(progress, || {
             // A run that has lost the others must not take that one, or it would stop its successor.
             let is_last =
@@ -279,16 +274,11 @@ impl Fleet {
                     error => Setback::from(error),
                 })
             };
-            let claims = self.ask_all(|node| {
-                if is_last(node) {
-                    Ok(None)
-                } else {
-                    claim_node(node)
-                }
-            });
+            let claims =
+                self.ask_all(|node| (!is_last(node)).then(|| claim_node(node)).transpose());
             let mut claims = claims.into_iter().collect::<Result<Vec<_>, _>>()?;
             if let Some(last) = last_restarted {
-                claims[last] = claim_node(&self.nodes[last])?;
+                claims[last] = Some(claim_node(&self.nodes[last])?);
             }
             let looks = self.nodes.iter().zip(self.statuses());
             let judged = looks.map(|(node, status)| {
@@ -306,7 +296,7 @@ impl Fleet {
             };
             match claims.iter().zip(&statuses).any(is_lost) {
                 true => Err(Setback::NotYet("a node has just restarted".to_owned())),
-                false => Ok((statuses, claims)),
+                false => Ok(statuses),
             }
         })
     }
@@ -368,13 +358,10 @@ struct Boot {
     boot: u32,
 }
 
-/// Makes the node refuse to restart for any other rolling restart. Earlier releases take no claims.
-fn claim(node: &Api, run: &str, take_over: bool) -> Result<Option<Boot>, ApiError> {
+/// Makes the node refuse to restart for any other rolling restart.
+fn claim(node: &Api, run: &str, take_over: bool) -> Result<Boot, ApiError> {
     let body = json!({ "run": run, "take_over": take_over });
-    match node.post("/v1/admin/restart/claim", &body) {
-        Err(ApiError::Refused { status: 404, .. }) => Ok(None),
-        answer => answer.map(Some),
-    }
+    node.post("/v1/admin/restart/claim", &body)
 }
 
 /// Why an attempt did not succeed.

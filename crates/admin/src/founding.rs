@@ -51,7 +51,6 @@ impl Fleet {
         progress: Progress<'_>,
     ) -> Result<Status, FleetError> {
         let voter = self.voter()?;
-        self.check_one_release()?;
         progress("founding, once all three voters answer");
         let sent = Arc::new(AtomicU64::new(0));
         let mut upload = Upload {
@@ -102,16 +101,6 @@ impl Fleet {
                     state + if founded.is_some() { remark } else { "" },
                 ));
             }
-        }
-    }
-
-    /// The releases take different steps in a founding, and would wait for each other for good.
-    fn check_one_release(&self) -> Result<(), FleetError> {
-        let voters = (self.statuses().into_iter().flatten()).filter(|status| status.id.is_some());
-        let (earlier, current): (Vec<_>, Vec<_>) = voters.partition(Status::is_of_earlier_release);
-        match earlier.first().and_then(|status| status.id) {
-            Some(id) if !current.is_empty() => Err(FleetError::MixedReleases(id)),
-            _ => Ok(()),
         }
     }
 

@@ -15,23 +15,20 @@ mod binary;
 mod error;
 mod fleet;
 mod founding;
-mod json;
 mod local;
 mod process;
 mod relay;
 mod resolver;
-mod status;
 
 pub use api::{Api, PublishOptions};
 pub use binary::workspace_binary;
 pub use error::ApiError;
 pub use fleet::{Fleet, FleetError, Progress};
 pub use founding::Founding;
-pub use json::read_json;
 pub use local::{LocalCluster, LocalError, LocalOptions};
 pub use process::ReservedPort;
 pub use relay::Relay;
-pub use status::{
-    CallCost, LinkStatus, ModuleLine, Role, Status, TableSize, TimerErrors, VoterStatus,
+pub use worldkeep_api::{
+    CallCost, LinkStatus, ModuleLine, Role, Status, TableSize, TimerErrors, VoterStatus, read_json,
 };
 pub use worldkeep_protocol::consent;

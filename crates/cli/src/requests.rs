@@ -3,10 +3,10 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use clap::Args;
 use serde_json::Value;
-use worldkeep_admin::{Api, ApiError, Fleet};
+use worldkeep_admin::{Api, Fleet};
 use worldkeep_auth::{Scope, Signer};
 
 use crate::consent::{Consent, ask_at_terminal};
@@ -62,11 +62,6 @@ impl Publishing {
         let agree = |plan: &str, _: &[String]| self.consent.is_bare() && ask_at_terminal(plan);
         let send = |options| node.publish_after(after, module, options);
         let answer = (self.consent).publish(send, self.dry_run, agree);
-        ensure!(
-            after.is_none() || !matches!(answer, Err(ApiError::Refused { status: 404, .. })),
-            "{} runs an earlier release, and nothing was changed; give an upgraded node with --node",
-            node.url()
-        );
         if self.dry_run {
             show!("{}", printable(answer?.trim_end()));
             return Ok(());

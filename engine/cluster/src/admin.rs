@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+pub use worldkeep_api::Role;
 use worldkeep_log::Position;
 use worldkeep_schema::WorldId;
 
@@ -79,16 +80,6 @@ pub enum CommandError {
     TimedOut,
     #[error("the disk failed: {0}")]
     Disk(String),
-}
-
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub enum Role {
-    /// A voter that is following the restart rule, or copying a checkpoint.
-    Recovering,
-    Standby,
-    Candidate,
-    Primary,
-    Edge,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq)]

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rustix::process::{Resource, getrlimit};
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 use tokio::time::sleep;
-use worldkeep_admin::TableSize;
+use worldkeep_api::TableSize;
 use worldkeep_cluster::Role;
 use worldkeep_logic::WasmCompiler;
 use worldkeep_state::{Input, OTHER_USES_BYTES, World, drafted_table, memory_of};

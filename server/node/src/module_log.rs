@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::{Mutex, MutexGuard};
 
-use worldkeep_admin::ModuleLine;
+use worldkeep_api::ModuleLine;
 use worldkeep_logic::LogLine;
 
 use crate::clock;

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use worldkeep_admin::{LinkStatus, Role, Status, VoterStatus};
+use worldkeep_api::{LinkStatus, Role, Status, VoterStatus};
 use worldkeep_cluster as cluster;
 use worldkeep_parts::ShardStatus;
 use worldkeep_writer::{CallCost, Stats, TimerErrors};
@@ -138,13 +138,7 @@ fn of_replica(replica: cluster::Status) -> Status {
     };
     let sources = replica.source.iter().chain(&replica.second_source);
     Status {
-        role: match replica.role {
-            cluster::Role::Recovering => Role::Recovering,
-            cluster::Role::Standby => Role::Standby,
-            cluster::Role::Candidate => Role::Candidate,
-            cluster::Role::Primary => Role::Primary,
-            cluster::Role::Edge => Role::Edge,
-        },
+        role: replica.role,
         world: replica.world.map(|world| world.to_string()),
         term: cluster::term_count(replica.term),
         primary: replica.primary.map(|primary| primary.0),
@@ -172,7 +166,7 @@ fn of_replica(replica: cluster::Status) -> Status {
         sync_gap_seconds: replica.sync_gap.as_secs_f64(),
         commit_seconds: replica.commit_time.map(|time| time.as_secs_f64()),
         checkpoints: replica.counters.checkpoints,
-        purges: Some(replica.counters.purges),
+        purges: replica.counters.purges,
         peer_messages_sent: replica.counters.messages_sent,
         peer_bytes_sent: replica.counters.bytes_sent,
         ..Status::default()
@@ -183,13 +177,13 @@ fn add_writer(
     status: &mut Status,
     (writer, calls, errors): (Stats, Vec<CallCost>, Vec<TimerErrors>),
 ) {
-    let cost = |call: CallCost| worldkeep_admin::CallCost {
+    let cost = |call: CallCost| worldkeep_api::CallCost {
         name: call.name,
         count: call.count,
         seconds: call.time.as_secs_f64(),
     };
     status.calls = calls.into_iter().map(cost).collect();
-    let errors = errors.into_iter().map(|each| worldkeep_admin::TimerErrors {
+    let errors = errors.into_iter().map(|each| worldkeep_api::TimerErrors {
         name: each.name,
         rejected: each.rejected,
         failed: each.failed,

@@ -2,7 +2,6 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use worldkeep_auth::{AUTHORITY_CERTIFICATE_FILE, WorldKeys};
@@ -76,12 +75,6 @@ impl LocalCluster {
     /// The file of one of the nodes of the local cluster in `directory`.
     pub fn node_file_in(directory: &Path) -> PathBuf {
         directory.join(FIRST_NODE_FILE)
-    }
-
-    /// Identifies the directory that `keys` is in. A copy has another id, and a move keeps it.
-    pub fn directory_id(keys: &Path) -> io::Result<String> {
-        let directory = fs::metadata(keys.with_file_name("."))?;
-        Ok(format!("{}-{}", directory.dev(), directory.ino()))
     }
 
     /// Deletes the local world kept in `directory`, unless a cluster is running there.

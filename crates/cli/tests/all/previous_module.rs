@@ -102,23 +102,3 @@ fn a_rollbacks_condition_is_part_of_an_ordinary_publish() {
     let refusal = refusal.to_string();
     assert!(refusal.contains("another publish came"), "{refusal}");
 }
-
-#[test]
-fn a_rollback_through_a_node_of_an_earlier_release_says_so() {
-    let world = guild::start();
-    let admin = world.cluster.admin(0);
-    admin.publish(&SHOP, Default::default()).unwrap();
-    let proxy = meddler::start(&admin, |request, forward| {
-        if request.is_post_to("/v1/admin/publish") {
-            let unknown = request.head[0].replace("/after/", "/unknown/");
-            let mut request = request;
-            request.head[0] = unknown;
-            return forward(&request);
-        }
-        forward(&request)
-    });
-    let mut rollback = program(&["rollback", "--node", &proxy]);
-    let config = world.cluster.node_directory(0).join("node.toml");
-    rollback.arg("--keys").arg(world.cluster.keys());
-    fails(rollback.arg("--config").arg(config), "an earlier release");
-}

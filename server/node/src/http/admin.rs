@@ -5,7 +5,6 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use serde::Deserialize;
 use serde_json::json;
-use worldkeep_admin::Api;
 use worldkeep_cluster::{Command, Member, VoterId};
 use worldkeep_protocol::{Action, Publish, consent};
 use worldkeep_schema::limits::RESULT_BYTES_MAX;
@@ -102,7 +101,9 @@ async fn send_publish(
     // Its outcome may take hours, and be too long to keep.
     session.stay_out();
     let id = session.next_request();
-    let outcome = session.request(action, Api::PUBLISH_PATIENCE).await;
+    let outcome = session
+        .request(action, worldkeep_api::PUBLISH_PATIENCE)
+        .await;
     let outcome = outcome.map_err(|error| unknown_until_cancelled(id, &error))?;
     let is_reusable = match outcome {
         // It may name a row, which the operator is then likely to erase.

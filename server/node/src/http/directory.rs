@@ -9,7 +9,6 @@ use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use worldkeep_admin::{Api, LocalCluster};
 
 use super::error::HttpError;
 
@@ -22,7 +21,7 @@ pub(super) struct OwnId(Option<Arc<str>>);
 
 impl OwnId {
     pub fn beside(keys: &Path) -> Self {
-        Self(LocalCluster::directory_id(keys).ok().map(Arc::from))
+        Self(worldkeep_api::directory_id(keys).ok().map(Arc::from))
     }
 }
 
@@ -31,7 +30,7 @@ pub(super) async fn check(
     request: Request,
     next: Next,
 ) -> Response {
-    match request.headers().get(Api::DIRECTORY_HEADER) {
+    match request.headers().get(worldkeep_api::DIRECTORY_HEADER) {
         Some(meant) if own.is_none_or(|own| *meant != *own) => {
             HttpError::new(StatusCode::MISDIRECTED_REQUEST, "wrong_node", REFUSAL).into_response()
         }

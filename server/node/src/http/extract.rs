@@ -13,7 +13,7 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use worldkeep_admin::Api;
+use worldkeep_api::QUERY_HEADER;
 use worldkeep_auth::{Holder, Scope};
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::Principal;
@@ -136,7 +136,7 @@ impl<T: DeserializeOwned, S: Sync> FromRequest<S> for JsonBody<T> {
             .strip_prefix(BYTE_ORDER_MARK)
             .unwrap_or(&body)
             .trim_ascii();
-        let parsed = worldkeep_admin::read_json(if text.is_empty() { b"{}" } else { text });
+        let parsed = worldkeep_api::read_json(if text.is_empty() { b"{}" } else { text });
         parsed
             .map(Self)
             .map_err(|error| HttpError::bad_request(format!("bad JSON body: {error}")))
@@ -204,9 +204,9 @@ pub(super) async fn refuse_options(request: Request, next: Next) -> Result<Respo
 
 /// A proxy may drop the query, so the commands repeat it in a header.
 fn uri_as_sent(uri: &Uri, headers: &HeaderMap) -> Result<Uri, HttpError> {
-    match headers.get(Api::QUERY_HEADER) {
+    match headers.get(QUERY_HEADER) {
         Some(query) => Uri::try_from([b"/?", query.as_bytes()].concat())
-            .map_err(|error| HttpError::bad_request(format!("{}: {error}", Api::QUERY_HEADER))),
+            .map_err(|error| HttpError::bad_request(format!("{}: {error}", QUERY_HEADER))),
         None => Ok(uri.clone()),
     }
 }

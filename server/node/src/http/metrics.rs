@@ -5,7 +5,7 @@ use std::fmt::Write;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
-use worldkeep_admin::{CallCost, Role, Status};
+use worldkeep_api::{CallCost, Role, Status};
 
 use super::extract::Scraper;
 use super::{HttpError, Shared};

@@ -102,8 +102,8 @@ pub struct Status {
     /// How long a commit takes if this voter is the primary, by its disk and its links.
     pub commit_seconds: Option<f64>,
     pub checkpoints: u64,
-    /// Purges that have been completed. Earlier releases do not count them.
-    pub purges: Option<u64>,
+    /// Purges that have been completed.
+    pub purges: u64,
     pub peer_messages_sent: u64,
     pub peer_bytes_sent: u64,
 
@@ -144,12 +144,6 @@ impl Status {
     /// Whether this is a voter, and another has been removed with no successor yet.
     pub fn has_empty_seat(&self) -> bool {
         self.id.is_some() && self.voters.len() == 2
-    }
-
-    /// Whether the node runs a release from before voters asked each other about commands. Those
-    /// have the same `version`.
-    pub(crate) fn is_of_earlier_release(&self) -> bool {
-        self.purges.is_none()
     }
 }
 
