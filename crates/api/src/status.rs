@@ -103,7 +103,7 @@ pub struct Status {
     pub commit_seconds: Option<f64>,
     pub checkpoints: u64,
     /// Purges that have been completed.
-    pub purges: u64,
+    pub purges: Option<u64>,
     pub peer_messages_sent: u64,
     pub peer_bytes_sent: u64,
 

@@ -166,7 +166,7 @@ fn of_replica(replica: cluster::Status) -> Status {
         sync_gap_seconds: replica.sync_gap.as_secs_f64(),
         commit_seconds: replica.commit_time.map(|time| time.as_secs_f64()),
         checkpoints: replica.counters.checkpoints,
-        purges: replica.counters.purges,
+        purges: Some(replica.counters.purges),
         peer_messages_sent: replica.counters.messages_sent,
         peer_bytes_sent: replica.counters.bytes_sent,
         ..Status::default()

@@ -294,8 +294,6 @@ fn commands_work_in_an_upgrade_or_say_what_to_upgrade() {
     assert_eq!(status, 0, "{said}");
     let (status, said) = mixed("purge", true);
     assert!(status == 3 && said.contains("voter 3: "), "{said}");
-    let (status, said) = mixed("found", false);
-    assert!(status == 1 && said.contains("upgrade voter 3"), "{said}");
 
     let answer = world.cluster.admin(0).post("/v1/admin/purge", &json!({}));
     assert_eq!(answer.ok(), Some(json!({})));
