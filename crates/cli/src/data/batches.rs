@@ -9,13 +9,15 @@ use anyhow::{Context, Result, ensure};
 use worldkeep_schema::{Codec, RequestId};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::file::{self, RowSize};
+use super::records::{RowSize, row_sizes};
 use crate::outcome;
 use crate::request_ids::{Fate, Nodes, parse_id};
 
 /// Players wait while a batch is applied, on the writer and on each node.
 const BATCH_ROWS_MAX: usize = 500;
 const BATCH_TEXT_BYTES: usize = 32 << 10;
+/// Changes with how rows are measured, since that moves the ends of batches.
+const MEASURE_VERSION: usize = 2;
 
 /// All that decides where batches end.
 #[derive(Clone, Copy)]
@@ -44,7 +46,8 @@ impl Cut {
 
     /// For the batch that starts at `row` and is sent under `id`.
     pub fn resumption(self, row: usize, id: RequestId) -> Resumption {
-        let numbers = [row, self.rows_max, BATCH_TEXT_BYTES].map(|number| number as u64);
+        let numbers =
+            [row, self.rows_max, BATCH_TEXT_BYTES, MEASURE_VERSION].map(|number| number as u64);
         let facts = (self.file_hash, id, Vec::from(numbers));
         Resumption {
             id,
@@ -89,7 +92,7 @@ impl Resumption {
              go on with the file as it was then, and with a row and a request from one line; \
              if that file no longer fits the table, the command says from which row to import a mended one"
         );
-        let sizes = file::row_sizes(text)?;
+        let sizes = row_sizes(text)?;
         let mut rest = &sizes[sizes.partition_point(|(number, _)| *number < from_row)..];
         while let [(next, _), ..] = rest {
             match nodes.cancel(id) {

@@ -9,6 +9,8 @@ use serde_json::Value as Json;
 use worldkeep_schema::{Type, Value};
 
 use super::guard;
+use super::records::Cell;
+use super::spelling::{Spelling, may_count_thousands};
 
 /// The last heading of an export that has guarded a text. Unlike a byte order mark, it outlasts a spreadsheet.
 pub const GUARD_HEADING: &str = "(an apostrophe guards text)";
@@ -23,6 +25,8 @@ pub enum Origin {
     Export,
     /// Every text stands as it is, and "" is an empty one
     Elsewhere,
+    /// As elsewhere, but the spaces around a cell are no part of it
+    Typed,
 }
 
 /// How a file writes its values.
@@ -31,12 +35,8 @@ pub struct Style {
     pub origin: Option<Origin>,
     pub has_decimal_comma: bool,
     pub has_quoted_headings: bool,
-}
-
-#[derive(Clone, Copy)]
-pub struct Cell<'a> {
-    pub text: &'a str,
-    pub is_quoted: bool,
+    /// Whether the spaces around cells only lay them out.
+    pub is_spaced: bool,
 }
 
 pub fn holds_text(ty: &Type) -> bool {
@@ -74,39 +74,54 @@ pub fn write(value: Json, ty: &Type, is_key: bool) -> String {
     }
 }
 
-pub fn read(cell: Cell<'_>, ty: &Type, style: Style) -> Result<Value> {
-    let json = match holds_text(ty) {
+pub fn read(cell: &Cell<'_>, ty: &Type, style: Style, spelling: &Spelling) -> Result<Value> {
+    let mut json = match holds_text(ty) {
         true => text_of(cell, *ty != Type::String, style)?,
-        false => json_of(cell.text, ty, style)?,
+        false => json_of(&cell.text, ty, style)?,
     };
+    spelling.rewrite(&mut json, ty)?;
     Ok(Value::from_json(&json, ty)?)
 }
 
-fn text_of(cell: Cell<'_>, is_optional: bool, style: Style) -> Result<Json> {
+fn text_of(cell: &Cell<'_>, is_optional: bool, style: Style) -> Result<Json> {
     const ASK: &str = "say which with --origin export or --origin elsewhere";
-    if cell.text.is_empty() && is_optional {
-        return Ok(match style.origin {
-            _ if !cell.is_quoted => Json::Null,
-            Some(Origin::Export) => Json::Null,
-            None if style.has_quoted_headings => {
+    let text = match style.origin {
+        _ if cell.is_quoted => &cell.text,
+        // It quotes no text for the spaces at its end.
+        Some(Origin::Export) if style.is_spaced => cell.text.trim_ascii_start(),
+        _ if style.is_spaced => cell.text.trim_ascii(),
+        None if cell.is_indented => bail!(
+            "the space before it may be a part of the text; --origin typed drops it, and --origin elsewhere keeps it"
+        ),
+        _ => &cell.text,
+    };
+    if is_optional {
+        match (text, cell.is_quoted, style.origin) {
+            ("", false, _) | ("", _, Some(Origin::Export)) => return Ok(Json::Null),
+            ("", true, None) if style.has_quoted_headings => {
                 bail!(
                     "in a file that quotes all its cells, \"\" may be None or an empty text; {ASK}"
                 )
             }
-            _ => "".into(),
-        });
+            ("\\N", false, None) => {
+                bail!(
+                    "\\N may be None or a text; empty the cell for None, or keep the text with --origin elsewhere"
+                )
+            }
+            _ => {}
+        }
     }
-    match (guard::unguarded(cell.text), style.origin) {
+    match (guard::unguarded(text), style.origin) {
         (Some(value), Some(Origin::Export)) => Ok(value),
         (Some(_), None) => {
             bail!("its apostrophe may be an export's guard or a part of the text; {ASK}")
         }
-        _ => Ok(cell.text.into()),
+        _ => Ok(text.into()),
     }
 }
 
 fn json_of(cell: &str, ty: &Type, style: Style) -> Result<Json> {
-    let guarded = guard::unguarded(cell);
+    let guarded = guard::unguarded(cell.trim_start());
     let plain = match &guarded {
         Some(Json::String(text)) => text.trim(),
         Some(other) => return Ok(other.clone()),
@@ -114,11 +129,8 @@ fn json_of(cell: &str, ty: &Type, style: Style) -> Result<Json> {
     };
     Ok(match ty {
         Type::Option(_) if cell.trim().is_empty() => Json::Null,
+        Type::Option(inner) if means_null(plain, inner) => Json::Null,
         Type::Option(inner) if !matches!(**inner, Type::Option(_)) => json_of(cell, inner, style)?,
-        Type::Bool => match plain {
-            "1" | "0" => (plain == "1").into(),
-            _ => guard::truth_of(plain).map_or_else(|| plain.into(), Json::from),
-        },
         Type::F32 | Type::F64 if style.has_decimal_comma => {
             ensure!(
                 guarded.is_some() || !may_count_thousands(plain),
@@ -141,14 +153,12 @@ fn json_of(cell: &str, ty: &Type, style: Style) -> Result<Json> {
     })
 }
 
-fn may_count_thousands(number: &str) -> bool {
-    let parts = number.trim_start_matches(['-', '+']).split_once('.');
-    parts.is_some_and(|(whole, rest)| {
-        (1..=3).contains(&whole.len())
-            && !whole.starts_with('0')
-            && rest.len() == 3
-            && rest.bytes().all(|it| it.is_ascii_digit())
-    })
+/// As other databases write it.
+fn means_null(word: &str, ty: &Type) -> bool {
+    let is_null = |word: &str| word.eq_ignore_ascii_case("null");
+    let has_such_variant =
+        || matches!(ty, Type::Enum(it) if it.fields.iter().any(|it| is_null(&it.name)));
+    word == "\\N" || is_null(word) && !has_such_variant()
 }
 
 #[cfg(test)]
@@ -159,7 +169,12 @@ mod tests {
         origin: Some(Origin::Export),
         has_decimal_comma: true,
         has_quoted_headings: false,
+        is_spaced: false,
     };
+
+    fn read(cell: Cell<'_>, ty: &Type, style: Style) -> Result<Value> {
+        super::read(&cell, ty, style, &Spelling::default())
+    }
 
     fn optional(ty: Type) -> Type {
         Type::Option(Box::new(ty))
@@ -167,8 +182,9 @@ mod tests {
 
     fn bare(text: &str) -> Cell<'_> {
         Cell {
-            text,
+            text: text.into(),
             is_quoted: false,
+            is_indented: false,
         }
     }
 
@@ -278,15 +294,15 @@ mod tests {
         );
         assert_eq!(text(bare("'tis"), unknown), Some(Some("'tis").into()));
 
-        let empty = Cell {
-            text: "",
+        let empty = || Cell {
             is_quoted: true,
+            ..bare("")
         };
-        assert_eq!(text(empty, unknown), Some(Some("").into()));
-        assert_eq!(text(empty, GERMAN_EXPORT), Some(Value::NONE));
+        assert_eq!(text(empty(), unknown), Some(Some("").into()));
+        assert_eq!(text(empty(), GERMAN_EXPORT), Some(Value::NONE));
         assert_eq!(
             text(
-                empty,
+                empty(),
                 Style {
                     has_quoted_headings: true,
                     ..unknown

@@ -7,13 +7,16 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use clap::Args;
+use jiff::tz::TimeZone;
 use worldkeep_admin::ApiError;
 use worldkeep_protocol::{Edit, EditEffect, RowEdit, TableShape};
 use worldkeep_schema::{Codec, RequestId, Schema};
 
 use super::batches::{Cut, Resumption};
 use super::cells::Origin;
-use super::file::{self, Numbered, RowSize};
+use super::file::{self, Numbered};
+use super::records::{RowSize, row_sizes};
+use super::spelling::Spelling;
 use super::{Editor, Progress, table_of_rows};
 use crate::outcome;
 use crate::request_ids::{Fate, Nodes, is_skip};
@@ -27,7 +30,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 #[derive(Args)]
 pub struct Import {
     table: String,
-    /// CSV with a header, or JSON Lines
+    /// CSV with a header, JSON Lines, or a JSON array
     file: PathBuf,
     /// Replace a row that has the same key, instead of refusing the file
     #[arg(long)]
@@ -35,6 +38,9 @@ pub struct Import {
     /// Where a CSV file comes from. Needed only if a cell could be read in two ways
     #[arg(long, value_enum)]
     origin: Option<Origin>,
+    /// The zone of times that have no offset, such as UTC or Europe/Paris
+    #[arg(long, value_name = "ZONE", value_parser = TimeZone::get)]
+    time_zone: Option<TimeZone>,
     /// Go on with an import that stopped, from this row of the file
     #[arg(long, value_name = "ROW", default_value_t = 1)]
     from_row: usize,
@@ -96,8 +102,12 @@ impl Import {
             ),
             None => refusal(),
         };
-        let rows = file::read(&text, table, self.replace, self.origin).with_context(refusal)?;
-        let (sizes, cut) = (file::row_sizes(&text)?, Cut::of(&text));
+        let spelling = Spelling {
+            time_zone: self.time_zone.clone(),
+            replaces: self.replace,
+        };
+        let rows = file::read(&text, table, &spelling, self.origin).with_context(refusal)?;
+        let (sizes, cut) = (row_sizes(&text)?, Cut::of(&text));
         drop(text);
 
         let mut edit = Edit::of(TableShape::whole(table));
@@ -235,9 +245,9 @@ impl Sender<'_> {
         let error = match (node.change_with_bytes(&path, body, "offset"), self.id) {
             (Ok(answer), _) if is_dry => {
                 let effect = (answer["effect"].as_str()).and_then(EditEffect::parse);
-                self.found = self.found.and(
-                    effect.context("the nodes are of an earlier release; upgrade them first")?,
-                );
+                self.found = self
+                    .found
+                    .and(effect.context("the answer has no `effect`, so it is not a node's")?);
                 return Ok(Ok(()));
             }
             (Ok(_), _) => {

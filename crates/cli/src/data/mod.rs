@@ -8,8 +8,10 @@ mod export;
 mod file;
 mod guard;
 mod import;
+mod records;
 mod replay;
 mod rollback;
+mod spelling;
 
 pub use changes::Changes;
 pub use edit::Edit;
