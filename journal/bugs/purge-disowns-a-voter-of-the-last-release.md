@@ -13,4 +13,6 @@ which shows nothing better. There, a proxy that makes up a success just as a rou
 
 **Cost.** Two more requests for each voter. A voter that restarts just after its purge leaves the command in doubt, and it can be repeated.
 
-**Test.** `commands_work_in_an_upgrade_or_say_what_to_upgrade`, which failed before.
+The fall-back for bb8e745 went with 0.2.0, whose nodes all restart together.
+
+**Test.** `a_purge_that_a_proxy_makes_up_is_not_believed`.

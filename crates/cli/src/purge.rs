@@ -23,7 +23,7 @@ const ROUNDS_MAX: usize = 3;
 pub fn purge(target: &Target) -> Result<()> {
     let fleet = target.fleet()?;
     let mut purged_runs = BTreeSet::new();
-    let mut rounds = 0;
+    let (mut rounds, mut kept) = (0, None);
     loop {
         let (voters, statuses) = (fleet.voter()?.status()?.voters, fleet.statuses());
         let (mut missed, mut may_have_run, purged_before) = (Vec::new(), false, purged_runs.len());
@@ -40,7 +40,11 @@ pub fn purge(target: &Target) -> Result<()> {
                 Some((node, _)) => {
                     progress(&format!("voter {id} is writing a checkpoint"));
                     match purge_voter(&node.with_timeout(PURGE_TIMEOUT)) {
-                        Ok(boot) => _ = purged_runs.insert((id, boot)),
+                        Ok((boot, its_kept)) => {
+                            purged_runs.insert((id, boot));
+                            // Whatever a later voter keeps from before the command, the first one keeps too.
+                            kept.get_or_insert(its_kept);
+                        }
                         Err(error) => {
                             may_have_run |= error.may_have_run;
                             missed.push(format!("voter {id}: {}", error.cause));
@@ -57,13 +61,25 @@ pub fn purge(target: &Target) -> Result<()> {
             bail!(problem);
         }
         if purged_runs.len() == purged_before {
-            return outcome::show_done(format_args!(
-                "the files of all {} voters hold nothing that was erased before this command",
-                voters.len()
-            ));
+            return outcome::show_done(summary(voters.len(), &kept.unwrap_or_default()));
         }
         rounds += 1;
     }
+}
+
+fn summary(voters: usize, kept: &[String]) -> String {
+    if kept.is_empty() {
+        return format!(
+            "the files of all {voters} voters hold nothing that was erased before this command"
+        );
+    }
+    format!(
+        "the rows that were erased before this command are gone from the files of all {voters} voters, \
+         but copies of their values may remain in:\n  {}\n\
+         An outcome goes when it is acknowledged, or an hour after its session, and a timer when it has run or is cancelled. \
+         If any of these matters, purge again then.",
+        kept.join("\n  ")
+    )
 }
 
 struct Miss {
@@ -71,25 +87,24 @@ struct Miss {
     may_have_run: bool,
 }
 
-/// The node answers `{}`, as a proxy might by itself, so only the node's status shows success.
-/// Returns the `boot` of the run that purged.
-fn purge_voter(node: &Api) -> Result<u32, Miss> {
+/// A proxy might make up an answer, so the node's status must show the purge too.
+/// Returns the `boot` of the run that purged, and what it has kept.
+fn purge_voter(node: &Api) -> Result<(u32, Vec<String>), Miss> {
     let miss = |cause: &dyn ToString, may_have_run| Miss {
         cause: cause.to_string(),
         may_have_run,
     };
     let before = node.status().map_err(|error| miss(&error, false))?;
-    (node.post::<Value>("/v1/admin/purge", &json!({})))
+    let mut answer = (node.post::<Value>("/v1/admin/purge", &json!({ "list_kept": true })))
         .map_err(|error| miss(&error, error.may_have_run()))?;
     let after = node.status().map_err(|error| miss(&error, true))?;
-    let has_purged = match after.purges {
-        Some(_) => after.purges > before.purges,
-        // An earlier release shows only the checkpoint that every purge takes.
-        None => after.checkpoints > before.checkpoints,
-    };
-    if after.boot != before.boot || !has_purged {
+    if after.boot != before.boot || after.purges <= before.purges {
         let cause = "its status shows no purge; it has restarted, or the answer was a proxy's";
         return Err(miss(&cause, true));
     }
-    Ok(after.boot)
+    let kept = answer
+        .get_mut("kept")
+        .and_then(|it| serde_json::from_value(it.take()).ok());
+    let cause = "what came has no `kept`, so it is not the node's answer";
+    Ok((after.boot, kept.ok_or_else(|| miss(&cause, true))?))
 }

@@ -104,6 +104,9 @@ pub enum Action {
         by: String,
         dry_run: bool,
     },
+    /// For administrators: drops the engine's own copies of erased rows, before a voter purges its
+    /// disk. It takes no offset, and ends as a `Refusal::DryRun` whose lines name what may still hold one.
+    Purge,
 }
 
 #[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]

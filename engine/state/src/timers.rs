@@ -92,6 +92,17 @@ impl World {
         rows.into_iter().map(stored)
     }
 
+    /// The id and call of each timer, run and failure that has arguments, in no order.
+    pub fn timers_with_arguments(&self) -> impl Iterator<Item = (u64, CallId)> {
+        let tables = [TIMERS, RUNS, FAILURES].into_iter();
+        (tables.flat_map(|id| self.known_table(id).rows())).filter_map(|row| {
+            let mut row = Reader::new(row);
+            let start = <(u64, Timestamp, CallId, Option<Repeat>)>::decode(&mut row);
+            let (id, _, call, _) = start.expect("a timer's row");
+            (row.bytes().is_ok_and(|arguments| !arguments.is_empty())).then_some((id, call))
+        })
+    }
+
     pub fn timer(&self, id: u64) -> Option<Timer> {
         self.row_with_id(TIMERS, id)
     }

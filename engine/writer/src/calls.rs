@@ -132,10 +132,8 @@ impl Writer {
         };
         match action {
             Action::Call { .. } => unreachable!("calls are parsed apart"),
-            Action::Refuse(refusal) => {
-                self.purge_if_asked(ticket, sender);
-                self.refuse(ticket, None, refusal)
-            }
+            Action::Refuse(refusal) => self.refuse(ticket, None, refusal),
+            Action::Purge => self.purge(ticket, sender),
             Action::Edit(edit) => self.edit(ticket, sender, &edit),
             Action::Statement {
                 statement,

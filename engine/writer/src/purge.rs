@@ -1,27 +1,30 @@
 //! Drops what the engine has copied from rows, so that the checkpoints of a purge hold none of it.
 //!
-//! Text that goes to a caller stays until that caller has acknowledged it. Any other copy of a
-//! row's values in the world must be dropped here.
+//! A caller is owed its outcome, and a timer needs its arguments, so those are only named. Any other
+//! copy of a row's values in the world must be dropped here.
 
 use crate::Writer;
 use crate::calls::{Sender, Ticket};
-use worldkeep_schema::{Outcome, Refusal, StreamId};
-use worldkeep_state::{Cause, Run, Stream};
-
-/// Marks an administrator's cancellation that begins a purge. It is a mark and not an action, so
-/// that a primary of an earlier release can answer it. No other request has it, for the same reason
-/// as with [`Stream::END_MARK`].
-pub const PURGE_MARK: u64 = 2 << 32;
+use std::collections::BTreeMap;
+use worldkeep_schema::{CallId, Outcome, Refusal, RequestId, StreamId};
+use worldkeep_state::{Cause, Run, Stream, World};
 
 const PURGED_ERROR: &str = "(removed by a purge)";
+/// These keep the report within the size of a result.
+const LINES_MAX: usize = 100;
+const IDS_MAX: usize = 5;
 
 impl Writer {
-    /// Comes before the cancellation's outcome, so whoever has applied that has applied this.
-    pub(crate) fn purge_if_asked(&mut self, ticket: Ticket, sender: Sender) {
-        if ticket.mark == PURGE_MARK && sender.principal.admin {
-            self.purge_runs();
-            self.purge_failed_publishes();
+    /// The outcome comes last, so a voter that has applied it has applied all of this.
+    pub(crate) fn purge(&mut self, ticket: Ticket, sender: Sender) {
+        if !sender.principal.admin {
+            return self.refuse(ticket, None, Refusal::Forbidden);
         }
+        self.purge_runs();
+        self.purge_failed_publishes();
+        // A commit would take an offset, and a feed that had stopped at the last one could not go on.
+        let kept = report_kept(self.world()).join("\n");
+        self.refuse(ticket, None, Refusal::DryRun(kept));
     }
 
     pub(crate) fn leave_erased_row(&mut self, run: &mut Run) {
@@ -48,9 +51,7 @@ impl Writer {
 
     /// A node acknowledges such an outcome by itself, unless it stops or loses its link first.
     fn purge_failed_publishes(&mut self) {
-        let world = self.world();
-        let streams = (0..world.stream_positions()).filter_map(|it| world.stream_at(it));
-        let found = streams.filter_map(last_failed_publish);
+        let found = streams(self.world()).filter_map(last_failed_publish);
         for (stream, sequence) in Vec::from_iter(found) {
             self.ledger.record(&Cause::Acknowledge(stream, sequence));
         }
@@ -70,4 +71,73 @@ fn last_failed_publish(stream: &Stream) -> Option<(StreamId, u64)> {
         .filter(|(_, (outcome, _))| matches!(outcome, Outcome::Refused(Refusal::BadModule(_))))
         .last()?;
     Some((stream.session().stream, sequence))
+}
+
+#[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
+enum Holder {
+    Outcome,
+    Timer,
+}
+
+/// A line for the outcomes, and one for the timers, of each call. Nothing tells which rows their
+/// values came from, so all that have any are counted.
+fn report_kept(world: &World) -> Vec<String> {
+    let mut groups = BTreeMap::<(Holder, Option<CallId>), (usize, Vec<String>)>::new();
+    let mut add = |holder, call, id: &dyn ToString| {
+        let (count, ids) = groups.entry((holder, call)).or_default();
+        *count += 1;
+        if ids.len() < IDS_MAX {
+            ids.push(id.to_string());
+        }
+    };
+    for stream in streams(world) {
+        for sequence in stream.acknowledged() + 1..stream.next_sequence() {
+            if let Some((outcome, origin)) = stream.outcome_with_origin(sequence)
+                && may_quote_row(&outcome, origin.call)
+            {
+                let stream = stream.session().stream;
+                add(
+                    Holder::Outcome,
+                    origin.call,
+                    &RequestId { stream, sequence },
+                );
+            }
+        }
+    }
+    for (id, call) in world.timers_with_arguments() {
+        add(Holder::Timer, Some(call), &id);
+    }
+    let unlisted = groups.len().saturating_sub(LINES_MAX);
+    let lines = groups.into_iter().map(|((holder, call), (count, ids))| {
+        let call = match call.map(|id| world.call(id)) {
+            Some(Some(call)) => format!("`{}`", call.name),
+            Some(None) => "a call of an earlier module".into(),
+            None => "a publish".into(),
+        };
+        let ids = match count - ids.len() {
+            0 => ids.join(", "),
+            more => format!("{} and {more} more", ids.join(", ")),
+        };
+        match holder {
+            Holder::Outcome => format!("unacknowledged outcomes of {call}: {ids}"),
+            Holder::Timer => format!("arguments of the timers of {call}: {ids}"),
+        }
+    });
+    let rest = (unlisted > 0).then(|| format!("outcomes or timers of {unlisted} more calls"));
+    lines.take(LINES_MAX).chain(rest).collect()
+}
+
+fn may_quote_row(outcome: &Outcome, call: Option<CallId>) -> bool {
+    match outcome {
+        Outcome::Refused(Refusal::BadModule(_)) => true,
+        // Edits and other commands answer with names and counts.
+        _ if call.is_none() => false,
+        Outcome::Committed { value, .. } | Outcome::Rejected(value) => !value.is_empty(),
+        Outcome::Failed(_) => true,
+        Outcome::Refused(_) => false,
+    }
+}
+
+fn streams(world: &World) -> impl Iterator<Item = &Stream> {
+    (0..world.stream_positions()).filter_map(|position| world.stream_at(position))
 }

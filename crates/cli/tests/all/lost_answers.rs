@@ -263,14 +263,8 @@ fn an_import_goes_on_from_the_right_row_after_a_publish_and_refuses_another_file
 }
 
 /// A proxy through which the node answers as one of the release before, which counts no purges.
-fn as_earlier_release(world: &World, node: usize, drops_purge: bool) -> String {
+fn as_earlier_release(world: &World, node: usize) -> String {
     meddler::start(&world.cluster.admin(node), move |request, forward| {
-        if request.is_post_to("/v1/admin/purge") {
-            if !drops_purge {
-                forward(&request);
-            }
-            return Some(Message::answer(200, "{}"));
-        }
         let answer = forward(&request)?;
         if !request.head[0].starts_with("GET /v1/admin/status") {
             return Some(answer);
@@ -284,19 +278,12 @@ fn as_earlier_release(world: &World, node: usize, drops_purge: bool) -> String {
 #[test]
 fn commands_work_in_an_upgrade_or_say_what_to_upgrade() {
     let world = World::start(options());
-    let mixed = |command, drops_purge| {
+    let mixed = |command| {
         let mut nodes = [0, 1, 2].map(|node| world.cluster.admin(node).url().to_owned());
-        nodes[2] = as_earlier_release(&world, 2, drops_purge);
+        nodes[2] = as_earlier_release(&world, 2);
         let mut command = world.command(&[command]);
         ending(command.env("WORLDKEEP_NODES", nodes.join(",")))
     };
-    let (status, said) = mixed("purge", false);
-    assert_eq!(status, 0, "{said}");
-    let (status, said) = mixed("purge", true);
-    assert!(status == 3 && said.contains("voter 3: "), "{said}");
-    let (status, said) = mixed("found", false);
+    let (status, said) = mixed("found");
     assert!(status == 1 && said.contains("upgrade voter 3"), "{said}");
-
-    let answer = world.cluster.admin(0).post("/v1/admin/purge", &json!({}));
-    assert_eq!(answer.ok(), Some(json!({})));
 }

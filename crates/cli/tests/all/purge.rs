@@ -88,7 +88,11 @@ fn no_copy_of_an_erased_row_outlasts_a_purge() {
     assert_eq!(erased_values_on_disks(&world), [""; 0]);
     assert_eq!(erased_values_in_backup(&world), [""; 0]);
 
-    // The pass goes on where it was: a second visit would delete `abe`.
+    // The pass goes on where it was: a second visit would delete `abe`, and `amy` is behind it.
+    world.run(&[
+        "edit",
+        "INSERT INTO account (id, email, debt, visits) VALUES (6, 'amy', 0, 0)",
+    ]);
     let failure = rows(&world, "SELECT id FROM $failures").remove(0);
     world.run(&["timer", "retry", &failure["id"].to_string()]);
     let visited = || {
@@ -103,19 +107,37 @@ fn no_copy_of_an_erased_row_outlasts_a_purge() {
     assert_eq!(visited(), [json!({ "id": 1 }), json!({ "id": 5 })]);
 }
 
-/// An open bug: see journal/bugs/purge-keeps-an-erased-row-in-a-pass.md.
 #[test]
-#[should_panic(expected = "an erased value outlasted the purge")]
-fn no_erased_value_in_an_unacknowledged_outcome_outlasts_a_purge() {
-    let world = World::start(options());
-    world.run(&["call", "buy", r#"["ann@erased"]"#]);
-    let answer = world.player(0, "ann").call("echo", json!(["ann@erased"]));
-    assert_eq!(answer.unwrap()["value"], "ann@erased");
-    world.run(&["call", "close", r#"["ann@erased"]"#]);
-    world.run(&["purge"]);
-    let left = erased_values_on_disks(&world);
-    drop(world);
-    assert_eq!(left, [""; 0], "an erased value outlasted the purge");
+fn a_purge_names_the_outcomes_and_timers_that_it_must_leave_as_they_are() {
+    let (world, _) = with_loan();
+    assert!(
+        world
+            .run(&["purge"])
+            .contains("hold nothing that was erased")
+    );
+    let player = world.player(0, "eve");
+    let answer = player.call("remind_later", json!(["eve@erased"])).unwrap();
+    world.run(&["edit", "DELETE FROM loan WHERE TRUE"]);
+    let timers = rows(&world, "SELECT id, arguments FROM $timers");
+
+    let (said, request) = (
+        world.run(&["purge"]),
+        answer["request_id"].as_str().unwrap(),
+    );
+    assert!(!said.contains("nothing"), "{said}");
+    assert!(
+        said.contains(&format!("outcomes of `remind_later`: {request}\n")),
+        "{said}"
+    );
+    assert!(
+        said.contains(&format!("timers of `remind`: {}\n", timers[0]["id"])),
+        "{said}"
+    );
+    assert_eq!(rows(&world, "SELECT id, arguments FROM $timers"), timers);
+    let found: Value = player
+        .get(&format!("/v1/requests/{request}?call=remind_later"))
+        .unwrap();
+    assert_eq!(found["value"], "eve@erased", "{found}");
 }
 
 #[test]
@@ -152,4 +174,29 @@ fn a_purge_does_not_pass_a_voter_that_was_refilled_after_its_turn() {
     succeeds(purge.env("WORLDKEEP_NODES", nodes.join(",")));
     let world = world.lock().unwrap().take().unwrap();
     assert_eq!(erased_values_on_disks(&world), [""; 0]);
+}
+
+#[test]
+fn a_purge_that_a_proxy_makes_up_is_not_believed() {
+    let world = World::start(options());
+    let mut nodes = [0, 1, 2].map(|node| world.cluster.admin(node).url().to_owned());
+    nodes[2] = meddler::start(&world.cluster.admin(2), |request, forward| {
+        match request.is_post_to("/v1/admin/purge") {
+            true => Some(meddler::Message::answer(200, r#"{"kept": []}"#)),
+            false => forward(&request),
+        }
+    });
+    let ended = world
+        .command(&["purge"])
+        .env("WORLDKEEP_NODES", nodes.join(","))
+        .output()
+        .unwrap();
+    let said = String::from_utf8_lossy(&ended.stderr);
+    assert!(
+        ended.status.code() == Some(3) && said.contains("voter 3: "),
+        "{said}"
+    );
+
+    let answer = world.cluster.admin(0).post("/v1/admin/purge", &json!({}));
+    assert_eq!(answer.ok(), Some(json!({})));
 }

@@ -526,13 +526,14 @@ pub(super) fn screen(
         Action::Publish(_)
         | Action::PublishWithConsent(..)
         | Action::Timer(_)
+        | Action::Purge
         | Action::Edit(_)
         | Action::Statement { .. }
             if !admin =>
         {
             return Ok(Action::Refuse(Refusal::Forbidden));
         }
-        Action::Timer(_) => return Ok(action),
+        Action::Timer(_) | Action::Purge => return Ok(action),
         Action::Edit(_) | Action::Statement { .. } => (action.to_bytes().len(), Edit::BYTES_MAX),
         Action::Publish(publish) | Action::PublishWithConsent(publish, _) => {
             // The writer knows what the world leaves, but its way there takes memory too.

@@ -3,16 +3,6 @@
 use crate::rig::{Client, Rig};
 use worldkeep_protocol::{Action, Publish};
 use worldkeep_schema::{Outcome, Refusal};
-use worldkeep_state::Input;
-use worldkeep_writer::PURGE_MARK;
-
-fn purge(rig: &mut Rig, client: &mut Client) {
-    let (_, mut input) = client.request(Action::Refuse(Refusal::Cancelled));
-    if let Input::Request { mark, .. } = &mut input {
-        *mark = PURGE_MARK;
-    }
-    rig.send_and_settle(&input);
-}
 
 fn fail_to_publish(rig: &mut Rig, admin: &mut Client) {
     let publish = Publish {
@@ -35,8 +25,11 @@ fn an_administrators_purge_drops_a_failed_publish_but_no_outcome_of_an_sdks_call
     rig.ask(&mut admin, rig.say("kept"));
     fail_to_publish(&mut rig, &mut admin);
 
-    purge(&mut rig, &mut player);
+    assert_eq!(
+        rig.ask(&mut player, Action::Purge),
+        Outcome::Refused(Refusal::Forbidden)
+    );
     assert_eq!(acknowledged(&rig), 0);
-    purge(&mut rig, &mut admin);
+    rig.ask(&mut admin, Action::Purge);
     assert_eq!(acknowledged(&rig), first);
 }

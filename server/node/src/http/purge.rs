@@ -1,36 +1,54 @@
 //! Getting erased rows off a voter's disk.
 
 use axum::extract::State;
+use axum::http::StatusCode;
+use serde::Deserialize;
 use serde_json::json;
-use worldkeep_cluster::Command;
+use worldkeep_cluster::{Command, CommandError};
 use worldkeep_protocol::Action;
-use worldkeep_schema::{Outcome, Refusal};
-use worldkeep_writer::PURGE_MARK;
+use worldkeep_schema::Outcome;
 
 use super::Shared;
 use super::calls::refusal_error;
-use super::error::{Answer, Json};
-use super::extract::{Admin, Empty, JsonBody};
+use super::error::{Answer, HttpError, Json};
+use super::extract::{Admin, JsonBody};
 use super::session::PATIENCE;
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct Purge {
+    list_kept: bool,
+}
 
 pub(super) async fn purge(
     State(gateway): Shared,
     Admin(caller): Admin,
-    _: JsonBody<Empty>,
+    JsonBody(Purge { list_kept }): JsonBody<Purge>,
 ) -> Answer {
     // A voter purges up to what it has applied, which may not yet include an erasure that was
     // confirmed elsewhere. Once this request has come back, it does, and the writer has dropped
     // the world's own copies of erased values.
     let mut session = gateway.pool.take(&caller, None).await?;
-    let cancel = Action::Refuse(Refusal::Cancelled);
-    let outcome = (session.marked_request(cancel, Some(PURGE_MARK), PATIENCE)).await?;
+    let outcome = session.request(Action::Purge, PATIENCE).await?;
     gateway.pool.put(&caller, None, session);
-    if let Outcome::Refused(refusal) = outcome
-        && refusal != Refusal::Cancelled
-    {
-        return Err(refusal_error(&refusal));
-    }
-    gateway.node.router.command(Command::Purge).await?;
+    let kept = match outcome {
+        Outcome::Refused(Refusal::DryRun(kept)) => kept,
+        Outcome::Refused(refusal) => return Err(refusal_error(&refusal)),
+        _ => unreachable!("a purge is no transaction"),
+    };
+    (gateway.node.router.command(Command::Purge).await).map_err(|error| match error {
+        // This is no doubt: without a new checkpoint, the old files stay.
+        CommandError::Disk(cause) => {
+            let problem =
+                format!("it could not write a checkpoint, so its old files stay: {cause}");
+            HttpError::new(StatusCode::INSUFFICIENT_STORAGE, "refused", problem)
+        }
+        other => other.into(),
+    })?;
     tracing::info!(by = %caller.principal.identity, "purged the disk");
-    Json::ok(json!({}))
+    Json::ok(if list_kept {
+        json!({ "kept": Vec::from_iter(kept.lines()) })
+    } else {
+        json!({})
+    })
 }

@@ -267,6 +267,7 @@ impl Simulation {
             let ask = match request.action {
                 Action::Refuse(_)
                 | Action::Timer(_)
+                | Action::Purge
                 | Action::Edit(_)
                 | Action::Statement { .. } => continue,
                 Action::Call { arguments, .. } => {
