@@ -6,7 +6,7 @@ use serde::Deserialize;
 use serde_json::json;
 use worldkeep_cluster::{Command, CommandError};
 use worldkeep_protocol::Action;
-use worldkeep_schema::Outcome;
+use worldkeep_schema::{Outcome, Refusal};
 
 use super::Shared;
 use super::calls::refusal_error;
