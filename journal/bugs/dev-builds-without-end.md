@@ -11,7 +11,7 @@ A model that tested the SDKs and tools found this, with `dev-builds-without-end`
 | Ignore what changes during a build | It loses a save made then. Not built |
 | Compare contents alone | A build may read a save that is undone before it ends. Not built |
 | Stop once a build gives the same module again and leaves all contents as they were | Landed first, and wrong: see below |
-| Stop once two builds in a row begin with the same contents and give the same module | Chosen. The script above costs three builds at the start, and two for a save |
+| Stop once two builds in a row begin with the same contents and give the same module | Landed second, and since replaced. The script above costs three builds at the start, and two for a save |
 
 Builds [from nothing](publish-keeps-an-old-input.md) run every script, so one that writes the time would never settle. So a build that only follows changes made during the last one is left to Cargo, if they all have new times.
 A script that Cargo itself runs every time, and that writes other source every time, still has no last build: its source never stops changing.
@@ -21,5 +21,18 @@ A save that was undone while the compiler read it, and made again before the bui
 The same twice, in two builds in a row, still looks just like a script's rewrite; any later save mends it.
 And `dev` watched only what the *last* good build had included, so it missed the mend of a file that was included again. It keeps them all once more.
 
-**Tests.** `a_save_that_is_undone_and_made_again_during_its_build_is_published`, `a_file_that_an_earlier_build_included_stays_watched`,
+## The watcher that replaced these
+
+All of those judged by contents, which cannot tell a save from a script's write. *When* a file changed nearly can: a script writes only while it runs, and
+Cargo reports its end. So there is one rule now. Any change during a build causes another, unless that file has changed before the scripts ended in three builds in a row.
+Files are compared by `ctime`, which no archive sets back. The hashes, and builds that trusted Cargo's file times, are gone.
+
+A game without a build script cannot miss a save of a watched file. With one, a miss takes three saves of one file in three builds in a row, each before the scripts end, and
+the last after the file was read. A script that writes source costs three builds at the start, as before or one more, and then one for each save in place of two.
+
+Building from a private copy of the source would leave no doubt at all. It was only reasoned about: it breaks paths that lead out of the package, scripts that ask git,
+and the file names in the compiler's messages.
+
+**Tests.** `a_build_script_that_names_no_input_and_writes_the_time_has_a_last_build`, `a_save_that_is_undone_and_made_again_during_two_builds_in_a_row_is_published`,
+ `a_save_that_is_undone_and_made_again_during_its_build_is_published`, `a_file_that_an_earlier_build_included_stays_watched`,
 `a_build_script_that_writes_source_does_not_cause_builds_without_end` and `an_old_file_that_is_swapped_in_during_a_build_is_published`.

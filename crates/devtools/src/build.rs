@@ -12,9 +12,10 @@ use std::collections::BTreeSet;
 use std::env;
 use std::ffi::OsString;
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::time::SystemTime;
 
 const TARGET: &str = "wasm32-unknown-unknown";
 const PROFILE: &str = "worldkeep";
@@ -56,7 +57,7 @@ pub enum BuildError {
 ///
 /// Cargo's progress and the compiler's messages go to this process's standard error.
 pub fn build_module(directory: impl AsRef<Path>) -> Result<Vec<u8>, BuildError> {
-    build_crate(directory.as_ref(), Reuse::NoLocalPackage).map(|build| build.module)
+    build_crate(directory.as_ref(), Reuse::NoLocalPackage)
 }
 
 /// What a build keeps of earlier ones.
@@ -67,24 +68,20 @@ pub(crate) enum Reuse {
     ByFileTimes,
 }
 
-/// A build that has succeeded.
-pub(crate) struct Build {
-    pub module: Vec<u8>,
-    /// The local files that went into it. A build script may name a directory, or nothing that exists.
+/// What a build shows besides its module, even if it fails.
+#[derive(Default)]
+pub(crate) struct Findings {
+    /// The local files that went into it, if it succeeded. A build script may name a directory, or
+    /// nothing that exists.
     pub inputs: Vec<PathBuf>,
+    /// When the last build script of a local package had ended, if there was one.
+    pub scripts_ended: Option<SystemTime>,
 }
 
-pub(crate) fn build_crate(directory: &Path, reuse: Reuse) -> Result<Build, BuildError> {
-    if !directory.join("Cargo.toml").is_file() {
-        return Err(BuildError::NotACrate(directory.into()));
-    }
-    let rustc = wasm_compiler(directory)?;
-    let cargo = Cargo { directory, rustc };
-    let _lock = cargo.lock_target_directory()?;
-    if reuse == Reuse::NoLocalPackage {
-        cargo.clean_local_packages()?;
-    }
-    cargo.build()
+pub(crate) fn build_crate(directory: &Path, reuse: Reuse) -> Result<Vec<u8>, BuildError> {
+    let cargo = Cargo::new(directory)?;
+    let _lock = cargo.prepare(reuse)?;
+    cargo.build(&mut Findings::default())
 }
 
 fn file_error(path: &Path) -> impl Fn(io::Error) -> BuildError {
@@ -94,12 +91,39 @@ fn file_error(path: &Path) -> impl Fn(io::Error) -> BuildError {
     }
 }
 
-struct Cargo<'a> {
+/// A line of Cargo's, about something that it has built or a script that it has run.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Message {
+    package_id: String,
+    target: serde_json::Value,
+    filenames: Vec<PathBuf>,
+    out_dir: Option<PathBuf>,
+}
+
+pub(crate) struct Cargo<'a> {
     directory: &'a Path,
     rustc: OsString,
 }
 
-impl Cargo<'_> {
+impl<'a> Cargo<'a> {
+    pub fn new(directory: &'a Path) -> Result<Self, BuildError> {
+        if !directory.join("Cargo.toml").is_file() {
+            return Err(BuildError::NotACrate(directory.into()));
+        }
+        let rustc = wasm_compiler(directory)?;
+        Ok(Cargo { directory, rustc })
+    }
+
+    /// Returns a lock to hold during the build. Cleaning also brings `Cargo.lock` up to date.
+    pub fn prepare(&self, reuse: Reuse) -> Result<File, BuildError> {
+        let lock = self.lock_target_directory()?;
+        if reuse == Reuse::NoLocalPackage {
+            self.clean_local_packages()?;
+        }
+        Ok(lock)
+    }
+
     fn clean_local_packages(&self) -> Result<(), BuildError> {
         let mut tree = self.command("tree");
         tree.args(["--target", TARGET, "--edges=normal,build"]);
@@ -113,14 +137,7 @@ impl Cargo<'_> {
         Ok(())
     }
 
-    fn build(&self) -> Result<Build, BuildError> {
-        /// A line of Cargo's, about something that it has built or a script that it has run.
-        #[derive(Deserialize)]
-        struct Message {
-            #[serde(default)]
-            filenames: Vec<PathBuf>,
-            out_dir: Option<PathBuf>,
-        }
+    pub fn build(&self, findings: &mut Findings) -> Result<Vec<u8>, BuildError> {
         let mut build = self.for_module("rustc");
         build
             .args(["--lib", "--crate-type", "cdylib"])
@@ -131,8 +148,7 @@ impl Cargo<'_> {
                 "--",
                 &format!("-Clink-arg=-zstack-size={LOCALS_STACK_BYTES}"),
             ]);
-        let messages = self.run(&mut build)?;
-        let messages: Vec<Message> = messages.lines().flat_map(serde_json::from_str).collect();
+        let messages = self.follow(&mut build, findings)?;
         // Cargo reports a crate after its dependencies, so the last WebAssembly file is the module.
         let mut files = messages.iter().flat_map(|message| &message.filenames);
         let module = (files.rfind(|file| file.extension().is_some_and(|it| it == "wasm")))
@@ -143,10 +159,43 @@ impl Cargo<'_> {
         let rule = rule.trim_end().replace("\\ ", "\0");
         let listed = (rule.split(' ').skip(1)).map(|path| PathBuf::from(path.replace('\0', " ")));
         let made = Vec::from_iter(messages.iter().flat_map(|message| &message.out_dir));
-        Ok(Build {
-            module: fs::read(module).map_err(file_error(module))?,
-            inputs: (listed.filter(|path| !made.iter().any(|it| path.starts_with(it)))).collect(),
-        })
+        findings.inputs =
+            (listed.filter(|path| !made.iter().any(|it| path.starts_with(it)))).collect();
+        fs::read(module).map_err(file_error(module))
+    }
+
+    /// Reads the messages as they come, to see when scripts end.
+    fn follow(
+        &self,
+        build: &mut Command,
+        findings: &mut Findings,
+    ) -> Result<Vec<Message>, BuildError> {
+        let mut cargo = build
+            .stdout(Stdio::piped())
+            .spawn()
+            .map_err(BuildError::Cargo)?;
+        let lines = BufReader::new(cargo.stdout.take().expect("it is piped")).split(b'\n');
+        let (mut messages, mut unfinished) = (Vec::new(), BTreeSet::new());
+        for message in
+            (lines.map_while(Result::ok)).flat_map(|line| serde_json::from_slice::<Message>(&line))
+        {
+            if message.package_id.starts_with("path+") {
+                if message.target["kind"][0] == "custom-build" {
+                    unfinished.insert(message.package_id.clone());
+                } else if message.out_dir.is_some() {
+                    unfinished.remove(&message.package_id);
+                    findings.scripts_ended = Some(SystemTime::now());
+                }
+            }
+            messages.push(message);
+        }
+        let status = cargo.wait().map_err(BuildError::Cargo)?;
+        // Cargo does not report a script that failed.
+        if !unfinished.is_empty() {
+            findings.scripts_ended = Some(SystemTime::now());
+        }
+        (status.success().then_some(messages))
+            .ok_or_else(|| BuildError::Compilation(self.directory.into()))
     }
 
     /// Crates of one name share a file there, so no other build may come between this one and

@@ -2,18 +2,19 @@
 //!
 //! A build or a publish that fails is reported, and the world keeps running the last good module.
 
-use crate::build::{BuildError, Reuse, build_crate};
-use crate::watched::{Fingerprint, add_package, fingerprint};
+use crate::build::{BuildError, Cargo, Findings, Reuse};
+use crate::watched::{Fingerprint, Stamp, add_package, fingerprint};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
 use std::time::{Duration, Instant, SystemTime};
-use std::{fs, thread};
-use xxhash_rust::xxh3::xxh3_64;
 
 /// Files are polled: a module has few, and that works on every file system and with every editor.
 const POLL_PERIOD: Duration = Duration::from_millis(100);
+/// A file that changes while build scripts run, in this many builds in a row, is their output.
+const OUTPUT_REWRITES: u32 = 3;
 
 /// Why a module is not known to be published.
 pub struct PublishFailure {
@@ -44,7 +45,7 @@ pub fn dev(
         let earlier = std::mem::replace(&mut sources, fingerprint(&game.watched));
         if sources == earlier && game.built.as_ref() != Some(&sources) {
             let started = Instant::now();
-            let outcome = match game.build(directory, &sources) {
+            let outcome = match game.build(directory) {
                 Ok(module) => game.publish(world, module, started),
                 Err(error @ BuildError::Compilation(_)) => format!("Not published: {error}"),
                 // No edit could put this right.
@@ -70,56 +71,51 @@ struct Game {
     watched: BTreeSet<PathBuf>,
     /// What Cargo listed after any build that succeeded, since one that fails lists nothing.
     inputs: BTreeSet<PathBuf>,
-    /// The files as the last build is known to have read them.
+    /// The files that the last build read, unless one changed under it.
     built: Option<Fingerprint>,
-    /// The files as that build left them, if Cargo will see by their times what changed during it.
-    left: Option<Fingerprint>,
-    /// Hashes of the files when it began, and of the module if it made one.
-    hashes: (BTreeMap<PathBuf, Option<u64>>, Option<u64>),
+    /// In how many builds in a row each file has changed before the build scripts had ended.
+    rewrites: BTreeMap<PathBuf, u32>,
     /// The module that the world is known to run.
     published: Option<Vec<u8>>,
 }
 
 impl Game {
-    /// A file that changes during a build may have been saved, or written by a build script.
-    /// Either way another build follows, until one changes nothing.
-    fn build(&mut self, directory: &Path, sources: &Fingerprint) -> Result<Vec<u8>, BuildError> {
-        // Built from nothing, a script that writes the time to a file would run for ever.
-        let reuse = match self.left.as_ref() == Some(sources) {
-            true => Reuse::ByFileTimes,
-            false => Reuse::NoLocalPackage,
-        };
+    /// Another build follows if any file changes during this one, unless it is a build script's output.
+    fn build(&mut self, directory: &Path) -> Result<Vec<u8>, BuildError> {
+        let cargo = Cargo::new(directory)?;
         self.watch(directory);
-        let (started, mut built) = (Some(SystemTime::now()), fingerprint(&self.watched));
-        let contents = BTreeMap::from_iter(built.keys().map(|file| (file.clone(), hash(file))));
-        let module = build_crate(directory, reuse).map(|build| {
-            self.inputs.extend(build.inputs);
-            build.module
+        let (started, mut before) = (SystemTime::now(), fingerprint(&self.watched));
+        let mut findings = Findings::default();
+        let module = cargo.prepare(Reuse::NoLocalPackage).and_then(|_lock| {
+            // Cargo has written these by now, so any later change is someone else's.
+            let locks = self.watched.iter().filter(|it| it.ends_with("Cargo.lock"));
+            before.extend(fingerprint(&locks.cloned().collect()));
+            cargo.build(&mut findings)
         });
+        let watched_before = std::mem::take(&mut self.watched);
+        self.inputs.extend(findings.inputs);
         self.watch(directory);
-        let left = fingerprint(&self.watched);
-        // A file that is no longer watched has not been deleted.
-        built.retain(|file, _| left.contains_key(file) || !file.exists());
-        // A rewrite with equal contents may be a save that was undone while the build read it.
-        // It is taken for a script's only if the build before began and ended as this one did.
-        let hashes = (contents.clone(), module.as_deref().ok().map(xxh3_64));
-        let is_repeat = std::mem::replace(&mut self.hashes, hashes) == self.hashes;
-        let mut are_times_new = built.keys().all(|file| left.contains_key(file));
-        for (file, &stamp) in &left {
-            let is_new = stamp.0 >= started;
-            let was_read = match contents.get(file) {
-                // Cargo writes this itself.
-                _ if file.ends_with("Cargo.lock") => true,
-                Some(_) if built[file] == stamp => true,
-                Some(before) => is_repeat && *before == hash(file),
-                None => !is_new && self.inputs.iter().any(|input| file.starts_with(input)),
-            };
-            match was_read {
-                true => drop(built.insert(file.clone(), stamp)),
-                false => are_times_new &= is_new,
+        let after = fingerprint(&self.watched);
+
+        let has_changed = |&(file, stamp): &(&PathBuf, &Stamp)| match before.get(file) {
+            Some(old) => old != stamp,
+            None => {
+                stamp.changed >= started || watched_before.iter().any(|it| file.starts_with(it))
             }
+        };
+        let mut is_current = before.keys().all(|file| after.contains_key(file));
+        let earlier = std::mem::take(&mut self.rewrites);
+        for (file, stamp) in after.iter().filter(has_changed) {
+            let may_be_output = Some(stamp.changed) <= findings.scripts_ended;
+            let count = if may_be_output {
+                earlier.get(file).unwrap_or(&0) + 1
+            } else {
+                0
+            };
+            self.rewrites.insert(file.clone(), count);
+            is_current &= count >= OUTPUT_REWRITES;
         }
-        (self.built, self.left) = (Some(built), are_times_new.then_some(left));
+        self.built = is_current.then_some(after);
         module
     }
 
@@ -150,8 +146,4 @@ impl Game {
             }
         }
     }
-}
-
-fn hash(file: &Path) -> Option<u64> {
-    fs::read(file).ok().as_deref().map(xxh3_64)
 }

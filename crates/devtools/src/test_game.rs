@@ -38,6 +38,5 @@ fn build_once(directory: &Path, folder: &Path) -> io::Result<Vec<u8>> {
 }
 
 fn build(directory: &Path) -> io::Result<Vec<u8>> {
-    let build = build_crate(directory, Reuse::ByFileTimes).map_err(io::Error::other)?;
-    Ok(build.module)
+    build_crate(directory, Reuse::ByFileTimes).map_err(io::Error::other)
 }

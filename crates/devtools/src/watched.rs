@@ -3,12 +3,31 @@
 use crate::build::LOCK_FILE;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 use toml::{Table, Value};
 
-/// The time and length of each file.
-pub(crate) type Fingerprint = BTreeMap<PathBuf, (Option<SystemTime>, u64)>;
+pub(crate) type Fingerprint = BTreeMap<PathBuf, Stamp>;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Stamp {
+    /// Unlike the time of modification, no copy or archive can set this back.
+    pub changed: SystemTime,
+    inode: u64,
+    length: u64,
+}
+
+impl Stamp {
+    fn of(file: &fs::Metadata) -> Stamp {
+        let changed = Duration::new(file.ctime().max(0) as u64, file.ctime_nsec() as u32);
+        Stamp {
+            changed: SystemTime::UNIX_EPOCH + changed,
+            inode: file.ino(),
+            length: file.len(),
+        }
+    }
+}
 
 /// Adds the source and manifests of the package in `directory`, and of its path dependencies.
 /// Cargo is not asked, since it names none of them while one is broken.
@@ -68,7 +87,7 @@ pub(crate) fn fingerprint(watched: &BTreeSet<PathBuf>) -> Fingerprint {
                     entries.filter(|entry| !entry.file_name().as_encoded_bytes().starts_with(b"."));
                 pending.extend(visible.map(|entry| entry.path()));
             }
-            Ok(metadata) => drop(files.insert(path, (metadata.modified().ok(), metadata.len()))),
+            Ok(metadata) => drop(files.insert(path, Stamp::of(&metadata))),
             Err(_) => {}
         }
     }

@@ -218,13 +218,16 @@ fn a_build_script_that_writes_source_does_not_cause_builds_without_end() {
         let now = std::time::SystemTime::now();
         std::fs::write("made.rs", format!("\"the-map {now:?}\"")).unwrap();
     }"#;
-    for (script, builds) in [(steady, 3), (changing, 2)] {
+    for script in [steady, changing] {
         let files = [
             ("game/Cargo.toml", ALONE),
             ("game/build.rs", script),
             ("game/src/lib.rs", &showing("include!(\"../made.rs\")")),
         ];
-        assert_eq!(develop(&files, &[], &["the-map"]), builds);
+        // Three builds show whose the file is, and a save then takes one.
+        let saved = showing("concat!(\"saved-\", include!(\"../made.rs\"))");
+        let saves = [("game/src/lib.rs", &*saved)];
+        assert_eq!(develop(&files, &saves, &["the-map", "saved-the-map"]), 4);
     }
 }
 
@@ -285,9 +288,7 @@ fn a_save_that_is_undone_and_made_again_during_its_build_is_published() {
     undo_and_save_again("game/unused");
 }
 
-/// A known bug: see journal/bugs/dev-builds-without-end.md.
 #[test]
-#[should_panic(expected = "no the-other-map")]
 fn a_save_that_is_undone_and_made_again_during_two_builds_in_a_row_is_published() {
     undo_and_save_again("game/twice");
 }
@@ -338,9 +339,7 @@ fn a_file_that_an_earlier_build_included_stays_watched() {
     develop(&files, &saves, &expected);
 }
 
-/// A known bug: see journal/bugs/dev-misses-saves.md.
 #[test]
-#[should_panic(expected = "no the-updated")]
 fn a_lock_file_that_is_saved_during_a_build_is_published() {
     // It stands for `cargo update`.
     let script = r#"fn main() {
@@ -382,9 +381,7 @@ const STAMPING_SCRIPT: &str = r#"fn main() {
     std::fs::write("stamp", format!("the-stamp {now:?}")).unwrap();
 }"#;
 
-/// A known bug: see journal/bugs/dev-misses-saves.md.
 #[test]
-#[should_panic(expected = "builds do not end")]
 fn a_build_script_that_names_no_input_and_writes_the_time_has_a_last_build() {
     let files = [
         ("game/Cargo.toml", ALONE),
@@ -395,9 +392,7 @@ fn a_build_script_that_names_no_input_and_writes_the_time_has_a_last_build() {
     assert!(builds <= 3, "builds do not end: {builds}");
 }
 
-/// A known bug: see journal/bugs/dev-misses-saves.md.
 #[test]
-#[should_panic(expected = "builds do not end")]
 fn a_build_script_may_write_a_file_that_is_no_longer_included() {
     let [included, plain] = ["include_str!(\"../stamp\")", "\"the-plain\""].map(showing);
     let files = [
