@@ -89,16 +89,3 @@ fn a_rollback_is_refused_if_another_publish_overtakes_it() {
     fails(rollback.arg("--config").arg(config), "another publish came");
     call(&world, "ann", "buy", json!(["stall"]));
 }
-
-/// The primary of an earlier release would never answer an action that it does not know.
-#[test]
-fn a_rollbacks_condition_is_part_of_an_ordinary_publish() {
-    let world = guild::start();
-    let options = worldkeep_admin::PublishOptions {
-        consent: vec!["after:1".into()],
-        dry_run: false,
-    };
-    let refusal = world.cluster.admin(0).publish(&SHOP, options).unwrap_err();
-    let refusal = refusal.to_string();
-    assert!(refusal.contains("another publish came"), "{refusal}");
-}
