@@ -1,7 +1,7 @@
 //! Builds the games that Worldkeep's own tests publish.
 
-use std::fs::{self, File};
-use std::io::{self, Read};
+use std::fs::File;
+use std::io::{self, Read, Write};
 use std::path::Path;
 
 use xxhash_rust::xxh3::xxh3_64;
@@ -27,12 +27,12 @@ pub fn test_game(directory: impl AsRef<Path>) -> Vec<u8> {
 fn build_once(directory: &Path, folder: &Path) -> io::Result<Vec<u8>> {
     let name = xxh3_64(directory.canonicalize()?.as_os_str().as_encoded_bytes());
     let path = folder.join(format!("{name:016x}.wasm"));
-    let mut file = (File::options().create(true).read(true).append(true)).open(&path)?;
+    let mut file = (File::options().create(true).read(true).append(true)).open(path)?;
     file.lock()?;
     let mut module = Vec::new();
     if file.read_to_end(&mut module)? == 0 {
         module = build(directory)?;
-        fs::write(path, &module)?;
+        file.write_all(&module)?;
     }
     Ok(module)
 }
