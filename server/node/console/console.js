@@ -66,7 +66,7 @@ function showText(target, text) {
   const parts = text.replace(/[\p{Cc}\p{Bidi_Control}\u2028\u2029]/gu, spell).split(/("(?:[^"\\]|\\.)*")/);
   const isolated = (textContent) => Object.assign(document.createElement("bdi"), { dir: "ltr", textContent });
   target.replaceChildren();
-  parts.forEach((part, index) => target.append(index % 2 ? isolated(part) : part));
+  for (const [index, part] of parts.entries()) target.append(index % 2 ? isolated(part) : part);
 }
 
 function fillTable(id, header, rows) {

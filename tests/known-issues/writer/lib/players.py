@@ -14,23 +14,24 @@ import urllib.request
 
 HEAVY_PLAYERS = 20
 LONG_BYTES = 8_000 if os.environ.get("CONTROL") else 60_000
-began, outcomes = time.monotonic(), []
+began = time.monotonic()
+outcomes: list[str] = []
 opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
-def call(token, size):
+def call(token: str, size: int) -> str:
     body = json.dumps({"arguments": [base64.b64encode(os.urandom(size * 3 // 4)).decode()]}).encode()
     url = os.environ["WORLDKEEP_NODES"] + "/v1/call/write"
     try:
         with opener.open(urllib.request.Request(url, body, {"Authorization": "Bearer " + token}), timeout=15):
             return "confirmed"
     except urllib.error.HTTPError as answer:
-        return json.load(answer)["code"]
+        return str(json.load(answer)["code"])
     except OSError:
         return "no answer"
 
 
-def play(token, is_heavy):
+def play(token: str, is_heavy: bool) -> None:
     period, size = (1, LONG_BYTES) if is_heavy else (0.5, 200)
     time.sleep(random.random())
     while (elapsed := time.monotonic() - began) < 30:
