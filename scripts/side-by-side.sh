@@ -43,7 +43,7 @@ run_job() {
     local name="$1 $2" files=$logs/$1-$2 job_count=$3 began=$SECONDS status
     # Bash starts background jobs with Ctrl-C ignored.
     trap 'exit 130' INT
-    printf '%-28s FAILED: it was stopped\n' "$name" >"$files.result"
+    printf '%-28s did not finish\n' "$name" >"$files.result"
     set +e
     # A job that runs alone is shown as it goes.
     (set -e && "${1}_${2//-/_}") 2>&1 | if [ "$job_count" = 1 ]; then tee "$files.log"; else cat >"$files.log"; fi
