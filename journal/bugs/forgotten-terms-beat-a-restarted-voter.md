@@ -46,3 +46,7 @@ Two chunks of memory for each checkpoint. No format changes.
 A model that tested it made the false verdict happen on real nodes, 3 times of 3: `replace-voter` while a primary of bb8e745 still compiled, a standby stopped in that term, and 40 more terms before the upgrade.
 All three voters then wait, where the code before served. Nothing is lost, and emptying that standby's disk ends it. The mend stays, since the bug before it was a silent loss.
 Counting only entries that hold records would be the next thing to try. `a_voter_whose_last_term_had_entries_but_no_record_catches_up_by_itself` is expected to fail.
+
+## In 0.2.0
+
+This proof is deleted, and the loss that it left is closed: [the best log now has the burden of proof](../burden-of-proof.md).

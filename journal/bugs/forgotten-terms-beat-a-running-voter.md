@@ -26,3 +26,7 @@ bb8e745 goes through 32 terms and is upgraded, that process ends, and the paused
 **Tests.** `two_erased_disks_that_have_forgotten_terms_do_not_outvote_a_running_voter` and `a_running_voter_keeps_its_commits_if_two_that_have_forgotten_terms_went_on_without_it` fail without the fix.
 `a_voter_that_is_merely_behind_two_that_have_forgotten_terms_catches_up_by_itself` fails with the first option. On real processes the first case now waits, and has gold 100 once the right disks are back. A voter that was paused
 while two of bb8e745 went through 40 terms caught up unasked, whether they were then upgraded together or one by one.
+
+## In 0.2.0
+
+This proof is deleted, and the loss that it left is closed: [the best log now has the burden of proof](../burden-of-proof.md).

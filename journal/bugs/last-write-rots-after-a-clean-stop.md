@@ -29,3 +29,9 @@ writes may now count as damaged. The segments' format is unchanged.
 
 **Tests.** `synced_writes_at_the_end_of_a_log_never_pass_for_a_torn_one`, `garbage_past_the_end_of_a_bad_group_is_damage_without_any_note`
 and `damage_to_the_last_write_counts_as_a_loss`.
+
+## In 0.2.0
+
+What remains is left, since no node could know. With the note lost, a last group that rotted is byte for byte what a torn write can leave, and a torn write was never confirmed.
+Only a second sync before each confirmation would tell them apart. Taking each such group for damage would ask for consent after ordinary power cuts. One such disk loses
+nothing, since the commit is on another. If two do, a running voter or an edge is heeded as for [old disks](restarted-voters-ignore-an-edge.md), with the same exception.

@@ -28,3 +28,10 @@ under load ([since made smaller](quiet-world-outgrows-its-log-bound.md)), and ea
 
 **Tests.** `two_old_disks_that_have_the_third_voter_out_listen_to_it_if_it_runs`,
 `a_voter_keeps_the_commits_that_two_old_disks_have_gone_on_without` and `a_voter_keeps_its_commits_while_the_others_wait_for_consent_to_a_loss`.
+
+## In 0.2.0
+
+If the third could not be reached, the pair also ignored a running edge that had their lost commits. They now heed it, and wait for the third or for `remove-voter` and `accept-loss`:
+`two_old_disks_that_cannot_reach_the_third_voter_heed_an_edge`.
+
+With no edge in reach either, all that the pair hears and holds is what it would after a power cut with the third dead. Waiting there would stop every such world.

@@ -18,3 +18,9 @@ start of a whole cluster, and close only the first gap.
 **Cost.** One more query for each new link.
 
 **Tests.** `old_machines_elect_nobody_if_their_successors_reach_one_of_them` and `old_machines_that_serve_again_stop_once_their_successors_reach_the_third`, which both failed before.
+
+## In 0.2.0
+
+What is left stays. Until a successor's dial arrives, the three old machines have the disks, files and messages of an ordinary restart, and the successors do not know that they run.
+So no node knows. The current world loses nothing, but calls that the old three confirm meanwhile go when they stop. A wait of 2.2 s at each start of a whole cluster would close
+the gap for successors that can reach them, and was judged too dear for a case that needs three old disks and three old files. This was argued, and not tried.

@@ -18,3 +18,13 @@ Heeding every edge after a restart was not tried, since `edge-outlives-rollback`
 **Left.** If both disks are old and whole, the three are what a rollback leaves: each voter is in a state that it once had, and the edge is ahead in both stories. They go on. Word that first comes after the election is too late, as before.
 
 **Test.** `an_edge_is_heeded_after_all_voters_have_restarted_if_one_has_lost_its_disk` failed before. It ends with the right disk or with consent, and in a third of its seeds the edge cannot reach the empty voter.
+
+## In 0.2.0
+
+Beside a lost disk, an edge whose dial hung came after the election. No voter now takes a vote until one of them has run for the longest redial, 2.2 s.
+`voters_that_all_restart_beside_a_lost_disk_wait_for_an_edge_to_dial_again` holds that. An ordinary start does not wait.
+
+Three whole disks that went back still serve unasked beside a running edge. **That is a choice, and an exception to the promise: the edge does know.** Putting all disks
+back is how an operator rolls a world back, and existing checks require that it then serves. Two disks that go back beside a third that had been stopped look the same.
+Heeding the edge would only take dropping the condition in `heed_unproved_edge`. The voters now log the lost entries and keep them in their status, which
+`the_voters_tell_which_entries_an_edge_had_before_the_rollback` holds. They name entries, since replication knows no offsets.

@@ -24,3 +24,8 @@ as in the first run of `dev`, takes 2.2 s longer. The simulated networks dial ag
 **Left.** Each further address of a name that is silent adds 2 s to a redial, and the wait does not cover that. Old voters that call none of the new ones stay unknown, as do those of the last release, and an old world that comes back to life after the restore.
 
 **Cost.** One byte in a query, and a restore in the second after the old world has stopped may have to be repeated. **Test.** `no_world_is_restored_on_a_machine_of_one_that_still_serves`, which failed before.
+
+## In 0.2.0
+
+What is left stays. A new voter that no old one has reached cannot know of that world, and one before 0.2.0 is refused before it can say whether it serves, which the log shows.
+The promises allow it: the two worlds have different IDs, neither loses a call of its own, and an SDK that changes between them is told.

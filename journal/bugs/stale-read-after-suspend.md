@@ -15,3 +15,8 @@ other. Watching the wall clock for jumps as well was considered, and dropped: a 
 The clock for tokens goes by `Instant` between its settings. No real machine was suspended.
 
 **Test.** `time_asleep_counts` in `crates/node/src/clock.rs`, which needs time namespaces.
+
+## In 0.2.0
+
+What is left stays, since a guest whose clocks all stood still has nothing from which to know it. It touches only a read with `min_offset`, which still shows that offset and is exact at the one that it names.
+Any other HTTP read waits for a commit of its own, and goes by no lease.

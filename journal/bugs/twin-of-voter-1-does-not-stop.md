@@ -1,10 +1,12 @@
-# Open: a twin of the lowest voter may not stop
+# A twin of the lowest voter did not always stop
 
-Found by a model that checked clients' records against the promises, after the last mends. No mend was tried, and it has no test yet.
+Found by a model that checked clients' records against the promises.
 
-**How it shows.** A second process is started with the lowest voter's number, while the first runs. It should stop by itself. On loopback 2 of 20 still ran after 8 s, and under load two still ran after 30 s.
-With bb8e745, all 31 stopped within 2.6 s. The twin was not seen to serve, and the real voter kept its seat.
+**How it showed.** A second process was started with the lowest voter's number. On loopback 2 of 20 still ran after 8 s. It was not seen to serve.
 
-**Cause, by reading.** `keep_links`, in the cluster's `voter/mod.rs`, hangs up before `Claim::Taken` has arrived. Which change brought that was not traced.
+**Cause.** Nobody dials such a twin. It dialled the voters that it did not hear, and hung up as soon as it heard them, before the holder's echo had come round.
 
-**Not shown.** A twin that lingers might take the seat when the real voter next restarts.
+**Fix.** A voter keeps the links that it has dialled until its claim is decided. On real processes 20 twins of 20 stopped, within 1.1 s.
+
+**Test.** `a_twin_of_the_lowest_voter_stops_though_the_holder_is_slow_to_echo`. Its first version passed without the fix, because the harness let every dial
+reach a twin, whatever its address. With a twin that only dials, it failed.

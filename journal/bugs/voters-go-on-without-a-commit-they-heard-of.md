@@ -58,3 +58,9 @@ That still missed an edge that had started from an image of a later term, since 
 `the_voters_go_on_without_a_displaced_holders_commit_once_an_operator_consents`. In `losses.rs`, `a_voter_that_has_only_heard_of_a_commit_keeps_two_old_disks_from_going_on` and
 `an_edge_with_a_commit_keeps_two_old_disks_and_a_voter_that_was_cut_off_from_going_on`. All five failed before.
 `a_displaced_holder_is_never_told_to_empty_the_only_copy_of_a_commit` wakes the holder at 140 moments around the election.
+
+## In 0.2.0
+
+Word that comes after the world has gone on is logged, and kept in the voter's status. It cannot be waited for: at the election, a node that nobody can reach looks like
+one that does not exist. Stopping afterwards would save no call, and would let any stray edge stop a healthy world. A voter that restarts before step 3 forgets the word,
+but the edge or holder that gave it tells it again. If that one is gone too, no node knows.
