@@ -34,6 +34,8 @@ pub struct Status {
     pub leaving: bool,
     /// What keeps the node from serving.
     pub waiting_for: Option<String>,
+    /// Names confirmed entries that another node has held, and that this voter's history lacks.
+    pub erased: Option<String>,
     pub voters: Vec<VoterStatus>,
     /// Edges fed through this node.
     pub edges: u64,

@@ -121,6 +121,7 @@ fn row(node: &Api, status: &Result<worldkeep_admin::Status, ApiError>) -> Vec<St
     if status.has_empty_seat() {
         notes.push("a seat is empty until `worldkeep replace-voter` fills it".into());
     }
+    notes.extend(status.erased.clone());
     notes.extend(status.memory_refusal.clone());
     if let Some(progress) = status.publish_progress {
         notes.push(format!("a publish is {:.0}% prepared", progress * 100.0));

@@ -144,6 +144,7 @@ fn of_replica(replica: cluster::Status) -> Status {
         primary: replica.primary.map(|primary| primary.0),
         serving: replica.serving,
         waiting_for: replica.waiting_for,
+        erased: replica.erased.map(|erased| erased.to_string()),
         voters: replica.voters.into_iter().map(voter).collect(),
         edges: replica.descendants,
         second_copies: replica.second_copies as u64,
