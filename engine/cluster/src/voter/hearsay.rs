@@ -241,7 +241,10 @@ impl Voter {
 
     /// A rollback leaves three whole disks. With fewer, any edge may hold the only copy of a commit.
     fn heed_unproved_edge(&mut self, cx: &Context) {
-        let is_pair = self.voter_that_is_out().is_some() || self.contacts.members().len() < VOTERS;
+        // One that is out may yet answer during the restart rule.
+        let is_unheard = |out| self.phase.consensus().is_some() && !self.reports.contains_key(&out);
+        let is_pair = self.voter_that_is_out().is_some_and(is_unheard)
+            || self.contacts.members().len() < VOTERS;
         let (hearsay, is_serving) = (&mut self.hearsay, self.release.is_serving());
         hearsay.has_heard_edges |= !cx.is_recent(Some(self.started_at), cx.tuning.redial_max);
         hearsay.note_lost_data(self.store.lost_through());

@@ -634,6 +634,22 @@ fn two_old_disks_that_cannot_reach_the_third_voter_heed_an_edge() {
 }
 
 #[test]
+fn three_disks_that_go_back_to_when_one_was_out_need_no_consent() {
+    for seed in 0..6 {
+        let mut cluster = Cluster::new(seed, tiny(), 1);
+        put_third_out(&mut cluster);
+        cluster.run(ms(500));
+        let (old, referee) = (copies(&mut cluster, VOTERS), cluster.referee.clone());
+        cluster.network.cuts.clear();
+        cluster.settle();
+        cluster.referee = referee;
+        cluster.machine(FIRST_EDGE).may_stop = true;
+        restart_from(&mut cluster, old);
+        VOTERS.into_iter().for_each(|it| _ = cluster.round_trip(it));
+    }
+}
+
+#[test]
 fn voters_that_all_restart_beside_a_lost_disk_wait_for_an_edge_to_dial_again() {
     for seed in 0..8 {
         let mut cluster = Cluster::new(seed, tiny(), 1);
