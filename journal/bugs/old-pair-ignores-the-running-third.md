@@ -35,3 +35,6 @@ If the third could not be reached, the pair also ignored a running edge that had
 `two_old_disks_that_cannot_reach_the_third_voter_heed_an_edge`.
 
 With no edge in reach either, all that the pair hears and holds is what it would after a power cut with the third dead. Waiting there would stop every such world.
+
+At first they heeded an edge whenever their disks had the third out, and 2 of 3,000 simulator seeds waited for good after a rollback of all disks. In one the third had answered, which is mended. In the other it started
+3 s after the pair, which is the very case above. The simulator's operator now gives consent there.

@@ -21,6 +21,8 @@ pub(crate) struct Operator {
     pub(super) twin_of: Option<usize>,
     pub(super) next_spare: usize,
     commands_given: u64,
+    /// After a rollback, a voter that did not serve has had another out.
+    has_seen_pair_start: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -38,6 +40,7 @@ impl Operator {
             twin_of: None,
             next_spare: 3,
             commands_given: 0,
+            has_seen_pair_start: false,
         }
     }
 
@@ -112,6 +115,23 @@ impl Simulation {
         }
         if let Some(replacement) = self.operator.replacement {
             self.replace(replacement);
+        }
+        if self.oracle.has_rolled_back() {
+            self.consent_to_rollback();
+        }
+    }
+
+    /// Two voters that start without the third heed an edge of the erased history. No other wait gets consent.
+    fn consent_to_rollback(&mut self) {
+        for voter in self.operator.voters {
+            let Some(status) = self.status(voter).filter(|status| !status.serving) else {
+                continue;
+            };
+            self.operator.has_seen_pair_start |= status.voters.iter().any(|it| it.is_out);
+            let has_heard = (status.waiting_for).is_some_and(|it| it.contains("knows of entries"));
+            if has_heard && self.operator.has_seen_pair_start {
+                self.command(voter, Command::AcceptLoss);
+            }
         }
     }
 
