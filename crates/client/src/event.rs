@@ -5,7 +5,7 @@ use crate::catalog::Target;
 use crate::{CallError, Changes, DynamicRow, Reason};
 use std::borrow::Cow;
 use worldkeep_protocol::{Found, QueryError, QueryId, Rows, TableShape};
-use worldkeep_schema::{Call, Codec, DecodeError, Offset, Outcome, RequestId, Row};
+use worldkeep_schema::{Call, Codec, DecodeError, Offset, Outcome, RequestId, Row, Timestamp};
 
 /// Matches an answer to what was asked. It means nothing outside its client.
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
@@ -52,6 +52,8 @@ pub enum Event<'a> {
 pub struct Update<'a> {
     pub cause: Cause,
     pub offset: Offset,
+    /// When the transaction ran, or the world's time at the offset, in whole milliseconds.
+    pub time: Timestamp,
     /// What the game's logic attached to the transaction.
     pub tag: &'a [u8],
     /// Net changes to the union of all queries: at most one for each row.

@@ -4,7 +4,7 @@
 use crate::{Cause, Changes, Client, Event, Finished, QueryRows, Reason, Ticket, Update};
 use std::collections::{BTreeSet, VecDeque};
 use worldkeep_protocol::{Found, QueryError};
-use worldkeep_schema::Offset;
+use worldkeep_schema::{Offset, Timestamp};
 
 /// A program may wait for requests and never poll, so what is kept for it must be bounded. The
 /// bytes are those on the wire, and leave room for the largest snapshot.
@@ -32,6 +32,7 @@ enum Held {
     Update {
         cause: Cause,
         offset: Offset,
+        time: Timestamp,
         tag: Vec<u8>,
         changes: Changes,
         call: Option<Finished>,
@@ -74,6 +75,7 @@ impl HeldEvents {
                 Held::Update {
                     cause: update.cause,
                     offset: update.offset,
+                    time: update.time,
                     tag: update.tag.to_vec(),
                     changes: update.changes.clone(),
                     call: update.call.cloned(),
@@ -139,6 +141,7 @@ impl HeldEvents {
             Held::Update {
                 cause,
                 offset,
+                time,
                 ref tag,
                 ref changes,
                 ref call,
@@ -146,6 +149,7 @@ impl HeldEvents {
             } => Event::Update(Update {
                 cause,
                 offset,
+                time,
                 tag,
                 changes,
                 call: call.as_ref(),

@@ -26,6 +26,8 @@ pub enum ClientMessage {
     Lookup(RequestId),
     /// Ends the session now, instead of after the grace period.
     Goodbye,
+    /// Answered by `Pong`.
+    Ping,
     /// The number of a later version's message, which a node passes over.
     Unknown(u64),
 }
@@ -38,6 +40,7 @@ const CHANGE: u64 = 3;
 const QUERY: u64 = 4;
 const LOOKUP: u64 = 5;
 const GOODBYE: u64 = 6;
+const PING: u64 = 7;
 
 impl Codec for ClientMessage {
     fn encode(&self, out: &mut Vec<u8>) {
@@ -52,6 +55,7 @@ impl Codec for ClientMessage {
             }
             Self::Lookup(request) => write_variant(out, LOOKUP, request),
             Self::Goodbye => GOODBYE.encode(out),
+            Self::Ping => PING.encode(out),
             Self::Unknown(number) => number.encode(out),
         };
         match self {
@@ -76,6 +80,7 @@ impl Codec for ClientMessage {
                 },
                 LOOKUP => Self::Lookup(Codec::decode(reader)?),
                 GOODBYE => Self::Goodbye,
+                PING => Self::Ping,
                 number => Self::Unknown(number),
             })
         })

@@ -9,8 +9,10 @@ pub struct Features(pub u64);
 impl Features {
     /// The client sees only whole WebSocket messages, so a long one would look like silence.
     pub const SHORT_PARTS: Features = Features(1);
+    /// A `Ping` is answered by a `Pong`.
+    pub const CLOCK: Features = Features(2);
     /// All that a node offers.
-    pub const OFFERED: Features = Features::SHORT_PARTS;
+    pub const OFFERED: Features = Features(Self::SHORT_PARTS.0 | Self::CLOCK.0);
 
     pub fn has(self, feature: Features) -> bool {
         self.0 & feature.0 == feature.0

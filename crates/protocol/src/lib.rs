@@ -10,6 +10,7 @@ mod edit;
 mod features;
 mod framing;
 mod history;
+mod millis;
 pub mod ops;
 mod parts;
 mod query;
@@ -20,6 +21,7 @@ pub use client::{Action, ClientMessage, Hello, Publish, Request, Resume, TimerCo
 pub use edit::{Edit, EditEffect, EditError, RowEdit};
 pub use features::Features;
 pub use history::HistoryMark;
+pub use millis::Millis;
 pub use parts::Parts;
 pub use query::{Query, QueryChange, QueryError, QueryErrorKind, QueryId, Rows, TableShape};
 pub use server::{Block, CloseReason, Found, Origin, ServerMessage, Welcome};

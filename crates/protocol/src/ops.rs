@@ -31,6 +31,8 @@ pub enum Item<'a> {
     /// `advance` is this offset less the last one announced, and at least 1.
     Transaction {
         advance: u64,
+        /// Since the connection's last transaction, or since 1970.
+        elapsed_ms: u64,
         tag: &'a [u8],
     },
     /// A row follows, whose key is not in the cache.
@@ -71,6 +73,7 @@ pub fn read_item<'a>(reader: &mut Reader<'a>) -> Result<Item<'a>, DecodeError> {
     Ok(match header & ((1 << KIND_BITS) - 1) {
         TRANSACTION => Item::Transaction {
             advance: reader.varint()?,
+            elapsed_ms: reader.varint()?,
             tag: reader.take(length()?)?,
         },
         INSERT => Item::Insert(table()?),
@@ -113,9 +116,10 @@ fn write_header(out: &mut Vec<u8>, kind: u64, argument: u64) {
 }
 
 #[inline]
-pub fn write_transaction(out: &mut Vec<u8>, advance: u64, tag: &[u8]) {
+pub fn write_transaction(out: &mut Vec<u8>, advance: u64, elapsed_ms: u64, tag: &[u8]) {
     write_header(out, TRANSACTION, tag.len() as u64);
     write_varint(out, advance);
+    write_varint(out, elapsed_ms);
     out.extend_from_slice(tag);
 }
 

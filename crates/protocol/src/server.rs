@@ -1,8 +1,9 @@
 //! Messages from a node, other than rows and outcomes.
 
-use crate::{Features, QueryError, QueryId, Rows, TableShape};
+use crate::{Features, Millis, QueryError, QueryId, Rows, TableShape};
 use worldkeep_schema::{
-    CallId, Codec, Identity, Offset, OtherReason, Outcome, RequestId, Schema, StreamId, WorldId,
+    CallId, Codec, Identity, Offset, OtherReason, Outcome, RequestId, Schema, StreamId, Timestamp,
+    WorldId,
 };
 
 #[derive(Clone, Debug, Codec, PartialEq)]
@@ -42,6 +43,8 @@ pub enum ServerMessage {
     /// While this many of the client's requests have no outcome, it should refuse new ones itself,
     /// before they get a number. If it does not, they wait at the node. `None` lifts the limit.
     CallLimit(Option<u32>),
+    /// The node's clock, in answer to a `Ping`.
+    Pong(Timestamp),
 }
 
 #[derive(Clone, Debug, Codec, PartialEq)]
@@ -66,12 +69,16 @@ pub struct Welcome {
     pub marks: Vec<u64>,
     /// The latest term so far. See [`HistoryMark`](crate::HistoryMark).
     pub term: u64,
+    /// The node's clock.
+    pub time: Timestamp,
 }
 
 #[derive(Clone, Debug, Codec, PartialEq)]
 pub struct Block {
     /// The cache's offset once the block is applied.
     pub offset: Offset,
+    /// The world's time at that offset.
+    pub time: Millis,
     /// True for a snapshot, which replaces the whole cache and is never the answer to a `Change`.
     /// False for the answer to the oldest unanswered `Change`, or after `QueryRestored`.
     pub reset: bool,

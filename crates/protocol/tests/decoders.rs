@@ -19,7 +19,7 @@ fn hello() -> ClientMessage {
 
 fn frame_items() -> Vec<u8> {
     let mut items = Vec::new();
-    ops::write_transaction(&mut items, 300, b"tag");
+    ops::write_transaction(&mut items, 300, 16, b"tag");
     ops::write_committed(&mut items, &[7]);
     ops::write_outcome(&mut items, 9, &Outcome::Refused(Refusal::Overloaded));
     ops::write_message(&mut items, &ServerMessage::Progress(Offset(1)));
@@ -30,13 +30,14 @@ fn frame_items() -> Vec<u8> {
 fn items_are_encoded_as_documented() {
     let items = frame_items();
     assert_eq!(
-        items[..8],
-        [3 << 3, 0xac, 0x02, b't', b'a', b'g', 1 << 3 | 5, 7]
+        items[..9],
+        [3 << 3, 0xac, 0x02, 16, b't', b'a', b'g', 1 << 3 | 5, 7]
     );
     let mut reader = Reader::new(&items);
     let expected = [
         Item::Transaction {
             advance: 300,
+            elapsed_ms: 16,
             tag: b"tag",
         },
         Item::Committed { value: &[7] },
@@ -104,6 +105,7 @@ fn a_message_may_not_pass_its_length_or_have_an_unknown_variant_inside() {
 fn a_block_is_the_same_whether_or_not_its_operations_are_written_apart() {
     let block = Block {
         offset: Offset(9),
+        time: Millis(1 << 40),
         reset: true,
         has_all_events: false,
         shapes: Vec::new(),

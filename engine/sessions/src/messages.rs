@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::time::Duration;
-use worldkeep_protocol::{Block, CloseReason, Hello, Query, QueryChange, Welcome};
+use worldkeep_protocol::{Block, CloseReason, Hello, Millis, Query, QueryChange, Welcome};
 use worldkeep_schema::{Moment, Offset, Outcome, Principal, RequestId};
 use worldkeep_state::MemoryLimit;
 use worldkeep_views::{Deltas, Steps, Viewer};
@@ -66,6 +66,7 @@ pub struct Release {
 pub(crate) enum Notice {
     Transaction {
         offset: Offset,
+        time: Millis,
         tag: Range<u32>,
         steps: Steps,
     },
@@ -106,6 +107,7 @@ pub(crate) enum News {
     /// A missed transaction.
     Replay {
         offset: Offset,
+        time: Millis,
         tag: Vec<u8>,
         ops: Vec<u8>,
         /// The sequence number of this client's call, if `ops` end with its `Committed` item.

@@ -32,6 +32,8 @@ namespace Worldkeep
     {
         public readonly UpdateCause Cause;
         public readonly ulong Offset;
+        /// <summary>When the transaction ran, or the world's time at the offset, in whole milliseconds.</summary>
+        public readonly Timestamp Time;
         /// <summary>What the logic set as the transaction's tag. It is empty otherwise.</summary>
         public readonly byte[] Tag;
         /// <summary>Set if the transaction is this client's call.</summary>
@@ -42,8 +44,9 @@ namespace Worldkeep
         /// </summary>
         public readonly bool LacksEvents;
 
-        internal Update(UpdateCause cause, ulong offset, byte[] tag, Outcome call, bool lacksEvents = false) =>
-            (Cause, Offset, Tag, Call, LacksEvents) = (cause, offset, tag, call, lacksEvents);
+        internal Update(UpdateCause cause, ulong offset, ulong millis, byte[] tag, Outcome call, bool lacksEvents = false) =>
+            (Cause, Offset, Time, Tag, Call, LacksEvents) =
+                (cause, offset, new Timestamp((long)millis * 1000), tag, call, lacksEvents);
     }
 
     /// <summary>
@@ -111,6 +114,12 @@ namespace Worldkeep
             get => session.Token;
             set => session.Token = value ?? throw new ArgumentNullException(nameof(value));
         }
+
+        /// <summary>What the nodes' clock shows now, once one has welcomed the client.</summary>
+        public Timestamp? ServerTime => session.ServerClock.Time(Clock.Now);
+
+        /// <summary>The latest that was measured to this node.</summary>
+        public TimeSpan? RoundTrip => session.ServerClock.RoundTrip;
 
         /// <summary>Whether small calls go by datagram now. Otherwise the WebSocket carries them.</summary>
         public bool UsesDatagrams => session.UsesDatagrams;

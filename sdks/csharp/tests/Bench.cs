@@ -77,7 +77,7 @@ namespace Worldkeep.Tests
             for (int at = 0; at < Rows; at++)
             {
                 var body = bodies[at / ChangesPerTransaction / TransactionsPerFrame];
-                if (at % ChangesPerTransaction == 0) body.Byte((int)ItemKind.Transaction).Varint(1);
+                if (at % ChangesPerTransaction == 0) body.Byte((int)ItemKind.Transaction).Varint(1).Varint(16);
                 const int xAndY = 0b110;
                 body.Byte((int)ItemKind.Update).Raw(keyCodec.Encode(rows[order[at]].Id)).Byte(xAndY).Raw(Codec.F32.Encode(1))
                     .Raw(Codec.F32.Encode(at));

@@ -27,6 +27,9 @@ namespace Worldkeep.Tests
         public FakeLink Link;
         /// <summary>The offset that the next frame continues from.</summary>
         public ulong Offset;
+        public ulong Features;
+        /// <summary>Changes each frame that the node itself gives.</summary>
+        public Func<Writer, Writer> Rewrite = frame => frame;
 
         /// <param name="fakedLinks">If set, the options keep their nodes and periods, and open the later links themselves.</param>
         public FakeNode(ClientOptions options = null, int? fakedLinks = null)
@@ -60,7 +63,7 @@ namespace Worldkeep.Tests
 
         public void Give(Writer frame)
         {
-            Link.Give(frame);
+            Link.Give(Rewrite(frame));
             Poll();
         }
 
@@ -76,8 +79,8 @@ namespace Worldkeep.Tests
         /// <summary>A Welcome and a schema whose only call is `transfer`.</summary>
         public void Welcome(ulong stream = Stream, ulong nextSequence = 1, Signature call = null)
         {
-            Give(Message(ServerMessage.Welcome).Varint(0).Raw(new byte[32]).Varint(stream).Varint(nextSequence).Varint(0)
-                .Bool(false).Varint(1).Count(0).Varint(1));
+            Give(Message(ServerMessage.Welcome).Varint(Features).Raw(new byte[32]).Varint(stream).Varint(nextSequence).Varint(0)
+                .Bool(false).Varint(1).Count(0).Varint(1).Zigzag(0));
             Give(Schema(call ?? Calls.Transfer.Signature, id: 5));
         }
 
@@ -93,9 +96,9 @@ namespace Worldkeep.Tests
         /// <summary>Of one table, whose id is 0 and whose first column is its key. The client is not polled.</summary>
         public void Block(ulong offset, string table, WireType row, Writer operations, bool isSnapshot = true)
         {
-            var frame = Message(ServerMessage.Block).Varint(offset).Bool(isSnapshot).Bool(false);
+            var frame = Message(ServerMessage.Block).Varint(offset).Varint(5).Bool(isSnapshot).Bool(false);
             Fields(frame.Count(1).Count(0).String(table).Byte(0), row).Count(1).Count(0).Count(operations.Length).Raw(operations);
-            for (var left = new Reader().Over(frame); left.Left > 0;)
+            for (var left = new Reader().Over(Rewrite(frame)); left.Left > 0;)
                 Link.Give(new Writer().Byte(left.Left > 1000 ? 0x81 : 0x82).Byte(0).Raw(left, Math.Min(left.Left, 1000)));
             Offset = offset;
         }
@@ -116,7 +119,7 @@ namespace Worldkeep.Tests
         {
             frame ??= Frame();
             Offset++;
-            return frame.Byte((int)ItemKind.Transaction).Varint(1);
+            return frame.Byte((int)ItemKind.Transaction).Varint(1).Varint(16);
         }
 
         public void Commit(ulong sequence, long value) =>

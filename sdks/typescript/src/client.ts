@@ -11,6 +11,7 @@ import {
   PUBLISH,
   type Work,
 } from "./calls.js";
+import { ServerClock } from "./clock.js";
 import { bytes, counter, encode } from "./codec.js";
 import { openBrowserSocket } from "./datagram/socket.js";
 import { CallDef, type TableDef } from "./definitions.js";
@@ -95,6 +96,7 @@ export class Client {
     this.state = {
       cache: new RowCache(Object.values(options.tables ?? [])),
       calls: new Calls(saved, options.manualAcknowledge ?? false),
+      clock: new ServerClock(),
       history: new History(saved?.history ?? null),
       subscriptions: new Subscriptions(),
       questions: new Questions(),
@@ -150,6 +152,16 @@ export class Client {
    */
   set token(token: string) {
     this.session.setToken(token);
+  }
+
+  /** What the nodes' clock shows now, once one has welcomed the client. It counts as `Date.now()` does. */
+  get serverTimeMs(): number | null {
+    return this.state.clock.time;
+  }
+
+  /** The latest that was measured to this node. */
+  get roundTripMs(): number | null {
+    return this.state.clock.roundTrip;
   }
 
   /** Whether small calls go by datagram now. Otherwise the WebSocket carries them. */

@@ -24,6 +24,8 @@ export class Update {
     /** A snapshot's changes are its difference from what the cache held. */
     readonly cause: "transaction" | "snapshot" | "queries",
     readonly offset: number,
+    /** When the transaction ran, or the world's time at the offset. It counts as `Date.now()` does. */
+    readonly timeMs: number,
     readonly changes: Changes,
     reader: Reader,
     tagLength: number,

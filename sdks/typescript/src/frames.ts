@@ -8,6 +8,7 @@
 import { Reader } from "./binary.js";
 import { Changes, isRowOperation, type RowCache } from "./cache.js";
 import type { Calls, Finished } from "./calls.js";
+import type { ServerClock } from "./clock.js";
 import { broken, closedBy, QueryError } from "./errors.js";
 import { type Emitter, Update } from "./events.js";
 import type { History } from "./history.js";
@@ -19,6 +20,7 @@ import type { Questions, Subscriptions } from "./subscriptions.js";
 export interface State {
   readonly cache: RowCache;
   readonly calls: Calls;
+  readonly clock: ServerClock;
   readonly history: History;
   readonly subscriptions: Subscriptions;
   readonly questions: Questions;
@@ -53,6 +55,8 @@ export class FrameReader {
   readonly tokenSent: string;
   private unfinished: Reader | null = null;
   private open: Update | null = null;
+  /** That of the last transaction. */
+  private timeMs = 0;
 
   constructor(
     private readonly state: State,
@@ -133,7 +137,8 @@ export class FrameReader {
     const advance = reader.number();
     if (advance === 0 || this.phase !== "live") throw broken("a transaction is out of order");
     const offset = this.announced + advance;
-    this.open = new Update("transaction", offset, new Changes(), reader, tagLength);
+    this.timeMs += reader.number();
+    this.open = new Update("transaction", offset, this.timeMs, new Changes(), reader, tagLength);
   }
 
   /** `value` is the result, if the open transaction is this client's call. */
@@ -186,6 +191,9 @@ export class FrameReader {
       case "CallLimit":
         state.calls.setLimit(message.value);
         break;
+      case "Pong":
+        state.clock.answered(message.value);
+        break;
       case "Term":
         state.history.enterTerm(message.value);
         break;
@@ -208,6 +216,7 @@ export class FrameReader {
     state.calls.welcomed(welcome);
     state.calls.lookUpLeft(state.questions);
     state.history.enterTerm(welcome.term);
+    state.clock.welcomed(welcome);
     state.identity = welcome.identity;
     if (state.token === this.tokenSent) state.token = welcome.token ?? state.token;
     this.phase = "syncing";
@@ -248,7 +257,7 @@ export class FrameReader {
     }
     const { leftOut, restored } = subscriptions.blockApplied(block);
     const cause = reset ? "snapshot" : "queries";
-    const update = new Update(cause, offset, changes, NO_TAG, 0);
+    const update = new Update(cause, offset, block.timeMs, changes, NO_TAG, 0);
     update.lacksEvents = lacksEvents;
     events.emit("update", update);
     for (const error of leftOut) events.emit("queryDropped", error);

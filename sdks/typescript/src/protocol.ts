@@ -15,7 +15,7 @@ export const ARGUMENT_BYTES_MAX = 64 << 10;
 export const REQUESTS_IN_FLIGHT_MAX = 256;
 
 /** Bits of a Hello's and a Welcome's `features`. */
-export const Feature = { ShortParts: 1n } as const;
+export const Feature = { ShortParts: 1n, Clock: 2n } as const;
 
 /** The low three bits of an item's header. */
 export const Item = {
@@ -151,6 +151,7 @@ const clientVariants = c.variants({
   Query: c.struct({ ticket: c.u32, query }),
   Lookup: requestId,
   Goodbye: c.unit,
+  Ping: c.unit,
 });
 const sizedClientMessage = sized(clientVariants);
 
@@ -234,9 +235,11 @@ const welcome = c.struct({
   mark: c.u64,
   marks: c.list(c.u64),
   term: c.u64,
+  time: c.i64,
 });
 const block = c.struct({
   offset: c.counter,
+  timeMs: c.counter,
   reset: c.bool,
   hasAllEvents: c.bool,
   shapes: c.list(shape),
@@ -264,6 +267,7 @@ const serverMessages = {
   QueriesSuspended: c.list(queryError),
   QueryRestored: c.u32,
   CallLimit: c.option(c.u32),
+  Pong: c.i64,
 };
 export const serverMessage = c.variants(serverMessages);
 const SERVER_MESSAGES = Object.keys(serverMessages).length;

@@ -233,7 +233,7 @@ export class Session {
     const hello = {
       version: wire.VERSION,
       // A WebSocket shows nothing of a message until all of it has come.
-      features: wire.Feature.ShortParts,
+      features: wire.Feature.ShortParts | wire.Feature.Clock,
       token,
       presence: this.options.presence,
       resume: calls.resume(offset, token),
@@ -346,7 +346,7 @@ export class Session {
       this.send([{ tag: "Acknowledge", value: 0 }]);
     } else if (phase === "live" && isHeartbeatDue) {
       if (this.dropIfOfNoUse()) return;
-      this.send([this.state.calls.nextAcknowledgement()]);
+      this.sendLive([this.state.calls.nextAcknowledgement()]);
       this.acknowledgedAt = now;
     }
     const delay =
@@ -374,7 +374,7 @@ export class Session {
       messages.push(calls.nextAcknowledgement());
       this.acknowledgedAt = now;
     }
-    if (messages.length > 0) this.send(messages);
+    this.sendLive(messages);
     if (this.mayTimeCall && hasRequest) {
       this.mayTimeCall = false;
       this.timedCall = { sentAt: this.sentAt, settled: calls.settled };
@@ -412,6 +412,12 @@ export class Session {
     else if (this.state.calls.mustSwitchNow) this.lose(dropped());
     else return false;
     return true;
+  }
+
+  /** A `Ping` goes along if one is due. */
+  private sendLive(messages: wire.ClientMessage[]): void {
+    if (this.state.clock.asks(messages.length > 0)) messages.push({ tag: "Ping" });
+    if (messages.length > 0) this.send(messages);
   }
 
   private send(messages: readonly wire.ClientMessage[]): void {

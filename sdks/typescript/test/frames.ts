@@ -33,6 +33,7 @@ export class Frame {
   transaction(tag = Uint8Array.of(1, 2, 3, 4)): this {
     this.writer.number(8 * tag.length + Item.Transaction);
     this.writer.number(1);
+    this.writer.number(16);
     this.writer.raw(tag);
     return this;
   }
@@ -88,6 +89,7 @@ export class Frame {
       mark: 1n,
       marks: [],
       term: 7n,
+      time: 0n,
     };
     return this.message({ tag: "Welcome", value: { ...value, ...fields } });
   }
@@ -102,7 +104,7 @@ export class Frame {
 
   /** By default, the answer to a change that leaves no queries. */
   block(fields: Partial<wire.Block> = {}): this {
-    const empty = { offset: 10, reset: false, hasAllEvents: false, shapes: [] };
+    const empty = { offset: 10, timeMs: 0, reset: false, hasAllEvents: false, shapes: [] };
     return this.message({
       tag: "Block",
       value: { ...empty, operations: new Uint8Array(), ...fields },

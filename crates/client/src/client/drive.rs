@@ -11,13 +11,14 @@ use crate::token::Answer;
 use crate::{Event, Reason};
 use std::time::Duration;
 use worldkeep_protocol::{
-    CLIENT_HEARTBEAT_PERIOD, CLIENT_SILENCE_MAX, ClientMessage, CloseReason, Hello,
-    MESSAGE_BYTES_MAX,
+    CLIENT_HEARTBEAT_PERIOD, CLIENT_SILENCE_MAX, ClientMessage, CloseReason, Features, Hello,
+    MESSAGE_BYTES_MAX, Millis,
 };
 use worldkeep_schema::{Codec, Moment, Offset};
 
 /// How often to look whether the game has answered a request for a token.
 const TOKEN_RECHECK: Duration = Duration::from_millis(20);
+const PING_COMPANY_BYTES_MAX: usize = 1024;
 
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub enum Effect {
@@ -57,6 +58,8 @@ pub(super) struct Session {
     pub phase: Phase,
     /// The offset that the next frame must continue from.
     pub announced: Offset,
+    /// That of this connection's last transaction.
+    pub time: Millis,
     /// False only if there is nothing to send, which keeps the common poll short.
     pub has_work: bool,
     /// Whether the schema is known to be current, so that calls can be given their ids.
@@ -94,6 +97,7 @@ impl Session {
         Session {
             phase: Phase::Offline,
             announced: Offset(0),
+            time: Millis(0),
             has_work: false,
             may_send: false,
             has_rows: false,
@@ -405,6 +409,7 @@ impl Client {
         rest.questions.ask_again();
         rest.token_is_new = false;
         let mut hello = Hello {
+            features: Features::CLOCK,
             presence: rest.presence,
             resume: rest.calls.resume(offset, &rest.token),
             schema_hash: rest.catalog.as_ref().map_or(0, |catalog| catalog.hash),
@@ -413,7 +418,7 @@ impl Client {
             ..Hello::new(rest.token.clone())
         };
         self.session.phase = Phase::Greeting;
-        self.session.announced = offset.unwrap_or_default();
+        (self.session.announced, self.session.time) = (offset.unwrap_or_default(), Millis(0));
         self.session.due = now + CLIENT_HEARTBEAT_PERIOD;
         self.session.early_heartbeat = Some(self.session.due);
         self.session.acknowledged_at = now;
@@ -457,6 +462,10 @@ impl Client {
         if bytes.is_empty() && self.acknowledgement_due() <= now {
             self.rest.calls.next_acknowledgement().encode(&mut bytes);
             self.session.acknowledged_at = now;
+        }
+        // A long message would slow the `Ping` down, and may have no room for it.
+        if bytes.len() <= PING_COMPANY_BYTES_MAX && self.rest.clock.asks(now, !bytes.is_empty()) {
+            ClientMessage::Ping.encode(&mut bytes);
         }
         if !bytes.is_empty() {
             self.session.due = now + CLIENT_HEARTBEAT_PERIOD;

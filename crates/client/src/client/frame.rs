@@ -110,7 +110,12 @@ impl Client {
                 Item::Transaction { .. } if is_late() && self.session.announced != from => {
                     return Ok(bytes_left);
                 }
-                Item::Transaction { advance, tag } => {
+                Item::Transaction {
+                    advance,
+                    elapsed_ms,
+                    tag,
+                } => {
+                    self.session.time.0 = self.session.time.0.saturating_add(elapsed_ms);
                     let offset = self.advanced(advance)?;
                     open = Some(Open {
                         offset,
@@ -170,6 +175,7 @@ impl Client {
         let update = Update {
             cause: Cause::Transaction,
             offset: open.offset,
+            time: self.session.time.into(),
             tag: open.tag,
             changes,
             call,

@@ -92,6 +92,7 @@ impl Client {
                 );
             }
             (ServerMessage::CallLimit(limit), _) => self.rest.calls.set_limit(limit),
+            (ServerMessage::Pong(time), _) => self.rest.clock.answered(now, time),
             (ServerMessage::Term(term), _) => self.enter_term(term),
             (ServerMessage::Progress(offset), _) => self.progress(offset, handler)?,
         }
@@ -125,6 +126,7 @@ impl Client {
         self.rest.calls.welcomed(&welcome)?;
         self.rest.calls.look_up_left(&mut self.rest.questions);
         self.enter_term(welcome.term);
+        self.rest.clock.welcomed(now, &welcome);
         self.rest.identity = Some(welcome.identity);
         self.rest.renewal.start_afresh();
         if let Some(token) = welcome.token.filter(|_| !self.rest.token_is_new) {
@@ -169,6 +171,7 @@ impl Client {
     ) -> Result<(), Reason> {
         let Block {
             offset,
+            time,
             reset,
             has_all_events,
             shapes,
@@ -196,6 +199,7 @@ impl Client {
             let update = Update {
                 cause,
                 offset,
+                time: time.into(),
                 tag: &[],
                 changes,
                 call: None,

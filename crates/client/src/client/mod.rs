@@ -9,6 +9,7 @@ mod frame;
 mod link_patience;
 mod message;
 mod panics;
+mod server_clock;
 mod uploads;
 
 pub use drive::Effect;
@@ -29,7 +30,7 @@ use worldkeep_protocol::{
 };
 use worldkeep_schema::limits::{ARGUMENT_BYTES_MAX, MODULE_BYTES_MAX};
 use worldkeep_schema::{
-    Call, Codec, Identity, Moment, Offset, RequestId, Schema, StreamId, Value, WorldId,
+    Call, Codec, Identity, Moment, Offset, RequestId, Schema, StreamId, Timestamp, Value, WorldId,
 };
 
 /// Takes a client's events. It may read the cache and make requests.
@@ -56,6 +57,7 @@ struct Rest {
     /// As of the last block.
     watches_events: bool,
     parts: Parts,
+    clock: server_clock::ServerClock,
     /// Whether the cache holds exactly the results of the standing queries.
     resumable: bool,
     /// The latest term that a node has named, and a save's offset. See [`Client::history_mark`].
@@ -108,6 +110,7 @@ impl Client {
             dialer,
             watches_events: false,
             parts: Parts::default(),
+            clock: Default::default(),
             resumable: false,
             history,
             identity: None,
@@ -196,6 +199,16 @@ impl Client {
 
     pub fn stream(&self) -> Option<StreamId> {
         Some(self.rest.calls.stream()?.1)
+    }
+
+    /// What the nodes' clock shows at `now`, once one has welcomed the client.
+    pub fn server_time(&self, now: Moment) -> Option<Timestamp> {
+        self.rest.clock.time(now)
+    }
+
+    /// The latest that was measured to this node.
+    pub fn round_trip(&self) -> Option<Duration> {
+        self.rest.clock.round_trip()
     }
 
     /// The tables and calls that this identity may know of. Read it once the client is live.

@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::time::{Duration, Instant};
 use worldkeep_protocol::{Found, Query, QueryChange, QueryId};
-use worldkeep_schema::{Call, Offset, RequestId, Schema, Value};
+use worldkeep_schema::{Call, Offset, RequestId, Schema, Timestamp, Value};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -87,6 +87,11 @@ impl Connection {
     /// For requests that should not wait.
     pub fn client_mut(&mut self) -> &mut Client {
         self.pool.client_mut(self.id)
+    }
+
+    /// What the nodes' clock shows now, once one has welcomed the client.
+    pub fn server_time(&self) -> Option<Timestamp> {
+        self.pool.server_time(self.id)
     }
 
     pub fn cache(&self) -> &Cache {

@@ -15,7 +15,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 use worldkeep_protocol::CLIENT_SILENCE_MAX;
-use worldkeep_schema::Moment;
+use worldkeep_schema::{Moment, Timestamp};
 
 const INPUT_BYTES: usize = 64 << 10;
 /// Few enough that `poll` returns within about a millisecond under load.
@@ -157,6 +157,12 @@ impl Pool {
         let client = &mut self.touch(id).client;
         client.note_time(now);
         client
+    }
+
+    /// What the nodes' clock shows now, once one has welcomed the client.
+    pub fn server_time(&self, id: ClientId) -> Option<Timestamp> {
+        let now = self.shared.now + self.shared.instant.elapsed();
+        self.client(id).server_time(now)
     }
 
     /// Whether the client's calls go by datagram now, and not by its WebSocket.

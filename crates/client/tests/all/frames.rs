@@ -1,8 +1,10 @@
 //! Writes what a node would send.
 
-use worldkeep_client::protocol::{Block, Features, ServerMessage, TableShape, Welcome, ops};
+use worldkeep_client::protocol::{
+    Block, Features, Millis, ServerMessage, TableShape, Welcome, ops,
+};
 use worldkeep_client::schema::{
-    Codec, Identity, Offset, Row, StreamId, TableId, TableKind, WorldId,
+    Codec, Identity, Offset, Row, StreamId, TableId, TableKind, Timestamp, WorldId,
 };
 
 pub fn shape<R: Row>(table: u16) -> TableShape {
@@ -27,6 +29,7 @@ pub fn welcome(stream: u64, next_sequence: u64, acknowledged: u64) -> ServerMess
         mark: 0,
         marks: Vec::new(),
         term: 0,
+        time: Timestamp(0),
     })
 }
 
@@ -40,7 +43,7 @@ impl Frame {
     }
 
     pub fn transaction(mut self, advance: u64, tag: &[u8]) -> Self {
-        ops::write_transaction(&mut self.0, advance, tag);
+        ops::write_transaction(&mut self.0, advance, 16, tag);
         self
     }
 
@@ -70,6 +73,7 @@ impl Frame {
         let block = Block {
             offset,
             reset,
+            time: Millis(0),
             has_all_events: false,
             shapes,
         };

@@ -85,9 +85,12 @@ impl Committed {
         };
         if !steps.is_empty() || caller.is_some() {
             let tag = release.keep(self.applied.tag());
-            release
-                .notices
-                .push(Notice::Transaction { offset, tag, steps });
+            release.notices.push(Notice::Transaction {
+                offset,
+                time: loaded.world.time().into(),
+                tag,
+                steps,
+            });
         }
         if let Some((viewer, sequence, value)) = caller {
             let value = release.keep(value);

@@ -3,7 +3,9 @@
 use super::requests::{Worth, screen};
 use super::{ConnectionId, Phase, Shard};
 use crate::messages::{Greeting, Question, Read};
-use worldkeep_protocol::{ClientMessage, CloseReason, DECODED_BYTES_MAX, Features, Hello, VERSION};
+use worldkeep_protocol::{
+    ClientMessage, CloseReason, DECODED_BYTES_MAX, Features, Hello, ServerMessage, VERSION,
+};
 use worldkeep_schema::{Clock, Codec, DecodeError, Moment, Reader};
 
 /// Messages that change nothing, in one sweep's time. A reconnect repeats a window of requests.
@@ -15,6 +17,7 @@ const NO_HELLO: &str = "the first message must be a Hello";
 impl Shard {
     /// One binary WebSocket message has arrived.
     pub fn received(&mut self, clock: Clock, connection: ConnectionId, message: &[u8]) {
+        self.clock = clock;
         if let Err(reason) = self.read_messages(clock, connection, message) {
             self.close(connection, reason);
         }
@@ -151,6 +154,12 @@ impl Shard {
             }
             ClientMessage::Goodbye => {
                 session.said_goodbye = true;
+                Worth::Nothing
+            }
+            ClientMessage::Ping => {
+                let frame = &mut self.frames[slot as usize];
+                frame.message(&ServerMessage::Pong(self.clock.wall));
+                self.pacer.hurry(slot, frame);
                 Worth::Nothing
             }
             ClientMessage::Unknown(_) => Worth::Nothing,

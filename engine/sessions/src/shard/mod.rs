@@ -38,7 +38,7 @@ use sweep::Sweep;
 use worldkeep_protocol::{
     ADMIN_MESSAGE_BYTES_MAX, CloseReason, MESSAGE_BYTES_MAX, ServerMessage, ops,
 };
-use worldkeep_schema::{Moment, Offset, Principal, Timestamp};
+use worldkeep_schema::{Clock, Moment, Offset, Principal, Timestamp};
 use worldkeep_state::MemoryLimit;
 use worldkeep_views::{Fanout, Viewer};
 
@@ -138,6 +138,8 @@ pub struct Shard {
     asks: Vec<Ask>,
     /// Every live connection has been given all that touches it up to here.
     offset: Offset,
+    /// As of the last message from a client.
+    clock: Clock,
     memory_limit: Option<MemoryLimit>,
     draining: bool,
     status: ShardStatus,
@@ -219,6 +221,7 @@ impl Shard {
             uplink: Uplink::default(),
             asks: Vec::new(),
             offset: Offset(0),
+            clock: Clock::default(),
             memory_limit: None,
             draining: false,
             status: ShardStatus::default(),

@@ -1,7 +1,7 @@
 //! Copies each connection's part of a release into its outbox.
 
 use super::backlog::DELIVERY_COST;
-use super::outbox::{OpenFrame, PORTION_BYTES};
+use super::outbox::{OpenFrame, PORTION_BYTES, TransactionHead};
 use super::reads::Reads;
 use super::requests::Requests;
 use super::shared::Portion;
@@ -9,7 +9,7 @@ use super::{ConnectionId, Phase, Session, Shard};
 use crate::event_tables::EventTables;
 use crate::messages::{News, Notice, Release};
 use bytes::Bytes;
-use worldkeep_protocol::{ServerMessage, ops};
+use worldkeep_protocol::{ServerMessage, Welcome, ops};
 use worldkeep_schema::{Moment, Offset, Outcome, Refusal};
 use worldkeep_store::CacheLine;
 use worldkeep_views::Steps;
@@ -30,16 +30,25 @@ impl Shard {
         if from == 0 {
             self.prefetch_frames(release);
         }
-        let mut transaction = (Offset(0), &[][..]);
+        let mut transaction = TransactionHead::default();
         for (number, notice) in (from..).zip(&release.notices[from..]) {
             match notice {
-                Notice::Transaction { offset, tag, steps } => {
+                Notice::Transaction {
+                    offset,
+                    time,
+                    tag,
+                    steps,
+                } => {
                     self.seal_overflowed(now);
                     if !self.may_read_on() {
                         self.offset = Offset(offset.0 - 1);
                         return number;
                     }
-                    transaction = (*offset, release.kept(tag));
+                    transaction = TransactionHead {
+                        offset: *offset,
+                        time: *time,
+                        tag: release.kept(tag),
+                    };
                     self.fan_out(now, release, *steps, transaction);
                 }
                 Notice::Committed {
@@ -119,13 +128,7 @@ impl Shard {
 
     /// Runs once for each delivery, so it touches nothing of a connection but its open frame.
     #[inline]
-    fn fan_out(
-        &mut self,
-        now: Moment,
-        release: &Release,
-        steps: Steps,
-        (offset, tag): (Offset, &[u8]),
-    ) {
+    fn fan_out(&mut self, now: Moment, release: &Release, steps: Steps, head: TransactionHead<'_>) {
         let (deltas, copied_max) = (&release.deltas, self.config.uncounted_bytes_max());
         let shared_min = self.config.shared_bytes_min();
         let is_shared = steps.op_bytes() >= shared_min
@@ -147,9 +150,9 @@ impl Shard {
             for (slot, portion) in portions {
                 let frame = &mut frames[slot as usize];
                 if frame.limit > 0 {
-                    frame.transaction(offset, tag);
+                    frame.transaction(head);
                     frame.share(portion);
-                    added += PORTION_BYTES + tag.len();
+                    added += PORTION_BYTES + head.tag.len();
                     delivered(slot, frame);
                 }
             }
@@ -159,7 +162,7 @@ impl Shard {
                 deliveries += 1;
                 if frame.limit > 0 {
                     let before = frame.bytes().len();
-                    frame.transaction(offset, tag).extend_from_slice(ops);
+                    frame.transaction(head).extend_from_slice(ops);
                     added += frame.bytes().len() - before;
                     delivered(slot, frame);
                 }
@@ -175,11 +178,11 @@ impl Shard {
         slot: u32,
         sequence: u64,
         value: &[u8],
-        (offset, tag): (Offset, &[u8]),
+        head: TransactionHead<'_>,
     ) {
         if let Phase::Live(session) = &mut self.connections[slot as usize].phase {
             session.requests.settle(now, sequence, &mut self.uplink);
-            ops::write_committed(self.frames[slot as usize].transaction(offset, tag), value);
+            ops::write_committed(self.frames[slot as usize].transaction(head), value);
             session.tell_limit(&mut self.frames[slot as usize]);
             // Not at once, since a publish's new schema belongs in the same frame.
             if self.frames[slot as usize].has_overflowed() {
@@ -250,7 +253,11 @@ impl Shard {
                     event_tables: event_tables.clone(),
                     said_goodbye: false,
                 });
-                frame.message(&ServerMessage::Welcome(welcome.clone()));
+                let time = self.clock.wall + now.since(self.clock.now);
+                frame.message(&ServerMessage::Welcome(Welcome {
+                    time,
+                    ..welcome.clone()
+                }));
             }
             (News::Admitted | News::Welcome { .. } | News::Left | News::Close(_), _)
             | (_, Phase::Greeting | Phase::Opening | Phase::Admitted | Phase::Ended) => {
@@ -283,13 +290,19 @@ impl Shard {
             (
                 News::Replay {
                     offset,
+                    time,
                     tag,
                     ops,
                     own,
                 },
                 Phase::Live(session),
             ) => {
-                frame.transaction(*offset, tag).extend_from_slice(ops);
+                let head = TransactionHead {
+                    offset: *offset,
+                    time: *time,
+                    tag,
+                };
+                frame.transaction(head).extend_from_slice(ops);
                 if let Some(sequence) = *own {
                     session.requests.settle(now, sequence, &mut self.uplink);
                     session.tell_limit(frame);

@@ -7,7 +7,7 @@
 use super::sealed::{SealedFrame, SealedFrames};
 use super::shared::{Portion, Shared};
 use crate::Config;
-use worldkeep_protocol::{CloseReason, ServerMessage, ops};
+use worldkeep_protocol::{CloseReason, Millis, ServerMessage, ops};
 use worldkeep_schema::{Codec, Moment, Offset, Reader, write_varint};
 use worldkeep_store::CacheLine;
 
@@ -26,6 +26,8 @@ pub(super) struct OpenFrame {
     portions: Option<Box<Portions>>,
     /// The last offset that this connection was told of.
     announced: Offset,
+    /// That of the last transaction that it was sent.
+    time: Millis,
     /// Past this size the frame is to be sealed. Zero if it takes no more deliveries.
     pub limit: usize,
     /// Tells this frame's entry in the pacer from those of frames that have left.
@@ -33,6 +35,16 @@ pub(super) struct OpenFrame {
     pub scheduled: bool,
     /// Its client misses transactions, so it stays at its offset until it is told of another.
     pub is_behind: bool,
+}
+
+const _: () = assert!(size_of::<OpenFrame>() == 64);
+
+/// What a transaction's first item says.
+#[derive(Clone, Copy, Default)]
+pub(super) struct TransactionHead<'a> {
+    pub offset: Offset,
+    pub time: Millis,
+    pub tag: &'a [u8],
 }
 
 #[derive(Default)]
@@ -116,16 +128,19 @@ impl OpenFrame {
         &mut self.bytes
     }
 
-    /// Opens the transaction at `offset` unless it is open, and returns the buffer for its items.
+    /// Opens the transaction unless it is open, and returns the buffer for its items.
     #[inline]
-    pub fn transaction(&mut self, offset: Offset, tag: &[u8]) -> &mut Vec<u8> {
+    pub fn transaction(&mut self, head: TransactionHead<'_>) -> &mut Vec<u8> {
+        let TransactionHead { offset, time, tag } = head;
         if self.announced != offset {
             let advance = offset
                 .0
                 .checked_sub(self.announced.0)
                 .expect("offsets never go back");
-            ops::write_transaction(self.items(), advance, tag);
+            let elapsed_ms = time.0.saturating_sub(self.time.0);
+            ops::write_transaction(self.items(), advance, elapsed_ms, tag);
             self.announced = offset;
+            self.time.0 += elapsed_ms;
         }
         &mut self.bytes
     }

@@ -16,6 +16,8 @@ namespace Worldkeep
         /// <summary>A feed, a call's outcome, a block, or an action on the session.</summary>
         public object Subject;
         public byte[] Tag;
+        /// <summary>A transaction's time.</summary>
+        public ulong Millis;
     }
 
     /// <summary>Turns one connection's frames into steps, off the game's thread. It knows nothing of the cached rows.</summary>
@@ -39,6 +41,8 @@ namespace Worldkeep
         private (TableFeed Feed, int Count) run;
         /// <summary>Set while a transaction is open.</summary>
         private byte[] tag;
+        /// <summary>The time of the last transaction.</summary>
+        private ulong millis;
         private Writer parts;
         /// <summary>Of one message or outcome, which may have more fields than this version reads.</summary>
         private readonly Reader fields = new Reader();
@@ -100,7 +104,7 @@ namespace Worldkeep
             {
                 ulong offset = Announced + reader.Varint();
                 if (offset <= Announced || !isLive) throw Ending.Broken("a transaction is out of order");
-                (Announced, tag) = (offset, reader.Raw(Length(argument)));
+                (Announced, millis, tag) = (offset, millis + reader.Varint(), reader.Raw(Length(argument)));
             }
         }
 
@@ -129,7 +133,7 @@ namespace Worldkeep
         {
             if (tag == null) return;
             EndRun();
-            Steps.Enqueue(new Step { Kind = StepKind.Transaction, Number = Announced, Subject = own, Tag = tag });
+            Steps.Enqueue(new Step { Kind = StepKind.Transaction, Number = Announced, Subject = own, Tag = tag, Millis = millis });
             tag = null;
         }
 
@@ -183,6 +187,9 @@ namespace Worldkeep
                 case ServerMessage.Found:
                     var found = new FoundAnswer(reader);
                     return session => session.Questions.Answer(found);
+                case ServerMessage.Pong:
+                    var (heardAt, time) = (Clock.Now, reader.Zigzag(ulong.MaxValue));
+                    return session => session.ServerClock.Answered(heardAt, time);
                 case ServerMessage.Term:
                     ulong term = reader.Varint();
                     return session => session.EnterTerm(term);

@@ -46,7 +46,7 @@ namespace Worldkeep
                     var feed = (TableFeed)step.Subject;
                     feed.Stage(Cache.Staged(feed.Shape.Name), (int)step.Number);
                     break;
-                case StepKind.Transaction: CommitTransaction(step.Number, step.Tag, (WireOutcome)step.Subject); break;
+                case StepKind.Transaction: CommitTransaction(step.Number, step.Millis, step.Tag, (WireOutcome)step.Subject); break;
                 case StepKind.Outcome:
                     var outcome = (WireOutcome)step.Subject;
                     if (outcome.Offset > Cache.Offset) throw Ending.Broken("a call's result came before its changes");
@@ -59,11 +59,11 @@ namespace Worldkeep
             return true;
         }
 
-        private void CommitTransaction(ulong offset, byte[] tag, WireOutcome own)
+        private void CommitTransaction(ulong offset, ulong millis, byte[] tag, WireOutcome own)
         {
             var call = own == null ? null : Settle(Requests.Expected, own);
             Cache.Commit(offset);
-            client.RaiseUpdated(new Update(UpdateCause.Transaction, offset, tag, call?.Offset == null ? null : call));
+            client.RaiseUpdated(new Update(UpdateCause.Transaction, offset, millis, tag, call?.Offset == null ? null : call));
             Cache.Reset();
             Report(call);
         }
@@ -78,7 +78,7 @@ namespace Worldkeep
             Cache.Commit(block.Offset, block);
             if (block.IsSnapshot) GoLive();
             var (leftOut, restored) = Subscriptions.BlockApplied(block);
-            client.RaiseUpdated(new Update(block.IsSnapshot ? UpdateCause.Snapshot : UpdateCause.Queries, block.Offset,
+            client.RaiseUpdated(new Update(block.IsSnapshot ? UpdateCause.Snapshot : UpdateCause.Queries, block.Offset, block.Millis,
                 Array.Empty<byte>(), null, lacksEvents));
             Cache.Reset();
             client.RaiseQueryNews(leftOut, restored);
@@ -110,6 +110,7 @@ namespace Worldkeep
             Requests.Welcomed(welcome);
             Requests.LookUpLeft(Questions);
             EnterTerm(welcome.Term);
+            ServerClock.Welcomed(Clock.Now, welcome.Time, (welcome.Features & Wire.ClockFeature) != 0);
             (Identity, hasAskedForToken) = (welcome.Identity, false);
             if (token == tokenSent) token = welcome.Token ?? token;
             Enter(Phase.Syncing);

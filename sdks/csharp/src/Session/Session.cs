@@ -30,6 +30,7 @@ namespace Worldkeep
         public readonly Dialer Dialer;
         public readonly Subscriptions Subscriptions = new Subscriptions();
         public readonly Questions Questions = new Questions();
+        public readonly ServerClock ServerClock = new ServerClock();
         public readonly Callbacks Callbacks = new Callbacks();
         /// <summary>Set when a connection has new steps.</summary>
         public readonly ManualResetEventSlim Arrival = new ManualResetEventSlim();
@@ -207,7 +208,8 @@ namespace Worldkeep
                 isResumable = false;
             }
             link.Decoder.Announced = isResumable ? Cache.Offset : 0;
-            outgoing.Count((int)ClientMessage.Hello).Count(Wire.Version).Varint(0).String(token).Bool(options.Presence);
+            outgoing.Count((int)ClientMessage.Hello).Count(Wire.Version).Varint(Wire.ClockFeature);
+            outgoing.String(token).Bool(options.Presence);
             Requests.WriteResume(outgoing, isResumable ? Cache.Offset : (ulong?)null, token);
             Subscriptions.WriteHello(outgoing.Varint(Requests.Catalog?.Hash ?? 0), isResumable);
             Subscriptions.WriteHelloEnd(HistoryMark.Write(outgoing, History).Varint(Requests.Settled));
@@ -282,15 +284,24 @@ namespace Worldkeep
                 if (whole > 0 && outgoing.Length > Wire.MessageBytesMax) Send(whole);
             }
             if (outgoing.Length == 0 && quiet >= HeartbeatPeriod) Acknowledge();
-            if (outgoing.Length > 0) Send(outgoing.Length);
+            SendLive();
             if (Clock.Now - acknowledgedAt >= Requests.AcknowledgementDelay) Acknowledge();
         }
 
         private void Acknowledge()
         {
             Requests.WriteAcknowledgement(outgoing);
-            Send(outgoing.Length);
+            SendLive();
             acknowledgedAt = sentAt;
+        }
+
+        /// <summary>A `Ping` goes along if one is due, but not with a long message, which may have no room for it.</summary>
+        private void SendLive()
+        {
+            const int companyBytesMax = 1024;
+            if (outgoing.Length <= companyBytesMax && ServerClock.Asks(Clock.Now, outgoing.Length > 0))
+                outgoing.Start(ClientMessage.Ping).End();
+            if (outgoing.Length > 0) Send(outgoing.Length);
         }
 
         private bool WriteNext() => Subscriptions.WriteNext(outgoing) || WriteRequest() || Questions.WriteNext(outgoing);

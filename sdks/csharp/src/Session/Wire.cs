@@ -7,14 +7,14 @@ namespace Worldkeep
     // The enums are in the order of their numbers on the wire.
     internal enum ItemKind : byte { Transaction, Insert, Update, Delete, Event, Committed, Outcome, Message }
 
-    internal enum ClientMessage { Hello, Request, Acknowledge, Change, Query, Lookup, Goodbye }
+    internal enum ClientMessage { Hello, Request, Acknowledge, Change, Query, Lookup, Goodbye, Ping }
 
     internal enum RequestAction { Call, Refuse, Publish }
 
     internal enum ServerMessage
     {
         Welcome, Close, Schema, Resumed, Block, ChangeRefused, Rows, Found, Progress, Term, QueriesSuspended, QueryRestored,
-        CallLimit,
+        CallLimit, Pong,
         /// <summary>Any that a later version has added.</summary>
         Unknown,
     }
@@ -22,6 +22,8 @@ namespace Worldkeep
     internal static class Wire
     {
         public const int Version = 2;
+        /// <summary>A bit of a Hello's and a Welcome's features.</summary>
+        public const ulong ClockFeature = 2;
         public const string Path = "/v1/connect";
         public const int MessageBytesMax = 256 << 10;
         /// <summary>All queries must fit in one Hello, beside a token.</summary>
@@ -52,6 +54,8 @@ namespace Worldkeep
         /// <summary>A world's ID has the form of an identity.</summary>
         public readonly Identity World, Identity;
         public readonly ulong Features, Stream, NextSequence, Acknowledged, Mark, Term;
+        /// <summary>The node's clock, in microseconds.</summary>
+        public readonly long Time;
         public readonly string Token;
         public readonly ulong[] Marks;
 
@@ -61,20 +65,24 @@ namespace Worldkeep
             (Stream, NextSequence, Acknowledged) = (reader.Varint(), reader.Varint(), reader.Varint());
             Token = reader.Bool() ? reader.String() : null;
             (Mark, Marks, Term) = (reader.Varint(), reader.List(r => r.Varint()), reader.Varint());
+            Time = reader.Zigzag(ulong.MaxValue);
         }
     }
 
     internal sealed class Block
     {
-        public readonly ulong Offset;
+        public readonly ulong Offset, Millis;
         public readonly bool IsSnapshot, HasAllEvents;
         public readonly Shape[] Shapes;
         /// <summary>The tables whose rows it replaces.</summary>
         public TableFeed[] Filled;
 
         /// <summary>Leaves the reader at the operations.</summary>
-        public Block(Reader reader) =>
-            (Offset, IsSnapshot, HasAllEvents, Shapes) = (reader.Varint(), reader.Bool(), reader.Bool(), Shape.ReadAll(reader));
+        public Block(Reader reader)
+        {
+            (Offset, Millis) = (reader.Varint(), reader.Varint());
+            (IsSnapshot, HasAllEvents, Shapes) = (reader.Bool(), reader.Bool(), Shape.ReadAll(reader));
+        }
 
         public Shape ShapeOf(string table) => Array.Find(Shapes, shape => shape.Name == table);
     }

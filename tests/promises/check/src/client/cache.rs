@@ -104,6 +104,7 @@ impl Cache {
     fn begin(&mut self, tag_length: u64, input: &mut Reader) -> Result<Step> {
         let offset = self.offset.context("a transaction before any snapshot")? + input.number()?;
         self.offset = Some(offset);
+        let _elapsed = input.number()?;
         let cause = Cause::Transaction {
             tag: input.take(tag_length as usize)?.into(),
             events: Vec::new(),

@@ -108,7 +108,7 @@ pub fn message(input: &mut Reader) -> Result<Message> {
 }
 
 fn block(input: &mut Reader) -> Result<Block> {
-    let offset = input.number()?;
+    let (offset, _time) = (input.number()?, input.number()?);
     let (reset, _has_all_events) = (input.flag()?, input.flag()?);
     Ok(Block {
         offset,
@@ -133,6 +133,7 @@ fn welcome(input: &mut Reader) -> Result<Welcome> {
     welcome.mark = input.number()?;
     let _marks = input.list(Reader::number)?;
     welcome.term = input.number()?;
+    let _time = input.number()?;
     Ok(welcome)
 }
 

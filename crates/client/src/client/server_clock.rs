@@ -1,0 +1,84 @@
+//! Follows the nodes' clock, by timing a `Ping` now and then.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+use worldkeep_protocol::{Features, Welcome};
+use worldkeep_schema::{Moment, Timestamp};
+
+const SAMPLES_KEPT: usize = 8;
+/// The first exchanges may be slow, while the game is loading, so a few follow each other soon.
+const EARLY_SAMPLES: usize = 4;
+const EARLY_PERIOD: Duration = Duration::from_secs(1);
+const PERIOD: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct ServerClock {
+    /// What the node's clock showed at `Moment(0)`.
+    origin: Option<Timestamp>,
+    /// This connection's, oldest first.
+    samples: VecDeque<Sample>,
+    /// `None` while a `Ping` is on its way, or if the node would not answer one.
+    due: Option<Moment>,
+    asked_at: Option<Moment>,
+}
+
+struct Sample {
+    /// Right to within half of the round trip.
+    origin: Timestamp,
+    round_trip: Duration,
+}
+
+impl ServerClock {
+    pub fn time(&self, now: Moment) -> Option<Timestamp> {
+        Some(self.origin? + now.since(Moment(0)))
+    }
+
+    pub fn round_trip(&self) -> Option<Duration> {
+        Some(self.samples.back()?.round_trip)
+    }
+
+    pub fn welcomed(&mut self, now: Moment, welcome: &Welcome) {
+        *self = ServerClock {
+            // The Welcome took a while to come, so it is at least that late.
+            origin: self.origin.max(Some(welcome.time - now.since(Moment(0)))),
+            due: welcome.features.has(Features::CLOCK).then_some(now),
+            ..ServerClock::default()
+        };
+    }
+
+    /// Whether to send a `Ping` now. Only a connection's first is worth a packet of its own.
+    pub fn asks(&mut self, now: Moment, has_company: bool) -> bool {
+        let may_ask = has_company || self.samples.is_empty();
+        let asks = self.due.take_if(|due| may_ask && *due <= now).is_some();
+        if asks {
+            self.asked_at = Some(now);
+        }
+        asks
+    }
+
+    pub fn answered(&mut self, now: Moment, time: Timestamp) {
+        let Some(asked_at) = self.asked_at.take() else {
+            return;
+        };
+        let round_trip = now.since(asked_at);
+        let origin = time + round_trip / 2 - now.since(Moment(0));
+        // If two cannot both be right, one of the clocks has jumped or drifted since the older.
+        self.samples.retain(|old| {
+            let apart = Duration::from_micros(old.origin.0.abs_diff(origin.0));
+            apart <= (old.round_trip + round_trip) / 2
+        });
+        if self.samples.len() == SAMPLES_KEPT {
+            self.samples.pop_front();
+        }
+        self.samples.push_back(Sample { origin, round_trip });
+        let quickest = self.samples.iter().min_by_key(|sample| sample.round_trip);
+        self.origin = quickest.map(|sample| sample.origin);
+        self.due = Some(
+            now + if self.samples.len() < EARLY_SAMPLES {
+                EARLY_PERIOD
+            } else {
+                PERIOD
+            },
+        );
+    }
+}

@@ -1,0 +1,54 @@
+using System.Linq;
+using Bindings;
+
+namespace Worldkeep.Tests
+{
+    /// <summary>A node of a later version has more features, fields, messages and reasons.</summary>
+    internal static class VersionTests
+    {
+        private static readonly byte[] LaterFields = Enumerable.Repeat((byte)0xff, 200).ToArray();
+
+        /// <summary>Gives the frame's one message more fields, and an unknown message after it.</summary>
+        private static Writer FromLaterNode(Writer frame)
+        {
+            var reader = new Reader().Over(frame);
+            var later = new Writer().Varint(reader.Varint());
+            reader.Byte();
+            foreach (byte[] known in new[] { reader.Raw(reader.Left), new byte[] { 100 } })
+                later.Count((known.Length + LaterFields.Length) << 3 | (int)ItemKind.Message).Raw(known).Raw(LaterFields);
+            return later;
+        }
+
+        private static Writer Reason(Writer writer, bool isTemporary) => writer.String("Later").Bool(isTemporary).String("why");
+
+        public static void AClientPlaysOnALaterNode()
+        {
+            var node = new FakeNode { Features = ulong.MaxValue, Rewrite = FromLaterNode }.Live(new Account { Id = 1 });
+            var call = node.Client.Call(Calls.Transfer, new Transfer());
+            node.Poll();
+            var outcome = Reason(node.Outcome(1, OutcomeKind.Refused).Count((int)Refusal.Other), true).Raw(LaterFields).End();
+            node.Link.Give(node.Transaction(outcome).Raw(FakeNode.Inserts(Tables.Account.Row, new[] { new Account { Id = 2 } })));
+            node.Poll();
+            Check.Equal(("Refused Other Later: why", true), (call.Result.ToString(), call.Result.IsTemporary));
+            Check.Equal((Status.Live, 2), (node.Client.Status, node.Client.Cache.Table(Tables.Account).Rows.Count));
+        }
+
+        public static void ALaterReasonToCloseSaysWhetherToComeBack()
+        {
+            foreach (bool isTemporary in new[] { true, false })
+            {
+                var node = new FakeNode { Rewrite = FromLaterNode }.Live();
+                node.Give(Reason(node.Message(ServerMessage.Close).Count(13), isTemporary));
+                Check.Equal(false, node.Client.Status == Status.Live);
+                Check.Equal(isTemporary ? null : "Other: Later: why", node.Client.StopReason?.Message);
+            }
+        }
+
+        public static void AnEarlierNodeStopsTheClientWithAdvice()
+        {
+            var node = new FakeNode();
+            node.Give(new Writer().Raw(new byte[] { 0, 7, 1, 0, 1 }));
+            Check.Equal(true, node.Client.StopReason.Message.Contains("upgrade the nodes"));
+        }
+    }
+}
