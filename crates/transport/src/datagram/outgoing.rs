@@ -37,6 +37,7 @@ struct Flight {
     sent_at: Moment,
     copies_sent: u8,
     copies_wanted: u8,
+    ends_message: bool,
 }
 
 impl Flight {
@@ -156,6 +157,21 @@ impl Outgoing {
         self.flights.front().map(|flight| flight.sent_at)
     }
 
+    /// Where to cut what the datagrams under way hold, between messages, so that only a piece with a
+    /// single message has more than `bytes_max`.
+    pub fn cuts(&self, bytes_max: u64) -> Vec<u64> {
+        let mut start = self.flights.front().map_or(0, |flight| flight.start);
+        let (mut cuts, mut last_end) = (Vec::new(), start);
+        for flight in self.flights.iter().filter(|flight| flight.ends_message) {
+            if flight.end() - start > bytes_max && last_end > start {
+                cuts.push(last_end);
+                start = last_end;
+            }
+            last_end = flight.end();
+        }
+        cuts
+    }
+
     /// Gives up on the datagrams under way, and returns what they hold.
     pub fn abandon_flights(&mut self) -> Option<Range<u64>> {
         let range = self.flights.front()?.start..self.flights.back()?.end();
@@ -186,6 +202,7 @@ impl Outgoing {
             sent_at: now,
             copies_sent: 0,
             copies_wanted: copies,
+            ends_message: piece.end == self.end(),
         });
         self.owed += 1;
         self.pass_settled();
@@ -223,4 +240,24 @@ impl Outgoing {
         self.pass_settled();
         Some(start..end)
     }
+}
+
+#[test]
+fn what_is_under_way_is_cut_only_between_messages() {
+    let mut outgoing = Outgoing::default();
+    for length in [5000, 1000, 1000, 3000, 500] {
+        let message = outgoing.push(&vec![0; length - 2]);
+        for piece in [
+            message.start..message.end - 100,
+            message.end - 100..message.end,
+        ] {
+            outgoing.launch(
+                Moment(0),
+                piece,
+                (&crate::datagram::policy::TO_CLIENT, 0),
+                0,
+            );
+        }
+    }
+    assert_eq!(outgoing.cuts(4096), [5000, 7000]);
 }

@@ -11,8 +11,8 @@ use worldkeep_schema::{Codec, Moment};
 
 const PIECE_BYTES_MAX: u64 =
     (DATAGRAM_BYTES_MAX - header_bytes(true) - PARTS_BYTES_MAX - TAG_BYTES) as u64;
-/// Of what the WebSocket repeats. A browser sees only whole pieces, and would take a long one for silence.
-const REPEATED_PIECE_BYTES_MAX: usize = 4 << 10;
+/// Of what a node repeats by WebSocket. A browser would take a long piece for silence.
+const REPEATED_PIECE_BYTES_MAX: u64 = 4 << 10;
 /// Messages that are closer together take each other's copies along.
 const BUSY_GAP: Duration = millis(5);
 /// Beyond two round trips and the wait for an acknowledgement, before datagrams are given up.
@@ -66,8 +66,17 @@ impl<A: Copy + Eq> Path<A> {
     pub fn finish(&mut self, now: Moment, carriers: &mut impl Carriers<A>) {
         if std::mem::take(&mut self.sending.must_relaunch) {
             self.send_piece_reliably(now, self.outgoing.kept(), carriers);
-        } else if let Some(range) = self.outgoing.abandon_flights() {
-            self.send_piece_reliably(now, range, carriers);
+            return;
+        }
+        let cuts = match self.is_client() {
+            true => Vec::new(),
+            false => self.outgoing.cuts(REPEATED_PIECE_BYTES_MAX),
+        };
+        if let Some(Range { mut start, end }) = self.outgoing.abandon_flights() {
+            for cut in cuts.into_iter().chain([end]) {
+                self.send_piece_reliably(now, start..cut, carriers);
+                start = cut;
+            }
         }
     }
 
@@ -338,12 +347,9 @@ impl<A: Copy + Eq> Path<A> {
         carriers: &mut impl Carriers<A>,
     ) {
         self.sending.last_reliable_at = now;
-        if range.is_empty() {
-            return carriers.send_reliably(&0u64.to_bytes(), &[]);
-        }
-        let pieces = self.outgoing.bytes(&range).chunks(REPEATED_PIECE_BYTES_MAX);
-        for (position, piece) in range.step_by(REPEATED_PIECE_BYTES_MAX).zip(pieces) {
-            carriers.send_reliably(&position.to_bytes(), piece);
+        match range.is_empty() {
+            true => carriers.send_reliably(&0u64.to_bytes(), &[]),
+            false => carriers.send_reliably(&range.start.to_bytes(), self.outgoing.bytes(&range)),
         }
     }
 
