@@ -152,7 +152,8 @@ impl<T: Table, Columns> Scan<'_, '_, T, Columns> {
     }
 
     pub fn first(self) -> Option<T> {
-        self.limit(1).rows().next()
+        let limit = self.range.limit.min(1);
+        self.limit(limit).rows().next()
     }
 }
 
