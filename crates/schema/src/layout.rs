@@ -57,6 +57,59 @@ impl ColumnMask {
     pub fn is_empty(self) -> bool {
         self.0 == 0
     }
+
+    /// Whether it has every column of `other`.
+    #[inline]
+    pub fn includes(self, other: ColumnMask) -> bool {
+        other.0 & !self.0 == 0
+    }
+
+    #[inline]
+    pub fn count(self) -> usize {
+        self.0.count_ones() as usize
+    }
+}
+
+impl std::ops::BitOr for ColumnMask {
+    type Output = Self;
+
+    #[inline]
+    fn bitor(self, other: Self) -> Self {
+        ColumnMask(self.0 | other.0)
+    }
+}
+
+impl std::ops::BitOrAssign for ColumnMask {
+    #[inline]
+    fn bitor_assign(&mut self, other: Self) {
+        self.0 |= other.0;
+    }
+}
+
+impl std::ops::BitAnd for ColumnMask {
+    type Output = Self;
+
+    #[inline]
+    fn bitand(self, other: Self) -> Self {
+        ColumnMask(self.0 & other.0)
+    }
+}
+
+impl std::ops::Not for ColumnMask {
+    type Output = Self;
+
+    #[inline]
+    fn not(self) -> Self {
+        ColumnMask(!self.0)
+    }
+}
+
+/// Their union.
+impl FromIterator<ColumnMask> for ColumnMask {
+    #[inline]
+    fn from_iter<I: IntoIterator<Item = Self>>(masks: I) -> Self {
+        masks.into_iter().fold(ColumnMask(0), |all, it| all | it)
+    }
 }
 
 impl Column {

@@ -29,3 +29,6 @@ pub const KEPT_OUTCOME_BYTES_MAX: usize = OUTBOX_BYTES_MAX / 2;
 pub const SNAPSHOT_BYTES_MAX: usize = 16 << 20;
 pub const QUERIES_MAX: usize = 512;
 pub const QUERY_BYTES_MAX: usize = 8 << 10;
+
+/// The indexes that the engine adds to a table for searches under rules have positions from here on.
+pub const FIRST_ADDED_INDEX: usize = 1 << 16;

@@ -2,14 +2,20 @@
 
 use crate::error::Result;
 use crate::positions::AmbiguousPositions;
-use crate::rule::Rule;
-use crate::{Key, Plan, Scalar, contain_panic, parse, plan};
+use crate::rule::{Rule, WantedIndex};
+use crate::scalar::{is_float, present_type};
+use smallvec::SmallVec;
+use crate::{Filter, Flag, Key, Plan, Scalar, contain_panic, parse, plan};
 use std::sync::Arc;
 use worldkeep_protocol::TableShape;
+use worldkeep_schema::limits::FIRST_ADDED_INDEX;
 use worldkeep_schema::{
     ColumnMask, Composite, IndexKind, Reader, RowLayout, Schema, SchemaError, TableDef, TableId,
     TableKind, Type, Visibility,
 };
+
+/// For one table. A rule that wants more is as safe, but some of its searches are slower.
+const ADDED_INDEXES_MAX: usize = 24;
 
 #[derive(Debug, Default)]
 pub struct Catalog {
@@ -22,20 +28,24 @@ pub struct Catalog {
 pub struct Table {
     definition: TableDef,
     layout: RowLayout,
+    /// The declared ones, and then those that rules add.
     paths: Vec<Path>,
+    declared_paths: usize,
     rule: Option<Result<Arc<Rule>>>,
-    rule_columns: ColumnMask,
+    revealed: ColumnMask,
 }
 
 /// A way to find rows without reading the whole table.
 #[derive(Debug)]
 pub struct Path {
-    /// A position in the table's indexes, or `None` for its primary key.
+    /// A position in the table's indexes, from [`FIRST_ADDED_INDEX`] on if a rule adds it, or `None` for its primary key.
     pub index: Option<usize>,
     pub columns: Vec<u16>,
     pub mask: ColumnMask,
     pub ordered: bool,
     pub unique: bool,
+    /// If set, it has only the rows that pass this.
+    pub flag: Option<Arc<Flag>>,
 }
 
 /// Checks that every visibility rule can be enforced. A publish must pass this.
@@ -73,8 +83,12 @@ impl Catalog {
             let rule = rule.map(Arc::new);
             let table = catalog.tables[usize::from(definition.id.0)].as_mut();
             let table = table.expect("just added");
-            table.rule_columns = rule.as_ref().map_or(ColumnMask(0), |rule| rule.columns());
+            table.revealed = rule.as_ref().map_or(ColumnMask(0), |rule| rule.revealed);
             table.rule = Some(rule);
+        }
+        for wanted in Vec::from_iter(catalog.rules().flat_map(|it| it.wanted_indexes(&catalog))) {
+            let table = catalog.tables[usize::from(wanted.table.0)].as_mut();
+            table.expect("a table that a rule reads").add_index(wanted);
         }
         catalog
     }
@@ -105,19 +119,20 @@ impl Catalog {
 
     /// The sets of columns that rules look values up in, and that no index has whole.
     pub fn unindexed_rule_columns(&self) -> Vec<(TableId, ColumnMask)> {
-        let rules = self
-            .tables()
-            .filter_map(|table| table.rule.as_ref()?.as_ref().ok());
-        let mut lacking = Vec::from_iter(rules.flat_map(|rule| rule.lookups(self)));
+        let mut lacking = Vec::from_iter(self.rules().flat_map(|rule| rule.lookups(self)));
         lacking.retain(|&(table, columns)| {
             let has_all =
                 |path: &Path| path.known_prefix(columns) == columns.0.count_ones() as usize;
             let table = self.table(table);
-            !table.is_identified_by(columns) && !table.paths.iter().any(has_all)
+            !table.is_identified_by(columns) && !table.paths().iter().any(has_all)
         });
         lacking.sort_unstable_by_key(|&(table, columns)| (table, columns.0));
         lacking.dedup();
         lacking
+    }
+
+    fn rules(&self) -> impl Iterator<Item = &Rule> {
+        (self.tables()).filter_map(|table| table.rule.as_ref()?.as_deref().ok())
     }
 
     #[inline]
@@ -144,18 +159,38 @@ impl Table {
             mask: ColumnMask::of(columns),
             ordered: kind == IndexKind::Ordered,
             unique,
+            flag: None,
         };
         let key = (definition.kind == TableKind::Rows)
             .then(|| path(None, &definition.key, IndexKind::Hash, true));
         let indexes = (definition.indexes.iter().enumerate())
             .map(|(n, index)| path(Some(n), &index.columns, index.kind, index.unique));
+        let paths = Vec::from_iter(key.into_iter().chain(indexes));
         Table {
             definition: definition.clone(),
             layout: definition.layout(),
-            paths: key.into_iter().chain(indexes).collect(),
+            declared_paths: paths.len(),
+            paths,
             rule: None,
-            rule_columns: ColumnMask::default(),
+            revealed: ColumnMask::default(),
         }
+    }
+
+    fn add_index(&mut self, wanted: WantedIndex) {
+        let added = self.added_paths().len();
+        if added == ADDED_INDEXES_MAX || self.paths.iter().any(|it| wanted.is_served_by(it)) {
+            return;
+        }
+        let leading = self.positions(wanted.leading).map(|column| column as u16);
+        let columns = Vec::from_iter(leading.chain(wanted.sorted.iter().copied()));
+        self.paths.push(Path {
+            index: Some(FIRST_ADDED_INDEX + added),
+            mask: ColumnMask::of(&columns),
+            columns,
+            ordered: !wanted.sorted.is_empty(),
+            unique: false,
+            flag: wanted.flag,
+        });
     }
 
     #[inline]
@@ -186,8 +221,56 @@ impl Table {
         matches!(self.definition.visibility, Visibility::Public)
     }
 
+    /// Its primary key and the indexes that the game declares.
+    #[inline]
     pub fn paths(&self) -> &[Path] {
+        &self.paths[..self.declared_paths]
+    }
+
+    /// The indexes that rules add. Only committed state has them, and not at once after a publish.
+    #[inline]
+    pub fn added_paths(&self) -> &[Path] {
+        &self.paths[self.declared_paths..]
+    }
+
+    #[inline]
+    pub fn all_paths(&self) -> &[Path] {
         &self.paths
+    }
+
+    /// What a publish's plan says of searches on it: what they reveal, scan and need.
+    pub fn search_notes(&self) -> Vec<String> {
+        let rule = self.rule.iter().flatten();
+        let added = self.added_paths().iter().map(|path| {
+            let columns = self.names(path.columns.iter().map(|&it| it.into()));
+            let name = self.name();
+            match (&path.flag, &columns[..]) {
+                (None, _) => format!("index `{name}` by ({columns}) for a rule"),
+                (Some(_), "") => format!("index the rows of `{name}` that its rule may show"),
+                (Some(_), _) => format!("index the rows of `{name}` that its rule may show by ({columns})"),
+            }
+        });
+        added.chain(rule.flat_map(|it| it.notes(self))).collect()
+    }
+
+    /// The names of `columns`, with commas between them.
+    pub fn names(&self, columns: impl IntoIterator<Item = usize>) -> String {
+        let name = |column: usize| &self.definition.columns[column].name[..];
+        Vec::from_iter(columns.into_iter().map(name)).join(", ")
+    }
+
+    pub(crate) fn names_of(&self, columns: ColumnMask) -> String {
+        self.names(self.positions(columns))
+    }
+
+    pub(crate) fn float_columns(&self) -> ColumnMask {
+        let floats = (self.positions(ColumnMask::ALL)).filter(|&it| is_float(present_type(self.column_type(it))));
+        floats.map(|column| ColumnMask(1 << column)).collect()
+    }
+
+    #[inline]
+    pub fn key_columns(&self) -> ColumnMask {
+        ColumnMask::of(&self.definition.key)
     }
 
     /// An error if the table has a rule that cannot be enforced.
@@ -195,9 +278,10 @@ impl Table {
         self.rule.clone().transpose()
     }
 
-    /// The columns that the visibility rule restricts.
-    pub fn rule_columns(&self) -> ColumnMask {
-        self.rule_columns
+    /// The columns after its rule's `REVEALING`.
+    #[inline]
+    pub fn revealed(&self) -> ColumnMask {
+        self.revealed
     }
 
     #[inline]
@@ -262,22 +346,32 @@ impl Table {
 
     /// Whether knowing `columns` narrows a search through some index.
     pub fn is_indexed_by(&self, columns: ColumnMask) -> bool {
-        self.paths.iter().any(|path| path.known_prefix(columns) > 0)
+        self.paths().iter().any(|path| path.known_prefix(columns) > 0)
     }
 
     /// Whether some index narrows a search by `column`, if `others` are known too.
     pub(crate) fn finds_by(&self, column: usize, others: ColumnMask) -> bool {
         let known = ColumnMask(others.0 | 1 << column);
-        (self.paths.iter()).any(|p| p.columns[..p.known_prefix(known)].contains(&(column as u16)))
+        (self.paths().iter()).any(|p| p.columns[..p.known_prefix(known)].contains(&(column as u16)))
     }
 
     /// Whether at most one row has any given values in `columns`.
     pub fn is_identified_by(&self, columns: ColumnMask) -> bool {
-        (self.paths.iter()).any(|path| path.unique && path.is_covered_by(columns))
+        (self.paths().iter()).any(|path| path.unique && path.is_covered_by(columns))
     }
 }
 
 impl Path {
+    /// What a hash index files `filter`'s rows under. The filter fixes all its columns.
+    #[inline]
+    pub fn key_of(&self, table: &Table, filter: &Filter) -> SmallVec<[u8; 32]> {
+        if self.mask == filter.equal && self.columns.is_sorted() {
+            return SmallVec::from_slice(&filter.key);
+        }
+        let values = (self.columns.iter()).filter_map(|&c| filter.value_of(table, c.into()));
+        values.flatten().copied().collect()
+    }
+
     #[inline]
     pub fn is_covered_by(&self, columns: ColumnMask) -> bool {
         self.mask.0 & !columns.0 == 0

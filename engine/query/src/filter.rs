@@ -2,9 +2,10 @@
 //!
 //! They are kept in one normal form, so that two viewers who want the same rows get equal values.
 
-use crate::{Comparison, Scalar, Table};
+use crate::{Comparison, Guard, Scalar, Table};
 use smallvec::SmallVec;
 use std::ops::{Bound, RangeBounds};
+use std::sync::Arc;
 use worldkeep_schema::{ColumnMask, TableId};
 
 /// The encoded values of some columns, in the table's order.
@@ -42,6 +43,8 @@ pub struct Filter {
     pub equal: ColumnMask,
     pub key: Key,
     pub tests: Box<[Test]>,
+    /// Which of those conditions a rule wrote, if any.
+    pub guard: Option<Arc<Guard>>,
 }
 
 #[derive(Clone, Debug, Eq, Hash, PartialEq)]
@@ -57,6 +60,11 @@ pub enum Test {
         column: usize,
         values: Box<[Scalar]>,
     },
+    /// `values` are sorted. Only a guard has this, since a list makes a filter for each value.
+    OneOf {
+        column: usize,
+        values: Box<[Scalar]>,
+    },
     Columns {
         left: usize,
         comparison: Comparison,
@@ -66,19 +74,34 @@ pub enum Test {
 
 impl Test {
     #[inline]
-    fn passes(&self, table: &Table, row: &[u8]) -> bool {
+    pub(crate) fn passes(&self, table: &Table, row: &[u8]) -> bool {
+        self.holds(|column| table.value(row, column))
+    }
+
+    #[inline]
+    fn holds(&self, value: impl Fn(usize) -> Scalar) -> bool {
         match self {
             Test::Within { column, low, high } => {
-                (low.as_ref(), high.as_ref()).contains(&table.value(row, *column))
+                (low.as_ref(), high.as_ref()).contains(&value(*column))
             }
             Test::NoneOf { column, values } => {
-                values.binary_search(&table.value(row, *column)).is_err()
+                values.binary_search(&value(*column)).is_err()
+            }
+            Test::OneOf { column, values } => {
+                values.binary_search(&value(*column)).is_ok()
             }
             Test::Columns {
                 left,
                 comparison,
                 right,
-            } => comparison.holds(&table.value(row, *left), &table.value(row, *right)),
+            } => comparison.holds(&value(*left), &value(*right)),
+        }
+    }
+
+    pub fn range(&self) -> Option<(usize, &Bound<Scalar>, &Bound<Scalar>)> {
+        match self {
+            Test::Within { column, low, high } => Some((*column, low, high)),
+            _ => None,
         }
     }
 
@@ -90,15 +113,15 @@ impl Test {
         size_of::<Test>()
             + match self {
                 Test::Within { low, high, .. } => bound(low) + bound(high),
-                Test::NoneOf { values, .. } => values.iter().map(Scalar::bytes).sum(),
+                Test::NoneOf { values, .. } | Test::OneOf { values, .. } => values.iter().map(Scalar::bytes).sum(),
                 Test::Columns { .. } => 0,
             }
     }
 
-    fn columns(&self) -> u128 {
+    pub fn columns(&self) -> ColumnMask {
         match *self {
-            Test::Within { column, .. } | Test::NoneOf { column, .. } => 1 << column,
-            Test::Columns { left, right, .. } => 1 << left | 1 << right,
+            Test::Within { column, .. } | Test::NoneOf { column, .. } | Test::OneOf { column, .. } => ColumnMask(1 << column),
+            Test::Columns { left, right, .. } => ColumnMask(1 << left | 1 << right),
         }
     }
 }
@@ -111,6 +134,7 @@ impl Filter {
             equal: ColumnMask(0),
             key: Key::new(),
             tests: Box::default(),
+            guard: None,
         }
     }
 
@@ -139,9 +163,10 @@ impl Filter {
         }
     }
 
+    /// It tries the rule's conditions first.
     #[inline]
     pub fn matches(&self, table: &Table, row: &[u8]) -> bool {
-        self.matches_key(table, row) && self.passes_tests(table, row)
+        self.permits(table, row) && self.matches_key(table, row) && self.passes_tests(table, row)
     }
 
     #[inline]
@@ -166,16 +191,12 @@ impl Filter {
 
     /// Every column that decides whether a row matches.
     pub fn columns(&self) -> ColumnMask {
-        let tested = self.tests.iter().map(Test::columns);
-        ColumnMask(tested.fold(self.equal.0, |all, columns| all | columns))
+        self.equal | self.tests.iter().map(Test::columns).collect()
     }
 
     /// The columns that must lie in a range, ascending, with their bounds.
     pub fn ranges(&self) -> impl Iterator<Item = (usize, &Bound<Scalar>, &Bound<Scalar>)> {
-        self.tests.iter().filter_map(|test| match test {
-            Test::Within { column, low, high } => Some((*column, low, high)),
-            _ => None,
-        })
+        self.tests.iter().filter_map(Test::range)
     }
 
     /// The encoded value that `column` must hold.
@@ -192,25 +213,37 @@ impl Filter {
             && other.tests.iter().all(|test| self.tests.contains(test))
     }
 
-    /// This filter with those of `other`'s equalities that are on other columns.
-    #[must_use]
-    pub fn with_key_of(&self, other: &Filter, table: &Table) -> Filter {
-        let added = table.split_key(&other.key, other.equal);
-        let added = added.filter(|(column, _)| !self.equal.contains(*column));
-        let mut values: SmallVec<[_; 4]> = table
-            .split_key(&self.key, self.equal)
-            .chain(added)
-            .collect();
+    /// The value that `column`, which it fixes, must hold.
+    pub fn fixed_value(&self, table: &Table, column: usize) -> Scalar {
+        let value = self.value_of(table, column).expect("a fixed column");
+        Scalar::read(table.column_type(column), value)
+    }
+
+    /// This filter with `other`'s equalities and its guard. `None` if its own values fail `other`,
+    /// so that a joined value cannot lead to rows that a rule hides.
+    pub fn with_key_of(&self, other: &Filter, table: &Table) -> Option<Filter> {
+        let own = table.split_key(&self.key, self.equal);
+        let mut values = SmallVec::<[_; 4]>::from_iter(own.chain(table.split_key(&other.key, other.equal)));
         values.sort_unstable();
-        Filter {
-            equal: ColumnMask(self.equal.0 | other.equal.0),
-            key: values
-                .into_iter()
-                .flat_map(|(_, value)| value)
-                .copied()
-                .collect(),
-            ..self.clone()
-        }
+        values.dedup();
+        let equal = self.equal | other.equal;
+        let mut decided = (other.tests.iter()).filter(|test| self.equal.includes(test.columns()));
+        let agrees = values.len() == equal.count()
+            && decided.all(|test| test.holds(|column| self.fixed_value(table, column)));
+        agrees.then(|| Filter {
+            table: self.table,
+            equal,
+            key: values.iter().flat_map(|it| it.1).copied().collect(),
+            tests: self.tests.clone(),
+            guard: other.guard.clone(),
+        })
+    }
+
+    /// The rows of this filter that also have `joined`'s key. `None` if there can be none.
+    pub fn narrowed(&self, joined: &Filter, table: &Table) -> Option<Filter> {
+        let both = joined.with_key_of(self, table)?;
+        let tests = self.tests.clone();
+        Some(Filter { tests, ..both })
     }
 
     /// The rows of `table` that join with `row` of `from`. Each pair is a column of `from` and one
@@ -220,11 +253,19 @@ impl Filter {
         (from, row): (&Table, &[u8]),
         on: impl Iterator<Item = (usize, usize)>,
     ) -> Option<Filter> {
+        Filter::joining_values(table, |column| from.value(row, column), on)
+    }
+
+    fn joining_values(
+        table: &Table,
+        value: impl Fn(usize) -> Scalar,
+        on: impl Iterator<Item = (usize, usize)>,
+    ) -> Option<Filter> {
         let mut on: SmallVec<[_; 4]> = on.collect();
         on.sort_unstable_by_key(|&(_, column)| column);
         let (mut equal, mut key) = (0, Vec::new());
         for (from_column, column) in on {
-            let value = from.value(row, from_column);
+            let value = value(from_column);
             if value.is_null() || !value.write(table.column_type(column), &mut key) {
                 return None;
             }
@@ -235,6 +276,7 @@ impl Filter {
             equal: ColumnMask(equal),
             key: Key::from_slice(&key),
             tests: Box::default(),
+            guard: None,
         })
     }
 }
@@ -265,11 +307,23 @@ impl Link {
     /// The rows of `far` that are partners of `row`, if they pass the filter too. `None` if none is.
     #[inline]
     pub fn partners_of(&self, (near, row): (&Table, &[u8]), far: &Table) -> Option<Filter> {
-        let is_null = |&(column, _): &(usize, usize)| near.value(row, column).is_null();
-        let joined = Filter::joining(far, (near, row), self.on.iter().copied()).or_else(|| {
+        self.partners_by(|column| near.value(row, column), far)
+    }
+
+    /// The same for any row whose joined columns have these values.
+    #[inline]
+    pub fn partners_by(&self, value: impl Fn(usize) -> Scalar, far: &Table) -> Option<Filter> {
+        let is_null = |&(column, _): &(usize, usize)| value(column).is_null();
+        let joined = Filter::joining_values(far, &value, self.on.iter().copied()).or_else(|| {
             (self.kind.negated && self.on.iter().any(is_null)).then(|| Filter::all(far.id()))
         });
-        Some(joined?.with_key_of(&self.filter, far))
+        joined?.with_key_of(&self.filter, far)
+    }
+
+    /// The rows of `near` of which `partner` is one, if it passes the filter. `None` if there can be none.
+    #[inline]
+    pub fn rows_of(&self, near: &Table, partner: (&Table, &[u8])) -> Option<Filter> {
+        Filter::joining(near, partner, self.on.iter().map(|&(near, far)| (far, near)))
     }
 
     /// The columns that it joins on: the selected table's, and the partner's.

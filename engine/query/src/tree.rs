@@ -150,6 +150,15 @@ impl Term {
         }
     }
 
+    /// Whether it is the same for every viewer and row.
+    pub fn is_constant(&self) -> bool {
+        match self {
+            Term::Constant(_) => true,
+            Term::Arithmetic(parts, _) => parts.0.is_constant() && parts.2.is_constant(),
+            _ => false,
+        }
+    }
+
     /// The sources that it mentions, one bit each.
     pub fn sources(&self) -> u32 {
         let mut sources = 0;
@@ -167,6 +176,16 @@ impl Condition {
                 | Condition::Null { negated: false }
                 | Condition::In { negated: false, .. }
         )
+    }
+
+    pub fn is_constant(&self) -> bool {
+        match self {
+            Condition::Compare(_, term) => term.is_constant(),
+            Condition::Null { .. } => true,
+            Condition::In { set, .. } => {
+                matches!(set, Set::List(terms) if terms.iter().all(Term::is_constant))
+            }
+        }
     }
 
     pub fn has_subquery(&self) -> bool {

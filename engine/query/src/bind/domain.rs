@@ -269,11 +269,23 @@ impl Domains<'_> {
         self.settle_without(to_be_listed, ColumnMask(unlisted));
     }
 
-    fn settle_without(&mut self, to_be_listed: ColumnMask, unlisted: ColumnMask) {
+    /// No window on the `unlisted` columns becomes a list of cells.
+    pub fn settle_without(&mut self, to_be_listed: ColumnMask, unlisted: ColumnMask) {
         for (column, domain) in &mut self.columns {
             domain.settle(self.table.column_type(*column));
         }
         self.list_windows(ColumnMask(self.listed().0 | to_be_listed.0), unlisted);
+    }
+
+    /// The settled domains of `columns`, as tests.
+    pub fn tests_of(&self, columns: ColumnMask) -> impl Iterator<Item = Test> {
+        let domains = self.columns.iter().filter(move |it| columns.contains(it.0));
+        domains.flat_map(|&(column, ref domain)| {
+            let values = domain.listed.as_deref().map(Box::from);
+            let listed = values.map(|values| Test::OneOf { column, values });
+            let ranged = listed.is_none().then(|| range_tests(column, domain));
+            listed.into_iter().chain(ranged.into_iter().flatten())
+        })
     }
 
     /// How many filters these make at most, and roughly the bytes of the largest.
@@ -316,6 +328,7 @@ impl Domains<'_> {
                 equal,
                 key: Key::from_slice(key),
                 tests: tests[..].into(),
+                guard: None,
             });
         };
         let Some(values) = &domain.listed else {

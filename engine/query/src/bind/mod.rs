@@ -1,11 +1,13 @@
 //! Binds a plan for one viewer: reads its anchors, and puts constants in place of all else.
 
 mod arguments;
+mod constants;
 mod domain;
 mod permits;
 mod step;
 
 pub(crate) use arguments::scalar_of;
+pub(crate) use constants::Constants;
 pub use permits::HiddenSearch;
 
 use crate::error::{Result, invalid, too_large};

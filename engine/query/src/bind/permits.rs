@@ -8,10 +8,11 @@
 use super::step::{Conditions, Purpose, Selected};
 use super::{Binder, Meter, SELECTIONS_MAX, too_many_selections};
 use crate::error::Result;
-use crate::rule::{Rule, Shape};
-use crate::{Filter, Scalar, Selection};
+use crate::rule::{Parts, Rule, Shape};
+use crate::{Filter, Gate, Guard, Hint, Scalar, Selection, Test};
 use smallvec::SmallVec;
 use std::rc::Rc;
+use std::sync::Arc;
 use worldkeep_schema::{ColumnMask, TableId};
 
 /// Up to this many permits cost the same as one, and as none.
@@ -78,6 +79,36 @@ impl Opened {
 }
 
 impl Conditions<'_> {
+    /// What marks this settled permit's conditions in a filter. `None` if it hides nothing.
+    fn guard(&self, parts: &Parts, purpose: Purpose) -> Option<Arc<Guard>> {
+        let (common, gate) = (&parts.guard, &parts.guard.gate);
+        let lists_hints = matches!(purpose, Purpose::Partners) && !gate.hints().is_empty();
+        if !lists_hints && !common.has_remainder() {
+            return (*gate != Gate::default()).then(|| common.clone());
+        }
+        // A window of cells becomes keys, and so does a subquery that cannot be a link here.
+        let (remainder, domains) = (common.compared | common.linked, &self.domains);
+        let keys = gate.keys | domains.listed() & remainder & !domains.table.float_columns();
+        let mut tests = Vec::from_iter(domains.tests_of(remainder & !keys));
+        let compared = tests.iter().map(Test::columns).collect();
+        if lists_hints {
+            let hinted = ColumnMask::from_iter(gate.hints().iter().map(Hint::columns));
+            tests.extend(domains.tests_of(hinted & !(remainder | keys)));
+        }
+        let joined = self.joins.iter().flat_map(|join| &join.on);
+        Some(Arc::new(Guard {
+            gate: Gate {
+                keys,
+                flag: gate.flag.clone(),
+                lists_hints,
+            },
+            leading: common.leading,
+            compared,
+            linked: common.linked & joined.map(|on| ColumnMask(1 << on.0)).collect(),
+            tests: tests.into(),
+        }))
+    }
+
     /// How many selections a settled permit counts as. Copying it takes no longer than making them.
     fn count(&self) -> usize {
         let count = match self.domains.measure(&self.tests).0 {
@@ -109,7 +140,8 @@ impl<'a> Binder<'a, '_, '_> {
         };
         let (all_permits, mut all) = (self.permits(rule, purpose)?, Selected::default());
         let listed = own.domains.listed();
-        for (shape, permits) in rule.shapes.iter().zip(all_permits.iter()) {
+        let primary_key = own.domains.table.key_columns();
+        for ((shape, parts), permits) in rule.shapes.iter().zip(&rule.parts).zip(all_permits.iter()) {
             // Each side lists its own windows, so that together they make no more than was counted.
             let mut permits = permits.clone();
             // Listed values stay as they are, so most steps need no copy for each branch.
@@ -121,7 +153,8 @@ impl<'a> Binder<'a, '_, '_> {
                     &mut copy
                 }
             };
-            own.domains.settle(shape.equal);
+            // Each cell that could not steer a search would pass over the same rows.
+            (own.domains).settle_without(shape.equal, !rule.steering_columns(parts));
             permits
                 .iter_mut()
                 .for_each(|permit| permit.domains.settle_permit(listed));
@@ -138,9 +171,21 @@ impl<'a> Binder<'a, '_, '_> {
             };
             permits.retain(|_| selected.most > 0);
             for both in &mut permits {
+                let guard = both.guard(parts, purpose);
                 both.domains.intersect(&own.domains);
                 both.add_tests_and_joins(own);
-                both.multiply(&mut self.scratch, &mut *give);
+                // One row by the rule's own key can share its topic with whoever else follows it.
+                let is_one_row = |it: &Selection| {
+                    matches!(purpose, Purpose::Rows { .. })
+                        && [parts.guard.gate.keys, it.filter.equal] == [primary_key; 2]
+                        && it.filter.tests.len() + it.links.len() == 0
+                };
+                both.multiply(&mut self.scratch, |mut selection| {
+                    if !is_one_row(&selection) {
+                        selection.filter.guard.clone_from(&guard);
+                    }
+                    give(selection);
+                });
             }
             debug_assert!(made <= selected.most, "more selections than were paid for");
             all = match purpose {

@@ -10,7 +10,7 @@ use std::rc::Rc;
 use worldkeep_schema::{ColumnMask, TableId};
 
 /// `NOT IN` needs a link for each filter of its subquery. With more, it lists the values instead.
-const NEGATED_LINKS_MAX: usize = 8;
+pub(super) const NEGATED_LINKS_MAX: usize = 8;
 
 /// What a step's selections are for.
 #[derive(Clone, Copy)]
@@ -227,7 +227,7 @@ impl<'a> Binder<'a, '_, '_> {
     }
 
     /// The join of a table's first column with a subquery's output.
-    fn join_with(&mut self, subquery: usize) -> Result<Join> {
+    pub(super) fn join_with(&mut self, subquery: usize) -> Result<Join> {
         if let Some((_, known)) = self.partners.iter().find(|(n, _)| *n == subquery) {
             return Ok(known.clone());
         }
@@ -247,7 +247,7 @@ impl<'a> Binder<'a, '_, '_> {
         Ok(join)
     }
 
-    fn add_partners(&mut self, step: &Step, filters: &mut Vec<Filter>) -> Result<Selected> {
+    pub(super) fn add_partners(&mut self, step: &Step, filters: &mut Vec<Filter>) -> Result<Selected> {
         let conditions = &mut Conditions::new(self.catalog.table(step.table));
         self.fill(conditions, (step, &[]), Purpose::Partners)?;
         self.select(conditions, Purpose::Partners, |found| {

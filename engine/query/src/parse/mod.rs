@@ -18,8 +18,10 @@ use crate::tree::{Body, Kind, Parameter, Predicate, Statement, Subquery, Term};
 use crate::{Catalog, Table};
 use scope::{Author, Scope, Source};
 use sqlparser::ast::{self, Expr, JoinConstraint, JoinOperator, SelectItem};
+use sqlparser::parser::{IsOptional, Parser, ParserError};
+use sqlparser::tokenizer::{Token, Word};
 use std::collections::BTreeSet;
-use worldkeep_schema::{TableId, Type};
+use worldkeep_schema::{ColumnMask, TableId, Type};
 
 const SUBQUERIES_MAX: usize = 32;
 
@@ -62,14 +64,18 @@ pub(crate) fn query(catalog: &Catalog, text: &str, admin: bool) -> Result<Statem
     })
 }
 
-/// The rule of `table` as a query for the rows that it shows.
-pub(crate) fn rule(catalog: &Catalog, table: &Table, text: &str) -> Result<Statement> {
-    let rule = tokens::parse(text, |parser| parser.parse_expr())?;
-    let scope = scope_of(table, Author::Rule);
+/// The rule of `table` as a query for the rows that it shows, and the columns after its `REVEALING`.
+pub(crate) fn rule(catalog: &Catalog, table: &Table, text: &str) -> Result<(Statement, ColumnMask)> {
+    let (rule, names) = tokens::parse(text, |parser| Ok((parser.parse_expr()?, revealed_names(parser)?)))?;
+    let (scope, mut revealed) = (scope_of(table, Author::Rule), ColumnMask(0));
+    for name in names {
+        let (column, _) = scope.column(&Expr::Identifier(name))?.expect("a name");
+        revealed |= ColumnMask(1 << column.position);
+    }
     let mut resolver = Resolver::new(catalog);
     resolver.joined.push(table.id());
     let predicate = resolver.predicate(&rule, false, &scope)?;
-    Ok(Statement {
+    let statement = Statement {
         body: Body {
             sources: resolver.joined,
             predicate,
@@ -81,7 +87,17 @@ pub(crate) fn rule(catalog: &Catalog, table: &Table, text: &str) -> Result<State
         subqueries: resolver.subqueries,
         parameters: Vec::new(),
         quoted_names: BTreeSet::new(),
-    })
+    };
+    Ok((statement, revealed))
+}
+
+fn revealed_names(parser: &mut Parser) -> std::result::Result<Vec<ast::Ident>, ParserError> {
+    let is_it = |word: &Word| word.quote_style.is_none() && word.value.eq_ignore_ascii_case("REVEALING");
+    if !matches!(&parser.peek_token().token, Token::Word(word) if is_it(word)) {
+        return Ok(Vec::new());
+    }
+    parser.next_token();
+    parser.parse_parenthesized_column_list(IsOptional::Mandatory, false)
 }
 
 /// A value for a column of type `ty`, which may use the other columns of its row. It comes with its

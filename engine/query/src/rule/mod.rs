@@ -1,5 +1,11 @@
 //! A table's visibility rule, planned once as a query for the rows that it shows.
 
+mod indexes;
+mod parts;
+
+pub(crate) use indexes::WantedIndex;
+pub(crate) use parts::Parts;
+
 use crate::error::Result;
 use crate::plan::{Branch, Reader};
 use crate::scalar::{is_float, present_type};
@@ -12,6 +18,9 @@ pub(crate) struct Rule {
     pub plan: Plan,
     /// One for each of the plan's branches.
     pub shapes: Vec<Shape>,
+    pub parts: Vec<Parts>,
+    /// The columns on which a player's conditions may steer a search past hidden rows.
+    pub revealed: ColumnMask,
     /// Whether it has a link that no list of values could replace.
     pub has_joins: bool,
     /// The columns that must equal `:viewer`.
@@ -33,12 +42,9 @@ pub(crate) struct Shape {
 
 impl Rule {
     pub fn new(catalog: &Catalog, table: &Table, text: &str) -> Result<Rule> {
-        let plan = Plan::new(
-            catalog,
-            parse::rule(catalog, table, text)?,
-            Reader::Rule,
-            &mut 0,
-        )?;
+        let (statement, revealed) = parse::rule(catalog, table, text)?;
+        let plan = Plan::new(catalog, statement, Reader::Rule, &mut 0)?;
+        let parts = plan.branches.iter().map(|it| Parts::of(catalog, &plan, it));
         let viewers = plan.branches.iter().map(|branch| {
             let is_viewer = Condition::Compare(Comparison::Equal, Term::Viewer);
             let conditions = branch.target.iter().flat_map(|step| &step.conditions);
@@ -47,6 +53,8 @@ impl Rule {
         });
         Ok(Rule {
             shapes: Vec::from_iter(plan.branches.iter().map(|b| Shape::of(catalog, &plan, b))),
+            parts: parts.collect::<Result<_>>()?,
+            revealed,
             has_joins: plan.branches.iter().any(|branch| !branch.links.is_empty()),
             viewers: ColumnMask(viewers.reduce(|all, next| all & next).unwrap_or(0)),
             plan,
@@ -82,13 +90,6 @@ impl Rule {
                 ColumnMask(fixing.fold(joined, |m, (column, _)| m | 1 << column)),
             )
         })
-    }
-
-    /// The columns that any branch restricts.
-    pub fn columns(&self) -> ColumnMask {
-        let targets = self.plan.branches.iter().flat_map(|branch| &branch.target);
-        let conditions = targets.flat_map(|step| &step.conditions);
-        ColumnMask(conditions.fold(0, |mask, (column, _)| mask | 1 << column))
     }
 }
 

@@ -1,0 +1,86 @@
+//! Works out the parts of a rule that are the same for every viewer.
+
+use super::arguments::Arguments;
+use super::step::{Conditions, NEGATED_LINKS_MAX};
+use super::{AnchorRows, AnchorSelections, Anchors, Binder, HiddenSearch, Meter};
+use crate::error::Result;
+use crate::plan::{Branch, LinkStep, Step};
+use crate::tree::Condition;
+use crate::{Catalog, Hint, Plan, Table, Test};
+use worldkeep_schema::{ColumnMask, Identity};
+
+pub(crate) struct Constants<'a> {
+    pub catalog: &'a Catalog,
+    pub plan: &'a Plan,
+}
+
+struct NoRows;
+
+impl Anchors<'static> for NoRows {
+    fn read(&mut self, _: AnchorSelections, _: ColumnMask, _: Meter) -> Result<AnchorRows<'static>> {
+        unreachable!("a constant follows no row")
+    }
+
+    fn charge(&mut self, _: usize, _: Meter) {}
+
+    fn prepay(&mut self, _: &HiddenSearch) -> Result<()> {
+        Ok(())
+    }
+
+    fn close_rule(&mut self) -> Result<()> {
+        Ok(())
+    }
+
+    fn pay(&mut self, _: usize) -> Result<()> {
+        Ok(())
+    }
+}
+
+fn is_constant(step: &Step) -> bool {
+    step.conditions.iter().all(|(_, it)| it.is_constant())
+}
+
+impl<'a> Constants<'a> {
+    fn bind<T>(&self, bind: impl FnOnce(&mut Binder<'_, '_, 'static>) -> T) -> T {
+        let (plan, anchors) = ((self.plan, &Arguments(Default::default())), &mut NoRows);
+        bind(&mut Binder::new(self.catalog, plan, Identity::default(), anchors, Meter::Rule))
+    }
+
+    pub fn tests(&self, table: &Table, conditions: &[(usize, &Condition)]) -> Result<Vec<Test>> {
+        let mut domains = Conditions::new(table).domains;
+        for &(column, condition) in conditions {
+            self.bind(|binder| binder.narrow(domains.of(column), condition))?;
+        }
+        domains.settle_without(ColumnMask(0), ColumnMask::ALL);
+        Ok(domains.tests_of(ColumnMask::ALL).collect())
+    }
+
+    /// `None` unless the subquery, which a link can stand for, picks its rows by constants alone.
+    pub fn subquery_hint(&self, column: usize, subquery: usize, negated: bool) -> Option<Hint> {
+        let is_fixed = |branch: &Branch| {
+            branch.checks.is_empty() && matches!(&branch.anchors[..], [only] if is_constant(&only.step))
+        };
+        let branches = &self.plan.subqueries[subquery].branches;
+        branches.iter().all(is_fixed).then_some(())?;
+        let join = self.bind(|binder| binder.join_with(subquery)).ok()?;
+        (!negated || join.selected.count() <= NEGATED_LINKS_MAX).then(|| Hint {
+            far: join.table,
+            on: [(column, join.on[0].1)].into(),
+            negated,
+            filters: join.filters[..].into(),
+        })
+    }
+
+    /// The same for a joined table.
+    pub fn join_hint(&self, link: &LinkStep) -> Option<Hint> {
+        is_constant(&link.step).then_some(())?;
+        let mut filters = Vec::new();
+        (self.bind(|binder| binder.add_partners(&link.step, &mut filters))).ok()?;
+        Some(Hint {
+            far: link.step.table,
+            on: link.on.clone(),
+            negated: false,
+            filters: filters.into(),
+        })
+    }
+}

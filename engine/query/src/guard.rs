@@ -1,0 +1,158 @@
+//! The part of a filter that a visibility rule wrote.
+//!
+//! A filter has the rule's conditions and the player's together, and means the same rows without its
+//! guard. The guard tells a search which are the rule's, so that it can apply those first. The
+//! player's conditions then only choose among rows that the player may see.
+
+use crate::{Filter, Key, Link, LinkKind, Table, Test};
+use std::sync::Arc;
+use worldkeep_schema::{ColumnMask, TableId};
+
+/// One branch of a rule, for one viewer.
+#[derive(Clone, Debug, Default, Eq, Hash, PartialEq)]
+pub struct Guard {
+    pub gate: Gate,
+    /// The columns with which the branch's indexes begin.
+    pub leading: ColumnMask,
+    /// The columns that its remainder compares with values.
+    pub compared: ColumnMask,
+    /// The columns that its remainder looks up through the selection's links.
+    pub linked: ColumnMask,
+    /// Those of its remainder, and of any hints that it lists.
+    pub tests: Box<[Test]>,
+}
+
+/// The conditions of a branch by which rows can be filed, whoever the viewer is.
+#[derive(Clone, Debug, Default, Eq, Hash, PartialEq)]
+pub struct Gate {
+    /// The columns that the rule fixes. The filter has their values.
+    pub keys: ColumnMask,
+    pub flag: Option<Arc<Flag>>,
+    /// Whether the filter lists the values that the flag's hints had when it was bound, in place of
+    /// linking to them. It is also used for the commit before that, and for the one that changes them.
+    pub lists_hints: bool,
+}
+
+/// What a branch asks of a row for every viewer alike, other than equalities.
+#[derive(Debug, Eq, Hash, PartialEq)]
+pub struct Flag {
+    pub tests: Box<[Test]>,
+    pub hints: Box<[Hint]>,
+}
+
+/// A rule's join that does not mention the viewer, such as to a list of bans. Indexes follow it some
+/// time after it has changed, so it is still tested on the rows that they give.
+#[derive(Clone, Debug, Eq, Hash, PartialEq)]
+pub struct Hint {
+    pub far: TableId,
+    /// As in [`Link`].
+    pub on: Box<[(usize, usize)]>,
+    pub negated: bool,
+    /// A partner passes any of these.
+    pub filters: Box<[Filter]>,
+}
+
+impl Guard {
+    #[inline]
+    pub fn has_remainder(&self) -> bool {
+        !(self.compared.is_empty() && self.linked.is_empty())
+    }
+}
+
+impl Gate {
+    #[inline]
+    pub fn hints(&self) -> &[Hint] {
+        self.flag.as_ref().map_or(&[], |flag| &flag.hints)
+    }
+
+    /// Whether `row` passes the flag, apart from its hints.
+    #[inline]
+    pub fn passes_tests(&self, table: &Table, row: &[u8]) -> bool {
+        (self.flag.as_ref()).is_none_or(|flag| flag.passes_tests(table, row))
+    }
+}
+
+impl Flag {
+    #[inline]
+    pub fn passes_tests(&self, table: &Table, row: &[u8]) -> bool {
+        self.tests.iter().all(|test| test.passes(table, row))
+    }
+
+    /// Every column of a row that decides it.
+    pub fn columns(&self) -> ColumnMask {
+        let hinted = self.hints.iter().map(Hint::columns);
+        (self.tests.iter().map(Test::columns).chain(hinted)).collect()
+    }
+}
+
+impl Hint {
+    /// Those of the rule's own table.
+    pub fn columns(&self) -> ColumnMask {
+        (self.on.iter().map(|on| ColumnMask(1 << on.0))).collect()
+    }
+
+    pub fn links(&self) -> impl Iterator<Item = Link> {
+        let (negated, of_rule) = (self.negated, true);
+        self.filters.iter().map(move |filter| Link {
+            on: self.on.clone(),
+            filter: filter.clone(),
+            kind: LinkKind { negated, of_rule },
+        })
+    }
+
+    pub fn has(&self, link: &Link) -> bool {
+        (link.kind.of_rule, link.kind.negated, &link.on) == (true, self.negated, &self.on)
+            && self.filters.contains(&link.filter)
+    }
+}
+
+impl Filter {
+    /// Whether the rule shows `row`, apart from its links. It tries nothing that the player wrote.
+    #[inline]
+    pub fn permits(&self, table: &Table, row: &[u8]) -> bool {
+        self.guard.as_ref().is_none_or(|guard| {
+            self.matches_key_in(guard.gate.keys, table, row)
+                && guard.gate.passes_tests(table, row)
+                && guard.tests.iter().all(|test| test.passes(table, row))
+        })
+    }
+
+    #[inline]
+    fn matches_key_in(&self, columns: ColumnMask, table: &Table, row: &[u8]) -> bool {
+        if columns == self.equal {
+            return self.matches_key(table, row);
+        }
+        columns.is_empty() || (self.values_in(columns, table)).eq(table.values(row, columns))
+    }
+
+    fn values_in(&self, columns: ColumnMask, table: &Table) -> impl Iterator<Item = &[u8]> {
+        let values = table.split_key(&self.key, self.equal);
+        values.filter_map(move |(column, value)| columns.contains(column).then_some(value))
+    }
+
+    /// The part of its key that is in `columns`.
+    #[inline]
+    pub fn key_in(&self, columns: ColumnMask, table: &Table) -> Key {
+        match columns == self.equal {
+            true => self.key.clone(),
+            false => self.values_in(columns, table).flatten().copied().collect(),
+        }
+    }
+
+    /// The rule's conditions, with those of the player that are on `columns`.
+    #[must_use]
+    pub fn permit(&self, columns: ColumnMask, table: &Table) -> Filter {
+        let guard = self.guard.as_deref();
+        let equal = self.equal & (columns | guard.map_or(ColumnMask(0), |it| it.gate.keys));
+        // The filter's own tests of a column include the rule's.
+        let is_own = |test: &&Test| columns.includes(test.columns());
+        let ruled = guard.iter().flat_map(|it| &it.tests).filter(|it| !is_own(it));
+        Filter {
+            table: self.table,
+            equal,
+            key: self.key_in(equal, table),
+            tests: (self.tests.iter().filter(is_own).chain(ruled).cloned()).collect(),
+            guard: self.guard.clone(),
+        }
+    }
+}

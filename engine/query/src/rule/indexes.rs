@@ -1,0 +1,142 @@
+//! The indexes that let a search stay among the rows that a rule shows, and what a publish says of them.
+
+use super::{Parts, Rule};
+use crate::{Catalog, Flag, Path, Table};
+use std::sync::Arc;
+use worldkeep_schema::{ColumnMask, TableId};
+
+/// One that a table needs, unless it has one that serves as well.
+pub(crate) struct WantedIndex {
+    pub table: TableId,
+    /// Its first columns, in any order.
+    pub leading: ColumnMask,
+    /// The columns by which it sorts the rows under those. A hash index has none.
+    pub sorted: Vec<u16>,
+    pub flag: Option<Arc<Flag>>,
+    /// Whether no ordered index will do.
+    pub must_hash: bool,
+}
+
+impl WantedIndex {
+    fn on(table: TableId, leading: ColumnMask) -> WantedIndex {
+        WantedIndex {
+            table,
+            leading,
+            sorted: Vec::new(),
+            flag: None,
+            must_hash: false,
+        }
+    }
+
+    pub fn is_served_by(&self, path: &Path) -> bool {
+        let count = self.leading.count();
+        path.flag == self.flag
+            && !(self.must_hash && path.ordered)
+            && path.known_prefix(self.leading) == count
+            && (path.ordered || path.mask == self.leading)
+            && path.columns[count..].starts_with(&self.sorted)
+    }
+}
+
+impl Rule {
+    /// The most needed come first.
+    pub fn wanted_indexes(&self, catalog: &Catalog) -> Vec<WantedIndex> {
+        let table = catalog.table(self.plan.table());
+        let (mut wanted, mut copies) = (Vec::new(), Vec::new());
+        for parts in self.searched_branches(table) {
+            let (leading, gate) = (parts.guard.leading, &parts.guard.gate);
+            // These find the rows to refile when a hint changes.
+            wanted.extend(gate.hints().iter().map(|hint| WantedIndex {
+                must_hash: true,
+                ..WantedIndex::on(table.id(), hint.columns())
+            }));
+            let far = parts.partner_keys.iter().copied();
+            let far = far.filter(|&(far, keys)| !keys.is_empty() && !catalog.table(far).is_indexed_by(keys));
+            wanted.extend(far.map(|(far, keys)| WantedIndex::on(far, keys)));
+            let copy = |leading, sorted| WantedIndex {
+                flag: gate.flag.clone(),
+                sorted,
+                ..WantedIndex::on(table.id(), leading)
+            };
+            let mut has_keys_alone = leading.is_empty() && gate.flag.is_none();
+            for path in table.paths() {
+                if !self.is_worth_copying(parts, path) || !self.may_steer(parts, path) {
+                    continue;
+                }
+                let others = path.columns.iter().filter(|&&it| !leading.contains(it.into()));
+                match (path.ordered, has_keys_alone) {
+                    (true, false) => wanted.push(copy(leading, others.copied().collect())),
+                    (true, true) => copies.push(copy(leading, others.copied().collect())),
+                    (false, _) => copies.push(copy(leading | path.mask, Vec::new())),
+                }
+                has_keys_alone |= path.ordered;
+            }
+            wanted.extend((!has_keys_alone).then(|| copy(leading, Vec::new())));
+        }
+        wanted.extend(copies);
+        wanted
+    }
+
+    /// Those under whose keys there can be many stored rows.
+    fn searched_branches(&self, table: &Table) -> impl Iterator<Item = &Parts> {
+        let all = self.parts.iter().filter(|_| !table.holds_events());
+        all.filter(|parts| !parts.guard.gate.keys.includes(table.key_columns()))
+    }
+
+    /// A unique hash index gives one row, which is tested. And the viewer's own rows are few enough
+    /// to do without an index that is there for another branch's keys.
+    fn is_worth_copying(&self, parts: &Parts, path: &Path) -> bool {
+        let is_for = |other: &Parts| other.guard.gate.keys.includes(path.mask);
+        (path.ordered || !path.unique)
+            && !parts.guard.leading.includes(path.mask)
+            && !(parts.has_own_keys && self.parts.iter().any(is_for))
+    }
+
+    /// Whether a search could be narrowed by more of the index than the branch's keys.
+    fn may_steer(&self, parts: &Parts, path: &Path) -> bool {
+        let (open, leading) = (self.steering_columns(parts), parts.guard.leading);
+        !leading.includes(ColumnMask::of(&path.columns[..path.known_prefix(open)]))
+    }
+
+    /// The columns by which the rule or the player may steer a search under one branch.
+    pub fn steering_columns(&self, parts: &Parts) -> ColumnMask {
+        let guard = &parts.guard;
+        match guard.has_remainder() {
+            true => guard.leading | guard.compared | guard.linked | self.revealed,
+            false => ColumnMask::ALL,
+        }
+    }
+
+    /// What the game's programmer should know of searches under it.
+    pub fn notes(&self, table: &Table) -> Vec<String> {
+        let (name, mut notes) = (table.name(), Vec::new());
+        if !self.revealed.is_empty() {
+            let columns = table.names_of(self.revealed);
+            notes.push(format!(
+                "let a player who times queries on `{name}` try values of ({columns}) in rows that its rule hides"
+            ));
+        }
+        for parts in self.searched_branches(table).filter(|it| it.guard.has_remainder()) {
+            let guard = &parts.guard;
+            // One range of whole numbers is narrowed without meeting a hidden row.
+            let is_one_range = guard.compared.count() == 1 && !guard.compared.intersects(table.float_columns());
+            let ranged = if is_one_range { guard.compared } else { ColumnMask(0) };
+            let indexes = table.paths().iter().filter(|it| self.is_worth_copying(parts, it));
+            let indexed = ColumnMask::from_iter(indexes.map(|path| path.mask));
+            let unused = indexed & !(guard.leading | ranged | self.revealed);
+            let rows = match guard.leading | guard.compared {
+                ColumnMask(0) => "the whole table".to_owned(),
+                keys => format!("all the rows that its rule finds by ({})", table.names_of(keys)),
+            };
+            let columns = table.names_of(unused);
+            let note = format!(
+                "answer players' searches of `{name}` by ({columns}) by scanning {rows}; \
+                 if those values are no secret, end the rule with REVEALING ({columns})"
+            );
+            if !unused.is_empty() && !notes.contains(&note) {
+                notes.push(note);
+            }
+        }
+        notes
+    }
+}

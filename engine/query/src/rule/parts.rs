@@ -1,0 +1,118 @@
+//! Sorts the conditions of one branch of a rule by how rows can be filed under them.
+//!
+//! - *Keys* are equalities, with constants or with the viewer's values.
+//! - The *flag* is all else that is the same for every viewer.
+//! - A *block list* takes rows from one viewer that it shows to all others.
+//! - The *remainder* is what is left. No index can leave out the rows that it hides.
+
+use crate::bind::Constants;
+use crate::error::Result;
+use crate::plan::{Branch, Step, Subquery};
+use crate::scalar::{is_float, present_type};
+use crate::tree::{Condition, Set, Term};
+use crate::{Catalog, Comparison, Flag, Guard, Plan};
+use std::sync::Arc;
+use worldkeep_schema::{ColumnMask, TableId};
+
+#[derive(Debug)]
+pub(crate) struct Parts {
+    /// All of it that is the same for every viewer. It has no tests.
+    pub guard: Arc<Guard>,
+    /// Whether some key comes from the viewer or from other rows.
+    pub has_own_keys: bool,
+    /// The columns by which the partners of the remainder's links are picked.
+    pub partner_keys: Vec<(TableId, ColumnMask)>,
+}
+
+impl Parts {
+    pub fn of(catalog: &Catalog, plan: &Plan, branch: &Branch) -> Result<Parts> {
+        let step = branch.target.as_ref().expect("not a subquery");
+        let (table, constants) = (catalog.table(step.table), Constants { catalog, plan });
+        let (mut guard, mut has_own_keys, mut partner_keys) = (Guard::default(), false, Vec::new());
+        let (mut tested, mut hints, mut block_lists) = (Vec::new(), Vec::new(), Vec::new());
+        for (column, condition) in &step.conditions {
+            let mask = ColumnMask(1 << column);
+            let link = plan.as_link(catalog, (step.table, *column), condition);
+            if is_block_list(plan, condition) {
+                block_lists.push((mask, link.is_some()));
+            } else if let Some((subquery, negated)) = link {
+                if let Some(hint) = constants.subquery_hint(*column, subquery, negated) {
+                    hints.push(hint);
+                    continue;
+                }
+                guard.linked |= mask;
+                if !negated {
+                    guard.leading |= mask;
+                    let branches = plan.subqueries[subquery].branches.iter();
+                    let lasts = branches.filter_map(|branch| branch.anchors.last());
+                    partner_keys.extend(lasts.map(|last| keys_of(catalog, &last.step)));
+                }
+            } else if condition.is_fixing() && !is_float(present_type(table.column_type(*column))) {
+                guard.gate.keys |= mask;
+                has_own_keys |= !condition.is_constant();
+            } else if condition.is_constant() {
+                tested.push((*column, condition));
+            } else {
+                guard.compared |= mask;
+            }
+        }
+        for link in &branch.links {
+            if let Some(hint) = constants.join_hint(link) {
+                hints.push(hint);
+                continue;
+            }
+            let columns = link.on.iter().map(|on| ColumnMask(1 << on.0)).collect();
+            guard.linked |= columns;
+            guard.leading |= columns;
+            partner_keys.push(keys_of(catalog, &link.step));
+        }
+        // Where the viewer decides nothing else, a new account could read what a block list hides.
+        let has_checks = !(branch.anchors.is_empty() && branch.checks.is_empty());
+        if has_own_keys || has_checks || guard.has_remainder() {
+            for (column, is_link) in block_lists {
+                match is_link {
+                    true => guard.linked |= column,
+                    false => guard.compared |= column,
+                }
+            }
+        }
+        // A value that fails a test is not among the keys that a binding opens.
+        let keys = guard.gate.keys;
+        tested.retain(|(column, _)| !keys.contains(*column));
+        guard.compared = guard.compared & !keys;
+        guard.leading |= keys;
+        let tests = [constants.tests(table, &tested)?, step.tests.clone()].concat();
+        if tests.len() + hints.len() > 0 {
+            let (tests, hints) = (tests.into(), hints.into());
+            guard.gate.flag = Some(Arc::new(Flag { tests, hints }));
+        }
+        Ok(Parts {
+            guard: Arc::new(guard),
+            has_own_keys,
+            partner_keys,
+        })
+    }
+}
+
+fn keys_of(catalog: &Catalog, step: &Step) -> (TableId, ColumnMask) {
+    (step.table, step.fixed() & !catalog.table(step.table).float_columns())
+}
+
+/// Whether it holds of every row for a viewer whom no row mentions.
+fn is_block_list(plan: &Plan, condition: &Condition) -> bool {
+    match condition {
+        Condition::Compare(Comparison::NotEqual, Term::Viewer) => true,
+        &Condition::In {
+            set: Set::Subquery(subquery),
+            negated,
+        } => negated && is_viewers_own(&plan.subqueries[subquery]),
+        _ => false,
+    }
+}
+
+fn is_viewers_own(subquery: &Subquery) -> bool {
+    subquery.branches.iter().all(|branch| {
+        let mut conditions = branch.anchors.iter().flat_map(|it| &it.step.conditions);
+        conditions.any(|(_, it)| *it == Condition::Compare(Comparison::Equal, Term::Viewer))
+    })
+}
