@@ -44,8 +44,6 @@ pub(crate) enum Step {
     Row { topic: TopicId, op: Span },
     /// A row that several topics have, as a span of `sides`. A viewer's sides pick its operation.
     Netted { topics: Span, ops: [Span; 3] },
-    /// The next step's update has this shorter form, for viewers who take splices.
-    Splice(Span),
 }
 
 /// Whether a row is in a set before a transaction, after it, or both.

@@ -35,7 +35,7 @@ impl Encoder {
         match (old, change.new.filter(|_| sides.after())) {
             (Some(old), Some(new)) if change.columns.intersects(self.columns) => {
                 let (old, new) = (self.narrow(table, old), self.narrow(table, new));
-                ops::write_update(out, table.id(), self.layout(table), &old, &new);
+                self.write_update(table, &old, &new, out);
             }
             (Some(old), None) => self.write_delete(table, old, out),
             (None, Some(new)) if table.holds_events() => {
@@ -46,26 +46,17 @@ impl Encoder {
         }
     }
 
-    /// Writes the shorter form of an update that took `update_bytes`, if it has one that is worth
-    /// a client's work.
+    /// A long update goes as a splice if that is short enough to be worth a client's work.
     #[inline]
-    pub fn write_splice(
-        &self,
-        table: &Table,
-        change: &Change,
-        update_bytes: usize,
-        out: &mut Vec<u8>,
-    ) {
-        if update_bytes >= SPLICED_UPDATE_BYTES_MIN
-            && let Some((old, new)) = change.old.zip(change.new)
-        {
-            let (start, (old, new)) = (
-                out.len(),
-                (self.narrow(table, old), self.narrow(table, new)),
-            );
-            ops::write_splice(out, table.id(), self.layout(table), &old, &new);
-            if out.len() - start > update_bytes / 2 {
-                out.truncate(start);
+    fn write_update(&self, table: &Table, old: &[u8], new: &[u8], out: &mut Vec<u8>) {
+        let start = out.len();
+        ops::write_update(out, table.id(), self.layout(table), old, new);
+        let update = start..out.len();
+        if update.len() >= SPLICED_UPDATE_BYTES_MIN {
+            ops::write_splice(out, table.id(), self.layout(table), old, new);
+            match out.len() - update.end > update.len() / 2 {
+                true => out.truncate(update.end),
+                false => drop(out.drain(update)),
             }
         }
     }

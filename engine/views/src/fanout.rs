@@ -27,7 +27,6 @@ struct Mark {
     /// It has had operations of its own, and gets no shared ones from this transaction.
     served: bool,
     sides: Sides,
-    takes_splices: bool,
     /// It was taken off its topics ahead of the steps that say so.
     is_dropped: bool,
 }
@@ -43,9 +42,8 @@ impl Fanout {
     }
 
     /// Call it whenever a slot gets a new viewer.
-    pub fn set_takes_splices(&mut self, slot: u32, takes_splices: bool) {
-        let mark = self.mark(slot);
-        (mark.takes_splices, mark.is_dropped) = (takes_splices, false);
+    pub fn reuse(&mut self, slot: u32) {
+        self.mark(slot).is_dropped = false;
     }
 
     /// Takes viewers who will never be sent anything again off their topics. The steps that
@@ -77,14 +75,9 @@ impl Fanout {
         steps: Steps,
         mut deliver: impl FnMut(u32, Range<usize>),
     ) {
-        let (mut steps, mut splice) = (deltas.steps_of(steps), None);
+        let mut steps = deltas.steps_of(steps);
         while let Some(step) = steps.split_off_first() {
             match *step {
-                Step::Splice(span) => splice = Some(span),
-                Step::Row { topic, op } if splice.is_some() => {
-                    let ops = [Span::default(), Span::default(), op];
-                    self.net(&[(topic, Sides::BOTH)], ops, splice.take(), &mut deliver);
-                }
                 Step::Row { topic, mut op } => {
                     while let [
                         Step::Row {
@@ -109,14 +102,13 @@ impl Fanout {
                         },
                         rest @ ..,
                     ] = steps
-                        && splice.is_none()
                         && let [Some(before), Some(after), Some(both)] =
                             std::array::from_fn(|side| ops[side].joined(next[side]))
                         && deltas.sides[others.range()] == *topics
                     {
                         (ops, steps) = ([before, after, both], rest);
                     }
-                    self.net(topics, ops, splice.take(), &mut deliver);
+                    self.net(topics, ops, &mut deliver);
                 }
                 Step::Own { viewer, ops } if viewer.shard == self.shard => {
                     self.mark(viewer.slot).served = true;
@@ -226,7 +218,6 @@ impl Fanout {
         &mut self,
         topics: &[(TopicId, Sides)],
         ops: [Span; 3],
-        splice: Option<Span>,
         deliver: &mut impl FnMut(u32, Range<usize>),
     ) {
         let watchers = |topic| self.watchers.get(topic).map_or(&[][..], |slots| slots);
@@ -243,8 +234,7 @@ impl Fanout {
                 && !mark.served
                 && !op.is_empty()
             {
-                let splice = splice.filter(|_| mark.takes_splices && sides == Sides::BOTH);
-                deliver(slot, splice.unwrap_or(*op).range());
+                deliver(slot, op.range());
             }
         }
     }
@@ -284,7 +274,7 @@ fn shared_row<'a>(
     let (ops, topic, topics) = match step {
         Step::Row { topic, op } => (std::slice::from_ref(op), Some(*topic), &[][..]),
         Step::Netted { topics, ops } => (&ops[..], None, &deltas.sides[topics.range()]),
-        Step::Rewatch { .. } | Step::Own { .. } | Step::Splice(_) => Default::default(),
+        Step::Rewatch { .. } | Step::Own { .. } => Default::default(),
     };
     let bytes = ops.iter().map(|op| op.range().len()).max().unwrap_or(0);
     (bytes, topic.into_iter().chain(topics.iter().map(|it| it.0)))

@@ -82,7 +82,7 @@ impl Shard {
     ) -> Result<(), CloseReason> {
         let from = hello.resume.as_ref().and_then(|resume| resume.offset);
         self.frames[slot as usize].start_at(from.unwrap_or_default());
-        self.fanout.set_takes_splices(slot, extension.is_some());
+        self.fanout.reuse(slot);
         if self.draining {
             return Err(CloseReason::Unavailable("it is being drained".into()));
         }

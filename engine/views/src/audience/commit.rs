@@ -478,17 +478,7 @@ impl Audience {
         {
             let mut encode = |sides| {
                 let (encoder, ops) = (encoder(&hits[0]), &mut deltas.ops);
-                let op =
-                    Span::extending(ops, |out| encoder.write_change(table, change, sides, out));
-                if sides == Sides::BOTH {
-                    let bytes = op.range().len();
-                    let splice =
-                        Span::extending(ops, |out| encoder.write_splice(table, change, bytes, out));
-                    if !splice.is_empty() {
-                        deltas.steps.push(Step::Splice(splice));
-                    }
-                }
-                op
+                Span::extending(ops, |out| encoder.write_change(table, change, sides, out))
             };
             if let [Hit { topic, sides, .. }] = *hits {
                 let op = encode(sides);

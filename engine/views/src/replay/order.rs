@@ -108,6 +108,11 @@ impl Order {
                     row = (table, self.layouts[&table].read_key(reader)?.into());
                     self.layouts[&table].skip_patch(reader)?;
                 }
+                Item::Splice(table) => {
+                    let layout = &self.layouts[&table];
+                    row = (table, layout.read_key(reader)?.into());
+                    worldkeep_protocol::splice::to_patch(reader, layout.column_count(), |_| None)?;
+                }
                 _ => unreachable!("a replay has only whole operations on rows"),
             }
             Ok(())
