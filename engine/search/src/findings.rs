@@ -3,7 +3,7 @@
 //! A commit leaves a crowd behind at one offset, and their replays all need the same searches there.
 
 use crate::budget::{SHORT_WORK_MAX, work};
-use crate::{Recalled, Recollection, Search, Snapshot};
+use crate::{Recalled, Recollection, Search, Snapshot, kept_bytes};
 use hashbrown::HashMap;
 use std::collections::{BTreeSet, VecDeque};
 use worldkeep_schema::Offset;
@@ -26,7 +26,10 @@ pub struct Findings {
 
 /// A search that ends as soon as another has found its rows.
 pub struct SharedSearch {
-    pub own: Recollection,
+    own: Recollection,
+    is_done: bool,
+    /// Whether rows were taken before its end, so that it has none to share.
+    is_partial: bool,
     /// The count of the findings when it last looked.
     seen: u64,
     work: usize,
@@ -36,21 +39,45 @@ impl SharedSearch {
     pub fn new(search: Search) -> SharedSearch {
         SharedSearch {
             own: Recollection::new(search),
+            is_done: false,
+            is_partial: false,
             seen: 0,
             work: 0,
         }
     }
 
-    /// As [`Recollection::step`]. Work that counts toward a limit must not be shared, since the limit
-    /// would then show what others watch.
-    pub fn step(&mut self, snapshot: Snapshot, rows_max: usize, may_share: bool) -> bool {
+    /// Of the rows that it holds.
+    pub fn bytes(&self) -> usize {
+        self.own.bytes
+    }
+
+    /// The next row, once it is done. A search for all rows gives them earlier if they are too many to
+    /// share, and may then give one twice.
+    pub fn take_row(&mut self) -> Option<Box<[u8]>> {
+        self.is_partial |= self.own.search.first.is_none() && self.own.bytes > BYTES_EACH_MAX;
+        let row = (self.is_done || self.is_partial).then(|| self.own.rows.pop_first())??;
+        self.own.bytes -= kept_bytes(&row);
+        Some(row.1)
+    }
+
+    pub fn into_rows(self) -> (Search, Vec<Box<[u8]>>) {
+        let rows = self.own.rows.into_iter().map(|(_, row)| row);
+        (self.own.search, rows.collect())
+    }
+
+    /// As [`Recollection::step`].
+    pub fn step(&mut self, snapshot: Snapshot, rows_max: usize) -> bool {
+        self.is_done = self.is_done || self.look_or_search(snapshot, rows_max);
+        self.is_done
+    }
+
+    fn look_or_search(&mut self, snapshot: Snapshot, rows_max: usize) -> bool {
         let (findings, own) = (&snapshot.history.findings, &mut self.own);
         let copying = |it: &Recollection| {
             it.rows.len() * work::REMEMBERED_ROW + it.bytes / work::BYTES_PER_ROW
         };
         let count = findings.borrow().count;
-        if may_share
-            && std::mem::replace(&mut self.seen, count) != count
+        if std::mem::replace(&mut self.seen, count) != count
             && let Some(found) = findings
                 .borrow()
                 .rows
@@ -63,7 +90,7 @@ impl SharedSearch {
         let before = snapshot.budget.spent();
         let is_done = own.step(snapshot, rows_max);
         self.work += snapshot.budget.spent() - before;
-        if is_done && self.work > SHORT_WORK_MAX + SAVING_MIN * copying(own) {
+        if is_done && !self.is_partial && self.work > SHORT_WORK_MAX + SAVING_MIN * copying(own) {
             let key = (snapshot.offset, own.search.clone());
             findings.borrow_mut().add(key, &own.rows, own.bytes);
         }

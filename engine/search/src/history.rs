@@ -38,8 +38,6 @@ pub struct History {
     bytes_max: usize,
     /// The oldest offset that has been read since the last block was opened.
     wanted: Cell<Option<Offset>>,
-    /// The work so far of building chains and passing over other tables, in which hidden rows have a part.
-    pub shared_work: Cell<usize>,
 }
 
 #[derive(Default)]
@@ -88,7 +86,6 @@ impl History {
             blocks: VecDeque::new(),
             bytes_max,
             wanted: Cell::new(None),
-            shared_work: Cell::new(0),
         }
     }
 
@@ -106,10 +103,6 @@ impl History {
 
     pub fn bytes(&self) -> usize {
         self.blocks.iter().map(Block::size).sum()
-    }
-
-    pub fn restart(&mut self, start: Offset) {
-        *self = History::new(start, self.bytes_max);
     }
 
     /// Forgets only the changes to `tables`, up to the latest commit, which is at `start`. They stay
@@ -220,9 +213,7 @@ impl History {
     ) -> impl Iterator<Item = Change<'a>> + use<'a> {
         let block = &self.blocks[self.place_of(offset)];
         let entries = block.entries_of(offset);
-        let work = entries.len() / SKIPS_PER_ROW;
-        budget.spend(work);
-        self.shared_work.update(|all| all + work);
+        budget.spend(entries.len() / SKIPS_PER_ROW);
         (entries.chunk_by(|left, right| left.table == right.table))
             .filter(|run| tables.binary_search(&run[0].table).is_ok())
             .flatten()
@@ -281,8 +272,7 @@ impl History {
                 let recent = block.entries[entries].iter().rev();
                 recent.filter(|e| e.table == filter.table).all(&mut found);
             } else {
-                let work = block.follow_chain((table, filter), entries, budget, found);
-                self.shared_work.update(|all| all + work);
+                block.follow_chain((table, filter), entries, budget, found);
             }
         }
     }
@@ -339,14 +329,13 @@ impl Block {
         (entry.lengths).map(|length| rest.split_off(..length.checked_sub(1)? as usize))
     }
 
-    /// Returns the work of building it.
     fn follow_chain(
         &self,
         (table, filter): (&Table, &Filter),
         entries: Range<usize>,
         budget: &Budget,
         mut found: impl FnMut(&Entry) -> bool,
-    ) -> usize {
+    ) {
         let mut all = self.chains.borrow_mut();
         let chains = Chains::find_or_add(&mut all, filter);
         let work = match chains.entries_seen < self.entries.len() {
@@ -361,7 +350,6 @@ impl Block {
         {
             link = Some(next);
         }
-        work
     }
 }
 

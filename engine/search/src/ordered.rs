@@ -191,24 +191,6 @@ impl<'a> Snapshot<'a, '_> {
             .map(|walk| walk.path)
     }
 
-    /// About the work of finding the first rows of `selection`, if that can be told without doing it.
-    pub fn price_of_first_rows(
-        self,
-        selection: &Selection,
-        (order, count): (&Order, usize),
-    ) -> Option<usize> {
-        let filter = &selection.filter;
-        let candidates = |most| (self.count_candidates(filter, most)).unwrap_or_else(|most| most);
-        let rows = match self.can_step(selection, order) {
-            true => candidates(count).min(count),
-            false if self.best_walk(selection, order, count).is_some() => return None,
-            false if self.best_link(selection).is_some() => return None,
-            false => candidates(self.budget.left()),
-        };
-        let each = 1 + filter.tests.len() / 3 + selection.links.len() * (work::LOOKUP + 1);
-        Some(work::LOOKUP + rows * each + rows.min(count) * (1 + work::SORTED_ROW))
-    }
-
     /// Whether an index leads from any row of `selection` straight to the next in `order`.
     pub fn can_step(self, selection: &Selection, order: &Order) -> bool {
         let (filter, table) = (

@@ -4,12 +4,11 @@
 //! other is the old side of its first change in the history. Links are tried at the old offset, whose
 //! rows no commit can alter, so nothing that has been found is ever taken back.
 
-use crate::budget::{Budget, work};
-use crate::{Pass, Search, Snapshot, UNLIMITED};
-use hashbrown::{HashMap, HashSet};
-use std::cell::{Cell, RefCell};
+use crate::budget::work;
+use crate::{Pass, Search, Snapshot};
+use hashbrown::HashSet;
 use std::collections::BTreeSet;
-use worldkeep_query::{Key, Meter, Selection, Table};
+use worldkeep_query::{Key, Selection, Table};
 use worldkeep_schema::{ColumnMask, Offset};
 use worldkeep_state::Change;
 
@@ -18,7 +17,7 @@ const ROWS_PER_STEP: usize = 32;
 /// What keeping a row takes besides its bytes.
 const BYTES_PER_KEPT_ROW: usize = 64;
 
-/// A row after its sort key. An event's is its position in its commit, and a search for all rows has none.
+/// A row after its sort key. A search for all rows has none.
 pub type Recalled = (Vec<u8>, Box<[u8]>);
 
 pub struct Recollection {
@@ -43,16 +42,6 @@ struct Reading {
     count: usize,
 }
 
-/// What a binding at an old offset is given for the searches that were too long to do at once.
-#[derive(Default)]
-pub struct Recall {
-    pub found: HashMap<Search, Vec<Box<[u8]>>>,
-    /// How much more it may search besides.
-    pub left: Cell<usize>,
-    /// The first search that it went on without, which makes its outcome void.
-    pub wanted: RefCell<Option<Search>>,
-}
-
 pub fn primary_key(table: &Table, row: &[u8]) -> Key {
     table.key_of(row, key_columns(table))
 }
@@ -64,33 +53,6 @@ pub(crate) fn key_columns(table: &Table) -> ColumnMask {
 
 pub fn kept_bytes((sort_key, row): &Recalled) -> usize {
     BYTES_PER_KEPT_ROW + sort_key.len() + row.len()
-}
-
-impl Recall {
-    /// As [`Snapshot::search`].
-    pub(crate) fn search<'a, T>(
-        &'a self,
-        snapshot: Snapshot<'a, '_>,
-        search: impl Fn() -> Search,
-        read: impl FnOnce(Snapshot<'a, '_>, Option<&[&'a [u8]]>) -> T,
-    ) -> Option<T> {
-        if self.wanted.borrow().is_some() {
-            return None;
-        }
-        let found = (!self.found.is_empty()).then(|| self.found.get(&search()));
-        let rows = (found.flatten()).map(|rows| Vec::from_iter(rows.iter().map(|row| &**row)));
-        let apart = Budget::with(rows.as_ref().map_or(self.left.get(), |_| UNLIMITED), None);
-        let result = read(snapshot.spending(&apart), rows.as_deref());
-        let work = apart.spent() + rows.as_ref().map_or(0, Vec::len);
-        snapshot.budget.spend_on(Meter::Hidden, work);
-        if rows.is_none() {
-            self.left.update(|left| left.saturating_sub(work));
-        }
-        if apart.is_exhausted() {
-            self.wanted.replace(Some(search()));
-        }
-        (!apart.is_exhausted()).then_some(result)
-    }
 }
 
 impl Recollection {
@@ -111,7 +73,7 @@ impl Recollection {
     }
 
     /// Tries up to `rows_max` rows, at the same offset each time, and returns whether it is done. The
-    /// budget must have no limit. The rows of an event table are the events of that offset's commit.
+    /// budget must have no limit.
     pub fn step(&mut self, snapshot: Snapshot, rows_max: usize) -> bool {
         let Some(reading) = &mut self.reading else {
             let next = self.search.selections.get(self.begun);
@@ -130,6 +92,10 @@ impl Recollection {
             (sort_key.unwrap_or_default(), Box::from(row))
         };
         let mut keep = |row: Recalled| {
+            if self.rows.len() == limit && self.rows.last().is_some_and(|last| *last < row) {
+                snapshot.budget.spend(work::SORTED_ROW);
+                return;
+            }
             let bytes = kept_bytes(&row);
             (snapshot.budget).spend(work::REMEMBERED_ROW + bytes / work::BYTES_PER_ROW);
             self.bytes += usize::from(self.rows.insert(row)) * bytes;
@@ -170,17 +136,6 @@ impl Recollection {
 
 impl Reading {
     fn new(snapshot: Snapshot, selection: &Selection, search: &Search) -> Reading {
-        let filter = &selection.filter;
-        let (table, mut untried) = (snapshot.catalog.table(filter.table), Vec::new());
-        if table.holds_events() {
-            let (_, changes) = snapshot.history.commit(snapshot.offset, snapshot.catalog);
-            for (position, change) in (0u32..).zip(changes) {
-                snapshot.budget.spend(1);
-                let event = change.new.filter(|_| change.table == filter.table);
-                let passing = event.filter(|event| filter.matches(table, event));
-                untried.extend(passing.map(|event| (position.to_be_bytes().into(), event.into())));
-            }
-        }
         Reading {
             pass: match &search.first {
                 Some((order, limit)) => Pass::uncounted(snapshot, selection, (order, *limit)),
@@ -188,7 +143,7 @@ impl Reading {
             },
             known_until: snapshot.offset,
             written: HashSet::new(),
-            untried,
+            untried: Vec::new(),
             count: 0,
         }
     }

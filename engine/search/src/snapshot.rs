@@ -4,7 +4,7 @@ use crate::budget::{Budget, work};
 use crate::history::History;
 use crate::links::Links;
 use crate::path::{self, Stored};
-use crate::recollection::{self, Recall};
+use crate::{Recall, recollection};
 use hashbrown::HashSet;
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
@@ -164,15 +164,6 @@ impl<'a, 'b> Snapshot<'a, 'b> {
                     .all(&mut visit)
             })
         });
-    }
-
-    /// Whether reading `selection` costs one look-up, and then one for each of its rows.
-    pub fn is_direct(self, selection: &Selection) -> bool {
-        let filter = &selection.filter;
-        selection.links.is_empty()
-            && !self.catalog.table(filter.table).holds_events()
-            && filter.tests.is_empty()
-            && path::is_keyed(self.catalog.table(filter.table), filter)
     }
 
     /// What any player may find out of how many rows a table has.

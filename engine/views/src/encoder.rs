@@ -46,6 +46,16 @@ impl Encoder {
         }
     }
 
+    /// Writes what takes a cache from one [narrowed](Encoder::narrow) row to another, which may be nothing.
+    pub fn write_narrowed(&self, table: &Table, images: [Option<&[u8]>; 2], out: &mut Vec<u8>) {
+        match images {
+            [Some(old), Some(new)] => self.write_update(table, old, new, out),
+            [Some(old), None] => ops::write_delete(out, table.id(), self.layout(table), old),
+            [None, Some(new)] => ops::write_insert(out, table.id(), new),
+            [None, None] => {}
+        }
+    }
+
     /// A long update goes as a splice if that is short enough to be worth a client's work.
     #[inline]
     fn write_update(&self, table: &Table, old: &[u8], new: &[u8], out: &mut Vec<u8>) {

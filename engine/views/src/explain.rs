@@ -5,7 +5,10 @@
 
 use crate::Limits;
 use crate::once;
-use crate::replay::PastAnswer;
+use crate::anchors::FollowedOnce;
+use crate::answer::Answer;
+use crate::plans::Prepared;
+use std::sync::Arc;
 use worldkeep_protocol::{Query, QueryError, QueryErrorKind, Rows, TableShape};
 use worldkeep_query::{
     AnchorRows, AnchorSelections, Anchors, Filter, HiddenSearch, Meter, Order, Path, Plan,
@@ -19,6 +22,8 @@ use worldkeep_search::{Budget, Snapshot, TIME_PER_ROW, UNLIMITED};
 const KEYWORD: &str = "EXPLAIN";
 /// The parameter that names whose view is explained.
 const VIEWER: &str = "viewer";
+/// The query is run in one go, so it is stopped here.
+const RUN_WORK_MAX: usize = 400_000;
 
 /// Searches that are made in the same way.
 struct Step {
@@ -71,38 +76,30 @@ pub(crate) fn answer(
     }
     let catalog = snapshot.catalog;
     // Only an administrator could ask a query that names a private table.
-    let (plan, budget) = match catalog.plan(text, false) {
-        Ok(plan) => (plan, Budget::new(limits.request_work_max)),
-        Err(_) => (
-            catalog.plan(text, true)?,
-            Budget::with(snapshot.budget.limit(), None),
-        ),
-    };
-    let mut lines = Notes::of(snapshot, (&plan, &query), viewer)?;
-    let limit = budget.limit();
-    let (answered, charge, budget) = if plan.has_rules() {
-        let (mut answer, budget) = (
-            PastAnswer::new(snapshot.offset, viewer),
-            Budget::with(UNLIMITED, None),
-        );
-        let (latest, work) = (snapshot.spending(&budget), limit.saturating_mul(2));
-        let answered = answer.advance(latest, (&plan, &query), (limits, true), work);
-        (answered, answer.charge, budget)
+    let plan = (catalog.plan(text, false)).or_else(|_| catalog.plan(text, true))?;
+    let prepared = Arc::new(Prepared { text: text.into(), plan });
+    let plan = &prepared.plan;
+    let mut lines = Notes::of(snapshot, (plan, &query), viewer)?;
+    let budget = Budget::new(if plan.has_rules() { UNLIMITED } else { RUN_WORK_MAX });
+    let answered = if plan.has_rules() {
+        let player = Principal { identity: viewer, admin: false };
+        let mut answer = Answer::new(prepared.clone(), player, snapshot.offset);
+        answer.advance(snapshot.spending(&budget), &query, (limits, RUN_WORK_MAX))
     } else {
-        let answered = once::answer(snapshot.spending(&budget), (&plan, &query), viewer);
-        (Some(answered), budget.charge(), budget)
+        let rows = once::answer(snapshot.spending(&budget), (plan, &query), viewer);
+        (!budget.is_exhausted()).then_some(rows).transpose()
     };
     let work = budget.spent();
     let cost = match answered {
-        Some(Ok(rows)) => format!(
-            "returns {} rows for the work of {work}, about {:?}; charged {charge}, with a limit of {limit}",
+        Ok(Some(rows)) => format!(
+            "returns {} rows for the work of {work}, about {:?}",
             rows.count,
             TIME_PER_ROW * work as u32
         ),
-        Some(Err(error)) => format!("refused: {}", error.reason),
-        None => format!("takes the work of over {work}, in slices, since its rows may be hidden"),
+        Ok(None) => format!("takes the work of over {RUN_WORK_MAX}, in slices"),
+        Err(error) => format!("refused: {}", error.reason),
     };
-    snapshot.budget.spend(budget.spent());
+    snapshot.budget.spend(work);
     lines.push(["cost".to_owned(), String::new(), cost, String::new()]);
     let mut rows = Vec::new();
     for (number, line) in (1u32..).zip(&lines) {
@@ -365,11 +362,11 @@ impl<'a> Anchors<'a> for Notes<'a, '_> {
             "follows"
         };
         (selections.iter()).for_each(|selection| self.note_selection(what, selection, None));
-        self.snapshot.read(selections, used, meter)
+        FollowedOnce::new(self.snapshot).read(selections, used, meter)
     }
 
-    fn charge(&mut self, steps: usize, meter: Meter) {
-        self.snapshot.charge(steps, meter);
+    fn charge(&mut self, steps: usize, _: Meter) {
+        self.snapshot.budget.spend(steps);
     }
 
     fn prepay(&mut self, _: &HiddenSearch) -> Result<(), QueryError> {
@@ -381,6 +378,7 @@ impl<'a> Anchors<'a> for Notes<'a, '_> {
     }
 
     fn pay(&mut self, steps: usize) -> Result<(), QueryError> {
-        self.snapshot.pay(steps)
+        self.snapshot.budget.spend(steps);
+        self.snapshot.budget.check()
     }
 }

@@ -16,6 +16,8 @@ pub(crate) struct Gathered {
     len: usize,
     bytes: usize,
     key_bytes: usize,
+    /// How many entries of the first leaf have been passed.
+    passed: usize,
 }
 
 #[derive(Default)]
@@ -65,11 +67,9 @@ impl Strings {
     }
 
     /// Returns its length.
-    fn remove(&mut self, position: usize) -> usize {
-        let length = self.bytes.drain(self.range(position)).len();
-        self.ends.remove(position);
-        (self.ends[position..].iter_mut()).for_each(|end| *end -= length as u32);
-        length
+    fn remove_last(&mut self) -> usize {
+        self.ends.pop();
+        self.bytes.drain(self.start(self.ends.len())..).len()
     }
 
     fn split_off(&mut self, position: usize) -> Strings {
@@ -99,45 +99,36 @@ impl Gathered {
         self.key_bytes
     }
 
-    /// Replaces the value of `key`, or with `None` removes it.
-    pub fn set(&mut self, key: &[u8], value: Option<&[u8]>) {
+    /// Does nothing, and returns false, if it has that key.
+    pub fn insert(&mut self, key: &[u8], value: &[u8]) -> bool {
+        if self.leaves.is_empty() {
+            self.leaves.insert(Box::default(), Leaf::default());
+        }
         let mut earlier = (self.leaves).range_mut::<[u8], _>((Unbounded, Included(key)));
-        let Some((first_key, leaf)) = earlier.next_back() else {
-            if value.is_some() {
-                let first = self.leaves.pop_first().unwrap_or_default().1;
-                self.leaves.insert(Box::default(), first);
-                self.set(key, value);
-            }
-            return;
+        let (_, leaf) = earlier.next_back().expect("the first leaf has the least key");
+        let Err(position) = leaf.keys.search(key) else {
+            return false;
         };
-        let found = leaf.keys.search(key);
-        let (Ok(position) | Err(position)) = found;
-        if found.is_ok() {
-            self.key_bytes -= leaf.keys.remove(position);
-            self.bytes -= leaf.values.remove(position);
-            self.len -= 1;
+        leaf.keys.insert(position, key);
+        leaf.values.insert(position, value);
+        self.key_bytes += key.len();
+        self.bytes += value.len();
+        self.len += 1;
+        let (count, bytes) = (leaf.keys.ends.len(), leaf.keys.bytes.len() + leaf.values.bytes.len());
+        if count > LEAF_ENTRIES_MAX || count > 1 && bytes > LEAF_BYTES_MAX {
+            let [keys, values] = [&mut leaf.keys, &mut leaf.values].map(|it| it.split_off(count / 2));
+            self.leaves.insert(keys.get(0).into(), Leaf { keys, values });
         }
-        if let Some(value) = value {
-            leaf.keys.insert(position, key);
-            leaf.values.insert(position, value);
-            self.key_bytes += key.len();
-            self.bytes += value.len();
-            self.len += 1;
-        }
-        let (count, bytes) = (
-            leaf.keys.ends.len(),
-            leaf.keys.bytes.len() + leaf.values.bytes.len(),
-        );
-        if count == 0 {
-            let first_key = first_key.clone();
-            self.leaves.remove(&first_key);
-        } else if count > LEAF_ENTRIES_MAX || count > 1 && bytes > LEAF_BYTES_MAX {
-            let (keys, values) = (
-                leaf.keys.split_off(count / 2),
-                leaf.values.split_off(count / 2),
-            );
-            self.leaves
-                .insert(keys.get(0).into(), Leaf { keys, values });
+        true
+    }
+
+    pub fn remove_last(&mut self) {
+        let mut leaf = self.leaves.last_entry().expect("it has an entry");
+        self.key_bytes -= leaf.get_mut().keys.remove_last();
+        self.bytes -= leaf.get_mut().values.remove_last();
+        self.len -= 1;
+        if leaf.get().keys.ends.is_empty() {
+            leaf.remove();
         }
     }
 
@@ -146,21 +137,25 @@ impl Gathered {
         Some(keys.get(keys.ends.len() - 1))
     }
 
-    /// In the order of their keys.
-    pub fn values(&self) -> impl Iterator<Item = &[u8]> {
-        let strings = self.leaves.values().map(|leaf| &leaf.values);
-        strings.flat_map(|values| (0..values.ends.len()).map(|at| values.get(at)))
+    /// The first key and value that have not been passed.
+    pub fn first(&self) -> Option<(&[u8], &[u8])> {
+        let (_, leaf) = self.leaves.first_key_value()?;
+        Some((leaf.keys.get(self.passed), leaf.values.get(self.passed)))
     }
 
-    /// The first `count` values, joined.
-    pub fn into_bytes(self, mut count: usize) -> Vec<u8> {
-        let mut joined = Vec::with_capacity(self.bytes);
-        for Leaf { values, .. } in self.leaves.into_values() {
-            let taken = count.min(values.ends.len());
-            joined.extend_from_slice(&values.bytes[..values.start(taken)]);
-            count -= taken;
+    /// Nothing may be inserted afterwards, and the sizes stay as they were.
+    pub fn pass_first(&mut self) {
+        self.passed += 1;
+        let leaf = self.leaves.first_entry().expect("it has an entry");
+        if leaf.get().keys.ends.len() == self.passed {
+            self.passed = 0;
+            leaf.remove();
         }
-        joined
+    }
+
+    /// The same for a few at a time, whose values it returns joined.
+    pub fn take_first_values(&mut self) -> Option<Vec<u8>> {
+        Some(self.leaves.pop_first()?.1.values.bytes)
     }
 }
 
@@ -174,17 +169,20 @@ mod tests {
         let (mut gathered, mut map) = (Gathered::default(), BTreeMap::new());
         for turn in 0..45_000 {
             let key = rng.u32(..3000).to_string().into_bytes();
-            let is_filling = turn / 15_000 % 2 == 0;
-            let value = (is_filling && rng.bool()).then(|| vec![rng.u8(..); rng.usize(..200)]);
-            gathered.set(&key, value.as_deref());
-            match value {
-                Some(value) => map.insert(key, value),
-                None => map.remove(&key),
-            };
+            if turn / 15_000 % 2 == 0 && rng.u8(..10) > 0 {
+                let value = vec![rng.u8(..); rng.usize(..200)];
+                assert_eq!(gathered.insert(&key, &value), !map.contains_key(&key));
+                map.entry(key).or_insert(value);
+            } else if map.pop_last().is_some() {
+                gathered.remove_last();
+            }
             assert_eq!(gathered.len(), map.len());
             assert_eq!(gathered.last_key(), map.keys().last().map(|key| &key[..]));
         }
-        let first = map.values().take(1000).flatten().copied();
-        assert_eq!(gathered.into_bytes(1000), Vec::from_iter(first));
+        for (key, value) in &map {
+            assert_eq!(gathered.first(), Some((&key[..], &value[..])));
+            gathered.pass_first();
+        }
+        assert_eq!(gathered.first(), None);
     }
 }

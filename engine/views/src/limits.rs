@@ -1,32 +1,37 @@
-//! Bounds on what one client can make a node read and hold.
+//! Bounds on what one client can make a node hold, and on the work that is done in one go.
 
-use crate::accounts::BRIEF_WORK;
+use worldkeep_protocol::QueryError;
+use worldkeep_query::too_large;
+use worldkeep_schema::Principal;
+use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 
-/// Work is counted in rows: see [`TIME_PER_ROW`](crate::TIME_PER_ROW).
+/// The copies of rows that one binding, one answer or one side of a comparison keeps.
+pub(crate) const KEPT_BYTES_MAX: usize = 3 * SNAPSHOT_BYTES_MAX;
+/// For the reads of administrators that cannot go in slices: edits, `EXPLAIN` and the engine's tables.
+pub(crate) const UNSLICED_WORK_MAX: usize = 4_000_000;
+const SLICES_PER_BRIEF_WORK: usize = 8;
+
+/// Work is counted in rows: see [`TIME_PER_ROW`](crate::TIME_PER_ROW). No limit on work refuses anything.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// The rows of one client's queries together. A row counts once for each topic that has it.
+    /// The rows of one client's queries together, and of a player's one-off query.
     pub rows_max: usize,
-    /// The same for a player, whose snapshot must fit in one request.
+    /// The same for a player's rows in which no rule has a say.
     pub player_rows_max: usize,
     /// The separate keys and ranges that one client watches or follows.
     pub topics_max: usize,
     /// One client's plans, parameters and topics, counted as if it shared none.
     pub held_bytes_max: usize,
-    /// For a player's query change, snapshot or one-off query. Administrators get 10 times this.
-    pub request_work_max: usize,
     /// A request that needs more is read in slices.
     pub brief_work: usize,
-    /// For moving one view or one `LIMIT` in a commit. Past it, the viewers are evicted.
+    /// For one search in a commit. Past it, those who need the search are left behind.
     pub commit_work_max: usize,
     /// Whether players are held to their shares of the time. Off only where time is not real.
     pub paced: bool,
-    /// How far a player's standing queries may run ahead of their share of the thread.
-    pub standing_reserve: usize,
-    /// Operations that wait in one [`Deltas`](crate::Deltas). Past it, a view that moves is evicted.
+    /// Operations that wait in one [`Deltas`](crate::Deltas). Past it, a view that moves is left behind.
     pub deltas_bytes_max: usize,
-    /// For one resume. Past it, the client gets a snapshot.
-    pub resume_work_max: usize,
+    /// A client that has missed more while it was away gets a snapshot.
+    pub resumed_transactions_max: usize,
     /// The recent commits that are kept for resumes.
     pub history_bytes_max: usize,
     /// The small topics' rows that are kept encoded, for the next view that moves there.
@@ -42,16 +47,46 @@ impl Default for Limits {
             player_rows_max: 300_000,
             topics_max: 8192,
             held_bytes_max: 4 << 20,
-            request_work_max: 400_000,
-            brief_work: BRIEF_WORK,
+            brief_work: 20_000,
             commit_work_max: 100_000,
             paced: true,
-            standing_reserve: 250_000,
             deltas_bytes_max: 64 << 20,
-            resume_work_max: 100_000,
+            resumed_transactions_max: 10_000,
             history_bytes_max: 32 << 20,
             encoded_bytes_max: 32 << 20,
             ordered_rows_max: 500_000,
         }
     }
+}
+
+impl Limits {
+    /// A slice ends with the step that passes this.
+    pub(crate) fn slice_work(&self) -> usize {
+        self.brief_work.div_ceil(SLICES_PER_BRIEF_WORK)
+    }
+
+    /// What one search or one move may take in a step.
+    pub(crate) fn step_work(&self) -> usize {
+        self.commit_work_max.min(self.brief_work / 4)
+    }
+
+    pub(crate) fn rows_max_for(&self, principal: Principal) -> usize {
+        match principal.admin {
+            true => self.rows_max,
+            false => self.rows_max.min(self.player_rows_max),
+        }
+    }
+}
+
+pub(crate) fn at_most(count: usize, limit: usize, unit: &str) -> Result<(), QueryError> {
+    match count <= limit {
+        true => Ok(()),
+        false => Err(too_large(format!(
+            "the client's queries come to over {limit} {unit}"
+        ))),
+    }
+}
+
+pub(crate) fn outlasted_history() -> QueryError {
+    too_large("the query takes longer than the node keeps its history; narrow it or add an index")
 }

@@ -1,6 +1,7 @@
-//! Answers at once a one-off query in which no rule has a say. Any other is a [`PastAnswer`](crate::replay::PastAnswer).
+//! Answers at once a one-off query in which no rule has a say. Any other, and any that is not brief, is an [`Answer`](crate::answer::Answer).
 
-use crate::audience::at_most;
+use crate::anchors::FollowedOnce;
+use crate::limits::at_most;
 use crate::encoder::Encoder;
 use hashbrown::HashSet;
 use worldkeep_protocol::{Query, QueryError, Rows};
@@ -10,13 +11,13 @@ use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 use worldkeep_search::{Snapshot, Start, work};
 
 pub(crate) fn answer(
-    mut snapshot: Snapshot,
+    snapshot: Snapshot,
     (plan, query): (&Plan, &Query),
     viewer: Identity,
 ) -> Result<Rows, QueryError> {
     assert!(!plan.has_rules(), "it would show where rows are stored");
     let catalog = snapshot.catalog;
-    let bound = plan.bind(catalog, &query.parameters, viewer, &mut snapshot)?;
+    let bound = plan.bind(catalog, &query.parameters, viewer, &mut FollowedOnce::new(snapshot))?;
     let limit = (bound.limit.as_ref()).map_or(usize::MAX, |(limit, _)| *limit);
     let table = catalog.table(plan.table());
     let (encoder, mut rows, mut count) = (Encoder::new(table, plan.columns()), Vec::new(), 0);

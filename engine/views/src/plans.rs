@@ -1,6 +1,5 @@
 //! Plans each text once, however many clients send it.
 
-use crate::crowds::TextId;
 use hashbrown::HashMap;
 use std::sync::Arc;
 use worldkeep_protocol::QueryError;
@@ -12,7 +11,6 @@ const IDLE_BYTES_MAX: usize = 4 << 20;
 
 pub(crate) struct Prepared {
     pub text: Arc<str>,
-    pub text_id: TextId,
     pub plan: Plan,
 }
 
@@ -22,8 +20,6 @@ pub(crate) struct Plans {
     by_text: [HashMap<Arc<str>, Arc<Prepared>>; 2],
     bytes_kept: usize,
     bytes_added: usize,
-    /// Of making all that were ever kept.
-    pub work: usize,
 }
 
 impl Prepared {
@@ -49,9 +45,7 @@ impl Plans {
         let prepared = Arc::new(Prepared {
             plan: plan?,
             text: text.into(),
-            text_id: TextId::of(text),
         });
-        self.work += work;
         self.bytes_added += prepared.bytes();
         if self.bytes_added > IDLE_BYTES_MAX.max(self.bytes_kept) {
             self.drop_idle();

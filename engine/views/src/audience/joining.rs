@@ -3,7 +3,7 @@
 //! They are read only if a value has gained its first partner for some topic, or lost its last.
 
 use super::matching::Matching;
-use crate::meter::Meter;
+use crate::cause::Cause;
 use crate::topics::{Fit, Group, GroupId, Topics};
 use foldhash::fast::FixedState;
 use hashbrown::{HashMap, HashSet};
@@ -13,8 +13,6 @@ use worldkeep_schema::{ColumnMask, Offset};
 use worldkeep_search::{Budget, Snapshot, conceal_order, work};
 use worldkeep_state::Change;
 
-/// Of finding out whether a partner is the first or the last, which may be known already.
-const DECISION_PRICE: usize = 2 * work::LOOKUP;
 /// A row's key is tested in a fraction of the time that reading it counts for.
 const UNINDEXED_ROWS_PER_WORK: usize = 8;
 
@@ -23,8 +21,8 @@ const UNINDEXED_ROWS_PER_WORK: usize = 8;
 pub(super) struct Joins {
     /// The work of each search for rows, and whether they could all be routed.
     searches: HashMap<Filter, (usize, bool), FixedState>,
-    /// The meters that have counted each.
-    counted: HashSet<(Meter, Filter), FixedState>,
+    /// The causes that have counted each.
+    counted: HashSet<(Cause, Filter), FixedState>,
     steady: RefCell<Steady>,
     unindexed: Vec<Unindexed>,
 }
@@ -86,7 +84,7 @@ impl<'a> Matching<'a, '_, '_> {
     pub(super) fn add_joined(&mut self, topics: &mut Topics, id: GroupId, change: &Change) {
         let (group, after) = (&topics[id], self.router.after);
         let near = after.catalog.table(group.form.table);
-        self.router.count_try(None, work::SEARCH);
+        self.router.count_look_up(topics, id, change.table);
         let mut searches = Vec::new();
         for (position, link) in group.search().links.iter().enumerate() {
             let is_moved = (link.on.iter()).any(|&(_, column)| change.columns.contains(column));
@@ -110,30 +108,29 @@ impl<'a> Matching<'a, '_, '_> {
                     on: if nulls.is_some() { &[] } else { &link.on },
                     changed: (!is_moved).then_some(change.columns),
                 };
-                let meters = self.meters_decided(topics, (group, position), &partner);
-                if meters.is_empty() {
+                let causes = self.causes_decided(topics, (group, position), &partner);
+                if causes.is_empty() {
                     continue;
                 }
                 let on = link.on.iter().map(|&(near, far)| (far, near));
                 let joined =
                     (nulls.cloned()).or_else(|| Filter::joining(near, (partner.table, row), on));
-                searches.extend(joined.map(|joined| (joined, meters, link.kind.of_rule)));
+                searches.extend(joined.map(|joined| (joined, causes)));
             }
         }
-        let is_guarded = group.is_guarded;
-        for (joined, meters, is_of_rule) in searches {
+        for (joined, causes) in searches {
             if !near.is_indexed_by(joined.equal) {
                 self.note_unindexed(id, joined);
                 continue;
             }
             let (work, is_done) = self.add_rows_of(topics, &joined);
-            for meter in meters {
+            for cause in causes {
                 self.router
                     .broken
                     .get_mut()
-                    .extend((!is_done).then_some(meter));
-                if !is_of_rule && self.joins.counted.insert((meter, joined.clone())) {
-                    self.router.count_search((meter, is_guarded), work);
+                    .extend((!is_done).then_some(cause));
+                if self.joins.counted.insert((cause, joined.clone())) {
+                    self.router.put_down_to(cause, work);
                 }
             }
         }
@@ -159,44 +156,39 @@ impl<'a> Matching<'a, '_, '_> {
         (price, is_done)
     }
 
-    /// The meters of the topics whose rows `partner` may decide.
-    fn meters_decided(
+    /// The causes of the topics whose rows `partner` may decide.
+    fn causes_decided(
         &self,
         topics: &Topics,
         (group, position): (&Group, usize),
         partner: &Partner,
-    ) -> Vec<Meter> {
-        let (router, mut meters) = (&self.router, Vec::new());
-        let mut try_filter = |filter: &Filter, meter| {
+    ) -> Vec<Cause> {
+        let (router, mut causes) = (&self.router, Vec::new());
+        let mut try_filter = |filter: &Filter, cause| {
             // Only the columns that other topics test may have led here.
-            if partner
-                .changed
-                .is_some_and(|columns| !columns.intersects(filter.columns()))
-            {
-                return router.count_try(None, work::SEARCH);
+            let is_idle = (partner.changed).is_some_and(|it| !it.intersects(filter.columns()));
+            router.count_try(Some(cause), work::SEARCH);
+            if is_idle || !filter.matches(partner.table, partner.row) {
+                return;
             }
-            if !filter.matches(partner.table, partner.row) {
-                return router.count_try((!group.is_guarded).then_some(meter), work::SEARCH);
-            }
-            router.count_try((!group.is_guarded).then_some(meter), DECISION_PRICE);
-            let decides = router.search_for((meter, true), router.after, |after| {
+            let decides = router.search_for(cause, router.after, |after| {
                 partner.may_decide(after, filter, &mut self.joins.steady.borrow_mut())
             });
-            meters.extend((decides == Some(true)).then_some(meter));
+            causes.extend((decides == Some(true)).then_some(cause));
         };
         if group.search().driver == Some(position) {
             group.near(partner.table, partner.row, |topic, fit| match fit {
                 Fit::No => router.count_try(None, work::SEARCH),
                 _ => try_filter(
                     &topics[topic].selection().links[position].filter,
-                    Meter::Topic(topic),
+                    Cause::Topic(topic),
                 ),
             });
         } else {
             let filters = group.link_filters(position, (partner.table, partner.row));
-            filters.for_each(|(filter, meter)| try_filter(filter, meter));
+            filters.for_each(|(filter, cause)| try_filter(filter, cause));
         }
-        meters
+        causes
     }
 
     fn note_unindexed(&mut self, group: GroupId, joined: Filter) {
@@ -220,7 +212,7 @@ impl<'a> Matching<'a, '_, '_> {
     /// Passes once over a table for all the values that the commit changed, or over the rows that
     /// are watched if those are fewer. All such passes together may take `work_max`.
     pub(super) fn add_unindexed(&mut self, topics: &mut Topics, work_max: usize) {
-        let budget = Budget::with(work_max.saturating_mul(UNINDEXED_ROWS_PER_WORK), None);
+        let budget = Budget::new(work_max.saturating_mul(UNINDEXED_ROWS_PER_WORK));
         let after = self.router.after.spending(&budget);
         for Unindexed {
             group,
@@ -244,7 +236,7 @@ impl<'a> Matching<'a, '_, '_> {
                 Vec::from_iter(candidates.filter(|row| keys.contains(&table.key_of(row, columns))));
             conceal_order(&mut rows);
             if budget.is_exhausted() || !self.add_unwritten(topics, table.id(), rows) {
-                self.router.broken.get_mut().push(Meter::Group(group));
+                self.router.broken.get_mut().push(Cause::Group(group));
             }
         }
         (self.router.searched).set(self.router.searched.get() + budget.spent());

@@ -4,12 +4,12 @@
 //! a ranking's boundary passes over. No other row enters or leaves any topic.
 
 use super::joining::Joins;
-use super::routing::{Hit, Router, merge};
+use super::routing::{Hit, LONG_SEARCHES_MAX, Router, merge};
 use crate::Limits;
-use crate::accounts::Accounts;
+use super::loads::Loads;
 use crate::deltas::{Sides, TopicId};
-use crate::meter::Meter;
-use crate::topics::{Boundary, Move, QUICK_WORK_PER_ROW, Role, Topics};
+use crate::cause::Cause;
+use crate::topics::{Boundary, Move, Role, Topics};
 use foldhash::fast::FixedState;
 use hashbrown::HashSet;
 use smallvec::SmallVec;
@@ -20,11 +20,8 @@ use worldkeep_state::Change;
 
 /// What a commit may always spend on a row that a link or a ranking has it route.
 pub(super) const LINK_WORK_PER_ROW: usize = 64;
-/// So much of routing a row that was not written goes on no meter. Another player may be the cause.
-const UNMETERED_WORK_PER_ROW: usize = 256;
-/// For each row that takes a free place in a ranking that keeps its own order. It stands for reading
-/// the candidates again, which comes at a time that depends on when the ranking was made.
-const REPLACEMENT_PRICE: usize = 256;
+/// So much of routing a row that was not written is put down to nobody, since another player may have asked for it.
+const UNCOUNTED_WORK_PER_ROW: usize = 256;
 
 pub(super) struct Matching<'a, 'b, 'r> {
     pub router: &'r mut Router<'a, 'b>,
@@ -32,7 +29,7 @@ pub(super) struct Matching<'a, 'b, 'r> {
     pub rows: SmallVec<[Change<'a>; 4]>,
     /// Sorted by row, with one at most for each row and topic.
     pub hits: Vec<Hit>,
-    accounts: &'r mut Accounts,
+    loads: &'r mut Loads,
     /// The stored rows that have been matched. Filled only if rows that were not written may be.
     known: HashSet<(TableId, &'a [u8]), FixedState>,
     feeds_hit: bool,
@@ -50,12 +47,12 @@ pub(super) struct Matched<'a> {
 impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
     /// `hits` is an empty buffer.
     #[inline]
-    pub fn new(router: &'r mut Router<'a, 'b>, accounts: &'r mut Accounts, hits: Vec<Hit>) -> Self {
+    pub fn new(router: &'r mut Router<'a, 'b>, loads: &'r mut Loads, hits: Vec<Hit>) -> Self {
         Matching {
             router,
             rows: SmallVec::new(),
             hits,
-            accounts,
+            loads,
             known: HashSet::default(),
             feeds_hit: false,
             sort_key: RefCell::default(),
@@ -109,10 +106,9 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
         self.report(topics);
     }
 
-    /// Hands over the meters' readings.
     #[inline]
     pub fn report(&mut self, topics: &mut Topics) {
-        report(self.router, self.accounts, topics);
+        report(self.router, self.loads, topics);
     }
 
     #[inline]
@@ -145,9 +141,9 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
                     new: Some(row),
                     columns: ColumnMask(0),
                 };
-                self.router.unmetered_until = self.router.work() + UNMETERED_WORK_PER_ROW;
+                self.router.uncounted_until = self.router.work() + UNCOUNTED_WORK_PER_ROW;
                 self.add(topics, change);
-                self.router.unmetered_until = 0;
+                self.router.uncounted_until = 0;
             }
             paid_until += LINK_WORK_PER_ROW;
             if !self
@@ -164,8 +160,7 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
     /// Moves the boundaries, then replaces the hits on feeds with hits on their rankings.
     fn rank(&mut self, topics: &mut Topics, limits: &Limits) {
         let mut boundaries_before = Vec::new();
-        // A ranking that must be read again would cost as much in its viewers' snapshots.
-        let work_max = limits.request_work_max.max(limits.commit_work_max);
+        let work_max = limits.commit_work_max.saturating_mul(LONG_SEARCHES_MAX);
         for hits in self
             .ranking_hits(topics)
             .chunk_by(|left, right| left.topic == right.topic)
@@ -182,28 +177,10 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
             Hit { sides, ..hit }
         });
         let ranked: Vec<Hit> = ranked.filter(|hit| hit.sides != Sides::NEITHER).collect();
-        for hits in ranked.chunk_by(|left, right| left.topic == right.topic) {
-            self.count_moves(topics, hits);
-        }
         self.hits
             .retain(|hit| topics[hit.group].form.role != Role::Feed);
         self.hits.extend(ranked);
         merge(&mut self.hits, 0);
-    }
-
-    /// Counts the price of the rows that one ranking's boundary has let in or out.
-    fn count_moves(&self, topics: &Topics, hits: &[Hit]) {
-        let (id, mut price) = (hits[0].topic, 0);
-        let ranking = topics[id].ranking().expect("a ranking");
-        for hit in hits.iter().filter(|hit| hit.sides != Sides::BOTH) {
-            let is_unwritten = self.rows[hit.row as usize].columns.is_empty();
-            let is_replacement =
-                is_unwritten && hit.sides.after() && ranking.standing.capacity() > 0;
-            price += ranking.contest.feeds.len() * work::LOOKUP
-                + usize::from(is_unwritten) * work::UNWRITTEN_ROW
-                + usize::from(is_replacement) * REPLACEMENT_PRICE;
-        }
-        (self.router).count_search((Meter::Topic(id), is_guarded(topics, id)), price);
     }
 
     /// For each ranking, the rows that any of its feeds has. Sorted by ranking.
@@ -259,12 +236,8 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
             .map(|&hit| self.within(topics, hit, None).growth())
             .sum();
         let (after, contest) = (self.router.after, &topics[id].ranking()?.contest);
-        let (table, limit, meter) = (contest.table, contest.limit, Meter::Topic(id));
-        let is_guarded = is_guarded(topics, id);
-        let is_written = |hit: &&Hit| !self.rows[hit.row as usize].columns.is_empty();
-        let compared = hits.iter().filter(is_written).count() * work::RANKED_ROW;
-        self.router
-            .count_try(Some(meter).filter(|_| !is_guarded), compared);
+        let (table, limit, cause) = (contest.table, contest.limit, Cause::Topic(id));
+        self.router.count_try(Some(cause), hits.len() * work::RANKED_ROW);
         if topics[id].born == after.offset {
             return None;
         }
@@ -284,13 +257,7 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
             })
         });
         let crossed = moved.as_ref().map_or(0, |moved| moved.crossed.len());
-        // Where the boundary stood depends on when the ranking was made, so short steps have a price.
-        let ranking = topics[id].ranking()?;
-        let steps = (2 + crossed + hits.len()) * ranking.contest.feeds.len();
-        if moved.is_none() || ranking.standing.capacity() == 0 && work > steps * QUICK_WORK_PER_ROW
-        {
-            self.router.count_search((meter, is_guarded), work);
-        }
+        self.router.put_down_to(cause, work + crossed * work::UNWRITTEN_ROW);
         topics[id].row_count = Some(limit.min(count + crossed) as u32);
         let from = moved.and_then(|Move { from, crossed }| {
             self.add_unwritten(topics, table, crossed).then_some(from)
@@ -298,32 +265,28 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
         self.router
             .broken
             .get_mut()
-            .extend(from.is_none().then_some(meter));
+            .extend(from.is_none().then_some(cause));
         Some((id, from??))
     }
 }
 
-fn is_guarded(topics: &Topics, ranking: TopicId) -> bool {
-    let contest = &topics[ranking].ranking().expect("a ranking").contest;
-    (contest.feeds.iter()).any(|&feed| topics.group_of(feed).is_guarded)
-}
-
-/// Hands over the meters' readings. The rest of the commit does nothing for the topics that only
-/// overdrawn players hold.
+/// Hands over the router's readings. The rest of the commit does nothing for the topics that only
+/// heavy players hold.
 #[inline]
-pub(super) fn report(router: &mut Router, accounts: &mut Accounts, topics: &mut Topics) {
-    while let Some((meter, work)) = router.readings.get_mut().pop() {
-        accounts.count(meter, work);
+pub(super) fn report(router: &mut Router, loads: &mut Loads, topics: &mut Topics) {
+    let verdicts = loads.verdicts;
+    while let Some((cause, work)) = router.readings.get_mut().pop() {
+        loads.add_shared(cause, work);
     }
-    if accounts.find_overdrawn() {
-        unlist_those_of_overdrawn(accounts, topics);
+    if loads.verdicts > verdicts {
+        unlist_those_of_heavy(loads, topics);
     }
 }
 
 #[cold]
-fn unlist_those_of_overdrawn(accounts: &Accounts, topics: &mut Topics) {
-    for (meter, holds) in accounts.meters_of_overdrawn() {
-        if let Meter::Topic(topic) = meter
+fn unlist_those_of_heavy(loads: &Loads, topics: &mut Topics) {
+    for (cause, holds) in loads.causes_of_heavy() {
+        if let Cause::Topic(topic) = cause
             && topics[topic].holders == holds
         {
             topics.unlist(topic);

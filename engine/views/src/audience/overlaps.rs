@@ -3,12 +3,12 @@
 use crate::deltas::TopicId;
 use crate::topics::{Fit, GroupId, Subject, Topics};
 use smallvec::SmallVec;
-use worldkeep_query::{Key, Meter, Table};
+use worldkeep_query::{Key, Table};
 use worldkeep_schema::{ColumnMask, TableId};
 use worldkeep_search::Snapshot;
 
 #[derive(Default)]
-pub(super) struct Overlaps {
+pub(crate) struct Overlaps {
     /// A row is in one topic at most of each of these groups, which its key finds.
     exact: SmallVec<[GroupId; 2]>,
     /// The other topics by the columns that they fix, each list sorted by those columns' values.
@@ -55,63 +55,37 @@ impl Overlaps {
         self.others.is_empty() && self.exact.len() == 1
     }
 
-    /// Whether a row of this group can be in none of the other topics.
-    pub fn are_all_in(&self, group: GroupId) -> bool {
-        self.others.is_empty() && self.exact.iter().all(|other| *other == group)
-    }
-
-    /// Whether `row`, which was found in `own_group`, is in another topic that is `wanted`.
-    /// A selection with links has no row unless it `may_try`, which is told the work so far.
+    /// Whether `row` is in a topic that is `wanted`, outside the group in which it was found.
     pub fn any(
         &self,
         snapshot: Snapshot,
         topics: &Topics,
-        (table, row, own_group): (&Table, &[u8], GroupId),
-        (wanted, may_try): (impl Fn(TopicId) -> bool, impl Fn(TopicId, usize) -> bool),
+        (table, row, own_group): (&Table, &[u8], Option<GroupId>),
+        wanted: impl Fn(TopicId) -> bool,
     ) -> bool {
-        let selects = |snapshot: Snapshot, topic: TopicId| {
-            let selection = topics[topic].selection();
-            (selection.links.is_empty() || may_try(topic, snapshot.budget.spent()))
-                && snapshot.selects(selection, row)
-        };
-        let has_row = |snapshot: Snapshot, topic: TopicId| match &topics[topic].subject {
-            Subject::Selection(_) => selects(snapshot, topic),
+        let selects = |topic: TopicId| snapshot.selects(topics[topic].selection(), row);
+        let has_row = |topic: TopicId| match &topics[topic].subject {
+            Subject::Selection(_) => selects(topic),
             Subject::Ranking(ranking) => {
                 let (contest, boundary) = (&ranking.contest, &ranking.standing.boundary);
                 boundary.admits((table, &contest.order), row, &mut Vec::new())
-                    && contest.feeds.iter().any(|&feed| selects(snapshot, feed))
+                    && contest.feeds.iter().any(|&feed| selects(feed))
             }
         };
         snapshot
             .budget
             .spend(self.exact.len() + self.others.len() / 2);
         let mut found = false;
-        for &group in self.exact.iter().filter(|&&group| group != own_group) {
+        for &group in self.exact.iter().filter(|&&group| Some(group) != own_group) {
             topics[group].near(table, row, |topic, fit| {
-                found |= wanted(topic) && (fit == Fit::Sure || has_row(snapshot, topic));
+                found |= wanted(topic) && (fit == Fit::Sure || has_row(topic));
             });
         }
-        if found || self.others.is_empty() {
-            return found;
-        }
-        let mut tried = 0;
-        // The work depends on the order of the topics, so it is done apart. Only a row that is in
-        // none is charged, since it has them all tried.
-        let found = snapshot.on(Meter::Hidden, |apart| {
-            let mut candidates = self.others.iter().flat_map(|(columns, keyed)| {
-                let key = table.key_of(row, *columns);
-                let from = &keyed[keyed.partition_point(|(other, _)| *other < key)..];
-                from.iter().take_while(move |(other, _)| *other == key)
-            });
-            let found = candidates.any(|&(_, topic)| {
-                tried += 1;
-                wanted(topic) && has_row(apart, topic)
-            });
-            apart.budget.spend(tried / 2);
-            found
+        let mut candidates = self.others.iter().flat_map(|(columns, keyed)| {
+            let key = table.key_of(row, *columns);
+            let from = &keyed[keyed.partition_point(|(other, _)| *other < key)..];
+            from.iter().take_while(move |(other, _)| *other == key)
         });
-        let price = if found { 0 } else { tried / 2 };
-        snapshot.budget.prepay(price);
-        found
+        found || candidates.any(|&(_, it)| snapshot.budget.spend(1) && wanted(it) && has_row(it))
     }
 }

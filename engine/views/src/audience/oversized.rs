@@ -3,14 +3,13 @@
 //! What a transaction writes is small. But one written row can move any number of long rows through
 //! a link or past a `LIMIT`, and a short update can move a long row into a view.
 
-use super::long_read::is_shadow;
 use super::matching::Matched;
-use super::{Audience, WatcherId, held};
+use super::{Audience, WatcherId};
 use crate::deltas::TopicId;
 use crate::{Deltas, Eviction, Limits};
 use foldhash::fast::FixedState;
 use hashbrown::{HashMap, HashSet};
-use worldkeep_query::{Catalog, too_large};
+use worldkeep_query::Catalog;
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 use worldkeep_state::Change;
 use worldkeep_store::SlotId;
@@ -80,16 +79,15 @@ impl Audience {
             return TopicSet::default();
         }
         let mut known = HashMap::<_, _, FixedState>::default();
-        let mut oversized = self.watchers_with(|watcher| !is_shadow(watcher.viewer));
+        let mut oversized = self.watchers_with(|_| true);
         oversized.retain(|&id| {
-            let mut topics = held(&self.watchers[SlotId(id)].subscriptions);
+            let mut topics = self.watchers[SlotId(id)].topics();
             topics.retain(|topic| sizes.by_topic.contains_key(topic));
             *(known.entry(topics.into_vec())).or_insert_with_key(|it| sizes.are_too_large(it))
         });
         let moved = HashSet::<_, FixedState>::from_iter(moved);
         for id in oversized.into_iter().filter(|id| !moved.contains(id)) {
-            let error = too_large("one commit moved too many bytes into the view");
-            self.evict(id, Eviction::TooLarge(error), deltas);
+            self.evict(id, Eviction::TooLarge, deltas);
         }
         let oversized =
             (sizes.by_topic.into_iter()).filter(|(_, size)| size.bytes > SNAPSHOT_BYTES_MAX);

@@ -1,24 +1,21 @@
-//! Finds the topics of one group that have a row, and counts that work on their meters.
-//!
-//! Work on a group that reads a table with a rule is not billed, since the row may be hidden. A long
-//! search there [delays](super::delays) those for whom it is made.
+//! Finds the topics of one group that have a row, and notes for whom that work is done.
 
 use super::matching::LINK_WORK_PER_ROW;
 use crate::Limits;
 use crate::deltas::{Sides, TopicId};
-use crate::meter::Meter;
+use crate::cause::Cause;
 use crate::topics::{Fit, GroupId, Topics};
 use foldhash::fast::FixedState;
 use hashbrown::HashSet;
 use smallvec::SmallVec;
 use std::cell::{Cell, RefCell};
 use worldkeep_query::{Filter, Link};
-use worldkeep_schema::Offset;
+use worldkeep_schema::{Offset, TableId};
 use worldkeep_search::{Budget, SHORT_WORK_MAX, Snapshot, work};
 use worldkeep_state::Change;
 
 /// The long searches of one commit may together take this many times what one may.
-const LONG_SEARCHES_MAX: usize = 4;
+pub(super) const LONG_SEARCHES_MAX: usize = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Hit {
@@ -37,17 +34,15 @@ pub(super) struct Router<'a, 'b> {
     pub search_work_max: usize,
     /// What is left for searches that are not short. A short one never fails.
     long_work_left: Cell<usize>,
-    /// For the accounts to take.
-    pub readings: RefCell<SmallVec<[(Meter, usize); 4]>>,
-    /// The same for long searches that may have met hidden rows.
-    pub hidden_readings: RefCell<Vec<(Meter, usize)>>,
-    /// Too much had to be read to keep the topics with these meters exact.
-    pub broken: RefCell<SmallVec<[Meter; 1]>>,
+    /// For the loads to take.
+    pub readings: RefCell<SmallVec<[(Cause, usize); 4]>>,
+    /// Too much had to be read to keep the topics with these causes exact.
+    pub broken: RefCell<SmallVec<[Cause; 1]>>,
     /// Of searches, and of all else.
     pub searched: Cell<usize>,
     pub tried: Cell<usize>,
-    /// No meter counts until so much work has been done.
-    pub unmetered_until: usize,
+    /// No work is put down to a cause until so much has been done.
+    pub uncounted_until: usize,
 }
 
 impl<'a, 'b> Router<'a, 'b> {
@@ -58,11 +53,10 @@ impl<'a, 'b> Router<'a, 'b> {
             search_work_max: limits.commit_work_max,
             long_work_left: Cell::new(limits.commit_work_max.saturating_mul(LONG_SEARCHES_MAX)),
             readings: RefCell::default(),
-            hidden_readings: RefCell::default(),
             broken: RefCell::default(),
             searched: Cell::new(0),
             tried: Cell::new(0),
-            unmetered_until: 0,
+            uncounted_until: 0,
         }
     }
 
@@ -75,11 +69,9 @@ impl<'a, 'b> Router<'a, 'b> {
         hits: &mut Vec<Hit>,
     ) {
         let (group, first) = (&topics[id], hits.len());
-        self.count_try(None, work::SEARCH);
+        self.count_look_up(topics, id, change.table);
         let mut find = |snapshot, value, sides| {
-            // Whether one try does for both sides depends on the columns that other topics test.
-            let tries = 1 + usize::from(sides == Sides::BOTH);
-            self.for_each_topic(snapshot, (topics, id), (value, tries), |topic| {
+            self.for_each_topic(snapshot, (topics, id), value, |topic| {
                 hits.push(Hit {
                     row,
                     topic,
@@ -113,25 +105,23 @@ impl<'a, 'b> Router<'a, 'b> {
         &self,
         snapshot: Snapshot<'a, '_>,
         (topics, id): (&Topics, GroupId),
-        (row, tries): (&[u8], usize),
+        row: &[u8],
         mut visit: impl FnMut(TopicId),
     ) {
         let group = &topics[id];
         let (search, table) = (group.search(), snapshot.catalog.table(group.form.table));
         let mut hiding = HashSet::default();
-        let is_metered = group.is_metered();
         let mut check = |topic: TopicId, fit: Fit| {
-            let meter = is_metered.then_some(Meter::Topic(topic));
-            // What the index can rule out or be sure of depends on the other topics.
+            let cause = (!search.exact).then_some(Cause::Topic(topic));
             match fit {
-                Fit::No => return self.count_try(None, work::SEARCH),
+                Fit::No => return self.count_try(cause, work::SEARCH),
                 Fit::Maybe if !search.boxed => {
-                    self.count_try(meter, tries * topics[topic].selection().filter.work(row));
+                    self.count_try(cause, topics[topic].selection().filter.work(row));
                 }
                 Fit::Maybe | Fit::Sure => {}
             }
             if fit == Fit::Sure || self.selects(snapshot, (topics, topic), row, &mut hiding) {
-                self.count_try(meter, tries * work::HIT);
+                self.count_try(cause, work::HIT);
                 visit(topic);
             }
         };
@@ -140,7 +130,7 @@ impl<'a, 'b> Router<'a, 'b> {
         };
         let far = snapshot.catalog.table(link.table);
         if let Some(joined) = Filter::joining(far, (table, row), link.on.iter().copied()) {
-            self.search_for((Meter::Group(id), group.is_guarded), snapshot, |snapshot| {
+            self.search_for(Cause::Group(id), snapshot, |snapshot| {
                 (snapshot.scan(&joined)).for_each(|partner| group.near(far, partner, &mut check));
             });
         }
@@ -165,27 +155,26 @@ impl<'a, 'b> Router<'a, 'b> {
         if selection.links.is_empty() {
             return true;
         }
-        let meter = (Meter::Topic(id), topics.group_of(id).is_guarded);
-        let failed = self.search_for(meter, snapshot, |at| at.failed_link(selection, row));
+        let failed = self.search_for(Cause::Topic(id), snapshot, |at| at.failed_link(selection, row));
         hiding.extend(failed.flatten().filter(|link| link.kind.of_rule));
         failed.is_some_and(|link| link.is_none())
     }
 
-    /// Runs a search for the topics with one meter. `None` if it was too long, which breaks them.
+    /// Runs a search for the topics with one cause. `None` if it was too long, which breaks them.
     pub fn search_for<T>(
         &self,
-        (meter, is_guarded): (Meter, bool),
+        cause: Cause,
         snapshot: Snapshot<'a, '_>,
         search: impl FnOnce(Snapshot<'a, '_>) -> T,
     ) -> Option<T> {
-        if self.broken.borrow().last() == Some(&meter) {
+        if self.broken.borrow().last() == Some(&cause) {
             return None;
         }
         let (found, work) = self.search(snapshot, (0, self.search_work_max), search);
-        self.count_search((meter, is_guarded), work);
+        self.put_down_to(cause, work);
         self.broken
             .borrow_mut()
-            .extend(found.is_none().then_some(meter));
+            .extend(found.is_none().then_some(cause));
         found
     }
 
@@ -198,7 +187,7 @@ impl<'a, 'b> Router<'a, 'b> {
         search: impl FnOnce(Snapshot<'a, '_>) -> T,
     ) -> (Option<T>, usize) {
         let sure = self.sure_work(rows);
-        let budget = Budget::with(most.min(sure + self.long_work_left.get()), None);
+        let budget = Budget::new(most.min(sure + self.long_work_left.get()));
         let found = search(snapshot.spending(&budget));
         self.searched.set(self.searched.get() + budget.spent());
         self.draw(budget.spent().saturating_sub(sure));
@@ -220,24 +209,25 @@ impl<'a, 'b> Router<'a, 'b> {
         self.searched.get() + self.tried.get()
     }
 
-    /// If hidden rows may have a part in a search, only what makes it long is counted. That keeps a
-    /// player from holding the thread for free.
-    pub fn count_search(&self, (meter, is_guarded): (Meter, bool), work: usize) {
-        let is_free = is_guarded || self.work() < self.unmetered_until;
-        let work = work.saturating_sub(usize::from(is_free) * SHORT_WORK_MAX);
-        match is_guarded {
-            _ if work == 0 => {}
-            true => self.hidden_readings.borrow_mut().push((meter, work)),
-            false => self.readings.borrow_mut().push((meter, work)),
+    /// For work that has been counted already.
+    #[inline]
+    pub fn put_down_to(&self, cause: Cause, work: usize) {
+        if self.work() >= self.uncounted_until {
+            self.readings.borrow_mut().push((cause, work));
         }
     }
 
     #[inline]
-    pub fn count_try(&self, meter: Option<Meter>, work: usize) {
+    pub fn count_try(&self, cause: Option<Cause>, work: usize) {
         self.tried.set(self.tried.get() + work);
-        if let Some(meter) = meter.filter(|_| self.work() >= self.unmetered_until) {
-            self.readings.borrow_mut().push((meter, work));
-        }
+        cause.inspect(|&cause| self.put_down_to(cause, work));
+    }
+
+    /// For looking in a group on behalf of a row of `table`.
+    #[inline]
+    pub fn count_look_up(&self, topics: &Topics, group: GroupId, table: TableId) {
+        let is_crowded = topics.interest(table).is_crowded();
+        self.count_try(is_crowded.then_some(Cause::Group(group)), work::SEARCH);
     }
 }
 

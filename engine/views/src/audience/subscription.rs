@@ -1,89 +1,86 @@
 //! One standing query of one viewer, and the topics that it comes to.
 
 use super::TopicIds;
-use super::blame::MoveBill;
-use super::tries::Tries;
+use crate::anchors::WorstCase;
 use crate::deltas::TopicId;
-use crate::plans::Prepared;
+use crate::plans::{Plans, Prepared};
 use crate::topics::{Contest, Role, Topics};
-use foldhash::quality::FixedState;
 use hashbrown::HashSet;
 use smallvec::{Array, SmallVec};
 use std::cell::{LazyCell, RefCell};
-use std::hash::BuildHasher;
 use std::sync::Arc;
 use worldkeep_protocol::{Query, QueryError, QueryId};
 use worldkeep_query::{
-    AnchorRows, AnchorSelections, Anchors, Bound, Filter, HiddenSearch, Meter, Order, Selection,
+    AnchorRows, AnchorSelections, Anchors, Bound, Filter, HiddenSearch, Meter, Selection,
 };
-use worldkeep_schema::{Codec, ColumnMask, DecodeError, Identity, Reader, TableId, Value};
-use worldkeep_search::{Search, Snapshot, work};
+use worldkeep_schema::{Codec, ColumnMask, DecodeError, Identity, Reader, Principal, Value};
+use worldkeep_search::Snapshot;
 
 /// The places of this many topics are fetched side by side, before any is looked up.
 const FORESEEN_MAX: usize = 32;
 /// Every binding decodes the parameters again, also those that the query does not use.
 const DECODED_BYTES_PER_STEP: usize = 16;
 
+/// As the client sent it, so it is fit for any schema.
 #[derive(Clone)]
-pub(crate) struct Subscription {
+pub(crate) struct StandingQuery {
     pub id: QueryId,
-    pub prepared: Arc<Prepared>,
-    /// Encoded, which is their smallest form, and fit for any later plan of the text.
+    text: Arc<str>,
+    /// Encoded, which is their smallest form.
     parameters: SmallVec<[u8; 24]>,
-    /// Those that it watches and those that it follows. Sorted and distinct.
-    pub topics: SmallVec<[TopicId; 10]>,
-    topic_bytes: u32,
-    forms_max: u16,
-    /// A one-off query applies its `LIMIT` by itself, and needs no ranking.
-    pub is_one_off: bool,
-    guarded: Option<Box<Guarded>>,
-    pub(super) moves: MoveBill,
 }
 
-/// What stands for the topics of a query that reads a table with a rule, which are hidden.
-#[derive(Clone, Default)]
-struct Guarded {
-    topic_count: usize,
-    tries: SmallVec<[Tries; 2]>,
-    /// As in [`Bound::fingerprint`].
-    fingerprint: u64,
+#[derive(Clone)]
+pub(crate) struct Subscription {
+    pub query: StandingQuery,
+    pub prepared: Arc<Prepared>,
+    /// Those that it watches and those that it follows. Sorted and distinct.
+    pub topics: SmallVec<[TopicId; 10]>,
+    /// What those count as. Under a rule that is their worst case, since they are hidden.
+    topic_count: u32,
+    topic_bytes: u32,
+    pub(super) move_work: usize,
 }
 
 /// Makes a topic of whatever a binding reads.
-struct Follower<'a, 'b, 't> {
+struct TopicFinder<'a, 'b, 't> {
     snapshot: Snapshot<'a, 'b>,
     topics: &'t mut Topics,
-    /// The viewer's topics so far, sorted.
-    held: &'t [TopicId],
     found: TopicIds,
+    count: usize,
     bytes: usize,
-    /// At least as many as it has found, and what the last had, if a key is all that it asks.
-    forms: (usize, Option<(TableId, ColumnMask, Role)>),
-    guarded: Guarded,
+    worst_case: WorstCase,
 }
 
-impl Subscription {
-    /// It has no topics until it is bound.
-    pub fn new(id: QueryId, prepared: Arc<Prepared>, query: &Query) -> Subscription {
-        Subscription {
-            id,
-            prepared,
+impl StandingQuery {
+    pub fn new((id, query): &(QueryId, Query)) -> StandingQuery {
+        StandingQuery {
+            id: *id,
+            text: query.text[..].into(),
             parameters: query.parameters.to_bytes()[..].into(),
-            topics: SmallVec::new(),
-            topic_bytes: 0,
-            forms_max: 0,
-            is_one_off: false,
-            guarded: None,
-            moves: MoveBill::default(),
         }
     }
 
-    pub fn query(&self) -> Query {
-        let parameters = self.parameters().into_iter();
-        Query {
-            text: self.prepared.text.to_string(),
-            parameters: (parameters.map(|(name, value)| (name.to_owned(), value))).collect(),
-        }
+    /// What it returns has no topics until it is bound.
+    pub fn plan(
+        &self,
+        snapshot: Snapshot,
+        plans: &mut Plans,
+        principal: Principal,
+    ) -> Result<Subscription, QueryError> {
+        let prepared = plans.get(snapshot.catalog, (&self.text, principal.admin), snapshot.budget);
+        let prepared = prepared.map_err(|error| blame(self.id, error))?;
+        Ok(Subscription {
+            query: StandingQuery {
+                text: prepared.text.clone(),
+                ..self.clone()
+            },
+            prepared,
+            topics: SmallVec::new(),
+            topic_count: 0,
+            topic_bytes: 0,
+            move_work: 0,
+        })
     }
 
     fn parameters(&self) -> SmallVec<[(&str, Value); 2]> {
@@ -96,118 +93,60 @@ impl Subscription {
 
     /// What it takes of a Hello, but for its id and the length of its text.
     pub fn sent_bytes(&self) -> usize {
-        self.prepared.text.len() + self.parameters.len()
+        self.text.len() + self.parameters.len()
     }
+}
 
+impl Subscription {
     pub fn held_bytes(&self) -> usize {
-        self.prepared.bytes() + self.parameters.len() + self.topic_bytes as usize
+        self.prepared.bytes() + self.query.parameters.len() + self.topic_bytes as usize
     }
 
-    /// What its topics count as.
     #[inline]
     pub fn topic_count(&self) -> usize {
-        (self.guarded.as_ref()).map_or(self.topics.len(), |guarded| guarded.topic_count)
-    }
-
-    /// `None` unless it reads a table with a rule. It changes with the visible rows that it follows.
-    #[inline]
-    pub fn fingerprint(&self) -> Option<u64> {
-        self.guarded.as_ref().map(|guarded| guarded.fingerprint)
-    }
-
-    /// At least the number of times that a commit looks for its topics, for a row of any one table.
-    #[inline]
-    pub fn forms_max(&self) -> usize {
-        self.forms_max.into()
-    }
-
-    #[inline]
-    pub fn tries(&self) -> &[Tries] {
-        self.guarded.as_ref().map_or(&[], |guarded| &guarded.tries)
-    }
-
-    /// For the work of keeping it. Hidden rows may decide whether a one-off query has to be kept.
-    pub fn holding_meter(&self) -> Meter {
-        match self.is_one_off && self.prepared.plan.has_rules() {
-            true => Meter::Hidden,
-            false => Meter::Open,
-        }
-    }
-
-    /// One that only holds `topics`, which count toward no limit.
-    pub fn holding(&self, topics: TopicIds) -> Subscription {
-        Subscription {
-            topics: distinct(topics)[..].into(),
-            guarded: Some(Box::default()),
-            ..self.clone()
-        }
-    }
-
-    /// It then costs nothing.
-    pub fn unbind(&mut self) {
-        (self.topics, self.forms_max, self.guarded) = Default::default();
+        self.topic_count as usize
     }
 
     /// Replaces its topics, holding and releasing none. Unchanged on an error.
-    /// Returns the `LIMIT` of a one-off query.
     #[inline]
     pub fn bind(
         &mut self,
         snapshot: Snapshot,
         topics: &mut Topics,
-        (viewer, held): (Identity, &[TopicId]),
-    ) -> Result<Option<(usize, Order)>, QueryError> {
-        let mut follower = Follower {
+        viewer: Identity,
+    ) -> Result<(), QueryError> {
+        let mut finder = TopicFinder {
             snapshot,
             topics,
-            held,
             found: TopicIds::new(),
+            count: 0,
             bytes: 0,
-            forms: (0, None),
-            guarded: Guarded::default(),
+            worst_case: WorstCase::default(),
         };
-        let bound = self.find_topics(&mut follower, viewer);
-        let limit = bound.map_err(|error| blame(self.id, error))?;
-        self.topic_bytes = follower.bytes.try_into().unwrap_or(u32::MAX);
-        self.forms_max = follower.forms.0.try_into().unwrap_or(u16::MAX);
-        self.topics = distinct(follower.found)[..].into();
-        if self.prepared.plan.has_rules() {
-            **self.guarded.get_or_insert_default() = follower.guarded;
+        let bound = self.find_topics(&mut finder, viewer);
+        bound.map_err(|error| blame(self.query.id, error))?;
+        self.topics = distinct(finder.found)[..].into();
+        if !self.prepared.plan.has_rules() {
+            finder.count = self.topics.len();
         }
-        Ok(limit)
+        self.topic_count = finder.count.try_into().unwrap_or(u32::MAX);
+        self.topic_bytes = finder.bytes.try_into().unwrap_or(u32::MAX);
+        Ok(())
     }
 
-    fn find_topics(
-        &self,
-        follower: &mut Follower,
-        viewer: Identity,
-    ) -> Result<Option<(usize, Order)>, QueryError> {
-        let (plan, snapshot) = (&self.prepared.plan, follower.snapshot);
-        let decoding = self.parameters.len() / DECODED_BYTES_PER_STEP;
-        snapshot.budget.spend_on(self.holding_meter(), decoding);
+    fn find_topics(&self, finder: &mut TopicFinder, viewer: Identity) -> Result<(), QueryError> {
+        let (plan, snapshot) = (&self.prepared.plan, finder.snapshot);
+        (snapshot.budget).spend(self.query.parameters.len() / DECODED_BYTES_PER_STEP);
         let Bound {
-            selections,
-            mut limit,
-            fingerprint,
-        } = plan.bind(snapshot.catalog, &self.parameters(), viewer, follower)?;
-        follower.guarded.fingerprint = fingerprint;
-        let meter = if plan.hides_rows() {
-            Meter::Hidden
-        } else {
-            Meter::Open
-        };
-        let first = follower.found.len();
-        let add_all = |role| {
-            snapshot.paid_on(meter, |snapshot| {
-                follower.add_all((snapshot, meter), role, selections)
-            });
-        };
-        match limit.take_if(|_| !self.is_one_off) {
-            None => add_all(Role::Rows(plan.columns())),
+            selections, limit, ..
+        } = plan.bind(snapshot.catalog, &self.query.parameters(), viewer, finder)?;
+        let (first, is_open) = (finder.found.len(), !plan.hides_rows());
+        match limit {
+            None => finder.add_all(is_open, Role::Rows(plan.columns()), selections),
             Some((0, _)) => {}
             Some((limit, order)) => {
-                add_all(Role::Feed);
-                let (mut seen, found) = (HashSet::new(), follower.found[first..].iter());
+                finder.add_all(is_open, Role::Feed, selections);
+                let (mut seen, found) = (HashSet::new(), finder.found[first..].iter());
                 let contest = Contest {
                     table: plan.table(),
                     feeds: found.copied().filter(|&feed| seen.insert(feed)).collect(),
@@ -215,66 +154,51 @@ impl Subscription {
                     limit,
                 };
                 snapshot.budget.check()?;
-                follower.add_ranking(meter, plan.columns(), contest);
+                finder.add_ranking(plan.columns(), contest);
             }
         }
-        snapshot.budget.check().map(|()| limit)
+        snapshot.budget.check()
     }
 }
 
-impl Follower<'_, '_, '_> {
+impl TopicFinder<'_, '_, '_> {
+    /// One that `is_open` depends on no hidden row. Any other has been counted in its worst case.
     #[inline]
-    fn add(&mut self, (snapshot, meter): (Snapshot, Meter), role: Role, selection: Selection) {
-        if meter == Meter::Open {
+    fn add(&mut self, is_open: bool, role: Role, selection: Selection) {
+        if is_open {
             self.bytes += selection.bytes();
-            self.guarded.topic_count += 1;
+            self.count += 1;
         }
-        let (filter, links) = (&selection.filter, selection.links.len());
-        let form = (links + filter.tests.len() == 0).then_some((filter.table, filter.equal, role));
-        if form.is_none() || form != self.forms.1 {
-            self.forms = (self.forms.0 + 1 + links, form);
-        }
-        let count_before = self.topics.len();
-        let topic = self.topics.selection(snapshot, role, selection);
-        if self.topics.len() == count_before && self.held.binary_search(&topic).is_err() {
-            snapshot.budget.charge_as_unshared(work::TOPIC);
-        }
+        let topic = self.topics.selection(self.snapshot, role, selection);
         self.found.push(topic);
     }
 
     /// Stops once the budget is exhausted.
-    fn add_all(&mut self, on: (Snapshot, Meter), role: Role, selections: Vec<Selection>) {
+    fn add_all(&mut self, is_open: bool, role: Role, selections: Vec<Selection>) {
         for selection in selections.iter().take(FORESEEN_MAX) {
             self.topics.foresee(role, selection);
         }
-        for selection in selections.into_iter().take_while(|_| on.0.budget.spend(1)) {
-            self.add(on, role, selection);
+        let budget = self.snapshot.budget;
+        for selection in selections.into_iter().take_while(|_| budget.spend(1)) {
+            self.add(is_open, role, selection);
         }
     }
 
-    fn add_ranking(&mut self, meter: Meter, columns: ColumnMask, contest: Contest) {
-        if meter != Meter::Open
-            && let Some(known) = self.topics.known_ranking(columns, &contest)
-        {
+    fn add_ranking(&mut self, columns: ColumnMask, contest: Contest) {
+        if let Some(known) = self.topics.known_ranking(columns, &contest) {
             return self.found.push(known);
         }
         let topics = RefCell::new(&mut *self.topics);
-        let search = || Search {
-            selections: topics.borrow().feeds(&contest).cloned().collect(),
-            first: Some((
-                contest.order.clone(),
-                contest.limit + Contest::SPARE_ROWS_MAX,
-            )),
-        };
-        let ranking = self.snapshot.search(meter, search, |snapshot, found| {
-            (topics.borrow_mut()).ranking(snapshot, (columns, contest.clone()), (self.held, found))
+        let search = || topics.borrow().search_for(&contest);
+        let ranking = self.snapshot.search(search, |snapshot, found| {
+            (topics.borrow_mut()).ranking(snapshot, (columns, contest.clone()), found)
         });
         self.found.extend(ranking.flatten());
     }
 
     /// Follows the partners that a selection's rows may have, or those of its one row.
-    fn add_partners(&mut self, on: (Snapshot, Meter), selection: &Selection, is_one: bool) {
-        let (snapshot, filter) = (on.0, &selection.filter);
+    fn add_partners(&mut self, is_open: bool, selection: &Selection, is_one: bool) {
+        let (snapshot, filter) = (self.snapshot, &selection.filter);
         let table = snapshot.catalog.table(filter.table);
         let only_row = is_one.then(|| snapshot.scan(filter).next());
         for link in &selection.links {
@@ -292,22 +216,24 @@ impl Follower<'_, '_, '_> {
                 }
             };
             if let Some(partners) = partners {
-                self.add(on, anchor(link.columns().1, on.1), partners.into());
+                let used = link.columns().1;
+                self.add(is_open, Role::Anchor { used }, partners.into());
             }
         }
     }
 }
 
-impl<'a> Anchors<'a> for Follower<'a, '_, '_> {
+impl<'a> Anchors<'a> for TopicFinder<'a, '_, '_> {
     fn read(
         &mut self,
         selections: AnchorSelections,
         used: ColumnMask,
         meter: Meter,
     ) -> Result<AnchorRows<'a>, QueryError> {
-        let rows = self.snapshot.followed_rows(&selections, meter);
+        let rows = self.snapshot.followed_rows(&selections);
+        self.worst_case.add_followed(selections.len(), &rows, meter)?;
         let visible = LazyCell::new(|| HashSet::<&[u8]>::from_iter(rows.iter().copied()));
-        self.snapshot.paid_on(meter, |snapshot| {
+        let (snapshot, is_open) = (self.snapshot, meter == Meter::Open);
             for mut selection in selections {
                 let mut used = used;
                 if !selection.links.is_empty() {
@@ -320,63 +246,37 @@ impl<'a> Anchors<'a> for Follower<'a, '_, '_> {
                             && !snapshot.scan(filter).any(|row| visible.contains(row))
                     };
                     let is_one = table.is_identified_by(filter.equal) && !may_be_hidden();
-                    self.add_partners((snapshot, meter), &selection, is_one);
+                    self.add_partners(is_open, &selection, is_one);
                     links.iter().for_each(|link| used.0 |= link.columns().0.0);
                     // Its partners change with the row, even while it has none.
                     if is_one {
                         selection.links = Box::default();
                     }
                 }
-                self.add((snapshot, meter), anchor(used, meter), selection);
+                self.add(is_open, Role::Anchor { used }, selection);
             }
-        });
         drop(visible);
         self.snapshot.budget.check().map(|()| rows)
     }
 
-    fn charge(&mut self, steps: usize, meter: Meter) {
-        self.snapshot.budget.spend_on(meter, steps);
+    fn charge(&mut self, steps: usize, _: Meter) {
+        self.snapshot.budget.spend(steps);
     }
 
     fn prepay(&mut self, search: &HiddenSearch) -> Result<(), QueryError> {
         let count = search.filters.len() * search.copies;
-        self.guarded.topic_count += count;
+        self.count += count;
         self.bytes += count * search.bytes;
-        let is_exact = search.tests == 0 && search.links.is_empty() && !search.is_sorted;
-        let hasher = FixedState::default();
-        for filter in &search.filters[..if is_exact { 1 } else { search.filters.len() }] {
-            let ranges = filter
-                .ranges()
-                .fold(0, |mask: u128, range| mask | 1 << range.0);
-            let form = (
-                filter.table,
-                filter.equal,
-                search.rule_columns,
-                ranges,
-                search.links,
-            );
-            self.guarded.tries.push(Tries {
-                table: filter.table,
-                form: hasher.hash_one(form) as u32,
-                key: hasher.hash_one(&filter.key) as u32,
-                count: if is_exact { 0 } else { search.copies as u32 },
-            });
-        }
-        self.snapshot.prepay(search)
+        self.worst_case.add_search(self.snapshot, search)
     }
 
     fn close_rule(&mut self) -> Result<(), QueryError> {
-        self.snapshot.budget.close_rule()
+        Ok(())
     }
 
     fn pay(&mut self, steps: usize) -> Result<(), QueryError> {
-        self.snapshot.pay(steps)
+        self.worst_case.add_steps(steps)
     }
-}
-
-fn anchor(used: ColumnMask, meter: Meter) -> Role {
-    let is_hidden = meter != Meter::Open;
-    Role::Anchor { used, is_hidden }
 }
 
 pub(crate) fn blame(query: QueryId, error: QueryError) -> QueryError {

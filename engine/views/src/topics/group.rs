@@ -9,7 +9,7 @@ use super::boxes::{Boxes, DIMENSIONS_MAX, Extent, Point, Stabbed};
 use crate::FlatMap;
 use crate::deltas::TopicId;
 use crate::encoder::Encoder;
-use crate::meter::Meter;
+use crate::cause::Cause;
 use foldhash::fast::FixedState;
 use foldhash::quality::RandomState;
 use hashbrown::HashMap;
@@ -34,11 +34,7 @@ pub(crate) enum Role {
     /// Viewers get these columns of its rows.
     Rows(ColumnMask),
     /// Viewers are bound again when these columns of its rows change.
-    Anchor {
-        used: ColumnMask,
-        /// Whether hidden rows may decide that they follow it.
-        is_hidden: bool,
-    },
+    Anchor { used: ColumnMask },
     /// Rankings choose from its rows.
     Feed,
 }
@@ -89,8 +85,8 @@ pub(crate) struct Group {
 }
 
 type FixedMap<K, V> = HashMap<K, V, FixedState>;
-/// Each with its meter, and how many topics have it.
-type LinkFilters = FixedMap<Filter, (Meter, usize)>;
+/// Each with its cause, and how many topics have it.
+type LinkFilters = FixedMap<Filter, (Cause, usize)>;
 
 #[derive(Clone, Copy)]
 enum Bucket {
@@ -216,13 +212,7 @@ impl Group {
         let mut tables = joins.iter().map(|join| join.table).chain([form.table]);
         let links = joins.len();
         Group {
-            is_guarded: matches!(
-                form.role,
-                Role::Anchor {
-                    is_hidden: true,
-                    ..
-                }
-            ) || !tables.all(|table| catalog.table(table).is_public()),
+            is_guarded: !tables.all(|table| catalog.table(table).is_public()),
             link_filters: vec![HashMap::default(); links],
             encoder: match form.role {
                 Role::Rows(columns) => Some(Encoder::new(catalog.table(form.table), columns)),
@@ -261,8 +251,8 @@ impl Group {
                 .entry(filter.equal.0)
                 .or_default();
             let filters = keyed.entry(filter.key.clone()).or_default();
-            let meter = Meter::of_link(id, position, filter);
-            filters.entry(filter.clone()).or_insert((meter, 0)).1 += 1;
+            let cause = Cause::of_link(id, position, filter);
+            filters.entry(filter.clone()).or_insert((cause, 0)).1 += 1;
         }
         let (code, extent) = (self.code(selection), self.search().extent(selection));
         let tree = match self.buckets.get(code) {
@@ -320,12 +310,12 @@ impl Group {
         &self,
         position: usize,
         (table, row): (&Table, &[u8]),
-    ) -> impl Iterator<Item = (&Filter, Meter)> {
+    ) -> impl Iterator<Item = (&Filter, Cause)> {
         let by_columns = self.link_filters[position].iter();
         let keyed = by_columns.filter_map(move |(columns, keyed)| {
             keyed.get(&table.key_of(row, ColumnMask(*columns)))
         });
-        keyed.flatten().map(|(filter, (meter, _))| (filter, *meter))
+        keyed.flatten().map(|(filter, (cause, _))| (filter, *cause))
     }
 
     #[inline]
@@ -382,24 +372,16 @@ impl Group {
     /// Whether a change to one of its rows can matter to a group of anchors.
     #[inline]
     pub fn is_followed_in(&self, change: &Change) -> bool {
-        // What is metered must not depend on the columns that other topics test.
-        self.is_metered()
-            || self.uses(change.columns)
+        self.uses(change.columns)
             || change.columns.intersects(self.tested[0])
             || change.old.is_none()
             || change.new.is_none()
     }
 
-    /// Whether trying a row against one of its topics is counted on that topic's meter.
-    #[inline]
-    pub fn is_metered(&self) -> bool {
-        !self.search().exact && !self.is_guarded
-    }
-
     /// Whether its followers are bound to any of these columns.
     #[inline]
     pub fn uses(&self, columns: ColumnMask) -> bool {
-        matches!(self.form.role, Role::Anchor { used, .. } if columns.intersects(used))
+        matches!(self.form.role, Role::Anchor { used } if columns.intersects(used))
     }
 
     #[inline]

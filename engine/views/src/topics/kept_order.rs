@@ -15,6 +15,7 @@ pub(super) const SPARE_ROWS_BOUNDS: (usize, usize) = (64, 2048);
 
 type SortKey = SmallVec<[u8; 24]>;
 
+#[derive(Clone)]
 pub(crate) struct KeptOrder {
     /// The primary key of every candidate up to `horizon`.
     keys: BTreeMap<SortKey, Key>,
@@ -115,5 +116,6 @@ fn fetch<'a, 'k>(
         };
         snapshot.scan(&filter).next()
     };
+    let entries = entries.take_while(|_| !snapshot.budget.is_exhausted());
     entries.filter_map(row).collect()
 }

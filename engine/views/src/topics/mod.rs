@@ -11,11 +11,11 @@ mod ranking;
 
 pub(crate) use encoded::ENCODED_BYTES_MAX;
 pub(crate) use group::{Fit, Group, Role};
-pub(crate) use ranking::{Boundary, Contest, Field, Move, QUICK_WORK_PER_ROW, Ranking, Standing};
+pub(crate) use ranking::{Boundary, Contest, Field, Move, Ranking, Standing};
 
 use crate::Limits;
 use crate::deltas::TopicId;
-use crate::meter::Meter;
+use crate::cause::Cause;
 use encoded::{Encoded, Freshness};
 use group::{Form, sole_code};
 use hashbrown::{DefaultHashBuilder, HashMap};
@@ -24,7 +24,7 @@ use std::hash::{BuildHasher, Hash};
 use std::ops::{Index, IndexMut};
 use worldkeep_query::{Catalog, Selection};
 use worldkeep_schema::{ColumnMask, Offset, TableId};
-use worldkeep_search::{Snapshot, work};
+use worldkeep_search::{Search, Snapshot, work};
 use worldkeep_store::{Slab, SlotId, SlotIndex};
 
 #[derive(Default)]
@@ -88,6 +88,14 @@ static NO_INTEREST: Interest = Interest {
     selecting: Vec::new(),
     linking: Vec::new(),
 };
+
+impl Interest {
+    /// Whether there are more groups than a game's own queries make, so that it matters whose they are.
+    #[inline]
+    pub fn is_crowded(&self) -> bool {
+        self.anchors.len() + self.selecting.len() + self.linking.len() > 64
+    }
+}
 
 impl GroupId {
     #[inline]
@@ -251,32 +259,55 @@ impl Topics {
         self.find(self.hash(role, contest), role, same)
     }
 
-    /// `None` if the snapshot's budget runs out. Unless it is among `held`, which is sorted, it
-    /// costs the same whether or not it exists.
+    /// The search whose rows suffice to open a ranking.
+    pub fn search_for(&self, contest: &Contest) -> Search {
+        let count = contest.limit + Contest::SPARE_ROWS_MAX;
+        Search {
+            selections: self.feeds(contest).cloned().collect(),
+            first: Some((contest.order.clone(), count)),
+        }
+    }
+
+    /// Opens one that is not [known](Topics::known_ranking). `None` if the snapshot's budget runs out.
     pub fn ranking<'a>(
         &mut self,
         snapshot: Snapshot<'a, '_>,
         (columns, contest): (ColumnMask, Contest),
-        (held, found): (&[TopicId], Option<&[&'a [u8]]>),
+        found: Option<&[&'a [u8]]>,
     ) -> Option<TopicId> {
-        let role = Role::Rows(columns);
-        let (hash, known) = (
-            self.hash(role, &contest),
-            self.known_ranking(columns, &contest),
-        );
-        if known.is_some_and(|known| held.binary_search(&known).is_ok()) {
-            return known;
-        }
-        let opened = self.with_field(snapshot, &contest, |field| {
-            Field { found, ..*field }.pay_to_open(known.is_none())
-        });
-        if known.is_some() {
-            snapshot.budget.charge_as_unshared(work::TOPIC);
-        }
-        snapshot.budget.check().ok()?;
-        let Some((standing, row_count)) = opened.filter(|_| known.is_none()) else {
-            return known;
+        let open = |field: &Field<'a, '_, '_>| Standing::open(&Field { found, ..*field });
+        let (standing, row_count) = self.with_field(snapshot, &contest, open);
+        let ranking = Ranking { contest, standing };
+        let is_whole = !snapshot.budget.is_exhausted();
+        is_whole.then(|| self.add_ranking(snapshot, columns, ranking, row_count as u32))
+    }
+
+    /// The same topic here as `id` is among `others`, which stand at the same offset.
+    pub fn copy(&mut self, snapshot: Snapshot, others: &Topics, id: TopicId) -> TopicId {
+        let (topic, role) = (&others[id], others.role(id));
+        let (Some(ranking), Role::Rows(columns)) = (topic.ranking(), role) else {
+            let copy = self.selection(snapshot, role, topic.selection().clone());
+            self[copy].row_count = self[copy].row_count.or(topic.row_count);
+            return copy;
         };
+        let mut contest = ranking.contest.clone();
+        (contest.feeds.iter_mut()).for_each(|feed| *feed = self.copy(snapshot, others, *feed));
+        self.known_ranking(columns, &contest).unwrap_or_else(|| {
+            let standing = ranking.standing.copy_within(self.ordered_room);
+            let row_count = topic.row_count.expect("a ranking is counted");
+            self.add_ranking(snapshot, columns, Ranking { contest, standing }, row_count)
+        })
+    }
+
+    fn add_ranking(
+        &mut self,
+        snapshot: Snapshot,
+        columns: ColumnMask,
+        Ranking { contest, standing }: Ranking,
+        row_count: u32,
+    ) -> TopicId {
+        let role = Role::Rows(columns);
+        let hash = self.hash(role, &contest);
         self.ordered_room -= standing.capacity();
         let form = Form {
             table: contest.table,
@@ -286,9 +317,9 @@ impl Topics {
         let feeds = contest.feeds.clone();
         let subject = Subject::Ranking(Box::new(Ranking { contest, standing }));
         let topic = self.add(snapshot, Some(hash), form, subject);
-        self[topic].row_count = Some(row_count as u32);
+        self[topic].row_count = Some(row_count);
         (feeds.iter()).for_each(|&feed| self[feed].followers.push(topic.0));
-        Some(topic)
+        topic
     }
 
     /// A watcher holds a topic once at most.
@@ -311,22 +342,22 @@ impl Topics {
         }
     }
 
-    /// Visits the meters that count work for a topic. It has none if a key is all that it asks.
+    /// Visits all that commits work for on a topic's behalf.
     #[inline]
-    pub fn for_each_meter(&self, id: TopicId, mut visit: impl FnMut(Meter)) {
+    pub fn for_each_cause(&self, id: TopicId, mut visit: impl FnMut(Cause)) {
         let topic = &self[id];
         let Some(search) = &self[topic.group].form.search else {
-            return visit(Meter::Topic(id));
+            return visit(Cause::Topic(id));
         };
+        visit(Cause::Group(topic.group));
         if search.exact {
             return;
         }
-        visit(Meter::Topic(id));
+        visit(Cause::Topic(id));
         for (position, link) in topic.selection().links.iter().enumerate() {
-            visit(match search.driver == Some(position) {
-                true => Meter::Group(topic.group),
-                false => Meter::of_link(topic.group, position, &link.filter),
-            });
+            if search.driver != Some(position) {
+                visit(Cause::of_link(topic.group, position, &link.filter));
+            }
         }
     }
 

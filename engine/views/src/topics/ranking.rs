@@ -9,12 +9,10 @@ use super::kept_order::{KeptOrder, SPARE_ROWS_BOUNDS};
 use crate::deltas::TopicId;
 use worldkeep_query::{Order, Selection, Table};
 use worldkeep_schema::TableId;
-use worldkeep_search::{Budget, Place, Snapshot, Start, work};
+use worldkeep_search::{Place, Snapshot, Start};
 
-/// Opening a ranking may take this many times its price before the rest is charged too.
-const WORK_PER_PRICE: usize = 4;
 /// A step along an index takes less work than this for each row.
-pub(crate) const QUICK_WORK_PER_ROW: usize = 32;
+const QUICK_WORK_PER_ROW: usize = 32;
 
 #[derive(Clone, Debug, Eq, Hash, PartialEq)]
 pub(crate) struct Contest {
@@ -35,7 +33,7 @@ pub(crate) struct Ranking {
 pub(crate) struct Boundary(Option<Place>);
 
 /// Where a ranking stands.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Standing {
     pub boundary: Boundary,
     kept: Option<KeptOrder>,
@@ -94,35 +92,6 @@ impl<'a> Field<'a, '_, '_> {
         Boundary(last.map(|row| Place::new(self.table(), &self.contest.order, row)))
     }
 
-    /// Charges what opening the ranking costs, and opens it if that `is_needed` or has no price.
-    pub fn pay_to_open(&self, is_needed: bool) -> Option<(Standing, usize)> {
-        if self.found.is_some() {
-            return Some(Standing::open(self));
-        }
-        let (budget, contest) = (self.snapshot.budget, self.contest);
-        let prices = (self.feeds.iter()).map(|feed| {
-            self.snapshot
-                .price_of_first_rows(feed, (&contest.order, contest.limit))
-        });
-        let Some(price) = prices.sum::<Option<usize>>() else {
-            return Some(Standing::open(self));
-        };
-        if !is_needed {
-            budget.charge_as_unshared(price);
-            return None;
-        }
-        // Nothing is read if the price is too high, so the rest of it must not count as work.
-        (budget.spend(price.min(budget.left() + 1))).then_some(())?;
-        let covered = WORK_PER_PRICE * (price + KeptOrder::capacity_for(0, price) * work::LOOKUP);
-        let apart = Budget::with(covered.saturating_add(budget.left()), None);
-        let opened = Standing::open(&Field {
-            snapshot: self.snapshot.spending(&apart),
-            ..*self
-        });
-        budget.spend(apart.spent().saturating_sub(covered));
-        Some(opened)
-    }
-
     /// `None` if an index has the order, or if there is no room.
     fn capacity_to_keep(&self) -> Option<usize> {
         let (snapshot, contest) = (self.snapshot, self.contest);
@@ -139,8 +108,15 @@ impl Standing {
         self.kept.as_ref().map_or(0, KeptOrder::capacity)
     }
 
+    /// One that keeps `room` rows in order at most.
+    pub fn copy_within(&self, room: usize) -> Standing {
+        let mut copy = self.clone();
+        copy.kept.take_if(|kept| kept.capacity() > room);
+        copy
+    }
+
     /// Reads a ranking afresh, and returns how many rows it has.
-    fn open(field: &Field) -> (Standing, usize) {
+    pub fn open(field: &Field) -> (Standing, usize) {
         let mut standing = Standing::default();
         let row_count = standing.fill(field, 0).crossed.len();
         // A table that is small now says nothing of later.

@@ -1,7 +1,8 @@
 //! The rows of an administrator's statement: those that it comes to, and those that it changed.
 
-use super::{Views, catalog_of, turns::ADMIN_WORK_FACTOR};
-use crate::{Limits, once, timer_tables};
+use super::{Views, catalog_of};
+use crate::limits::UNSLICED_WORK_MAX;
+use crate::{once, timer_tables};
 use worldkeep_protocol::{Edit, Query, QueryError};
 use worldkeep_query::{EditStatement, contain_panic};
 use worldkeep_schema::{Offset, Principal};
@@ -19,7 +20,7 @@ impl Views {
             world,
             history: &History::new(world.offset(), 0),
             offset: world.offset(),
-            budget: &Budget::with(Limits::default().request_work_max * ADMIN_WORK_FACTOR, None),
+            budget: &Budget::new(UNSLICED_WORK_MAX),
         };
         let read = |query| match timer_tables::may_be_named(query, admin) {
             true => timer_tables::answer(snapshot, query, admin),
@@ -41,6 +42,7 @@ impl Views {
         offset: Offset,
     ) -> Option<impl Iterator<Item = Change<'_>> + use<'_>> {
         let is_kept = self.past.history.start() < offset
+ && self.past.oversized != Some(offset)
             && (self.past.schema_since..=world.offset()).contains(&offset);
         is_kept.then(|| self.past.history.commit(offset, &self.past.catalog).1)
     }

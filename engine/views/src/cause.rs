@@ -7,19 +7,17 @@ use std::hash::BuildHasher;
 use worldkeep_query::Filter;
 
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
-pub(crate) enum Meter {
+pub(crate) enum Cause {
     /// Trying a row against a topic, or moving a ranking's boundary.
     Topic(TopicId),
-    /// Finding a row's partners, for a group whose topics are indexed by those.
+    /// Looking for a row's topics in a group, and for its partners if the topics are indexed by those.
     Group(GroupId),
     /// Finding a partner's rows, for the topics of a group that have one filter on one link.
     Link(u64),
-    /// The rows that commits write to public tables, and one for any other commit.
-    WrittenRows,
 }
 
-impl Meter {
-    pub fn of_link(group: GroupId, position: usize, filter: &Filter) -> Meter {
-        Meter::Link(FixedState::default().hash_one((group, position, filter)))
+impl Cause {
+    pub fn of_link(group: GroupId, position: usize, filter: &Filter) -> Cause {
+        Cause::Link(FixedState::default().hash_one((group, position, filter)))
     }
 }

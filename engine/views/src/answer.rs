@@ -1,0 +1,144 @@
+//! Answers a one-off query at one offset, in short steps, while commits go on.
+
+use crate::Limits;
+use crate::anchors::{FollowedOnce, check_followed};
+use crate::encoder::Encoder;
+use crate::gathered::Gathered;
+use crate::limits::{KEPT_BYTES_MAX, at_most, outlasted_history};
+use crate::plans::Prepared;
+use std::sync::Arc;
+use worldkeep_protocol::{Query, QueryError, Rows};
+use worldkeep_query::{Bound, Order, Plan, Table};
+use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
+use worldkeep_schema::{Offset, Principal};
+use worldkeep_search::{Recall, Recollection, Search, Snapshot, primary_key, work};
+
+pub(crate) struct Answer {
+    pub offset: Offset,
+    prepared: Arc<Prepared>,
+    principal: Principal,
+    stage: Stage,
+}
+
+enum Stage {
+    Binding(Box<Recall>),
+    Reading(Box<Reading>),
+    /// The rows that are left, and the answer so far.
+    Joining(Gathered, Rows),
+}
+
+struct Reading {
+    search: Recollection,
+    encoder: Encoder,
+    order: Option<Order>,
+    limit: usize,
+    gathered: Gathered,
+}
+
+impl Answer {
+    pub fn new(prepared: Arc<Prepared>, principal: Principal, offset: Offset) -> Answer {
+        let stage = Stage::Binding(Box::default());
+        Answer { offset, prepared, principal, stage }
+    }
+
+    /// Takes steps until it has the rows, or `latest`'s budget, which must have no limit, has spent `work`.
+    pub fn advance(
+        &mut self,
+        latest: Snapshot,
+        query: &Query,
+        (limits, work): (&Limits, usize),
+    ) -> Result<Option<Rows>, QueryError> {
+        if self.offset < latest.history.start() {
+            return Err(outlasted_history());
+        }
+        let mut rows = None;
+        while rows.is_none() && latest.budget.spent() < work {
+            rows = self.step(latest.at(self.offset), query, limits)?;
+        }
+        Ok(rows)
+    }
+
+    fn step(&mut self, snapshot: Snapshot, query: &Query, limits: &Limits) -> Result<Option<Rows>, QueryError> {
+        let (plan, catalog) = (&self.prepared.plan, snapshot.catalog);
+        let table = catalog.table(plan.table());
+        match &mut self.stage {
+            Stage::Binding(recall) => {
+                let bound = recall.step(snapshot, limits.step_work(), |snapshot| {
+                    let anchors = &mut FollowedOnce::new(snapshot);
+                    plan.bind(catalog, &query.parameters, self.principal.identity, anchors)
+                });
+                check_followed(recall.bytes())?;
+                if let Some(bound) = bound {
+                    self.stage = Stage::Reading(Box::new(Reading::new(table, plan, bound?)));
+                }
+            }
+            Stage::Reading(reading) => {
+                let is_done = reading.step(snapshot, table, limits)?;
+                let count = reading.gathered.len();
+                if !self.principal.admin {
+                    at_most(count, limits.rows_max, "rows")?;
+                }
+                if is_done {
+                    let rows = Rows {
+                        offset: self.offset,
+                        shape: table.shape(plan.columns()),
+                        count: count as u64,
+                        rows: Vec::with_capacity(reading.gathered.bytes()),
+                    };
+                    self.stage = Stage::Joining(std::mem::take(&mut reading.gathered), rows);
+                }
+            }
+            Stage::Joining(left, answer) => {
+                let Some(more) = left.take_first_values() else {
+                    let rows = std::mem::take(&mut answer.rows);
+                    return Ok(Some(Rows { rows, ..answer.clone() }));
+                };
+                snapshot.budget.spend(1 + more.len() / work::BYTES_PER_ROW);
+                answer.rows.extend(more);
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl Reading {
+    fn new(table: &Table, plan: &Plan, bound: Bound) -> Reading {
+        let (limit, by_key) = bound.limit.unzip();
+        // Which rows come must not show where rows are stored.
+        let order = (plan.order().cloned()).or(by_key.filter(|_| plan.hides_rows()));
+        let (selections, first) = (bound.selections, order.clone().zip(limit));
+        Reading {
+            search: Recollection::new(Search { selections, first }),
+            encoder: Encoder::new(table, plan.columns()),
+            order,
+            limit: limit.unwrap_or(usize::MAX),
+            gathered: Gathered::default(),
+        }
+    }
+
+    /// Returns whether it has all its rows.
+    fn step(&mut self, snapshot: Snapshot, table: &Table, limits: &Limits) -> Result<bool, QueryError> {
+        let is_done = self.search.step(snapshot, limits.slice_work());
+        for (sort_key, row) in self.search.take_rows() {
+            let key = match (&self.order, self.search.search.first.is_some()) {
+                (_, true) => sort_key,
+                (Some(order), _) => order.sort_key(table, &row),
+                (None, _) => primary_key(table, &row).to_vec(),
+            };
+            let is_full = self.gathered.len() == self.limit;
+            if is_full && self.gathered.last_key().is_none_or(|last| *last < *key) {
+                continue;
+            }
+            snapshot.budget.spend(work::GATHERED_ROW + key.len() / work::BYTES_PER_ROW);
+            if self.gathered.insert(&key, &self.encoder.narrow(table, &row)) && is_full {
+                self.gathered.remove_last();
+            }
+        }
+        let is_ranked = self.order.is_some() && (1..usize::MAX).contains(&self.limit);
+        let is_done = is_done || !is_ranked && self.gathered.len() == self.limit;
+        // Rows that a `LIMIT` has gathered may yet give way to shorter ones.
+        let bytes = self.gathered.bytes() >> usize::from(is_ranked && !is_done);
+        at_most(bytes, SNAPSHOT_BYTES_MAX, "bytes at once")?;
+        at_most(self.gathered.key_bytes(), KEPT_BYTES_MAX, "bytes to sort by").map(|()| is_done)
+    }
+}

@@ -1,0 +1,297 @@
+//! One viewer's queries at an offset of their own, where they can take as long as they need.
+//!
+//! A [`Follower`] works in short steps, and can stop after any of them while commits go on. At its
+//! offset it can [read](read) a snapshot or a change of queries. From there it goes forward through
+//! the history. It [follows](following) most commits with the live code, and reads the view on both
+//! sides of one that is too long for a step.
+
+mod binding;
+mod comparison;
+mod following;
+mod read;
+
+use crate::audience::{Audience, StandingQuery, Watcher};
+use crate::limits::outlasted_history;
+use crate::plans::Plans;
+use crate::{CacheRows, Deltas, Limits, Viewer};
+use binding::{Binding, Bound, VIEWER};
+use following::{Followed, Following};
+use read::Read;
+use std::collections::BTreeMap;
+use worldkeep_protocol::{QueryError, QueryId};
+use worldkeep_schema::{Offset, Principal, TableId};
+use worldkeep_search::Snapshot;
+
+/// What one slice of work is done with.
+pub(crate) struct Slice<'a> {
+    /// Its budget only counts.
+    pub latest: Snapshot<'a, 'a>,
+    pub plans: &'a mut Plans,
+    pub limits: &'a Limits,
+}
+
+/// What one commit does to a viewer's cache.
+#[derive(Debug, Eq, PartialEq)]
+pub struct Transaction {
+    pub offset: Offset,
+    pub tag: Vec<u8>,
+    pub ops: Vec<u8>,
+}
+
+pub(crate) enum Found {
+    Transaction(Transaction),
+    /// The end of a snapshot or a change of queries.
+    Rows(CacheRows),
+}
+
+pub(crate) struct Follower {
+    pub viewer: Viewer,
+    pub principal: Principal,
+    pub served: Vec<StandingQuery>,
+    pub suspended: Vec<StandingQuery>,
+    /// It has found all transactions up to here.
+    pub offset: Offset,
+    /// All that its queries read, as they were last planned. Sorted.
+    pub tables: Vec<TableId>,
+    /// A commit that the live code has failed at.
+    long_commit: Option<Offset>,
+    /// Besides what the present audience has counted.
+    work_by_query: BTreeMap<QueryId, usize>,
+    /// `None` while it rests.
+    progress: Option<Box<(Bound, Stage)>>,
+}
+
+enum Stage {
+    Binding(Binding),
+    Following(Following),
+    ReadingCommit(Read),
+    ReadingRequest(Read),
+}
+
+impl Slice<'_> {
+    pub fn is_over(&self) -> bool {
+        self.latest.budget.spent() >= self.limits.slice_work()
+    }
+}
+
+impl Follower {
+    /// It has no queries.
+    pub fn new(viewer: Viewer, principal: Principal, offset: Offset) -> Follower {
+        Follower {
+            viewer,
+            principal,
+            served: Vec::new(),
+            suspended: Vec::new(),
+            offset,
+            tables: Vec::new(),
+            long_commit: None,
+            work_by_query: BTreeMap::new(),
+            progress: None,
+        }
+    }
+
+    /// For a watcher that did not get the commit at `offset`.
+    pub fn left_behind(watcher: &Watcher, offset: Offset) -> Follower {
+        let mut follower = Follower::new(watcher.viewer, watcher.principal, Offset(offset.0 - 1));
+        follower.long_commit = Some(offset);
+        follower.take_queries_of(watcher);
+        follower
+    }
+
+    /// Takes a viewer out of the live audience, between two commits.
+    pub fn detach(slice: &Slice, live: &mut Audience, viewer: Viewer, deltas: &mut Deltas) -> Follower {
+        let (watcher, offset) = (live.watcher(viewer), slice.latest.offset);
+        let mut follower = Follower::new(viewer, watcher.principal, offset);
+        let mut bound = Bound::new(slice.limits);
+        bound.change(|own, deltas| own.adopt(slice.latest, (watcher.copy_for(VIEWER), &live.topics), deltas));
+        follower.take_queries_of(watcher);
+        follower.progress = Some(Box::new((bound, Stage::Following(Following::new(offset)))));
+        live.remove(viewer, deltas);
+        follower
+    }
+
+    /// Hands it to the live audience, once it [has reached](Follower::has_reached) the latest offset.
+    pub fn attach(&self, latest: Snapshot, live: &mut Audience, deltas: &mut Deltas) {
+        assert!(self.has_reached(latest.offset));
+        let (bound, _) = &**self.progress.as_ref().expect("it is bound");
+        live.adopt(latest, (bound.watcher().copy_for(self.viewer), &bound.audience.topics), deltas);
+    }
+
+    /// It must [have reached](Follower::has_reached) its offset.
+    pub fn watcher(&self) -> &Watcher {
+        self.progress.as_ref().expect("it is bound").0.watcher()
+    }
+
+    /// Whether its queries are bound at `offset`, with nothing under way.
+    pub fn has_reached(&self, offset: Offset) -> bool {
+        self.offset == offset && matches!(self.stage(), Some(Stage::Following(_)))
+    }
+
+    pub fn is_reading_request(&self) -> bool {
+        matches!(self.stage(), Some(Stage::ReadingRequest(_)))
+    }
+
+    /// Lets go of all that it holds. A request that it was reading must begin again.
+    pub fn rest(&mut self) {
+        self.progress = None;
+    }
+
+    pub fn rest_unless_following(&mut self) {
+        self.progress.take_if(|it| !matches!(it.1, Stage::Following(_)));
+    }
+
+    pub fn begin_snapshot(&mut self, slice: &Slice) {
+        self.offset = slice.latest.offset;
+        self.tables.clear();
+        let read = Read::of_request(self.offset, self.new_binding());
+        let bound = Bound::new(slice.limits);
+        self.progress = Some(Box::new((bound, Stage::ReadingRequest(read))));
+    }
+
+    /// It must [have reached](Follower::has_reached) its offset.
+    pub fn begin_change(&mut self, drop: &[QueryId], set: &[StandingQuery]) -> Result<(), QueryError> {
+        let (bound, stage) = &mut **self.progress.as_mut().expect("it is bound");
+        let binding = Binding::new(bound.watcher().before_adding(drop, set)?, set);
+        *stage = Stage::ReadingRequest(Read::of_request(self.offset, binding));
+        Ok(())
+    }
+
+    /// Goes back to the queries that it had before the change that is under way, or has failed.
+    pub fn abandon_change(&mut self) {
+        if let Some((bound, stage)) = self.progress.as_deref_mut() {
+            bound.audience.topics.sweep();
+            *stage = Stage::Following(Following::new(self.offset));
+        }
+    }
+
+    /// Lets a snapshot that has failed go on, without the queries that are to blame. Returns those.
+    pub fn leave_out_failed(&mut self, latest: Snapshot) -> Vec<QueryId> {
+        let Some((_, Stage::ReadingRequest(read))) = self.progress.as_deref_mut() else {
+            unreachable!("a snapshot is under way");
+        };
+        let is_outlasted = self.offset < latest.history.start();
+        let ids = match is_outlasted {
+            true => Vec::from_iter(read.present_query()),
+            false => read.leave_out_failed(),
+        };
+        self.progress.take_if(|_| is_outlasted);
+        self.suspend(&ids);
+        ids
+    }
+
+    pub fn suspend(&mut self, ids: &[QueryId]) {
+        (self.suspended).extend(self.served.extract_if(.., |it| ids.contains(&it.id)));
+    }
+
+    /// All that it has done for each query.
+    pub fn work_by_query(&self) -> BTreeMap<QueryId, usize> {
+        let mut work = self.work_by_query.clone();
+        if let Some((bound, Stage::Following(_))) = self.progress.as_deref() {
+            for it in &bound.watcher().subscriptions {
+                *work.entry(it.query.id).or_default() += bound.audience.work_for(it);
+            }
+        }
+        work
+    }
+
+    /// Takes steps until it finds something, has reached the latest offset, or the slice is over.
+    pub fn advance(&mut self, slice: &mut Slice) -> Result<Option<Found>, QueryError> {
+        if self.offset < slice.latest.history.start_of(&self.tables) {
+            return Err(outlasted_history());
+        }
+        let mut found = None;
+        while found.is_none() && !self.has_reached(slice.latest.offset) && !slice.is_over() {
+            let mut progress = self.progress.take().unwrap_or_else(|| {
+                let bound = Bound::new(slice.limits);
+                Box::new((bound, Stage::Binding(self.new_binding())))
+            });
+            let stepped = self.step(slice, &mut progress);
+            self.progress = Some(progress);
+            found = stepped?;
+        }
+        Ok(found)
+    }
+
+    fn step(
+        &mut self,
+        slice: &mut Slice,
+        (bound, stage): &mut (Bound, Stage),
+    ) -> Result<Option<Found>, QueryError> {
+        let (latest, mut ops) = (slice.latest, Vec::new());
+        latest.budget.spend(1);
+        match stage {
+            Stage::Binding(binding) if !binding.is_done() => {
+                binding.step(slice, self.offset, &mut bound.audience.topics)?;
+            }
+            Stage::Binding(binding) => {
+                bound.install(binding.watcher.clone());
+                self.tables = tables_of(bound.watcher());
+                *stage = match self.long_commit == Some(self.offset.next()) {
+                    true => Stage::ReadingCommit(Read::of_commit(self.offset.next(), bound)),
+                    false => Stage::Following(Following::new(self.offset)),
+                };
+            }
+            Stage::Following(following) => {
+                match following.step(latest.at(self.offset), bound, (slice.limits, &self.tables)) {
+                    Followed::UpTo(offset, found) => (self.offset, ops) = (offset, found),
+                    Followed::TooLong(offset) => {
+                        self.offset = Offset(offset.0 - 1);
+                        *stage = Stage::ReadingCommit(Read::of_commit(offset, bound));
+                    }
+                    Followed::Failed(offset) => {
+                        (self.offset, self.long_commit) = (Offset(offset.0 - 1), Some(offset));
+                        *bound = Bound::new(slice.limits);
+                        *stage = Stage::Binding(self.new_binding());
+                    }
+                }
+            }
+            Stage::ReadingCommit(read) => {
+                let (query, before) = (read.present_query(), latest.budget.spent());
+                let found = read.step(slice, bound)?;
+                if let Some(query) = query {
+                    *self.work_by_query.entry(query).or_default() += latest.budget.spent() - before;
+                }
+                if let Some(found) = found {
+                    (self.offset, ops) = (self.offset.next(), found);
+                    *stage = Stage::Following(Following::new(self.offset));
+                }
+            }
+            Stage::ReadingRequest(read) => {
+                if let Some(ops) = read.step(slice, bound)? {
+                    self.take_queries_of(bound.watcher());
+                    *stage = Stage::Following(Following::new(self.offset));
+                    let (offset, shapes) = (self.offset, bound.watcher().shapes(latest.catalog));
+ return Ok(Some(Found::Rows(CacheRows { offset, ops, shapes })));
+                }
+            }
+        }
+        Ok((!ops.is_empty()).then(|| {
+            let offset = self.offset;
+            let tag = latest.history.commit(offset, latest.catalog).0.to_vec();
+            Found::Transaction(Transaction { offset, tag, ops })
+        }))
+    }
+
+    fn stage(&self) -> Option<&Stage> {
+        Some(&self.progress.as_ref()?.1)
+    }
+
+    fn new_binding(&self) -> Binding {
+        let watcher = Watcher::new(VIEWER, self.principal, self.suspended.clone());
+        Binding::new(watcher, &self.served)
+    }
+
+    fn take_queries_of(&mut self, watcher: &Watcher) {
+        self.served = Vec::from_iter(watcher.subscriptions.iter().map(|it| it.query.clone()));
+        self.suspended.clone_from(&watcher.suspended);
+        self.tables = tables_of(watcher);
+    }
+}
+
+fn tables_of(watcher: &Watcher) -> Vec<TableId> {
+    let plans = watcher.subscriptions.iter().map(|it| &it.prepared.plan);
+    let mut tables = Vec::from_iter(plans.flat_map(|it| it.tables_read()).copied());
+    tables.sort_unstable();
+    tables.dedup();
+    tables
+}

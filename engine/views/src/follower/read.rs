@@ -1,0 +1,100 @@
+//! Takes a follower from one view to another: binds the queries that differ, and compares the rows.
+//!
+//! A snapshot comes from no view, and a change of queries from another at the same offset. A commit
+//! comes from the same queries at the offset before.
+
+use super::Slice;
+use super::binding::{Binding, Bound};
+use super::comparison::Comparison;
+use super::following::for_each_commit;
+use crate::audience::{Subscription, TopicIds};
+use crate::deltas::TopicId;
+use crate::topics::Topics;
+use std::collections::BTreeSet;
+use worldkeep_protocol::{QueryError, QueryId};
+use worldkeep_schema::Offset;
+
+pub(super) struct Read {
+    /// Of the two views.
+    offsets: [Offset; 2],
+    /// The topics of the first that are yet to be tried against the commit, and those that it touches.
+    untried: TopicIds,
+    touched: BTreeSet<TopicId>,
+    /// Of the second.
+    binding: Binding,
+    comparison: Option<Box<Comparison>>,
+}
+
+impl Read {
+    pub fn of_request(offset: Offset, binding: Binding) -> Read {
+        Read {
+            offsets: [offset; 2],
+            untried: TopicIds::new(),
+            touched: BTreeSet::new(),
+            binding,
+            comparison: None,
+        }
+    }
+
+    pub fn of_commit(offset: Offset, before: &Bound) -> Read {
+        Read {
+            offsets: [Offset(offset.0 - 1), offset],
+            untried: before.watcher().topics(),
+            ..Read::of_request(offset, Binding::new(before.watcher().clone(), &[]))
+        }
+    }
+
+    /// The one that the next step works for.
+    pub fn present_query(&self) -> Option<QueryId> {
+        let binding = self.binding.unbound.front().map(|it| it.id);
+        binding.or_else(|| self.comparison.as_ref()?.present_query())
+    }
+
+    /// Its last step gives `bound` the second view, and returns the operations that lead there.
+    pub fn step(&mut self, slice: &mut Slice, bound: &mut Bound) -> Result<Option<Vec<u8>>, QueryError> {
+        let ([before, after], audience) = (self.offsets, &mut bound.audience);
+        if let Some(id) = self.untried.pop() {
+            let (snapshot, topic) = (slice.latest.at(before), &audience.topics[id]);
+            for_each_commit(snapshot, topic, after, |_| _ = self.touched.insert(id));
+            if self.untried.is_empty() {
+                self.unbind_touched(&mut audience.topics);
+            }
+            return Ok(None);
+        }
+        if !self.binding.is_done() {
+            return self.binding.step(slice, after, &mut audience.topics).map(|()| None);
+        }
+        let watcher = &self.binding.watcher;
+        let comparison = self.comparison.get_or_insert_with(|| {
+            Box::new(Comparison::new(slice, self.offsets, (audience, watcher), &self.touched))
+        });
+        let ops = comparison.step(slice, audience)?;
+        Ok(ops.inspect(|_| bound.install(watcher.clone())))
+    }
+
+    /// Suspends the queries that its last step failed for, and returns their ids.
+    pub fn leave_out_failed(&mut self) -> Vec<QueryId> {
+        let mut failed = Vec::from_iter(self.binding.take_first());
+        let watcher = &mut self.binding.watcher;
+        if let Some(ids) = self.comparison.take().map(|it| it.queries_to_leave_out()) {
+            let bound = (watcher.subscriptions).extract_if(.., |it| ids.contains(&it.query.id));
+            failed.extend(bound.map(|it| it.query));
+        }
+        watcher.suspended.extend_from_slice(&failed);
+        failed.iter().map(|it| it.id).collect()
+    }
+
+    fn unbind_touched(&mut self, topics: &mut Topics) {
+        for id in self.binding.watcher.topics() {
+            let mut feeds = topics[id].ranking().into_iter().flat_map(|it| &it.contest.feeds);
+            if feeds.any(|feed| self.touched.contains(feed)) {
+                // It stands where it did before the commit, so the second view must open another.
+                topics.unlist(id);
+            }
+        }
+        self.touched.iter().for_each(|&id| topics.mark_changed(id));
+        let is_touched = |it: &mut Subscription| it.topics.iter().any(|id| self.touched.contains(id));
+        let touched = self.binding.watcher.subscriptions.extract_if(.., is_touched);
+        self.binding.unbound.extend(touched.map(|it| it.query));
+    }
+}

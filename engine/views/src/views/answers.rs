@@ -1,0 +1,65 @@
+//! One-off queries. They have nothing to do with a viewer's cache, and go on while that is behind.
+
+use super::Views;
+use crate::answer::Answer;
+use crate::limits::UNSLICED_WORK_MAX;
+use crate::{Viewer, explain, once, timer_tables};
+use worldkeep_protocol::{Query, QueryError, Rows};
+use worldkeep_schema::Principal;
+use worldkeep_search::{Budget, UNLIMITED};
+use worldkeep_state::World;
+
+impl Views {
+    /// Does a slice of the work. Until it has the result, call it with no other query for this viewer.
+    pub fn answer(
+        &mut self,
+        world: &World,
+        (viewer, principal): (Viewer, Principal),
+        query: &Query,
+    ) -> Option<Result<Rows, QueryError>> {
+        let budget = Budget::new(UNLIMITED);
+        let result = self.answer_within(world, (viewer, principal), query, &budget).transpose();
+        self.work += budget.spent();
+        result.inspect(|_| self.rest_answer(viewer))
+    }
+
+    /// Lets go of the rows that it has found. It begins again, at a later offset.
+    pub fn rest_answer(&mut self, viewer: Viewer) {
+        self.answers.remove(&viewer);
+    }
+
+    fn answer_within(
+        &mut self,
+        world: &World,
+        (viewer, principal): (Viewer, Principal),
+        query: &Query,
+        budget: &Budget,
+    ) -> Result<Option<Rows>, QueryError> {
+        let latest = self.past.latest(world, budget);
+        if let Some(answer) = self.answers.get_mut(&viewer) {
+            return answer.advance(latest, query, (&self.limits, self.limits.slice_work()));
+        }
+        let subject = explain::subject_of(&query.text);
+        if subject.is_some() || timer_tables::may_be_named(query, principal) {
+            let whole = Budget::new(UNSLICED_WORK_MAX);
+            let latest = latest.spending(&whole);
+            let rows = match subject {
+                Some(text) => explain::answer(latest, &self.limits, principal, (text, &query.parameters)),
+                None => timer_tables::answer(latest, query, principal),
+            };
+            budget.spend(whole.spent());
+            return rows.map(Some);
+        }
+        let prepared = self.plans.get(latest.catalog, (&query.text, principal.admin), budget)?;
+        if !prepared.plan.has_rules() {
+            let brief = Budget::new(self.limits.brief_work);
+            let rows = once::answer(latest.spending(&brief), (&prepared.plan, query), principal.identity);
+            budget.spend(brief.spent());
+            if !brief.is_exhausted() {
+                return rows.map(Some);
+            }
+        }
+        self.answers.insert(viewer, Answer::new(prepared, principal, latest.offset));
+        self.answer_within(world, (viewer, principal), query, budget)
+    }
+}

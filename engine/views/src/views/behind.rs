@@ -1,0 +1,100 @@
+//! A viewer that commits do not keep up to date, and what its cache must get before it goes on.
+
+use super::missed_events::MissedEvents;
+use crate::audience::blame;
+use crate::follower::{Follower, Transaction};
+use worldkeep_protocol::{QueryError, QueryId};
+use worldkeep_query::too_large;
+use worldkeep_schema::Offset;
+
+/// For the events of a snapshot. It is a second's worth.
+pub(super) const EVENTS_WORK_MAX: usize = 20_000_000;
+/// The same for a client that was away, of which thousands may come back at once.
+pub(super) const AWAY_EVENTS_WORK_MAX: usize = 200_000;
+/// A viewer that has had less work done for it is late through no fault of its own.
+const COSTLY_WORK_MIN: usize = 2_000_000;
+
+pub(super) struct Behind {
+    pub follower: Follower,
+    pub cache: Cache,
+    /// Otherwise a query that cannot be served refuses the viewer.
+    pub may_suspend: bool,
+}
+
+pub(super) enum Cache {
+    /// It stands at the follower's offset, and gets each transaction as that is found.
+    Kept,
+    /// Its client has come back. The transactions are held, in case they turn out to be too many.
+    Resuming(Resume),
+    /// It needs a snapshot.
+    Lost(Box<Replacement>),
+}
+
+pub(super) struct Resume {
+    pub from: Offset,
+    pub transactions: Vec<Transaction>,
+    pub bytes: usize,
+}
+
+pub(super) struct Replacement {
+    pub events: MissedEvents,
+    /// Whether the client may also have missed events from before those.
+    pub may_lack_events: bool,
+    /// Each names its query.
+    pub left_out: Vec<QueryError>,
+    /// Whether it has been tried at once, in vain.
+    pub is_long: bool,
+}
+
+impl Behind {
+    pub fn new(follower: Follower) -> Box<Behind> {
+        Box::new(Behind {
+            follower,
+            cache: Cache::Kept,
+            may_suspend: true,
+        })
+    }
+
+    /// The oldest offset that it may yet have to read.
+    pub fn oldest_offset(&self) -> Option<Offset> {
+        match &self.cache {
+            Cache::Resuming(resume) => Some(resume.from),
+            Cache::Lost(it) if !self.follower.is_reading_request() => it.events.offset(),
+            _ => Some(self.follower.offset),
+        }
+    }
+
+    /// Gives up on the cache. Its snapshot will bring the events since.
+    pub fn lose_cache(&mut self, events_work_max: usize) -> &mut Replacement {
+        if !matches!(self.cache, Cache::Lost(_)) {
+            let after = self.oldest_offset().expect("a cache has an offset");
+            self.follower.rest();
+            self.cache = Cache::Lost(Box::new(Replacement {
+                events: MissedEvents::new(&self.follower, after, events_work_max),
+                may_lack_events: false,
+                left_out: Vec::new(),
+                is_long: false,
+            }));
+        }
+        match &mut self.cache {
+            Cache::Lost(replacement) => replacement,
+            _ => unreachable!("it has just been lost"),
+        }
+    }
+
+    /// Has the cache replaced by a snapshot without these queries.
+    pub fn lose_queries(&mut self, ids: &[QueryId], reason: &str) {
+        self.follower.suspend(ids);
+        let errors = ids.iter().map(|&id| blame(id, too_large(reason)));
+        self.lose_cache(EVENTS_WORK_MAX).left_out.extend(errors);
+    }
+
+    /// The queries that have taken at least their part of its work, if it is to blame for being behind.
+    pub fn costliest_queries(&self, is_heavy: bool) -> Vec<QueryId> {
+        let (work, served) = (self.follower.work_by_query(), &self.follower.served);
+        let total: usize = work.values().sum();
+        let is_costly = |id: &QueryId| work.get(id).is_some_and(|own| own * served.len() >= total.max(1));
+        let costly = served.iter().map(|it| it.id).filter(is_costly);
+        costly.filter(|_| is_heavy || total >= COSTLY_WORK_MIN).collect()
+    }
+}

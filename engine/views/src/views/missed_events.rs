@@ -1,0 +1,99 @@
+//! Collects the events of the transactions that a snapshot stands for.
+
+use crate::audience::StandingQuery;
+use crate::follower::{Follower, Found, Slice};
+use worldkeep_protocol::QueryId;
+use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
+use worldkeep_schema::{Offset, TableId};
+
+const BYTES_MAX: usize = SNAPSHOT_BYTES_MAX / 2;
+
+pub(super) struct MissedEvents {
+    /// The last offset whose events the client has.
+    after: Offset,
+    /// It has those of the queries that are known to be on events.
+    follower: Follower,
+    unplanned: Vec<StandingQuery>,
+    /// Queries on events can be too slow to catch up, and must not hold the snapshot back for ever.
+    work_left: usize,
+    pub ops: Vec<u8>,
+    pub has_all: bool,
+}
+
+impl MissedEvents {
+    /// For the queries that `rows` serves.
+    pub fn new(rows: &Follower, after: Offset, work_max: usize) -> MissedEvents {
+        MissedEvents {
+            after,
+            follower: Follower::new(rows.viewer, rows.principal, after),
+            unplanned: rows.served.clone(),
+            work_left: work_max,
+            ops: Vec::new(),
+            has_all: true,
+        }
+    }
+
+    /// The offset up to which it has the events, unless it needs no more of the history.
+    pub fn offset(&self) -> Option<Offset> {
+        let may_have_more = !(self.unplanned.is_empty() && self.follower.served.is_empty());
+        (may_have_more && self.work_left > 0).then_some(self.follower.offset)
+    }
+
+    pub fn has_reached(&self, latest: Offset) -> bool {
+        self.offset().is_none_or(|offset| offset == latest)
+    }
+
+    pub fn advance(&mut self, slice: &mut Slice) {
+        let (follower, latest) = (&mut self.follower, slice.latest);
+        if let Some(query) = self.unplanned.pop() {
+            if let Ok(planned) = query.plan(latest, slice.plans, follower.principal)
+                && latest.catalog.table(planned.prepared.plan.table()).holds_events()
+            {
+                follower.tables.extend(planned.prepared.plan.tables_read());
+                follower.served.push(query);
+            }
+            return;
+        }
+        let start = latest.history.start_of(&follower.tables);
+        if follower.offset < start {
+            (follower.offset, self.has_all) = (start, false);
+            follower.rest();
+        }
+        let before = latest.budget.spent();
+        let found = follower.advance(slice);
+        self.work_left = self.work_left.saturating_sub(latest.budget.spent() - before);
+        match found {
+            Ok(Some(Found::Transaction(it))) if self.ops.len() + it.ops.len() <= BYTES_MAX => {
+                self.ops.extend(it.ops);
+            }
+            Ok(None) => {}
+            _ => self.work_left = 0,
+        }
+        self.has_all &= self.work_left > 0;
+    }
+
+    pub fn give_up(&mut self) {
+        (self.ops, self.work_left, self.has_all) = (Vec::new(), 0, false);
+    }
+
+    /// Begins again if any of these queries, which `rows` has suspended, is its own. The client must
+    /// get none of their events. Returns whether it does.
+    pub fn leave_out(&mut self, rows: &Follower, ids: &[QueryId], work_max: usize) -> bool {
+        let is_affected = self.follower.served.iter().any(|it| ids.contains(&it.id));
+        self.unplanned.retain(|it| !ids.contains(&it.id));
+        if is_affected {
+            *self = MissedEvents::new(rows, self.after, work_max);
+        }
+        is_affected
+    }
+
+    /// After a change of schema. Events in a shape that is gone cannot be sent.
+    pub fn plan_again(&mut self, rows: &Follower, reshaped: &[TableId]) {
+        if !self.ops.is_empty() && self.follower.tables.iter().any(|it| reshaped.contains(it)) {
+            (self.ops, self.has_all) = (Vec::new(), false);
+        }
+        self.follower.rest();
+        self.follower.served.clear();
+        self.unplanned.clone_from(&rows.served);
+    }
+}

@@ -1,0 +1,242 @@
+//! What a viewer's cache can be asked to do, and what its client is then told.
+//!
+//! Asking does no work. That is done a slice at a time by [`Views::advance`], which says what the
+//! viewer needs next.
+
+use super::Views;
+use super::behind::{AWAY_EVENTS_WORK_MAX, Behind, Cache, EVENTS_WORK_MAX, Resume};
+use super::turn::Turn;
+use crate::audience::{StandingQuery, check_ids};
+use crate::follower::{Follower, Slice, Transaction};
+use crate::{Deltas, Steps, Viewer};
+use worldkeep_protocol::{Query, QueryChange, QueryError, QueryId, TableShape};
+use worldkeep_schema::{Offset, Principal};
+use worldkeep_search::{Budget, UNLIMITED};
+use worldkeep_state::World;
+
+/// While so many resumes are unfinished, others get snapshots, which are mostly quicker.
+const RESUMING_MAX: usize = 256;
+
+/// A new connection's queries, and what its client has.
+pub struct Arrival<'h> {
+    pub principal: Principal,
+    pub queries: &'h [(QueryId, Query)],
+    /// The cache has none of their rows.
+    pub suspended: &'h [QueryId],
+    /// Otherwise a query that cannot be served [refuses](Update::Refused) them all.
+    pub may_suspend: bool,
+    pub has: Has,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Has {
+    /// Its queries' rows at this offset.
+    Cache(Offset),
+    /// No rows. It gets the events after this offset.
+    NoCache { since: Offset, may_lack_events: bool },
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Need {
+    /// Commits keep it up to date.
+    Nothing,
+    /// Slices of any kind.
+    CatchingUp,
+    /// Slices in which it may read a long snapshot or change of queries.
+    Reading,
+    /// It is up to date, but its player takes too much of the commits' time. It must catch up after the next.
+    NextCommit,
+}
+
+/// For a viewer's client, in this order.
+#[derive(Debug)]
+pub enum Update {
+    /// Its cache goes on from the offset that it came with.
+    Resumed(Vec<TableShape>),
+    Transaction(Transaction),
+    Snapshot {
+        rows: CacheRows,
+        /// An error for each query that it newly leaves out.
+        left_out: Vec<QueryError>,
+        /// Whether it ends with every event of the transactions that it stands for.
+        has_all_events: bool,
+    },
+    /// Its queries cannot be served, so the viewer is gone.
+    Refused(QueryError),
+    /// The answer to [`Views::change`].
+    Changed(Result<CacheRows, QueryError>),
+    /// The answers to [`Views::restore`]. A failure has the work that it took.
+    Restored(QueryId, CacheRows),
+    NotRestored(QueryId, usize),
+}
+
+/// The operations that give a cache its queries' rows at an offset.
+#[derive(Debug)]
+pub struct CacheRows {
+    pub offset: Offset,
+    pub ops: Vec<u8>,
+    /// Of all the viewer's tables. `ops` assume that any other, or any in another shape, is dropped.
+    pub shapes: Vec<TableShape>,
+}
+
+pub(super) struct Change {
+    pub drop: Vec<QueryId>,
+    pub set: Vec<StandingQuery>,
+    /// If so, `set` is that query, once its turn has come.
+    pub restores: Option<QueryId>,
+    /// Whether it has been tried at once, in vain.
+    pub is_long: bool,
+    pub work: usize,
+}
+
+impl Change {
+    fn new(drop: Vec<QueryId>, set: Vec<StandingQuery>, restores: Option<QueryId>) -> Change {
+        Change { drop, set, restores, is_long: false, work: 0 }
+    }
+}
+
+impl Views {
+    /// Its first update will be a resume, a snapshot or a refusal.
+    pub fn add(&mut self, viewer: Viewer, arrival: &Arrival) -> Result<(), QueryError> {
+        check_ids(arrival.queries.iter().map(|(id, _)| *id))?;
+        let (Has::Cache(from) | Has::NoCache { since: from, .. }) = arrival.has;
+        let mut behind = Behind::new(Follower::new(viewer, arrival.principal, from));
+        behind.follower.served = arrival.queries.iter().map(StandingQuery::new).collect();
+        behind.follower.suspend(arrival.suspended);
+        behind.may_suspend = arrival.may_suspend;
+        match arrival.has {
+            Has::NoCache { may_lack_events, .. } => {
+                behind.lose_cache(EVENTS_WORK_MAX).may_lack_events = may_lack_events;
+            }
+            _ if from < self.past.schema_since => _ = behind.lose_cache(AWAY_EVENTS_WORK_MAX),
+            _ if self.resuming.len() >= RESUMING_MAX => _ = behind.lose_cache(self.limits.brief_work),
+            _ => {
+                let (transactions, bytes) = (Vec::new(), 0);
+                behind.cache = Cache::Resuming(Resume { from, transactions, bytes });
+            }
+        }
+        self.keep_behind(behind);
+        Ok(())
+    }
+
+    /// Asks to add, replace and drop queries, together or not at all.
+    pub fn change(&mut self, viewer: Viewer, change: &QueryChange) {
+        let set = change.set.iter().map(StandingQuery::new).collect();
+        let change = Change::new(change.drop.clone(), set, None);
+        self.changes.entry(viewer).or_default().push_back(change);
+    }
+
+    /// Asks to serve a suspended query again. There is no answer if it is dropped or replaced first.
+    pub fn restore(&mut self, viewer: Viewer, id: QueryId) {
+        let change = Change::new(Vec::new(), Vec::new(), Some(id));
+        self.changes.entry(viewer).or_default().push_back(change);
+    }
+
+    /// Does a slice of a viewer's work. Run the steps in turn with all others; they deliver nothing.
+    pub fn advance(
+        &mut self,
+        world: &World,
+        (viewer, may_read): (Viewer, bool),
+        deltas: &mut Deltas,
+        updates: &mut Vec<Update>,
+    ) -> (Steps, Need) {
+        let budget = Budget::new(UNLIMITED);
+        let behind = self.take_behind(viewer);
+        let (steps, (need, behind, changes)) = deltas.record(|deltas| {
+            let mut turn = Turn {
+                slice: Slice {
+                    latest: self.past.latest(world, &budget),
+                    plans: &mut self.plans,
+                    limits: &self.limits,
+                },
+                live: &mut self.audience,
+                deltas,
+                updates,
+                viewer,
+                may_read,
+                changes: self.changes.remove(&viewer).unwrap_or_default(),
+            };
+            let (need, behind) = turn.run(behind);
+            (need, behind, turn.changes)
+        });
+        self.work += budget.spent();
+        self.changes.extend((!changes.is_empty()).then_some((viewer, changes)));
+        behind.into_iter().for_each(|it| self.keep_behind(it));
+        (steps, need)
+    }
+
+    /// The offset up to which a viewer has had its transactions, if it is behind and has a cache.
+    pub fn offset_of(&self, viewer: Viewer) -> Option<Offset> {
+        let behind = self.behind.get(&viewer)?;
+        matches!(behind.cache, Cache::Kept).then_some(behind.follower.offset)
+    }
+
+    /// Served or suspended.
+    pub fn has_queries(&self, viewer: Viewer) -> bool {
+        match self.behind.get(&viewer).map(|it| &it.follower) {
+            Some(follower) => follower.served.len() + follower.suspended.len() > 0,
+            None => self.audience.watcher(viewer).queries().next().is_some(),
+        }
+    }
+
+    /// Lets a viewer that has to wait for what it needs hold no rows meanwhile.
+    pub fn rest(&mut self, viewer: Viewer, need: Need) {
+        let Some(Behind { follower, cache, .. }) = self.behind.get_mut(&viewer).map(Box::as_mut) else {
+            return;
+        };
+        match (need, follower.is_reading_request(), cache) {
+            (Need::Reading, true, Cache::Kept) => follower.abandon_change(),
+            (Need::Reading, true, _) => follower.rest(),
+            (Need::CatchingUp, false, _) => follower.rest_unless_following(),
+            _ => {}
+        }
+    }
+
+    /// Gives a viewer that does not catch up a snapshot instead. If that `is_repeated` and its own
+    /// queries are to blame, the costliest are suspended. Returns whether it was catching up.
+    pub fn give_up(&mut self, viewer: Viewer, is_repeated: bool) -> bool {
+        let Some(behind) = self.behind.get_mut(&viewer) else {
+            return false;
+        };
+        let principal = behind.follower.principal;
+        match behind.cache {
+            Cache::Lost(_) => return false,
+            _ if behind.follower.is_reading_request() => return false,
+            Cache::Resuming(_) => _ = behind.lose_cache(AWAY_EVENTS_WORK_MAX),
+            Cache::Kept if is_repeated && !principal.admin => {
+                let is_heavy = self.audience.loads.is_heavy(Some(principal.identity));
+                let reason = "the query's rows change faster than the node can follow them; \
+                              narrow it or add an index";
+                behind.lose_queries(&behind.costliest_queries(is_heavy), reason);
+            }
+            Cache::Kept => _ = behind.lose_cache(EVENTS_WORK_MAX),
+        }
+        true
+    }
+
+    pub(super) fn take_behind(&mut self, viewer: Viewer) -> Option<Box<Behind>> {
+        let behind = self.behind.remove(&viewer)?;
+        self.resuming.remove(&viewer);
+        if let Cache::Lost(replacement) = &behind.cache {
+            self.event_bytes -= replacement.events.ops.len();
+        }
+        Some(behind)
+    }
+
+    pub(super) fn keep_behind(&mut self, mut behind: Box<Behind>) {
+        let (viewer, total_max) = (behind.follower.viewer, self.limits.deltas_bytes_max);
+        match &mut behind.cache {
+            Cache::Kept => {}
+            Cache::Resuming(_) => _ = self.resuming.insert(viewer),
+            Cache::Lost(replacement) => {
+                let bytes = replacement.events.ops.len();
+                // Once all together have their fill, only those with less than an equal part keep theirs.
+                if self.event_bytes + bytes > total_max && bytes > total_max / (self.behind.len() + 1) {
+                    replacement.events.give_up();
+                }
+                self.event_bytes += replacement.events.ops.len();
+            }
+        }
+        self.behind.insert(viewer, behind);
+    }
+}

@@ -1,0 +1,275 @@
+//! One slice of the work for one viewer's cache.
+//!
+//! A snapshot or a change of queries is first tried at once, as a commit would move the view. One
+//! that is not brief is read by the viewer's [`Follower`], at the offset that is then the latest.
+//! The follower catches up afterwards, and the live audience adopts it.
+
+use super::behind::{AWAY_EVENTS_WORK_MAX, Behind, Cache, EVENTS_WORK_MAX};
+use super::requests::{CacheRows, Change, Need, Update};
+use crate::audience::{Audience, StandingQuery, Watcher, blame};
+use crate::follower::{Follower, Found, Slice, Transaction};
+use crate::{Deltas, Viewer};
+use std::collections::VecDeque;
+use std::ops::ControlFlow::{self, Break, Continue};
+use worldkeep_protocol::{FRAME_BYTES_MAX, QueryError};
+use worldkeep_schema::Principal;
+use worldkeep_schema::limits::OUTBOX_BYTES_MAX;
+use worldkeep_search::Budget;
+
+const RESUMED_BYTES_MAX: usize = OUTBOX_BYTES_MAX / 2;
+
+pub(super) struct Turn<'a> {
+    pub slice: Slice<'a>,
+    pub live: &'a mut Audience,
+    pub deltas: &'a mut Deltas,
+    pub updates: &'a mut Vec<Update>,
+    pub viewer: Viewer,
+    pub may_read: bool,
+    /// The first may be under way.
+    pub changes: VecDeque<Change>,
+}
+
+/// A step breaks with what the viewer needs, if this turn can do no more for it.
+type Step = ControlFlow<Need>;
+
+impl Turn<'_> {
+    /// Takes and returns what is kept of the viewer while it is behind.
+    pub fn run(&mut self, mut behind: Option<Box<Behind>>) -> (Need, Option<Box<Behind>>) {
+        loop {
+            let was_behind = behind.is_some();
+            let step = match &mut behind {
+                Some(it) if matches!(it.cache, Cache::Lost(_)) => self.replace_cache(it),
+                Some(it) if it.follower.is_reading_request() => self.read_change(it),
+                Some(it) => self.catch_up(it),
+                None => self.change_live(&mut behind),
+            };
+            match step {
+                Continue(()) => {}
+                Break(Need::Nothing) if was_behind => behind = None,
+                Break(need) => return (need, behind),
+            }
+        }
+    }
+
+    /// Breaks unless this turn may go on with work of that kind.
+    fn allow(&self, need: Need) -> Step {
+        match self.slice.is_over() || need == Need::Reading && !self.may_read {
+            true => Break(need),
+            false => Continue(()),
+        }
+    }
+
+    fn is_heavy(&self, principal: Principal) -> bool {
+        !principal.admin && self.live.loads.is_heavy(Some(principal.identity))
+    }
+
+    fn change_live(&mut self, behind: &mut Option<Box<Behind>>) -> Step {
+        if self.changes.is_empty() {
+            return Break(Need::Nothing);
+        }
+        let watcher = self.live.watcher(self.viewer);
+        let is_heavy = self.is_heavy(watcher.principal);
+        let Some(change) = next_change(&mut self.changes, &watcher.suspended) else {
+            return Continue(());
+        };
+        if change.is_long || is_heavy {
+            self.allow(Need::Reading)?;
+            let follower = Follower::detach(&self.slice, self.live, self.viewer, self.deltas);
+            self.begin_change(&mut behind.insert(Behind::new(follower)).follower);
+            return Continue(());
+        }
+        self.allow(Need::CatchingUp)?;
+        let mut change = self.changes.pop_front().expect("just seen");
+        let rows = match watcher.before_adding(&change.drop, &change.set) {
+            Ok(kept) => self.try_at_once(kept, &change.set),
+            Err(error) => Some(Err(error)),
+        };
+        change.is_long = true;
+        // A drop must not fail, which the slow way sees to.
+        match rows.filter(|rows| rows.is_ok() || !change.set.is_empty()) {
+            Some(rows) => self.answer(&change, rows),
+            None => self.changes.push_front(change),
+        }
+        Continue(())
+    }
+
+    /// Makes `watcher` live, with `set` added. `None` if that is not brief. Only success changes anything.
+    fn try_at_once(&mut self, mut watcher: Watcher, set: &[StandingQuery]) -> Option<Result<CacheRows, QueryError>> {
+        let (limits, principal) = (self.slice.limits, watcher.principal);
+        let budget = Budget::new(limits.brief_work);
+        let latest = self.slice.latest.spending(&budget);
+        let bound = set.iter().try_for_each(|query| {
+            let mut subscription = query.plan(latest, self.slice.plans, principal)?;
+            subscription.bind(latest, &mut self.live.topics, principal.identity)?;
+            budget.spend(watcher.subscriptions.len() / 8);
+            watcher.add(subscription, latest.catalog, limits)
+        });
+        let rows = bound.and_then(|()| self.live.rows_for(latest, &watcher)).map(|ops| {
+            let (offset, shapes) = (latest.offset, watcher.shapes(latest.catalog));
+            self.live.install(watcher, self.deltas);
+            CacheRows { offset, ops, shapes }
+        });
+        self.live.topics.sweep();
+        self.slice.latest.budget.spend(budget.spent());
+        (!budget.is_exhausted()).then_some(rows)
+    }
+
+    fn begin_change(&mut self, follower: &mut Follower) {
+        let change = &self.changes[0];
+        if let Err(error) = follower.begin_change(&change.drop, &change.set) {
+            self.answer_first(Err(error));
+        }
+    }
+
+    fn read_change(&mut self, behind: &mut Behind) -> Step {
+        self.allow(Need::Reading)?;
+        let (follower, before) = (&mut behind.follower, self.slice.latest.budget.spent());
+        let (found, change) = (follower.advance(&mut self.slice), &mut self.changes[0]);
+        change.work += self.slice.latest.budget.spent() - before;
+        match found {
+            Ok(Some(Found::Rows(rows))) => self.answer_first(Ok(rows)),
+            Ok(_) => {}
+            // Once those queries are suspended, the change has no row left to read.
+            Err(_) if change.set.is_empty() => {
+                let served = follower.served.iter().map(|it| it.id);
+                let ids = Vec::from_iter(served.filter(|id| change.drop.contains(id)));
+                behind.lose_queries(&ids, "the query has grown too large to be dropped row by row");
+            }
+            Err(error) => {
+                follower.abandon_change();
+                self.answer_first(Err(error));
+            }
+        }
+        Continue(())
+    }
+
+    fn answer_first(&mut self, rows: Result<CacheRows, QueryError>) {
+        let change = self.changes.pop_front().expect("it is under way");
+        self.answer(&change, rows);
+    }
+
+    fn answer(&mut self, change: &Change, rows: Result<CacheRows, QueryError>) {
+        self.updates.push(match (change.restores, rows) {
+            (None, rows) => Update::Changed(rows),
+            (Some(id), Ok(rows)) => Update::Restored(id, rows),
+            (Some(id), Err(_)) => Update::NotRestored(id, change.work + self.slice.latest.budget.spent()),
+        });
+    }
+
+    fn catch_up(&mut self, behind: &mut Behind) -> Step {
+        let (follower, latest) = (&mut behind.follower, self.slice.latest);
+        if !follower.has_reached(latest.offset) {
+            self.allow(Need::CatchingUp)?;
+            match follower.advance(&mut self.slice) {
+                Ok(Some(Found::Transaction(found))) => self.pass_on(behind, found),
+                Ok(_) => {}
+                Err(_) if matches!(behind.cache, Cache::Kept) => _ = behind.lose_cache(EVENTS_WORK_MAX),
+                Err(_) => _ = behind.lose_cache(AWAY_EVENTS_WORK_MAX),
+            }
+            return Continue(());
+        }
+        if let Cache::Resuming(resume) = std::mem::replace(&mut behind.cache, Cache::Kept) {
+            self.updates.push(Update::Resumed(follower.watcher().shapes(latest.catalog)));
+            self.updates.extend(resume.transactions.into_iter().map(Update::Transaction));
+        }
+        if !self.is_heavy(follower.principal) || follower.served.is_empty() {
+            follower.attach(latest, self.live, self.deltas);
+            return Break(Need::Nothing);
+        }
+        if next_change(&mut self.changes, &follower.suspended).is_none() {
+            return Break(Need::NextCommit);
+        }
+        // It begins even at the end of a slice, since the next may find the viewer behind again.
+        if self.may_read {
+            self.begin_change(follower);
+        }
+        self.allow(Need::Reading)
+    }
+
+    fn pass_on(&mut self, behind: &mut Behind, transaction: Transaction) {
+        let (Cache::Resuming(resume), limits) = (&mut behind.cache, self.slice.limits) else {
+            return self.updates.push(Update::Transaction(transaction));
+        };
+        resume.bytes += transaction.tag.len() + transaction.ops.len();
+        resume.transactions.push(transaction);
+        if resume.bytes > RESUMED_BYTES_MAX || resume.transactions.len() > limits.resumed_transactions_max {
+            behind.lose_cache(limits.away_work());
+        }
+    }
+
+    fn replace_cache(&mut self, behind: &mut Behind) -> Step {
+        let (Cache::Lost(replacement), follower) = (&mut behind.cache, &mut behind.follower) else {
+            unreachable!("only a lost cache is replaced");
+        };
+        let rows = if follower.is_reading_request() {
+            self.allow(Need::Reading)?;
+            match follower.advance(&mut self.slice) {
+                Ok(Some(Found::Rows(rows))) => Some(Ok(rows)),
+                Ok(_) => None,
+                Err(error) if behind.may_suspend => {
+                    let ids = follower.leave_out_failed(self.slice.latest);
+                    replacement.left_out.extend(ids.iter().map(|&id| blame(id, error.clone())));
+                    if replacement.events.leave_out(follower, &ids, EVENTS_WORK_MAX) {
+                        follower.rest();
+                    }
+                    None
+                }
+                Err(error) => Some(Err(error)),
+            }
+        } else {
+            while !replacement.events.has_reached(self.slice.latest.offset) {
+                self.allow(Need::CatchingUp)?;
+                replacement.events.advance(&mut self.slice);
+            }
+            // The rows begin even at the end of a slice, since the next may find the events behind again.
+            if std::mem::replace(&mut replacement.is_long, true) || self.is_heavy(follower.principal) && !follower.served.is_empty() {
+                if self.may_read {
+                    follower.begin_snapshot(&self.slice);
+                }
+                return self.allow(Need::Reading);
+            }
+            let watcher = Watcher::new(self.viewer, follower.principal, follower.suspended.clone());
+            // The slow way finds out which queries to leave out.
+            (self.try_at_once(watcher, &follower.served)).filter(|it| it.is_ok() || !behind.may_suspend)
+        };
+        let is_live = !follower.has_reached(follower.offset);
+        match rows {
+            None => return Continue(()),
+            Some(Ok(rows)) => self.send_snapshot(behind, rows),
+            Some(Err(error)) => {
+                self.updates.push(Update::Refused(error));
+                self.changes.clear();
+                return Break(Need::Nothing);
+            }
+        }
+        if is_live { Break(Need::Nothing) } else { Continue(()) }
+    }
+
+    fn send_snapshot(&mut self, behind: &mut Behind, mut rows: CacheRows) {
+        let Cache::Lost(replacement) = std::mem::replace(&mut behind.cache, Cache::Kept) else {
+            unreachable!("only a lost cache is replaced");
+        };
+        behind.may_suspend = true;
+        let fits = rows.ops.len() + replacement.events.ops.len() <= FRAME_BYTES_MAX;
+        if fits {
+            rows.ops.extend_from_slice(&replacement.events.ops);
+        }
+        self.updates.push(Update::Snapshot {
+            rows,
+            left_out: replacement.left_out,
+            has_all_events: fits && replacement.events.has_all && !replacement.may_lack_events,
+        });
+    }
+}
+
+/// Passes over the restoring of queries that are no longer suspended.
+fn next_change<'c>(changes: &'c mut VecDeque<Change>, suspended: &[StandingQuery]) -> Option<&'c Change> {
+    while let Some(id) = changes.front()?.restores {
+        if let Some(query) = suspended.iter().find(|it| it.id == id) {
+            changes[0].set = vec![query.clone()];
+            break;
+        }
+        changes.pop_front();
+    }
+    changes.front()
+}
