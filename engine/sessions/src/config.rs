@@ -32,8 +32,10 @@ pub struct Config {
     pub resend_after: Duration,
     /// From a connection's start until its login has committed.
     pub greeting_max: Duration,
-    /// For the node: estimated work on snapshots and queries before live traffic gets its turn.
+    /// For the node: first tries of snapshots and queries before live traffic gets its turn. Slices get as much again.
     pub read_turn: Duration,
+    /// For the node: times that work. Without one its rows are counted, which a simulation can repeat.
+    pub stopwatch: Option<fn() -> Duration>,
     /// For the node: releases that shards have not finished. Past it, committed state falls behind.
     pub release_bytes_max: usize,
 }
@@ -53,6 +55,7 @@ impl Default for Config {
             resend_after: Duration::from_secs(1),
             greeting_max: Duration::from_secs(10),
             read_turn: Duration::from_micros(400),
+            stopwatch: None,
             release_bytes_max: 64 * MIB,
         }
     }

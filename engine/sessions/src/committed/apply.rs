@@ -2,7 +2,7 @@
 
 use super::history::proved_offset;
 use super::members::Stage;
-use super::turns::Work;
+use super::turns::Task;
 use super::{Committed, overtaken};
 use crate::messages::{Greeting, News, Notice};
 use worldkeep_protocol::CloseReason;
@@ -72,7 +72,7 @@ impl Committed {
             .views
             .commit(&loaded.world, &self.applied, &mut release.deltas);
         let evicted = loaded.views.take_evicted();
-        // An evicted caller gets its changes in a snapshot, so its outcome must wait for that.
+        // An evicted caller gets its changes later, so its outcome must wait for them.
         let caller = match &self.applied.receipt {
             Some(Receipt::Outcome {
                 request,
@@ -105,21 +105,8 @@ impl Committed {
                 release.notices.push(schemas.notice());
             }
         }
-        for (viewer, eviction) in evicted {
-            let outcome = self.take_outcome_for(viewer);
-            self.fall_behind(viewer, (offset, outcome), &eviction);
-        }
-    }
-
-    /// The outcome of the latest record, if that was this viewer's call.
-    fn take_outcome_for(&mut self, viewer: Viewer) -> Option<(u64, Outcome)> {
-        let is_its = |receipt: &mut Receipt| {
-            matches!(receipt, Receipt::Outcome { request, .. }
-                if self.members.attached_to(request.stream) == Some(viewer))
-        };
-        match self.applied.receipt.take_if(is_its)? {
-            Receipt::Outcome { request, outcome } => Some((request.sequence, outcome)),
-            _ => unreachable!("only an outcome is taken"),
+        for (viewer, _) in evicted {
+            self.fall_behind(viewer, offset);
         }
     }
 
@@ -150,12 +137,13 @@ impl Committed {
                 }
                 if let Some((viewer, greeting)) = self.members.opened(attachment, stream, epoch) {
                     let principal = greeting.principal;
+ let before = Offset(self.offset().0 - u64::from(self.applied.offset.is_some()));
                     self.releases.open.tell(viewer, News::Admitted);
                     (self.players).push(
                         self.now,
                         principal,
                         viewer,
-                        Work::Welcome(greeting, Default::default()),
+                        Task::Welcome(greeting, before),
                     );
                 }
             }

@@ -1,175 +1,175 @@
-//! Brings back a viewer whose cache a transaction could not update.
+//! Keeps track of the clients that commits do not reach.
 //!
-//! That is done at once while it is brief. Otherwise the viewer is *behind*: its connection stays at
-//! the last offset that it got, and its outcomes and reads wait until its turn has come.
+//! Such a client is *behind*: its connection stays at the last offset that it got, and it is sent
+//! each transaction as that is found. An outcome waits for the transactions before it.
 
-use super::reads::send_block;
-use super::turns::{Task, Work};
-use super::{Committed, Loaded, welcome};
-use crate::messages::{News, Notice};
-use worldkeep_protocol::{CloseReason, QueryId};
+use super::Committed;
+use super::turns::Task;
+use crate::messages::{Greeting, News, Release};
+use std::collections::VecDeque;
+use std::time::Duration;
+use worldkeep_protocol::{Block, ops};
 use worldkeep_schema::{Moment, Offset, Outcome};
-use worldkeep_views::{CatchUp, Eviction, REPLAY_TIME_MAX, Subscribed, Viewer};
+use worldkeep_views::{Transaction, Viewer};
+
+/// A client that has not caught up in this time gets a snapshot.
+pub(super) const CATCHING_UP_MAX: Duration = Duration::from_secs(5);
+/// If that happens twice in this time, its queries cannot keep up.
+const REPEATED_WITHIN: Duration = Duration::from_secs(60);
+const CHECK_PERIOD: Duration = Duration::from_millis(250);
 
 pub(super) struct Behind {
-    /// The last offset that it got.
-    offset: Offset,
-    since: Moment,
-    /// Where to try to replay from, and whether it needs a snapshot there.
-    replay: Option<(Offset, bool)>,
-    /// The queries that have overdrawn its player, and are to be suspended.
-    costly: Vec<QueryId>,
-    outcomes: Vec<(u64, Outcome)>,
-    pub waiting: Vec<Task>,
+    viewer: Viewer,
+    /// Until its Welcome, which goes with its first rows.
+    pub greeting: Option<Box<Greeting>>,
+    /// No less than the last offset that it was told of.
+    pub announced: Offset,
+    /// Whether its shard holds it there.
+    is_held: bool,
+    /// Each after the offset that its cache must have reached, and its sequence number.
+    pub outcomes: VecDeque<(Offset, u64, Outcome)>,
+    pub deadline: Moment,
+    pub is_queued: bool,
+}
+
+impl Behind {
+    pub fn new(viewer: Viewer, announced: Offset, now: Moment) -> Behind {
+        Behind {
+            viewer,
+            greeting: None,
+            announced,
+            is_held: false,
+            outcomes: VecDeque::new(),
+            deadline: now + CATCHING_UP_MAX,
+            is_queued: false,
+        }
+    }
+
+    /// Keeps heartbeats from telling it of the node's offset. Call it after sending it anything.
+    pub fn hold(&mut self, release: &mut Release) {
+        if self.greeting.is_none() && !std::mem::replace(&mut self.is_held, true) {
+            release.tell(self.viewer, News::Behind);
+        }
+    }
+
+    pub fn send_block(&mut self, release: &mut Release, block: Block, ops: Vec<u8>) {
+        (self.announced, self.is_held) = (block.offset, false);
+        release.tell(self.viewer, News::Block { block, ops });
+    }
+
+    pub fn send_transaction(&mut self, release: &mut Release, transaction: Transaction) {
+        let Transaction { offset, tag, mut ops } = transaction;
+        self.send_outcomes(release, Offset(offset.0 - 1));
+        let mut own = None;
+        if let Some((_, sequence, Outcome::Committed { offset: at, value })) = self.outcomes.front()
+            && *at == offset
+        {
+            ops::write_committed(&mut ops, value);
+            own = Some(*sequence);
+            self.outcomes.pop_front();
+        }
+        self.announced = offset;
+        release.tell(self.viewer, News::Replay { offset, tag, ops, own });
+    }
+
+    /// It has had all its transactions up to `reached`.
+    pub fn send_outcomes(&mut self, release: &mut Release, reached: Offset) {
+        while let Some((_, sequence, outcome)) = self.outcomes.pop_front_if(|it| it.0 <= reached) {
+            // It touched none of the queries, but the cache must not lag behind its outcome.
+            if let Outcome::Committed { offset, .. } = outcome
+                && offset > self.announced
+            {
+                self.announce(release, offset);
+            }
+            release.tell(self.viewer, News::Outcome { sequence, outcome });
+        }
+    }
+
+    /// Commits reach it again, from `latest` on.
+    pub fn end(mut self, release: &mut Release, latest: Offset) {
+        if self.is_held || self.announced < latest {
+            self.announce(release, latest);
+        }
+        self.send_outcomes(release, latest);
+    }
+
+    fn announce(&mut self, release: &mut Release, offset: Offset) {
+        (self.announced, self.is_held) = (offset, false);
+        release.tell(self.viewer, News::Progress(offset));
+    }
 }
 
 impl Committed {
-    /// For a viewer that did not get the transaction at `offset`, with its outcome if it made that call.
-    pub(super) fn fall_behind(
-        &mut self,
-        viewer: Viewer,
-        (offset, outcome): (Offset, Option<(u64, Outcome)>),
-        eviction: &Eviction,
-    ) {
-        let allowed = match eviction {
-            _ if self.may_suspend(viewer) => Ok(()),
-            Eviction::SchemaChanged | Eviction::Postponed => Ok(()),
-            Eviction::TooLarge(_) => self.check_may_watch(viewer),
-            Eviction::Overdrawn => Err(eviction.to_string()),
-        };
-        if let Err(limit) = allowed {
-            return self.close(viewer, CloseReason::OverLimit(limit));
-        }
-        let behind = Behind {
-            offset: Offset(offset.0 - 1),
-            since: self.now,
-            replay: match eviction {
-                Eviction::Postponed | Eviction::Overdrawn => Some((Offset(offset.0 - 1), false)),
-                // It takes several times as long as a later snapshot, which has the events meanwhile
-                // for any client but one of release 0.1.0.
-                Eviction::SchemaChanged | Eviction::TooLarge(_) if !self.may_suspend(viewer) => {
-                    Some((offset, true))
-                }
-                _ => None,
-            },
-            costly: Vec::new(),
-            outcomes: Vec::from_iter(outcome),
-            waiting: Vec::from_iter(self.stop_reading(viewer)),
-        };
+    /// For a viewer that did not get the transaction at `offset`.
+    pub(super) fn fall_behind(&mut self, viewer: Viewer, offset: Offset) {
+        let mut behind = Behind::new(viewer, Offset(offset.0 - 1), self.now);
+        behind.hold(&mut self.releases.open);
         self.behind.insert(viewer, behind);
-        self.releases.open.tell(viewer, News::Behind);
-        let principal = self.principal_of(viewer);
-        // A debt that grew with every commit would keep its player's reads waiting for ever.
-        if self.has_room_after(self.spent_on_evicted) && self.players.has_share(self.now, principal)
-        {
-            let cost = self.do_work(viewer, Work::CatchUp.into());
-            self.spent_on_evicted += cost;
-        } else {
-            (self.players).push(self.now, principal, viewer, Work::CatchUp);
-        }
+        self.queue_catching_up(viewer);
     }
 
     /// An outcome must not come before the changes that its call made.
     pub(super) fn tell_outcome(&mut self, viewer: Viewer, sequence: u64, outcome: Outcome) {
-        match self.behind.get_mut(&viewer) {
-            Some(behind) => {
-                behind.outcomes.push((sequence, outcome));
-                // A publish can leave thousands behind, and most of them are waiting for nothing.
-                self.players.hurry(self.principal_of(viewer));
-            }
-            None => (self.releases.open).tell(viewer, News::Outcome { sequence, outcome }),
+        let offset = self.offset();
+        let Some(behind) = self.behind.get_mut(&viewer) else {
+            return (self.releases.open).tell(viewer, News::Outcome { sequence, outcome });
+        };
+        behind.outcomes.push_back((offset, sequence, outcome));
+        if self.trailing.remove(&viewer) {
+            self.queue_catching_up(viewer);
+        }
+        // A publish can leave thousands behind, and most of them are waiting for nothing.
+        self.players.hurry(self.principal_of(viewer));
+    }
+
+    pub(super) fn queue_catching_up(&mut self, viewer: Viewer) {
+        if let Some(behind) = self.behind.get_mut(&viewer)
+            && !std::mem::replace(&mut behind.is_queued, true)
+        {
+            (self.players).push(self.now, self.principal_of(viewer), viewer, Task::Advance);
         }
     }
 
-    fn may_suspend(&mut self, viewer: Viewer) -> bool {
-        self.members.get(viewer).is_some_and(|it| it.may_suspend)
+    /// Gives those who had reached the latest offset a turn, if there have been commits since.
+    pub(super) fn wake_trailing(&mut self) {
+        let offset = self.offset();
+        if std::mem::replace(&mut self.trailing_at, offset) != offset {
+            for viewer in std::mem::take(&mut self.trailing) {
+                self.queue_catching_up(viewer);
+            }
+        }
     }
 
-    /// `None` if it was cut short.
-    pub(super) fn catch_up(&mut self, viewer: Viewer) -> Option<()> {
-        let may_suspend = self.may_suspend(viewer);
-        let Loaded { world, views, .. } = self.loaded.as_mut().expect("members need a world");
-        let behind = self.behind.get_mut(&viewer).expect("only those catch up");
-        let costly = views.take_costly(viewer);
-        if !costly.is_empty() {
-            views.stop_reading(viewer);
-            behind.costly.extend(costly);
-            behind.replay = None;
-        }
-        let (from, costly) = (behind.offset, behind.costly.clone());
-        let release = &mut self.releases.open;
-        let mut replayed = None;
-        if let Some((from, with_snapshot)) = behind.replay {
-            let terms = CatchUp {
-                from,
-                with_snapshot,
-                is_late: self.now.since(behind.since) >= REPLAY_TIME_MAX,
-            };
-            let resumed = views.catch_up(world, viewer, terms, &mut release.deltas);
-            (!views.was_cut_short()).then_some(())?;
-            replayed = behind.replay.take().zip(resumed);
-        }
-        if let Some(((offset, with_snapshot), resumed)) = replayed {
-            let (steps, ops, shapes) = (resumed.steps, resumed.snapshot, resumed.shapes);
-            if with_snapshot {
-                self.snapshots += 1;
-                send_block(
-                    release,
-                    viewer,
-                    offset,
-                    true,
-                    Subscribed {
-                        steps,
-                        ops,
-                        shapes,
-                        has_all_events: false,
-                    },
-                );
-            } else {
-                release.notices.push(Notice::Watching(steps));
-            }
-            let held = &mut self.behind.get_mut(&viewer).expect("just seen").outcomes;
-            let mut outcomes = std::mem::take(held).into_iter().peekable();
-            welcome::replay(release, viewer, offset, resumed.transactions, &mut outcomes);
-            held.extend(outcomes);
-            release.tell(viewer, News::Progress(world.offset()));
-        } else if may_suspend {
-            let reason = Eviction::Overdrawn.to_string();
-            self.send_what_fits(viewer, (&costly, &reason), Some(from))?;
-        } else {
-            // Such a client takes no events in a snapshot, and expects to lose them only by a reconnect.
-            views.keep_events_after(world, (viewer, &[]), from)?;
-            if views.may_have_missed_events(viewer) {
-                let reason = "the client has missed events that cannot be replayed to it";
-                self.close(viewer, CloseReason::Unavailable(reason.into()));
-                return Some(());
-            }
-            match views.resnapshot(world, viewer, &mut release.deltas) {
-                Ok(snapshot) => {
-                    self.snapshots += 1;
-                    send_block(release, viewer, world.offset(), true, snapshot);
+    /// Gives up on those who are past their deadlines. Returns when to look again.
+    pub(super) fn check_those_behind(&mut self) -> Option<Moment> {
+        if self.now >= self.check_behind_at && !self.behind.is_empty() {
+            self.check_behind_at = self.now + CHECK_PERIOD;
+            let (offset, mut late) = (self.offset(), Vec::new());
+            for (&viewer, behind) in &mut self.behind {
+                if self.trailing.contains(&viewer) {
+                    if behind.announced < offset {
+                        behind.announce(&mut self.releases.open, offset);
+                        behind.hold(&mut self.releases.open);
+                    }
+                } else if behind.deadline <= self.now {
+                    late.push(viewer);
+                } else {
+                    continue;
                 }
-                Err(_) if views.was_cut_short() => return None,
-                Err(error) => {
-                    self.close(viewer, CloseReason::BadQuery(error));
-                    return Some(());
-                }
+                behind.deadline = self.now + CATCHING_UP_MAX;
             }
+            late.into_iter().for_each(|viewer| self.give_up(viewer));
         }
-        Some(())
+        (!self.behind.is_empty()).then_some(self.check_behind_at)
     }
 
-    /// Call it once a viewer has caught up, or has been closed. Returns the work that has waited for
-    /// this too often to wait for a turn as well, since the next commit may leave it behind again.
-    pub(super) fn stop_being_behind(&mut self, viewer: Viewer) -> Option<Task> {
-        let mut behind = self.behind.remove(&viewer)?;
-        for (sequence, outcome) in behind.outcomes {
-            self.tell_outcome(viewer, sequence, outcome);
+    fn give_up(&mut self, viewer: Viewer) {
+        let views = &mut self.loaded.as_mut().expect("members need a world").views;
+        let member = self.members.get(viewer).expect("only members are behind");
+        if views.give_up(viewer, self.now < member.doubted_until) {
+            member.doubted_until = self.now + REPEATED_WITHIN;
         }
-        let overdue = behind.waiting.extract_if(.., |it| it.is_overdue()).next();
-        for task in behind.waiting {
-            (self.players).push(self.now, self.principal_of(viewer), viewer, task);
-        }
-        overdue
+        // One that waits in line for its snapshot then collects its events, while the history has them.
+        self.queue_catching_up(viewer);
     }
 }

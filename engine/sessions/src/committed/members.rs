@@ -37,8 +37,8 @@ pub(super) struct Member {
     pub principal: Principal,
     pub stage: Stage,
     pub has_queries: bool,
-    /// Whether its client can be told that a query is suspended. Any other is disconnected.
-    pub may_suspend: bool,
+    /// A while after it last failed to catch up.
+    pub doubted_until: Moment,
 }
 
 #[derive(Clone, Copy)]
@@ -148,7 +148,7 @@ impl Members {
             principal: greeting.principal,
             stage,
             has_queries: false,
-            may_suspend: greeting.extension.is_some(),
+            doubted_until: Moment(0),
         };
         assert!(
             self.members.insert(viewer, member).is_none(),

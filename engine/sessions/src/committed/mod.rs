@@ -2,14 +2,15 @@
 
 mod apply;
 mod behind;
+mod caches;
 mod history;
 mod late_hellos;
+mod lines;
 mod members;
 mod players;
 mod reads;
 mod releases;
 mod schemas;
-mod start;
 mod suspended;
 mod turns;
 mod welcome;
@@ -25,11 +26,12 @@ use members::Members;
 use players::{LOGINS_AT_ONCE, LOGINS_PER_SECOND, Players};
 use releases::Releases;
 use schemas::Schemas;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 use suspended::Retries;
-use turns::{LongReads, Work};
+use turns::Task;
+use lines::Lines;
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Moment, Offset, Timestamp, WorldId};
 use worldkeep_state::{Applied, Change, World};
@@ -47,10 +49,14 @@ pub struct Committed {
     recent_logins: RecentLogins,
     /// With their snapshots and queries, which take turns with live traffic.
     players: Players,
-    long_reads: LongReads,
+    lines: Lines,
     behind: BTreeMap<Viewer, Behind>,
-    /// Since the last poll, on viewers that were brought back at once.
-    spent_on_evicted: Duration,
+    check_behind_at: Moment,
+    /// Those of them that have nothing to do until there is a commit after this offset.
+    trailing: BTreeSet<Viewer>,
+    trailing_at: Offset,
+    /// What tasks have counted for besides their rows.
+    task_time: Duration,
     retries: Retries,
     /// As of the last question or poll.
     now: Moment,
@@ -104,9 +110,7 @@ impl Committed {
             loaded: None,
             serving: false,
             players: Players::new(views_config.paced),
-            long_reads: LongReads::default(),
-            behind: BTreeMap::new(),
-            spent_on_evicted: Duration::ZERO,
+lines: Lines::default(), behind: BTreeMap::new(), check_behind_at: Moment(0), trailing: BTreeSet::new(), trailing_at: Offset(0), task_time: Duration::ZERO,
             retries: Retries::default(),
             now: Moment(0),
             world_time: (Timestamp(0), Moment(0)),
@@ -179,7 +183,7 @@ impl Committed {
             },
             Question::Read(read) => {
                 if let Some(member) = self.members.get(viewer) {
-                    (self.players).push(now, member.principal, viewer, Work::Read(read));
+                    (self.players).push(now, member.principal, viewer, Task::Read(read));
                 }
             }
             Question::Leave { clean } => {
@@ -212,9 +216,11 @@ impl Committed {
             self.world_time = (time, now);
         }
         self.releases.reclaim();
+        self.wake_trailing();
         if !self.is_backlogged() {
             self.work_one_turn();
         }
+        let check_at = self.check_those_behind();
         let resend_at = self
             .members
             .poll(now, self.loaded.as_ref().map(|loaded| &loaded.world));
@@ -224,8 +230,8 @@ impl Committed {
         if self.is_backlogged() {
             return Some(now + BACKLOG_RECHECK);
         }
-        let slice_at = self.next_slice_at(now);
-        let work_at = [slice_at, self.players.next_due(), self.retries.next_due()];
+        let has_work = self.players.have_tasks() || !self.lines.is_empty();
+        let work_at = [has_work.then_some(now), check_at, self.retries.next_due()];
         let work_at = work_at.into_iter().flatten().map(|due| due.max(now));
         resend_at.into_iter().chain(work_at).min()
     }
@@ -234,7 +240,7 @@ impl Committed {
         let world = self.world();
         CommittedStatus {
             serving: self.serving,
-            offset: world.map_or(Offset(0), World::offset),
+            offset: self.offset(),
             checksum: world.map_or(0, World::checksum),
             rows: world.map_or(0, World::row_count) as u64,
             sessions: self.members.len(),
@@ -244,6 +250,10 @@ impl Committed {
             resumes: self.resumes,
             snapshots: self.snapshots,
         }
+    }
+
+    fn offset(&self) -> Offset {
+        self.world().map_or(Offset(0), World::offset)
     }
 
     /// For how long the world's time has stood still.
@@ -277,14 +287,14 @@ impl Committed {
     }
 
     fn remove(&mut self, viewer: Viewer, clean: bool) {
-        self.stop_reading(viewer);
+        self.trailing.remove(&viewer);
         self.behind.remove(&viewer);
         let Some(member) = self.members.remove(viewer, clean) else {
             return;
         };
         self.players.leave(viewer, &member);
+        self.lines.remove(viewer, member.principal);
         self.retries.forget(viewer);
-        // Its events may be kept even before its Welcome.
         if let Some(loaded) = &mut self.loaded {
             let release = &mut self.releases.open;
             let steps = loaded.views.remove(viewer, &mut release.deltas);

@@ -1,21 +1,25 @@
 //! Tries again the standing queries that a snapshot left out, until each can be served.
 
-use super::reads::{item, send_block};
-use super::turns::Work;
-use super::{Committed, Loaded};
+use super::Committed;
+use super::reads::item;
+use super::turns::Task;
 use crate::messages::{News, Release};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use worldkeep_protocol::{QueryChange, QueryError, QueryId, ServerMessage};
-use worldkeep_schema::{Moment, Offset, Principal};
-use worldkeep_views::{LONG_HOLD_SHARE, TIME_PER_ROW, Viewer};
+use worldkeep_protocol::{QueryError, QueryId, ServerMessage};
+use worldkeep_schema::Moment;
+use worldkeep_views::{TIME_PER_ROW, Viewer};
 
 const PAUSE_MIN: Duration = Duration::from_secs(1);
-/// A query rests for this many times what it cost, which leaves its player half of its reserve.
-const PAUSE_FACTOR: u32 = 2 * LONG_HOLD_SHARE;
+/// For the queries of a client that has lately failed to catch up. Each try may stall it again.
+const DOUBTED_PAUSE: Duration = Duration::from_secs(30);
+/// A query rests for this many times what it cost.
+const PAUSE_FACTOR: u32 = 100;
 /// After an attempt has failed, all rest for this many times what it cost. A rule that outgrows a
 /// limit does so for every player at once.
 const COMMON_PAUSE_FACTOR: u32 = 10;
+/// A longer attempt counts as this, so that no player's can hold up the others' for long.
+const COST_MAX: Duration = Duration::from_millis(100);
 
 /// When each suspended query is tried next. One that waits for its player's turn is not here.
 #[derive(Default)]
@@ -36,7 +40,7 @@ impl Retries {
     /// Tells a client which queries its next snapshot leaves out, and plans to try them again.
     pub fn announce(
         &mut self,
-        now: Moment,
+        (now, is_doubted): (Moment, bool),
         release: &mut Release,
         viewer: Viewer,
         left_out: Vec<QueryError>,
@@ -44,8 +48,9 @@ impl Retries {
         if left_out.is_empty() {
             return;
         }
+        let pause = if is_doubted { DOUBTED_PAUSE } else { PAUSE_MIN };
         for id in left_out.iter().filter_map(|error| error.query) {
-            self.schedule(now + PAUSE_MIN, viewer, id);
+            self.schedule(now + pause, viewer, id);
         }
         release.tell(
             viewer,
@@ -78,7 +83,8 @@ impl Retries {
         Some((viewer, id))
     }
 
-    fn failed(&mut self, now: Moment, viewer: Viewer, id: QueryId, cost: Duration) {
+    pub fn failed(&mut self, now: Moment, viewer: Viewer, id: QueryId, work: usize) {
+        let cost = (TIME_PER_ROW * work.try_into().unwrap_or(u32::MAX)).min(COST_MAX);
         self.schedule(now + PAUSE_MIN.max(cost * PAUSE_FACTOR), viewer, id);
         self.paused_until = now + cost * COMMON_PAUSE_FACTOR;
     }
@@ -92,67 +98,8 @@ impl Committed {
                 .members
                 .get(viewer)
                 .expect("retries end with their member");
-            (self.players).push(self.now, member.principal, viewer, Work::Restore(id));
+            (self.players).push(self.now, member.principal, viewer, Task::Restore(id));
         }
     }
 
-    /// Does nothing if the client has dropped or replaced the query since. `None` if it was cut short.
-    pub(super) fn restore(
-        &mut self,
-        viewer: Viewer,
-        principal: Principal,
-        id: QueryId,
-    ) -> Option<()> {
-        let Some(query) = self.views().suspended_query(viewer, id) else {
-            return Some(());
-        };
-        if let Some(wait) = self.barred_for(principal) {
-            self.retries
-                .schedule(self.now + wait.max(PAUSE_MIN), viewer, id);
-            return Some(());
-        }
-        let (drop, set) = (Vec::new(), vec![query]);
-        let work_before = self.views().work();
-        let result = self.subscribe(viewer, principal, &QueryChange { drop, set });
-        let Loaded { world, views, .. } = self.loaded.as_ref().expect("members need a world");
-        match result {
-            Ok(rows) => {
-                let release = &mut self.releases.open;
-                release.tell(viewer, News::Items(item(&ServerMessage::QueryRestored(id))));
-                send_block(release, viewer, world.offset(), false, rows);
-            }
-            Err(_) if views.was_cut_short() => return None,
-            Err(_) => {
-                let cost = TIME_PER_ROW * (views.work() - work_before) as u32;
-                self.retries.failed(self.now, viewer, id, cost);
-            }
-        }
-        Some(())
-    }
-
-    /// Sends a snapshot of what can be served of a client's queries, without those that are `unwanted`
-    /// for some reason, and with the events that it has `missed_after` an offset.
-    /// `None` if it was cut short.
-    pub(super) fn send_what_fits(
-        &mut self,
-        viewer: Viewer,
-        unwanted: (&[QueryId], &str),
-        missed_after: Option<Offset>,
-    ) -> Option<()> {
-        let Loaded { world, views, .. } = self.loaded.as_mut().expect("members need a world");
-        let release = &mut self.releases.open;
-        if let Some(after) = missed_after {
-            views.keep_events_after(world, (viewer, unwanted.0), after)?;
-        }
-        let (mut rows, left_out) =
-            views.resnapshot_what_fits(world, viewer, unwanted, &mut release.deltas)?;
-        match missed_after {
-            Some(_) => views.add_kept_events(viewer, &mut rows),
-            None => rows.has_all_events = true,
-        }
-        self.retries.announce(self.now, release, viewer, left_out);
-        self.snapshots += 1;
-        send_block(release, viewer, world.offset(), true, rows);
-        Some(())
-    }
 }

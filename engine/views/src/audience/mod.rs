@@ -174,7 +174,7 @@ impl Audience {
     }
 
     /// Evicts the viewers whose queries or rules read a table that a publish has altered.
-    pub fn evict_altered(&mut self, alterations: &Alterations, deltas: &mut Deltas) {
+    pub fn evict_altered(&mut self, alterations: Alterations, deltas: &mut Deltas) {
         let mut known = HashMap::new();
         for id in self.watchers_with(|_| true) {
             let effects = self.watchers[SlotId(id)].subscriptions.iter().map(|it| {
@@ -188,6 +188,12 @@ impl Audience {
             }
         }
         self.topics.sweep();
+    }
+
+    /// See [`Shift::shuffle`]. No player knows the checksum, and a simulation can repeat it.
+    fn next_shuffle(&mut self, snapshot: Snapshot) -> u64 {
+        self.shuffles += 1;
+        fastrand::Rng::with_seed(snapshot.world.checksum() ^ self.shuffles).u64(..)
     }
 
     fn watchers_with(&self, wanted: impl Fn(&Watcher) -> bool) -> Vec<WatcherId> {

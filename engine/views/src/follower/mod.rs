@@ -17,7 +17,7 @@ use crate::{CacheRows, Deltas, Limits, Viewer};
 use binding::{Binding, Bound, VIEWER};
 use following::{Followed, Following};
 use read::Read;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use worldkeep_protocol::{QueryError, QueryId};
 use worldkeep_schema::{Offset, Principal, TableId};
 use worldkeep_search::Snapshot;
@@ -180,6 +180,7 @@ impl Follower {
     }
 
     pub fn suspend(&mut self, ids: &[QueryId]) {
+        let ids = BTreeSet::from_iter(ids);
         (self.suspended).extend(self.served.extract_if(.., |it| ids.contains(&it.id)));
     }
 

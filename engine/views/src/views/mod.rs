@@ -190,7 +190,7 @@ impl Views {
 
     #[inline(never)]
     fn route(&mut self, world: &World, applied: &Applied, deltas: &mut Deltas) {
-        let unused = Budget::with(0, None);
+        let unused = Budget::new(0);
         (self.audience).commit(
             self.past.latest(world, &unused),
             changes_of(applied),
@@ -220,7 +220,7 @@ impl Views {
             alterations.add_whole(change.table);
         }
         let without_past = alterations.tables_without_past();
-        self.audience.evict_altered(&alterations, deltas);
+        self.audience.evict_altered(alterations, deltas);
         self.plan_those_behind_again(&without_past, &reshaped_events);
         // No answer may come in a schema that is gone.
         self.answers.clear();

@@ -165,6 +165,11 @@ impl Views {
         (steps, need)
     }
 
+    /// Whether commits pass it by.
+    pub fn is_behind(&self, viewer: Viewer) -> bool {
+        self.behind.contains_key(&viewer)
+    }
+
     /// The offset up to which a viewer has had its transactions, if it is behind and has a cache.
     pub fn offset_of(&self, viewer: Viewer) -> Option<Offset> {
         let behind = self.behind.get(&viewer)?;

@@ -193,7 +193,7 @@ impl Turn<'_> {
         resume.bytes += transaction.tag.len() + transaction.ops.len();
         resume.transactions.push(transaction);
         if resume.bytes > RESUMED_BYTES_MAX || resume.transactions.len() > limits.resumed_transactions_max {
-            behind.lose_cache(limits.away_work());
+            behind.lose_cache(AWAY_EVENTS_WORK_MAX);
         }
     }
 
