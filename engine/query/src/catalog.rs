@@ -3,14 +3,14 @@
 use crate::error::Result;
 use crate::positions::AmbiguousPositions;
 use crate::rule::{Rule, WantedIndex};
-use crate::scalar::{is_float, present_type};
+use crate::scalar::{integer_limits, is_float, present_type};
 use smallvec::SmallVec;
-use crate::{Filter, Flag, Key, Plan, Scalar, contain_panic, parse, plan};
+use crate::{Flag, Key, Plan, Scalar, contain_panic, parse, plan};
 use std::sync::Arc;
 use worldkeep_protocol::TableShape;
 use worldkeep_schema::limits::FIRST_ADDED_INDEX;
 use worldkeep_schema::{
-    ColumnMask, Composite, IndexKind, Reader, RowLayout, Schema, SchemaError, TableDef, TableId,
+    ColumnMask, Composite, IndexDef, IndexKind, Reader, RowLayout, Schema, SchemaError, TableDef, TableId,
     TableKind, Type, Visibility,
 };
 
@@ -20,7 +20,7 @@ const ADDED_INDEXES_MAX: usize = 24;
 #[derive(Debug, Default)]
 pub struct Catalog {
     /// By id.
-    tables: Vec<Option<Table>>,
+    tables: Vec<Option<Arc<Table>>>,
     pub(crate) ambiguous: AmbiguousPositions,
 }
 
@@ -28,12 +28,15 @@ pub struct Catalog {
 pub struct Table {
     definition: TableDef,
     layout: RowLayout,
-    /// The declared ones, and then those that rules add.
+    /// The declared ones, those for rules' partners, and then the added ones.
     paths: Vec<Path>,
     declared_paths: usize,
+    first_added_path: usize,
     rule: Option<Result<Arc<Rule>>>,
-    revealed: ColumnMask,
 }
+
+/// The encoded values of an index's columns, in its order.
+pub type HashKey = SmallVec<[u8; 32]>;
 
 /// A way to find rows without reading the whole table.
 #[derive(Debug)]
@@ -73,7 +76,7 @@ impl Catalog {
         for definition in &schema.tables {
             let id = usize::from(definition.id.0);
             (catalog.tables).resize_with(catalog.tables.len().max(id + 1), || None);
-            catalog.tables[id] = Some(Table::new(definition));
+            catalog.tables[id] = Some(Arc::new(Table::new(definition)));
         }
         for definition in &schema.tables {
             let Visibility::Rule(text) = &definition.visibility else {
@@ -81,14 +84,13 @@ impl Catalog {
             };
             let rule = contain_panic(|| Rule::new(&catalog, catalog.table(definition.id), text));
             let rule = rule.map(Arc::new);
-            let table = catalog.tables[usize::from(definition.id.0)].as_mut();
-            let table = table.expect("just added");
-            table.revealed = rule.as_ref().map_or(ColumnMask(0), |rule| rule.revealed);
-            table.rule = Some(rule);
+            catalog.table_mut(definition.id).rule = Some(rule);
+        }
+        for (table, columns) in catalog.unindexed_rule_columns() {
+            catalog.table_mut(table).add_partner_index(columns);
         }
         for wanted in Vec::from_iter(catalog.rules().flat_map(|it| it.wanted_indexes(&catalog))) {
-            let table = catalog.tables[usize::from(wanted.table.0)].as_mut();
-            table.expect("a table that a rule reads").add_index(wanted);
+            catalog.table_mut(wanted.table).add_index(wanted);
         }
         catalog
     }
@@ -118,7 +120,7 @@ impl Catalog {
     }
 
     /// The sets of columns that rules look values up in, and that no index has whole.
-    pub fn unindexed_rule_columns(&self) -> Vec<(TableId, ColumnMask)> {
+    fn unindexed_rule_columns(&self) -> Vec<(TableId, ColumnMask)> {
         let mut lacking = Vec::from_iter(self.rules().flat_map(|rule| rule.lookups(self)));
         lacking.retain(|&(table, columns)| {
             let has_all =
@@ -137,7 +139,7 @@ impl Catalog {
 
     #[inline]
     pub fn get(&self, id: TableId) -> Option<&Table> {
-        self.tables.get(usize::from(id.0))?.as_ref()
+        self.tables.get(usize::from(id.0))?.as_deref()
     }
 
     /// For ids that came from this catalog.
@@ -147,7 +149,17 @@ impl Catalog {
     }
 
     pub fn tables(&self) -> impl Iterator<Item = &Table> + Clone {
-        self.tables.iter().flatten()
+        self.tables.iter().flatten().map(Arc::as_ref)
+    }
+
+    /// For what may outlast this catalog.
+    pub fn shared_table(&self, id: TableId) -> Arc<Table> {
+        self.tables[usize::from(id.0)].clone().expect("a table of this schema")
+    }
+
+    fn table_mut(&mut self, id: TableId) -> &mut Table {
+        let table = self.tables[usize::from(id.0)].as_mut().and_then(Arc::get_mut);
+        table.expect("a table that is not yet shared")
     }
 }
 
@@ -170,10 +182,22 @@ impl Table {
             definition: definition.clone(),
             layout: definition.layout(),
             declared_paths: paths.len(),
+            first_added_path: paths.len(),
             paths,
             rule: None,
-            revealed: ColumnMask::default(),
         }
+    }
+
+    fn add_partner_index(&mut self, mask: ColumnMask) {
+        self.paths.push(Path {
+            index: Some(self.definition.indexes.len() + self.partner_paths().len()),
+            columns: self.positions(mask).map(|column| column as u16).collect(),
+            mask,
+            ordered: false,
+            unique: false,
+            flag: None,
+        });
+        self.first_added_path = self.paths.len();
     }
 
     fn add_index(&mut self, wanted: WantedIndex) {
@@ -230,7 +254,26 @@ impl Table {
     /// The indexes that rules add. Only committed state has them, and not at once after a publish.
     #[inline]
     pub fn added_paths(&self) -> &[Path] {
-        &self.paths[self.declared_paths..]
+        &self.paths[self.first_added_path..]
+    }
+
+    /// The indexes in which other tables' rules look values up. Every copy of the world has them.
+    pub fn partner_paths(&self) -> &[Path] {
+        &self.paths[self.declared_paths..self.first_added_path]
+    }
+
+    /// Those of its rule's branches.
+    pub fn flags(&self) -> impl Iterator<Item = &Flag> {
+        let branches = self.rule.iter().flatten().flat_map(|rule| &rule.parts);
+        branches.filter_map(|parts| parts.guard.gate.flag.as_deref())
+    }
+
+    /// The hash index of all its rows on exactly `columns`, as in [`Path::index`], and what it files `key` under.
+    #[inline]
+    pub fn hashed(&self, columns: ColumnMask, key: &[u8]) -> Option<(Option<usize>, HashKey)> {
+        let fits = |path: &&Path| !path.ordered && path.mask == columns && path.flag.is_none();
+        let path = self.paths.iter().find(fits)?;
+        Some((path.index, path.key_of(self, columns, key)))
     }
 
     #[inline]
@@ -263,6 +306,11 @@ impl Table {
         self.names(self.positions(columns))
     }
 
+    /// Whether queries read `column` as a whole number.
+    pub fn holds_integers(&self, column: usize) -> bool {
+        integer_limits(present_type(self.column_type(column))).is_some()
+    }
+
     pub(crate) fn float_columns(&self) -> ColumnMask {
         let floats = (self.positions(ColumnMask::ALL)).filter(|&it| is_float(present_type(self.column_type(it))));
         floats.map(|column| ColumnMask(1 << column)).collect()
@@ -276,12 +324,6 @@ impl Table {
     /// An error if the table has a rule that cannot be enforced.
     pub(crate) fn rule(&self) -> Result<Option<Arc<Rule>>> {
         self.rule.clone().transpose()
-    }
-
-    /// The columns after its rule's `REVEALING`.
-    #[inline]
-    pub fn revealed(&self) -> ColumnMask {
-        self.revealed
     }
 
     #[inline]
@@ -362,14 +404,29 @@ impl Table {
 }
 
 impl Path {
-    /// What a hash index files `filter`'s rows under. The filter fixes all its columns.
+    /// What a hash index files the rows under whose `columns`, which include its own, hold `key`.
     #[inline]
-    pub fn key_of(&self, table: &Table, filter: &Filter) -> SmallVec<[u8; 32]> {
-        if self.mask == filter.equal && self.columns.is_sorted() {
-            return SmallVec::from_slice(&filter.key);
+    pub fn key_of(&self, table: &Table, columns: ColumnMask, key: &[u8]) -> HashKey {
+        if self.mask == columns && self.columns.is_sorted() {
+            return SmallVec::from_slice(key);
         }
-        let values = (self.columns.iter()).filter_map(|&c| filter.value_of(table, c.into()));
-        values.flatten().copied().collect()
+        let value = |&column: &u16| table.split_key(key, columns).find(|it| it.0 == usize::from(column));
+        self.columns.iter().filter_map(value).flat_map(|it| it.1).copied().collect()
+    }
+
+    /// For one that the game did not declare.
+    pub fn definition(&self) -> IndexDef {
+        IndexDef {
+            name: "rule".into(),
+            columns: self.columns.clone(),
+            kind: if self.ordered { IndexKind::Ordered } else { IndexKind::Hash },
+            unique: false,
+        }
+    }
+
+    /// Whether it files the same rows in the same way.
+    pub fn is_like(&self, other: &Path) -> bool {
+        (&self.columns, self.ordered, &self.flag) == (&other.columns, other.ordered, &other.flag)
     }
 
     #[inline]

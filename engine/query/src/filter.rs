@@ -189,6 +189,11 @@ impl Filter {
         1 + tests / 3 + tests * row.len() / BYTES_PER_ROW
     }
 
+    /// Roughly the memory that its tests take.
+    pub fn test_bytes(&self) -> usize {
+        self.tests.iter().map(Test::bytes).sum()
+    }
+
     /// Every column that decides whether a row matches.
     pub fn columns(&self) -> ColumnMask {
         self.equal | self.tests.iter().map(Test::columns).collect()
@@ -289,11 +294,8 @@ impl Selection {
 
     /// Roughly the memory that it takes.
     pub fn bytes(&self) -> usize {
-        let tests = |filter: &Filter| filter.tests.iter().map(Test::bytes).sum::<usize>();
-        (self
-            .filters()
-            .map(|f| size_of::<Link>() + f.key.len() + tests(f)))
-        .sum()
+        let bytes = |it: &Filter| size_of::<Link>() + it.key.len() + it.test_bytes();
+        self.filters().map(bytes).sum()
     }
 
     /// Whether every row of this selection is plainly one of `other`'s. Both are of `table`.

@@ -18,6 +18,8 @@ pub struct Guard {
     pub compared: ColumnMask,
     /// The columns that its remainder looks up through the selection's links.
     pub linked: ColumnMask,
+    /// The columns on which the player may steer a search past rows that its remainder hides.
+    pub revealed: ColumnMask,
     /// Those of its remainder, and of any hints that it lists.
     pub tests: Box<[Test]>,
 }
@@ -52,7 +54,21 @@ pub struct Hint {
     pub filters: Box<[Filter]>,
 }
 
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum LinkTurn {
+    /// Never, since one of the flag's hints stands for it.
+    AsHint,
+    /// Before anything that the player wrote, since it is of the rule's remainder.
+    First,
+    Last,
+}
+
 impl Guard {
+    #[inline]
+    pub fn is_only_keys(&self) -> bool {
+        self.gate.flag.is_none() && !self.has_remainder()
+    }
+
     #[inline]
     pub fn has_remainder(&self) -> bool {
         !(self.compared.is_empty() && self.linked.is_empty())
@@ -100,8 +116,10 @@ impl Hint {
         })
     }
 
-    pub fn has(&self, link: &Link) -> bool {
+    /// Whether every row that it shows passes `link`.
+    fn implies(&self, link: &Link) -> bool {
         (link.kind.of_rule, link.kind.negated, &link.on) == (true, self.negated, &self.on)
+            && (self.negated || self.filters.len() == 1)
             && self.filters.contains(&link.filter)
     }
 }
@@ -139,19 +157,56 @@ impl Filter {
         }
     }
 
-    /// The rule's conditions, with those of the player that are on `columns`.
+    #[inline]
+    pub fn gate(&self) -> &Gate {
+        static OPEN: Gate = Gate {
+            keys: ColumnMask(0),
+            flag: None,
+            lists_hints: false,
+        };
+        self.guard.as_ref().map_or(&OPEN, |guard| &guard.gate)
+    }
+
+    /// When `link`, of a selection with this filter, is tried on a row.
+    #[inline]
+    pub fn turn_of(&self, link: &Link) -> LinkTurn {
+        match self.guard.as_ref().filter(|_| link.kind.of_rule) {
+            Some(guard) if guard.gate.hints().iter().any(|it| it.implies(link)) => LinkTurn::AsHint,
+            Some(guard) if guard.linked.includes(link.columns().0) => LinkTurn::First,
+            _ => LinkTurn::Last,
+        }
+    }
+
+    /// The columns by whose conditions it can be filed, so that no guess of the player's decides
+    /// whether a hidden row finds it.
+    #[inline]
+    pub fn safe_columns(&self) -> ColumnMask {
+        match &self.guard {
+            Some(guard) if !(guard.linked.is_empty() && self.equal.includes(guard.compared)) => {
+                guard.gate.keys | guard.revealed
+            }
+            _ => ColumnMask::ALL,
+        }
+    }
+
+    /// Its tests of `columns`, which include the rule's, and the rule's tests of all others.
+    #[inline]
+    pub fn tests_in(&self, columns: ColumnMask) -> impl Iterator<Item = &Test> {
+        let is_in = move |test: &&Test| columns.includes(test.columns());
+        let ruled = self.guard.iter().flat_map(|guard| &guard.tests);
+        (self.tests.iter().filter(is_in)).chain(ruled.filter(move |it| !is_in(it)))
+    }
+
+    /// The rule's conditions alone.
     #[must_use]
-    pub fn permit(&self, columns: ColumnMask, table: &Table) -> Filter {
-        let guard = self.guard.as_deref();
-        let equal = self.equal & (columns | guard.map_or(ColumnMask(0), |it| it.gate.keys));
-        // The filter's own tests of a column include the rule's.
-        let is_own = |test: &&Test| columns.includes(test.columns());
-        let ruled = guard.iter().flat_map(|it| &it.tests).filter(|it| !is_own(it));
+    pub fn permit(&self, table: &Table) -> Filter {
+        let Gate { keys, flag, .. } = self.gate();
+        let flagged = flag.iter().flat_map(|flag| &flag.tests);
         Filter {
             table: self.table,
-            equal,
-            key: self.key_in(equal, table),
-            tests: (self.tests.iter().filter(is_own).chain(ruled).cloned()).collect(),
+            equal: *keys,
+            key: self.key_in(*keys, table),
+            tests: self.tests_in(ColumnMask(0)).chain(flagged).cloned().collect(),
             guard: self.guard.clone(),
         }
     }

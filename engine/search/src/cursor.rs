@@ -1,116 +1,169 @@
 //! A scan that can stop, and go on after later commits.
 //!
-//! It meets every row that passes its filter and is not written meanwhile, perhaps twice. An ordered
-//! index gives that by its keys. A table and a hash index move rows only to lower positions, so
-//! they are read from the last to the first.
+//! It meets every row that passes at its offset and is not written after that, perhaps twice. An
+//! ordered index gives that by its keys. A table and a hash index move rows only to lower positions,
+//! so they are read from the last to the first.
 
 use crate::Snapshot;
 use crate::budget::work;
-use crate::path::{self, KeyRange};
+use crate::hints::Progress;
+use crate::ordered::Ties;
+use crate::route::{Route, Sought};
+use crate::sieve::{Known, Sieve};
+use crate::stored::KeyRange;
 use std::ops::Bound::{Excluded, Included};
-use worldkeep_query::{Filter, Order, Path, Selection};
+use worldkeep_query::{Filter, HashKey, Link, Order, Table};
 use worldkeep_store::SlotId;
 
 /// It holds only until the schema changes.
-pub struct Cursor {
+pub(crate) struct Cursor {
     filter: Filter,
-    rest: Rest,
+    has_passed_links: bool,
+    /// The last is read first.
+    rests: Vec<Rest>,
+    /// Set while it reads an index that may lose rows to a hint.
+    refiled: Option<Progress>,
 }
 
-/// The rows that are yet to be met.
+/// Rows that are yet to be met.
 enum Rest {
-    /// So few that they are read at once.
-    Few,
+    /// One at most, which is read at once.
+    Unique,
     SlotsBelow(u32),
     Group {
-        index: usize,
-        key: Vec<u8>,
+        /// `None` is the primary key.
+        index: Option<usize>,
+        key: HashKey,
         count: usize,
     },
     Range {
         index: usize,
+        columns: Vec<u16>,
         range: KeyRange,
         descending: bool,
         /// The key of the last row that was met.
         past: Option<Vec<u8>>,
     },
-    Nothing,
 }
 
-impl Rest {
-    fn range(range: KeyRange, path: &Path, descending: bool) -> Rest {
-        Rest::Range {
-            index: path.index.expect("an ordered index"),
-            range,
-            descending,
-            past: None,
+impl Cursor {
+    /// `links` are those of the filter's selection. With `first`, it meets the first rows in that
+    /// order early if an index allows it. It then also returns which rows may come in any order.
+    pub fn new(
+        snapshot: Snapshot,
+        (filter, links): (Filter, &[Link]),
+        first: Option<(&Order, usize)>,
+    ) -> (Cursor, Option<Ties>) {
+        snapshot.budget.spend(work::LOOKUP);
+        let (mut rests, mut refiled, mut ties, mut has_passed_links) = (Vec::new(), None, None, false);
+        if let Some(sought) = snapshot.seek(&filter, links) {
+            let walk = first.and_then(|first| snapshot.best_walk(&sought, first));
+            let (route, descending) = (walk.as_ref()).map_or_else(|| (sought.narrowest(), false), |it| (it.route, it.descending));
+            rests.push(Rest::of(&sought, route, descending));
+            refiled = route.is_flagged().then(|| snapshot.refiling_progress(&filter));
+            (ties, has_passed_links) = (walk.map(|it| it.ties), sought.has_passed_links);
+        }
+        let cursor = Cursor {
+            filter,
+            has_passed_links,
+            rests,
+            refiled,
+        };
+        (cursor, ties)
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.rests.is_empty() && self.refiled.is_none()
+    }
+
+    /// Whether its next rows come in an index's order.
+    pub fn is_in_order(&self) -> bool {
+        matches!(self.rests[..], [Rest::Range { .. }])
+    }
+
+    /// Leaves out the rest of those.
+    pub fn end_order(&mut self) {
+        self.rests.clear();
+    }
+
+    /// Appends those that pass of about the next `count` rows.
+    pub fn read<'a>(
+        &mut self,
+        snapshot: Snapshot<'a, '_>,
+        (links, known): (&[Link], &mut Known),
+        (count, out): (usize, &mut Vec<&'a [u8]>),
+    ) {
+        let Some(rest) = self.rests.last_mut() else {
+            return self.turn_to_unfiled(snapshot, links);
+        };
+        if let Rest::Unique = rest {
+            self.rests.clear();
+            return out.extend(snapshot.scan_linked(&self.filter, links).into_iter().flatten());
+        }
+        let (mut sought, mut met) = (snapshot.seek_without_links(&self.filter), Vec::new());
+        sought.has_passed_links = self.has_passed_links;
+        if rest.read((sought.table, sought.stored), count, &mut met) {
+            self.rests.pop();
+        }
+        let mut sieve = Sieve::new(snapshot, (&sought, None), (&self.filter, links));
+        sieve.known = std::mem::take(known);
+        out.extend(met.into_iter().filter(|row| sieve.passes(row, false)));
+        *known = sieve.known;
+    }
+
+    fn turn_to_unfiled(&mut self, snapshot: Snapshot, links: &[Link]) {
+        let Some(progress) = self.refiled.take() else {
+            return;
+        };
+        match snapshot.unfiled(&self.filter, &progress) {
+            Some(places) => (self.rests).extend(places.into_iter().map(|(index, key)| Rest::group(index, key))),
+            None => *self = Cursor::new(snapshot, (self.filter.clone(), links), None).0,
         }
     }
 }
 
-impl Cursor {
-    pub fn new(snapshot: Snapshot, filter: Filter) -> Cursor {
-        let table = snapshot.catalog.table(filter.table);
-        let stored = snapshot.stored(table);
-        let rest = match path::narrowest(stored, table, &filter) {
-            _ if table.holds_events() => Rest::Nothing,
-            _ if let Some((index, key)) = path::by_rule_index(stored, table, &filter) => {
-                Rest::Group {
-                    index,
-                    key: key.to_vec(),
-                    count: usize::MAX,
-                }
-            }
-            None => Rest::SlotsBelow(stored.slot_count()),
-            Some(path) if path.ordered => {
-                Rest::range(KeyRange::new(table, path, &filter), path, false)
-            }
-            Some(path) => path.index.map_or(Rest::Few, |index| Rest::Group {
-                index,
-                key: path::hash_key(table, path, &filter).to_vec(),
-                count: usize::MAX,
-            }),
-        };
-        snapshot.budget.spend(work::LOOKUP);
-        Cursor { filter, rest }
+impl Rest {
+    fn of(sought: &Sought, route: Route, descending: bool) -> Rest {
+        match route.path {
+            _ if route.merit.unique => Rest::Unique,
+            None => Rest::SlotsBelow(sought.stored.slot_count()),
+            Some(path) if path.ordered => Rest::Range {
+                index: path.index.expect("an ordered index"),
+                columns: [&path.columns[..], &sought.table.definition().key].concat(),
+                range: sought.range(route),
+                descending,
+                past: None,
+            },
+            Some(path) => Rest::group(path.index, sought.key(path)),
+        }
     }
 
-    /// One that meets the first `count` rows of `selection` in `order` early, if an index allows it.
-    /// Rows that agree in the columns that it returns may come in any order.
-    pub fn in_order(
-        snapshot: Snapshot,
-        selection: &Selection,
-        (order, count): (&Order, usize),
-    ) -> Option<(Cursor, Vec<u16>)> {
-        let walk = snapshot.best_walk(selection, order, count)?;
-        let filter = selection.filter.clone();
-        let range = KeyRange::new(snapshot.catalog.table(filter.table), walk.path, &filter);
-        let rest = Rest::range(range, walk.path, walk.descending);
-        Some((Cursor { filter, rest }, walk.columns))
+    fn group(index: Option<usize>, key: HashKey) -> Rest {
+        let count = usize::MAX;
+        Rest::Group { index, key, count }
     }
 
-    pub fn is_finished(&self) -> bool {
-        matches!(self.rest, Rest::Nothing)
-    }
-
-    /// Appends those that pass of about the next `count` rows.
-    pub fn read<'a>(&mut self, snapshot: Snapshot<'a, '_>, count: usize, out: &mut Vec<&'a [u8]>) {
-        let table = snapshot.catalog.table(self.filter.table);
-        let (stored, first) = (snapshot.stored(table), out.len());
-        let is_finished = match &mut self.rest {
-            Rest::Nothing => true,
-            Rest::Few => {
-                self.rest = Rest::Nothing;
-                return out.extend(snapshot.scan(&self.filter));
-            }
+    /// Puts about the next `count` rows in `out`, which is empty. Returns whether they were the last.
+    fn read<'a>(
+        &mut self,
+        (table, stored): (&Table, &'a worldkeep_state::Table),
+        count: usize,
+        out: &mut Vec<&'a [u8]>,
+    ) -> bool {
+        match self {
+            Rest::Unique => unreachable!("it is scanned"),
             Rest::SlotsBelow(end) => {
                 let start = end.saturating_sub(count as u32);
                 out.extend((start..*end).filter_map(|slot| stored.row_if_any(SlotId(slot))));
                 *end = start;
                 start == 0
             }
+            Rest::Group { index: None, key, .. } => {
+                out.extend(stored.get(key));
+                true
+            }
             Rest::Group {
-                index,
+                index: Some(index),
                 key,
                 count: left,
             } => {
@@ -122,6 +175,7 @@ impl Cursor {
             }
             Rest::Range {
                 index,
+                columns,
                 range,
                 descending,
                 past,
@@ -129,31 +183,14 @@ impl Cursor {
                 let from = |whole| past.as_deref().map_or(Included(whole), Excluded);
                 let (low, high) = (&range.low[..], &range.high[..]);
                 match descending {
-                    true => out.extend(
-                        (stored.range(*index, Included(low), from(high)).rev()).take(count),
-                    ),
-                    false => {
-                        out.extend(stored.range(*index, from(low), Included(high)).take(count))
-                    }
+                    true => out.extend((stored.range(*index, Included(low), from(high)).rev()).take(count)),
+                    false => out.extend(stored.range(*index, from(low), Included(high)).take(count)),
                 }
-                if let Some(last) = out[first..].last() {
-                    let (def, mut key) = (table.definition(), Vec::new());
-                    for columns in [&def.indexes[*index].columns, &def.key] {
-                        table.layout().write_ordered(last, columns, &mut key);
-                    }
-                    *past = Some(key);
+                if let Some(last) = out.last() {
+                    table.layout().write_ordered(last, columns, past.insert(Vec::new()));
                 }
-                out.len() - first < count
+                out.len() < count
             }
-        };
-        let met = out.split_off(first).into_iter();
-        out.extend(met.filter(|row| {
-            let has_key = self.filter.matches_key(table, row);
-            let work = if has_key { self.filter.work(row) } else { 1 };
-            snapshot.budget.spend(work) && has_key && self.filter.passes_tests(table, row)
-        }));
-        if is_finished {
-            self.rest = Rest::Nothing;
         }
     }
 }

@@ -6,13 +6,11 @@
 
 use crate::Findings;
 use crate::budget::Budget;
-use foldhash::fast::FixedState;
+use crate::chains::{ChainKey, Chains};
 use hashbrown::HashMap;
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
-use std::hash::BuildHasher;
-use std::ops::Range;
-use worldkeep_query::{Catalog, Filter, Table};
+use worldkeep_query::Catalog;
 use worldkeep_schema::{ColumnMask, Offset, TableId};
 use worldkeep_state::Change;
 
@@ -62,16 +60,6 @@ struct Entry {
     lengths: [u32; 2],
     table: TableId,
     commit: u16,
-}
-
-/// For each hash of `columns`, the entries whose old or new row has it, newest first.
-struct Chains {
-    table: TableId,
-    columns: ColumnMask,
-    entries_seen: usize,
-    heads: HashMap<u32, u32, FixedState>,
-    /// An entry, and the link after it. The end of a chain is a link that does not exist.
-    links: Vec<(u32, u32)>,
 }
 
 /// A row before and after a commit.
@@ -225,16 +213,16 @@ impl History {
         Offset(self.blocks[self.place_of(offset.next())].end().0 - 1)
     }
 
-    /// A row with `filter`'s key as it was at `offset`, if a small commit wrote it then or next.
-    pub fn row_written_at(&self, offset: Offset, keyed: (&Table, &Filter)) -> Option<&[u8]> {
+    /// The one row of `table` that `is_it`, as it was at `offset`, if a small commit wrote it then or next.
+    pub(crate) fn row_written_at(&self, offset: Offset, table: TableId, is_it: impl Fn(&[u8]) -> bool) -> Option<&[u8]> {
         let image = |offset: Offset, side: usize| {
             let block = &self.blocks[self.place_of(offset)];
             let entries = block.entries_of(offset).iter().take(UNCHAINED_MAX);
-            let own = entries.filter(|entry| entry.table == keyed.1.table);
+            let own = entries.filter(|entry| entry.table == table);
             (own.filter_map(|entry| block.images(entry)[side]))
-                .find(|row| keyed.1.matches_key(keyed.0, row))
+                .find(|row| is_it(row))
         };
-        let written = (offset > self.start_of([&keyed.1.table])).then(|| image(offset, 1));
+        let written = (offset > self.start_of([&table])).then(|| image(offset, 1));
         written.flatten().or_else(|| image(offset.next(), 0))
     }
 
@@ -242,22 +230,22 @@ impl History {
         self.blocks.partition_point(|block| block.end() <= offset)
     }
 
-    /// Visits, newest first, the changes after `offset` and up to `until` whose old or new row has
-    /// `filter`'s key, and perhaps a few others to the same table.
-    pub fn changes_between<'a>(
+    /// Visits, newest first, the changes after `offset` and up to `until` whose old or new row is
+    /// filed under `key`, and perhaps a few others to the same table.
+    pub(crate) fn changes_between<'a>(
         &'a self,
         (offset, until): (Offset, Offset),
-        (table, filter): (&Table, &Filter),
+        key: &ChainKey,
         budget: &Budget,
         mut visit: impl FnMut(Offset, Images<'a>),
     ) {
-        let start = self.start_of([&filter.table]);
+        let start = self.start_of([&key.table.id()]);
         assert!(offset >= start, "offset {offset} is forgotten");
         let from = offset.next();
         self.keep_after(offset);
         let blocks = self.blocks.range(..=self.place_of(until)).rev();
         for block in blocks.take_while(|b| b.end() > from) {
-            if !budget.spend(1) {
+            if !budget.spend(key.chain_count()) {
                 return;
             }
             let entries = block.first_entry(from)..block.entries.len();
@@ -270,9 +258,9 @@ impl History {
             };
             if entries.len() <= UNCHAINED_MAX {
                 let recent = block.entries[entries].iter().rev();
-                recent.filter(|e| e.table == filter.table).all(&mut found);
+                recent.filter(|e| e.table == key.table.id()).all(&mut found);
             } else {
-                block.follow_chain((table, filter), entries, budget, found);
+                block.follow_chain(key, entries.start, budget, found);
             }
         }
     }
@@ -293,11 +281,10 @@ impl Block {
 
     fn size(&self) -> usize {
         let chains = self.chains.borrow();
-        let pairs = (chains.iter()).map(|c| c.heads.capacity() + c.links.capacity());
         self.commits.capacity() * size_of::<Commit>()
             + self.entries.capacity() * size_of::<Entry>()
             + self.bytes.capacity()
-            + pairs.sum::<usize>() * size_of::<(u32, u32)>()
+            + chains.iter().map(Chains::bytes).sum::<usize>()
     }
 
     /// Of the commits from `offset` on.
@@ -329,65 +316,22 @@ impl Block {
         (entry.lengths).map(|length| rest.split_off(..length.checked_sub(1)? as usize))
     }
 
-    fn follow_chain(
-        &self,
-        (table, filter): (&Table, &Filter),
-        entries: Range<usize>,
-        budget: &Budget,
-        mut found: impl FnMut(&Entry) -> bool,
-    ) {
+    fn follow_chain(&self, key: &ChainKey, first: usize, budget: &Budget, mut found: impl FnMut(&Entry) -> bool) {
         let mut all = self.chains.borrow_mut();
-        let chains = Chains::find_or_add(&mut all, filter);
-        let work = match chains.entries_seen < self.entries.len() {
-            true => chains.catch_up(self, table),
-            false => 0,
-        };
-        budget.spend(work);
-        let mut link = chains.heads.get(&hash(&filter.key)).copied();
-        while let Some(&(entry, next)) = link.and_then(|link| chains.links.get(link as usize))
-            && entries.contains(&(entry as usize))
-            && found(&self.entries[entry as usize])
-        {
-            link = Some(next);
+        let position = all.iter().position(|it| it.serves(key));
+        // It is taken out, since `found` may follow other chains.
+        let mut chains = position.map_or_else(|| Chains::new(key), |it| all.swap_remove(it));
+        drop(all);
+        let unseen = (chains.entries_seen as u32..).zip(&self.entries[chains.entries_seen..]);
+        budget.spend((self.entries.len() - chains.entries_seen) / SKIPS_PER_ROW);
+        for (position, entry) in unseen.filter(|(_, entry)| entry.table == key.table.id()) {
+            chains.add(key, position, self.images(entry));
+            budget.spend(1);
         }
+        chains.entries_seen = self.entries.len();
+        chains.follow(key, first, |entry| found(&self.entries[entry]));
+        let mut all = self.chains.borrow_mut();
+        all.truncate(CHAINS_MAX - 1);
+        all.push(chains);
     }
-}
-
-impl Chains {
-    fn find_or_add<'c>(all: &'c mut Vec<Chains>, filter: &Filter) -> &'c mut Chains {
-        let wanted = |c: &Chains| c.table == filter.table && c.columns == filter.equal;
-        let position = all.iter().position(wanted).unwrap_or_else(|| {
-            all.truncate(CHAINS_MAX - 1);
-            all.push(Chains {
-                table: filter.table,
-                columns: filter.equal,
-                entries_seen: 0,
-                heads: HashMap::default(),
-                links: Vec::new(),
-            });
-            all.len() - 1
-        });
-        &mut all[position]
-    }
-
-    /// Returns the work that it took.
-    fn catch_up(&mut self, block: &Block, table: &Table) -> usize {
-        let unseen = (0..).zip(&block.entries).skip(self.entries_seen);
-        let mut work = (block.entries.len() - self.entries_seen) / SKIPS_PER_ROW;
-        for (position, entry) in unseen.filter(|(_, entry)| entry.table == self.table) {
-            let key_hash = |row: Option<&[u8]>| Some(hash(&table.key_of(row?, self.columns)));
-            let [old, new] = block.images(entry).map(key_hash);
-            for hash in old.into_iter().chain(new.filter(|_| new != old)) {
-                let next = self.heads.insert(hash, self.links.len() as u32);
-                self.links.push((position, next.unwrap_or(u32::MAX)));
-            }
-            work += 1;
-        }
-        self.entries_seen = block.entries.len();
-        work
-    }
-}
-
-fn hash(key: &[u8]) -> u32 {
-    (foldhash::quality::FixedState::default().hash_one(key) >> 32) as u32
 }

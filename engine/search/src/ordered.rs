@@ -5,10 +5,11 @@
 
 use crate::Snapshot;
 use crate::budget::work;
-use crate::links::Links;
-use crate::path::{self, KeyRange, Stored};
+use crate::route::{Route, Sought};
+use crate::scan::Scan;
+use crate::stored::{Stored, write_sort_key};
 use smallvec::SmallVec;
-use worldkeep_query::{Filter, Order, Path, Selection, SortColumn, Table};
+use worldkeep_query::{Filter, Link, LinkTurn, Order, Path, Selection, SortColumn, Table, Test};
 
 /// Fewer rows are not worth cutting down before the end.
 const UNCUT_ROWS_MAX: usize = 256;
@@ -34,15 +35,19 @@ pub enum Start<'r> {
 
 /// How far an index agrees with an order.
 pub(crate) struct Walk<'t> {
-    pub path: &'t Path,
+    pub route: Route<'t>,
     pub descending: bool,
-    /// The leading columns of the index's keys, which are fixed by the filter or in the order.
-    pub columns: Vec<u16>,
-    known_columns: usize,
-    /// Whether those leave no ties.
-    complete: bool,
+    pub ties: Ties,
     /// The columns of the order that the filter fixes, and so the index need not have.
     fixed_in_order: Vec<u16>,
+}
+
+/// Which rows an index may give out of order.
+pub(crate) struct Ties {
+    /// The leading columns of the index's keys, which are fixed by the filter or in the order.
+    columns: Vec<u16>,
+    /// Whether those are all that the order has.
+    are_complete: bool,
 }
 
 /// The first `count` distinct rows of those offered, among others. It holds a few times that many
@@ -96,7 +101,10 @@ impl<'a> Snapshot<'a, '_> {
         let (rows, bar) = (Vec::new(), None);
         let mut leaders = Leaders { count, rows, bar };
         for selection in selections.filter(|_| count > 0) {
-            self.gather(selection, order, start, &mut leaders);
+            self.for_each_part(selection, |filter| {
+                self.gather((filter, &selection.links), order, start, &mut leaders);
+                !self.budget.is_exhausted()
+            });
         }
         if self.budget.is_exhausted() {
             return Vec::new();
@@ -105,11 +113,13 @@ impl<'a> Snapshot<'a, '_> {
         leaders.rows.into_iter().map(|(_, row)| row).collect()
     }
 
-    /// Offers at least the first rows of `selection` from `start`.
-    fn gather(self, selection: &Selection, order: &Order, start: Start, leaders: &mut Leaders<'a>) {
+    /// Offers at least the first rows from `start` that pass `filter` and `links`.
+    fn gather(self, (filter, links): (&Filter, &[Link]), order: &Order, start: Start, leaders: &mut Leaders<'a>) {
         let count = leaders.count;
-        let filter = &selection.filter;
-        let table = self.catalog.table(filter.table);
+        let Some(sought) = self.seek(filter, links) else {
+            return;
+        };
+        let table = sought.table;
         let (start_row, inclusive) = match start {
             Start::First => (None, true),
             Start::At(row) => (Some(row), true),
@@ -129,8 +139,10 @@ impl<'a> Snapshot<'a, '_> {
             (self.budget).spend(work + usize::from(kept) * work::SORTED_ROW);
             wanted
         };
-        if let Some(walk) = self.best_walk(selection, order, count) {
-            return self.walk(&walk, selection, (start_row, count), offer);
+        if let Some(walk) = self.best_walk(&sought, (order, count)) {
+            let stored = walk.open(&sought, start_row);
+            let scan = Scan::new(self, (&sought, walk.route, stored), (filter, links));
+            return walk.offer_first((scan, table), count, offer);
         }
         let mut run = Vec::new();
         let mut offer_run = |run: &mut Vec<&'a [u8]>| {
@@ -143,124 +155,83 @@ impl<'a> Snapshot<'a, '_> {
                 offer(row);
             }
         };
-        self.for_each(selection, |row| {
+        let route = sought.narrowest();
+        for row in Scan::new(self, (&sought, route, sought.open(route)), (filter, links)) {
             run.push(row);
             if run.len() == RUN_ROWS {
                 offer_run(&mut run);
             }
-            true
-        });
+        }
         offer_run(&mut run);
     }
 
     /// The index to walk for `count` rows, unless sorting all that another search finds is cheaper.
-    pub(crate) fn best_walk(
-        self,
-        selection: &Selection,
-        order: &Order,
-        count: usize,
-    ) -> Option<Walk<'a>> {
-        let (filter, table) = (
-            &selection.filter,
-            self.catalog.table(selection.filter.table),
-        );
-        let walk = Walk::best(table, filter, order)?;
-        let (merit, narrowest) = path::best(table, filter);
-        if merit.ranged && narrowest.is_some_and(|path| path.index != walk.path.index) {
+    pub(crate) fn best_walk(self, sought: &Sought<'a, '_>, (order, count): (&Order, usize)) -> Option<Walk<'a>> {
+        let (walk, best) = (Walk::best(sought, order)?, sought.best());
+        let index = |route: Route| route.path.map(|path| path.index);
+        if best.merit.ranged && index(best) != index(walk.route) {
             // If the range has n of the table's rows, a walk passes `rows / n` for each that it takes.
-            let even = (self.stored(table).len().saturating_mul(count) / work::SORTED_ROW).isqrt();
+            let even = (self.size_for(sought).saturating_mul(count) / work::SORTED_ROW).isqrt();
             let most = even.min(self.budget.left() / work::LOOKUP);
-            if self
-                .count_candidates(filter, most)
-                .is_ok_and(|rows| rows <= even)
-            {
+            if self.count_candidates(sought, most).is_ok_and(|rows| rows <= even) {
                 return None;
             }
         }
-        self.best_link(selection).is_none().then_some(walk)
+        Some(walk)
     }
 
     /// The index that [`Snapshot::first_rows`] walks for `selection`, unless it sorts.
-    pub fn walked_path(
-        self,
-        selection: &Selection,
-        order: &Order,
-        count: usize,
-    ) -> Option<&'a Path> {
-        self.best_walk(selection, order, count)
-            .map(|walk| walk.path)
+    pub fn walked_path(self, selection: &Selection, order: &Order, count: usize) -> Option<&'a Path> {
+        let mut walk = None;
+        self.for_each_part(selection, |filter| {
+            let sought = self.seek(filter, &selection.links);
+            walk = sought.and_then(|it| self.best_walk(&it, (order, count)));
+            false
+        });
+        walk?.route.path
     }
 
     /// Whether an index leads from any row of `selection` straight to the next in `order`.
     pub fn can_step(self, selection: &Selection, order: &Order) -> bool {
-        let (filter, table) = (
-            &selection.filter,
-            self.catalog.table(selection.filter.table),
-        );
-        let is_direct = |walk: Walk| {
-            let ranged = walk
-                .path
-                .columns
-                .get(walk.known_columns)
-                .map(|&c| usize::from(c));
-            let covered = filter
-                .ranges()
-                .filter(|range| Some(range.0) == ranged)
-                .count();
-            walk.complete
-                && walk.known_columns == filter.equal.0.count_ones() as usize
-                && covered == filter.tests.len()
+        let (filter, sought) = (&selection.filter, self.seek_without_links(&selection.filter));
+        let is_direct = |Walk { route, ties, .. }: Walk| {
+            let ranged = route.path.and_then(|it| it.columns.get(route.merit.known_columns));
+            let flag = route.path.and_then(|it| it.flag.as_deref());
+            let is_filed = |test: &Test| {
+                test.range().is_some_and(|range| ranged == Some(&(range.0 as u16)))
+                    || flag.is_some_and(|flag| flag.tests.contains(test))
+            };
+            let is_hint = |link| flag.is_some() && filter.turn_of(link) == LinkTurn::AsHint;
+            ties.are_complete
+                && sought.has_whole_key(route)
+                && filter.tests.iter().all(is_filed)
+                && selection.links.iter().all(is_hint)
         };
-        table.is_identified_by(filter.equal)
-            || selection.links.is_empty() && Walk::best(table, filter, order).is_some_and(is_direct)
-    }
-
-    /// Offers rows in the index's order until `count` were wanted, and then those tied with the last.
-    fn walk(
-        self,
-        walk: &Walk,
-        selection: &Selection,
-        (start_row, count): (Option<&[u8]>, usize),
-        mut offer: impl FnMut(&'a [u8]) -> bool,
-    ) {
-        let filter = &selection.filter;
-        let table = self.catalog.table(filter.table);
-        let stored = walk.open(self.stored(table), (table, filter), start_row);
-        let mut scan = self.scan_stored((filter, None), (stored, false));
-        let mut links = Links::new(self, selection);
-        let mut take = |row| links.hold_for(row) && offer(row);
-        for row in std::mem::take(&mut scan.restored) {
-            take(row);
-        }
-        let Some(last) = scan.by_ref().filter(|row| take(row)).nth(count - 1) else {
-            return;
-        };
-        for row in scan.take_while(|row| !walk.complete && ties((table, &walk.columns), last, row))
-        {
-            take(row);
-        }
+        sought.best().merit.unique || Walk::best(&sought, order).is_some_and(is_direct)
     }
 }
 
 impl<'t> Walk<'t> {
     /// `None` if no index has the order, or if another narrows the search by more columns.
-    fn best(table: &'t Table, filter: &Filter, order: &Order) -> Option<Walk<'t>> {
-        let (merit, _) = path::best(table, filter);
-        let ordered = table
-            .paths()
-            .iter()
-            .filter(|path| path.ordered && !merit.unique);
-        (ordered.filter_map(|path| Walk::new(table, path, filter, order)))
-            .filter(|walk| walk.known_columns >= merit.known_columns)
-            .max_by_key(|walk| (walk.complete, walk.columns.len()))
+    fn best(sought: &Sought<'t, '_>, order: &Order) -> Option<Walk<'t>> {
+        let narrowness = |it: &Route| (it.merit.is_led_by_rule, it.merit.known_columns);
+        let best = Some(sought.best()).filter(|it| !it.merit.unique)?;
+        let routes = sought.routes().filter(|it| narrowness(it) >= narrowness(&best));
+        (routes.filter_map(|route| Walk::new(sought, route, order)))
+            .max_by_key(|walk| (walk.ties.are_complete, walk.ties.columns.len()))
     }
 
-    fn new(table: &Table, path: &'t Path, filter: &Filter, order: &Order) -> Option<Walk<'t>> {
-        let is_fixed = |column: u16| filter.equal.contains(column.into());
+    fn new(sought: &Sought, route: Route<'t>, order: &Order) -> Option<Walk<'t>> {
+        let path = route.path.filter(|path| path.ordered)?;
+        let is_fixed = |column: u16| sought.filter.equal.contains(column.into());
         let mut wanted = (order.columns().iter().filter(|sort| !is_fixed(sort.column))).peekable();
         let first = **wanted.peek()?;
+        // Where a walk starts and ends shows how many hidden rows lie between. Only ties are exempt.
+        let steered = route.steered | sought.table.key_columns();
+        route.steered.contains(first.column.into()).then_some(())?;
         let mut columns = Vec::new();
-        for &column in path.columns.iter().chain(&table.definition().key) {
+        let sorted = path.columns.iter().chain(&sought.table.definition().key);
+        for &column in sorted.take_while(|&&it| steered.contains(it.into())) {
             let is_next =
                 |sort: &&SortColumn| sort.column == column && sort.descending == first.descending;
             if !is_fixed(column) && !columns.contains(&column) && wanted.next_if(is_next).is_none()
@@ -269,27 +240,21 @@ impl<'t> Walk<'t> {
             }
             columns.push(column);
         }
+        let are_complete = wanted.next().is_none();
         columns.contains(&first.column).then(|| Walk {
-            path,
+            route,
             descending: first.descending,
-            columns,
-            known_columns: path.known_prefix(filter.equal),
-            complete: wanted.next().is_none(),
+            ties: Ties { columns, are_complete },
             fixed_in_order: (order.columns().iter().map(|sort| sort.column))
                 .filter(|&column| is_fixed(column))
                 .collect(),
         })
     }
 
-    fn open<'a>(
-        &self,
-        stored: &'a worldkeep_state::Table,
-        (table, filter): (&Table, &Filter),
-        start: Option<&[u8]>,
-    ) -> Stored<'a> {
-        let mut range = KeyRange::new(table, self.path, filter);
+    fn open<'a>(&self, sought: &Sought<'a, '_>, start: Option<&[u8]>) -> Stored<'a> {
+        let (table, mut range) = (sought.table, sought.range(self.route));
         let value = |row, column: u16| {
-            let fixed = filter.value_of(table, column.into());
+            let fixed = sought.filter.value_of(table, column.into());
             fixed.unwrap_or_else(|| table.layout().column(row, column.into()))
         };
         // A row of another selection marks no place here if it sorts apart by a fixed column.
@@ -297,20 +262,42 @@ impl<'t> Walk<'t> {
             |row, column: u16| value(row, column) == table.layout().column(row, column.into());
         if let Some(row) = start.filter(|row| self.fixed_in_order.iter().all(|&c| agrees(row, c))) {
             let mut prefix = Vec::new();
-            for &column in &self.columns {
-                path::write_sort_key(table, column, value(row, column), &mut prefix);
+            for &column in &self.ties.columns {
+                write_sort_key(table, column, value(row, column), &mut prefix);
             }
             range.start_at(prefix, self.descending);
         }
-        let rows = range.rows(stored, self.path.index.expect("an ordered index"));
+        let index = self.route.path.and_then(|path| path.index);
+        let rows = range.rows(sought.stored, index.expect("an ordered index"));
         match self.descending {
             true => Stored::Backward(rows),
             false => Stored::Forward(rows),
         }
     }
+
+    /// Offers rows in the index's order until `count` were wanted, and then those tied with the last.
+    fn offer_first<'a>(
+        &self,
+        (mut scan, table): (Scan<'a, '_>, &Table),
+        count: usize,
+        mut offer: impl FnMut(&'a [u8]) -> bool,
+    ) {
+        for row in std::mem::take(&mut scan.restored) {
+            offer(row);
+        }
+        let last = scan.by_ref().filter(|row| offer(row)).nth(count - 1);
+        if let Some(last) = last.filter(|_| !self.ties.are_complete) {
+            for row in scan.take_while(|row| self.ties.tie(table, last, row)) {
+                offer(row);
+            }
+        }
+    }
 }
 
-pub(crate) fn ties((table, columns): (&Table, &[u16]), left: &[u8], right: &[u8]) -> bool {
-    let mut columns = columns.iter().map(|&column| usize::from(column));
-    columns.all(|column| table.value(left, column) == table.value(right, column))
+impl Ties {
+    /// Whether a row that comes after `right` in the index may still come before `left` in the order.
+    pub fn tie(&self, table: &Table, left: &[u8], right: &[u8]) -> bool {
+        let mut columns = self.columns.iter().map(|&column| usize::from(column));
+        !self.are_complete && columns.all(|it| table.value(left, it) == table.value(right, it))
+    }
 }

@@ -1,177 +1,123 @@
-//! Reads the rows of a selection a few at a time, while commits go on.
+//! Reads the rows of a selection at one offset, a few at a time, while commits go on.
 //!
-//! It meets every row that stays in the selection unwritten from its start to its end.
+//! It meets every row that the selection had at that offset, and that has not been written since.
 
 use crate::Snapshot;
-use crate::budget::work;
 use crate::cursor::Cursor;
-use crate::links::{Known, Links};
-use crate::ordered::ties;
-use hashbrown::HashSet;
-use worldkeep_query::{Catalog, Filter, Key, Link, Order, Selection};
-use worldkeep_state::Change;
+use crate::joins::JoinedKeys;
+use crate::ordered::Ties;
+use crate::sieve::Known;
+use worldkeep_query::{Filter, Link, Order, Selection};
+use worldkeep_schema::Offset;
 
 /// For how many values it remembers from step to step whether they have a partner.
 const KNOWN_MAX: usize = 1024;
 
-pub struct Pass {
-    /// The last is read first.
-    cursors: Vec<Cursor>,
+pub(crate) struct Pass {
+    /// It may leave out rows that come after so many in this order.
+    first: Option<(Order, usize)>,
+    /// The filters whose rows are yet to be read.
+    waiting: Vec<Filter>,
+    cursor: Option<Cursor>,
+    /// If the cursor meets the first rows early, so that it can stop.
+    walk: Option<Walk>,
     /// If it starts from the far side of a link.
     partners: Option<Partners>,
-    /// If an index leads to the first rows, so that it can stop early.
-    walk: Option<Walk>,
-    /// Only in the past, which does not change, and where a look-up passes all of a partner's later changes.
     known: Known,
 }
 
 struct Partners {
     link: Link,
     cursor: Cursor,
-    /// The searches that partners have led to, and that are not begun.
-    waiting: Vec<Filter>,
-    seen: HashSet<Key>,
+    keys: JoinedKeys,
 }
 
 struct Walk {
-    /// Rows that agree in these come in any order.
-    columns: Vec<u16>,
+    ties: Ties,
     left: usize,
     /// The row that completed the count.
-    last: Option<Vec<u8>>,
+    last: Vec<u8>,
 }
 
 impl Pass {
-    /// With `first`, it may leave out rows that come after so many in that order.
-    pub fn new(snapshot: Snapshot, selection: &Selection, first: Option<(&Order, usize)>) -> Pass {
-        let mut pass = Pass {
-            cursors: Vec::new(),
-            partners: None,
+    pub fn new(snapshot: Snapshot, selection: &Selection, first: Option<(Order, usize)>) -> Pass {
+        let partners = snapshot.best_link(selection).map(|link| Partners {
+            link: link.clone(),
+            cursor: Cursor::new(snapshot, (link.filter.clone(), &[]), None).0,
+            keys: JoinedKeys::default(),
+        });
+        Pass {
+            first,
+            waiting: Vec::from_iter(partners.is_none().then(|| selection.filter.clone())),
+            cursor: None,
             walk: None,
+            partners,
             known: Known::new(),
+        }
+    }
+
+    /// Must be given all commits after its offset, since a partner that is gone by now still leads
+    /// to the rows that it had.
+    pub fn note_commits(&mut self, snapshot: Snapshot, selection: &Selection, offsets: (Offset, Offset)) {
+        let Some(Partners { link, keys, .. }) = &mut self.partners else {
+            return;
         };
-        if let Some(first) = first
-            && let Some((cursor, columns)) = Cursor::in_order(snapshot, selection, first)
-        {
-            pass.cursors.push(cursor);
-            pass.walk = Some(Walk {
-                columns,
-                left: first.1,
-                last: None,
-            });
-            return pass;
-        }
-        if let Some(link) = snapshot.best_link(selection) {
-            pass.partners = Some(Partners {
-                link: link.clone(),
-                cursor: Cursor::new(snapshot, link.filter.clone()),
-                waiting: Vec::new(),
-                seen: HashSet::new(),
-            });
-        } else {
-            (pass.cursors).push(Cursor::new(snapshot, selection.filter.clone()));
-        }
-        pass
+        let partners = (&link.filter, &[][..]);
+        snapshot.changes(partners, offsets, |_, [old, _]| {
+            let old = old.filter(|row| snapshot.passes_filter(partners, row));
+            self.waiting.extend(old.and_then(|row| keys.filter_for(snapshot, (selection, link), row)));
+        });
     }
 
-    /// The same, but it stops early only once it is [told to](Pass::stop_after).
-    pub fn uncounted(snapshot: Snapshot, selection: &Selection, first: (&Order, usize)) -> Pass {
-        let mut pass = Pass::new(snapshot, selection, Some(first));
-        pass.walk.iter_mut().for_each(|walk| walk.left = usize::MAX);
-        pass
-    }
-
-    /// Lets it leave out the rows that come after `row`, which it has met.
-    pub fn stop_after(&mut self, row: &[u8]) {
-        if let Some(walk) = &mut self.walk {
-            walk.last.get_or_insert_with(|| row.to_vec());
-        }
-    }
-
-    /// The row after which it stopped early. It has met all that come before that one.
-    pub fn stopped_after(&self) -> Option<&[u8]> {
-        self.walk.as_ref()?.last.as_deref()
-    }
-
-    /// What it starts from, if that is the far side of a link.
-    pub fn partner_filter(&self) -> Option<&Filter> {
-        self.partners.as_ref().map(|partners| &partners.link.filter)
-    }
-
-    /// A row may keep its place through a partner that was written behind the cursor.
-    pub fn note_change(&mut self, catalog: &Catalog, selection: &Selection, change: &Change) {
-        if let (Some(partners), Some(row)) = (&mut self.partners, change.new)
-            && change.table == partners.link.filter.table
-            && partners
-                .link
-                .filter
-                .matches(catalog.table(change.table), row)
-        {
-            partners.follow(catalog, selection, row);
-        }
-    }
-
-    /// Replaces `rows` with those of the next `count` that pass. Returns false if there were none left to try.
+    /// Returns those of the next `count` rows that pass, and were not written. `None` if there were none left to try.
     pub fn step<'a>(
         &mut self,
         snapshot: Snapshot<'a, '_>,
-        selection: &Selection,
-        (count, rows): (usize, &mut Vec<&'a [u8]>),
-    ) -> bool {
-        rows.clear();
-        self.cursors.pop_if(|cursor| cursor.is_finished());
-        let Some(cursor) = self.cursors.last_mut() else {
-            let Some(partners) = &mut self.partners else {
-                return false;
-            };
-            if let Some(joined) = partners.waiting.pop() {
-                self.cursors.push(Cursor::new(snapshot, joined));
-                return true;
-            }
-            let has_more = !partners.cursor.is_finished();
-            partners.cursor.read(snapshot, count, rows);
-            for row in rows.drain(..) {
-                let bytes = partners.follow(snapshot.catalog, selection, row);
-                snapshot.budget.spend(bytes / work::BYTES_PER_ROW);
-            }
-            return has_more;
+        (selection, count): (&Selection, usize),
+        was_written: impl Fn(&[u8]) -> bool,
+    ) -> Option<Vec<&'a [u8]>> {
+        let mut rows = Vec::new();
+        let Some(cursor) = self.cursor.as_mut().filter(|it| !it.is_finished()) else {
+            return self.find_more(snapshot, selection, count).then_some(rows);
         };
-        cursor.read(snapshot, count, rows);
+        self.walk.take_if(|_| !cursor.is_in_order());
+        let count = self.walk.as_ref().map_or(count, |walk| count.min(walk.left.max(1)));
+        cursor.read(snapshot, (&selection.links, &mut self.known), (count, &mut rows));
+        rows.retain(|row| !was_written(row));
+        if self.known.len() > KNOWN_MAX {
+            self.known.clear();
+        }
         let table = snapshot.catalog.table(selection.filter.table);
-        if self.partners.is_some() {
-            rows.retain(|row| selection.filter.matches(table, row));
-        }
-        let mut links = Links::new(snapshot, selection);
-        links.known = std::mem::take(&mut self.known);
-        rows.retain(|row| links.hold_for(row));
-        if snapshot.offset < snapshot.world.offset() && links.known.len() <= KNOWN_MAX {
-            self.known = links.known;
-        }
-        if let Some(walk) = &mut self.walk {
-            for row in rows.iter() {
-                match &walk.last {
-                    Some(last) if !ties((table, &walk.columns), last, row) => self.cursors.clear(),
-                    Some(_) => {}
-                    None => {
-                        walk.left -= 1;
-                        walk.last = (walk.left == 0).then(|| row.to_vec());
-                    }
-                }
+        if let (Some(walk), Some(&latest)) = (&mut self.walk, rows.last()) {
+            if walk.left > 0 {
+                (walk.left, walk.last) = (walk.left - rows.len(), latest.to_vec());
+            }
+            if walk.left == 0 && !walk.ties.tie(table, &walk.last, latest) {
+                cursor.end_order();
             }
         }
-        true
+        Some(rows)
     }
-}
 
-impl Partners {
-    /// Returns the bytes of the values that it joins on, which are kept.
-    fn follow(&mut self, catalog: &Catalog, selection: &Selection, partner: &[u8]) -> usize {
-        let [near, far] = [&selection.filter, &self.link.filter].map(|f| catalog.table(f.table));
-        let on = self.link.on.iter().map(|&(near, far)| (far, near));
-        let joined = Filter::joining(near, (far, partner), on);
-        let bytes = joined.as_ref().map_or(0, |joined| joined.key.len());
-        let new = joined.filter(|joined| self.seen.insert(joined.key.clone()));
-        (self.waiting).extend(new.map(|joined| joined.with_key_of(&selection.filter, near)));
-        bytes
+    /// Returns false if there is nothing more to read.
+    fn find_more(&mut self, snapshot: Snapshot, selection: &Selection, count: usize) -> bool {
+        if let Some(filter) = self.waiting.pop() {
+            let first = self.first.as_ref().map(|(order, limit)| (order, *limit));
+            let (cursor, ties) = Cursor::new(snapshot, (filter, &selection.links), first);
+            self.cursor = Some(cursor);
+            self.walk = ties.zip(first).map(|(ties, (_, limit))| Walk {
+                ties,
+                left: limit.max(1),
+                last: Vec::new(),
+            });
+            return true;
+        }
+        let Some(Partners { link, cursor, keys }) = self.partners.as_mut().filter(|it| !it.cursor.is_finished()) else {
+            return false;
+        };
+        let mut rows = Vec::new();
+        cursor.read(snapshot, (&[], &mut Known::new()), (count, &mut rows));
+        self.waiting.extend(rows.iter().filter_map(|row| keys.filter_for(snapshot, (selection, link), row)));
+        true
     }
 }

@@ -5,12 +5,12 @@
 //! rows no commit can alter, so nothing that has been found is ever taken back.
 
 use crate::budget::work;
-use crate::{Pass, Search, Snapshot};
+use crate::pass::Pass;
+use crate::{Search, Snapshot};
 use hashbrown::HashSet;
 use std::collections::BTreeSet;
 use worldkeep_query::{Key, Selection, Table};
-use worldkeep_schema::{ColumnMask, Offset};
-use worldkeep_state::Change;
+use worldkeep_schema::Offset;
 
 /// How many stored rows one step tries, unless each may pass many partners.
 const ROWS_PER_STEP: usize = 32;
@@ -37,18 +37,11 @@ struct Reading {
     /// The primary keys of the rows that have been written since, and pass its filter on either side.
     written: HashSet<Key>,
     /// Rows that pass its filter, and whose links are yet to be tried.
-    untried: Vec<Recalled>,
-    /// How many rows the pass has given.
-    count: usize,
+    untried: Vec<Box<[u8]>>,
 }
 
 pub fn primary_key(table: &Table, row: &[u8]) -> Key {
-    table.key_of(row, key_columns(table))
-}
-
-pub(crate) fn key_columns(table: &Table) -> ColumnMask {
-    let columns = table.definition().key.iter();
-    ColumnMask(columns.fold(0, |mask, &column| mask | 1 << column))
+    table.key_of(row, table.key_columns())
 }
 
 pub fn kept_bytes((sort_key, row): &Recalled) -> usize {
@@ -105,30 +98,24 @@ impl Recollection {
         };
         if let Some(row) = reading.untried.pop() {
             snapshot.budget.spend(1);
-            if snapshot.failed_link(selection, &row.1).is_none() {
-                keep(row);
+            if snapshot.selects(selection, &row) {
+                keep(recalled(&row));
             }
         } else if table.holds_events() {
             self.reading = None;
         } else if reading.known_until < snapshot.world.offset() {
-            reading.read_history(snapshot, selection, recalled);
+            reading.read_history(snapshot, selection);
         } else {
             let count = match snapshot.has_crowded_link(selection) {
                 true => 1,
                 false => rows_max.clamp(1, ROWS_PER_STEP),
             };
-            let mut rows = Vec::new();
             snapshot.budget.spend(1);
-            let has_more = reading.pass.step(snapshot, selection, (count, &mut rows));
-            rows.retain(|row| !reading.written.contains(&primary_key(table, row)));
-            for row in rows {
-                keep(recalled(row));
-                reading.count += 1;
-                if reading.count == limit {
-                    reading.pass.stop_after(row);
-                }
+            let was_written = |row: &[u8]| reading.written.contains(&primary_key(table, row));
+            match reading.pass.step(snapshot, (selection, count), was_written) {
+                Some(rows) => rows.into_iter().map(recalled).for_each(keep),
+                None => self.reading = None,
             }
-            self.reading.take_if(|_| !has_more);
         }
         false
     }
@@ -137,53 +124,29 @@ impl Recollection {
 impl Reading {
     fn new(snapshot: Snapshot, selection: &Selection, search: &Search) -> Reading {
         Reading {
-            pass: match &search.first {
-                Some((order, limit)) => Pass::uncounted(snapshot, selection, (order, *limit)),
-                None => Pass::new(snapshot, selection, None),
-            },
+            pass: Pass::new(snapshot, selection, search.first.clone()),
             known_until: snapshot.offset,
             written: HashSet::new(),
             untried: Vec::new(),
-            count: 0,
         }
     }
 
     /// Reads one more block of it.
-    fn read_history(
-        &mut self,
-        snapshot: Snapshot,
-        selection: &Selection,
-        recalled: impl Fn(&[u8]) -> Recalled,
-    ) {
-        let (history, catalog, budget) = (snapshot.history, snapshot.catalog, snapshot.budget);
-        let offsets = (self.known_until, history.end_of_block(self.known_until));
+    fn read_history(&mut self, snapshot: Snapshot, selection: &Selection) {
+        let offsets = (self.known_until, snapshot.history.end_of_block(self.known_until));
         self.known_until = offsets.1;
         let (filter, mut changes) = (&selection.filter, Vec::new());
-        let table = catalog.table(filter.table);
-        history.changes_between(offsets, (table, filter), budget, |_, rows| {
-            changes.push(rows);
-        });
-        let passes = |row: &&[u8]| budget.spend(filter.work(row)) && filter.matches(table, row);
+        let (table, selected) = (snapshot.catalog.table(filter.table), (filter, &selection.links[..]));
+        snapshot.changes(selected, offsets, |_, rows| changes.push(rows));
+        let passes = |row: &&[u8]| snapshot.passes_filter(selected, row);
         for [old, new] in changes.into_iter().rev() {
             let old = old.filter(passes);
             if let Some(row) = old.or_else(|| new.filter(passes))
                 && self.written.insert(primary_key(table, row))
             {
-                self.untried.extend(old.map(&recalled));
+                self.untried.extend(old.map(Box::from));
             }
         }
-        // A partner that is gone by now still leads to the rows that it had.
-        if let Some(filter) = self.pass.partner_filter().cloned() {
-            let far = catalog.table(filter.table);
-            history.changes_between(offsets, (far, &filter), budget, |_, [old, _]| {
-                let restored = Change {
-                    table: filter.table,
-                    old: None,
-                    new: old,
-                    columns: far.all_columns(),
-                };
-                self.pass.note_change(catalog, selection, &restored);
-            });
-        }
+        self.pass.note_commits(snapshot, selection, offsets);
     }
 }

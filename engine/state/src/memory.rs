@@ -36,7 +36,7 @@ const LIMIT_KEY: &[u8] = b"\x01\x06memory";
 
 /// About what a table takes of a voter's memory.
 pub fn memory_of(table: &Table) -> usize {
-    on_a_voter(table.size_bytes(), table.row_bytes())
+    on_a_voter(table.size_bytes(), table.row_bytes()) + table.added_bytes()
 }
 
 /// What indexes of this size in one copy of the world take of a voter's memory.

@@ -350,6 +350,7 @@ impl World {
                 continue;
             }
             (rule_indexes.on(def)).for_each(|index| table.add_extra_index(index));
+            table.count_added_indexes(rule_indexes.added_to(def));
         }
         problem
     }

@@ -33,6 +33,7 @@ impl World {
         self.describe_cause(&cause, applied)?;
         self.apply_cause(&cause, None)?;
         self.position.offset = applied.offset.unwrap_or(self.offset());
+        self.follow_in_added_indexes(applied);
         Ok(())
     }
 

@@ -7,24 +7,36 @@
 //! They follow from the schema, so neither the log nor an image has them. The tables keep them, so
 //! they count toward the world's size, and a publish prepares and keeps them like any other.
 
-use worldkeep_query::Catalog;
-use worldkeep_schema::{ColumnMask, IndexDef, IndexKind, Schema, TableDef, TableId};
+use worldkeep_query::{Catalog, Path};
+use worldkeep_schema::{IndexDef, IndexKind, Schema, TableDef, TableId};
 use worldkeep_store::Table;
 
 #[derive(Debug, Default)]
-pub struct RuleIndexes(Vec<(TableId, ColumnMask)>);
+pub struct RuleIndexes(Catalog);
 
 impl RuleIndexes {
     pub fn of(schema: &Schema) -> Self {
-        RuleIndexes(Catalog::new(schema).unindexed_rule_columns())
+        RuleIndexes(Catalog::new(schema))
     }
 
     pub(crate) fn on(&self, table: &TableDef) -> impl Iterator<Item = IndexDef> {
-        let masks = self.0.iter().filter(|(id, _)| *id == table.id);
-        masks.map(|(_, mask)| {
-            let columns = 0..table.columns.len() as u16;
-            index_on(columns.filter(|&it| mask.contains(it.into())).collect())
-        })
+        self.0.table(table.id).partner_paths().iter().map(Path::definition)
+    }
+
+    /// Those that [only committed state](crate::World::keep_added_indexes) keeps.
+    pub(crate) fn added_to(&self, table: &TableDef) -> impl Iterator<Item = IndexDef> {
+        self.0.table(table.id).added_paths().iter().map(Path::definition)
+    }
+
+    /// How much more of a voter's memory they take once `table` has the definition `new`.
+    pub fn added_growth(&self, table: &Table, new: &TableDef) -> usize {
+        let bytes = table.len() * Table::bytes_per_row_in(self.added_to(new));
+        bytes.saturating_sub(table.added_bytes())
+    }
+
+    /// What a publish's plan says of searches on `table`.
+    pub fn notes_on(&self, table: TableId) -> Vec<String> {
+        self.0.get(table).map_or(Vec::new(), |it| it.search_notes())
     }
 
     /// The table's definition as if it declared them.

@@ -1,5 +1,6 @@
 //! The replicated state, and what each cause of a record does to it.
 
+use crate::added_indexes::AddedIndexes;
 use crate::image::Images;
 use crate::publish::{Catalog, Staged};
 use crate::record::mismatch;
@@ -17,7 +18,7 @@ use worldkeep_schema::{
 use worldkeep_store::{SlotId, Store, Table};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// A clone is an independent copy, without the images that were open.
+/// A clone is an independent copy, without the images that were open or the indexes that rules add.
 #[derive(Debug)]
 pub struct World {
     pub(crate) position: Position,
@@ -34,6 +35,7 @@ pub struct World {
     /// The tables whose indexes may be behind, while that is allowed.
     pub(crate) postponed: Option<Vec<TableId>>,
     pub(crate) watch: Watch,
+    pub(crate) added_indexes: Option<Box<AddedIndexes>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Codec, Eq, PartialEq)]
@@ -62,6 +64,7 @@ impl Default for World {
             key: Vec::new(),
             postponed: None,
             watch: Watch::default(),
+            added_indexes: None,
         }
     }
 }
@@ -81,8 +84,10 @@ impl Clone for World {
             key: Vec::new(),
             postponed: None,
             watch: Watch::default(),
+            added_indexes: None,
         };
         self.images.ids().for_each(|image| copy.cancel_image(image));
+        copy.store.tables_mut().for_each(|table| table.set_added_indexes([]));
         copy
     }
 }

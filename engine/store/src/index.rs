@@ -181,6 +181,14 @@ impl Index {
         }
     }
 
+    /// For a hash index, if two rows have each key.
+    pub(crate) fn typical_bytes_per_row(kind: IndexKind) -> usize {
+        match kind {
+            IndexKind::Hash => MEMBER_BYTES + group_bytes(&[]) / 2,
+            IndexKind::Ordered => TREE_ENTRY_BYTES,
+        }
+    }
+
     /// The most that one more row adds, which is when no other has its values.
     pub(crate) fn bytes_for(&self, layout: &RowLayout, row: &[u8], key: &mut Vec<u8>) -> usize {
         self.write_key(layout, row, key);
@@ -313,6 +321,16 @@ impl<'a> Rows<'a> {
         }
     }
 
+    /// Takes the last row, and returns where it is.
+    #[inline]
+    pub fn next_slot_back(&mut self) -> Option<SlotId> {
+        match &mut self.slots {
+            Slots::One(slot) => slot.next_back(),
+            Slots::Group(slots) => slots.next_back().copied(),
+            Slots::Range(entries) => Some(*entries.next_back()?.1),
+        }
+    }
+
     /// Asks the processor for the next `count` rows of a hash index, which lie far apart.
     #[inline]
     pub fn prefetch(&self, count: usize) {
@@ -349,11 +367,7 @@ impl<'a> Iterator for Rows<'a> {
 impl DoubleEndedIterator for Rows<'_> {
     #[inline]
     fn next_back(&mut self) -> Option<Self::Item> {
-        let slot = match &mut self.slots {
-            Slots::One(slot) => slot.next_back()?,
-            Slots::Group(slots) => *slots.next_back()?,
-            Slots::Range(entries) => *entries.next_back()?.1,
-        };
+        let slot = self.next_slot_back()?;
         Some(&self.rows[slot])
     }
 }

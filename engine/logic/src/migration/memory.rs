@@ -14,6 +14,7 @@ pub(super) fn check(world: &World, plan: &Plan) -> Result<(), String> {
             && world.draft(new.id).is_none()
         {
             needed += memory_for(table, &plan.rule_indexes.declared_in(new), plan);
+            needed += plan.rule_indexes.added_growth(table, new);
             plan.check_room(needed, || format!("changing `{}`", new.name))?;
         }
     }

@@ -100,6 +100,7 @@ pub fn plan(
     (plan.to_remember).extend(conversions::facts(module, &plan.schema));
     calls::plan(world, running, module, &mut plan)?;
     plan.rule_indexes = RuleIndexes::of(&plan.schema);
+    visibility::note_searches(world.schema(), &mut plan);
     memory::check(world, &plan)?;
     Ok(plan)
 }

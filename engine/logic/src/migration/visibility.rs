@@ -4,6 +4,7 @@
 use super::Plan;
 use std::collections::BTreeMap;
 use worldkeep_schema::{Field, Schema, TableDef, TableId, Visibility};
+use worldkeep_state::RuleIndexes;
 
 /// For each table that is kept, the positions that its new columns had.
 pub(super) type ColumnMatches = BTreeMap<TableId, Vec<Option<usize>>>;
@@ -31,6 +32,16 @@ pub(super) fn plan(old_schema: &Schema, matches: &ColumnMatches, plan: &mut Plan
             (Visibility::Public, _) | (_, Visibility::Private) => plan.note(text),
             (_, Visibility::Rule(_)) => plan.add_disclosure(rule_consent, text),
         }
+    }
+}
+
+/// Says what the rules add, scan and reveal, unless they did so before.
+pub(super) fn note_searches(old_schema: &Schema, plan: &mut Plan) {
+    let old = RuleIndexes::of(old_schema);
+    for id in Vec::from_iter(plan.schema.tables.iter().map(|table| table.id)) {
+        let (known, mut notes) = (old.notes_on(id), plan.rule_indexes.notes_on(id));
+        notes.retain(|note| !known.contains(note));
+        notes.into_iter().for_each(|note| plan.note(note));
     }
 }
 

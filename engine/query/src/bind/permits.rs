@@ -103,6 +103,7 @@ impl Conditions<'_> {
                 lists_hints,
             },
             leading: common.leading,
+            revealed: common.revealed,
             compared,
             linked: common.linked & joined.map(|on| ColumnMask(1 << on.0)).collect(),
             tests: tests.into(),

@@ -50,9 +50,6 @@ impl Rule {
                 must_hash: true,
                 ..WantedIndex::on(table.id(), hint.columns())
             }));
-            let far = parts.partner_keys.iter().copied();
-            let far = far.filter(|&(far, keys)| !keys.is_empty() && !catalog.table(far).is_indexed_by(keys));
-            wanted.extend(far.map(|(far, keys)| WantedIndex::on(far, keys)));
             let copy = |leading, sorted| WantedIndex {
                 flag: gate.flag.clone(),
                 sorted,
@@ -72,6 +69,11 @@ impl Rule {
                 has_keys_alone |= path.ordered;
             }
             wanted.extend((!has_keys_alone).then(|| copy(leading, Vec::new())));
+        }
+        for &(id, columns) in self.parts.iter().flat_map(|parts| &parts.looked_up) {
+            let table = catalog.table(id);
+            let is_served = columns.is_empty() || table.holds_events() || table.is_indexed_by(columns);
+            wanted.extend((!is_served).then(|| WantedIndex::on(id, columns)));
         }
         wanted.extend(copies);
         wanted

@@ -44,7 +44,7 @@ impl Rule {
     pub fn new(catalog: &Catalog, table: &Table, text: &str) -> Result<Rule> {
         let (statement, revealed) = parse::rule(catalog, table, text)?;
         let plan = Plan::new(catalog, statement, Reader::Rule, &mut 0)?;
-        let parts = plan.branches.iter().map(|it| Parts::of(catalog, &plan, it));
+        let parts = plan.branches.iter().map(|it| Parts::of(catalog, &plan, it, revealed));
         let viewers = plan.branches.iter().map(|branch| {
             let is_viewer = Condition::Compare(Comparison::Equal, Term::Viewer);
             let conditions = branch.target.iter().flat_map(|step| &step.conditions);

@@ -20,19 +20,20 @@ pub(crate) struct Parts {
     pub guard: Arc<Guard>,
     /// Whether some key comes from the viewer or from other rows.
     pub has_own_keys: bool,
-    /// The columns by which the partners of the remainder's links are picked.
-    pub partner_keys: Vec<(TableId, ColumnMask)>,
+    /// The columns by which a link leads to its rows, and by which a viewer's partners are picked.
+    pub looked_up: Vec<(TableId, ColumnMask)>,
 }
 
 impl Parts {
-    pub fn of(catalog: &Catalog, plan: &Plan, branch: &Branch) -> Result<Parts> {
+    pub fn of(catalog: &Catalog, plan: &Plan, branch: &Branch, revealed: ColumnMask) -> Result<Parts> {
         let step = branch.target.as_ref().expect("not a subquery");
         let (table, constants) = (catalog.table(step.table), Constants { catalog, plan });
-        let (mut guard, mut has_own_keys, mut partner_keys) = (Guard::default(), false, Vec::new());
+        let (mut guard, mut has_own_keys, mut looked_up) = (Guard::default(), false, Vec::new());
         let (mut tested, mut hints, mut block_lists) = (Vec::new(), Vec::new(), Vec::new());
         for (column, condition) in &step.conditions {
             let mask = ColumnMask(1 << column);
             let link = plan.as_link(catalog, (step.table, *column), condition);
+            looked_up.extend(link.map(|_| (step.table, mask)));
             if is_block_list(plan, condition) {
                 block_lists.push((mask, link.is_some()));
             } else if let Some((subquery, negated)) = link {
@@ -45,7 +46,7 @@ impl Parts {
                     guard.leading |= mask;
                     let branches = plan.subqueries[subquery].branches.iter();
                     let lasts = branches.filter_map(|branch| branch.anchors.last());
-                    partner_keys.extend(lasts.map(|last| keys_of(catalog, &last.step)));
+                    looked_up.extend(lasts.map(|last| keys_of(catalog, &last.step)));
                 }
             } else if condition.is_fixing() && !is_float(present_type(table.column_type(*column))) {
                 guard.gate.keys |= mask;
@@ -57,14 +58,15 @@ impl Parts {
             }
         }
         for link in &branch.links {
+            let columns = link.on.iter().map(|on| ColumnMask(1 << on.0)).collect();
+            looked_up.push((step.table, columns));
             if let Some(hint) = constants.join_hint(link) {
                 hints.push(hint);
                 continue;
             }
-            let columns = link.on.iter().map(|on| ColumnMask(1 << on.0)).collect();
             guard.linked |= columns;
             guard.leading |= columns;
-            partner_keys.push(keys_of(catalog, &link.step));
+            looked_up.push(keys_of(catalog, &link.step));
         }
         // Where the viewer decides nothing else, a new account could read what a block list hides.
         let has_checks = !(branch.anchors.is_empty() && branch.checks.is_empty());
@@ -81,6 +83,7 @@ impl Parts {
         tested.retain(|(column, _)| !keys.contains(*column));
         guard.compared = guard.compared & !keys;
         guard.leading |= keys;
+        guard.revealed = revealed;
         let tests = [constants.tests(table, &tested)?, step.tests.clone()].concat();
         if tests.len() + hints.len() > 0 {
             let (tests, hints) = (tests.into(), hints.into());
@@ -89,7 +92,7 @@ impl Parts {
         Ok(Parts {
             guard: Arc::new(guard),
             has_own_keys,
-            partner_keys,
+            looked_up,
         })
     }
 }

@@ -1,5 +1,6 @@
 //! One table: its rows, its primary key and its secondary indexes.
 
+mod added;
 mod redefinition;
 
 pub use redefinition::IndexProgress;
@@ -10,6 +11,7 @@ use crate::slab::PAGE_LENGTH;
 use crate::small_bytes::SmallBytes;
 use crate::spare::Spare;
 use crate::{Burst, CacheLine, CaptureId, KeyHash, Rows, Slab, SlotId, SlotIndex};
+use added::Added;
 use std::ops::Bound;
 use worldkeep_schema::{
     ColumnMask, DecodeError, IndexDef, IndexKind, Reader, RowLayout, TableDef, write_bytes,
@@ -29,6 +31,8 @@ pub struct Table {
     by_key: SlotIndex,
     indexes: Vec<Index>,
     spares: Vec<Spare>,
+    added: Vec<Added>,
+    added_bytes_per_row: usize,
     /// Each preceded by its length.
     written_keys: Option<Vec<u8>>,
     /// The sum of the rows' hashes.
@@ -67,6 +71,8 @@ impl Table {
             by_key: SlotIndex::default(),
             indexes: def.indexes.iter().cloned().map(Index::new).collect(),
             spares: Vec::new(),
+            added: Vec::new(),
+            added_bytes_per_row: 0,
             written_keys: None,
             row_sum: 0,
             row_bytes: 0,
@@ -253,12 +259,12 @@ impl Table {
     /// its columns; an ordered one takes any number of leading ones.
     #[inline]
     pub fn lookup(&self, index: usize, values: &[u8]) -> Rows<'_> {
-        if self.indexes[index].def.kind == IndexKind::Hash {
-            return self.indexes[index].find(self.indexed(), values);
+        if self.index(index).def.kind == IndexKind::Hash {
+            return self.index(index).find(self.indexed(), values);
         }
         let mut key = Vec::with_capacity(2 * values.len());
         match self.write_sort_key(index, values, &mut key) {
-            Ok(()) => self.indexes[index].find(self.indexed(), &key),
+            Ok(()) => self.index(index).find(self.indexed(), &key),
             Err(_) => Rows::none(self.indexed()),
         }
     }
@@ -269,7 +275,7 @@ impl Table {
     /// then of the primary key. A bound is any prefix of such a key, and includes or excludes all
     /// the rows that start with it.
     pub fn range(&self, index: usize, lower: Bound<&[u8]>, upper: Bound<&[u8]>) -> Rows<'_> {
-        self.indexes[index].range(self.indexed(), lower, upper)
+        self.index(index).range(self.indexed(), lower, upper)
     }
 
     /// Appends a bound for [`Table::range`], given encoded values for the leading ones of the
@@ -281,7 +287,7 @@ impl Table {
         out: &mut Vec<u8>,
     ) -> Result<(), DecodeError> {
         let mut reader = Reader::new(values);
-        for &column in self.def.indexes[index].columns.iter().chain(&self.def.key) {
+        for &column in self.index(index).def.columns.iter().chain(&self.def.key) {
             if reader.is_empty() {
                 break;
             }
@@ -335,6 +341,7 @@ impl Table {
         if refiles {
             self.unfile(slot, changed);
         }
+        self.update_added(slot, changed, Index::remove);
         let stored = &mut self.rows[slot];
         self.row_sum = self
             .row_sum
@@ -346,6 +353,7 @@ impl Table {
             self.long_row_bytes -= SmallBytes::heap_bytes(stored.len());
         }
         stored.set(row);
+        self.update_added(slot, changed, Index::insert);
         if refiles {
             self.file(slot, changed);
         }
@@ -355,6 +363,7 @@ impl Table {
     #[inline]
     pub fn remove(&mut self, slot: SlotId) {
         self.unfile(slot, ColumnMask::ALL);
+        self.unpick(slot);
         let row = self.rows.remove(slot);
         self.note_write(&row);
         self.row_sum = self.row_sum.wrapping_sub(xxh3_64(&row));
@@ -373,6 +382,7 @@ impl Table {
         let last = self.rows.last_occupied();
         if let Some(from) = last {
             self.update_indexes(from, ColumnMask::ALL, Index::begin_move, Spare::remove);
+            self.begin_added_move(from);
         }
         if let Some((from, to)) = last.zip(self.rows.shorten()) {
             let key = self.layout.key(&self.rows[to], &mut self.scratch);
@@ -381,10 +391,12 @@ impl Table {
                 index.end_move(table, (from, to), key);
             };
             self.update_indexes(to, ColumnMask::ALL, end_move, Spare::insert);
+            self.end_added_move(from, to);
         }
         let slot_count = self.rows.slot_count();
         if (slot_count as usize).is_multiple_of(PAGE_LENGTH) {
             (self.indexes.iter_mut()).for_each(|index| index.truncate(slot_count));
+            (self.added.iter_mut()).for_each(|it| it.index.truncate(slot_count));
         }
     }
 

@@ -80,6 +80,9 @@ impl Table {
     pub fn redefine(&mut self, def: TableDef) -> Option<String> {
         let (rows, mut violated) = (self.len(), None);
         (self.spares).extend(self.indexes.drain(..).map(|index| Spare::of(index, rows)));
+        if def.columns != self.def.columns {
+            self.set_added_indexes([]);
+        }
         self.layout = def.layout();
         self.indexed_mask = columns_of(def.indexes.iter());
         self.unique_mask = columns_of(def.indexes.iter().filter(|index| index.unique));
@@ -150,7 +153,7 @@ impl Table {
 impl Drop for Table {
     fn drop(&mut self) {
         let size_bytes = self.size_bytes();
-        let indexes = (mem::take(&mut self.indexes), mem::take(&mut self.spares));
+        let indexes = (mem::take(&mut self.indexes), mem::take(&mut self.spares), mem::take(&mut self.added));
         free(
             (
                 mem::take(&mut self.rows),
@@ -163,7 +166,7 @@ impl Drop for Table {
 }
 
 /// If no thread can be started, the value is dropped here after all.
-fn free(value: impl Send + 'static, size_bytes: usize) {
+pub(super) fn free(value: impl Send + 'static, size_bytes: usize) {
     if size_bytes > FREED_IN_PLACE_BYTES_MAX {
         let thread = std::thread::Builder::new().name("free".into());
         _ = thread.spawn(move || drop(value));

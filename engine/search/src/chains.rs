@@ -1,0 +1,157 @@
+//! Files the changes of one block of the history by the keys of their rows.
+//!
+//! As in an index, a row that a rule hides is not filed under anything that a player could guess.
+
+use crate::Snapshot;
+use crate::history::Images;
+use crate::route::Sought;
+use foldhash::fast::FixedState;
+use hashbrown::HashMap;
+use smallvec::{SmallVec, smallvec};
+use std::hash::BuildHasher;
+use std::sync::Arc;
+use worldkeep_query::{Filter, Flag, Key, Link, Table};
+use worldkeep_schema::{ColumnMask, Offset, TableId};
+use worldkeep_state::HintLog;
+
+/// What the changes to one filter's rows are filed under.
+pub(crate) struct ChainKey<'a> {
+    pub table: &'a Table,
+    columns: ColumnMask,
+    key: Key,
+    flag: &'a Option<Arc<Flag>>,
+    /// One for each of the flag's hints, or none if those cannot be used.
+    logs: SmallVec<[&'a HintLog; 2]>,
+    /// Of the key, and of each value that a hint has hidden since the reader's offset.
+    hashes: SmallVec<[u32; 1]>,
+}
+
+/// For each hash, the entries whose old or new row has it, newest first.
+pub(crate) struct Chains {
+    table: TableId,
+    columns: ColumnMask,
+    flag: Option<Arc<Flag>>,
+    uses_hints: bool,
+    pub entries_seen: usize,
+    heads: HashMap<u32, u32, FixedState>,
+    /// An entry, and the link after it. The end of a chain is a link that does not exist.
+    links: Vec<(u32, u32)>,
+}
+
+impl<'a> Snapshot<'a, '_> {
+    /// Visits, newest first, the changes in `(after, until]` whose old or new row passes `filter`,
+    /// and some others to the same table. `after` is not before this snapshot's offset, and `links`
+    /// are those of the filter's selection.
+    pub fn changes(
+        self,
+        (filter, links): (&Filter, &[Link]),
+        (after, until): (Offset, Offset),
+        visit: impl FnMut(Offset, Images<'a>),
+    ) {
+        // A link that hides all its rows now may show them later.
+        let sought = self.seek(filter, links).unwrap_or_else(|| self.seek_without_links(filter));
+        (self.history).changes_between((after, until), &self.chain_key(&sought), self.budget, visit);
+    }
+
+    pub(crate) fn chain_key<'f>(self, sought: &Sought<'a, 'f>) -> ChainKey<'f>
+    where
+        'a: 'f,
+    {
+        let (table, filter) = (sought.table, sought.filter);
+        let mut columns = filter.equal & sought.steering(filter.equal, ColumnMask(0));
+        if columns != filter.equal {
+            columns |= sought.routes().filter(|it| it.merit.unique).take(1).map(|it| it.known()).collect();
+        }
+        let (key, logs) = (filter.key_in(columns, table), self.hint_logs(filter).unwrap_or_default());
+        let mut hashes: SmallVec<_> = smallvec![hash(&key)];
+        for log in &logs {
+            let hidden = log.hidden_after(self.offset_of_hints(filter));
+            hashes.extend(hidden.take_while(|_| self.budget.spend(1)).map(|it| !hash(it)));
+        }
+        hashes.sort_unstable();
+        hashes.dedup();
+        ChainKey {
+            table,
+            columns,
+            key,
+            flag: &filter.gate().flag,
+            logs,
+            hashes,
+        }
+    }
+}
+
+impl ChainKey<'_> {
+    /// How many chains there are to follow in each block.
+    pub fn chain_count(&self) -> usize {
+        self.hashes.len()
+    }
+
+    pub fn is_key_of(&self, row: &[u8]) -> bool {
+        self.table.key_of(row, self.columns) == self.key
+    }
+
+    /// A row that a hint hides is filed under that value, for those who read from before it was hidden.
+    fn hash_of(&self, row: &[u8]) -> Option<u32> {
+        if let Some(flag) = self.flag {
+            flag.passes_tests(self.table, row).then_some(())?;
+            let mut hints = self.logs.iter().zip(&flag.hints);
+            if let Some((_, hint)) = hints.find(|(log, _)| !log.shows_now(self.table, row)) {
+                return Some(!hash(&self.table.key_of(row, hint.columns())));
+            }
+        }
+        Some(hash(&self.table.key_of(row, self.columns)))
+    }
+}
+
+impl Chains {
+    pub fn new(key: &ChainKey) -> Chains {
+        Chains {
+            table: key.table.id(),
+            columns: key.columns,
+            flag: key.flag.clone(),
+            uses_hints: !key.logs.is_empty(),
+            entries_seen: 0,
+            heads: HashMap::default(),
+            links: Vec::new(),
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        (self.heads.capacity() + self.links.capacity()) * size_of::<(u32, u32)>()
+    }
+
+    pub fn serves(&self, key: &ChainKey) -> bool {
+        (self.table, self.columns, &self.flag) == (key.table.id(), key.columns, key.flag)
+            && self.uses_hints != key.logs.is_empty()
+    }
+
+    pub fn add(&mut self, key: &ChainKey, entry: u32, images: Images) {
+        let [old, new] = images.map(|row| key.hash_of(row?));
+        for hash in old.into_iter().chain(new.filter(|_| new != old)) {
+            let next = self.heads.insert(hash, self.links.len() as u32);
+            self.links.push((entry, next.unwrap_or(u32::MAX)));
+        }
+    }
+
+    /// Visits the entries from `first` on that are filed under `key`, newest first, until `visit` returns false.
+    pub fn follow(&self, key: &ChainKey, first: usize, visit: impl FnMut(usize) -> bool) {
+        let link = |&at: &u32| self.links.get(at as usize);
+        let chain = |hash| {
+            let links = std::iter::successors(self.heads.get(hash).and_then(link), |it| link(&it.1));
+            links.map(|it| it.0 as usize).take_while(|&entry| entry >= first)
+        };
+        if let [only] = &key.hashes[..] {
+            chain(only).all(visit);
+            return;
+        }
+        let mut entries = Vec::from_iter(key.hashes.iter().flat_map(chain));
+        entries.sort_unstable();
+        entries.dedup();
+        entries.into_iter().rev().all(visit);
+    }
+}
+
+fn hash(key: &[u8]) -> u32 {
+    (foldhash::quality::FixedState::default().hash_one(key) >> 32) as u32
+}

@@ -1,0 +1,58 @@
+//! Tries a flag's hints at a snapshot's offset, and finds the rows that its indexes lack there.
+
+use crate::Snapshot;
+use crate::budget::work;
+use smallvec::SmallVec;
+use worldkeep_query::{Filter, Gate, HashKey, Hint, Table};
+use worldkeep_schema::Offset;
+use worldkeep_state::HintLog;
+
+/// For each hint of a flag, how far its refiling has come.
+pub(crate) type Progress = SmallVec<[u64; 2]>;
+
+impl<'a> Snapshot<'a, '_> {
+    #[inline]
+    pub fn passes_hints(self, gate: &Gate, row: (&Table, &[u8])) -> bool {
+        gate.hints().iter().all(|hint| self.passes_hint(hint, row))
+    }
+
+    fn passes_hint(self, hint: &Hint, (table, row): (&Table, &[u8])) -> bool {
+        let log = self.world.hint_log(table.id(), hint);
+        (log.and_then(|it| it.showed(table, row, self.offset))).unwrap_or_else(|| {
+            let has_partner = |link| self.link_holds(&link, (table, row)) != hint.negated;
+            hint.links().any(has_partner) != hint.negated
+        })
+    }
+
+    /// The filter may have rows whose values were hidden after this offset, and no other hidden rows.
+    pub(crate) fn offset_of_hints(self, filter: &Filter) -> Offset {
+        Offset((self.offset.0).saturating_sub(filter.gate().lists_hints.into()))
+    }
+
+    /// One for each of the filter's hints. `None` unless they all reach back far enough.
+    #[inline]
+    pub(crate) fn hint_logs(self, filter: &Filter) -> Option<SmallVec<[&'a HintLog; 2]>> {
+        let log = |hint| self.world.hint_log(filter.table, hint);
+        let reaches = |log: &&HintLog| log.reaches(self.offset_of_hints(filter));
+        filter.gate().hints().iter().map(|hint| log(hint).filter(reaches)).collect()
+    }
+
+    pub(crate) fn refiling_progress(self, filter: &Filter) -> Progress {
+        self.hint_logs(filter).into_iter().flatten().map(HintLog::progress).collect()
+    }
+
+    /// Where to find the filter's rows that an index with its flag may have lacked since `progress`:
+    /// under these keys of these hash indexes. `None` if that is no longer known.
+    pub(crate) fn unfiled(self, filter: &Filter, progress: &Progress) -> Option<Vec<(Option<usize>, HashKey)>> {
+        let (table, mut places) = (self.catalog.table(filter.table), Vec::new());
+        let logs = self.hint_logs(filter)?.into_iter().zip(progress);
+        for ((log, &progress), hint) in logs.zip(filter.gate().hints()) {
+            let values = log.unfiled(self.offset_of_hints(filter), progress)?;
+            let values = values.take_while(|_| self.budget.spend(work::LOOKUP));
+            places.extend(values.filter_map(|value| table.hashed(hint.columns(), value)));
+        }
+        places.sort_unstable();
+        places.dedup();
+        Some(places)
+    }
+}

@@ -1,0 +1,132 @@
+//! Decides from which side of its links a selection is read.
+
+use crate::Snapshot;
+use crate::budget::work;
+use crate::route::Sought;
+use crate::stored::Stored;
+use hashbrown::HashSet;
+use worldkeep_query::{Filter, Key, Link, LinkTurn, Path, Selection};
+use worldkeep_schema::ColumnMask;
+
+/// A range is counted this far, to choose the side of a link to start from.
+const COUNTED_ROWS_MAX: usize = 256;
+
+/// Turns the partners of a link into a list of keys.
+#[derive(Default)]
+pub(crate) struct JoinedKeys(HashSet<Key>);
+
+impl JoinedKeys {
+    /// The selection's filter for the rows of `partner`, unless an earlier partner had the same.
+    pub fn filter_for(&mut self, snapshot: Snapshot, (selection, link): (&Selection, &Link), partner: &[u8]) -> Option<Filter> {
+        let [table, far] = [&selection.filter, &link.filter].map(|it| snapshot.catalog.table(it.table));
+        let joined = link.rows_of(table, (far, partner))?;
+        snapshot.budget.spend(joined.key.len() / work::BYTES_PER_ROW);
+        self.0.insert(joined.key.clone()).then_some(())?;
+        snapshot.budget.spend(selection.filter.test_bytes() / work::BYTES_PER_ROW);
+        selection.filter.narrowed(&joined, table)
+    }
+}
+
+impl<'a> Snapshot<'a, '_> {
+    /// Gives filters that have each row of `selection` once between them, until `visit` returns
+    /// false. That is its own, or one for each value that a link's few partners have.
+    #[inline]
+    pub(crate) fn for_each_part(self, selection: &Selection, mut visit: impl FnMut(&Filter) -> bool) {
+        let Some(link) = self.best_link(selection) else {
+            visit(&selection.filter);
+            return;
+        };
+        let mut keys = JoinedKeys::default();
+        let partners = self.scan(&link.filter);
+        partners.filter_map(|it| keys.filter_for(self, (selection, link), it)).all(|it| visit(&it));
+    }
+
+    /// The link from which to start, if that beats starting from the selected table.
+    #[inline]
+    pub fn best_link(self, selection: &Selection) -> Option<&Link> {
+        if selection.links.iter().all(|link| link.kind.negated) {
+            return None;
+        }
+        let near = self.seek(&selection.filter, &selection.links)?;
+        let usable = selection.links.iter().filter(|link| can_start_from(near, link));
+        let usable = usable.map(|link| (link, self.seek_without_links(&link.filter)));
+        let (link, far) = usable.max_by_key(|(_, far)| far.best().merit)?;
+        // A rule's remainder can keep a search for one row's partners from being narrowed.
+        if !is_narrowed_by(far, link.columns().1) {
+            return Some(link);
+        }
+        let [own, partners] = [near, far].map(|it| self.count_candidates(&it, COUNTED_ROWS_MAX));
+        let is_better = match (own, partners) {
+            (Ok(own), Ok(partners) | Err(partners)) if own <= partners => false,
+            (Ok(own) | Err(own), Ok(partners)) if partners * work::LOOKUP < own => true,
+            _ => far.best().merit > near.best().merit,
+        };
+        is_better.then_some(link)
+    }
+
+    /// How many rows a scan meets. A range is counted as far as `most`, which is then the error.
+    pub(crate) fn count_candidates(self, sought: &Sought, most: usize) -> Result<usize, usize> {
+        let route = sought.narrowest();
+        match sought.open(route) {
+            // Its row may be hidden.
+            _ if route.merit.unique => Ok(1),
+            Stored::One(_) => Ok(1),
+            Stored::Scattered(rows, _) => Ok(rows.size_hint().0),
+            Stored::All(_) => Ok(sought.stored.len()),
+            Stored::Ranged(rows, _) | Stored::Forward(rows) | Stored::Backward(rows) => {
+                let count = rows.take(most).count();
+                self.budget.spend(count / 4);
+                if count < most { Ok(count) } else { Err(most) }
+            }
+        }
+    }
+
+    /// At most as many rows as reading `selection` meets. It reads none.
+    pub fn least_rows_to_pass(self, selection: &Selection) -> usize {
+        let sought = self.seek(&selection.filter, &selection.links);
+        let has_one_way = |it: &Sought| !selection.links.iter().any(|link| can_start_from(*it, link));
+        sought.filter(has_one_way).map_or(0, |it| self.count_candidates(&it, 0).unwrap_or(0))
+    }
+
+    /// At least as many rows as a scan of `filter` meets. `links` are those of its selection.
+    pub fn rows_to_pass(self, filter: &Filter, links: &[Link]) -> usize {
+        self.seek(filter, links).map_or(0, |sought| {
+            (self.count_candidates(&sought, COUNTED_ROWS_MAX)).unwrap_or_else(|_| self.size_for(&sought))
+        })
+    }
+
+    /// How many rows a plan takes the table to have.
+    pub(crate) fn size_for(self, sought: &Sought) -> usize {
+        match sought.filter.guard {
+            Some(_) => self.rough_size(sought.filter.table),
+            None => sought.stored.len(),
+        }
+    }
+
+    /// `None` is the whole table. Also returns how many of the index's columns narrow the search.
+    pub fn searched_path(self, filter: &Filter, links: &[Link]) -> Option<(&'a Path, usize)> {
+        let route = self.seek(filter, links)?.best();
+        Some((route.path?, route.merit.known_columns + usize::from(route.merit.ranged)))
+    }
+}
+
+fn can_start_from(near: Sought, link: &Link) -> bool {
+    let is_filed = || near.filter.turn_of(link) == LinkTurn::AsHint && near.best().is_flagged();
+    !link.kind.negated && is_narrowed_by(near, link.columns().0) && !is_filed()
+        || link.kind.of_rule && !link.kind.negated && leads(near, link)
+}
+
+/// Whether the rule's own link gives the keys that an index of its branch begins with.
+fn leads(near: Sought, link: &Link) -> bool {
+    let (mut joined, columns) = (near, link.columns().0);
+    let guard = near.filter.guard.as_deref();
+    joined.has_passed_links = guard.is_some_and(|it| (near.filter.equal | columns).includes(it.linked));
+    near.filter.turn_of(link) == LinkTurn::First && !near.has_passed_links && is_narrowed_by(joined, columns)
+}
+
+fn is_narrowed_by(sought: Sought, columns: ColumnMask) -> bool {
+    let joined = sought.joined_on(columns);
+    let is_led = joined.best().merit.is_led_by_rule;
+    let mut routes = joined.routes().filter(|it| it.merit.is_led_by_rule == is_led);
+    routes.any(|it| it.merit.unique || it.known().intersects(columns))
+}

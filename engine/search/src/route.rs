@@ -1,0 +1,252 @@
+//! Chooses the index through which to find a filter's rows.
+//!
+//! The player's conditions may narrow an index only if the rule's have left no hidden row in it.
+//! Any other index is narrowed by the rule's conditions and by the columns that the game reveals. A
+//! unique key is the exception: its one row is looked up, and counts as missing if it is hidden.
+
+use crate::Snapshot;
+use crate::stored::{KeyRange, Stored, write_sort_key};
+use std::ops::Bound::{self, Excluded, Included};
+use worldkeep_query::{Filter, Guard, HashKey, Link, Path, Scalar, Table, Test};
+use worldkeep_schema::ColumnMask;
+use worldkeep_state::Table as StoredTable;
+
+/// A hash index with this few rows under the key beats a range of unknown size.
+const FEW_ROWS: usize = 256;
+
+/// A filter, with all that decides which indexes can find its rows.
+#[derive(Clone, Copy)]
+pub(crate) struct Sought<'a, 'f> {
+    pub table: &'a Table,
+    pub stored: &'a StoredTable,
+    pub filter: &'f Filter,
+    /// The columns that it fixes, and those that a join will.
+    equal: ColumnMask,
+    non_null: ColumnMask,
+    /// Whether it fixes the columns of the remainder's links, and those hold for its values.
+    pub has_passed_links: bool,
+    /// Whether the indexes with its flag can be read at the snapshot's offset.
+    may_use_flag: bool,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Route<'a> {
+    /// `None` is the whole table.
+    pub path: Option<&'a Path>,
+    /// The columns on which all the filter's conditions may narrow it. On others only the rule's do.
+    pub steered: ColumnMask,
+    pub merit: Merit,
+}
+
+/// Greater is better.
+#[derive(Clone, Copy, Default, Eq, Ord, PartialEq, PartialOrd)]
+pub(crate) struct Merit {
+    pub unique: bool,
+    /// It meets only rows with the keys and the flag of the rule's branch, if there is a rule.
+    pub is_led_by_rule: bool,
+    pub known_columns: usize,
+    pub ranged: bool,
+    is_flagged: bool,
+}
+
+impl<'a> Snapshot<'a, '_> {
+    /// `links` are those of the filter's selection. `None` if one of them hides all its rows.
+    #[inline]
+    pub(crate) fn seek<'f>(self, filter: &'f Filter, links: &[Link]) -> Option<Sought<'a, 'f>> {
+        let mut sought = self.seek_without_links(filter);
+        if let Some(holds) = self.try_links_on_key(filter, links) {
+            sought.has_passed_links = holds.then_some(true)?;
+        }
+        Some(sought)
+    }
+
+    #[inline]
+    pub(crate) fn seek_without_links<'f>(self, filter: &'f Filter) -> Sought<'a, 'f> {
+        let table = self.catalog.table(filter.table);
+        Sought {
+            table,
+            stored: self.stored(table),
+            filter,
+            equal: filter.equal,
+            non_null: filter.non_null(table),
+            has_passed_links: false,
+            may_use_flag: filter.gate().flag.is_some() && self.hint_logs(filter).is_some(),
+        }
+    }
+}
+
+impl<'a> Sought<'a, '_> {
+    /// For rating the routes that a join on `columns` would have. They cannot be opened.
+    pub fn joined_on(mut self, columns: ColumnMask) -> Self {
+        self.equal |= columns;
+        self.non_null |= columns;
+        self
+    }
+
+    /// The columns on which the player may steer a search that meets only rows which pass the
+    /// filter in `fixed` and `ranged`, and the flag.
+    pub fn steering(&self, fixed: ColumnMask, ranged: ColumnMask) -> ColumnMask {
+        let meets_hidden = |guard: &&Guard| {
+            !(fixed.includes(guard.gate.keys | guard.linked)
+                && (fixed | ranged).includes(guard.compared)
+                && (self.has_passed_links || guard.linked.is_empty()))
+        };
+        let guard = self.filter.guard.as_deref().filter(meets_hidden);
+        guard.map_or(ColumnMask::ALL, |guard| self.open_columns(guard))
+    }
+
+    fn open_columns(&self, guard: &Guard) -> ColumnMask {
+        match self.has_passed_links {
+            true => guard.gate.keys | guard.revealed | guard.linked,
+            false => guard.gate.keys | guard.revealed,
+        }
+    }
+
+    fn range_on(&self, column: u16, steered: ColumnMask) -> Option<[&Bound<Scalar>; 2]> {
+        let own = self.filter.tests.iter().filter(|_| steered.contains(column.into()));
+        let ruled = self.filter.guard.iter().flat_map(|guard| &guard.tests);
+        let mut ranges = own.chain(ruled).filter_map(Test::range);
+        ranges.find_map(|(at, low, high)| (at == usize::from(column)).then_some([low, high]))
+    }
+
+    #[inline]
+    fn through(&self, path: &'a Path) -> Option<Route<'a>> {
+        let is_flagged = path.flag.is_some();
+        let has_flag = path.flag == self.filter.gate().flag;
+        if is_flagged && !(has_flag && self.may_use_flag) || !self.stored.has_index(path.index.unwrap_or(0)) {
+            return None;
+        }
+        let unique = path.unique && (path.is_covered_by(self.non_null) || path.index.is_none() && path.is_covered_by(self.equal));
+        let prefix = |known: usize| ColumnMask::of(&path.columns[..known]);
+        let next = |known: usize| path.columns.get(known).copied().filter(|_| path.ordered);
+        let guard = self.filter.guard.as_deref().filter(|_| !unique);
+        let steered = match guard {
+            None => ColumnMask::ALL,
+            Some(guard) if !has_flag => self.open_columns(guard),
+            Some(_) => {
+                let known = path.known_prefix(self.equal);
+                // An index takes other ranges with their ends.
+                let exact = next(known).filter(|&it| self.table.holds_integers(it.into()));
+                let exact = exact.filter(|&it| self.has_only_a_range(it.into()));
+                self.steering(prefix(known), ColumnMask::of(exact.as_slice()))
+            }
+        };
+        let known_columns = path.known_prefix(self.equal & steered);
+        let ranged = next(known_columns).is_some_and(|it| self.range_on(it, steered).is_some());
+        let merit = Merit {
+            unique,
+            is_led_by_rule: guard.is_none_or(|it| has_flag && prefix(known_columns).includes(it.leading)),
+            known_columns,
+            ranged,
+            is_flagged,
+        };
+        let is_useful = known_columns > 0 || path.ordered || path.columns.is_empty();
+        is_useful.then_some(Route {
+            path: Some(path),
+            steered,
+            merit,
+        })
+    }
+
+    /// Whether the rule asks nothing else of `column`.
+    fn has_only_a_range(&self, column: usize) -> bool {
+        let mut tests = self.filter.guard.iter().flat_map(|guard| &guard.tests);
+        tests.all(|test| test.range().is_some() || !test.columns().contains(column))
+    }
+
+    /// Through each index that can be read, however little it narrows.
+    #[inline]
+    pub fn routes(&self) -> impl Iterator<Item = Route<'a>> {
+        (self.table.all_paths().iter()).filter_map(|path| self.through(path))
+    }
+
+    /// The one that narrows by the most columns.
+    #[inline]
+    pub fn best(&self) -> Route<'a> {
+        let guard = self.filter.guard.as_deref();
+        let whole = Route {
+            path: None,
+            steered: ColumnMask(0),
+            merit: Merit {
+                is_led_by_rule: guard.is_none_or(|it| it.leading.is_empty() && it.gate.flag.is_none()),
+                ..Merit::default()
+            },
+        };
+        let better = self.routes().filter(|route| route.merit > whole.merit);
+        better.max_by_key(|route| route.merit).unwrap_or(whole)
+    }
+
+    /// The best, or a hash index with fewer rows under the filter's key.
+    #[inline]
+    pub fn narrowest(&self) -> Route<'a> {
+        let best = self.best();
+        if best.merit.unique || self.has_whole_key(best) && !best.merit.ranged {
+            return best;
+        }
+        let count = |route: &Route| match route.path.filter(|path| !path.ordered) {
+            Some(path) => self.stored.lookup(path.index.expect("not unique"), &self.key(path)).size_hint().0,
+            None => FEW_ROWS,
+        };
+        let is_rival = |route: &Route| {
+            route.path.is_some_and(|path| !path.ordered) && route.merit.is_led_by_rule == best.merit.is_led_by_rule
+        };
+        let rival = self.routes().filter(is_rival).min_by_key(count);
+        rival.filter(|it| count(it) < count(&best)).unwrap_or(best)
+    }
+
+    /// Whether every row that `route` meets has the filter's key.
+    #[inline]
+    pub fn has_whole_key(&self, route: Route) -> bool {
+        route.merit.known_columns == self.equal.count()
+    }
+
+    #[inline]
+    pub fn key(&self, hashed: &Path) -> HashKey {
+        hashed.key_of(self.table, self.filter.equal, &self.filter.key)
+    }
+
+    pub fn range(&self, route: Route) -> KeyRange {
+        let (table, path) = (self.table, route.path.expect("an ordered index"));
+        let (known, rest) = path.columns.split_at(route.merit.known_columns);
+        let mut low = Vec::new();
+        for &column in known {
+            let value = self.filter.value_of(table, column.into());
+            write_sort_key(table, column, value.expect("a known column"), &mut low);
+        }
+        let mut high = low.clone();
+        if let Some(&column) = rest.first()
+            && let Some([from, to]) = self.range_on(column, route.steered)
+        {
+            for (bound, key) in [(from, &mut low), (to, &mut high)] {
+                if let Included(value) | Excluded(value) = bound {
+                    value.write_bound(table.column_type(column.into()), key);
+                }
+            }
+        }
+        KeyRange { low, high }
+    }
+
+    #[inline]
+    pub fn open(&self, route: Route) -> Stored<'a> {
+        let Some(path) = route.path else {
+            return Stored::All(Box::new(self.stored.rows()));
+        };
+        match path.index {
+            None => Stored::One(self.stored.get(&self.key(path))),
+            Some(index) if path.ordered => self.range(route).rows(self.stored, index).into(),
+            Some(index) => self.stored.lookup(index, &self.key(path)).into(),
+        }
+    }
+}
+
+impl Route<'_> {
+    pub fn is_flagged(&self) -> bool {
+        self.merit.is_flagged
+    }
+
+    /// The columns whose values narrow it.
+    pub fn known(&self) -> ColumnMask {
+        let columns = self.path.map_or(&[][..], |path| &path.columns);
+        ColumnMask::of(&columns[..self.merit.known_columns])
+    }
+}

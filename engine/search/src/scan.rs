@@ -1,0 +1,107 @@
+//! The rows of one filter at a snapshot's offset, all in one go.
+
+use crate::Snapshot;
+use crate::budget::{Budget, work};
+use crate::route::{Route, Sought};
+use crate::sieve::Sieve;
+use crate::stored::Stored;
+use std::collections::BTreeMap;
+use worldkeep_query::{Filter, Link};
+
+pub(crate) struct Scan<'a, 'f> {
+    sieve: Sieve<'a, 'f>,
+    stored: Stored<'a>,
+    /// Whether every stored row that it meets has the filter's key.
+    has_key: bool,
+    /// The rows that are not to be taken from the index, and whether each was there at the offset.
+    rewritten: BTreeMap<&'a [u8], bool>,
+    /// Those of them that pass. They come first, in no useful order.
+    pub restored: Vec<&'a [u8]>,
+    budget: &'f Budget,
+}
+
+impl<'a: 'f, 'f> Scan<'a, 'f> {
+    /// `stored` are the rows of `route`. They must also pass the tests of a filter, and some links.
+    #[inline]
+    pub fn new(
+        snapshot: Snapshot<'a, 'f>,
+        (sought, route, stored): (&Sought<'a, 'f>, Route, Stored<'a>),
+        also: (&'f Filter, &'f [Link]),
+    ) -> Self {
+        snapshot.budget.spend(work::LOOKUP);
+        let mut scan = Scan {
+            sieve: Sieve::new(snapshot, (sought, Some(route)), also),
+            stored,
+            has_key: sought.has_whole_key(route),
+            rewritten: BTreeMap::new(),
+            restored: Vec::new(),
+            budget: snapshot.budget,
+        };
+        if snapshot.offset < snapshot.world.offset() && !sought.table.holds_events() {
+            scan.rewind(snapshot, sought);
+        }
+        if route.is_flagged() {
+            scan.add_unfiled(snapshot, sought);
+        }
+        scan
+    }
+
+    /// A row's bytes include its key, so the oldest change that mentions them says it all.
+    fn rewind(&mut self, snapshot: Snapshot<'a, '_>, sought: &Sought<'a, 'f>) {
+        let (history, offset, latest) = (snapshot.history, snapshot.offset, snapshot.world.offset());
+        let (filter, key) = (sought.filter, snapshot.chain_key(sought));
+        let is_it = |row: &[u8]| key.is_key_of(row) && snapshot.permits(filter, row);
+        // A view that follows one row would otherwise pass all its later changes at each of them.
+        if offset.next() < latest
+            && filter.equal.includes(sought.table.key_columns())
+            && let Some(row) = history.row_written_at(offset, filter.table, is_it)
+        {
+            self.stored = Stored::One(None);
+            self.restored.extend(self.sieve.passes(row, false).then_some(row));
+            return;
+        }
+        history.changes_between((offset, latest), &key, self.budget, |_, [old, new]| {
+            self.rewritten.extend(new.map(|row| (row, false)));
+            self.rewritten.extend(old.map(|row| (row, true)));
+        });
+        let present = self.rewritten.iter().filter(|it| *it.1).map(|it| *it.0);
+        self.restored = present.filter(|row| self.sieve.passes(row, false)).collect();
+    }
+
+    fn add_unfiled(&mut self, snapshot: Snapshot<'a, '_>, sought: &Sought<'a, 'f>) {
+        let places = snapshot.unfiled(sought.filter, &snapshot.refiling_progress(sought.filter));
+        for (index, key) in places.expect("or the route would have no flag") {
+            let rows = match index {
+                Some(index) => sought.stored.lookup(index, &key).into(),
+                None => Stored::One(sought.stored.get(&key)),
+            };
+            for row in rows.take_while(|_| !self.budget.is_exhausted()) {
+                if self.sieve.passes(row, false) && !self.rewritten.contains_key(row) {
+                    self.rewritten.insert(row, true);
+                    self.restored.push(row);
+                }
+            }
+        }
+    }
+}
+
+impl<'a> Iterator for Scan<'a, '_> {
+    type Item = &'a [u8];
+
+    #[inline]
+    fn next(&mut self) -> Option<&'a [u8]> {
+        if let Some(row) = self.restored.pop() {
+            return Some(row);
+        }
+        while !self.budget.is_exhausted() {
+            let row = self.stored.next()?;
+            if self.rewritten.contains_key(row) {
+                continue;
+            }
+            if self.sieve.passes(row, self.has_key) {
+                return Some(row);
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,200 @@
+//! Keeps the indexes through which a search meets only rows that a rule shows.
+//!
+//! They follow from the schema, so neither the log nor an image has them. Only the copy of the world
+//! that players read keeps them, so the writer pays nothing. A publish or a change of permission can
+//! bring many rows to file, which is done a few at a time while commits go on.
+
+mod hints;
+
+pub use hints::HintLog;
+
+use crate::{Applied, Change, World};
+use worldkeep_query::{Catalog, Flag, Hint, Path};
+use worldkeep_schema::{ColumnMask, Offset, TableId};
+use worldkeep_store::{SlotId, Store, Table};
+
+/// A publish files this many rows at once, so that a small world never lacks its indexes.
+const FILINGS_AT_PUBLISH: usize = 2048;
+/// And a commit that changes a hint this many, since every search passes those that wait.
+const FILINGS_AT_COMMIT: usize = 64;
+
+#[derive(Debug, Default)]
+pub(crate) struct AddedIndexes {
+    catalog: Catalog,
+    tables: Vec<Kept>,
+}
+
+/// For one table.
+#[derive(Debug)]
+struct Kept {
+    id: TableId,
+    hints: Vec<HintLog>,
+    /// The columns that decide which of its indexes have a row.
+    deciding: ColumnMask,
+    /// The rows in the slots below this may be missing from a new index. Rows move only to lower
+    /// slots, so a walk downward misses none. `None` once all its indexes are complete.
+    unvisited: Option<u32>,
+}
+
+impl World {
+    /// Builds the indexes that rules add, and keeps them through [`World::apply_next`]. No
+    /// transaction may be begun on this copy after that.
+    pub fn keep_added_indexes(&mut self) {
+        let mut added = Box::<AddedIndexes>::default();
+        let (catalog, offset) = (Catalog::new(self.schema()), self.offset());
+        added.arrange(catalog, &mut self.store, (&[], offset));
+        self.added_indexes = Some(added);
+        self.file_rows(usize::MAX);
+    }
+
+    /// Files about `count` of the rows that wait for added indexes. Returns whether any are left.
+    pub fn file_rows(&mut self, count: usize) -> bool {
+        (self.added_indexes.as_mut()).is_some_and(|it| it.file(&mut self.store, count))
+    }
+
+    /// `None` if this copy keeps no added indexes, or if `hint` is not of this schema.
+    #[inline]
+    pub fn hint_log(&self, table: TableId, hint: &Hint) -> Option<&HintLog> {
+        let mut tables = self.added_indexes.as_ref()?.tables.iter();
+        tables.find(|it| it.id == table)?.log(hint)
+    }
+
+    #[inline]
+    pub(crate) fn follow_in_added_indexes(&mut self, applied: &Applied) {
+        let (Some(added), Some(offset)) = (&mut self.added_indexes, applied.offset) else {
+            return;
+        };
+        if let Some(published) = &applied.published {
+            let catalog = Catalog::new(&self.catalog.schema);
+            added.arrange(catalog, &mut self.store, (&published.rewritten, offset));
+        }
+        if !added.tables.is_empty() {
+            added.follow(&mut self.store, applied, offset);
+        }
+    }
+}
+
+impl AddedIndexes {
+    /// Takes a new schema, and keeps what that leaves as it was.
+    fn arrange(&mut self, catalog: Catalog, store: &mut Store, (rewritten, offset): (&[TableId], Offset)) {
+        let old_catalog = std::mem::replace(&mut self.catalog, catalog);
+        let mut old_tables = std::mem::take(&mut self.tables);
+        let is_unaltered = |id| {
+            let columns = &self.catalog.table(id).definition().columns;
+            !rewritten.contains(&id) && old_catalog.get(id).is_some_and(|it| it.definition().columns == *columns)
+        };
+        for table in self.catalog.tables() {
+            let id = table.id();
+            let has_old = is_unaltered(id) && store.table(id).is_some_and(Table::has_added_indexes);
+            let old = old_tables.iter_mut().find(|it| has_old && it.id == id);
+            let old_paths = old.as_ref().map_or(&[][..], |_| old_catalog.table(id).added_paths());
+            let mut kept = Kept {
+                id,
+                deciding: table.flags().map(Flag::columns).collect(),
+                unvisited: old.as_ref().and_then(|it| it.unvisited),
+                hints: old.map_or(Vec::new(), |it| std::mem::take(&mut it.hints)),
+            };
+            let hints = || table.flags().flat_map(|flag| &flag.hints);
+            (kept.hints).retain(|log| hints().any(|it| *it == log.hint) && is_unaltered(log.hint.far));
+            let old_position = |path: &Path| {
+                let mut hints = path.flag.iter().flat_map(|flag| &flag.hints);
+                let old = old_paths.iter().find(|it| it.is_like(path))?;
+                old.index.filter(|_| hints.all(|hint| kept.log(hint).is_some()))
+            };
+            let wanted = table.added_paths().iter().map(|it| (it.definition(), old_position(it)));
+            let wanted = Vec::from_iter(wanted);
+            for hint in hints() {
+                if kept.log(hint).is_none() {
+                    let tables = (table, self.catalog.table(hint.far));
+                    let partners = store.table(hint.far).expect("a table of the schema").rows();
+                    kept.hints.push(HintLog::new(hint, tables, partners, offset));
+                }
+            }
+            let stored = store.table_mut(id).expect("a table of the schema");
+            if wanted.iter().any(|(_, old)| old.is_none()) {
+                kept.unvisited = Some(stored.slot_count());
+            }
+            self.tables.extend((wanted.len() + kept.hints.len() > 0).then_some(kept));
+            stored.set_added_indexes(wanted);
+        }
+    }
+
+    fn follow(&mut self, store: &mut Store, applied: &Applied, offset: Offset) {
+        let mut has_flips = false;
+        for kept in &mut self.tables {
+            let table = self.catalog.table(kept.id);
+            for log in &mut kept.hints {
+                let tables = (table, self.catalog.table(log.hint.far));
+                has_flips |= log.follow(tables, applied.changes(), offset);
+            }
+            let decides = |it: &Change| {
+                it.table == kept.id && (it.old.is_none() || it.columns.intersects(kept.deciding))
+            };
+            for row in applied.changes().filter(decides).filter_map(|it| it.new) {
+                let stored = store.table_mut(kept.id).expect("a table of the schema");
+                if let Some(slot) = stored.find(stored.layout().key(row, &mut Vec::new())) {
+                    kept.refile(table, stored, slot);
+                }
+            }
+        }
+        if applied.published.is_some() {
+            self.file(store, FILINGS_AT_PUBLISH);
+        } else if has_flips {
+            self.file(store, FILINGS_AT_COMMIT);
+        }
+    }
+
+    fn file(&mut self, store: &mut Store, mut count: usize) -> bool {
+        for kept in self.tables.iter_mut().filter(|it| it.has_work()) {
+            let table = self.catalog.table(kept.id);
+            let stored = store.table_mut(kept.id).expect("a table of the schema");
+            let indexes = table.added_paths().len().max(1);
+            while count > 0 && kept.has_work() {
+                let rows = kept.file_some(table, stored, count.div_ceil(indexes));
+                count = count.saturating_sub(rows.max(1) * indexes);
+            }
+        }
+        self.tables.iter().any(Kept::has_work)
+    }
+}
+
+impl Kept {
+    #[inline]
+    fn log(&self, hint: &Hint) -> Option<&HintLog> {
+        self.hints.iter().find(|log| log.hint == *hint)
+    }
+
+    fn has_work(&self) -> bool {
+        self.unvisited.is_some() || self.hints.iter().any(HintLog::has_work)
+    }
+
+    /// Returns how many slots it has visited.
+    fn file_some(&mut self, table: &worldkeep_query::Table, stored: &mut Table, most: usize) -> usize {
+        if let Some(log) = self.hints.iter_mut().find(|it| it.has_work()) {
+            let slots = log.next_slots(table, stored, most);
+            slots.iter().for_each(|&slot| self.refile(table, stored, slot));
+            return slots.len();
+        }
+        let end = self.unvisited.unwrap_or(0);
+        let start = end.saturating_sub(most.try_into().unwrap_or(u32::MAX));
+        for slot in (start..end).map(SlotId) {
+            if stored.row_if_any(slot).is_some() {
+                self.refile(table, stored, slot);
+            }
+        }
+        self.unvisited = (start > 0).then_some(start);
+        let complete = table.added_paths().iter().filter(|_| start == 0);
+        complete.filter_map(|path| path.index).for_each(|index| stored.complete(index));
+        (end - start) as usize
+    }
+
+    fn refile(&self, table: &worldkeep_query::Table, stored: &mut Table, slot: SlotId) {
+        for path in table.added_paths() {
+            let row = stored.row(slot);
+            let is_shown = |hint| self.log(hint).expect("each has one").shows_now(table, row);
+            let passes = |flag: &Flag| flag.passes_tests(table, row) && flag.hints.iter().all(is_shown);
+            let is_picked = path.flag.as_deref().is_none_or(passes);
+            stored.pick(path.index.expect("not the primary key"), slot, is_picked);
+        }
+    }
+}
