@@ -6,7 +6,7 @@ use fastrand::Rng;
 use std::time::{Duration, Instant};
 use worldkeep_protocol::{Query, QueryId};
 use worldkeep_schema::Value;
-use worldkeep_views::{Limits, Views};
+use worldkeep_views::{Has, Limits, Update, Views};
 
 const PLAYERS: u32 = 40_000;
 const VIEWERS: u32 = 19_000;
@@ -218,25 +218,9 @@ fn resumes(
         bench.fan_out(&steps);
         players.play(bench, gap);
         for n in slots {
-            let ((viewer, principal), queries, start) = (viewer(n), queries(n), Instant::now());
-            match (bench.views)
-                .resume(
-                    &bench.world,
-                    viewer,
-                    principal,
-                    &queries,
-                    from,
-                    &mut bench.deltas,
-                )
-                .unwrap()
-            {
-                Some(done) => {
-                    resumed.0.push(start.elapsed());
-                    bench.fan_out(&[done.steps]);
-                }
-                None => refused
-                    .0
-                    .push(start.elapsed() + bench.subscribe(n, queries)),
+            match bench.connect(n, &queries(n), Has::Cache(from)) {
+                (slices, Update::Resumed(_)) => resumed.0.push(slices.iter().sum()),
+                (slices, _) => refused.0.push(slices.iter().sum()),
             }
         }
     }

@@ -30,7 +30,7 @@ pub struct Arrival<'h> {
 
 #[derive(Clone, Copy, Debug)]
 pub enum Has {
-    /// Its queries' rows at this offset.
+    /// Its queries' rows at this offset, which the world has reached.
     Cache(Offset),
     /// No rows. It gets the events after this offset.
     NoCache { since: Offset, may_lack_events: bool },

@@ -18,7 +18,7 @@ fn edited(ty: Type, old: impl Into<Value>, query: impl Into<Query>) -> Result<St
     let reason = |error: QueryError| error.reason;
     let statement = EditStatement::parse(&catalog, &query.into()).map_err(reason)?;
     let found = (statement.rows_query())
-        .map(|query| (stage.views).query_once(&stage.world, principal(ADMIN), query));
+        .map(|query| stage.rows(ADMIN, query));
     let found = found.transpose().map_err(reason)?;
     let edit = statement.edit(found.as_ref()).map_err(reason)?;
     let new = edit.rows[0].sides()[1].unwrap();

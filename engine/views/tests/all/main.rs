@@ -1,4 +1,4 @@
-mod accounts;
+mod loads;
 mod bounds;
 mod cache;
 mod costs;

@@ -33,7 +33,7 @@ fn stage() -> Stage {
 fn summarize(stage: &mut Stage, client: u32, text: &str) -> Result<Vec<Vec<Sql>>, QueryError> {
     let summary = Summary::parse(text).expect("a summary")?;
     let query = Query::new(summary.rows_query(stage.world.schema()));
-    let rows = (stage.views).query_once(&stage.world, principal(client), &query)?;
+    let rows = stage.rows(client, &query)?;
     let rows = summary.fold(&rows)?;
     let mut reader = Reader::new(&rows.rows);
     let mut read = |ty| to_sql(&Value::read(ty, &mut reader).unwrap());
