@@ -104,11 +104,18 @@ async fn read(
     age: Duration,
 ) -> Result<Result<Rows, HttpError>, HttpError> {
     let mut session = session_to_read(gateway, caller, age).await?;
-    let mut query = query.clone();
-    if let Some(summary) = summary {
-        query.text = summary.rows_query(&session.schema);
-    }
-    let rows = session.query(query).await?;
+    let for_schema = |schema: &Schema| Query {
+        text: summary.map_or_else(|| query.text.clone(), |it| it.rows_query(schema)),
+        parameters: query.parameters.clone(),
+    };
+    // A session hears of a new schema before any answer under it, but perhaps not before it asks.
+    let rows = loop {
+        let asked = for_schema(&session.schema);
+        let rows = session.query(asked.clone()).await?;
+        if asked.text == for_schema(&session.schema).text {
+            break rows;
+        }
+    };
     gateway.pool.put(caller, None, session);
     Ok(rows)
 }
