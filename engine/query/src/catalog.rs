@@ -4,14 +4,14 @@ use crate::error::Result;
 use crate::positions::AmbiguousPositions;
 use crate::rule::{Rule, WantedIndex};
 use crate::scalar::{integer_limits, is_float, present_type};
-use smallvec::SmallVec;
 use crate::{Flag, Key, Plan, Scalar, contain_panic, parse, plan};
+use smallvec::SmallVec;
 use std::sync::Arc;
 use worldkeep_protocol::TableShape;
 use worldkeep_schema::limits::FIRST_ADDED_INDEX;
 use worldkeep_schema::{
-    ColumnMask, Composite, IndexDef, IndexKind, Reader, RowLayout, Schema, SchemaError, TableDef, TableId,
-    TableKind, Type, Visibility,
+    ColumnMask, Composite, IndexDef, IndexKind, Reader, RowLayout, Schema, SchemaError, TableDef,
+    TableId, TableKind, Type, Visibility,
 };
 
 /// For one table. A rule that wants more is as safe, but some of its searches are slower.
@@ -126,7 +126,11 @@ impl Catalog {
             let has_all =
                 |path: &Path| path.known_prefix(columns) == columns.0.count_ones() as usize;
             let table = self.table(table);
-            !table.is_identified_by(columns) && !table.paths().iter().any(has_all)
+            // The rule may ask for NULL in an optional column.
+            let is_optional = |&it: &usize| matches!(table.column_type(it), Type::Option(_));
+            let optional = (0..table.layout.column_count()).filter(is_optional);
+            let non_null = ColumnMask(optional.fold(columns.0, |mask, it| mask & !(1 << it)));
+            !table.is_identified_by(non_null) && !table.paths.iter().any(has_all)
         });
         lacking.sort_unstable_by_key(|&(table, columns)| (table, columns.0));
         lacking.dedup();
@@ -154,11 +158,15 @@ impl Catalog {
 
     /// For what may outlast this catalog.
     pub fn shared_table(&self, id: TableId) -> Arc<Table> {
-        self.tables[usize::from(id.0)].clone().expect("a table of this schema")
+        self.tables[usize::from(id.0)]
+            .clone()
+            .expect("a table of this schema")
     }
 
     fn table_mut(&mut self, id: TableId) -> &mut Table {
-        let table = self.tables[usize::from(id.0)].as_mut().and_then(Arc::get_mut);
+        let table = self.tables[usize::from(id.0)]
+            .as_mut()
+            .and_then(Arc::get_mut);
         table.expect("a table that is not yet shared")
     }
 }
@@ -290,7 +298,9 @@ impl Table {
             match (&path.flag, &columns[..]) {
                 (None, _) => format!("index `{name}` by ({columns}) for a rule"),
                 (Some(_), "") => format!("index the rows of `{name}` that its rule may show"),
-                (Some(_), _) => format!("index the rows of `{name}` that its rule may show by ({columns})"),
+                (Some(_), _) => {
+                    format!("index the rows of `{name}` that its rule may show by ({columns})")
+                }
             }
         });
         added.chain(rule.flat_map(|it| it.notes(self))).collect()
@@ -312,7 +322,8 @@ impl Table {
     }
 
     pub(crate) fn float_columns(&self) -> ColumnMask {
-        let floats = (self.positions(ColumnMask::ALL)).filter(|&it| is_float(present_type(self.column_type(it))));
+        let floats = (self.positions(ColumnMask::ALL))
+            .filter(|&it| is_float(present_type(self.column_type(it))));
         floats.map(|column| ColumnMask(1 << column)).collect()
     }
 
@@ -388,7 +399,9 @@ impl Table {
 
     /// Whether knowing `columns` narrows a search through some index.
     pub fn is_indexed_by(&self, columns: ColumnMask) -> bool {
-        self.paths().iter().any(|path| path.known_prefix(columns) > 0)
+        self.paths()
+            .iter()
+            .any(|path| path.known_prefix(columns) > 0)
     }
 
     /// Whether some index narrows a search by `column`, if `others` are known too.
@@ -397,7 +410,7 @@ impl Table {
         (self.paths().iter()).any(|p| p.columns[..p.known_prefix(known)].contains(&(column as u16)))
     }
 
-    /// Whether at most one row has any given values in `columns`.
+    /// Whether at most one row has any given values in `columns`, of which none is NULL.
     pub fn is_identified_by(&self, columns: ColumnMask) -> bool {
         (self.paths().iter()).any(|path| path.unique && path.is_covered_by(columns))
     }
@@ -410,8 +423,17 @@ impl Path {
         if self.mask == columns && self.columns.is_sorted() {
             return SmallVec::from_slice(key);
         }
-        let value = |&column: &u16| table.split_key(key, columns).find(|it| it.0 == usize::from(column));
-        self.columns.iter().filter_map(value).flat_map(|it| it.1).copied().collect()
+        let value = |&column: &u16| {
+            table
+                .split_key(key, columns)
+                .find(|it| it.0 == usize::from(column))
+        };
+        self.columns
+            .iter()
+            .filter_map(value)
+            .flat_map(|it| it.1)
+            .copied()
+            .collect()
     }
 
     /// For one that the game did not declare.
@@ -419,7 +441,11 @@ impl Path {
         IndexDef {
             name: "rule".into(),
             columns: self.columns.clone(),
-            kind: if self.ordered { IndexKind::Ordered } else { IndexKind::Hash },
+            kind: if self.ordered {
+                IndexKind::Ordered
+            } else {
+                IndexKind::Hash
+            },
             unique: false,
         }
     }

@@ -6,7 +6,7 @@ use crate::{Comparison, Guard, Scalar, Table};
 use smallvec::SmallVec;
 use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
-use worldkeep_schema::{ColumnMask, TableId};
+use worldkeep_schema::{ColumnMask, TableId, Type};
 
 /// The encoded values of some columns, in the table's order.
 pub type Key = SmallVec<[u8; 16]>;
@@ -84,12 +84,8 @@ impl Test {
             Test::Within { column, low, high } => {
                 (low.as_ref(), high.as_ref()).contains(&value(*column))
             }
-            Test::NoneOf { column, values } => {
-                values.binary_search(&value(*column)).is_err()
-            }
-            Test::OneOf { column, values } => {
-                values.binary_search(&value(*column)).is_ok()
-            }
+            Test::NoneOf { column, values } => values.binary_search(&value(*column)).is_err(),
+            Test::OneOf { column, values } => values.binary_search(&value(*column)).is_ok(),
             Test::Columns {
                 left,
                 comparison,
@@ -113,14 +109,18 @@ impl Test {
         size_of::<Test>()
             + match self {
                 Test::Within { low, high, .. } => bound(low) + bound(high),
-                Test::NoneOf { values, .. } | Test::OneOf { values, .. } => values.iter().map(Scalar::bytes).sum(),
+                Test::NoneOf { values, .. } | Test::OneOf { values, .. } => {
+                    values.iter().map(Scalar::bytes).sum()
+                }
                 Test::Columns { .. } => 0,
             }
     }
 
     pub fn columns(&self) -> ColumnMask {
         match *self {
-            Test::Within { column, .. } | Test::NoneOf { column, .. } | Test::OneOf { column, .. } => ColumnMask(1 << column),
+            Test::Within { column, .. }
+            | Test::NoneOf { column, .. }
+            | Test::OneOf { column, .. } => ColumnMask(1 << column),
             Test::Columns { left, right, .. } => ColumnMask(1 << left | 1 << right),
         }
     }
@@ -210,6 +210,20 @@ impl Filter {
         values.find_map(|(at, value)| (at == column).then_some(value))
     }
 
+    /// The columns that it fixes at something other than NULL, which many rows may have even in a
+    /// unique index.
+    #[inline]
+    pub fn non_null(&self, table: &Table) -> ColumnMask {
+        // The common case, since a NULL is a zero.
+        if !self.key.contains(&0) {
+            return self.equal;
+        }
+        let is_optional = |column| matches!(table.column_type(column), Type::Option(_));
+        let values = table.split_key(&self.key, self.equal);
+        let nulls = values.filter(|&(column, value)| value == [0] && is_optional(column));
+        ColumnMask(nulls.fold(self.equal.0, |mask, (column, _)| mask & !(1 << column)))
+    }
+
     /// Whether `other` has no condition that this filter lacks.
     pub fn implies(&self, other: &Filter, table: &Table) -> bool {
         let mut values = table.split_key(&other.key, other.equal);
@@ -228,7 +242,8 @@ impl Filter {
     /// so that a joined value cannot lead to rows that a rule hides.
     pub fn with_key_of(&self, other: &Filter, table: &Table) -> Option<Filter> {
         let own = table.split_key(&self.key, self.equal);
-        let mut values = SmallVec::<[_; 4]>::from_iter(own.chain(table.split_key(&other.key, other.equal)));
+        let mut values =
+            SmallVec::<[_; 4]>::from_iter(own.chain(table.split_key(&other.key, other.equal)));
         values.sort_unstable();
         values.dedup();
         let equal = self.equal | other.equal;
@@ -325,7 +340,11 @@ impl Link {
     /// The rows of `near` of which `partner` is one, if it passes the filter. `None` if there can be none.
     #[inline]
     pub fn rows_of(&self, near: &Table, partner: (&Table, &[u8])) -> Option<Filter> {
-        Filter::joining(near, partner, self.on.iter().map(|&(near, far)| (far, near)))
+        Filter::joining(
+            near,
+            partner,
+            self.on.iter().map(|&(near, far)| (far, near)),
+        )
     }
 
     /// The columns that it joins on: the selected table's, and the partner's.

@@ -64,6 +64,14 @@ pub enum LinkTurn {
 }
 
 impl Guard {
+    /// The columns by which the rule or the player can ever steer a search.
+    pub fn steering_columns(&self) -> ColumnMask {
+        match self.has_remainder() {
+            true => self.gate.keys | self.compared | self.linked | self.revealed,
+            false => ColumnMask::ALL,
+        }
+    }
+
     #[inline]
     pub fn is_only_keys(&self) -> bool {
         self.gate.flag.is_none() && !self.has_remainder()
@@ -206,7 +214,11 @@ impl Filter {
             table: self.table,
             equal: *keys,
             key: self.key_in(*keys, table),
-            tests: self.tests_in(ColumnMask(0)).chain(flagged).cloned().collect(),
+            tests: self
+                .tests_in(ColumnMask(0))
+                .chain(flagged)
+                .cloned()
+                .collect(),
             guard: self.guard.clone(),
         }
     }

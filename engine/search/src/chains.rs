@@ -49,8 +49,15 @@ impl<'a> Snapshot<'a, '_> {
         visit: impl FnMut(Offset, Images<'a>),
     ) {
         // A link that hides all its rows now may show them later.
-        let sought = self.seek(filter, links).unwrap_or_else(|| self.seek_without_links(filter));
-        (self.history).changes_between((after, until), &self.chain_key(&sought), self.budget, visit);
+        let sought = self
+            .seek(filter, links)
+            .unwrap_or_else(|| self.seek_without_links(filter));
+        (self.history).changes_between(
+            (after, until),
+            &self.chain_key(&sought),
+            self.budget,
+            visit,
+        );
     }
 
     pub(crate) fn chain_key<'f>(self, sought: &Sought<'a, 'f>) -> ChainKey<'f>
@@ -60,13 +67,28 @@ impl<'a> Snapshot<'a, '_> {
         let (table, filter) = (sought.table, sought.filter);
         let mut columns = filter.equal & sought.steering(filter.equal, ColumnMask(0));
         if columns != filter.equal {
-            columns |= sought.routes().filter(|it| it.merit.unique).take(1).map(|it| it.known()).collect();
+            columns |= sought
+                .routes()
+                .filter(|it| it.merit.unique)
+                .take(1)
+                .map(|it| it.known())
+                .collect();
         }
-        let (key, logs) = (filter.key_in(columns, table), self.hint_logs(filter).unwrap_or_default());
+        let (key, logs) = (
+            filter.key_in(columns, table),
+            self.hint_logs(filter).unwrap_or_default(),
+        );
         let mut hashes: SmallVec<_> = smallvec![hash(&key)];
         for log in &logs {
-            let hidden = log.hidden_after(self.offset_of_hints(filter));
-            hashes.extend(hidden.take_while(|_| self.budget.spend(1)).map(|it| !hash(it)));
+            let listed = log
+                .shown_at(self.offset.next())
+                .filter(|_| filter.gate().lists_hints);
+            let hidden = log.hidden_after(self.offset_of_hints(filter)).chain(listed);
+            hashes.extend(
+                hidden
+                    .take_while(|_| self.budget.spend(1))
+                    .map(|it| !hash(it)),
+            );
         }
         hashes.sort_unstable();
         hashes.dedup();
@@ -91,12 +113,12 @@ impl ChainKey<'_> {
         self.table.key_of(row, self.columns) == self.key
     }
 
-    /// A row that a hint hides is filed under that value, for those who read from before it was hidden.
-    fn hash_of(&self, row: &[u8]) -> Option<u32> {
+    /// A row that a hint hid at `offset` is filed under that value, for those who read from before it was hidden.
+    fn hash_of(&self, row: &[u8], offset: Offset) -> Option<u32> {
         if let Some(flag) = self.flag {
             flag.passes_tests(self.table, row).then_some(())?;
             let mut hints = self.logs.iter().zip(&flag.hints);
-            if let Some((_, hint)) = hints.find(|(log, _)| !log.shows_now(self.table, row)) {
+            if let Some((_, hint)) = hints.find(|(log, _)| !log.showed(self.table, row, offset)) {
                 return Some(!hash(&self.table.key_of(row, hint.columns())));
             }
         }
@@ -126,8 +148,9 @@ impl Chains {
             && self.uses_hints != key.logs.is_empty()
     }
 
-    pub fn add(&mut self, key: &ChainKey, entry: u32, images: Images) {
-        let [old, new] = images.map(|row| key.hash_of(row?));
+    pub fn add(&mut self, key: &ChainKey, (entry, offset): (u32, Offset), [old, new]: Images) {
+        let sides = [(old, Offset(offset.0 - 1)), (new, offset)];
+        let [old, new] = sides.map(|(row, offset)| key.hash_of(row?, offset));
         for hash in old.into_iter().chain(new.filter(|_| new != old)) {
             let next = self.heads.insert(hash, self.links.len() as u32);
             self.links.push((entry, next.unwrap_or(u32::MAX)));
@@ -138,8 +161,11 @@ impl Chains {
     pub fn follow(&self, key: &ChainKey, first: usize, visit: impl FnMut(usize) -> bool) {
         let link = |&at: &u32| self.links.get(at as usize);
         let chain = |hash| {
-            let links = std::iter::successors(self.heads.get(hash).and_then(link), |it| link(&it.1));
-            links.map(|it| it.0 as usize).take_while(|&entry| entry >= first)
+            let links =
+                std::iter::successors(self.heads.get(hash).and_then(link), |it| link(&it.1));
+            links
+                .map(|it| it.0 as usize)
+                .take_while(|&entry| entry >= first)
         };
         if let [only] = &key.hashes[..] {
             chain(only).all(visit);

@@ -55,12 +55,18 @@ impl Cursor {
         first: Option<(&Order, usize)>,
     ) -> (Cursor, Option<Ties>) {
         snapshot.budget.spend(work::LOOKUP);
-        let (mut rests, mut refiled, mut ties, mut has_passed_links) = (Vec::new(), None, None, false);
+        let (mut rests, mut refiled, mut ties, mut has_passed_links) =
+            (Vec::new(), None, None, false);
         if let Some(sought) = snapshot.seek(&filter, links) {
             let walk = first.and_then(|first| snapshot.best_walk(&sought, first));
-            let (route, descending) = (walk.as_ref()).map_or_else(|| (sought.narrowest(), false), |it| (it.route, it.descending));
+            let (route, descending) = (walk.as_ref()).map_or_else(
+                || (sought.narrowest(), false),
+                |it| (it.route, it.descending),
+            );
             rests.push(Rest::of(&sought, route, descending));
-            refiled = route.is_flagged().then(|| snapshot.refiling_progress(&filter));
+            refiled = route
+                .is_flagged()
+                .then(|| snapshot.refiling_progress(&filter));
             (ties, has_passed_links) = (walk.map(|it| it.ties), sought.has_passed_links);
         }
         let cursor = Cursor {
@@ -98,7 +104,12 @@ impl Cursor {
         };
         if let Rest::Unique = rest {
             self.rests.clear();
-            return out.extend(snapshot.scan_linked(&self.filter, links).into_iter().flatten());
+            return out.extend(
+                snapshot
+                    .scan_linked(&self.filter, links)
+                    .into_iter()
+                    .flatten(),
+            );
         }
         let (mut sought, mut met) = (snapshot.seek_without_links(&self.filter), Vec::new());
         sought.has_passed_links = self.has_passed_links;
@@ -116,7 +127,11 @@ impl Cursor {
             return;
         };
         match snapshot.unfiled(&self.filter, &progress) {
-            Some(places) => (self.rests).extend(places.into_iter().map(|(index, key)| Rest::group(index, key))),
+            Some(places) => (self.rests).extend(
+                places
+                    .into_iter()
+                    .map(|(index, key)| Rest::group(index, key)),
+            ),
             None => *self = Cursor::new(snapshot, (self.filter.clone(), links), None).0,
         }
     }
@@ -158,7 +173,9 @@ impl Rest {
                 *end = start;
                 start == 0
             }
-            Rest::Group { index: None, key, .. } => {
+            Rest::Group {
+                index: None, key, ..
+            } => {
                 out.extend(stored.get(key));
                 true
             }
@@ -183,11 +200,17 @@ impl Rest {
                 let from = |whole| past.as_deref().map_or(Included(whole), Excluded);
                 let (low, high) = (&range.low[..], &range.high[..]);
                 match descending {
-                    true => out.extend((stored.range(*index, Included(low), from(high)).rev()).take(count)),
-                    false => out.extend(stored.range(*index, from(low), Included(high)).take(count)),
+                    true => out.extend(
+                        (stored.range(*index, Included(low), from(high)).rev()).take(count),
+                    ),
+                    false => {
+                        out.extend(stored.range(*index, from(low), Included(high)).take(count))
+                    }
                 }
                 if let Some(last) = out.last() {
-                    table.layout().write_ordered(last, columns, past.insert(Vec::new()));
+                    table
+                        .layout()
+                        .write_ordered(last, columns, past.insert(Vec::new()));
                 }
                 out.len() < count
             }

@@ -18,10 +18,11 @@ impl<'a> Snapshot<'a, '_> {
 
     fn passes_hint(self, hint: &Hint, (table, row): (&Table, &[u8])) -> bool {
         let log = self.world.hint_log(table.id(), hint);
-        (log.and_then(|it| it.showed(table, row, self.offset))).unwrap_or_else(|| {
-            let has_partner = |link| self.link_holds(&link, (table, row)) != hint.negated;
-            hint.links().any(has_partner) != hint.negated
-        })
+        let has_partner = |link| self.link_holds(&link, (table, row)) != hint.negated;
+        match log.filter(|it| it.reaches(self.offset)) {
+            Some(log) => log.showed(table, row, self.offset),
+            None => hint.links().any(has_partner) != hint.negated,
+        }
     }
 
     /// The filter may have rows whose values were hidden after this offset, and no other hidden rows.
@@ -34,16 +35,29 @@ impl<'a> Snapshot<'a, '_> {
     pub(crate) fn hint_logs(self, filter: &Filter) -> Option<SmallVec<[&'a HintLog; 2]>> {
         let log = |hint| self.world.hint_log(filter.table, hint);
         let reaches = |log: &&HintLog| log.reaches(self.offset_of_hints(filter));
-        filter.gate().hints().iter().map(|hint| log(hint).filter(reaches)).collect()
+        filter
+            .gate()
+            .hints()
+            .iter()
+            .map(|hint| log(hint).filter(reaches))
+            .collect()
     }
 
     pub(crate) fn refiling_progress(self, filter: &Filter) -> Progress {
-        self.hint_logs(filter).into_iter().flatten().map(HintLog::progress).collect()
+        self.hint_logs(filter)
+            .into_iter()
+            .flatten()
+            .map(HintLog::progress)
+            .collect()
     }
 
     /// Where to find the filter's rows that an index with its flag may have lacked since `progress`:
     /// under these keys of these hash indexes. `None` if that is no longer known.
-    pub(crate) fn unfiled(self, filter: &Filter, progress: &Progress) -> Option<Vec<(Option<usize>, HashKey)>> {
+    pub(crate) fn unfiled(
+        self,
+        filter: &Filter,
+        progress: &Progress,
+    ) -> Option<Vec<(Option<usize>, HashKey)>> {
         let (table, mut places) = (self.catalog.table(filter.table), Vec::new());
         let logs = self.hint_logs(filter)?.into_iter().zip(progress);
         for ((log, &progress), hint) in logs.zip(filter.gate().hints()) {

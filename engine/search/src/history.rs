@@ -214,13 +214,17 @@ impl History {
     }
 
     /// The one row of `table` that `is_it`, as it was at `offset`, if a small commit wrote it then or next.
-    pub(crate) fn row_written_at(&self, offset: Offset, table: TableId, is_it: impl Fn(&[u8]) -> bool) -> Option<&[u8]> {
+    pub(crate) fn row_written_at(
+        &self,
+        offset: Offset,
+        table: TableId,
+        is_it: impl Fn(&[u8]) -> bool,
+    ) -> Option<&[u8]> {
         let image = |offset: Offset, side: usize| {
             let block = &self.blocks[self.place_of(offset)];
             let entries = block.entries_of(offset).iter().take(UNCHAINED_MAX);
             let own = entries.filter(|entry| entry.table == table);
-            (own.filter_map(|entry| block.images(entry)[side]))
-                .find(|row| is_it(row))
+            (own.filter_map(|entry| block.images(entry)[side])).find(|row| is_it(row))
         };
         let written = (offset > self.start_of([&table])).then(|| image(offset, 1));
         written.flatten().or_else(|| image(offset.next(), 0))
@@ -250,7 +254,7 @@ impl History {
             }
             let entries = block.first_entry(from)..block.entries.len();
             let mut found = |entry: &Entry| {
-                let offset = Offset(block.first.0 + u64::from(entry.commit));
+                let offset = block.offset_of(entry);
                 if offset <= until {
                     visit(offset, block.images(entry));
                 }
@@ -295,6 +299,10 @@ impl Block {
         commit.map_or(self.entries.len(), |commit| commit.first_entry as usize)
     }
 
+    fn offset_of(&self, entry: &Entry) -> Offset {
+        Offset(self.first.0 + u64::from(entry.commit))
+    }
+
     fn entries_of(&self, offset: Offset) -> &[Entry] {
         &self.entries[self.first_entry(offset)..self.first_entry(offset.next())]
     }
@@ -316,7 +324,13 @@ impl Block {
         (entry.lengths).map(|length| rest.split_off(..length.checked_sub(1)? as usize))
     }
 
-    fn follow_chain(&self, key: &ChainKey, first: usize, budget: &Budget, mut found: impl FnMut(&Entry) -> bool) {
+    fn follow_chain(
+        &self,
+        key: &ChainKey,
+        first: usize,
+        budget: &Budget,
+        mut found: impl FnMut(&Entry) -> bool,
+    ) {
         let mut all = self.chains.borrow_mut();
         let position = all.iter().position(|it| it.serves(key));
         // It is taken out, since `found` may follow other chains.
@@ -325,7 +339,7 @@ impl Block {
         let unseen = (chains.entries_seen as u32..).zip(&self.entries[chains.entries_seen..]);
         budget.spend((self.entries.len() - chains.entries_seen) / SKIPS_PER_ROW);
         for (position, entry) in unseen.filter(|(_, entry)| entry.table == key.table.id()) {
-            chains.add(key, position, self.images(entry));
+            chains.add(key, (position, self.offset_of(entry)), self.images(entry));
             budget.spend(1);
         }
         chains.entries_seen = self.entries.len();

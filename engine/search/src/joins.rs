@@ -17,12 +17,22 @@ pub(crate) struct JoinedKeys(HashSet<Key>);
 
 impl JoinedKeys {
     /// The selection's filter for the rows of `partner`, unless an earlier partner had the same.
-    pub fn filter_for(&mut self, snapshot: Snapshot, (selection, link): (&Selection, &Link), partner: &[u8]) -> Option<Filter> {
-        let [table, far] = [&selection.filter, &link.filter].map(|it| snapshot.catalog.table(it.table));
+    pub fn filter_for(
+        &mut self,
+        snapshot: Snapshot,
+        (selection, link): (&Selection, &Link),
+        partner: &[u8],
+    ) -> Option<Filter> {
+        let [table, far] =
+            [&selection.filter, &link.filter].map(|it| snapshot.catalog.table(it.table));
         let joined = link.rows_of(table, (far, partner))?;
-        snapshot.budget.spend(joined.key.len() / work::BYTES_PER_ROW);
+        snapshot
+            .budget
+            .spend(joined.key.len() / work::BYTES_PER_ROW);
         self.0.insert(joined.key.clone()).then_some(())?;
-        snapshot.budget.spend(selection.filter.test_bytes() / work::BYTES_PER_ROW);
+        snapshot
+            .budget
+            .spend(selection.filter.test_bytes() / work::BYTES_PER_ROW);
         selection.filter.narrowed(&joined, table)
     }
 }
@@ -31,14 +41,20 @@ impl<'a> Snapshot<'a, '_> {
     /// Gives filters that have each row of `selection` once between them, until `visit` returns
     /// false. That is its own, or one for each value that a link's few partners have.
     #[inline]
-    pub(crate) fn for_each_part(self, selection: &Selection, mut visit: impl FnMut(&Filter) -> bool) {
+    pub(crate) fn for_each_part(
+        self,
+        selection: &Selection,
+        mut visit: impl FnMut(&Filter) -> bool,
+    ) {
         let Some(link) = self.best_link(selection) else {
             visit(&selection.filter);
             return;
         };
         let mut keys = JoinedKeys::default();
         let partners = self.scan(&link.filter);
-        partners.filter_map(|it| keys.filter_for(self, (selection, link), it)).all(|it| visit(&it));
+        partners
+            .filter_map(|it| keys.filter_for(self, (selection, link), it))
+            .all(|it| visit(&it));
     }
 
     /// The link from which to start, if that beats starting from the selected table.
@@ -48,7 +64,10 @@ impl<'a> Snapshot<'a, '_> {
             return None;
         }
         let near = self.seek(&selection.filter, &selection.links)?;
-        let usable = selection.links.iter().filter(|link| can_start_from(near, link));
+        let usable = selection
+            .links
+            .iter()
+            .filter(|link| can_start_from(near, link));
         let usable = usable.map(|link| (link, self.seek_without_links(&link.filter)));
         let (link, far) = usable.max_by_key(|(_, far)| far.best().merit)?;
         // A rule's remainder can keep a search for one row's partners from being narrowed.
@@ -84,14 +103,18 @@ impl<'a> Snapshot<'a, '_> {
     /// At most as many rows as reading `selection` meets. It reads none.
     pub fn least_rows_to_pass(self, selection: &Selection) -> usize {
         let sought = self.seek(&selection.filter, &selection.links);
-        let has_one_way = |it: &Sought| !selection.links.iter().any(|link| can_start_from(*it, link));
-        sought.filter(has_one_way).map_or(0, |it| self.count_candidates(&it, 0).unwrap_or(0))
+        let has_one_way =
+            |it: &Sought| !selection.links.iter().any(|link| can_start_from(*it, link));
+        sought
+            .filter(has_one_way)
+            .map_or(0, |it| self.count_candidates(&it, 0).unwrap_or(0))
     }
 
     /// At least as many rows as a scan of `filter` meets. `links` are those of its selection.
     pub fn rows_to_pass(self, filter: &Filter, links: &[Link]) -> usize {
         self.seek(filter, links).map_or(0, |sought| {
-            (self.count_candidates(&sought, COUNTED_ROWS_MAX)).unwrap_or_else(|_| self.size_for(&sought))
+            (self.count_candidates(&sought, COUNTED_ROWS_MAX))
+                .unwrap_or_else(|_| self.size_for(&sought))
         })
     }
 
@@ -106,7 +129,10 @@ impl<'a> Snapshot<'a, '_> {
     /// `None` is the whole table. Also returns how many of the index's columns narrow the search.
     pub fn searched_path(self, filter: &Filter, links: &[Link]) -> Option<(&'a Path, usize)> {
         let route = self.seek(filter, links)?.best();
-        Some((route.path?, route.merit.known_columns + usize::from(route.merit.ranged)))
+        Some((
+            route.path?,
+            route.merit.known_columns + usize::from(route.merit.ranged),
+        ))
     }
 }
 
@@ -120,13 +146,18 @@ fn can_start_from(near: Sought, link: &Link) -> bool {
 fn leads(near: Sought, link: &Link) -> bool {
     let (mut joined, columns) = (near, link.columns().0);
     let guard = near.filter.guard.as_deref();
-    joined.has_passed_links = guard.is_some_and(|it| (near.filter.equal | columns).includes(it.linked));
-    near.filter.turn_of(link) == LinkTurn::First && !near.has_passed_links && is_narrowed_by(joined, columns)
+    joined.has_passed_links =
+        guard.is_some_and(|it| (near.filter.equal | columns).includes(it.linked));
+    near.filter.turn_of(link) == LinkTurn::First
+        && !near.has_passed_links
+        && is_narrowed_by(joined, columns)
 }
 
 fn is_narrowed_by(sought: Sought, columns: ColumnMask) -> bool {
     let joined = sought.joined_on(columns);
     let is_led = joined.best().merit.is_led_by_rule;
-    let mut routes = joined.routes().filter(|it| it.merit.is_led_by_rule == is_led);
+    let mut routes = joined
+        .routes()
+        .filter(|it| it.merit.is_led_by_rule == is_led);
     routes.any(|it| it.merit.unique || it.known().intersects(columns))
 }

@@ -114,7 +114,13 @@ impl<'a> Snapshot<'a, '_> {
     }
 
     /// Offers at least the first rows from `start` that pass `filter` and `links`.
-    fn gather(self, (filter, links): (&Filter, &[Link]), order: &Order, start: Start, leaders: &mut Leaders<'a>) {
+    fn gather(
+        self,
+        (filter, links): (&Filter, &[Link]),
+        order: &Order,
+        start: Start,
+        leaders: &mut Leaders<'a>,
+    ) {
         let count = leaders.count;
         let Some(sought) = self.seek(filter, links) else {
             return;
@@ -166,14 +172,21 @@ impl<'a> Snapshot<'a, '_> {
     }
 
     /// The index to walk for `count` rows, unless sorting all that another search finds is cheaper.
-    pub(crate) fn best_walk(self, sought: &Sought<'a, '_>, (order, count): (&Order, usize)) -> Option<Walk<'a>> {
+    pub(crate) fn best_walk(
+        self,
+        sought: &Sought<'a, '_>,
+        (order, count): (&Order, usize),
+    ) -> Option<Walk<'a>> {
         let (walk, best) = (Walk::best(sought, order)?, sought.best());
         let index = |route: Route| route.path.map(|path| path.index);
         if best.merit.ranged && index(best) != index(walk.route) {
             // If the range has n of the table's rows, a walk passes `rows / n` for each that it takes.
             let even = (self.size_for(sought).saturating_mul(count) / work::SORTED_ROW).isqrt();
             let most = even.min(self.budget.left() / work::LOOKUP);
-            if self.count_candidates(sought, most).is_ok_and(|rows| rows <= even) {
+            if self
+                .count_candidates(sought, most)
+                .is_ok_and(|rows| rows <= even)
+            {
                 return None;
             }
         }
@@ -181,7 +194,12 @@ impl<'a> Snapshot<'a, '_> {
     }
 
     /// The index that [`Snapshot::first_rows`] walks for `selection`, unless it sorts.
-    pub fn walked_path(self, selection: &Selection, order: &Order, count: usize) -> Option<&'a Path> {
+    pub fn walked_path(
+        self,
+        selection: &Selection,
+        order: &Order,
+        count: usize,
+    ) -> Option<&'a Path> {
         let mut walk = None;
         self.for_each_part(selection, |filter| {
             let sought = self.seek(filter, &selection.links);
@@ -193,12 +211,18 @@ impl<'a> Snapshot<'a, '_> {
 
     /// Whether an index leads from any row of `selection` straight to the next in `order`.
     pub fn can_step(self, selection: &Selection, order: &Order) -> bool {
-        let (filter, sought) = (&selection.filter, self.seek_without_links(&selection.filter));
+        let (filter, sought) = (
+            &selection.filter,
+            self.seek_without_links(&selection.filter),
+        );
         let is_direct = |Walk { route, ties, .. }: Walk| {
-            let ranged = route.path.and_then(|it| it.columns.get(route.merit.known_columns));
+            let ranged = route
+                .path
+                .and_then(|it| it.columns.get(route.merit.known_columns));
             let flag = route.path.and_then(|it| it.flag.as_deref());
             let is_filed = |test: &Test| {
-                test.range().is_some_and(|range| ranged == Some(&(range.0 as u16)))
+                test.range()
+                    .is_some_and(|range| ranged == Some(&(range.0 as u16)))
                     || flag.is_some_and(|flag| flag.tests.contains(test))
             };
             let is_hint = |link| flag.is_some() && filter.turn_of(link) == LinkTurn::AsHint;
@@ -216,7 +240,9 @@ impl<'t> Walk<'t> {
     fn best(sought: &Sought<'t, '_>, order: &Order) -> Option<Walk<'t>> {
         let narrowness = |it: &Route| (it.merit.is_led_by_rule, it.merit.known_columns);
         let best = Some(sought.best()).filter(|it| !it.merit.unique)?;
-        let routes = sought.routes().filter(|it| narrowness(it) >= narrowness(&best));
+        let routes = sought
+            .routes()
+            .filter(|it| narrowness(it) >= narrowness(&best));
         (routes.filter_map(|route| Walk::new(sought, route, order)))
             .max_by_key(|walk| (walk.ties.are_complete, walk.ties.columns.len()))
     }
@@ -244,7 +270,10 @@ impl<'t> Walk<'t> {
         columns.contains(&first.column).then(|| Walk {
             route,
             descending: first.descending,
-            ties: Ties { columns, are_complete },
+            ties: Ties {
+                columns,
+                are_complete,
+            },
             fixed_in_order: (order.columns().iter().map(|sort| sort.column))
                 .filter(|&column| is_fixed(column))
                 .collect(),

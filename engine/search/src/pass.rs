@@ -12,6 +12,8 @@ use worldkeep_schema::Offset;
 
 /// For how many values it remembers from step to step whether they have a partner.
 const KNOWN_MAX: usize = 1024;
+/// A walk that needs few more rows still tries so many in a step.
+const WALKED_ROWS_MIN: usize = 8;
 
 pub(crate) struct Pass {
     /// It may leave out rows that come after so many in this order.
@@ -58,14 +60,20 @@ impl Pass {
 
     /// Must be given all commits after its offset, since a partner that is gone by now still leads
     /// to the rows that it had.
-    pub fn note_commits(&mut self, snapshot: Snapshot, selection: &Selection, offsets: (Offset, Offset)) {
+    pub fn note_commits(
+        &mut self,
+        snapshot: Snapshot,
+        selection: &Selection,
+        offsets: (Offset, Offset),
+    ) {
         let Some(Partners { link, keys, .. }) = &mut self.partners else {
             return;
         };
         let partners = (&link.filter, &[][..]);
         snapshot.changes(partners, offsets, |_, [old, _]| {
             let old = old.filter(|row| snapshot.passes_filter(partners, row));
-            self.waiting.extend(old.and_then(|row| keys.filter_for(snapshot, (selection, link), row)));
+            self.waiting
+                .extend(old.and_then(|row| keys.filter_for(snapshot, (selection, link), row)));
         });
     }
 
@@ -81,8 +89,15 @@ impl Pass {
             return self.find_more(snapshot, selection, count).then_some(rows);
         };
         self.walk.take_if(|_| !cursor.is_in_order());
-        let count = self.walk.as_ref().map_or(count, |walk| count.min(walk.left.max(1)));
-        cursor.read(snapshot, (&selection.links, &mut self.known), (count, &mut rows));
+        let count = self
+            .walk
+            .as_ref()
+            .map_or(count, |walk| count.min(walk.left.max(WALKED_ROWS_MIN)));
+        cursor.read(
+            snapshot,
+            (&selection.links, &mut self.known),
+            (count, &mut rows),
+        );
         rows.retain(|row| !was_written(row));
         if self.known.len() > KNOWN_MAX {
             self.known.clear();
@@ -90,7 +105,8 @@ impl Pass {
         let table = snapshot.catalog.table(selection.filter.table);
         if let (Some(walk), Some(&latest)) = (&mut self.walk, rows.last()) {
             if walk.left > 0 {
-                (walk.left, walk.last) = (walk.left - rows.len(), latest.to_vec());
+                let taken = rows.len().min(walk.left);
+                (walk.left, walk.last) = (walk.left - taken, rows[taken - 1].to_vec());
             }
             if walk.left == 0 && !walk.ties.tie(table, &walk.last, latest) {
                 cursor.end_order();
@@ -112,12 +128,17 @@ impl Pass {
             });
             return true;
         }
-        let Some(Partners { link, cursor, keys }) = self.partners.as_mut().filter(|it| !it.cursor.is_finished()) else {
+        let Some(Partners { link, cursor, keys }) =
+            self.partners.as_mut().filter(|it| !it.cursor.is_finished())
+        else {
             return false;
         };
         let mut rows = Vec::new();
         cursor.read(snapshot, (&[], &mut Known::new()), (count, &mut rows));
-        self.waiting.extend(rows.iter().filter_map(|row| keys.filter_for(snapshot, (selection, link), row)));
+        self.waiting.extend(
+            rows.iter()
+                .filter_map(|row| keys.filter_for(snapshot, (selection, link), row)),
+        );
         true
     }
 }

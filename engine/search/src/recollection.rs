@@ -133,10 +133,16 @@ impl Reading {
 
     /// Reads one more block of it.
     fn read_history(&mut self, snapshot: Snapshot, selection: &Selection) {
-        let offsets = (self.known_until, snapshot.history.end_of_block(self.known_until));
+        let offsets = (
+            self.known_until,
+            snapshot.history.end_of_block(self.known_until),
+        );
         self.known_until = offsets.1;
         let (filter, mut changes) = (&selection.filter, Vec::new());
-        let (table, selected) = (snapshot.catalog.table(filter.table), (filter, &selection.links[..]));
+        let (table, selected) = (
+            snapshot.catalog.table(filter.table),
+            (filter, &selection.links[..]),
+        );
         snapshot.changes(selected, offsets, |_, rows| changes.push(rows));
         let passes = |row: &&[u8]| snapshot.passes_filter(selected, row);
         for [old, new] in changes.into_iter().rev() {

@@ -103,7 +103,11 @@ impl<'a> Sought<'a, '_> {
     }
 
     fn range_on(&self, column: u16, steered: ColumnMask) -> Option<[&Bound<Scalar>; 2]> {
-        let own = self.filter.tests.iter().filter(|_| steered.contains(column.into()));
+        let own = self
+            .filter
+            .tests
+            .iter()
+            .filter(|_| steered.contains(column.into()));
         let ruled = self.filter.guard.iter().flat_map(|guard| &guard.tests);
         let mut ranges = own.chain(ruled).filter_map(Test::range);
         ranges.find_map(|(at, low, high)| (at == usize::from(column)).then_some([low, high]))
@@ -113,10 +117,14 @@ impl<'a> Sought<'a, '_> {
     fn through(&self, path: &'a Path) -> Option<Route<'a>> {
         let is_flagged = path.flag.is_some();
         let has_flag = path.flag == self.filter.gate().flag;
-        if is_flagged && !(has_flag && self.may_use_flag) || !self.stored.has_index(path.index.unwrap_or(0)) {
+        if is_flagged && !(has_flag && self.may_use_flag)
+            || !self.stored.has_index(path.index.unwrap_or(0))
+        {
             return None;
         }
-        let unique = path.unique && (path.is_covered_by(self.non_null) || path.index.is_none() && path.is_covered_by(self.equal));
+        let unique = path.unique
+            && (path.is_covered_by(self.non_null)
+                || path.index.is_none() && path.is_covered_by(self.equal));
         let prefix = |known: usize| ColumnMask::of(&path.columns[..known]);
         let next = |known: usize| path.columns.get(known).copied().filter(|_| path.ordered);
         let guard = self.filter.guard.as_deref().filter(|_| !unique);
@@ -135,7 +143,8 @@ impl<'a> Sought<'a, '_> {
         let ranged = next(known_columns).is_some_and(|it| self.range_on(it, steered).is_some());
         let merit = Merit {
             unique,
-            is_led_by_rule: guard.is_none_or(|it| has_flag && prefix(known_columns).includes(it.leading)),
+            is_led_by_rule: guard
+                .is_none_or(|it| has_flag && prefix(known_columns).includes(it.leading)),
             known_columns,
             ranged,
             is_flagged,
@@ -168,7 +177,8 @@ impl<'a> Sought<'a, '_> {
             path: None,
             steered: ColumnMask(0),
             merit: Merit {
-                is_led_by_rule: guard.is_none_or(|it| it.leading.is_empty() && it.gate.flag.is_none()),
+                is_led_by_rule: guard
+                    .is_none_or(|it| it.leading.is_empty() && it.gate.flag.is_none()),
                 ..Merit::default()
             },
         };
@@ -184,11 +194,17 @@ impl<'a> Sought<'a, '_> {
             return best;
         }
         let count = |route: &Route| match route.path.filter(|path| !path.ordered) {
-            Some(path) => self.stored.lookup(path.index.expect("not unique"), &self.key(path)).size_hint().0,
+            Some(path) => {
+                self.stored
+                    .lookup(path.index.expect("not unique"), &self.key(path))
+                    .size_hint()
+                    .0
+            }
             None => FEW_ROWS,
         };
         let is_rival = |route: &Route| {
-            route.path.is_some_and(|path| !path.ordered) && route.merit.is_led_by_rule == best.merit.is_led_by_rule
+            route.path.is_some_and(|path| !path.ordered)
+                && route.merit.is_led_by_rule == best.merit.is_led_by_rule
         };
         let rival = self.routes().filter(is_rival).min_by_key(count);
         rival.filter(|it| count(it) < count(&best)).unwrap_or(best)

@@ -48,7 +48,8 @@ impl<'a: 'f, 'f> Scan<'a, 'f> {
 
     /// A row's bytes include its key, so the oldest change that mentions them says it all.
     fn rewind(&mut self, snapshot: Snapshot<'a, '_>, sought: &Sought<'a, 'f>) {
-        let (history, offset, latest) = (snapshot.history, snapshot.offset, snapshot.world.offset());
+        let (history, offset, latest) =
+            (snapshot.history, snapshot.offset, snapshot.world.offset());
         let (filter, key) = (sought.filter, snapshot.chain_key(sought));
         let is_it = |row: &[u8]| key.is_key_of(row) && snapshot.permits(filter, row);
         // A view that follows one row would otherwise pass all its later changes at each of them.
@@ -57,7 +58,8 @@ impl<'a: 'f, 'f> Scan<'a, 'f> {
             && let Some(row) = history.row_written_at(offset, filter.table, is_it)
         {
             self.stored = Stored::One(None);
-            self.restored.extend(self.sieve.passes(row, false).then_some(row));
+            self.restored
+                .extend(self.sieve.passes(row, false).then_some(row));
             return;
         }
         history.changes_between((offset, latest), &key, self.budget, |_, [old, new]| {
@@ -65,7 +67,9 @@ impl<'a: 'f, 'f> Scan<'a, 'f> {
             self.rewritten.extend(old.map(|row| (row, true)));
         });
         let present = self.rewritten.iter().filter(|it| *it.1).map(|it| *it.0);
-        self.restored = present.filter(|row| self.sieve.passes(row, false)).collect();
+        self.restored = present
+            .filter(|row| self.sieve.passes(row, false))
+            .collect();
     }
 
     fn add_unfiled(&mut self, snapshot: Snapshot<'a, '_>, sought: &Sought<'a, 'f>) {

@@ -99,7 +99,8 @@ impl Snapshot<'_, '_> {
     #[inline]
     pub fn selects(self, selection: &Selection, row: &[u8]) -> bool {
         let (filter, links) = (&selection.filter, &selection.links[..]);
-        self.passes_filter((filter, links), row) && self.links_hold((filter, links), LinkTurn::Last, row)
+        self.passes_filter((filter, links), row)
+            && self.links_hold((filter, links), LinkTurn::Last, row)
     }
 
     /// Whether `row` passes `filter` and its whole rule. `links` are those of its selection.
@@ -141,7 +142,9 @@ impl Snapshot<'_, '_> {
     #[inline]
     pub(crate) fn try_links_on_key(self, filter: &Filter, links: &[Link]) -> Option<bool> {
         let linked = filter.guard.as_ref()?.linked;
-        let mut first = links.iter().filter(|link| filter.turn_of(link) == LinkTurn::First);
+        let mut first = links
+            .iter()
+            .filter(|link| filter.turn_of(link) == LinkTurn::First);
         (!linked.is_empty() && !links.is_empty() && filter.equal.includes(linked)).then(|| {
             first.all(|link| {
                 let [table, far] = [filter, &link.filter].map(|it| self.catalog.table(it.table));

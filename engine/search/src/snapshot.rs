@@ -44,19 +44,28 @@ impl<'a, 'b> Snapshot<'a, 'b> {
         'a: 'f,
         'b: 'f,
     {
-        self.scan_linked(filter, &[]).expect("there is no link to hide its rows")
+        self.scan_linked(filter, &[])
+            .expect("there is no link to hide its rows")
     }
 
     /// The rows of `filter` that pass `links`. `None` if those hide them all.
     #[inline]
-    pub(crate) fn scan_linked<'f>(self, filter: &'f Filter, links: &'f [Link]) -> Option<Scan<'a, 'f>>
+    pub(crate) fn scan_linked<'f>(
+        self,
+        filter: &'f Filter,
+        links: &'f [Link],
+    ) -> Option<Scan<'a, 'f>>
     where
         'a: 'f,
         'b: 'f,
     {
         let sought = self.seek(filter, links)?;
         let route = sought.narrowest();
-        Some(Scan::new(self, (&sought, route, sought.open(route)), (filter, links)))
+        Some(Scan::new(
+            self,
+            (&sought, route, sought.open(route)),
+            (filter, links),
+        ))
     }
 
     /// Whether `filter` has a row with the key of `joined`, which [has its key](Filter::with_key_of).
@@ -90,10 +99,12 @@ impl<'a, 'b> Snapshot<'a, 'b> {
     /// A hint that `filters` are about to be scanned. The look-ups come close together, so that the
     /// processor can start one while it waits for another.
     pub fn prefetch<'f>(self, filters: impl Iterator<Item = &'f Filter>) {
-        let hashed = filters.filter(|it| it.guard.as_ref().is_none_or(|guard| guard.is_only_keys()));
+        let hashed =
+            filters.filter(|it| it.guard.as_ref().is_none_or(|guard| guard.is_only_keys()));
         let hashed = hashed.filter_map(|filter| {
             let table = self.catalog.table(filter.table);
-            let ((index, key), stored) = (table.hashed(filter.equal, &filter.key)?, self.stored(table));
+            let ((index, key), stored) =
+                (table.hashed(filter.equal, &filter.key)?, self.stored(table));
             Some((stored, index.filter(|&it| stored.has_index(it))?, key))
         });
         let hashed: SmallVec<[_; 16]> = hashed.collect();

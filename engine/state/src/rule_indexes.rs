@@ -20,12 +20,20 @@ impl RuleIndexes {
     }
 
     pub(crate) fn on(&self, table: &TableDef) -> impl Iterator<Item = IndexDef> {
-        self.0.table(table.id).partner_paths().iter().map(Path::definition)
+        self.0
+            .table(table.id)
+            .partner_paths()
+            .iter()
+            .map(Path::definition)
     }
 
     /// Those that [only committed state](crate::World::keep_added_indexes) keeps.
     pub(crate) fn added_to(&self, table: &TableDef) -> impl Iterator<Item = IndexDef> {
-        self.0.table(table.id).added_paths().iter().map(Path::definition)
+        self.0
+            .table(table.id)
+            .added_paths()
+            .iter()
+            .map(Path::definition)
     }
 
     /// How much more of a voter's memory they take once `table` has the definition `new`.

@@ -87,7 +87,9 @@ impl Clone for World {
             added_indexes: None,
         };
         self.images.ids().for_each(|image| copy.cancel_image(image));
-        copy.store.tables_mut().for_each(|table| table.set_added_indexes([]));
+        copy.store
+            .tables_mut()
+            .for_each(|table| table.set_added_indexes([]));
         copy
     }
 }

@@ -17,7 +17,12 @@ pub(crate) struct Constants<'a> {
 struct NoRows;
 
 impl Anchors<'static> for NoRows {
-    fn read(&mut self, _: AnchorSelections, _: ColumnMask, _: Meter) -> Result<AnchorRows<'static>> {
+    fn read(
+        &mut self,
+        _: AnchorSelections,
+        _: ColumnMask,
+        _: Meter,
+    ) -> Result<AnchorRows<'static>> {
         unreachable!("a constant follows no row")
     }
 
@@ -43,7 +48,13 @@ fn is_constant(step: &Step) -> bool {
 impl<'a> Constants<'a> {
     fn bind<T>(&self, bind: impl FnOnce(&mut Binder<'_, '_, 'static>) -> T) -> T {
         let (plan, anchors) = ((self.plan, &Arguments(Default::default())), &mut NoRows);
-        bind(&mut Binder::new(self.catalog, plan, Identity::default(), anchors, Meter::Rule))
+        bind(&mut Binder::new(
+            self.catalog,
+            plan,
+            Identity::default(),
+            anchors,
+            Meter::Rule,
+        ))
     }
 
     pub fn tests(&self, table: &Table, conditions: &[(usize, &Condition)]) -> Result<Vec<Test>> {
@@ -58,7 +69,8 @@ impl<'a> Constants<'a> {
     /// `None` unless the subquery, which a link can stand for, picks its rows by constants alone.
     pub fn subquery_hint(&self, column: usize, subquery: usize, negated: bool) -> Option<Hint> {
         let is_fixed = |branch: &Branch| {
-            branch.checks.is_empty() && matches!(&branch.anchors[..], [only] if is_constant(&only.step))
+            branch.checks.is_empty()
+                && matches!(&branch.anchors[..], [only] if is_constant(&only.step))
         };
         let branches = &self.plan.subqueries[subquery].branches;
         branches.iter().all(is_fixed).then_some(())?;

@@ -142,7 +142,8 @@ impl<'a> Binder<'a, '_, '_> {
         let (all_permits, mut all) = (self.permits(rule, purpose)?, Selected::default());
         let listed = own.domains.listed();
         let primary_key = own.domains.table.key_columns();
-        for ((shape, parts), permits) in rule.shapes.iter().zip(&rule.parts).zip(all_permits.iter()) {
+        for ((shape, parts), permits) in rule.shapes.iter().zip(&rule.parts).zip(all_permits.iter())
+        {
             // Each side lists its own windows, so that together they make no more than was counted.
             let mut permits = permits.clone();
             // Listed values stay as they are, so most steps need no copy for each branch.
@@ -155,7 +156,7 @@ impl<'a> Binder<'a, '_, '_> {
                 }
             };
             // Each cell that could not steer a search would pass over the same rows.
-            (own.domains).settle_without(shape.equal, !rule.steering_columns(parts));
+            (own.domains).settle_without(shape.equal, !parts.guard.steering_columns());
             permits
                 .iter_mut()
                 .for_each(|permit| permit.domains.settle_permit(listed));
@@ -198,7 +199,9 @@ impl<'a> Binder<'a, '_, '_> {
         }
         Ok(Selected {
             is_hidden: true,
-            equal: ColumnMask(listed.0 | rule.fixed().0),
+            equal: ColumnMask(
+                (listed.0 | rule.fixed().0) & !(own.domains.nulls().0 | rule.nulls().0),
+            ),
             ..all
         })
     }
@@ -231,7 +234,7 @@ impl<'a> Binder<'a, '_, '_> {
             bytes: own.bytes(),
             is_hidden: true,
             tests: tests + shape.links.len(),
-            equal: listed,
+            equal: ColumnMask(listed.0 & !own.domains.nulls().0),
         };
         if selected.count() > SELECTIONS_MAX {
             return Err(too_many_selections());

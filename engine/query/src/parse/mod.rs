@@ -65,8 +65,14 @@ pub(crate) fn query(catalog: &Catalog, text: &str, admin: bool) -> Result<Statem
 }
 
 /// The rule of `table` as a query for the rows that it shows, and the columns after its `REVEALING`.
-pub(crate) fn rule(catalog: &Catalog, table: &Table, text: &str) -> Result<(Statement, ColumnMask)> {
-    let (rule, names) = tokens::parse(text, |parser| Ok((parser.parse_expr()?, revealed_names(parser)?)))?;
+pub(crate) fn rule(
+    catalog: &Catalog,
+    table: &Table,
+    text: &str,
+) -> Result<(Statement, ColumnMask)> {
+    let (rule, names) = tokens::parse(text, |parser| {
+        Ok((parser.parse_expr()?, revealed_names(parser)?))
+    })?;
     let (scope, mut revealed) = (scope_of(table, Author::Rule), ColumnMask(0));
     for name in names {
         let (column, _) = scope.column(&Expr::Identifier(name))?.expect("a name");
@@ -92,7 +98,8 @@ pub(crate) fn rule(catalog: &Catalog, table: &Table, text: &str) -> Result<(Stat
 }
 
 fn revealed_names(parser: &mut Parser) -> std::result::Result<Vec<ast::Ident>, ParserError> {
-    let is_it = |word: &Word| word.quote_style.is_none() && word.value.eq_ignore_ascii_case("REVEALING");
+    let is_it =
+        |word: &Word| word.quote_style.is_none() && word.value.eq_ignore_ascii_case("REVEALING");
     if !matches!(&parser.peek_token().token, Token::Word(word) if is_it(word)) {
         return Ok(Vec::new());
     }

@@ -60,7 +60,10 @@ impl Rule {
                 if !self.is_worth_copying(parts, path) || !self.may_steer(parts, path) {
                     continue;
                 }
-                let others = path.columns.iter().filter(|&&it| !leading.contains(it.into()));
+                let others = path
+                    .columns
+                    .iter()
+                    .filter(|&&it| !leading.contains(it.into()));
                 match (path.ordered, has_keys_alone) {
                     (true, false) => wanted.push(copy(leading, others.copied().collect())),
                     (true, true) => copies.push(copy(leading, others.copied().collect())),
@@ -72,7 +75,8 @@ impl Rule {
         }
         for &(id, columns) in self.parts.iter().flat_map(|parts| &parts.looked_up) {
             let table = catalog.table(id);
-            let is_served = columns.is_empty() || table.holds_events() || table.is_indexed_by(columns);
+            let is_served =
+                columns.is_empty() || table.holds_events() || table.is_indexed_by(columns);
             wanted.extend((!is_served).then(|| WantedIndex::on(id, columns)));
         }
         wanted.extend(copies);
@@ -96,17 +100,8 @@ impl Rule {
 
     /// Whether a search could be narrowed by more of the index than the branch's keys.
     fn may_steer(&self, parts: &Parts, path: &Path) -> bool {
-        let (open, leading) = (self.steering_columns(parts), parts.guard.leading);
+        let (open, leading) = (parts.guard.steering_columns(), parts.guard.leading);
         !leading.includes(ColumnMask::of(&path.columns[..path.known_prefix(open)]))
-    }
-
-    /// The columns by which the rule or the player may steer a search under one branch.
-    pub fn steering_columns(&self, parts: &Parts) -> ColumnMask {
-        let guard = &parts.guard;
-        match guard.has_remainder() {
-            true => guard.leading | guard.compared | guard.linked | self.revealed,
-            false => ColumnMask::ALL,
-        }
     }
 
     /// What the game's programmer should know of searches under it.
@@ -118,17 +113,31 @@ impl Rule {
                 "let a player who times queries on `{name}` try values of ({columns}) in rows that its rule hides"
             ));
         }
-        for parts in self.searched_branches(table).filter(|it| it.guard.has_remainder()) {
+        for parts in self
+            .searched_branches(table)
+            .filter(|it| it.guard.has_remainder())
+        {
             let guard = &parts.guard;
             // One range of whole numbers is narrowed without meeting a hidden row.
-            let is_one_range = guard.compared.count() == 1 && !guard.compared.intersects(table.float_columns());
-            let ranged = if is_one_range { guard.compared } else { ColumnMask(0) };
-            let indexes = table.paths().iter().filter(|it| self.is_worth_copying(parts, it));
+            let is_one_range =
+                guard.compared.count() == 1 && !guard.compared.intersects(table.float_columns());
+            let ranged = if is_one_range {
+                guard.compared
+            } else {
+                ColumnMask(0)
+            };
+            let indexes = table
+                .paths()
+                .iter()
+                .filter(|it| self.is_worth_copying(parts, it));
             let indexed = ColumnMask::from_iter(indexes.map(|path| path.mask));
             let unused = indexed & !(guard.leading | ranged | self.revealed);
             let rows = match guard.leading | guard.compared {
                 ColumnMask(0) => "the whole table".to_owned(),
-                keys => format!("all the rows that its rule finds by ({})", table.names_of(keys)),
+                keys => format!(
+                    "all the rows that its rule finds by ({})",
+                    table.names_of(keys)
+                ),
             };
             let columns = table.names_of(unused);
             let note = format!(

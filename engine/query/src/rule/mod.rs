@@ -44,7 +44,10 @@ impl Rule {
     pub fn new(catalog: &Catalog, table: &Table, text: &str) -> Result<Rule> {
         let (statement, revealed) = parse::rule(catalog, table, text)?;
         let plan = Plan::new(catalog, statement, Reader::Rule, &mut 0)?;
-        let parts = plan.branches.iter().map(|it| Parts::of(catalog, &plan, it, revealed));
+        let parts = plan
+            .branches
+            .iter()
+            .map(|it| Parts::of(catalog, &plan, it, revealed));
         let viewers = plan.branches.iter().map(|branch| {
             let is_viewer = Condition::Compare(Comparison::Equal, Term::Viewer);
             let conditions = branch.target.iter().flat_map(|step| &step.conditions);
@@ -65,6 +68,12 @@ impl Rule {
     pub fn fixed(&self) -> ColumnMask {
         let masks = self.shapes.iter().map(|shape| shape.equal.0);
         ColumnMask(masks.reduce(|all, next| all & next).unwrap_or(0))
+    }
+
+    /// The columns that some branch fixes at NULL.
+    pub fn nulls(&self) -> ColumnMask {
+        let targets = self.plan.branches.iter().flat_map(|branch| &branch.target);
+        ColumnMask(targets.fold(0, |mask, step| mask | step.nulls().0))
     }
 
     /// For each of its links, the far table and the columns whose values it looks up there.
@@ -115,7 +124,8 @@ impl Shape {
             }
         }
         for joined in &branch.links {
-            let known = (joined.on.iter()).fold(joined.step.fixed().0, |m, on| m | 1 << on.1);
+            let fixed = joined.step.fixed().0 & !joined.step.nulls().0;
+            let known = (joined.on.iter()).fold(fixed, |m, on| m | 1 << on.1);
             shape.links.push(link(joined.step.table, known));
             shape.tests += joined
                 .step

@@ -25,7 +25,12 @@ pub(crate) struct Parts {
 }
 
 impl Parts {
-    pub fn of(catalog: &Catalog, plan: &Plan, branch: &Branch, revealed: ColumnMask) -> Result<Parts> {
+    pub fn of(
+        catalog: &Catalog,
+        plan: &Plan,
+        branch: &Branch,
+        revealed: ColumnMask,
+    ) -> Result<Parts> {
         let step = branch.target.as_ref().expect("not a subquery");
         let (table, constants) = (catalog.table(step.table), Constants { catalog, plan });
         let (mut guard, mut has_own_keys, mut looked_up) = (Guard::default(), false, Vec::new());
@@ -98,7 +103,10 @@ impl Parts {
 }
 
 fn keys_of(catalog: &Catalog, step: &Step) -> (TableId, ColumnMask) {
-    (step.table, step.fixed() & !catalog.table(step.table).float_columns())
+    (
+        step.table,
+        step.fixed() & !catalog.table(step.table).float_columns(),
+    )
 }
 
 /// Whether it holds of every row for a viewer whom no row mentions.

@@ -101,5 +101,4 @@ impl Committed {
             (self.players).push(self.now, member.principal, viewer, Task::Restore(id));
         }
     }
-
 }

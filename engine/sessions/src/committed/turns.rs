@@ -123,7 +123,13 @@ impl Committed {
 
     fn line_up(&mut self, viewer: Viewer, kind: Kind, task: Task) {
         let (principal, used) = (self.principal_of(viewer), Duration::ZERO);
-        self.lines.add(Job { viewer, principal, kind, task, used });
+        self.lines.add(Job {
+            viewer,
+            principal,
+            kind,
+            task,
+            used,
+        });
         self.rest_if_waiting(viewer, kind);
     }
 

@@ -10,7 +10,7 @@ pub use hints::HintLog;
 
 use crate::{Applied, Change, World};
 use worldkeep_query::{Catalog, Flag, Hint, Path};
-use worldkeep_schema::{ColumnMask, Offset, TableId};
+use worldkeep_schema::{ColumnMask, Offset, TableId, Timestamp};
 use worldkeep_store::{SlotId, Store, Table};
 
 /// A publish files this many rows at once, so that a small world never lacks its indexes.
@@ -49,7 +49,12 @@ impl World {
 
     /// Files about `count` of the rows that wait for added indexes. Returns whether any are left.
     pub fn file_rows(&mut self, count: usize) -> bool {
-        (self.added_indexes.as_mut()).is_some_and(|it| it.file(&mut self.store, count))
+        let (now, Some(added)) = (self.time(), &mut self.added_indexes) else {
+            return false;
+        };
+        let logs = added.tables.iter_mut().flat_map(|kept| &mut kept.hints);
+        logs.for_each(|log| log.end_lingering(now));
+        added.file(&mut self.store, count)
     }
 
     /// `None` if this copy keeps no added indexes, or if `hint` is not of this schema.
@@ -69,25 +74,35 @@ impl World {
             added.arrange(catalog, &mut self.store, (&published.rewritten, offset));
         }
         if !added.tables.is_empty() {
-            added.follow(&mut self.store, applied, offset);
+            added.follow(&mut self.store, applied, (offset, self.position.time));
         }
     }
 }
 
 impl AddedIndexes {
     /// Takes a new schema, and keeps what that leaves as it was.
-    fn arrange(&mut self, catalog: Catalog, store: &mut Store, (rewritten, offset): (&[TableId], Offset)) {
+    fn arrange(
+        &mut self,
+        catalog: Catalog,
+        store: &mut Store,
+        (rewritten, offset): (&[TableId], Offset),
+    ) {
         let old_catalog = std::mem::replace(&mut self.catalog, catalog);
         let mut old_tables = std::mem::take(&mut self.tables);
         let is_unaltered = |id| {
             let columns = &self.catalog.table(id).definition().columns;
-            !rewritten.contains(&id) && old_catalog.get(id).is_some_and(|it| it.definition().columns == *columns)
+            !rewritten.contains(&id)
+                && old_catalog
+                    .get(id)
+                    .is_some_and(|it| it.definition().columns == *columns)
         };
         for table in self.catalog.tables() {
             let id = table.id();
             let has_old = is_unaltered(id) && store.table(id).is_some_and(Table::has_added_indexes);
             let old = old_tables.iter_mut().find(|it| has_old && it.id == id);
-            let old_paths = old.as_ref().map_or(&[][..], |_| old_catalog.table(id).added_paths());
+            let old_paths = old
+                .as_ref()
+                .map_or(&[][..], |_| old_catalog.table(id).added_paths());
             let mut kept = Kept {
                 id,
                 deciding: table.flags().map(Flag::columns).collect(),
@@ -95,45 +110,59 @@ impl AddedIndexes {
                 hints: old.map_or(Vec::new(), |it| std::mem::take(&mut it.hints)),
             };
             let hints = || table.flags().flat_map(|flag| &flag.hints);
-            (kept.hints).retain(|log| hints().any(|it| *it == log.hint) && is_unaltered(log.hint.far));
+            (kept.hints)
+                .retain(|log| hints().any(|it| *it == log.hint) && is_unaltered(log.hint.far));
             let old_position = |path: &Path| {
                 let mut hints = path.flag.iter().flat_map(|flag| &flag.hints);
                 let old = old_paths.iter().find(|it| it.is_like(path))?;
-                old.index.filter(|_| hints.all(|hint| kept.log(hint).is_some()))
+                old.index
+                    .filter(|_| hints.all(|hint| kept.log(hint).is_some()))
             };
-            let wanted = table.added_paths().iter().map(|it| (it.definition(), old_position(it)));
+            let wanted = table
+                .added_paths()
+                .iter()
+                .map(|it| (it.definition(), old_position(it)));
             let wanted = Vec::from_iter(wanted);
             for hint in hints() {
                 if kept.log(hint).is_none() {
                     let tables = (table, self.catalog.table(hint.far));
                     let partners = store.table(hint.far).expect("a table of the schema").rows();
-                    kept.hints.push(HintLog::new(hint, tables, partners, offset));
+                    kept.hints
+                        .push(HintLog::new(hint, tables, partners, offset));
                 }
             }
             let stored = store.table_mut(id).expect("a table of the schema");
             if wanted.iter().any(|(_, old)| old.is_none()) {
                 kept.unvisited = Some(stored.slot_count());
             }
-            self.tables.extend((wanted.len() + kept.hints.len() > 0).then_some(kept));
+            self.tables
+                .extend((wanted.len() + kept.hints.len() > 0).then_some(kept));
             stored.set_added_indexes(wanted);
         }
     }
 
-    fn follow(&mut self, store: &mut Store, applied: &Applied, offset: Offset) {
+    fn follow(&mut self, store: &mut Store, applied: &Applied, at: (Offset, Timestamp)) {
         let mut has_flips = false;
         for kept in &mut self.tables {
             let table = self.catalog.table(kept.id);
             for log in &mut kept.hints {
                 let tables = (table, self.catalog.table(log.hint.far));
-                has_flips |= log.follow(tables, applied.changes(), offset);
+                has_flips |= log.follow(
+                    (tables, store.table(kept.id).expect("a table of the schema")),
+                    applied.changes(),
+                    at,
+                );
             }
+            let is_behind = kept.hints.iter().any(HintLog::is_behind);
             let decides = |it: &Change| {
-                it.table == kept.id && (it.old.is_none() || it.columns.intersects(kept.deciding))
+                it.table == kept.id
+                    && (is_behind || it.old.is_none() || it.columns.intersects(kept.deciding))
             };
             for row in applied.changes().filter(decides).filter_map(|it| it.new) {
                 let stored = store.table_mut(kept.id).expect("a table of the schema");
                 if let Some(slot) = stored.find(stored.layout().key(row, &mut Vec::new())) {
-                    kept.refile(table, stored, slot);
+                    // A filter that lists a hint's values is read once more, after the commit that flips one.
+                    kept.refile((table, stored), slot, !has_flips);
                 }
             }
         }
@@ -169,30 +198,49 @@ impl Kept {
     }
 
     /// Returns how many slots it has visited.
-    fn file_some(&mut self, table: &worldkeep_query::Table, stored: &mut Table, most: usize) -> usize {
+    fn file_some(
+        &mut self,
+        table: &worldkeep_query::Table,
+        stored: &mut Table,
+        most: usize,
+    ) -> usize {
         if let Some(log) = self.hints.iter_mut().find(|it| it.has_work()) {
             let slots = log.next_slots(table, stored, most);
-            slots.iter().for_each(|&slot| self.refile(table, stored, slot));
+            slots
+                .iter()
+                .for_each(|&slot| self.refile((table, stored), slot, false));
             return slots.len();
         }
         let end = self.unvisited.unwrap_or(0);
         let start = end.saturating_sub(most.try_into().unwrap_or(u32::MAX));
         for slot in (start..end).map(SlotId) {
             if stored.row_if_any(slot).is_some() {
-                self.refile(table, stored, slot);
+                self.refile((table, stored), slot, false);
             }
         }
         self.unvisited = (start > 0).then_some(start);
         let complete = table.added_paths().iter().filter(|_| start == 0);
-        complete.filter_map(|path| path.index).for_each(|index| stored.complete(index));
+        complete
+            .filter_map(|path| path.index)
+            .for_each(|index| stored.complete(index));
         (end - start) as usize
     }
 
-    fn refile(&self, table: &worldkeep_query::Table, stored: &mut Table, slot: SlotId) {
+    /// A row that `was_written` has values that nobody may have seen, so it does not linger.
+    fn refile(
+        &self,
+        (table, stored): (&worldkeep_query::Table, &mut Table),
+        slot: SlotId,
+        was_written: bool,
+    ) {
         for path in table.added_paths() {
             let row = stored.row(slot);
-            let is_shown = |hint| self.log(hint).expect("each has one").shows_now(table, row);
-            let passes = |flag: &Flag| flag.passes_tests(table, row) && flag.hints.iter().all(is_shown);
+            let is_shown = |hint: &Hint| {
+                let log = self.log(hint).expect("each has one");
+                log.shows_now(table, row) || !was_written && log.lingers(table, row)
+            };
+            let passes =
+                |flag: &Flag| flag.passes_tests(table, row) && flag.hints.iter().all(is_shown);
             let is_picked = path.flag.as_deref().is_none_or(passes);
             stored.pick(path.index.expect("not the primary key"), slot, is_picked);
         }

@@ -32,7 +32,10 @@ impl Added {
 impl Table {
     /// Replaces its added indexes, whose positions count from [`FIRST_ADDED_INDEX`]. Each is empty,
     /// unless it comes with the position of one to keep.
-    pub fn set_added_indexes(&mut self, wanted: impl IntoIterator<Item = (IndexDef, Option<usize>)>) {
+    pub fn set_added_indexes(
+        &mut self,
+        wanted: impl IntoIterator<Item = (IndexDef, Option<usize>)>,
+    ) {
         let mut old = Vec::from_iter(self.added.drain(..).map(Some));
         for (def, kept) in wanted {
             self.added.push(match kept {
@@ -44,7 +47,11 @@ impl Table {
                 },
             });
         }
-        let size_bytes = old.iter().flatten().map(|it| it.index.size_bytes(self.len())).sum();
+        let size_bytes = old
+            .iter()
+            .flatten()
+            .map(|it| it.index.size_bytes(self.len()))
+            .sum();
         super::redefinition::free(old, size_bytes);
     }
 
@@ -58,8 +65,17 @@ impl Table {
         let added = &mut self.added[index - FIRST_ADDED_INDEX];
         if added.has(slot) != is_picked {
             added.toggle(slot);
-            let update = if is_picked { Index::insert } else { Index::remove };
-            update(&mut added.index, Indexed { layout, rows }, slot, &mut self.scratch);
+            let update = if is_picked {
+                Index::insert
+            } else {
+                Index::remove
+            };
+            update(
+                &mut added.index,
+                Indexed { layout, rows },
+                slot,
+                &mut self.scratch,
+            );
         }
     }
 
@@ -106,7 +122,12 @@ impl Table {
         let (layout, rows) = (&self.layout, &self.rows);
         for added in &mut self.added {
             if added.index.mask.intersects(changed) && added.has(slot) {
-                update(&mut added.index, Indexed { layout, rows }, slot, &mut self.scratch);
+                update(
+                    &mut added.index,
+                    Indexed { layout, rows },
+                    slot,
+                    &mut self.scratch,
+                );
             }
         }
     }

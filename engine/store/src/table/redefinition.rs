@@ -153,7 +153,11 @@ impl Table {
 impl Drop for Table {
     fn drop(&mut self) {
         let size_bytes = self.size_bytes();
-        let indexes = (mem::take(&mut self.indexes), mem::take(&mut self.spares), mem::take(&mut self.added));
+        let indexes = (
+            mem::take(&mut self.indexes),
+            mem::take(&mut self.spares),
+            mem::take(&mut self.added),
+        );
         free(
             (
                 mem::take(&mut self.rows),

@@ -8,6 +8,7 @@ use crate::cause::Cause;
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
+use smallvec::SmallVec;
 use std::time::Duration;
 use worldkeep_schema::{Allowance, Identity, Moment, Timestamp};
 use worldkeep_search::TIME_PER_ROW;
@@ -19,7 +20,8 @@ const SHARE: Allowance = Allowance::new(Duration::from_millis(3), TIME_SHARE);
 const HEAVY_FOR: Duration = Duration::from_secs(10);
 /// Each written row counts as this much time passing, so that a player can afford to see them all.
 const MICROS_PER_WRITTEN_ROW: u64 = 8;
-/// Shared work is divided among this many at most. So a crowd's topic can take most of the thread, but not all.
+/// Shared work is divided by the square of its holders' number, since in slices each would do it all
+/// again. With this limit on that, a crowd's topic can take most of the thread, but not all.
 const DIVISOR_MAX: usize = 16;
 /// Shared work is divided once there is this much for each holder.
 const UNDIVIDED_WORK_MAX: usize = 16;
@@ -91,8 +93,8 @@ impl Loads {
         if let Some(shared) = self.shared.get_mut(&cause) {
             shared.work += work;
             if shared.work - shared.divided > UNDIVIDED_WORK_MAX * shared.holders.len() {
-                let holders = smallvec::SmallVec::<[_; 4]>::from_iter(shared.holders.keys().copied());
-                let each = (shared.work - shared.divided) / holders.len().min(DIVISOR_MAX);
+                let holders = SmallVec::<[_; 4]>::from_iter(shared.holders.keys().copied());
+                let each = (shared.work - shared.divided) / holders.len().pow(2).min(DIVISOR_MAX);
                 shared.divided = shared.work;
                 holders.into_iter().for_each(|it| self.add_own(it, each));
             }

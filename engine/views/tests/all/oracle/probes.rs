@@ -4,7 +4,7 @@
 
 use super::two_worlds::{PLAYER, ask_and_subscribe};
 use super::{Tally, seeds};
-use crate::resumes::{Replayed, resume_in_time};
+use crate::resumes::{Replayed, resume_after};
 use crate::row;
 use crate::stage::{Stage, identity};
 use crate::tables::{numbers, schema, table};
@@ -12,7 +12,6 @@ use fastrand::Rng;
 use std::ops::Range;
 use worldkeep_protocol::Query;
 use worldkeep_schema::{Schema, Type, Value};
-use worldkeep_views::Limits;
 
 /// The values of private and hidden rows, which the rows that both worlds have lack.
 const SECRETS: Range<u32> = 10..16;
@@ -123,14 +122,11 @@ fn probe(rng: &mut Rng) -> Query {
 }
 
 /// What a player sees of a resume, after a commit that moves what its query may follow.
-fn resume(stage: &mut Stage, query: &Query) -> (Replayed, usize) {
-    // A node with nothing else to do. On a slower one, time runs out in the world with more hidden rows.
-    let terms = (std::slice::from_ref(query), worldkeep_views::BRIEF_HOLD);
-    let (replayed, charged, _) = resume_in_time(stage, terms, |stage| {
+fn resume(stage: &mut Stage, query: &Query) -> Replayed {
+    resume_after(stage, std::slice::from_ref(query), |stage| {
         stage.put("sign", row![99, 12, 1, identity(1), ""]);
         stage.commit(|writes| writes.delete("sign", 99));
-    });
-    (replayed, charged)
+    })
 }
 
 #[test]
@@ -151,9 +147,9 @@ fn no_guess_shows_through_repeated_subqueries_or_long_parameters() {
             );
             let [resumed, other] = worlds.each_mut().map(|it| resume(it, &query));
             assert_eq!(resumed, other, "a resume, seed {seed}: {}", query.text);
-            *tally.entry("replays").or_default() += usize::from(matches!(resumed.0, Ok(Some(_))));
+            *tally.entry("replays").or_default() += usize::from(matches!(resumed, Ok(Some(_))));
             *tally
-                .entry(seen[0].0.as_ref().map_or("refused", |_| "answered"))
+                .entry(seen[0].as_ref().map_or("refused", |_| "answered"))
                 .or_default() += 1;
         }
     }
@@ -200,7 +196,7 @@ fn costly_probe(rng: &mut Rng) -> Query {
 }
 
 #[test]
-fn very_many_hidden_rows_change_no_answer_refusal_or_charge() {
+fn very_many_hidden_rows_change_no_answer_or_refusal() {
     let mut tally = Tally::new();
     for seed in seeds(12) {
         let rng = &mut Rng::with_seed(seed);
@@ -224,20 +220,11 @@ fn very_many_hidden_rows_change_no_answer_refusal_or_charge() {
                 "seed {seed}: {} {:?}\n{schema:?}",
                 query.text, query.parameters[0]
             );
-            for (seen, other) in seen.iter().zip(&other) {
-                assert_eq!(seen.0, other.0, "{context}");
-                // A brief read of a public table is charged as slices are if what it follows was long.
-                let may_differ = query.text.starts_with("SELECT * FROM sign")
-                    && seen.1.min(other.1) <= Limits::default().brief_work;
-                assert!(
-                    seen.1 == other.1 || may_differ,
-                    "{seen:?} against {other:?}, {context}"
-                );
-            }
+            assert_eq!(seen, other, "{context}");
             let [resumed, other] = worlds.each_mut().map(|it| resume(it, &query));
             assert_eq!(resumed, other, "a resume, {context}");
-            let is_lopsided = work.abs_diff(other_work) > 2 * Limits::default().request_work_max;
-            *tally.entry("lopsided").or_default() += usize::from(is_lopsided && seen[1].0.is_ok());
+            let is_lopsided = work.abs_diff(other_work) > 800_000;
+            *tally.entry("lopsided").or_default() += usize::from(is_lopsided && seen[1].is_ok());
         }
     }
     assert!(tally["lopsided"] > seeds(12).count() / 2, "{tally:?}");
