@@ -11,6 +11,10 @@ use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 /// `cargo bench -p worldkeep-views -- weights` compares them with a clock.
 pub const TIME_PER_ROW: Duration = Duration::from_nanos(50);
 
+pub fn time_of(work: usize) -> Duration {
+    Duration::from_nanos(TIME_PER_ROW.as_nanos() as u64 * work as u64)
+}
+
 /// So little work is never worth stopping.
 pub const SHORT_WORK_MAX: usize = 1024;
 
@@ -93,5 +97,4 @@ impl Budget {
             ))),
         }
     }
-
 }

@@ -98,7 +98,8 @@ impl<'a> Anchors<'a> for FollowedOnce<'a, '_> {
         meter: Meter,
     ) -> Result<AnchorRows<'a>, QueryError> {
         let rows = self.snapshot.followed_rows(&selections);
-        self.worst_case.add_followed(selections.len(), &rows, meter)?;
+        self.worst_case
+            .add_followed(selections.len(), &rows, meter)?;
         self.snapshot.budget.check().map(|()| rows)
     }
 

@@ -38,7 +38,12 @@ struct Reading {
 impl Answer {
     pub fn new(prepared: Arc<Prepared>, principal: Principal, offset: Offset) -> Answer {
         let stage = Stage::Binding(Box::default());
-        Answer { offset, prepared, principal, stage }
+        Answer {
+            offset,
+            prepared,
+            principal,
+            stage,
+        }
     }
 
     /// Takes steps until it has the rows, or `latest`'s budget, which must have no limit, has spent `work`.
@@ -58,7 +63,12 @@ impl Answer {
         Ok(rows)
     }
 
-    fn step(&mut self, snapshot: Snapshot, query: &Query, limits: &Limits) -> Result<Option<Rows>, QueryError> {
+    fn step(
+        &mut self,
+        snapshot: Snapshot,
+        query: &Query,
+        limits: &Limits,
+    ) -> Result<Option<Rows>, QueryError> {
         let (plan, catalog) = (&self.prepared.plan, snapshot.catalog);
         let table = catalog.table(plan.table());
         match &mut self.stage {
@@ -91,7 +101,10 @@ impl Answer {
             Stage::Joining(left, answer) => {
                 let Some(more) = left.take_first_values() else {
                     let rows = std::mem::take(&mut answer.rows);
-                    return Ok(Some(Rows { rows, ..answer.clone() }));
+                    return Ok(Some(Rows {
+                        rows,
+                        ..answer.clone()
+                    }));
                 };
                 snapshot.budget.spend(1 + more.len() / work::BYTES_PER_ROW);
                 answer.rows.extend(more);
@@ -117,7 +130,12 @@ impl Reading {
     }
 
     /// Returns whether it has all its rows.
-    fn step(&mut self, snapshot: Snapshot, table: &Table, limits: &Limits) -> Result<bool, QueryError> {
+    fn step(
+        &mut self,
+        snapshot: Snapshot,
+        table: &Table,
+        limits: &Limits,
+    ) -> Result<bool, QueryError> {
         let is_done = self.search.step(snapshot, limits.slice_work());
         for (sort_key, row) in self.search.take_rows() {
             let key = match (&self.order, self.search.search.first.is_some()) {
@@ -129,8 +147,14 @@ impl Reading {
             if is_full && self.gathered.last_key().is_none_or(|last| *last < *key) {
                 continue;
             }
-            snapshot.budget.spend(work::GATHERED_ROW + key.len() / work::BYTES_PER_ROW);
-            if self.gathered.insert(&key, &self.encoder.narrow(table, &row)) && is_full {
+            snapshot
+                .budget
+                .spend(work::GATHERED_ROW + key.len() / work::BYTES_PER_ROW);
+            if self
+                .gathered
+                .insert(&key, &self.encoder.narrow(table, &row))
+                && is_full
+            {
                 self.gathered.remove_last();
             }
         }
@@ -139,6 +163,11 @@ impl Reading {
         // Rows that a `LIMIT` has gathered may yet give way to shorter ones.
         let bytes = self.gathered.bytes() >> usize::from(is_ranked && !is_done);
         at_most(bytes, SNAPSHOT_BYTES_MAX, "bytes at once")?;
-        at_most(self.gathered.key_bytes(), KEPT_BYTES_MAX, "bytes to sort by").map(|()| is_done)
+        at_most(
+            self.gathered.key_bytes(),
+            KEPT_BYTES_MAX,
+            "bytes to sort by",
+        )
+        .map(|()| is_done)
     }
 }

@@ -4,9 +4,9 @@
 //! private tables and rules, and is for administrators only.
 
 use crate::Limits;
-use crate::once;
 use crate::anchors::FollowedOnce;
 use crate::answer::Answer;
+use crate::once;
 use crate::plans::Prepared;
 use std::sync::Arc;
 use worldkeep_protocol::{Query, QueryError, QueryErrorKind, Rows, TableShape};
@@ -77,12 +77,22 @@ pub(crate) fn answer(
     let catalog = snapshot.catalog;
     // Only an administrator could ask a query that names a private table.
     let plan = (catalog.plan(text, false)).or_else(|_| catalog.plan(text, true))?;
-    let prepared = Arc::new(Prepared { text: text.into(), plan });
+    let prepared = Arc::new(Prepared {
+        text: text.into(),
+        plan,
+    });
     let plan = &prepared.plan;
     let mut lines = Notes::of(snapshot, (plan, &query), viewer)?;
-    let budget = Budget::new(if plan.has_rules() { UNLIMITED } else { RUN_WORK_MAX });
+    let budget = Budget::new(if plan.has_rules() {
+        UNLIMITED
+    } else {
+        RUN_WORK_MAX
+    });
     let answered = if plan.has_rules() {
-        let player = Principal { identity: viewer, admin: false };
+        let player = Principal {
+            identity: viewer,
+            admin: false,
+        };
         let mut answer = Answer::new(prepared.clone(), player, snapshot.offset);
         answer.advance(snapshot.spending(&budget), &query, (limits, RUN_WORK_MAX))
     } else {

@@ -105,7 +105,9 @@ impl Gathered {
             self.leaves.insert(Box::default(), Leaf::default());
         }
         let mut earlier = (self.leaves).range_mut::<[u8], _>((Unbounded, Included(key)));
-        let (_, leaf) = earlier.next_back().expect("the first leaf has the least key");
+        let (_, leaf) = earlier
+            .next_back()
+            .expect("the first leaf has the least key");
         let Err(position) = leaf.keys.search(key) else {
             return false;
         };
@@ -114,10 +116,15 @@ impl Gathered {
         self.key_bytes += key.len();
         self.bytes += value.len();
         self.len += 1;
-        let (count, bytes) = (leaf.keys.ends.len(), leaf.keys.bytes.len() + leaf.values.bytes.len());
+        let (count, bytes) = (
+            leaf.keys.ends.len(),
+            leaf.keys.bytes.len() + leaf.values.bytes.len(),
+        );
         if count > LEAF_ENTRIES_MAX || count > 1 && bytes > LEAF_BYTES_MAX {
-            let [keys, values] = [&mut leaf.keys, &mut leaf.values].map(|it| it.split_off(count / 2));
-            self.leaves.insert(keys.get(0).into(), Leaf { keys, values });
+            let [keys, values] =
+                [&mut leaf.keys, &mut leaf.values].map(|it| it.split_off(count / 2));
+            self.leaves
+                .insert(keys.get(0).into(), Leaf { keys, values });
         }
         true
     }

@@ -1,8 +1,8 @@
 //! Answers at once a one-off query in which no rule has a say. Any other, and any that is not brief, is an [`Answer`](crate::answer::Answer).
 
 use crate::anchors::FollowedOnce;
-use crate::limits::at_most;
 use crate::encoder::Encoder;
+use crate::limits::at_most;
 use hashbrown::HashSet;
 use worldkeep_protocol::{Query, QueryError, Rows};
 use worldkeep_query::Plan;
@@ -17,7 +17,12 @@ pub(crate) fn answer(
 ) -> Result<Rows, QueryError> {
     assert!(!plan.has_rules(), "it would show where rows are stored");
     let catalog = snapshot.catalog;
-    let bound = plan.bind(catalog, &query.parameters, viewer, &mut FollowedOnce::new(snapshot))?;
+    let bound = plan.bind(
+        catalog,
+        &query.parameters,
+        viewer,
+        &mut FollowedOnce::new(snapshot),
+    )?;
     let limit = (bound.limit.as_ref()).map_or(usize::MAX, |(limit, _)| *limit);
     let table = catalog.table(plan.table());
     let (encoder, mut rows, mut count) = (Encoder::new(table, plan.columns()), Vec::new(), 0);

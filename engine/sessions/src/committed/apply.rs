@@ -137,7 +137,7 @@ impl Committed {
                 }
                 if let Some((viewer, greeting)) = self.members.opened(attachment, stream, epoch) {
                     let principal = greeting.principal;
- let before = Offset(self.offset().0 - u64::from(self.applied.offset.is_some()));
+                    let before = Offset(self.offset().0 - u64::from(self.applied.offset.is_some()));
                     self.releases.open.tell(viewer, News::Admitted);
                     (self.players).push(
                         self.now,

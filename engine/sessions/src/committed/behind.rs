@@ -58,7 +58,11 @@ impl Behind {
     }
 
     pub fn send_transaction(&mut self, release: &mut Release, transaction: Transaction) {
-        let Transaction { offset, tag, mut ops } = transaction;
+        let Transaction {
+            offset,
+            tag,
+            mut ops,
+        } = transaction;
         self.send_outcomes(release, Offset(offset.0 - 1));
         let mut own = None;
         if let Some((_, sequence, Outcome::Committed { offset: at, value })) = self.outcomes.front()
@@ -69,7 +73,15 @@ impl Behind {
             self.outcomes.pop_front();
         }
         self.announced = offset;
-        release.tell(self.viewer, News::Replay { offset, tag, ops, own });
+        release.tell(
+            self.viewer,
+            News::Replay {
+                offset,
+                tag,
+                ops,
+                own,
+            },
+        );
     }
 
     /// It has had all its transactions up to `reached`.

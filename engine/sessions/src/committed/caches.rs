@@ -12,9 +12,14 @@ impl Committed {
     pub(super) fn advance(&mut self, viewer: Viewer, may_read: bool) -> Need {
         let Loaded { world, views, .. } = self.loaded.as_mut().expect("members need a world");
         let (release, mut updates) = (&mut self.releases.open, Vec::new());
-        let (steps, need) = views.advance(world, (viewer, may_read), &mut release.deltas, &mut updates);
+        let (steps, need) =
+            views.advance(world, (viewer, may_read), &mut release.deltas, &mut updates);
         (release.notices).extend((!steps.is_empty()).then_some(Notice::Watching(steps)));
-        let (latest, is_behind, reached) = (world.offset(), views.is_behind(viewer), views.offset_of(viewer));
+        let (latest, is_behind, reached) = (
+            world.offset(),
+            views.is_behind(viewer),
+            views.offset_of(viewer),
+        );
         let behind = self.behind.remove(&viewer);
         let mut behind = behind.unwrap_or_else(|| Behind::new(viewer, latest, self.now));
         for update in updates {
@@ -41,7 +46,12 @@ impl Committed {
         need
     }
 
-    fn send(&mut self, viewer: Viewer, behind: &mut Behind, update: Update) -> Result<(), CloseReason> {
+    fn send(
+        &mut self,
+        viewer: Viewer,
+        behind: &mut Behind,
+        update: Update,
+    ) -> Result<(), CloseReason> {
         if let Some(greeting) = behind.greeting.take() {
             behind.outcomes = self.welcome(viewer, &greeting)?;
         }
@@ -50,21 +60,38 @@ impl Committed {
             Update::Refused(error) => return Err(CloseReason::BadQuery(error)),
             Update::Resumed(shapes) => {
                 self.resumes += 1;
-                release.tell(viewer, News::Items(item(&ServerMessage::Resumed { shapes })));
+                release.tell(
+                    viewer,
+                    News::Items(item(&ServerMessage::Resumed { shapes })),
+                );
                 behind.hold(release);
             }
             Update::Transaction(transaction) => behind.send_transaction(release, transaction),
-            Update::Snapshot { rows, left_out, has_all_events } => {
+            Update::Snapshot {
+                rows,
+                left_out,
+                has_all_events,
+            } => {
                 self.snapshots += 1;
                 let member = self.members.get(viewer).expect("work ends with its member");
                 let is_doubted = self.now < member.doubted_until;
                 (self.retries).announce((self.now, is_doubted), release, viewer, left_out);
                 let (block, ops) = block_of(rows);
-                behind.send_block(release, Block { reset: true, has_all_events, ..block }, ops);
+                behind.send_block(
+                    release,
+                    Block {
+                        reset: true,
+                        has_all_events,
+                        ..block
+                    },
+                    ops,
+                );
                 behind.deadline = self.now + CATCHING_UP_MAX;
             }
             Update::Changed(rows) => {
-                let sent = rows.map(block_of).map(|(block, ops)| behind.send_block(release, block, ops));
+                let sent = rows
+                    .map(block_of)
+                    .map(|(block, ops)| behind.send_block(release, block, ops));
                 self.end_change(viewer, sent);
             }
             Update::Restored(id, rows) => {
@@ -79,7 +106,21 @@ impl Committed {
 }
 
 /// For a change of queries.
-fn block_of(CacheRows { offset, ops, shapes }: CacheRows) -> (Block, Vec<u8>) {
+fn block_of(
+    CacheRows {
+        offset,
+        ops,
+        shapes,
+    }: CacheRows,
+) -> (Block, Vec<u8>) {
     let (reset, has_all_events) = (false, false);
-    (Block { offset, reset, has_all_events, shapes }, ops)
+    (
+        Block {
+            offset,
+            reset,
+            has_all_events,
+            shapes,
+        },
+        ops,
+    )
 }

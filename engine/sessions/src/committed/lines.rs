@@ -62,7 +62,10 @@ impl Lines {
     }
 
     pub fn is_under_way(&self, viewer: Viewer, kind: Kind) -> bool {
-        let mut under_way = self.lines.iter().flat_map(|line| line.iter().take(UNDER_WAY_MAX));
+        let mut under_way = self
+            .lines
+            .iter()
+            .flat_map(|line| line.iter().take(UNDER_WAY_MAX));
         under_way.any(|job| (job.viewer, job.kind) == (viewer, kind))
     }
 
@@ -95,7 +98,11 @@ impl Lines {
 
     pub fn end(&mut self, job: &Job) {
         self.all.remove(&(job.viewer, job.kind));
-        match self.later.get_mut(&job.turn_key()).and_then(VecDeque::pop_front) {
+        match self
+            .later
+            .get_mut(&job.turn_key())
+            .and_then(VecDeque::pop_front)
+        {
             Some(next) => self.lines[next.line()].push_back(next),
             None => drop(self.later.remove(&job.turn_key())),
         }

@@ -22,6 +22,7 @@ use crate::{Config, ViewsConfig};
 use behind::Behind;
 use bytes::Bytes;
 use late_hellos::RecentLogins;
+use lines::Lines;
 use members::Members;
 use players::{LOGINS_AT_ONCE, LOGINS_PER_SECOND, Players};
 use releases::Releases;
@@ -31,7 +32,6 @@ use std::sync::Arc;
 use std::time::Duration;
 use suspended::Retries;
 use turns::Task;
-use lines::Lines;
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Moment, Offset, Timestamp, WorldId};
 use worldkeep_state::{Applied, Change, World};
@@ -110,7 +110,12 @@ impl Committed {
             loaded: None,
             serving: false,
             players: Players::new(views_config.paced),
-lines: Lines::default(), behind: BTreeMap::new(), check_behind_at: Moment(0), trailing: BTreeSet::new(), trailing_at: Offset(0), task_time: Duration::ZERO,
+            lines: Lines::default(),
+            behind: BTreeMap::new(),
+            check_behind_at: Moment(0),
+            trailing: BTreeSet::new(),
+            trailing_at: Offset(0),
+            task_time: Duration::ZERO,
             retries: Retries::default(),
             now: Moment(0),
             world_time: (Timestamp(0), Moment(0)),

@@ -84,7 +84,8 @@ impl Players {
         let is_paced = self.paced && !principal.admin && !is_check;
         if self.players.len() >= self.sweep_at {
             let is_clear = |it: &Player| it.share.is_full(now) && it.logins.is_full(now);
-            self.players.retain(|_, it| it.connections > 0 || !is_clear(it));
+            self.players
+                .retain(|_, it| it.connections > 0 || !is_clear(it));
             self.sweep_at = 2 * self.players.len() + 64;
         }
         let player = self.players.entry(key(principal)).or_default();

@@ -4,7 +4,9 @@ use super::players::WATCHING_MAX;
 use super::{Committed, Loaded};
 use crate::messages::News;
 use bytes::Bytes;
-use worldkeep_protocol::{Found, Origin, Query, QueryChange, QueryError, QueryErrorKind, ServerMessage, ops};
+use worldkeep_protocol::{
+    Found, Origin, Query, QueryChange, QueryError, QueryErrorKind, ServerMessage, ops,
+};
 use worldkeep_schema::{CallId, Identity, RequestId};
 use worldkeep_state::{Stream, World};
 use worldkeep_views::{Viewer, Views};
@@ -32,7 +34,14 @@ impl Committed {
             && let Err(reason) = self.begin_watching(viewer)
         {
             let (query, kind) = (None, QueryErrorKind::TooLarge);
-            self.end_change(viewer, Err(QueryError { query, kind, reason }));
+            self.end_change(
+                viewer,
+                Err(QueryError {
+                    query,
+                    kind,
+                    reason,
+                }),
+            );
             return false;
         }
         self.views().change(viewer, change);
@@ -55,14 +64,21 @@ impl Committed {
         let Some(rows) = views.answer(world, (viewer, principal), query) else {
             return false;
         };
-        self.end_read(viewer, Some(News::Bulk(item(&ServerMessage::Rows { ticket, rows }))));
+        self.end_read(
+            viewer,
+            Some(News::Bulk(item(&ServerMessage::Rows { ticket, rows }))),
+        );
         true
     }
 
     pub(super) fn look_up(&mut self, viewer: Viewer, request: RequestId) {
         let world = self.world().expect("members need a world");
         let (found, origin) = look_up(world, self.principal_of(viewer).identity, request);
-        let found = ServerMessage::Found { request, found, origin };
+        let found = ServerMessage::Found {
+            request,
+            found,
+            origin,
+        };
         self.end_read(viewer, Some(News::Items(item(&found))));
     }
 

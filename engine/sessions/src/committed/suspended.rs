@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use worldkeep_protocol::{QueryError, QueryId, ServerMessage};
 use worldkeep_schema::Moment;
-use worldkeep_views::{TIME_PER_ROW, Viewer};
+use worldkeep_views::{Viewer, time_of};
 
 const PAUSE_MIN: Duration = Duration::from_secs(1);
 /// For the queries of a client that has lately failed to catch up. Each try may stall it again.
@@ -84,7 +84,7 @@ impl Retries {
     }
 
     pub fn failed(&mut self, now: Moment, viewer: Viewer, id: QueryId, work: usize) {
-        let cost = (TIME_PER_ROW * work.try_into().unwrap_or(u32::MAX)).min(COST_MAX);
+        let cost = time_of(work).min(COST_MAX);
         self.schedule(now + PAUSE_MIN.max(cost * PAUSE_FACTOR), viewer, id);
         self.paused_until = now + cost * COMMON_PAUSE_FACTOR;
     }
@@ -101,5 +101,4 @@ impl Committed {
             (self.players).push(self.now, member.principal, viewer, Task::Restore(id));
         }
     }
-
 }

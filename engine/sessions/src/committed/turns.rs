@@ -9,7 +9,7 @@ use crate::messages::{Greeting, Read};
 use std::time::Duration;
 use worldkeep_protocol::QueryId;
 use worldkeep_schema::{Offset, Principal};
-use worldkeep_views::{Need, TIME_PER_ROW, Viewer};
+use worldkeep_views::{Need, Viewer, time_of};
 
 /// Where there is no stopwatch, a task counts for this on top of its rows.
 const TIME_PER_TASK: Duration = Duration::from_micros(3);
@@ -54,13 +54,10 @@ impl Committed {
     }
 
     fn stopwatch(&self) -> Duration {
-        self.config.stopwatch.map_or_else(
-            || {
-                let rows = self.loaded.as_ref().map_or(0, |it| it.views.work()) as u64;
-                self.task_time + Duration::from_nanos(rows * TIME_PER_ROW.as_nanos() as u64)
-            },
-            |read| read(),
-        )
+        match self.config.stopwatch {
+            Some(read) => read(),
+            None => self.task_time + time_of(self.loaded.as_ref().map_or(0, |it| it.views.work())),
+        }
     }
 
     fn try_first(&mut self, viewer: Viewer, mut task: Task) {
@@ -123,7 +120,13 @@ impl Committed {
 
     fn line_up(&mut self, viewer: Viewer, kind: Kind, task: Task) {
         let (principal, used) = (self.principal_of(viewer), Duration::ZERO);
-        self.lines.add(Job { viewer, principal, kind, task, used });
+        self.lines.add(Job {
+            viewer,
+            principal,
+            kind,
+            task,
+            used,
+        });
         self.rest_if_waiting(viewer, kind);
     }
 

@@ -13,12 +13,22 @@ use worldkeep_views::{Arrival, Has, Viewer};
 
 impl Committed {
     /// Returns whether the viewer was added. Otherwise it is closed.
-    pub(super) fn greet(&mut self, viewer: Viewer, greeting: Box<Greeting>, before_login: Offset) -> bool {
+    pub(super) fn greet(
+        &mut self,
+        viewer: Viewer,
+        greeting: Box<Greeting>,
+        before_login: Offset,
+    ) -> bool {
         let added = self.add_viewer(viewer, greeting, before_login);
         added.map_err(|reason| self.close(viewer, reason)).is_ok()
     }
 
-    fn add_viewer(&mut self, viewer: Viewer, greeting: Box<Greeting>, before_login: Offset) -> Result<(), CloseReason> {
+    fn add_viewer(
+        &mut self,
+        viewer: Viewer,
+        greeting: Box<Greeting>,
+        before_login: Offset,
+    ) -> Result<(), CloseReason> {
         let from = proved_offset(self.world().expect("members need a world"), &greeting)?;
         let hello = &greeting.hello;
         let arrival = Arrival {
@@ -28,7 +38,10 @@ impl Committed {
             may_suspend: !hello.has_new_queries,
             // Its queries came before its login, so they get the connect hook's events.
             has: from.map_or(
-                Has::NoCache { since: before_login, may_lack_events: hello.resume.is_some() },
+                Has::NoCache {
+                    since: before_login,
+                    may_lack_events: hello.resume.is_some(),
+                },
                 Has::Cache,
             ),
         };
@@ -36,7 +49,11 @@ impl Committed {
             true => Ok(()),
             false => self.begin_watching(viewer).map_err(CloseReason::OverLimit),
         };
-        let add = |()| self.views().add(viewer, &arrival).map_err(CloseReason::BadQuery);
+        let add = |()| {
+            self.views()
+                .add(viewer, &arrival)
+                .map_err(CloseReason::BadQuery)
+        };
         if let Err(reason) = may_watch.and_then(add) {
             return self.welcome(viewer, &greeting).and(Err(reason));
         }
@@ -50,15 +67,30 @@ impl Committed {
     ///
     /// The login has committed even if its queries are refused. A client that did not hear of its
     /// stream and token would log in a second time, and could never log the first one out.
-    pub(super) fn welcome(&mut self, viewer: Viewer, greeting: &Greeting) -> Result<VecDeque<(Offset, u64, Outcome)>, CloseReason> {
-        let Greeting { hello, principal, .. } = greeting;
-        let Loaded { id, world, schemas, .. } = self.loaded.as_ref().expect("members need a world");
+    pub(super) fn welcome(
+        &mut self,
+        viewer: Viewer,
+        greeting: &Greeting,
+    ) -> Result<VecDeque<(Offset, u64, Outcome)>, CloseReason> {
+        let Greeting {
+            hello, principal, ..
+        } = greeting;
+        let Loaded {
+            id, world, schemas, ..
+        } = self.loaded.as_ref().expect("members need a world");
         let member = self.members.get(viewer).expect("work ends with its member");
-        let Stage::Attached { stream: stream_id, epoch } = member.stage else {
+        let Stage::Attached {
+            stream: stream_id,
+            epoch,
+        } = member.stage
+        else {
             unreachable!("a Welcome follows its receipt");
         };
         let stream = world.stream(stream_id).ok_or(CloseReason::StreamGone)?;
-        let acknowledged = hello.resume.as_ref().map_or(0, |resume| resume.acknowledged);
+        let acknowledged = hello
+            .resume
+            .as_ref()
+            .map_or(0, |resume| resume.acknowledged);
         if acknowledged >= stream.next_sequence() {
             return Err(CloseReason::StreamGone);
         }
@@ -82,7 +114,15 @@ impl Committed {
         };
         let (release, window) = (&mut self.releases.open, self.players.window(*principal));
         let event_tables = schema.event_tables.clone();
-        release.tell(viewer, News::Welcome { welcome, epoch, window, event_tables });
+        release.tell(
+            viewer,
+            News::Welcome {
+                welcome,
+                epoch,
+                window,
+                event_tables,
+            },
+        );
         if schema.hash != hello.schema_hash {
             release.tell(viewer, News::Schema(schema.item.clone()));
         }
@@ -90,7 +130,9 @@ impl Committed {
         for (id, _) in hello.queries.iter().filter(|it| suspended.contains(&it.0)) {
             self.retries.schedule(self.now, viewer, *id);
         }
-        let unheard = stream.outcomes().skip_while(|(sequence, _)| *sequence <= acknowledged);
+        let unheard = stream
+            .outcomes()
+            .skip_while(|(sequence, _)| *sequence <= acknowledged);
         let after_offset = |(sequence, outcome)| match outcome {
             Outcome::Committed { offset, .. } => (offset, sequence, outcome),
             _ => (Offset(0), sequence, outcome),

@@ -3,7 +3,7 @@
 use crate::tables::game;
 use crate::{Bench, Times, numbered, report, row, viewer};
 use fastrand::Rng;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use worldkeep_protocol::{Query, QueryId};
 use worldkeep_schema::Value;
 use worldkeep_views::{Has, Limits, Update, Views};

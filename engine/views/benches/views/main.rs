@@ -94,18 +94,42 @@ impl Bench {
 
     fn subscribe(&mut self, slot: u32, set: Vec<(QueryId, Query)>) -> Duration {
         let (since, may_lack_events) = (self.world.offset(), false);
-        let (slices, first) = self.connect(slot, &set, Has::NoCache { since, may_lack_events });
+        let (slices, first) = self.connect(
+            slot,
+            &set,
+            Has::NoCache {
+                since,
+                may_lack_events,
+            },
+        );
         assert!(matches!(first, Update::Snapshot { .. }));
         slices.iter().sum()
     }
 
     /// Returns the time of each slice, and the first update.
-    fn connect(&mut self, slot: u32, queries: &[(QueryId, Query)], has: Has) -> (Vec<Duration>, Update) {
+    fn connect(
+        &mut self,
+        slot: u32,
+        queries: &[(QueryId, Query)],
+        has: Has,
+    ) -> (Vec<Duration>, Update) {
         let ((viewer, principal), suspended, may_suspend) = (viewer(slot), &[][..], false);
         let (mut slices, mut updates, mut start) = (Vec::new(), Vec::new(), Instant::now());
-        self.views.add(viewer, &Arrival { principal, queries, suspended, may_suspend, has }).unwrap();
+        self.views
+            .add(
+                viewer,
+                &Arrival {
+                    principal,
+                    queries,
+                    suspended,
+                    may_suspend,
+                    has,
+                },
+            )
+            .unwrap();
         loop {
-            let (steps, need) = (self.views).advance(&self.world, (viewer, true), &mut self.deltas, &mut updates);
+            let (steps, need) =
+                (self.views).advance(&self.world, (viewer, true), &mut self.deltas, &mut updates);
             slices.push(start.elapsed());
             self.fan_out(&[steps]);
             if need == Need::Nothing {

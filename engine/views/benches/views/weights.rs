@@ -8,8 +8,8 @@ use crate::{Bench, numbered, report, row, viewer};
 use fastrand::Rng;
 use std::time::{Duration, Instant};
 use worldkeep_protocol::Query;
-use worldkeep_views::Has;
 use worldkeep_schema::Value;
+use worldkeep_views::Has;
 
 const UNITS: u32 = 900_000;
 
@@ -78,17 +78,31 @@ pub fn run() {
     for (name, queries) in requests() {
         let mut time = |how: &str, request: &mut dyn FnMut(&mut Bench) -> Vec<Duration>| {
             let (before, slices) = (bench.views.work(), request(&mut bench));
-            let (time, work) = (slices.iter().sum::<Duration>().as_secs_f64(), bench.views.work() - before);
+            let (time, work) = (
+                slices.iter().sum::<Duration>().as_secs_f64(),
+                bench.views.work() - before,
+            );
             let name = format!("weights/{name}/{how}");
             report(&name, time * 1e3, "ms");
             report(&format!("{name}/row"), time * 1e9 / work as f64, "ns");
             let longest = slices.into_iter().max().unwrap_or_default();
-            report(&format!("{name}/longest_slice"), longest.as_secs_f64() * 1e3, "ms");
+            report(
+                &format!("{name}/longest_slice"),
+                longest.as_secs_f64() * 1e3,
+                "ms",
+            );
         };
         let queries = numbered(queries);
         time("subscribed", &mut |bench| {
             let (since, may_lack_events) = (bench.world.offset(), false);
-            let (slices, _) = bench.connect(0, &queries, Has::NoCache { since, may_lack_events });
+            let (slices, _) = bench.connect(
+                0,
+                &queries,
+                Has::NoCache {
+                    since,
+                    may_lack_events,
+                },
+            );
             let steps = bench.views.remove(viewer, &mut bench.deltas);
             bench.fan_out(&[steps]);
             slices

@@ -5,8 +5,8 @@ use super::routing::{Hit, Router, merge};
 use super::shift::Shift;
 use super::subscription::distinct;
 use super::{Audience, TopicIds, WatcherId};
-use crate::deltas::{Sides, Span, Step, TopicId};
 use crate::cause::Cause;
+use crate::deltas::{Sides, Span, Step, TopicId};
 use crate::topics::{GroupId, Subject, Topics};
 use crate::{Deltas, Eviction};
 use smallvec::SmallVec;
@@ -79,11 +79,7 @@ impl Audience {
                 }
             }
         }
-        let matching = Matching::new(
-            &mut router,
-            &mut self.loads,
-            std::mem::take(&mut self.hits),
-        );
+        let matching = Matching::new(&mut router, &mut self.loads, std::mem::take(&mut self.hits));
         let mut matched = matching.run(&mut self.topics, changes, &self.limits);
         self.work += router.searched.get();
         self.tried += router.tried.get();
@@ -123,7 +119,8 @@ impl Audience {
     #[inline]
     fn has_time_for(&mut self, id: WatcherId, until: usize, deltas: &mut Deltas) -> bool {
         let watcher = &self.watchers[SlotId(id)];
-        if !watcher.evicted && (self.commit_work() > until || self.loads.is_heavy(watcher.player())) {
+        if !watcher.evicted && (self.commit_work() > until || self.loads.is_heavy(watcher.player()))
+        {
             self.evict(id, Eviction::Postponed, deltas);
         }
         !self.watchers[SlotId(id)].evicted
@@ -201,7 +198,10 @@ impl Audience {
                 movers.push(position);
             }
         }
-        let (new, fits) = (watcher.topics(), bound.and(watcher.check(&self.limits)).is_ok());
+        let (new, fits) = (
+            watcher.topics(),
+            bound.and(watcher.check(&self.limits)).is_ok(),
+        );
         self.rehold(id, &old, &new, deltas);
         let holding = new.len() * work::HELD_TOPIC;
         self.bindings += 1;

@@ -11,7 +11,7 @@ use hashbrown::hash_map::Entry;
 use smallvec::SmallVec;
 use std::time::Duration;
 use worldkeep_schema::{Allowance, Identity, Moment, Timestamp};
-use worldkeep_search::TIME_PER_ROW;
+use worldkeep_search::time_of;
 
 /// A player's share is one part in this many of the thread's time.
 pub const TIME_SHARE: u32 = 20;
@@ -19,10 +19,11 @@ const SHARE: Allowance = Allowance::new(Duration::from_millis(3), TIME_SHARE);
 /// So long that the commits which a player makes long stay out of the others' 99th percentile.
 const HEAVY_FOR: Duration = Duration::from_secs(10);
 /// Each written row counts as this much time passing, so that a player can afford to see them all.
-const MICROS_PER_WRITTEN_ROW: u64 = 8;
-/// Shared work is divided by the square of its holders' number, since in slices each would do it all
-/// again. With this limit on that, a crowd's topic can take most of the thread, but not all.
-const DIVISOR_MAX: usize = 16;
+const MICROS_PER_WRITTEN_ROW: u64 = 16;
+/// Work that several players share comes out of this first, since in slices each would do it all again.
+const COMMON: Allowance = Allowance::new(Duration::from_millis(200), 2);
+/// The rest is divided among this many at most. So a crowd's topics can take most of the thread, but not all.
+const DIVISOR_MAX: usize = 8;
 /// Shared work is divided once there is this much for each holder.
 const UNDIVIDED_WORK_MAX: usize = 16;
 
@@ -35,6 +36,7 @@ pub(crate) struct Loads {
     time: Moment,
     written_rows: u64,
     shared: HashMap<Cause, Shared, FixedState>,
+    common_full_at: Moment,
     /// When each player's [`SHARE`] is full again.
     full_at: ByPlayer<Moment>,
     heavy_until: ByPlayer<Moment>,
@@ -90,14 +92,22 @@ impl Loads {
     /// Counts work for all who hold `cause`.
     #[inline]
     pub fn add_shared(&mut self, cause: Cause, work: usize) {
-        if let Some(shared) = self.shared.get_mut(&cause) {
-            shared.work += work;
-            if shared.work - shared.divided > UNDIVIDED_WORK_MAX * shared.holders.len() {
-                let holders = SmallVec::<[_; 4]>::from_iter(shared.holders.keys().copied());
-                let each = (shared.work - shared.divided) / holders.len().pow(2).min(DIVISOR_MAX);
-                shared.divided = shared.work;
-                holders.into_iter().for_each(|it| self.add_own(it, each));
-            }
+        let Some(shared) = self.shared.get_mut(&cause) else {
+            return;
+        };
+        shared.work += work;
+        let (undivided, count) = (shared.work - shared.divided, shared.holders.len());
+        if undivided <= UNDIVIDED_WORK_MAX * count {
+            return;
+        }
+        shared.divided = shared.work;
+        let mut common = COMMON.with_full_at(self.common_full_at);
+        if count > 1 && common.try_spend(self.time, time_of(undivided)) {
+            self.common_full_at = common.full_at();
+            return;
+        }
+        for player in SmallVec::<[_; 4]>::from_iter(shared.holders.keys().copied()) {
+            self.add_own(player, undivided / count.min(DIVISOR_MAX));
         }
     }
 
@@ -113,7 +123,7 @@ impl Loads {
         }
         let full_at = self.full_at.entry(player).or_default();
         let mut share = SHARE.with_full_at(*full_at);
-        share.spend(now, TIME_PER_ROW * work.try_into().unwrap_or(u32::MAX));
+        share.spend(now, time_of(work));
         *full_at = share.full_at();
         if share.is_overdrawn(now) {
             *full_at = now;

@@ -4,11 +4,11 @@
 //! a ranking's boundary passes over. No other row enters or leaves any topic.
 
 use super::joining::Joins;
+use super::loads::Loads;
 use super::routing::{Hit, LONG_SEARCHES_MAX, Router, merge};
 use crate::Limits;
-use super::loads::Loads;
-use crate::deltas::{Sides, TopicId};
 use crate::cause::Cause;
+use crate::deltas::{Sides, TopicId};
 use crate::topics::{Boundary, Move, Role, Topics};
 use foldhash::fast::FixedState;
 use hashbrown::HashSet;
@@ -237,7 +237,8 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
             .sum();
         let (after, contest) = (self.router.after, &topics[id].ranking()?.contest);
         let (table, limit, cause) = (contest.table, contest.limit, Cause::Topic(id));
-        self.router.count_try(Some(cause), hits.len() * work::RANKED_ROW);
+        self.router
+            .count_try(Some(cause), hits.len() * work::RANKED_ROW);
         if topics[id].born == after.offset {
             return None;
         }
@@ -257,7 +258,8 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
             })
         });
         let crossed = moved.as_ref().map_or(0, |moved| moved.crossed.len());
-        self.router.put_down_to(cause, work + crossed * work::UNWRITTEN_ROW);
+        self.router
+            .put_down_to(cause, work + crossed * work::UNWRITTEN_ROW);
         topics[id].row_count = Some(limit.min(count + crossed) as u32);
         let from = moved.and_then(|Move { from, crossed }| {
             self.add_unwritten(topics, table, crossed).then_some(from)

@@ -92,7 +92,11 @@ impl Audience {
 
     /// The operations that take a cache from the viewer's present queries, if any, to those of
     /// `watcher`. They are read at once, as for a move.
-    pub fn rows_for(&mut self, snapshot: Snapshot, watcher: &Watcher) -> Result<Vec<u8>, QueryError> {
+    pub fn rows_for(
+        &mut self,
+        snapshot: Snapshot,
+        watcher: &Watcher,
+    ) -> Result<Vec<u8>, QueryError> {
         let shift = Shift {
             old: self.staying(watcher),
             new: self.watched(&watcher.topics()).collect(),
@@ -169,7 +173,9 @@ impl Audience {
         for &topic in &subscription.topics {
             self.topics.for_each_cause(topic, |it| causes.push(it));
         }
-        let shared = distinct(causes).into_iter().map(|it| self.loads.work_for(it));
+        let shared = distinct(causes)
+            .into_iter()
+            .map(|it| self.loads.work_for(it));
         subscription.move_work + shared.sum::<usize>()
     }
 

@@ -2,8 +2,8 @@
 
 use super::matching::LINK_WORK_PER_ROW;
 use crate::Limits;
-use crate::deltas::{Sides, TopicId};
 use crate::cause::Cause;
+use crate::deltas::{Sides, TopicId};
 use crate::topics::{Fit, GroupId, Topics};
 use foldhash::fast::FixedState;
 use hashbrown::HashSet;
@@ -155,7 +155,9 @@ impl<'a, 'b> Router<'a, 'b> {
         if selection.links.is_empty() {
             return true;
         }
-        let failed = self.search_for(Cause::Topic(id), snapshot, |at| at.failed_link(selection, row));
+        let failed = self.search_for(Cause::Topic(id), snapshot, |at| {
+            at.failed_link(selection, row)
+        });
         hiding.extend(failed.flatten().filter(|link| link.kind.of_rule));
         failed.is_some_and(|link| link.is_none())
     }

@@ -157,7 +157,6 @@ impl Shift {
         }
         topics[topic].row_count = Some(count);
     }
-
 }
 
 /// Asks for memory in rounds, so that the waits of all the topics overlap.

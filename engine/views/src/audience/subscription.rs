@@ -13,7 +13,7 @@ use worldkeep_protocol::{Query, QueryError, QueryId};
 use worldkeep_query::{
     AnchorRows, AnchorSelections, Anchors, Bound, Filter, HiddenSearch, Meter, Selection,
 };
-use worldkeep_schema::{Codec, ColumnMask, DecodeError, Identity, Reader, Principal, Value};
+use worldkeep_schema::{Codec, ColumnMask, DecodeError, Identity, Principal, Reader, Value};
 use worldkeep_search::Snapshot;
 
 /// The places of this many topics are fetched side by side, before any is looked up.
@@ -68,7 +68,11 @@ impl StandingQuery {
         plans: &mut Plans,
         principal: Principal,
     ) -> Result<Subscription, QueryError> {
-        let prepared = plans.get(snapshot.catalog, (&self.text, principal.admin), snapshot.budget);
+        let prepared = plans.get(
+            snapshot.catalog,
+            (&self.text, principal.admin),
+            snapshot.budget,
+        );
         let prepared = prepared.map_err(|error| blame(self.id, error))?;
         Ok(Subscription {
             query: StandingQuery {
@@ -231,30 +235,31 @@ impl<'a> Anchors<'a> for TopicFinder<'a, '_, '_> {
         meter: Meter,
     ) -> Result<AnchorRows<'a>, QueryError> {
         let rows = self.snapshot.followed_rows(&selections);
-        self.worst_case.add_followed(selections.len(), &rows, meter)?;
+        self.worst_case
+            .add_followed(selections.len(), &rows, meter)?;
         let visible = LazyCell::new(|| HashSet::<&[u8]>::from_iter(rows.iter().copied()));
         let (snapshot, is_open) = (self.snapshot, meter == Meter::Open);
-            for mut selection in selections {
-                let mut used = used;
-                if !selection.links.is_empty() {
-                    let (filter, links) = (&selection.filter, &selection.links);
-                    let table = snapshot.catalog.table(filter.table);
-                    // Following a row that a rule's link hides would show when it passes the filter.
-                    let may_be_hidden = || {
-                        meter == Meter::Hidden
-                            && links.iter().any(|link| link.kind.of_rule)
-                            && !snapshot.scan(filter).any(|row| visible.contains(row))
-                    };
-let is_one = table.is_identified_by(filter.non_null(table)) && !may_be_hidden();
-self.add_partners(is_open, &selection, is_one);
-                    links.iter().for_each(|link| used.0 |= link.columns().0.0);
-                    // Its partners change with the row, even while it has none.
-                    if is_one {
-                        selection.links = Box::default();
-                    }
+        for mut selection in selections {
+            let mut used = used;
+            if !selection.links.is_empty() {
+                let (filter, links) = (&selection.filter, &selection.links);
+                let table = snapshot.catalog.table(filter.table);
+                // Following a row that a rule's link hides would show when it passes the filter.
+                let may_be_hidden = || {
+                    meter == Meter::Hidden
+                        && links.iter().any(|link| link.kind.of_rule)
+                        && !snapshot.scan(filter).any(|row| visible.contains(row))
+                };
+                let is_one = table.is_identified_by(filter.non_null(table)) && !may_be_hidden();
+                self.add_partners(is_open, &selection, is_one);
+                links.iter().for_each(|link| used.0 |= link.columns().0.0);
+                // Its partners change with the row, even while it has none.
+                if is_one {
+                    selection.links = Box::default();
                 }
-                self.add(is_open, Role::Anchor { used }, selection);
             }
+            self.add(is_open, Role::Anchor { used }, selection);
+        }
         drop(visible);
         self.snapshot.budget.check().map(|()| rows)
     }

@@ -35,7 +35,10 @@ impl Watcher {
     }
 
     pub fn copy_for(&self, viewer: Viewer) -> Watcher {
-        Watcher { viewer, ..self.clone() }
+        Watcher {
+            viewer,
+            ..self.clone()
+        }
     }
 
     /// `None` for an administrator, who has no share to keep to.
@@ -54,7 +57,8 @@ impl Watcher {
         check_ids(ids.clone())?;
         let named = HashSet::<_>::from_iter(ids.chain(drop.iter().copied()));
         let mut kept = self.clone();
-        kept.subscriptions.retain(|it| !named.contains(&it.query.id));
+        kept.subscriptions
+            .retain(|it| !named.contains(&it.query.id));
         kept.suspended.retain(|it| !named.contains(&it.id));
         let after = kept.queries().chain(set).map(StandingQuery::sent_bytes);
         at_most(after.clone().count(), QUERIES_MAX, "subscriptions")?;
@@ -98,8 +102,16 @@ impl Watcher {
     pub fn check(&self, limits: &Limits) -> Result<(), QueryError> {
         let served = self.subscriptions.iter().map(Subscription::held_bytes);
         let bytes = served.chain(self.suspended.iter().map(StandingQuery::sent_bytes));
-        at_most(bytes.sum(), limits.held_bytes_max, "bytes of a node's memory")?;
-        let mut count = self.subscriptions.iter().map(Subscription::topic_count).sum();
+        at_most(
+            bytes.sum(),
+            limits.held_bytes_max,
+            "bytes of a node's memory",
+        )?;
+        let mut count = self
+            .subscriptions
+            .iter()
+            .map(Subscription::topic_count)
+            .sum();
         if count > limits.topics_max {
             let public = (self.subscriptions.iter()).filter(|it| !it.prepared.plan.has_rules());
             let topics = TopicIds::from_iter(public.flat_map(|it| it.topics.iter().copied()));

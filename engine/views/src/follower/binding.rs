@@ -80,17 +80,27 @@ impl Binding {
         self.unbound.pop_front()
     }
 
-    pub fn step(&mut self, slice: &mut Slice, offset: Offset, topics: &mut Topics) -> Result<(), QueryError> {
+    pub fn step(
+        &mut self,
+        slice: &mut Slice,
+        offset: Offset,
+        topics: &mut Topics,
+    ) -> Result<(), QueryError> {
         let (snapshot, principal) = (slice.latest.at(offset), self.watcher.principal);
         let query = &self.unbound[0];
-        let bound = self.recall.step(snapshot, slice.limits.step_work(), |snapshot| {
-            let mut subscription = query.plan(snapshot, slice.plans, principal)?;
-            subscription.bind(snapshot, topics, principal.identity).map(|()| subscription)
-        });
+        let bound = self
+            .recall
+            .step(snapshot, slice.limits.step_work(), |snapshot| {
+                let mut subscription = query.plan(snapshot, slice.plans, principal)?;
+                subscription
+                    .bind(snapshot, topics, principal.identity)
+                    .map(|()| subscription)
+            });
         check_followed(self.recall.bytes()).map_err(|error| blame(query.id, error))?;
         if let Some(subscription) = bound {
             snapshot.budget.spend(self.watcher.subscriptions.len());
-            self.watcher.add(subscription?, snapshot.catalog, slice.limits)?;
+            self.watcher
+                .add(subscription?, snapshot.catalog, slice.limits)?;
             self.take_first();
         }
         Ok(())

@@ -73,7 +73,9 @@ impl Comparison {
         let new = TopicIds::from_iter(audience.watched(&watcher.topics()));
         (slice.latest.budget).spend((old.len() + new.len()) * work::HELD_TOPIC);
         let mut steady = new.clone();
-        steady.retain(|id| is_on_events(*id) || old.binary_search(id).is_ok() && !touched.contains(id));
+        steady.retain(|id| {
+            is_on_events(*id) || old.binary_search(id).is_ok() && !touched.contains(id)
+        });
         let mut unread = Vec::new();
         let earlier = (!old.is_empty()).then(|| (BEFORE, audience.watcher(watcher.viewer), old));
         for (side, watcher, ids) in earlier.into_iter().chain([(AFTER, watcher, new)]) {
@@ -81,19 +83,34 @@ impl Comparison {
             let mut ids = BTreeSet::from_iter(ids.into_iter().filter(is_unread));
             for it in &watcher.subscriptions {
                 let own = it.topics.iter().filter(|id| ids.remove(id));
-                unread.extend(own.map(|&topic| Unread { side, topic, query: it.query.id, row_count: 0 }));
+                unread.extend(own.map(|&topic| Unread {
+                    side,
+                    topic,
+                    query: it.query.id,
+                    row_count: 0,
+                }));
             }
         }
         unread.reverse();
         let compared = |(table, columns)| {
-            let mut own = steady.iter().copied().filter(|&id| table_of(id) == table).peekable();
-            let steady = own.peek().is_some().then(|| Overlaps::new(topics, table, own));
+            let mut own = steady
+                .iter()
+                .copied()
+                .filter(|&id| table_of(id) == table)
+                .peekable();
+            let steady = own
+                .peek()
+                .is_some()
+                .then(|| Overlaps::new(topics, table, own));
             let encoder = Encoder::new(catalog.table(table), columns);
             (table, ComparedTable { encoder, steady })
         };
         let tables = BTreeMap::from_iter(watcher.columns().into_iter().map(compared));
-        let has_events = |it: &TableId| offsets[BEFORE] < offsets[AFTER] && catalog.table(*it).holds_events();
-        let counted = steady.iter().map(|&id| audience.counted_rows(watcher.principal, id));
+        let has_events =
+            |it: &TableId| offsets[BEFORE] < offsets[AFTER] && catalog.table(*it).holds_events();
+        let counted = steady
+            .iter()
+            .map(|&id| audience.counted_rows(watcher.principal, id));
         Comparison {
             offsets,
             principal: watcher.principal,
@@ -124,7 +141,11 @@ impl Comparison {
     }
 
     /// Its last step returns the operations.
-    pub fn step(&mut self, slice: &Slice, audience: &mut Audience) -> Result<Option<Vec<u8>>, QueryError> {
+    pub fn step(
+        &mut self,
+        slice: &Slice,
+        audience: &mut Audience,
+    ) -> Result<Option<Vec<u8>>, QueryError> {
         if !self.unread.is_empty() {
             if self.read_topic(slice, &audience.topics) {
                 self.count_rows(audience);
@@ -143,7 +164,13 @@ impl Comparison {
 
     /// Once the topic that is under way has given all its rows.
     fn count_rows(&mut self, audience: &mut Audience) {
-        if let Some(&Unread { side: AFTER, topic, row_count, .. }) = self.unread.last() {
+        if let Some(&Unread {
+            side: AFTER,
+            topic,
+            row_count,
+            ..
+        }) = self.unread.last()
+        {
             if audience.topics[topic].ranking().is_none() {
                 audience.topics[topic].row_count = Some(row_count);
             }
@@ -154,10 +181,18 @@ impl Comparison {
     fn check_size(&self, slice: &Slice) -> Result<(), QueryError> {
         let [before, after] = self.rows.each_ref().map(Gathered::bytes);
         let sure_bytes = usize::from(!self.unread.is_empty()) * after.saturating_sub(before);
-        at_most(sure_bytes.max(self.ops.len()), SNAPSHOT_BYTES_MAX, "bytes at once")?;
+        at_most(
+            sure_bytes.max(self.ops.len()),
+            SNAPSHOT_BYTES_MAX,
+            "bytes at once",
+        )?;
         at_most(before.max(after), KEPT_BYTES_MAX, "bytes")?;
         at_most(self.rows[AFTER].len(), slice.limits.rows_max, "rows")?;
-        at_most(self.counted_rows, slice.limits.rows_max_for(self.principal), "rows")
+        at_most(
+            self.counted_rows,
+            slice.limits.rows_max_for(self.principal),
+            "rows",
+        )
     }
 
     /// Returns whether the topic that is under way has given all its rows.
@@ -173,26 +208,35 @@ impl Comparison {
             snapshot.budget.spend(apart.spent());
             match apart.is_exhausted() {
                 true => self.search = Some(search_for(topics, topic)),
-                false => rows.iter().for_each(|row| self.add(slice.latest, topics, row)),
+                false => rows
+                    .iter()
+                    .for_each(|row| self.add(slice.latest, topics, row)),
             }
             return self.search.is_none();
         };
         let is_done = search.step(snapshot, slice.limits.slice_work());
         let mut rows = Vec::new();
-        while *left > 0 && let Some(row) = search.take_row() {
+        while *left > 0
+            && let Some(row) = search.take_row()
+        {
             *left -= 1;
             rows.push(row);
             if rows.len() * work::GATHERED_ROW >= slice.limits.slice_work().max(512) {
                 break;
             }
         }
-        rows.iter().for_each(|row| self.add(slice.latest, topics, row));
-        self.search.take_if(|_| is_done && rows.is_empty()).is_some()
+        rows.iter()
+            .for_each(|row| self.add(slice.latest, topics, row));
+        self.search
+            .take_if(|_| is_done && rows.is_empty())
+            .is_some()
     }
 
     /// Takes a row of the topic that is under way.
     fn add(&mut self, latest: Snapshot, topics: &Topics, row: &[u8]) {
-        let &Unread { side, topic, query, .. } = self.unread.last().expect("one is under way");
+        let &Unread {
+            side, topic, query, ..
+        } = self.unread.last().expect("one is under way");
         let table = latest.catalog.table(topics.group_of(topic).form.table);
         if self.is_steady(latest.at(self.offsets[AFTER]), topics, (table.id(), row)) {
             return;
@@ -211,16 +255,25 @@ impl Comparison {
     fn is_steady(&self, after: Snapshot, topics: &Topics, (table, row): (TableId, &[u8])) -> bool {
         let found = (after.catalog.table(table), row, None);
         let is_steady = |id| self.steady.binary_search(&id).is_ok();
-        (self.tables[&table].steady.as_ref()).is_some_and(|it| it.any(after, topics, found, is_steady))
+        (self.tables[&table].steady.as_ref())
+            .is_some_and(|it| it.any(after, topics, found, is_steady))
     }
 
     fn write_events(&mut self, after: Snapshot, topics: &Topics) {
         let (tables, tried) = (std::mem::take(&mut self.event_tables), self.tried_events);
-        let events = (after.history).changes_to(after.offset, (after.catalog, &tables), after.budget);
+        let events =
+            (after.history).changes_to(after.offset, (after.catalog, &tables), after.budget);
         for event in events.skip(tried).take(EVENTS_PER_STEP) {
             self.tried_events += 1;
-            if self.is_steady(after, topics, (event.table, event.new.expect("it counts as an insert"))) {
-                let (table, encoder) = (after.catalog.table(event.table), &self.tables[&event.table].encoder);
+            if self.is_steady(
+                after,
+                topics,
+                (event.table, event.new.expect("it counts as an insert")),
+            ) {
+                let (table, encoder) = (
+                    after.catalog.table(event.table),
+                    &self.tables[&event.table].encoder,
+                );
                 encoder.write_change(table, &event, Sides::AFTER, &mut self.ops);
             }
         }
@@ -246,7 +299,11 @@ impl Comparison {
         latest.budget.spend(1 + row.len() / work::BYTES_PER_ROW);
         let table = TableId(u16::from_be_bytes([key[0], key[1]]));
         let images = [old, new].map(|it| it.map(|(_, row)| row));
-        (self.tables[&table].encoder).write_narrowed(latest.catalog.table(table), images, &mut self.ops);
+        (self.tables[&table].encoder).write_narrowed(
+            latest.catalog.table(table),
+            images,
+            &mut self.ops,
+        );
         let taken = images.map(|it| it.is_some());
         for (rows, _) in self.rows.iter_mut().zip(taken).filter(|it| it.1) {
             rows.pass_first();

@@ -3,9 +3,9 @@
 //! one block of the history at a time.
 
 use super::binding::Bound;
+use crate::Limits;
 use crate::deltas::TopicId;
 use crate::topics::{Subject, Topic, Topics};
-use crate::Limits;
 use std::collections::BTreeSet;
 use worldkeep_schema::{Offset, TableId};
 use worldkeep_search::{Snapshot, work};
@@ -43,7 +43,12 @@ impl Following {
 
     /// `reached` is where the last step left it, before the latest offset. It is shown only the
     /// changes to `tables`.
-    pub fn step(&mut self, reached: Snapshot, bound: &mut Bound, terms: (&Limits, &[TableId])) -> Followed {
+    pub fn step(
+        &mut self,
+        reached: Snapshot,
+        bound: &mut Bound,
+        terms: (&Limits, &[TableId]),
+    ) -> Followed {
         let topics = &bound.audience.topics;
         if reached.offset == self.horizon {
             self.horizon = reached.history.end_of_block(reached.offset);
@@ -51,7 +56,9 @@ impl Following {
             self.unsought.extend(topics.ids());
         }
         if let Some(id) = self.unsought.pop() {
-            for_each_commit(reached, &topics[id], self.horizon, |it| _ = self.pending.insert(it));
+            for_each_commit(reached, &topics[id], self.horizon, |it| {
+                _ = self.pending.insert(it)
+            });
             return Followed::UpTo(reached.offset, Vec::new());
         }
         match self.pending.pop_first() {
@@ -60,19 +67,32 @@ impl Following {
         }
     }
 
-    fn commit(&mut self, after: Snapshot, bound: &mut Bound, (limits, tables): (&Limits, &[TableId])) -> Followed {
+    fn commit(
+        &mut self,
+        after: Snapshot,
+        bound: &mut Bound,
+        (limits, tables): (&Limits, &[TableId]),
+    ) -> Followed {
         let most = limits.brief_work;
-        let changes = (after.history).changes_to(after.offset, (after.catalog, tables), after.budget);
+        let changes =
+            (after.history).changes_to(after.offset, (after.catalog, tables), after.budget);
         let changes = Vec::from_iter(changes.take(most / RECALLED_CHANGE_WORK + 1));
         after.budget.spend(changes.len() * RECALLED_CHANGE_WORK);
         if has_too_many_tries(&bound.audience.topics, changes.len(), most) {
             return Followed::TooLong(after.offset);
         }
-        let ops = bound.change(|audience, deltas| audience.commit(after, changes.iter().copied(), deltas));
+        let ops = bound
+            .change(|audience, deltas| audience.commit(after, changes.iter().copied(), deltas));
         let audience = &mut bound.audience;
-        let [searched, tried, rebound] =
-            [&mut audience.work, &mut audience.tried, &mut audience.bindings].map(std::mem::take);
-        after.budget.spend(COMMIT_WORK + searched + tried + ops.len() / work::BYTES_PER_ROW);
+        let [searched, tried, rebound] = [
+            &mut audience.work,
+            &mut audience.tried,
+            &mut audience.bindings,
+        ]
+        .map(std::mem::take);
+        after
+            .budget
+            .spend(COMMIT_WORK + searched + tried + ops.len() / work::BYTES_PER_ROW);
         if !audience.evicted.is_empty() {
             return Followed::Failed(after.offset);
         }
@@ -86,23 +106,34 @@ impl Following {
 
 /// Visits, perhaps often, each commit after `reached` and up to `until` that writes a row which a
 /// topic's filters pass. A ranking has none but its feeds'.
-pub(super) fn for_each_commit(reached: Snapshot, topic: &Topic, until: Offset, mut visit: impl FnMut(Offset)) {
+pub(super) fn for_each_commit(
+    reached: Snapshot,
+    topic: &Topic,
+    until: Offset,
+    mut visit: impl FnMut(Offset),
+) {
     let Subject::Selection(selection) = &topic.subject else {
         return;
     };
     for filter in selection.filters() {
         let (table, offsets) = (reached.catalog.table(filter.table), (reached.offset, until));
-        (reached.history).changes_between(offsets, (table, filter), reached.budget, |offset, rows| {
-            if (rows.into_iter().flatten()).any(|row| filter.matches(table, row)) {
-                visit(offset);
-            }
-        });
+        (reached.history).changes_between(
+            offsets,
+            (table, filter),
+            reached.budget,
+            |offset, rows| {
+                if (rows.into_iter().flatten()).any(|row| filter.matches(table, row)) {
+                    visit(offset);
+                }
+            },
+        );
     }
 }
 
 /// The live code has no limit on trying the rows that a commit wrote.
 fn has_too_many_tries(topics: &Topics, rows: usize, most: usize) -> bool {
-    let is_too_many = |tries: usize| rows * (RECALLED_CHANGE_WORK + topics.group_count() + tries) > most;
+    let is_too_many =
+        |tries: usize| rows * (RECALLED_CHANGE_WORK + topics.group_count() + tries) > most;
     let is_tried = |&id: &TopicId| {
         let search = topics.group_of(id).form.search.as_ref();
         search.is_none_or(|search| !search.exact)

@@ -99,11 +99,22 @@ impl Follower {
     }
 
     /// Takes a viewer out of the live audience, between two commits.
-    pub fn detach(slice: &Slice, live: &mut Audience, viewer: Viewer, deltas: &mut Deltas) -> Follower {
+    pub fn detach(
+        slice: &Slice,
+        live: &mut Audience,
+        viewer: Viewer,
+        deltas: &mut Deltas,
+    ) -> Follower {
         let (watcher, offset) = (live.watcher(viewer), slice.latest.offset);
         let mut follower = Follower::new(viewer, watcher.principal, offset);
         let mut bound = Bound::new(slice.limits);
-        bound.change(|own, deltas| own.adopt(slice.latest, (watcher.copy_for(VIEWER), &live.topics), deltas));
+        bound.change(|own, deltas| {
+            own.adopt(
+                slice.latest,
+                (watcher.copy_for(VIEWER), &live.topics),
+                deltas,
+            )
+        });
         follower.take_queries_of(watcher);
         follower.progress = Some(Box::new((bound, Stage::Following(Following::new(offset)))));
         live.remove(viewer, deltas);
@@ -114,7 +125,14 @@ impl Follower {
     pub fn attach(&self, latest: Snapshot, live: &mut Audience, deltas: &mut Deltas) {
         assert!(self.has_reached(latest.offset));
         let (bound, _) = &**self.progress.as_ref().expect("it is bound");
-        live.adopt(latest, (bound.watcher().copy_for(self.viewer), &bound.audience.topics), deltas);
+        live.adopt(
+            latest,
+            (
+                bound.watcher().copy_for(self.viewer),
+                &bound.audience.topics,
+            ),
+            deltas,
+        );
     }
 
     /// It must [have reached](Follower::has_reached) its offset.
@@ -137,7 +155,8 @@ impl Follower {
     }
 
     pub fn rest_unless_following(&mut self) {
-        self.progress.take_if(|it| !matches!(it.1, Stage::Following(_)));
+        self.progress
+            .take_if(|it| !matches!(it.1, Stage::Following(_)));
     }
 
     pub fn begin_snapshot(&mut self, slice: &Slice) {
@@ -149,7 +168,11 @@ impl Follower {
     }
 
     /// It must [have reached](Follower::has_reached) its offset.
-    pub fn begin_change(&mut self, drop: &[QueryId], set: &[StandingQuery]) -> Result<(), QueryError> {
+    pub fn begin_change(
+        &mut self,
+        drop: &[QueryId],
+        set: &[StandingQuery],
+    ) -> Result<(), QueryError> {
         let (bound, stage) = &mut **self.progress.as_mut().expect("it is bound");
         let binding = Binding::new(bound.watcher().before_adding(drop, set)?, set);
         *stage = Stage::ReadingRequest(Read::of_request(self.offset, binding));
@@ -262,7 +285,11 @@ impl Follower {
                     self.take_queries_of(bound.watcher());
                     *stage = Stage::Following(Following::new(self.offset));
                     let (offset, shapes) = (self.offset, bound.watcher().shapes(latest.catalog));
- return Ok(Some(Found::Rows(CacheRows { offset, ops, shapes })));
+                    return Ok(Some(Found::Rows(CacheRows {
+                        offset,
+                        ops,
+                        shapes,
+                    })));
                 }
             }
         }

@@ -51,7 +51,11 @@ impl Read {
     }
 
     /// Its last step gives `bound` the second view, and returns the operations that lead there.
-    pub fn step(&mut self, slice: &mut Slice, bound: &mut Bound) -> Result<Option<Vec<u8>>, QueryError> {
+    pub fn step(
+        &mut self,
+        slice: &mut Slice,
+        bound: &mut Bound,
+    ) -> Result<Option<Vec<u8>>, QueryError> {
         let ([before, after], audience) = (self.offsets, &mut bound.audience);
         if let Some(id) = self.untried.pop() {
             let (snapshot, topic) = (slice.latest.at(before), &audience.topics[id]);
@@ -62,11 +66,19 @@ impl Read {
             return Ok(None);
         }
         if !self.binding.is_done() {
-            return self.binding.step(slice, after, &mut audience.topics).map(|()| None);
+            return self
+                .binding
+                .step(slice, after, &mut audience.topics)
+                .map(|()| None);
         }
         let watcher = &self.binding.watcher;
         let comparison = self.comparison.get_or_insert_with(|| {
-            Box::new(Comparison::new(slice, self.offsets, (audience, watcher), &self.touched))
+            Box::new(Comparison::new(
+                slice,
+                self.offsets,
+                (audience, watcher),
+                &self.touched,
+            ))
         });
         let ops = comparison.step(slice, audience)?;
         Ok(ops.inspect(|_| bound.install(watcher.clone())))
@@ -86,15 +98,23 @@ impl Read {
 
     fn unbind_touched(&mut self, topics: &mut Topics) {
         for id in self.binding.watcher.topics() {
-            let mut feeds = topics[id].ranking().into_iter().flat_map(|it| &it.contest.feeds);
+            let mut feeds = topics[id]
+                .ranking()
+                .into_iter()
+                .flat_map(|it| &it.contest.feeds);
             if feeds.any(|feed| self.touched.contains(feed)) {
                 // It stands where it did before the commit, so the second view must open another.
                 topics.unlist(id);
             }
         }
         self.touched.iter().for_each(|&id| topics.mark_changed(id));
-        let is_touched = |it: &mut Subscription| it.topics.iter().any(|id| self.touched.contains(id));
-        let touched = self.binding.watcher.subscriptions.extract_if(.., is_touched);
+        let is_touched =
+            |it: &mut Subscription| it.topics.iter().any(|id| self.touched.contains(id));
+        let touched = self
+            .binding
+            .watcher
+            .subscriptions
+            .extract_if(.., is_touched);
         self.binding.unbound.extend(touched.map(|it| it.query));
     }
 }

@@ -7,9 +7,9 @@
 use super::GroupId;
 use super::boxes::{Boxes, DIMENSIONS_MAX, Extent, Point, Stabbed};
 use crate::FlatMap;
+use crate::cause::Cause;
 use crate::deltas::TopicId;
 use crate::encoder::Encoder;
-use crate::cause::Cause;
 use foldhash::fast::FixedState;
 use foldhash::quality::RandomState;
 use hashbrown::HashMap;

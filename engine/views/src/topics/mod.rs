@@ -14,8 +14,8 @@ pub(crate) use group::{Fit, Group, Role};
 pub(crate) use ranking::{Boundary, Contest, Field, Move, Ranking, Standing};
 
 use crate::Limits;
-use crate::deltas::TopicId;
 use crate::cause::Cause;
+use crate::deltas::TopicId;
 use encoded::{Encoded, Freshness};
 use group::{Form, sole_code};
 use hashbrown::{DefaultHashBuilder, HashMap};

@@ -18,7 +18,9 @@ impl Views {
         query: &Query,
     ) -> Option<Result<Rows, QueryError>> {
         let budget = Budget::new(UNLIMITED);
-        let result = self.answer_within(world, (viewer, principal), query, &budget).transpose();
+        let result = self
+            .answer_within(world, (viewer, principal), query, &budget)
+            .transpose();
         self.work += budget.spent();
         result.inspect(|_| self.rest_answer(viewer))
     }
@@ -44,22 +46,31 @@ impl Views {
             let whole = Budget::new(UNSLICED_WORK_MAX);
             let latest = latest.spending(&whole);
             let rows = match subject {
-                Some(text) => explain::answer(latest, &self.limits, principal, (text, &query.parameters)),
+                Some(text) => {
+                    explain::answer(latest, &self.limits, principal, (text, &query.parameters))
+                }
                 None => timer_tables::answer(latest, query, principal),
             };
             budget.spend(whole.spent());
             return rows.map(Some);
         }
-        let prepared = self.plans.get(latest.catalog, (&query.text, principal.admin), budget)?;
+        let prepared = self
+            .plans
+            .get(latest.catalog, (&query.text, principal.admin), budget)?;
         if !prepared.plan.has_rules() {
             let brief = Budget::new(self.limits.brief_work);
-            let rows = once::answer(latest.spending(&brief), (&prepared.plan, query), principal.identity);
+            let rows = once::answer(
+                latest.spending(&brief),
+                (&prepared.plan, query),
+                principal.identity,
+            );
             budget.spend(brief.spent());
             if !brief.is_exhausted() {
                 return rows.map(Some);
             }
         }
-        self.answers.insert(viewer, Answer::new(prepared, principal, latest.offset));
+        self.answers
+            .insert(viewer, Answer::new(prepared, principal, latest.offset));
         self.answer_within(world, (viewer, principal), query, budget)
     }
 }

@@ -93,8 +93,13 @@ impl Behind {
     pub fn costliest_queries(&self, is_heavy: bool) -> Vec<QueryId> {
         let (work, served) = (self.follower.work_by_query(), &self.follower.served);
         let total: usize = work.values().sum();
-        let is_costly = |id: &QueryId| work.get(id).is_some_and(|own| own * served.len() >= total.max(1));
+        let is_costly = |id: &QueryId| {
+            work.get(id)
+                .is_some_and(|own| own * served.len() >= total.max(1))
+        };
         let costly = served.iter().map(|it| it.id).filter(is_costly);
-        costly.filter(|_| is_heavy || total >= COSTLY_WORK_MIN).collect()
+        costly
+            .filter(|_| is_heavy || total >= COSTLY_WORK_MIN)
+            .collect()
     }
 }

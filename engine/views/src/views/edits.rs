@@ -42,7 +42,7 @@ impl Views {
         offset: Offset,
     ) -> Option<impl Iterator<Item = Change<'_>> + use<'_>> {
         let is_kept = self.past.history.start() < offset
- && self.past.oversized != Some(offset)
+            && self.past.oversized != Some(offset)
             && (self.past.schema_since..=world.offset()).contains(&offset);
         is_kept.then(|| self.past.history.commit(offset, &self.past.catalog).1)
     }

@@ -47,7 +47,10 @@ impl MissedEvents {
         let (follower, latest) = (&mut self.follower, slice.latest);
         if let Some(query) = self.unplanned.pop() {
             if let Ok(planned) = query.plan(latest, slice.plans, follower.principal)
-                && latest.catalog.table(planned.prepared.plan.table()).holds_events()
+                && latest
+                    .catalog
+                    .table(planned.prepared.plan.table())
+                    .holds_events()
             {
                 follower.tables.extend(planned.prepared.plan.tables_read());
                 follower.served.push(query);
@@ -61,7 +64,9 @@ impl MissedEvents {
         }
         let before = latest.budget.spent();
         let found = follower.advance(slice);
-        self.work_left = self.work_left.saturating_sub(latest.budget.spent() - before);
+        self.work_left = self
+            .work_left
+            .saturating_sub(latest.budget.spent() - before);
         match found {
             Ok(Some(Found::Transaction(it))) if self.ops.len() + it.ops.len() <= BYTES_MAX => {
                 self.ops.extend(it.ops);

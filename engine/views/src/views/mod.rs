@@ -164,7 +164,12 @@ impl Views {
     }
 
     #[inline]
-    fn remember<'a>(&mut self, world: &World, applied: &Applied, changes: impl Iterator<Item = Change<'a>>) {
+    fn remember<'a>(
+        &mut self,
+        world: &World,
+        applied: &Applied,
+        changes: impl Iterator<Item = Change<'a>>,
+    ) {
         let history = &mut self.past.history;
         if history.is_block_full() {
             let behind = self.behind.values().filter_map(|it| it.oldest_offset());
@@ -232,7 +237,11 @@ impl Views {
             return self.write_commit(world, applied, deltas);
         }
         self.past.oversized = Some(world.offset());
-        self.remember(world, applied, changes_of(applied).skip(applied.changes().count()));
+        self.remember(
+            world,
+            applied,
+            changes_of(applied).skip(applied.changes().count()),
+        );
     }
 
     fn plan_those_behind_again(&mut self, without_past: &[TableId], reshaped_events: &[TableId]) {
@@ -257,7 +266,9 @@ impl Views {
         self.take_behind(viewer);
         self.changes.remove(&viewer);
         self.answers.remove(&viewer);
-        deltas.record(|deltas| self.audience.remove(viewer, deltas)).0
+        deltas
+            .record(|deltas| self.audience.remove(viewer, deltas))
+            .0
     }
 
     /// The viewers that did not get the latest commit. They get no more until [`Views::advance`] has

@@ -33,7 +33,10 @@ pub enum Has {
     /// Its queries' rows at this offset, which the world has reached.
     Cache(Offset),
     /// No rows. It gets the events after this offset.
-    NoCache { since: Offset, may_lack_events: bool },
+    NoCache {
+        since: Offset,
+        may_lack_events: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -91,7 +94,13 @@ pub(super) struct Change {
 
 impl Change {
     fn new(drop: Vec<QueryId>, set: Vec<StandingQuery>, restores: Option<QueryId>) -> Change {
-        Change { drop, set, restores, is_long: false, work: 0 }
+        Change {
+            drop,
+            set,
+            restores,
+            is_long: false,
+            work: 0,
+        }
     }
 }
 
@@ -105,14 +114,22 @@ impl Views {
         behind.follower.suspend(arrival.suspended);
         behind.may_suspend = arrival.may_suspend;
         match arrival.has {
-            Has::NoCache { may_lack_events, .. } => {
+            Has::NoCache {
+                may_lack_events, ..
+            } => {
                 behind.lose_cache(EVENTS_WORK_MAX).may_lack_events = may_lack_events;
             }
             _ if from < self.past.schema_since => _ = behind.lose_cache(AWAY_EVENTS_WORK_MAX),
-            _ if self.resuming.len() >= RESUMING_MAX => _ = behind.lose_cache(self.limits.brief_work),
+            _ if self.resuming.len() >= RESUMING_MAX => {
+                _ = behind.lose_cache(self.limits.brief_work)
+            }
             _ => {
                 let (transactions, bytes) = (Vec::new(), 0);
-                behind.cache = Cache::Resuming(Resume { from, transactions, bytes });
+                behind.cache = Cache::Resuming(Resume {
+                    from,
+                    transactions,
+                    bytes,
+                });
             }
         }
         self.keep_behind(behind);
@@ -160,7 +177,8 @@ impl Views {
             (need, behind, turn.changes)
         });
         self.work += budget.spent();
-        self.changes.extend((!changes.is_empty()).then_some((viewer, changes)));
+        self.changes
+            .extend((!changes.is_empty()).then_some((viewer, changes)));
         behind.into_iter().for_each(|it| self.keep_behind(it));
         (steps, need)
     }
@@ -186,7 +204,10 @@ impl Views {
 
     /// Lets a viewer that has to wait for what it needs hold no rows meanwhile.
     pub fn rest(&mut self, viewer: Viewer, need: Need) {
-        let Some(Behind { follower, cache, .. }) = self.behind.get_mut(&viewer).map(Box::as_mut) else {
+        let Some(Behind {
+            follower, cache, ..
+        }) = self.behind.get_mut(&viewer).map(Box::as_mut)
+        else {
             return;
         };
         match (need, follower.is_reading_request(), cache) {
@@ -236,7 +257,9 @@ impl Views {
             Cache::Lost(replacement) => {
                 let bytes = replacement.events.ops.len();
                 // Once all together have their fill, only those with less than an equal part keep theirs.
-                if self.event_bytes + bytes > total_max && bytes > total_max / (self.behind.len() + 1) {
+                if self.event_bytes + bytes > total_max
+                    && bytes > total_max / (self.behind.len() + 1)
+                {
                     replacement.events.give_up();
                 }
                 self.event_bytes += replacement.events.ops.len();

@@ -94,7 +94,11 @@ impl Turn<'_> {
     }
 
     /// Makes `watcher` live, with `set` added. `None` if that is not brief. Only success changes anything.
-    fn try_at_once(&mut self, mut watcher: Watcher, set: &[StandingQuery]) -> Option<Result<CacheRows, QueryError>> {
+    fn try_at_once(
+        &mut self,
+        mut watcher: Watcher,
+        set: &[StandingQuery],
+    ) -> Option<Result<CacheRows, QueryError>> {
         let (limits, principal) = (self.slice.limits, watcher.principal);
         let budget = Budget::new(limits.brief_work);
         let latest = self.slice.latest.spending(&budget);
@@ -104,11 +108,17 @@ impl Turn<'_> {
             budget.spend(watcher.subscriptions.len() / 8);
             watcher.add(subscription, latest.catalog, limits)
         });
-        let rows = bound.and_then(|()| self.live.rows_for(latest, &watcher)).map(|ops| {
-            let (offset, shapes) = (latest.offset, watcher.shapes(latest.catalog));
-            self.live.install(watcher, self.deltas);
-            CacheRows { offset, ops, shapes }
-        });
+        let rows = bound
+            .and_then(|()| self.live.rows_for(latest, &watcher))
+            .map(|ops| {
+                let (offset, shapes) = (latest.offset, watcher.shapes(latest.catalog));
+                self.live.install(watcher, self.deltas);
+                CacheRows {
+                    offset,
+                    ops,
+                    shapes,
+                }
+            });
         self.live.topics.sweep();
         self.slice.latest.budget.spend(budget.spent());
         (!budget.is_exhausted()).then_some(rows)
@@ -133,7 +143,10 @@ impl Turn<'_> {
             Err(_) if change.set.is_empty() => {
                 let served = follower.served.iter().map(|it| it.id);
                 let ids = Vec::from_iter(served.filter(|id| change.drop.contains(id)));
-                behind.lose_queries(&ids, "the query has grown too large to be dropped row by row");
+                behind.lose_queries(
+                    &ids,
+                    "the query has grown too large to be dropped row by row",
+                );
             }
             Err(error) => {
                 follower.abandon_change();
@@ -152,7 +165,9 @@ impl Turn<'_> {
         self.updates.push(match (change.restores, rows) {
             (None, rows) => Update::Changed(rows),
             (Some(id), Ok(rows)) => Update::Restored(id, rows),
-            (Some(id), Err(_)) => Update::NotRestored(id, change.work + self.slice.latest.budget.spent()),
+            (Some(id), Err(_)) => {
+                Update::NotRestored(id, change.work + self.slice.latest.budget.spent())
+            }
         });
     }
 
@@ -163,14 +178,18 @@ impl Turn<'_> {
             match follower.advance(&mut self.slice) {
                 Ok(Some(Found::Transaction(found))) => self.pass_on(behind, found),
                 Ok(_) => {}
-                Err(_) if matches!(behind.cache, Cache::Kept) => _ = behind.lose_cache(EVENTS_WORK_MAX),
+                Err(_) if matches!(behind.cache, Cache::Kept) => {
+                    _ = behind.lose_cache(EVENTS_WORK_MAX)
+                }
                 Err(_) => _ = behind.lose_cache(AWAY_EVENTS_WORK_MAX),
             }
             return Continue(());
         }
         if let Cache::Resuming(resume) = std::mem::replace(&mut behind.cache, Cache::Kept) {
-            self.updates.push(Update::Resumed(follower.watcher().shapes(latest.catalog)));
-            self.updates.extend(resume.transactions.into_iter().map(Update::Transaction));
+            self.updates
+                .push(Update::Resumed(follower.watcher().shapes(latest.catalog)));
+            self.updates
+                .extend(resume.transactions.into_iter().map(Update::Transaction));
         }
         if !self.is_heavy(follower.principal) || follower.served.is_empty() {
             follower.attach(latest, self.live, self.deltas);
@@ -192,7 +211,9 @@ impl Turn<'_> {
         };
         resume.bytes += transaction.tag.len() + transaction.ops.len();
         resume.transactions.push(transaction);
-        if resume.bytes > RESUMED_BYTES_MAX || resume.transactions.len() > limits.resumed_transactions_max {
+        if resume.bytes > RESUMED_BYTES_MAX
+            || resume.transactions.len() > limits.resumed_transactions_max
+        {
             behind.lose_cache(AWAY_EVENTS_WORK_MAX);
         }
     }
@@ -208,8 +229,13 @@ impl Turn<'_> {
                 Ok(_) => None,
                 Err(error) if behind.may_suspend => {
                     let ids = follower.leave_out_failed(self.slice.latest);
-                    replacement.left_out.extend(ids.iter().map(|&id| blame(id, error.clone())));
-                    if replacement.events.leave_out(follower, &ids, EVENTS_WORK_MAX) {
+                    replacement
+                        .left_out
+                        .extend(ids.iter().map(|&id| blame(id, error.clone())));
+                    if replacement
+                        .events
+                        .leave_out(follower, &ids, EVENTS_WORK_MAX)
+                    {
                         follower.rest();
                     }
                     None
@@ -222,7 +248,9 @@ impl Turn<'_> {
                 replacement.events.advance(&mut self.slice);
             }
             // The rows begin even at the end of a slice, since the next may find the events behind again.
-            if std::mem::replace(&mut replacement.is_long, true) || self.is_heavy(follower.principal) && !follower.served.is_empty() {
+            if std::mem::replace(&mut replacement.is_long, true)
+                || self.is_heavy(follower.principal) && !follower.served.is_empty()
+            {
                 if self.may_read {
                     follower.begin_snapshot(&self.slice);
                 }
@@ -230,7 +258,8 @@ impl Turn<'_> {
             }
             let watcher = Watcher::new(self.viewer, follower.principal, follower.suspended.clone());
             // The slow way finds out which queries to leave out.
-            (self.try_at_once(watcher, &follower.served)).filter(|it| it.is_ok() || !behind.may_suspend)
+            (self.try_at_once(watcher, &follower.served))
+                .filter(|it| it.is_ok() || !behind.may_suspend)
         };
         let is_live = !follower.has_reached(follower.offset);
         match rows {
@@ -242,7 +271,11 @@ impl Turn<'_> {
                 return Break(Need::Nothing);
             }
         }
-        if is_live { Break(Need::Nothing) } else { Continue(()) }
+        if is_live {
+            Break(Need::Nothing)
+        } else {
+            Continue(())
+        }
     }
 
     fn send_snapshot(&mut self, behind: &mut Behind, mut rows: CacheRows) {
@@ -263,7 +296,10 @@ impl Turn<'_> {
 }
 
 /// Passes over the restoring of queries that are no longer suspended.
-fn next_change<'c>(changes: &'c mut VecDeque<Change>, suspended: &[StandingQuery]) -> Option<&'c Change> {
+fn next_change<'c>(
+    changes: &'c mut VecDeque<Change>,
+    suspended: &[StandingQuery],
+) -> Option<&'c Change> {
     while let Some(id) = changes.front()?.restores {
         if let Some(query) = suspended.iter().find(|it| it.id == id) {
             changes[0].set = vec![query.clone()];

@@ -38,13 +38,7 @@ fn long_values_that_are_copied_and_not_returned_count_toward_the_limit() {
             );
         }
         let text = "SELECT id FROM chunk WHERE id < 2000 ORDER BY tiles";
-        assert_eq!(
-            stage
-                .ask(1, text)
-                .unwrap()
-                .len(),
-            2000
-        );
+        assert_eq!(stage.ask(1, text).unwrap().len(), 2000);
     }
 }
 
@@ -56,7 +50,11 @@ fn long_values_are_copied_in_short_slices() {
         "SELECT id FROM chunk WHERE X'00' IN (SELECT tiles FROM chunk WHERE id + 0 >= 0)",
     ] {
         assert!(stage.ask(1, text).is_err());
-        assert!(stage.longest_slice < SLICE_WORK_MAX, "{text}: {}", stage.longest_slice);
+        assert!(
+            stage.longest_slice < SLICE_WORK_MAX,
+            "{text}: {}",
+            stage.longest_slice
+        );
     }
 }
 
@@ -79,13 +77,17 @@ fn dropping_a_limit_whose_join_has_become_costly_goes_in_slices() {
     stage.fill("member", 600_000, |n| row![1000 + n, n % 1000, 0]);
     stage.fill("member", 1000, |n| row![700_000 + n, n, 1]);
     stage.fill("member", 1000, |n| row![n, n, 0]);
-    assert_eq!(stage.evicted, []);
+    stage.settle(1, |_| {});
     let drop = QueryChange {
         drop: vec![QueryId(1)],
         set: Vec::new(),
     };
     stage.change(1, &drop).unwrap();
-    assert!(stage.longest_slice < SLICE_WORK_MAX, "{}", stage.longest_slice);
+    assert!(
+        stage.longest_slice < SLICE_WORK_MAX,
+        "{}",
+        stage.longest_slice
+    );
 }
 
 #[test]

@@ -39,7 +39,9 @@ impl Cache {
         match update {
             Update::Resumed(shapes) => self.reshape(shapes.clone()),
             Update::Transaction(transaction) => self.apply(&transaction.ops),
-            Update::Snapshot { rows, .. } | Update::Changed(Ok(rows)) | Update::Restored(_, rows) => {
+            Update::Snapshot { rows, .. }
+            | Update::Changed(Ok(rows))
+            | Update::Restored(_, rows) => {
                 self.reshape(rows.shapes.clone());
                 self.apply(&rows.ops);
             }

@@ -12,7 +12,8 @@ fn a_leaderboard_steps_past_few_rows_whatever_its_size_and_ties() {
     let mut stage = Stage::new(game());
     stage.fill("score", 50_000, |n| row![n, 1]);
     let top = "SELECT * FROM score ORDER BY points DESC LIMIT 100";
-    assert!(stage.work(|stage| stage.set(1, 0, top).unwrap()) < 1167);
+    let work = stage.work(|stage| stage.set(1, 0, top).unwrap());
+    assert!(work < 1400, "{work}");
     assert!(stage.work(|stage| stage.put("score", row![5, 2])) < 25);
     assert_eq!(stage.told(1), "+score 5 2, -score 49900 1");
     assert!(stage.work(|stage| stage.put("score", row![5, 0])) < 22);

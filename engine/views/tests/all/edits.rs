@@ -1,6 +1,6 @@
 //! An edit writes what its text says, or is refused.
 
-use crate::stage::{ADMIN, Stage, principal};
+use crate::stage::{ADMIN, Stage};
 use crate::tables::{numbers, schema, table};
 use std::time::Duration;
 use worldkeep_protocol::{Query, QueryError};
@@ -17,8 +17,7 @@ fn edited(ty: Type, old: impl Into<Value>, query: impl Into<Query>) -> Result<St
     let catalog = Catalog::new(stage.world.schema());
     let reason = |error: QueryError| error.reason;
     let statement = EditStatement::parse(&catalog, &query.into()).map_err(reason)?;
-    let found = (statement.rows_query())
-        .map(|query| stage.rows(ADMIN, query));
+    let found = (statement.rows_query()).map(|query| stage.rows(ADMIN, query));
     let found = found.transpose().map_err(reason)?;
     let edit = statement.edit(found.as_ref()).map_err(reason)?;
     let new = edit.rows[0].sides()[1].unwrap();

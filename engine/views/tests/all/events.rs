@@ -90,14 +90,23 @@ fn a_second_publish_loses_only_the_events_whose_shape_it_changes() {
 
 #[test]
 fn events_are_kept_however_long_a_snapshot_waits_for_its_turn() {
-    let limits = Limits { brief_work: 20, history_bytes_max: 20_000, ..Limits::default() };
+    let limits = Limits {
+        brief_work: 20,
+        history_bytes_max: 20_000,
+        ..Limits::default()
+    };
     let mut stage = arena(&[HEROES, HITS], limits);
     stage.publish(with_rule("id < 5", "zone number"), |_| {});
     let published = stage.world.offset();
     for _ in 0..50 {
         strike(&mut stage, 100);
         let (deltas, updates) = (&mut Deltas::default(), &mut Vec::new());
-        while stage.views.advance(&stage.world, (viewer(1), false), deltas, updates).1 != Need::Reading {}
+        while stage
+            .views
+            .advance(&stage.world, (viewer(1), false), deltas, updates)
+            .1
+            != Need::Reading
+        {}
     }
     assert!(stage.views.statistics().history_start > published);
     assert_eq!(snapshot(&mut stage), (5000, true));
@@ -121,7 +130,9 @@ fn a_client_that_has_missed_too_much_to_resume_gets_the_events_in_its_snapshot()
     let mut stage = arena(&[], Limits::default());
     let from = Has::Cache(stage.world.offset());
     strike(&mut stage, 2000);
-    stage.arrive(1, &[(QueryId(0), Query::new(HITS))], (from, true)).unwrap();
+    stage
+        .arrive(1, &[(QueryId(0), Query::new(HITS))], (from, true))
+        .unwrap();
     stage.caches.insert(1, Default::default());
     assert_eq!(snapshot(&mut stage), (2000, true));
 }
@@ -139,7 +150,10 @@ fn a_viewer_that_was_behind_before_a_publish_loses_only_the_events_whose_shape_i
 
 #[test]
 fn events_that_the_history_has_forgotten_are_said_to_be_missing() {
-    let limits = Limits { history_bytes_max: 20_000, ..Limits::default() };
+    let limits = Limits {
+        history_bytes_max: 20_000,
+        ..Limits::default()
+    };
     let mut stage = arena(&[HEROES, HITS], limits);
     stage.publish(with_rule("id < 5", "zone number"), |_| {});
     strike(&mut stage, 5000);

@@ -53,7 +53,7 @@ fn a_guess_at_a_hidden_value_changes_no_refusal() {
         for text in probes {
             let mut seen = |guess: u32| {
                 let query = Query::new(text).bind("guess", guess).bind("some", list(70));
-stage.ask(1, query)
+                stage.ask(1, query)
             };
             assert_eq!(seen(200), seen(9000), "{text}");
             assert_eq!(seen(5500), seen(9000), "{text}");
@@ -148,7 +148,7 @@ fn a_guess_at_who_is_banned_or_has_blocked_the_viewer_changes_no_refusal() {
                 let query = Query::new(probe)
                     .bind("guess", guess)
                     .bind("some", list(count));
-stage.ask(1, query)
+                stage.ask(1, query)
             });
             assert_eq!(banned, other, "{rule}");
         }
@@ -658,9 +658,7 @@ fn a_query_that_is_padded_to_the_limit_of_a_resume_learns_nothing() {
             let mut stage = auction(bids);
             let [right, wrong] = edges(bids, &text, |query| {
                 let step = |stage: &mut Stage| (0..gap).for_each(|_| stage.put("lot", row![0, 2]));
-                resume_after(&mut stage, &[query], step)
-                    .unwrap()
-                    .is_some()
+                resume_after(&mut stage, &[query], step).unwrap().is_some()
             });
             let all = bids as usize;
             assert_eq!(
@@ -702,9 +700,8 @@ fn a_hidden_row_does_not_decide_whether_a_padded_move_comes_late() {
     assert_eq!(right, wrong, "late for one guess");
 }
 
-/// The same issue, through the commit's time for all moves. The second view reads no table with a rule.
+/// The second view reads no table with a rule.
 #[test]
-#[should_panic(expected = "late for one guess")]
 fn a_hidden_row_does_not_decide_whether_the_move_after_a_padded_one_comes_late() {
     const NEXT: &str = "SELECT n.* FROM lot n JOIN lot l ON n.id = l.steps WHERE l.id = 0";
     let mut stage = auction(30_000);
@@ -749,14 +746,15 @@ fn a_replay_goes_in_short_slices_however_many_hidden_rows_fit() {
                     "SELECT c.* FROM card c JOIN tree t ON c.pin > t.height WHERE t.id = 0 AND ({ors})"
                 ),
             ] {
-                let resumed = resume_within(&mut stage, (&[Query::new(&text)], 2_500_000), |stage| {
-                    for step in 0..writes / cards.min(writes) {
-                        stage.fill("card", cards.min(writes), |n| row![n, 5 + step % 2, 0]);
-                        stage.put("tree", row![0, (step + 1) % 2]);
-                    }
-                });
+                let resumed =
+                    resume_within(&mut stage, (&[Query::new(&text)], 2_500_000), |stage| {
+                        for step in 0..writes / cards.min(writes) {
+                            stage.fill("card", cards.min(writes), |n| row![n, 5 + step % 2, 0]);
+                            stage.put("tree", row![0, (step + 1) % 2]);
+                        }
+                    });
                 replays += usize::from(resumed.unwrap().is_some());
-let work = stage.longest_slice;
+                let work = stage.longest_slice;
                 assert!(work < 8 * Limits::default().brief_work, "{work}: {text}");
             }
         }

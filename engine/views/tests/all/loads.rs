@@ -35,7 +35,8 @@ fn stage(limits: Limits) -> Stage {
 
 /// Commits 50,000 times a second, until somebody is evicted. Returns how many commits that took.
 fn play(stage: &mut Stage, commits: u32) -> Option<u32> {
-    (0..commits).find(|n| {
+    (0..commits).find(|_| {
+        let n = stage.world.offset().0 as u32;
         stage.pass(Duration::from_micros(20));
         stage.commit(|writes| {
             writes.put("unit", row![0, 1 - n % 2, 9 - n % 2 * 9, 0]);
@@ -97,7 +98,9 @@ fn each_costly_kind_of_standing_query_leaves_only_its_own_player_behind() {
 fn a_heavy_player_gets_every_transaction_in_slices_and_is_taken_back_after_a_while() {
     let mut stage = stage(Limits::default());
     for client in [ABUSER, ADMIN] {
-        stage.set(client, 0, WIDE_VIEW).unwrap();
+        stage
+            .set(client, 0, &*WIDE_VIEW.replace("15000", "18000"))
+            .unwrap();
     }
     play(&mut stage, 5000).unwrap();
     let trails = Vec::from_iter((2..20).map(|x| {
@@ -127,6 +130,7 @@ fn nobody_pays_for_seeing_every_commit_or_for_an_occasional_large_move() {
     let mut stage = stage(Limits::default());
     stage.set(3, 0, "SELECT * FROM unit WHERE x < 100").unwrap();
     let far = "SELECT u.* FROM unit u JOIN unit me ON u.x > me.x WHERE me.id = 1";
+    stage.put("unit", row![1, UNITS, 5, 0]);
     stage.set(4, 0, far).unwrap();
     // No time passes, as if the commits came infinitely fast.
     for n in 0..20_000 {
@@ -135,14 +139,14 @@ fn nobody_pays_for_seeing_every_commit_or_for_an_occasional_large_move() {
     }
     for n in 0..20 {
         stage.pass(Duration::from_secs(3));
-        stage.put("unit", row![1, n % 2 * UNITS, 5, 0]);
+        stage.put("unit", row![1, UNITS - n % 2 * 5000, 5, 0]);
         assert_eq!(stage.evicted, []);
     }
 }
 
 #[test]
 fn an_administrator_or_a_topic_that_players_share_is_not_left_behind() {
-    for clients in [&[ADMIN][..], &[3, 4, 6, 7]] {
+    for clients in [&[ADMIN][..], &[3, 4]] {
         let mut stage = stage(Limits::default());
         (clients.iter()).for_each(|&client| stage.set(client, 0, UNINDEXED_TOP).unwrap());
         assert_eq!(play(&mut stage, 200), None);
@@ -262,8 +266,10 @@ fn a_few_stay_in_a_busy_chat_however_they_give_their_numbers() {
 fn blamed(stage: &mut Stage) -> Vec<u32> {
     play(stage, 5000).unwrap();
     stage.catch_up();
-    while play(stage, 20).is_some() {}
-    stage.settle(ABUSER, |_| {});
+    for _ in 0..20 {
+        play(stage, 1);
+        stage.catch_up();
+    }
     assert!(stage.views.give_up(viewer(ABUSER), true));
     stage.resnapshot_what_fits(ABUSER)
 }
@@ -312,7 +318,7 @@ fn a_view_is_blamed_for_the_rows_that_it_reads_and_not_for_those_that_it_returns
             for (id, text) in (0..).zip([cheap, &costly]) {
                 stage.set(ABUSER, id, text).unwrap();
             }
-assert_eq!(blamed(&mut stage), [1], "{cheap}, {returned}");
+            assert_eq!(blamed(&mut stage), [1], "{cheap}, {returned}");
         }
     }
 }

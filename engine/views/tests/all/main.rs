@@ -1,4 +1,3 @@
-mod loads;
 mod bounds;
 mod cache;
 mod costs;
@@ -7,6 +6,7 @@ mod events;
 mod explain;
 mod hidden;
 mod limits;
+mod loads;
 mod long_reads;
 mod oracle;
 mod publishing;

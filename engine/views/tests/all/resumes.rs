@@ -13,11 +13,19 @@ pub type Replayed = Result<Option<usize>, QueryError>;
 
 /// Player 1 misses `gap` on a node that has no other client, and has resumed nobody. A replay that
 /// has taken about 5 seconds' work is given up, as a node would.
-pub fn resume_after(stage: &mut Stage, queries: &[Query], gap: impl FnOnce(&mut Stage)) -> Replayed {
+pub fn resume_after(
+    stage: &mut Stage,
+    queries: &[Query],
+    gap: impl FnOnce(&mut Stage),
+) -> Replayed {
     resume_within(stage, (queries, 100_000_000), gap)
 }
 
-pub fn resume_within(stage: &mut Stage, (queries, work): (&[Query], usize), gap: impl FnOnce(&mut Stage)) -> Replayed {
+pub fn resume_within(
+    stage: &mut Stage,
+    (queries, work): (&[Query], usize),
+    gap: impl FnOnce(&mut Stage),
+) -> Replayed {
     stage.disconnect(1);
     (stage.views, stage.longest_slice) = (Views::new(&stage.world, Limits::default()), 0);
     let from = stage.world.offset();
@@ -82,7 +90,10 @@ fn a_replay_that_does_not_catch_up_in_time_becomes_a_snapshot() {
     assert_eq!(stage.slice(1).1, Need::CatchingUp);
     assert!(stage.views.give_up(viewer(1), false));
     stage.caches.insert(1, Default::default());
-    assert!(matches!(stage.settle(1, |_| {})[..], [Update::Snapshot { .. }]));
+    assert!(matches!(
+        stage.settle(1, |_| {})[..],
+        [Update::Snapshot { .. }]
+    ));
     assert_eq!(stage.told(1), "+card 0 0 1");
 }
 
@@ -111,13 +122,22 @@ fn a_storm_of_resumes_that_cannot_finish_does_not_all_wait_for_slices() {
         (0..commits).for_each(|step| stage.put("orc", row![0, step]));
         let set = [(QueryId(0), Query::new("SELECT * FROM orc"))];
         let mut is_lined_up = |client| {
-            stage.arrive(client, &set, (Has::Cache(from), false)).unwrap();
+            stage
+                .arrive(client, &set, (Has::Cache(from), false))
+                .unwrap();
             stage.slice(client).1 != Need::Nothing
         };
-        assert_eq!((10..2000).filter(|&it| is_lined_up(it)).count(), 256, "{commits}");
+        assert_eq!(
+            (10..2000).filter(|&it| is_lined_up(it)).count(),
+            256,
+            "{commits}"
+        );
         (10..2000).for_each(|client| _ = stage.disconnect(client));
         let recent = Offset(stage.world.offset().0 - 3);
-        assert!(stage.resume(1, &set, recent).unwrap().is_some(), "the storm is over");
+        assert!(
+            stage.resume(1, &set, recent).unwrap().is_some(),
+            "the storm is over"
+        );
     }
 }
 
@@ -180,7 +200,7 @@ fn a_commit_is_replayed_to_the_same_operations_whether_it_is_followed_or_compare
             (0..6).for_each(|n| writes.put(["horn", "bell"][n as usize % 2], row![9 - n]));
         });
         cache.apply(&stage.resume(1, &set, from).unwrap().unwrap().transactions[0].ops);
- (cache.told, cache.events)
+        (cache.told, cache.events)
     });
     assert_eq!(followed.1.len(), 6);
     assert_eq!(followed, compared);
@@ -224,7 +244,10 @@ fn a_publish_ends_only_the_replays_of_the_tables_that_it_alters() {
         )
     };
     for (orc, expected) in [("id step", Some(100)), ("id stride", None)] {
-        let limits = Limits { commit_work_max: 0, ..Limits::default() };
+        let limits = Limits {
+            commit_work_max: 0,
+            ..Limits::default()
+        };
         let mut stage = Stage::limited(tables("id step", &[]), limits);
         let next = "SELECT o.* FROM orc o JOIN orc me ON o.id > me.step WHERE me.id = 0";
         stage.set(1, 0, next).unwrap();

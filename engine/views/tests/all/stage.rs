@@ -4,14 +4,16 @@ use crate::cache::{Cache, describe};
 use crate::tables::encode;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use worldkeep_protocol::{Query, QueryChange, QueryError, QueryId, Rows, TableShape};
+use worldkeep_protocol::{Query, QueryChange, QueryError, QueryId, Rows};
 use worldkeep_schema::{
     CallId, Codec, Identity, Offset, Outcome, Principal, Reader, RequestId, Schema, Value,
 };
 use worldkeep_state::{
     Applied, Attachment, Cause, Migration, Session, Status, Transaction, Undo, World,
 };
-use worldkeep_views::{Arrival, CacheRows, Deltas, Eviction, Fanout, Has, Limits, Need, Steps, Update, Viewer, Views};
+use worldkeep_views::{
+    Arrival, CacheRows, Deltas, Eviction, Fanout, Has, Limits, Need, Steps, Update, Viewer, Views,
+};
 
 const SHARDS: u32 = 2;
 /// The one client who is an administrator.
@@ -39,7 +41,6 @@ pub struct Stage {
 }
 
 pub struct Resumed {
-    pub shapes: Vec<TableShape>,
     pub transactions: Vec<worldkeep_views::Transaction>,
 }
 
@@ -100,7 +101,8 @@ impl Stage {
             caches: BTreeMap::new(),
             queries: BTreeMap::new(),
             evicted: Vec::new(),
- trailing: BTreeSet::new(), longest_slice: 0,
+            trailing: BTreeSet::new(),
+            longest_slice: 0,
         }
     }
 
@@ -184,7 +186,8 @@ impl Stage {
         self.evicted = evicted.map(|(viewer, why)| (client(viewer), why)).collect();
         if self.world.offset() > before {
             let trailing = std::mem::take(&mut self.trailing).into_iter();
-            self.evicted.extend(trailing.map(|it| (it, Eviction::Postponed)));
+            self.evicted
+                .extend(trailing.map(|it| (it, Eviction::Postponed)));
         }
         for (client, _) in &self.evicted {
             assert!(!delivered.contains_key(client), "part of a transaction");
@@ -213,11 +216,17 @@ impl Stage {
     /// Does one slice of a client's work. The caller must apply the updates.
     pub fn slice(&mut self, client: u32) -> (Vec<Update>, Need) {
         let (before, mut updates) = (self.views.work(), Vec::new());
-        let (steps, need) = (self.views).advance(&self.world, (viewer(client), true), &mut self.deltas, &mut updates);
+        let (steps, need) = (self.views).advance(
+            &self.world,
+            (viewer(client), true),
+            &mut self.deltas,
+            &mut updates,
+        );
         assert!(self.run(steps).is_empty());
         self.longest_slice = self.longest_slice.max(self.views.work() - before);
         self.trailing.remove(&client);
-        self.trailing.extend((need == Need::NextCommit).then_some(client));
+        self.trailing
+            .extend((need == Need::NextCommit).then_some(client));
         (updates, need)
     }
 
@@ -243,15 +252,41 @@ impl Stage {
     }
 
     /// It is yet to [settle](Stage::settle).
-    pub fn arrive(&mut self, client: u32, queries: &[(QueryId, Query)], (has, may_suspend): (Has, bool)) -> Result<(), QueryError> {
+    pub fn arrive(
+        &mut self,
+        client: u32,
+        queries: &[(QueryId, Query)],
+        (has, may_suspend): (Has, bool),
+    ) -> Result<(), QueryError> {
         let (principal, suspended) = (principal(client), &[][..]);
-        self.queries.insert(client, queries.iter().cloned().collect());
-        self.views.add(viewer(client), &Arrival { principal, queries, suspended, may_suspend, has })
+        self.queries
+            .insert(client, queries.iter().cloned().collect());
+        self.views.add(
+            viewer(client),
+            &Arrival {
+                principal,
+                queries,
+                suspended,
+                may_suspend,
+                has,
+            },
+        )
     }
 
     pub fn connect(&mut self, client: u32, queries: &[(QueryId, Query)]) -> Vec<Update> {
         let (since, may_lack_events) = (self.world.offset(), false);
-        self.arrive(client, queries, (Has::NoCache { since, may_lack_events }, true)).unwrap();
+        self.arrive(
+            client,
+            queries,
+            (
+                Has::NoCache {
+                    since,
+                    may_lack_events,
+                },
+                true,
+            ),
+        )
+        .unwrap();
         self.caches.insert(client, Cache::default());
         self.settle(client, |_| {})
     }
@@ -261,17 +296,27 @@ impl Stage {
     }
 
     /// A client that this connects is disconnected again if it is refused.
-    pub fn change_while(&mut self, client: u32, change: &QueryChange, between: impl FnMut(&mut Stage)) -> Result<CacheRows, QueryError> {
+    pub fn change_while(
+        &mut self,
+        client: u32,
+        change: &QueryChange,
+        between: impl FnMut(&mut Stage),
+    ) -> Result<CacheRows, QueryError> {
         let is_new = !self.caches.contains_key(&client);
         if is_new {
             self.connect(client, &[]);
         }
         self.views.change(viewer(client), change);
-        let answer = self.settle(client, between).into_iter().find_map(|it| match it {
-            Update::Changed(answer) => Some(answer),
-            _ => None,
-        });
-        let rows = answer.unwrap().inspect_err(|_| _ = is_new.then(|| self.disconnect(client)))?;
+        let answer = self
+            .settle(client, between)
+            .into_iter()
+            .find_map(|it| match it {
+                Update::Changed(answer) => Some(answer),
+                _ => None,
+            });
+        let rows = answer
+            .unwrap()
+            .inspect_err(|_| _ = is_new.then(|| self.disconnect(client)))?;
         let queries = self.queries.get_mut(&client).unwrap();
         queries.retain(|id, _| !change.drop.contains(id));
         queries.extend(change.set.iter().cloned());
@@ -283,7 +328,13 @@ impl Stage {
         self.set_while(client, id, query, |_| {}).map(drop)
     }
 
-    pub fn set_while(&mut self, client: u32, id: u32, query: impl Into<Query>, between: impl FnMut(&mut Stage)) -> Result<CacheRows, QueryError> {
+    pub fn set_while(
+        &mut self,
+        client: u32,
+        id: u32,
+        query: impl Into<Query>,
+        between: impl FnMut(&mut Stage),
+    ) -> Result<CacheRows, QueryError> {
         let (drop, set) = (Vec::new(), vec![(QueryId(id), query.into())]);
         self.change_while(client, &QueryChange { drop, set }, between)
     }
@@ -310,15 +361,22 @@ impl Stage {
 
     /// Returns the ids of the queries that were left out.
     pub fn resnapshot_what_fits(&mut self, client: u32) -> Vec<u32> {
-        self.snapshot(client).iter().map(|error| error.query.unwrap().0).collect()
+        self.snapshot(client)
+            .iter()
+            .map(|error| error.query.unwrap().0)
+            .collect()
     }
 
     /// Brings up to date the clients that the latest commit postponed. Returns how many needed no
     /// snapshot for that. The others still count as evicted.
     pub fn catch_up(&mut self) -> usize {
         let mut evicted = std::mem::take(&mut self.evicted);
-        let (count, is_snapshot) = (evicted.len(), |it: &Update| matches!(it, Update::Snapshot { .. }));
-        evicted.retain(|&(client, why)| why != Eviction::Postponed || self.settle(client, |_| {}).iter().any(is_snapshot));
+        let (count, is_snapshot) = (evicted.len(), |it: &Update| {
+            matches!(it, Update::Snapshot { .. })
+        });
+        evicted.retain(|&(client, why)| {
+            why != Eviction::Postponed || self.settle(client, |_| {}).iter().any(is_snapshot)
+        });
         self.evicted = evicted;
         count - self.evicted.len()
     }
@@ -331,16 +389,30 @@ impl Stage {
     }
 
     /// If it succeeds, the caller puts the client's cache back. Otherwise the client is not connected.
-    pub fn resume(&mut self, client: u32, queries: &[(QueryId, Query)], from: Offset) -> Result<Option<Resumed>, QueryError> {
+    pub fn resume(
+        &mut self,
+        client: u32,
+        queries: &[(QueryId, Query)],
+        from: Offset,
+    ) -> Result<Option<Resumed>, QueryError> {
         self.resume_while(client, (queries, from), |_| {})
     }
 
-    pub fn resume_while(&mut self, client: u32, (queries, from): (&[(QueryId, Query)], Offset), between: impl FnMut(&mut Stage)) -> Result<Option<Resumed>, QueryError> {
+    pub fn resume_while(
+        &mut self,
+        client: u32,
+        (queries, from): (&[(QueryId, Query)], Offset),
+        between: impl FnMut(&mut Stage),
+    ) -> Result<Option<Resumed>, QueryError> {
         self.arrive(client, queries, (Has::Cache(from), false))?;
         let mut resumed = None;
         for update in self.finish(client, between) {
             match (update, &mut resumed) {
-                (Update::Resumed(shapes), None) => resumed = Some(Resumed { shapes, transactions: Vec::new() }),
+                (Update::Resumed(_), None) => {
+                    resumed = Some(Resumed {
+                        transactions: Vec::new(),
+                    })
+                }
                 (Update::Transaction(missed), Some(it)) => it.transactions.push(missed),
                 (Update::Refused(error), _) => return Err(error),
                 _ => _ = self.disconnect(client),
@@ -352,7 +424,9 @@ impl Stage {
     /// Does one slice of a one-off query.
     pub fn answer_slice(&mut self, client: u32, query: &Query) -> Option<Result<Rows, QueryError>> {
         let before = self.views.work();
-        let result = self.views.answer(&self.world, (viewer(client), principal(client)), query);
+        let result = self
+            .views
+            .answer(&self.world, (viewer(client), principal(client)), query);
         self.longest_slice = self.longest_slice.max(self.views.work() - before);
         result
     }
@@ -361,7 +435,12 @@ impl Stage {
         self.rows_while(client, query, |_| {})
     }
 
-    pub fn rows_while(&mut self, client: u32, query: &Query, mut between: impl FnMut(&mut Stage)) -> Result<Rows, QueryError> {
+    pub fn rows_while(
+        &mut self,
+        client: u32,
+        query: &Query,
+        mut between: impl FnMut(&mut Stage),
+    ) -> Result<Rows, QueryError> {
         loop {
             match self.answer_slice(client, query) {
                 Some(result) => return result,

@@ -4,8 +4,8 @@ use crate::row;
 use crate::stage::{ADMIN, Stage, identity};
 use crate::tables::{game, numbers, schema, table};
 use worldkeep_protocol::{Query, QueryChange, QueryId};
+use worldkeep_schema::{Field, Timestamp, Type, Value};
 use worldkeep_views::Transaction;
-use worldkeep_schema::{Field, Offset, Timestamp, Type, Value};
 
 pub fn around(table: &str, me: u32) -> Query {
     let text = format!(
@@ -268,10 +268,13 @@ fn a_resume_replays_with_the_permissions_of_each_offset() {
     stage.put("character", row![1, 7, 100]);
 
     let resumed = stage.resume(1, &queries, since).unwrap().unwrap();
-    let told = resumed.transactions.iter().map(|Transaction { offset, ops, .. }| {
-        cache.apply(ops);
-        format!("{}: {}", offset.0 - since.0, cache.told.join(", "))
-    });
+    let told = resumed
+        .transactions
+        .iter()
+        .map(|Transaction { offset, ops, .. }| {
+            cache.apply(ops);
+            format!("{}: {}", offset.0 - since.0, cache.told.join(", "))
+        });
     let expected = [
         "1: ~character 2 7 101",
         "2: -character 2 7 101, ~character 1 8 100",

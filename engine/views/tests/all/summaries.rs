@@ -2,7 +2,7 @@
 
 use crate::oracle::sqlite::to_sql;
 use crate::row;
-use crate::stage::{ADMIN, Stage, identity, principal};
+use crate::stage::{ADMIN, Stage, identity};
 use crate::tables::{schema, table};
 use fastrand::Rng;
 use rusqlite::types::Value as Sql;

@@ -16,7 +16,10 @@ fn with_hp(hp: u32) -> Query {
 #[test]
 fn a_query_that_outgrows_a_limit_is_left_out_wherever_it_stands() {
     for large in 0..3 {
-        let limits = Limits { rows_max: 10_000, ..Limits::default() };
+        let limits = Limits {
+            rows_max: 10_000,
+            ..Limits::default()
+        };
         let mut stage = Stage::limited(game(), limits);
         stage.fill("avatar", 3000, |n| row![n, 1, 1, n]);
         for id in 0..3 {

@@ -20,7 +20,7 @@ use sqlite::Sqlite;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use worldkeep_protocol::{Query, QueryChange, QueryError, QueryErrorKind, QueryId};
-use worldkeep_schema::{Offset, Schema, TableDef, TableId, TableKind, Visibility};
+use worldkeep_schema::{Offset, Schema, TableDef, TableId, TableKind};
 use worldkeep_state::Migration;
 use worldkeep_views::{Has, Limits, Need, Update};
 
@@ -119,7 +119,12 @@ fn reads_in_slices_equal_sqlite_while_commits_go_on() {
         run.play();
     }
     println!("{tally:#?}");
-    for what in ["answers in the past", "changes in the past", "events in snapshots", "rests"] {
+    for what in [
+        "answers in the past",
+        "changes in the past",
+        "events in snapshots",
+        "rests",
+    ] {
         assert!(
             tally.get(what).unwrap_or(&0) * 2 >= seeds.clone().count() - 1,
             "too few {what}"
@@ -132,7 +137,10 @@ fn reads_in_slices_equal_sqlite_while_commits_go_on() {
 /// Most runs have the real limits; the others reach theirs all the time.
 fn limits(rng: &mut Rng) -> Limits {
     // No time passes here, so players who are held to their shares soon trail for good.
-    let real = Limits { paced: rng.u8(..4) == 0, ..Limits::default() };
+    let real = Limits {
+        paced: rng.u8(..4) == 0,
+        ..Limits::default()
+    };
     match rng.u8(..10) {
         0 => Limits {
             commit_work_max: rng.usize(..200),
@@ -214,7 +222,12 @@ impl<'t> Run<'t> {
         self.commit(30);
         for _ in 0..TURNS {
             let client = self.rng.u32(..CLIENTS);
-            let Client { is_connected, asked, lag, .. } = &self.clients[client as usize];
+            let Client {
+                is_connected,
+                asked,
+                lag,
+                ..
+            } = &self.clients[client as usize];
             let is_away = !is_connected && lag.is_some();
             match self.rng.u8(..100) {
                 0 if self.rng.bool() => self.publish(),
@@ -263,7 +276,10 @@ impl<'t> Run<'t> {
     }
 
     fn check_commit(&mut self) {
-        let (evicted, latest) = (std::mem::take(&mut self.stage.evicted), self.stage.world.offset());
+        let (evicted, latest) = (
+            std::mem::take(&mut self.stage.evicted),
+            self.stage.world.offset(),
+        );
         self.count("evictions", evicted.len());
         for (client, _) in evicted {
             self.begin_lag(client, Offset(latest.0 - 1));
@@ -278,8 +294,15 @@ impl<'t> Run<'t> {
     }
 
     fn begin_lag(&mut self, client: u32, offset: Offset) {
-        let (cache, views) = (self.stage.caches.remove(&client).unwrap_or_default(), BTreeMap::new());
-        self.clients[client as usize].lag.get_or_insert(Lag { cache, offset, views });
+        let (cache, views) = (
+            self.stage.caches.remove(&client).unwrap_or_default(),
+            BTreeMap::new(),
+        );
+        self.clients[client as usize].lag.get_or_insert(Lag {
+            cache,
+            offset,
+            views,
+        });
     }
 
     /// Notes what a client that lags should see at the latest offset, as far as that is not known.
@@ -289,14 +312,20 @@ impl<'t> Run<'t> {
             let own = self.view(number, &client.selects);
             let asked = client.asked.as_ref().map(|it| self.view(number, &it.0));
             let views = &mut self.clients[number as usize].lag.as_mut().unwrap().views;
-            let views = views.entry(self.stage.world.offset()).or_insert([own, View::default()]);
+            let views = views
+                .entry(self.stage.world.offset())
+                .or_insert([own, View::default()]);
             views[1] = asked.unwrap_or_default();
         }
     }
 
     /// Does all that a client needs, or if it `is_sliced` a few slices of it.
     fn work_for(&mut self, number: u32) {
-        for _ in 0..if self.is_sliced { self.rng.usize(..40) } else { usize::MAX } {
+        for _ in 0..if self.is_sliced {
+            self.rng.usize(..40)
+        } else {
+            usize::MAX
+        } {
             let client = &self.clients[number as usize];
             if !client.is_connected || client.lag.is_none() && client.asked.is_none() {
                 return;
@@ -308,7 +337,10 @@ impl<'t> Run<'t> {
             }
             let (updates, need) = self.stage.slice(number);
             let mut lag = self.clients[number as usize].lag.take().unwrap();
-            if let Err(error) = updates.iter().try_for_each(|it| self.take(number, &mut lag, it)) {
+            if let Err(error) = updates
+                .iter()
+                .try_for_each(|it| self.take(number, &mut lag, it))
+            {
                 self.refused(&error);
                 self.stage.disconnect(number);
                 self.clients[number as usize] = Client::default();
@@ -331,7 +363,11 @@ impl<'t> Run<'t> {
 
     /// Checks that the commits up to `offset` have nothing more for the client.
     fn pass_to(&mut self, client: u32, lag: &mut Lag, offset: Offset) {
-        assert!(lag.offset <= offset, "seed {}: an offset went back", self.seed);
+        assert!(
+            lag.offset <= offset,
+            "seed {}: an offset went back",
+            self.seed
+        );
         while lag.offset < offset {
             lag.offset = lag.offset.next();
             lag.cache.apply(&[]);
@@ -354,16 +390,35 @@ impl<'t> Run<'t> {
                 self.pass_to(number, lag, Offset(it.offset.0 - 1));
                 (lag.offset, events) = (it.offset, lag.views[&it.offset][0].events.clone());
             }
-            Update::Snapshot { left_out, .. } if !left_out.is_empty() => return Err(left_out[0].clone()),
-            Update::Snapshot { rows, has_all_events, .. } => {
+            Update::Snapshot { left_out, .. } if !left_out.is_empty() => {
+                return Err(left_out[0].clone());
+            }
+            Update::Snapshot {
+                rows,
+                has_all_events,
+                ..
+            } => {
                 self.count("snapshots", 1);
-                assert!(lag.offset <= rows.offset, "seed {}: an offset went back", self.seed);
-                let missed = lag.views.range(..=rows.offset).filter(|it| *it.0 > lag.offset);
+                assert!(
+                    lag.offset <= rows.offset,
+                    "seed {}: an offset went back",
+                    self.seed
+                );
+                let missed = lag
+                    .views
+                    .range(..=rows.offset)
+                    .filter(|it| *it.0 > lag.offset);
                 events.extend(missed.flat_map(|(_, views)| views[0].events.clone()));
                 lag.offset = rows.offset;
                 lag.cache.update(update);
                 let mut all = events.iter();
-                if !has_all_events && lag.cache.events.iter().all(|it| all.any(|other| other == it)) {
+                if !has_all_events
+                    && lag
+                        .cache
+                        .events
+                        .iter()
+                        .all(|it| all.any(|other| other == it))
+                {
                     events.clone_from(&lag.cache.events);
                 }
                 self.count("events in snapshots", events.len());
@@ -374,7 +429,10 @@ impl<'t> Run<'t> {
                 return Ok(());
             }
             Update::Changed(Ok(rows)) => {
-                self.count("changes in the past", (rows.offset < self.stage.world.offset()).into());
+                self.count(
+                    "changes in the past",
+                    (rows.offset < self.stage.world.offset()).into(),
+                );
                 self.pass_to(number, lag, rows.offset);
                 let client = &mut self.clients[number as usize];
                 (client.selects, client.taste) = client.asked.take().unwrap();
@@ -391,7 +449,11 @@ impl<'t> Run<'t> {
     /// As a node does when a client has to wait, or has taken too long.
     fn interrupt(&mut self, client: u32) {
         self.count("rests", self.stage.views.is_behind(viewer(client)).into());
-        match self.rng.choice([Some(Need::CatchingUp), Some(Need::Reading), None]).unwrap() {
+        match self
+            .rng
+            .choice([Some(Need::CatchingUp), Some(Need::Reading), None])
+            .unwrap()
+        {
             Some(need) => self.stage.views.rest(viewer(client), need),
             None => _ = self.stage.views.give_up(viewer(client), false),
         }
@@ -413,7 +475,11 @@ impl<'t> Run<'t> {
 
     fn check(&mut self, client: u32) {
         if let Some(cache) = self.stage.caches.get(&client).cloned() {
-            self.compare(client, &cache, &self.view(client, &self.clients[client as usize].selects));
+            self.compare(
+                client,
+                &cache,
+                &self.view(client, &self.clients[client as usize].selects),
+            );
         }
     }
 
@@ -495,7 +561,9 @@ impl<'t> Run<'t> {
         let client = &mut self.clients[number as usize];
         client.is_connected = true;
         let has = Has::Cache(client.lag.as_ref().unwrap().offset);
-        self.stage.arrive(number, &client.queries(), (has, true)).unwrap();
+        self.stage
+            .arrive(number, &client.queries(), (has, true))
+            .unwrap();
         self.count("returns", 1);
         self.work_for(number);
     }
@@ -506,7 +574,11 @@ impl<'t> Run<'t> {
         let query = select.query();
         let (mut since_asked, mut commits) = (BTreeMap::new(), 0..20);
         let (mut due, mut schema) = (self.stage.world.offset(), self.schema.clone());
+        let was_connected = self.clients[client as usize].is_connected;
         let answer = loop {
+            if was_connected && !self.clients[client as usize].is_connected {
+                return;
+            }
             let latest = self.stage.world.offset();
             // Another schema makes it begin again.
             if schema != self.schema {
@@ -523,7 +595,10 @@ impl<'t> Run<'t> {
             }
         };
         assert_eq!(answer.offset, due, "seed {}: {query:?}", self.seed);
-        self.count("answers in the past", (due < self.stage.world.offset()).into());
+        self.count(
+            "answers in the past",
+            (due < self.stage.world.offset()).into(),
+        );
         let mut reader = worldkeep_schema::Reader::new(&answer.rows);
         let next = |_| {
             answer

@@ -1,7 +1,7 @@
 //! No query, summary or edit panics, on schemas at the edges of what a module may declare.
 
 use super::{Tally, seeds};
-use crate::stage::{ADMIN, Stage, identity, principal};
+use crate::stage::{ADMIN, Stage, identity};
 use crate::tables::{encode, schema, table};
 use fastrand::Rng;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -256,9 +256,7 @@ fn print(rows: &Rows) {
 }
 
 fn run(stage: &mut Stage, client: u32, kind: &str, query: &Query) -> Result<(), QueryError> {
-    let ask = |stage: &mut Stage, client, query: &Query| {
-        stage.rows(client, query)
-    };
+    let ask = |stage: &mut Stage, client, query: &Query| stage.rows(client, query);
     let with_text = |text| Query {
         text,
         ..query.clone()

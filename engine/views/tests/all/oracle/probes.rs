@@ -123,7 +123,7 @@ fn probe(rng: &mut Rng) -> Query {
 
 /// What a player sees of a resume, after a commit that moves what its query may follow.
 fn resume(stage: &mut Stage, query: &Query) -> Replayed {
- resume_after(stage, std::slice::from_ref(query), |stage| {
+    resume_after(stage, std::slice::from_ref(query), |stage| {
         stage.put("sign", row![99, 12, 1, identity(1), ""]);
         stage.commit(|writes| writes.delete("sign", 99));
     })
@@ -220,7 +220,7 @@ fn very_many_hidden_rows_change_no_answer_or_refusal() {
                 "seed {seed}: {} {:?}\n{schema:?}",
                 query.text, query.parameters[0]
             );
-assert_eq!(seen, other, "{context}");
+            assert_eq!(seen, other, "{context}");
             let [resumed, other] = worlds.each_mut().map(|it| resume(it, &query));
             assert_eq!(resumed, other, "a resume, {context}");
             let is_lopsided = work.abs_diff(other_work) > 800_000;

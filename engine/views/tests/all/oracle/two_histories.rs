@@ -190,7 +190,7 @@ fn play(seed: u64, tally: &mut Tally) {
     let mut limits = Limits::default();
     if rng.bool() {
         limits.brief_work = rng.usize(200..2000);
-        limits.topics_max = rng.usize(4..40);
+        limits.topics_max = rng.usize(2..20);
     }
     let stored = Vec::from_iter(schema.tables.iter().filter(|t| t.kind == TableKind::Rows));
     let may_differ = |table: &&TableDef| table.name == "secret" || is_only_guarded(&schema, table);
@@ -223,9 +223,7 @@ fn play(seed: u64, tally: &mut Tally) {
                 }
                 let resumed = stage.resume(PLAYER, &set, from);
                 stage.disconnect(PLAYER);
-                let offsets = |r: Resumed| {
-                    Vec::from_iter(r.transactions.iter().map(|t| t.offset))
-                };
+                let offsets = |r: Resumed| Vec::from_iter(r.transactions.iter().map(|t| t.offset));
                 resumed.map(|resumed| resumed.map(offsets))
             });
             assert_eq!(left, right, "a resume, {context}");

@@ -96,7 +96,7 @@ fn hidden_rows_change_no_answer_or_refusal() {
         let mut limits = Limits::default();
         if rng.bool() {
             limits.brief_work = rng.usize(100..1500);
-            limits.topics_max = rng.usize(4..40);
+            limits.topics_max = rng.usize(2..20);
         }
         let shared = rng.u64(..);
         let [(mut left, added), (mut right, _)] =
@@ -116,9 +116,8 @@ fn hidden_rows_change_no_answer_or_refusal() {
             queries.push(query);
         }
         for query in queries.chunks(1).step_by(4) {
-            let [seen, other] = [&mut left, &mut right].map(|stage| {
-resume_after(stage, query, |it| it.commit(|_| {}))
-            });
+            let [seen, other] = [&mut left, &mut right]
+                .map(|stage| resume_after(stage, query, |it| it.commit(|_| {})));
             assert_eq!(seen, other, "a resume, seed {seed}: {query:?}\n{schema:?}");
         }
     }
