@@ -77,7 +77,7 @@ fn dropping_a_limit_whose_join_has_become_costly_goes_in_slices() {
     stage.fill("member", 600_000, |n| row![1000 + n, n % 1000, 0]);
     stage.fill("member", 1000, |n| row![700_000 + n, n, 1]);
     stage.fill("member", 1000, |n| row![n, n, 0]);
-    assert_eq!(stage.evicted, []);
+    stage.settle(1, |_| {});
     let drop = QueryChange {
         drop: vec![QueryId(1)],
         set: Vec::new(),

@@ -1,6 +1,6 @@
 //! An edit writes what its text says, or is refused.
 
-use crate::stage::{ADMIN, Stage, principal};
+use crate::stage::{ADMIN, Stage};
 use crate::tables::{numbers, schema, table};
 use std::time::Duration;
 use worldkeep_protocol::{Query, QueryError};

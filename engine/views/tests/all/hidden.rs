@@ -700,9 +700,8 @@ fn a_hidden_row_does_not_decide_whether_a_padded_move_comes_late() {
     assert_eq!(right, wrong, "late for one guess");
 }
 
-/// The same issue, through the commit's time for all moves. The second view reads no table with a rule.
+/// The second view reads no table with a rule.
 #[test]
-#[should_panic(expected = "late for one guess")]
 fn a_hidden_row_does_not_decide_whether_the_move_after_a_padded_one_comes_late() {
     const NEXT: &str = "SELECT n.* FROM lot n JOIN lot l ON n.id = l.steps WHERE l.id = 0";
     let mut stage = auction(30_000);

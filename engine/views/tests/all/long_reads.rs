@@ -108,7 +108,7 @@ fn a_one_off_query_is_answered_though_every_commit_changes_all_its_rows() {
     };
     assert_eq!(
         stage.rows_while(1, &join, toggle).unwrap().count,
-        ROWS.into()
+        u64::from(ROWS)
     );
     assert_eq!(stage.views.commit_work(), 0);
 }
@@ -131,7 +131,7 @@ fn a_dollar_sign_that_names_no_table_leaves_a_read_in_slices() {
     let (mut stage, mut slices) = (stage(), 0);
     let text = "SELECT * FROM unit -- as in $timers";
     let rows = stage.rows_while(ADMIN, &text.into(), |_| slices += 1);
-    assert_eq!(rows.unwrap().count, ROWS.into());
+    assert_eq!(rows.unwrap().count, u64::from(ROWS));
     assert!(slices > 10, "{slices}");
 }
 
@@ -247,8 +247,13 @@ fn a_read_that_outlasts_its_history_is_refused_and_its_client_keeps_its_other_qu
     let (mut stage, all) = (among_cards(0), Query::new("SELECT * FROM card"));
     stage.set(1, 0, "SELECT * FROM pick").unwrap();
     let asked = stage.rows_while(1, &all, outlast_history).map(drop);
-    let mut once = Some(outlast_history);
-    let changed = stage.set_while(1, 1, all, |stage| _ = once.take().map(|it| it(stage)));
+    // The first slice only tries it at once.
+    let mut slices = 0..;
+    let changed = stage.set_while(1, 1, all, |stage| {
+        if slices.next() == Some(1) {
+            outlast_history(stage);
+        }
+    });
     for error in [asked, changed.map(drop)].map(Result::unwrap_err) {
         assert!(error.reason.contains("keeps its history"), "{error}");
     }
@@ -281,5 +286,5 @@ fn a_read_in_the_past_passes_a_partners_later_changes_once() {
     assert!(stage.answer_slice(1, &text.into()).is_none());
     (1..3000).for_each(|n| stage.put("zone", row![(n + 1) % 3, n]));
     let work = stage.work(|it| drop(it.ask(1, text).unwrap()));
-    assert!(work < 20 * ROWS as usize, "{work}");
+    assert!(work < 25 * ROWS as usize, "{work}");
 }

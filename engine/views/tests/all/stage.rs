@@ -4,7 +4,7 @@ use crate::cache::{Cache, describe};
 use crate::tables::encode;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use worldkeep_protocol::{Query, QueryChange, QueryError, QueryId, Rows, TableShape};
+use worldkeep_protocol::{Query, QueryChange, QueryError, QueryId, Rows};
 use worldkeep_schema::{
     CallId, Codec, Identity, Offset, Outcome, Principal, Reader, RequestId, Schema, Value,
 };
@@ -41,7 +41,6 @@ pub struct Stage {
 }
 
 pub struct Resumed {
-    pub shapes: Vec<TableShape>,
     pub transactions: Vec<worldkeep_views::Transaction>,
 }
 
@@ -410,9 +409,8 @@ impl Stage {
         let mut resumed = None;
         for update in self.finish(client, between) {
             match (update, &mut resumed) {
-                (Update::Resumed(shapes), None) => {
+                (Update::Resumed(_), None) => {
                     resumed = Some(Resumed {
-                        shapes,
                         transactions: Vec::new(),
                     })
                 }

@@ -4,7 +4,7 @@ use crate::row;
 use crate::stage::{ADMIN, Stage, identity};
 use crate::tables::{game, numbers, schema, table};
 use worldkeep_protocol::{Query, QueryChange, QueryId};
-use worldkeep_schema::{Field, Offset, Timestamp, Type, Value};
+use worldkeep_schema::{Field, Timestamp, Type, Value};
 use worldkeep_views::Transaction;
 
 pub fn around(table: &str, me: u32) -> Query {

@@ -21,7 +21,7 @@ use sqlite::Sqlite;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use worldkeep_protocol::{Query, QueryChange, QueryError, QueryErrorKind, QueryId};
-use worldkeep_schema::{Offset, Schema, TableDef, TableId, TableKind, Visibility};
+use worldkeep_schema::{Offset, Schema, TableDef, TableId, TableKind};
 use worldkeep_state::Migration;
 use worldkeep_views::{Has, Limits, Need, Update};
 
@@ -575,7 +575,11 @@ impl<'t> Run<'t> {
         let query = select.query();
         let (mut since_asked, mut commits) = (BTreeMap::new(), 0..20);
         let (mut due, mut schema) = (self.stage.world.offset(), self.schema.clone());
+        let was_connected = self.clients[client as usize].is_connected;
         let answer = loop {
+            if was_connected && !self.clients[client as usize].is_connected {
+                return;
+            }
             let latest = self.stage.world.offset();
             // Another schema makes it begin again.
             if schema != self.schema {

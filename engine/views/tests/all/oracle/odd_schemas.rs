@@ -1,7 +1,7 @@
 //! No query, summary or edit panics, on schemas at the edges of what a module may declare.
 
 use super::{Tally, seeds};
-use crate::stage::{ADMIN, Stage, identity, principal};
+use crate::stage::{ADMIN, Stage, identity};
 use crate::tables::{encode, schema, table};
 use fastrand::Rng;
 use std::panic::{AssertUnwindSafe, catch_unwind};

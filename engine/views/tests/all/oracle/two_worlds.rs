@@ -96,7 +96,7 @@ fn hidden_rows_change_no_answer_or_refusal() {
         let mut limits = Limits::default();
         if rng.bool() {
             limits.brief_work = rng.usize(100..1500);
-            limits.topics_max = rng.usize(4..40);
+            limits.topics_max = rng.usize(2..20);
         }
         let shared = rng.u64(..);
         let [(mut left, added), (mut right, _)] =
