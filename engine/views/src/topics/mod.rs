@@ -147,10 +147,6 @@ impl Topics {
         self.groups.len()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Topic> {
-        self.topics.iter().map(|(_, topic)| topic)
-    }
-
     pub fn ids(&self) -> impl Iterator<Item = TopicId> {
         self.topics.iter().map(|(slot, _)| TopicId(slot.0))
     }

@@ -32,6 +32,14 @@ fn chats() -> [Stage; 2] {
     })
 }
 
+/// The first table shows its rows with `shown > 0`, by a rule that no index can follow.
+pub fn with_remainder(ruled: Table, other: Table) -> Stage {
+    let ruled = ruled.rule("EXISTS (SELECT 1 FROM level l WHERE l.id = 0 AND shown > l.least)");
+    let mut stage = Stage::new(schema([ruled, other, numbers("level", "id least").private()]));
+    stage.put("level", row![0, 0]);
+    stage
+}
+
 fn list(count: u32) -> Value {
     Value::List((0..count).map(Value::from).collect())
 }
@@ -92,7 +100,7 @@ fn a_rule_that_overflows_hides_the_row_and_refuses_nothing() {
 #[test]
 fn a_search_of_very_many_hidden_rows_is_answered_in_short_slices() {
     let card = numbers("card", "id pile shown").ordered("pile");
-    let mut stage = Stage::new(schema([card.rule("shown > 0"), numbers("tree", "id")]));
+    let mut stage = with_remainder(card, numbers("tree", "id"));
     stage.fill("card", 20_000, |n| row![n, n, u32::from(n == 19_000)]);
     stage.put("tree", row![19_001]);
     let piles = (0..60).map(|n| format!("pile > {n} AND id <> {n}"));
@@ -538,8 +546,7 @@ fn hidden_work_in_commits_only_leaves_a_view_behind() {
         "SELECT s.* FROM spy s JOIN tree t ON s.pin > t.age WHERE t.id = 1",
     ] {
         let [few, many] = [8, 7].map(|wood| {
-            let spy = Table(spy.0.clone()).rule("shown > 0");
-            let mut stage = Stage::new(schema([spy, Table(tree.0.clone())]));
+            let mut stage = with_remainder(Table(spy.0.clone()), Table(tree.0.clone()));
             stage.fill("spy", 30_000, |n| row![n, wood, 0, 0]);
             stage.put("tree", row![1, 7, 0]);
             stage.set(1, 0, text).unwrap();
@@ -692,12 +699,11 @@ fn edges_of_a_move(mut after_move: impl FnMut(&mut Stage)) -> [usize; 2] {
     })
 }
 
-/// A known issue. See `journal/bugs/a-padded-move-tells-a-hidden-value.md`.
 #[test]
-#[should_panic(expected = "late for one guess")]
 fn a_hidden_row_does_not_decide_whether_a_padded_move_comes_late() {
     let [right, wrong] = edges_of_a_move(|_| {});
     assert_eq!(right, wrong, "late for one guess");
+    assert!((1..30_000).contains(&right), "the padding must reach the limit");
 }
 
 /// The second view reads no table with a rule.

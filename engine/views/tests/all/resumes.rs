@@ -1,5 +1,6 @@
 //! A replay goes in slices, so what it costs decides only how long it takes.
 
+use crate::hidden::with_remainder;
 use crate::row;
 use crate::stage::{Stage, identity, viewer};
 use crate::tables::{numbers, schema, table};
@@ -79,8 +80,7 @@ fn a_players_events_are_replayed_however_many_others_have() {
 
 #[test]
 fn a_replay_that_does_not_catch_up_in_time_becomes_a_snapshot() {
-    let card = numbers("card", "id pin shown").rule("shown > 0");
-    let mut stage = Stage::new(schema([card]));
+    let mut stage = with_remainder(numbers("card", "id pin shown"), numbers("tree", "id"));
     stage.fill("card", 100_000, |n| row![n, n, 0]);
     let from = stage.world.offset();
     stage.put("card", row![0, 0, 1]);

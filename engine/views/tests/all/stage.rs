@@ -33,6 +33,8 @@ pub struct Stage {
     pub caches: BTreeMap<u32, Cache>,
     queries: BTreeMap<u32, BTreeMap<QueryId, Query>>,
     /// Those who did not get the latest commit, and were not behind before it.
+    /// Whether rows that wait for the indexes that rules add are left waiting after a commit.
+    pub delays_filing: bool,
     pub evicted: Vec<(u32, Eviction)>,
     /// Those whom every commit leaves behind.
     trailing: BTreeSet<u32>,
@@ -101,6 +103,7 @@ impl Stage {
             deltas: Deltas::default(),
             caches: BTreeMap::new(),
             queries: BTreeMap::new(),
+            delays_filing: false,
             evicted: Vec::new(),
             trailing: BTreeSet::new(),
             longest_slice: 0,
@@ -183,6 +186,7 @@ impl Stage {
             let steps = self.views.commit(&self.world, &applied, &mut self.deltas);
             delivered.append(&mut self.run(steps));
         }
+        self.world.file_rows(if self.delays_filing { 0 } else { usize::MAX });
         let evicted = self.views.take_evicted().into_iter();
         self.evicted = evicted.map(|(viewer, why)| (client(viewer), why)).collect();
         if self.world.offset() > before {

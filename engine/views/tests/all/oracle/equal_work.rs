@@ -104,11 +104,14 @@ fn schema(rng: &mut Rng) -> (Schema, Vec<Differing>) {
             let may_block = !has_secrets
                 && rule.contains(":viewer")
                 && (rule.contains("NOT") || rule.contains("<>"));
+            // A search passes the rows whose permission has lately changed, if something else hides them too.
+            let hints = rule.split(" AND ").filter(|it| it.contains("SELECT") && !it.contains(":viewer") && *it != rule);
+            let named = if has_remainder { rule.to_owned() } else { hints.collect() };
             let is_named = |n: usize| {
-                table.key.contains(&(n as u16)) || rule.contains(&format!("{}.c{n}", table.name))
+                !named.is_empty() && (table.key.contains(&(n as u16)) || named.contains(&format!("{}.c{n}", table.name)))
             };
             let may_differ = |&n: &usize| {
-                is_only_guarded(&schema, table) && !may_block && !(has_remainder && is_named(n))
+                is_only_guarded(&schema, table) && !may_block && !is_named(n)
             };
             (
                 table.clone(),
