@@ -32,7 +32,7 @@ pub struct Config {
     pub resend_after: Duration,
     /// From a connection's start until its login has committed.
     pub greeting_max: Duration,
-    /// For the node: first tries of snapshots and queries before live traffic gets its turn. Slices get as much again.
+    /// For the node: first tries of snapshots and queries before live traffic gets its turn. Each line of longer ones gets as much.
     pub read_turn: Duration,
     /// For the node: times that work. Without one its rows are counted, which a simulation can repeat.
     pub stopwatch: Option<fn() -> Duration>,

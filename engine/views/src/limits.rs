@@ -67,7 +67,7 @@ impl Limits {
 
     /// What one search or one move may take in a step.
     pub(crate) fn step_work(&self) -> usize {
-        self.commit_work_max.min(self.brief_work / 4)
+        self.commit_work_max.min(self.brief_work / 2)
     }
 
     pub(crate) fn rows_max_for(&self, principal: Principal) -> usize {

@@ -125,7 +125,7 @@ fn draw_node(agenda: &mut Agenda) -> Config {
     node.views.commit_work_max = agenda.pick(&[3, 100_000, 100_000]);
     // Where images go in tiny chunks, reads go in tiny slices.
     node.views.brief_work = node.views.brief_work.min(node.image_chunk_bytes / 4);
-    node.views.resume_work_max = agenda.pick(&[60, 100_000, 100_000]);
+    node.views.resumed_transactions_max = agenda.pick(&[5, 10_000, 10_000]);
 
     let sessions = &mut node.sessions;
     sessions.frames_per_second = agenda.pick(&[40, 100_000]);

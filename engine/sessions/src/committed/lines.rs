@@ -57,16 +57,17 @@ impl Lines {
         self.all.is_empty()
     }
 
-    pub fn has(&self, viewer: Viewer, kind: Kind) -> bool {
-        self.all.contains(&(viewer, kind))
-    }
-
     pub fn is_under_way(&self, viewer: Viewer, kind: Kind) -> bool {
         let mut under_way = self
             .lines
             .iter()
             .flat_map(|line| line.iter().take(UNDER_WAY_MAX));
         under_way.any(|job| (job.viewer, job.kind) == (viewer, kind))
+    }
+
+    /// A line gets all of a turn's time once it is full.
+    pub fn part_for(&self, line: usize, turn: Duration) -> Duration {
+        turn * self.lines[line].len().min(UNDER_WAY_MAX) as u32 / UNDER_WAY_MAX as u32
     }
 
     /// Does nothing if the viewer has one of its kind.

@@ -34,7 +34,7 @@ impl Committed {
             self.try_first(viewer, task);
         }
         for line in 0..LINES {
-            let end = self.stopwatch() + self.config.read_turn / LINES as u32;
+            let end = self.stopwatch() + self.lines.part_for(line, self.config.read_turn);
             while self.has_room(end)
                 && let Some(job) = self.lines.take_next(line)
             {
@@ -80,8 +80,9 @@ impl Committed {
         let time = self.stopwatch() - start;
         job.used += time;
         self.players.spend(self.now, job.principal, time);
-        // A read keeps its place while it catches up, before its rows and after them.
-        if next.is_none_or(|next| next != kind && kind != Kind::Rows) {
+        // A read keeps its place while it catches up to the offset at which it will begin.
+        let stays = next == Some(kind) || kind == Kind::Rows && self.views().awaits_rows(viewer);
+        if !stays {
             self.lines.end(&job);
             next.inspect(|&kind| self.line_up(viewer, kind, job.task));
             return;

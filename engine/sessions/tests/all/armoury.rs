@@ -40,6 +40,17 @@ macro_rules! version {
                 pub id: u32,
             }
 
+            #[event(public)]
+            pub struct Greeting {
+                pub player: u64,
+            }
+
+            fn connect(cx: &Context) -> Result<()> {
+                let player = cx.caller().0[0].into();
+                cx.emit(&Greeting { player });
+                Ok(())
+            }
+
             #[call]
             pub fn shout_and_fill(cx: &Context, loudness: u64, notes: u32) {
                 cx.emit(&Shout { loudness });
@@ -49,8 +60,9 @@ macro_rules! version {
             }
 
             module! {
-                tables: [Note, Online, Item, Shout, $extra],
+                tables: [Note, Online, Item, Shout, Greeting, $extra],
                 calls: [ShoutAndFill],
+                connect: connect,
             }
         }
     };

@@ -1,6 +1,7 @@
 //! Every read and login ends while the load that delays it lasts.
 
 use crate::game::Fill;
+use crate::long_reads::slow_machine;
 use crate::rig::{Peer, Rig, hello, standing};
 use std::time::Duration;
 use worldkeep_logic::native_module;
@@ -27,10 +28,15 @@ struct Busy {
     author: Peer,
     load: Load,
     requests: u32,
+    /// A client that must not fall silent.
+    reader: Option<Peer>,
 }
 
 fn rig_with(notes: u32, views: ViewsConfig) -> Rig {
-    let mut rig = Rig::with_views(Config::default(), views);
+    filled(Rig::with_views(Config::default(), views), notes)
+}
+
+fn filled(mut rig: Rig, notes: u32) -> Rig {
     let author = rig.join(hello(ADMIN, &[]));
     let call = rig.world().schema().call_named("fill").unwrap().id;
     for first in (0..notes).step_by(1000) {
@@ -69,6 +75,7 @@ impl Busy {
             author,
             load,
             requests,
+            reader: None,
         }
     }
 
@@ -85,6 +92,8 @@ impl Busy {
         if self.requests.is_multiple_of(100) {
             let through = rig.heard(self.author).outcomes.len() as u64;
             rig.send(self.author, &ClientMessage::Acknowledge(through));
+            self.reader
+                .inspect(|&it| rig.send(it, &ClientMessage::Acknowledge(0)));
         }
     }
 
@@ -172,29 +181,21 @@ fn a_client_that_every_commit_leaves_behind_gets_its_answers() {
         assert_eq!(busy.ask(peer, SCAN), Ok(0));
         let twice = format!("{SCAN} OR text > X'08' OR id > 99999");
         assert_eq!(busy.ask(peer, &twice), Ok(0));
-        let is_suspension = |it: &ServerMessage| matches!(it, ServerMessage::QueriesSuspended(_));
-        assert_eq!(count(&busy.rig, peer, is_suspension), 0);
+        assert_eq!(suspensions(&busy.rig, peer), []);
     }
 }
 
 #[test]
-fn an_administrators_read_that_is_too_long_to_hurry_is_refused() {
-    let views = ViewsConfig {
-        request_work_max: 10_000,
-        ..tight()
-    };
-    let mut busy = Busy::new(Load::Moves, views);
+fn an_administrators_read_is_answered_though_every_commit_moves_it() {
+    let mut busy = Busy::new(Load::Moves, tight());
     let peer = busy.log_in(ADMIN, &[]);
-    let text = FOLLOWER.replace('<', ">");
-    let refusal = busy.ask(peer, &text).unwrap_err();
-    assert!(refusal.contains("change faster"), "{refusal}");
+    assert_eq!(busy.ask(peer, &FOLLOWER.replace('<', ">")), Ok(0));
 }
 
 #[test]
 fn an_answer_may_have_more_rows_under_a_key_than_a_subscription() {
     let views = ViewsConfig {
         rows_max: 1000,
-        request_work_max: 10_000,
         ..tight()
     };
     let mut busy = Busy::new(Load::Inserts, views);
@@ -206,7 +207,7 @@ fn an_answer_may_have_more_rows_under_a_key_than_a_subscription() {
 }
 
 #[test]
-fn queries_that_overdraw_their_player_by_not_fitting_together_are_tried_apart() {
+fn long_queries_are_served_together() {
     let views = ViewsConfig {
         ordered_rows_max: 0,
         ..ViewsConfig::default()
@@ -221,12 +222,14 @@ fn queries_that_overdraw_their_player_by_not_fitting_together_are_tried_apart() 
 #[test]
 fn a_login_that_waits_in_line_hears_from_its_node_and_keeps_its_place() {
     let views = ViewsConfig {
-        brief_work: 40,
+        brief_work: 400,
         ..ViewsConfig::default()
     };
-    let mut rig = rig_with(NOTES, views);
+    let mut rig = filled(Rig::with_views(slow_machine(), views), NOTES);
     let began = rig.clock.now;
-    let peers = Vec::from_iter((1..=160).map(|player| join(&mut rig, player, &[SCAN])));
+    let peers = Vec::from_iter(
+        (1..=160).map(|player| join(&mut rig, player, &[&format!("{SCAN} AND id <> {player}")])),
+    );
     let last = peers[peers.len() - 1];
     while !is_in(&rig, last) {
         rig.run_ms(1000);
@@ -309,12 +312,8 @@ pub mod hidden_cards {
     module! { tables: [Note, Card], calls: [Write, Deal, Show] }
 }
 
-fn among_hidden_cards(load: Load, request_work_max: usize) -> Busy {
-    let views = ViewsConfig {
-        request_work_max,
-        ..tight()
-    };
-    let mut rig = rig_with(0, views);
+fn among_hidden_cards(load: Load) -> Busy {
+    let mut rig = rig_with(0, tight());
     let author = rig.join(hello(ADMIN, &[]));
     let publish = Publish::new(native_module(&hidden_cards::MODULE).to_vec());
     rig.request(author, Action::Publish(publish));
@@ -331,30 +330,21 @@ fn among_hidden_cards(load: Load, request_work_max: usize) -> Busy {
         author,
         load,
         requests,
+        reader: None,
     }
 }
 
 /// Passes over every card or none, by the note that [`Load::Moves`] changes.
 const MATCHING_CARDS: &str =
     "SELECT c.* FROM card c JOIN note me ON c.text = me.text WHERE me.id = 0";
-/// Stands for the default of 400,000, so that [`NOTES`] cards are too many to hurry through.
-const SMALL_WORK_MAX: usize = 10_000;
 
 #[test]
-fn a_players_read_over_hidden_rows_ends_if_it_is_undisturbed_or_can_be_hurried() {
-    let default = ViewsConfig::default().request_work_max;
-    for (load, work_max) in [(Load::Inserts, SMALL_WORK_MAX), (Load::Moves, default)] {
-        let mut busy = among_hidden_cards(load, work_max);
+fn a_players_read_over_hidden_rows_ends_under_any_load() {
+    for load in [Load::Inserts, Load::Moves] {
+        let mut busy = among_hidden_cards(load);
         let peer = busy.log_in(1, &[]);
         assert_eq!(busy.ask(peer, MATCHING_CARDS), Ok(0));
     }
-}
-
-#[test]
-fn a_players_read_over_too_many_hidden_rows_to_hurry_ends_while_commits_void_it() {
-    let mut busy = among_hidden_cards(Load::Moves, SMALL_WORK_MAX);
-    let peer = busy.log_in(1, &[]);
-    assert_eq!(busy.ask(peer, MATCHING_CARDS), Ok(0));
 }
 
 #[test]
@@ -364,7 +354,7 @@ fn such_a_read_ends_whatever_it_searches_for_and_though_its_client_is_left_behin
     let top = format!("{MATCHING_CARDS} ORDER BY c.text LIMIT 5");
     for standing in [&[][..], &[FOLLOWER]] {
         for text in [MATCHING_CARDS, follows_cards, &top] {
-            let mut busy = among_hidden_cards(Load::Inserts, SMALL_WORK_MAX);
+            let mut busy = among_hidden_cards(Load::Inserts);
             let peer = busy.log_in(1, standing);
             // Too many notes for a move.
             (0..1500).for_each(|_| busy.step());
@@ -378,9 +368,6 @@ fn such_a_read_ends_whatever_it_searches_for_and_though_its_client_is_left_behin
             (0..10).for_each(|_| busy.step());
             assert_eq!(busy.ask(peer, text), Ok(3), "{standing:?}, {text}");
             assert_eq!(suspensions(&busy.rig, peer), []);
-            // One that was left behind has had a snapshot since its first.
-            let snapshots = count(&busy.rig, peer, |it| matches!(it, ServerMessage::Block(..)));
-            assert_eq!(snapshots > 1, !standing.is_empty(), "{text}");
         }
     }
 }
@@ -399,29 +386,26 @@ fn suspensions(rig: &Rig, peer: Peer) -> Vec<(Option<QueryId>, String)> {
 }
 
 #[test]
-fn a_subscription_over_too_many_hidden_rows_to_hurry_is_suspended_while_commits_void_it() {
-    for queries in [&[MATCHING_CARDS][..], &[MATCHING_CARDS, SCAN]] {
-        let mut busy = among_hidden_cards(Load::Moves, SMALL_WORK_MAX);
-        let peer = busy.log_in(1, queries);
-        let suspended = suspensions(&busy.rig, peer);
-        assert!(
-            matches!(&suspended[..], [(Some(QueryId(0)), why)] if why.contains("change faster")),
-            "{suspended:?}"
-        );
-        busy.load = Load::Inserts;
+fn a_query_that_cannot_keep_up_is_suspended_alone_and_comes_back_after_the_load() {
+    let mut busy = Busy::new(Load::Moves, tight());
+    let peer = busy.log_in(1, &[FOLLOWER, "SELECT * FROM note WHERE id = 0"]);
+    busy.reader = Some(peer);
+    let suspended = busy.until("its lag", |rig| suspensions(rig, peer).pop());
+    assert!(matches!(&suspended, (Some(QueryId(0)), why) if why.contains("change faster")));
+    (0..10).for_each(|_| busy.step());
+    assert_eq!(busy.rig.heard(peer).offset, busy.rig.world().offset());
+    busy.load = Load::Inserts;
+    busy.until("its suspension", |rig| {
         let is_restored = |it: &ServerMessage| *it == ServerMessage::QueryRestored(QueryId(0));
-        busy.until("its suspension", |rig| {
-            (count(rig, peer, is_restored) > 0).then_some(())
-        });
-    }
+        (count(rig, peer, is_restored) > 0).then_some(())
+    });
+    assert_eq!(suspensions(&busy.rig, peer), [suspended]);
 }
 
-/// A known issue. See `journal/bugs/a-moving-subscription-is-not-served-under-load.md`.
 #[test]
-#[should_panic(expected = "not served under Moves")]
 fn such_a_subscription_is_served_while_the_load_lasts() {
     for load in [Load::Inserts, Load::Moves] {
-        let mut busy = among_hidden_cards(load, SMALL_WORK_MAX);
+        let mut busy = among_hidden_cards(load);
         let peer = busy.log_in(1, &[MATCHING_CARDS]);
         let suspended = suspensions(&busy.rig, peer);
         assert_eq!(suspended, [], "not served under {load:?}");
@@ -429,20 +413,20 @@ fn such_a_subscription_is_served_while_the_load_lasts() {
 }
 
 #[test]
-fn a_change_to_such_a_subscription_is_refused() {
-    let mut busy = among_hidden_cards(Load::Moves, SMALL_WORK_MAX);
+fn a_change_to_such_a_subscription_is_made() {
+    let mut busy = among_hidden_cards(Load::Moves);
     let peer = busy.log_in(1, &[]);
     let (drop, set) = (Vec::new(), vec![(QueryId(0), MATCHING_CARDS.into())]);
     (busy.rig).send(peer, &ClientMessage::Change(QueryChange { drop, set }));
-    let is_refusal = |it: &ServerMessage| matches!(it, ServerMessage::ChangeRefused(_));
+    let is_made = |it: &ServerMessage| matches!(it, ServerMessage::Block(it, _) if !it.reset);
     busy.until("a change", |rig| {
-        (count(rig, peer, is_refusal) > 0).then_some(())
+        (count(rig, peer, is_made) > 0).then_some(())
     });
 }
 
 #[test]
 fn a_client_with_such_a_subscription_gets_its_answers() {
-    let mut busy = among_hidden_cards(Load::Inserts, SMALL_WORK_MAX);
+    let mut busy = among_hidden_cards(Load::Inserts);
     let peer = busy.log_in(1, &[MATCHING_CARDS]);
     busy.load = Load::Moves;
     (0..250).for_each(|_| busy.step());

@@ -78,7 +78,7 @@ fn shout(rig: &mut Rig, peer: Peer, arguments: Vec<u8>) {
     rig.request(peer, Action::Call { call, arguments });
 }
 
-/// Ends with `last`, after enough to use up the player's share for seconds.
+/// Ends with `last`, after enough to take a second.
 fn turn_pages(rig: &mut Rig, peer: Peer, last: &str) {
     let page = |n| format!("SELECT * FROM note ORDER BY text LIMIT {n}");
     for text in (1..100).map(page).chain([last.into()]) {
@@ -146,43 +146,4 @@ fn calls_that_wait_for_a_query_take_nobody_elses_room() {
         ));
         assert_eq!(rig.heard(hog).close_reason(), reason);
     }
-}
-
-#[test]
-fn a_player_who_runs_out_loses_only_its_costly_query_and_only_for_a_while() {
-    let mut rig = rig_with_notes(10_000);
-    let top = "SELECT * FROM note ORDER BY text DESC LIMIT 1";
-    let player = join(&mut rig, &["SELECT * FROM note WHERE id = 5", top]);
-    let author = rig.join(hello(0, &[]));
-    (0..50).for_each(|n| rig.write(author, n % 2, 1));
-    rig.write(author, 5, 1);
-    rig.run_ms(100);
-    let heard = rig.heard(player);
-    assert_eq!(heard.transactions.last(), Some(&rig.world().offset()));
-    let suspended = heard.messages.iter().filter_map(|message| match message {
-        ServerMessage::QueriesSuspended(errors) => Some(errors),
-        _ => None,
-    });
-    let [error] = Vec::from_iter(suspended.flatten())[..] else {
-        panic!("{:?}", heard.messages);
-    };
-    assert!(error.query == Some(QueryId(1)) && error.reason.contains("share"));
-    rig.run_ms(10_000);
-    let restored = ServerMessage::QueryRestored(QueryId(1));
-    assert!(rig.heard(player).messages.contains(&restored));
-}
-
-#[test]
-fn a_player_who_ran_out_is_turned_away_only_once_its_new_queries_are_costly_too() {
-    let mut rig = rig_with_notes(10_000);
-    let author = rig.join(hello(0, &[]));
-    let is_let_in = [1, 2].map(|limit| {
-        let top = format!("SELECT * FROM note ORDER BY text DESC LIMIT {limit}");
-        let costly = join(&mut rig, &[&top]);
-        (0..50).for_each(|n| rig.write(author, n % 4, 1));
-        assert_eq!(rig.heard(costly).close_reason(), None);
-        let cheap = join(&mut rig, &["SELECT * FROM note WHERE id = 5"]);
-        rig.heard(cheap).close_reason().is_none()
-    });
-    assert_eq!(is_let_in, [true, false]);
 }

@@ -68,14 +68,14 @@ fn a_resume_that_is_in_slices_goes_on_in_a_new_term() {
     let mut rig = Rig::with_views(Config::default(), views);
     let (player, writer) = (rig.join(hello(1, &[])), rig.join(hello(2, &[])));
     let hello = resuming(rig.heard(player).welcome().stream, rig.world().offset());
-    (0..200).for_each(|note| rig.write(writer, note, 1));
+    (0..4000).for_each(|note| rig.write(writer, note, 1));
     let peer = rig.join(hello);
     assert!(rig.heard(peer).messages.is_empty(), "it was not in slices");
     rig.begin_term(20);
     rig.run_ms(6000);
     let heard = rig.heard(peer);
     assert!(was_resumed(&heard));
-    assert_eq!(heard.transactions.len(), 200);
+    assert_eq!(heard.transactions.len(), 4000);
 }
 
 #[test]

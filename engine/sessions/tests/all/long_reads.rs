@@ -3,12 +3,21 @@
 use crate::game::Fill;
 use crate::players::rig_with_notes;
 use crate::rig::{NOTES, Peer, Rig, hello, standing};
+use std::time::Duration;
 use worldkeep_logic::native_module;
 use worldkeep_protocol::*;
 use worldkeep_schema::{Codec, Outcome};
 use worldkeep_sessions::{Config, ViewsConfig};
 
 const FIRST_NOTE: &str = "SELECT * FROM note WHERE id = 0";
+
+/// A turn has time for one step of a long read.
+pub fn slow_machine() -> Config {
+    Config {
+        read_turn: Duration::from_micros(1),
+        ..Config::default()
+    }
+}
 
 fn blocks(rig: &Rig, peer: Peer) -> Vec<Block> {
     let blocks = rig
@@ -33,6 +42,7 @@ fn others_get_their_commits_while_a_large_snapshot_is_read() {
         rig.turn();
         rig.turn();
         assert!(rig.heard(other).outcomes.len() + 1 >= commits);
+        rig.send(other, &ClientMessage::Acknowledge(commits as u64 - 1));
     }
     assert!(commits > 20, "{commits}");
     rig.write(other, 0, 1);
@@ -48,7 +58,7 @@ fn others_get_their_commits_while_a_large_snapshot_is_read() {
 
 #[test]
 fn a_client_that_is_behind_hears_of_no_later_offset_or_outcome() {
-    let (rig, viewer) = wait_behind(20_000, 600);
+    let (rig, viewer) = wait_behind(5000, 600);
     let heard = rig.heard(viewer);
     assert_eq!(heard.own_transactions, [heard.offset]);
 }
@@ -69,13 +79,13 @@ fn wait_behind(count: u32, milliseconds: u64) -> (Rig, Peer) {
         brief_work: 4,
         ..ViewsConfig::default()
     };
-    let mut rig = Rig::with_views(Config::default(), views);
+    let mut rig = Rig::with_views(slow_machine(), views);
     let author = rig.join(hello(0, &[]));
     let viewer = rig.join(hello(1, &[FOLLOWER]));
     rig.run_ms(100);
     let call = rig.world().schema().call_named("fill").unwrap().id;
-    for first in (1..count).step_by(20_000) {
-        let count = 20_000;
+    for first in (1..count).step_by(5000) {
+        let count = 5000;
         let arguments = Fill { first, count }.to_bytes();
         rig.request(author, Action::Call { call, arguments });
         rig.run_ms(3);
@@ -154,7 +164,7 @@ fn a_follower_that_was_left_behind_is_told_which_transactions_are_its_own() {
 pub mod casino {
     use worldkeep_module::prelude::*;
 
-    #[table(rule = "shown > 0")]
+    #[table(public)]
     pub struct Card {
         #[key]
         pub id: u32,
@@ -163,7 +173,7 @@ pub mod casino {
 
     #[call]
     pub fn deal(cx: &Context) {
-        (0..5000).for_each(|id| cx.insert(&Card { id, shown: 0 }));
+        (0..20_000).for_each(|id| cx.insert(&Card { id, shown: 0 }));
     }
 
     module! { tables: [Card], calls: [Deal] }
@@ -172,7 +182,7 @@ pub mod casino {
 /// Passes every card so many times.
 fn ask(rig: &mut Rig, player: u32, passes: u32) -> Peer {
     let ors = Vec::from_iter((0..passes).map(|n| format!("id <> {n}"))).join(" OR ");
-    let query = Query::new(format!("SELECT * FROM card WHERE {ors}"));
+    let query = Query::new(format!("SELECT * FROM card WHERE shown > 0 AND ({ors})"));
     let peer = rig.join(hello(player, &[]));
     rig.send(peer, &ClientMessage::Query { ticket: 1, query });
     peer
@@ -186,12 +196,8 @@ fn is_answered(rig: &Rig, peer: Peer) -> bool {
 }
 
 #[test]
-fn slow_reads_end_at_their_players_pace_and_keep_no_other_read_waiting() {
-    let views = ViewsConfig {
-        request_work_max: 20_000,
-        ..ViewsConfig::default()
-    };
-    let mut rig = Rig::with_views(Config::default(), views);
+fn slow_reads_end_and_keep_no_other_read_waiting() {
+    let mut rig = Rig::new(Config::default());
     let admin = rig.join(hello(0, &[]));
     let publish = Publish::new(native_module(&casino::MODULE).to_vec());
     rig.request(admin, Action::Publish(publish));
@@ -200,9 +206,9 @@ fn slow_reads_end_at_their_players_pace_and_keep_no_other_read_waiting() {
     let arguments = Vec::new();
     rig.request(admin, Action::Call { call, arguments });
     rig.run_ms(10);
-    assert_eq!(rig.rows("card"), 5000);
-    // Each takes 100 ms, which is its player's share of 2 s.
-    let slow = Vec::from_iter((1..=6).map(|player| ask(&mut rig, player, 400)));
+    assert_eq!(rig.rows("card"), 20_000);
+    // Each takes 300 ms.
+    let slow = Vec::from_iter((1..=6).map(|player| ask(&mut rig, player, 300)));
     rig.run_ms(500);
     let other = ask(&mut rig, 7, 10);
     rig.run_ms(100);
@@ -271,16 +277,39 @@ fn calls_are_answered_in_good_time_while_the_replays_of_their_moves_keep_up() {
     walk_over(60_000, 1000);
 }
 
-/// A known issue. See `journal/bugs/long-moves-stall-their-clients-calls.md`.
 #[test]
-#[should_panic(expected = "has waited for a second")]
-fn calls_are_answered_in_good_time_though_their_moves_outrun_the_replays() {
+fn calls_are_answered_in_good_time_though_their_moves_are_long_and_frequent() {
     walk_over(60_000, 40);
 }
 
-/// The same issue. Here each replay waits for the reserve that the one before it used.
 #[test]
-#[should_panic(expected = "has waited for a second")]
+fn a_client_that_is_behind_gets_each_transaction_and_outcome_as_it_is_found() {
+    let mut rig = rig_with_notes(60_000);
+    let follower = "SELECT n.* FROM note n JOIN note me ON n.text > me.text WHERE me.id = 0";
+    let walker = rig.join(hello(1, &[follower]));
+    rig.run_ms(100);
+    (1..=50).for_each(|step| rig.request(walker, rig.writing(0, vec![step])));
+    rig.run_ms(200);
+    let early = rig.heard(walker).outcomes.len();
+    assert!((3..30).contains(&early), "{early}");
+    rig.run_ms(2000);
+    assert_eq!(rig.heard(walker).outcomes.len(), 50);
+}
+
+#[test]
+fn a_node_with_time_to_spare_turns_one_players_pages_at_full_speed() {
+    let mut rig = rig_with_notes(50_000);
+    let player = rig.join(hello(1, &[]));
+    for page in 1..=20 {
+        let text = format!("SELECT * FROM note WHERE id > {page} ORDER BY text LIMIT 10");
+        let (drop, set) = (Vec::new(), vec![(QueryId(0), Query::new(text))]);
+        rig.send(player, &ClientMessage::Change(QueryChange { drop, set }));
+        rig.run_ms(100);
+        assert_eq!(blocks(&rig, player).len(), 1 + page);
+    }
+}
+
+#[test]
 fn calls_are_answered_in_good_time_though_their_view_is_long_to_count() {
     walk_over(150_000, 1000);
 }
@@ -294,7 +323,7 @@ fn a_storm_of_long_replays_ends_in_time_and_keeps_no_other_read_waiting() {
         brief_work: 400,
         ..ViewsConfig::default()
     };
-    let mut rig = Rig::with_views(Config::default(), views);
+    let mut rig = Rig::with_views(slow_machine(), views);
     let author = rig.join(hello(0, &[]));
     rig.write(author, 0, 1);
     // No two can share a search.
@@ -310,9 +339,13 @@ fn a_storm_of_long_replays_ends_in_time_and_keeps_no_other_read_waiting() {
         rig.request(author, rig.writing(0, vec![2 + step]));
     }
     let reader = rig.join(hello(1, &[NOTES]));
-    rig.run_ms(100);
+    rig.run_ms(200);
     assert_eq!(blocks(&rig, reader).len(), 1);
-    assert!(followers.iter().all(|&it| rig.heard(it).offset <= before));
+    assert!(
+        followers
+            .iter()
+            .all(|&it| rig.heard(it).offset.0 < before.0 + 20)
+    );
     rig.run_ms(8000);
     let latest = rig.world().offset();
     assert!(followers.iter().all(|&it| rig.heard(it).offset == latest));

@@ -224,7 +224,7 @@ fn a_snapshot_larger_than_an_outbox_arrives_in_pieces_before_later_transactions(
     let reader = rig.connect();
     rig.wire(reader).stalled = true;
     rig.send(reader, &ClientMessage::Hello(hello(2, &[NOTES])));
-    rig.run_ms(3);
+    rig.run_ms(30);
     rig.write(author, 1, 8);
     rig.unstall(reader);
     rig.run_ms(2);

@@ -13,7 +13,7 @@ const OTHER: u32 = 2;
 const ONE_NOTE: &str = "SELECT * FROM note WHERE id = 1";
 /// Each reads until it has found this many, and counts for 0.6 ms.
 const BRIEF: &str = "SELECT id FROM note LIMIT 12000";
-/// Its subquery reads every note, which counts for 5 ms and cannot be done in slices.
+/// Its subquery reads every note, which counts for 5 ms.
 const LONG: &str =
     "SELECT * FROM note WHERE id = 0 AND 0 IN (SELECT id + 1 FROM note WHERE text = X'ffff')";
 
@@ -60,12 +60,6 @@ fn is_over_limit(rig: &Rig, peer: Peer, cause: &str) -> bool {
     matches!(rig.heard(peer).close_reason(), Some(CloseReason::OverLimit(why)) if why.contains(cause))
 }
 
-fn is_suspended(rig: &Rig, peer: Peer, cause: &str) -> bool {
-    rig.heard(peer).messages.iter().any(|message| {
-        matches!(message, ServerMessage::QueriesSuspended(why) if why[0].reason.contains(cause))
-    })
-}
-
 fn are_open(rig: &mut Rig, peers: &[Peer]) -> bool {
     (peers.iter()).all(|&peer| !rig.wire(peer).closed && !rig.wire(peer).frames.is_empty())
 }
@@ -82,21 +76,19 @@ fn more_connections_get_a_player_no_more_reads_and_others_go_first() {
         ask(&mut rig, other, ONE_NOTE);
         rig.run_ms(1);
         assert_eq!(answers(&rig, &[other]), 1);
-        rig.run_ms(1000);
+        rig.run_ms(50);
         answers(&rig, &abusers)
     });
-    assert!((100..130).contains(&alone), "{alone}: 25 ms, then 5%");
+    assert!((140..160).contains(&alone), "{alone}: one in each turn");
     assert_eq!(alone, many);
 }
 
 #[test]
-fn long_reads_wait_for_the_reserve_while_brief_ones_go_on() {
+fn a_players_brief_reads_go_on_beside_its_long_ones() {
     let mut rig = rig_with_notes(100_000);
     let [reports, shop] = [(); 2].map(|()| rig.join(hello(ABUSER, &[])));
     (0..4).for_each(|_| ask(&mut rig, reports, LONG));
-    rig.run_ms(100);
-    assert_eq!(answers(&rig, &[reports]), 2);
-
+    rig.run_ms(1);
     ask(&mut rig, shop, BRIEF);
     rig.write(shop, 1, 1);
     let (small, large) = (hello(ABUSER, &[ONE_NOTE]), hello(ABUSER, &[LONG]));
@@ -106,35 +98,35 @@ fn long_reads_wait_for_the_reserve_while_brief_ones_go_on() {
         rig.heard(shop).outcomes[..],
         [Outcome::Committed { .. }]
     ));
-    assert!(are_open(&mut rig, &[small, other]));
-    assert!(rig.wire(large).frames.is_empty());
-
-    rig.run_ms(2000);
-    assert_eq!(answers(&rig, &[reports]), 3);
-    rig.run_ms(4000);
+    assert!(are_open(&mut rig, &[small]) && answers(&rig, &[reports]) < 2);
+    rig.run_ms(200);
     assert_eq!(answers(&rig, &[reports]), 4);
-    assert!(are_open(&mut rig, &[large]));
+    assert!(are_open(&mut rig, &[large, other]));
 }
 
 #[test]
-fn a_new_connection_inherits_its_players_debt_and_an_administrator_has_none() {
+fn a_players_many_long_reads_take_one_place_in_line() {
     let mut rig = rig_with_notes(100_000);
-    for (player, answered) in [(ABUSER, 2), (ADMIN, 10)] {
-        let mut peers = Vec::new();
-        for _ in 0..10 {
-            let peer = rig.join(hello(player, &[]));
-            ask(&mut rig, peer, LONG);
-            rig.run_ms(5);
-            rig.hang_up(peer);
-            rig.run_ms(5);
-            peers.push(peer);
-        }
-        assert_eq!(answers(&rig, &peers), answered);
+    let (abusers, other) = (
+        join_many(&mut rig, ABUSER, 50, &[]),
+        rig.join(hello(OTHER, &[])),
+    );
+    for (number, &peer) in (1000..).zip(&abusers) {
+        ask(&mut rig, peer, &LONG.replace("ffff", &number.to_string()));
     }
+    rig.run_ms(30);
+    ask(&mut rig, other, LONG);
+    rig.run_ms(40);
+    assert_eq!(answers(&rig, &[other]), 1);
+    assert!(answers(&rig, &abusers) < 25);
+    // One under way, and some that wait.
+    abusers[..25].iter().for_each(|&peer| rig.hang_up(peer));
+    rig.run_ms(500);
+    assert_eq!(answers(&rig, &abusers[25..]), 25);
 }
 
 #[test]
-fn costly_subscriptions_are_suspended() {
+fn a_player_whose_subscriptions_are_costly_loses_nothing() {
     const TOP: &str = "SELECT * FROM note ORDER BY text DESC LIMIT 1";
     let mut rig = rig_with_notes(10_000);
     let (abuser, other) = (
@@ -143,7 +135,12 @@ fn costly_subscriptions_are_suspended() {
     );
     let author = rig.join(hello(ADMIN, &[]));
     (0..50).for_each(|n| rig.write(author, n % 2, 1));
-    assert!(is_suspended(&rig, abuser, "subscriptions cost more"));
+    rig.request(abuser, rig.writing(0, vec![]));
+    rig.run_ms(500);
+    let heard = rig.heard(abuser);
+    assert_eq!((heard.transactions.len(), heard.outcomes.len()), (50, 1));
+    rig.write(abuser, 5, 1);
+    assert_eq!(rig.heard(abuser).outcomes.len(), 2);
     assert_eq!(rig.heard(other).transactions.len(), 25);
 }
 

@@ -45,21 +45,15 @@ fn change(rig: &mut Rig, peer: Peer, drop: &[u32]) {
     rig.run_ms(3);
 }
 
-fn with_work_max(request_work_max: usize) -> Rig {
-    let views = ViewsConfig {
-        request_work_max,
-        ..ViewsConfig::default()
-    };
-    Rig::with_views(Config::default(), views)
-}
-
 #[test]
 fn queries_that_do_not_fit_in_one_snapshot_follow_it() {
-    let mut rig = with_work_max(1000);
-    fill(&mut rig, 600);
-    let scans = [1, 2, 3, 4].map(|n| format!("SELECT * FROM note WHERE text = X'0{n}'"));
-    let peer = join(&mut rig, &scans.each_ref().map(String::as_str));
-    rig.run_ms(1100);
+    let mut rig = Rig::new(Config::default());
+    let writer = rig.join(hello(2, &[]));
+    (0..600).for_each(|id| rig.write(writer, id, 30_000));
+    let part = |from| format!("SELECT * FROM note WHERE id BETWEEN {from} AND {from} + 194");
+    let parts = [0, 195, 390, 585].map(part);
+    let peer = join(&mut rig, &parts.each_ref().map(String::as_str));
+    rig.run_ms(2000);
     let expected = [
         "without [2, 3]",
         "snapshot",
@@ -112,9 +106,15 @@ fn a_query_that_another_node_suspended_is_tried_at_once() {
 
 #[test]
 fn a_query_can_be_dropped_however_large_it_has_grown_and_never_comes_back() {
-    let mut rig = with_work_max(1000);
+    let views = ViewsConfig {
+        brief_work: 1000,
+        ..ViewsConfig::default()
+    };
+    let mut rig = Rig::with_views(Config::default(), views);
     let peer = join(&mut rig, &[NOTES, FIRST_NOTE]);
-    fill(&mut rig, 1500);
+    let writer = rig.join(hello(2, &[]));
+    (0..1700).for_each(|id| rig.write(writer, id, 30_000));
+    assert_eq!(rig.rows("note"), 1700);
     change(&mut rig, peer, &[0]);
     rig.run_ms(1100);
     assert_eq!(
@@ -167,6 +167,21 @@ fn shouts_in_snapshots(rig: &Rig, peer: Peer) -> Vec<u64> {
 }
 
 #[test]
+fn a_login_gets_the_events_of_its_connect_hook_and_all_since() {
+    let mut rig = shouting();
+    let greetings = "SELECT * FROM greeting";
+    let peers = [(); 3].map(|()| rig.connect());
+    (1..)
+        .zip(peers)
+        .for_each(|(n, it)| rig.send(it, &ClientMessage::Hello(hello(n, &[greetings]))));
+    rig.run_ms(3);
+    assert_eq!(
+        peers.map(|it| shouts_in_snapshots(&rig, it)),
+        [&[1, 2, 3][..], &[2, 3], &[3]]
+    );
+}
+
+#[test]
 fn the_commit_that_suspends_a_query_still_brings_the_others_their_events_once() {
     let mut rig = shouting();
     let loud = "SELECT * FROM shout WHERE loudness > 5";
@@ -182,7 +197,9 @@ fn the_commit_that_suspends_a_query_still_brings_the_others_their_events_once() 
 #[test]
 fn a_resume_that_one_query_spoils_still_brings_the_others_their_events() {
     let mut rig = shouting();
-    let first = join(&mut rig, &[NOTES, SHOUTS]);
+    // It overflows once there is a tenth note.
+    let spoilt = "SELECT n.* FROM note n JOIN note me ON n.id > me.id * 1e308 WHERE me.id = 10";
+    let first = join(&mut rig, &[spoilt, SHOUTS]);
     shout(&mut rig, 1, 0);
     rig.run_ms(100);
     let heard = rig.heard(first);
@@ -198,7 +215,7 @@ fn a_resume_that_one_query_spoils_still_brings_the_others_their_events() {
     });
     let peer = rig.join(Hello {
         resume,
-        ..standing(1, &[NOTES, SHOUTS])
+        ..standing(1, &[spoilt, SHOUTS])
     });
     assert_eq!(story(&rig, peer), ["without [0]", "snapshot"]);
     assert_eq!(shouts_in_snapshots(&rig, peer), [2, 3, 4]);

@@ -93,7 +93,6 @@ impl Follower {
     /// For a watcher that did not get the commit at `offset`.
     pub fn left_behind(watcher: &Watcher, offset: Offset) -> Follower {
         let mut follower = Follower::new(watcher.viewer, watcher.principal, Offset(offset.0 - 1));
-        follower.long_commit = Some(offset);
         follower.take_queries_of(watcher);
         follower
     }

@@ -194,6 +194,12 @@ impl Views {
         matches!(behind.cache, Cache::Kept).then_some(behind.follower.offset)
     }
 
+    /// Whether it is yet to get a snapshot, or the answer to a change of queries.
+    pub fn awaits_rows(&self, viewer: Viewer) -> bool {
+        self.changes.contains_key(&viewer)
+            || (self.behind.get(&viewer)).is_some_and(|it| matches!(it.cache, Cache::Lost(_)))
+    }
+
     /// Served or suspended.
     pub fn has_queries(&self, viewer: Viewer) -> bool {
         match self.behind.get(&viewer).map(|it| &it.follower) {

@@ -1,6 +1,6 @@
 //! What one identity may take of a node and of the world, and that it takes nothing from others.
 //!
-//! Waits are checked only for their lower bounds and their order, since the machine may be busy.
+//! Waits are checked only for their order, since the machine may be busy.
 
 use super::{Session, long_calls};
 use crate::client::http::Http;
@@ -21,11 +21,8 @@ pub const PROBES: &[Fault] = &[
     ("a player subscribes on many connections", subscribers),
     ("a player logs in again and again", logins),
     ("a player's reads at their limits", large_reads),
-    ("a player reads without a pause", paced_reads),
-    (
-        "a player's subscription costs too much",
-        costly_subscription,
-    ),
+    ("a player reads without a pause", endless_reads),
+    ("a player's subscription is costly", costly_subscription),
     ("a player makes long calls", long_calls::reserve),
     ("a player hoards streams", streams),
 ];
@@ -34,9 +31,8 @@ const SUBSCRIBERS_MAX: usize = 16;
 const LOGINS_AT_ONCE: f64 = 1024.0;
 const LOGINS_PER_SECOND: f64 = 200.0;
 const STREAMS_MAX: u64 = 62_500;
-const ROWS_READ_MAX: u64 = 400_000;
 const ROWS_HELD_MAX: u64 = 300_000;
-const GRAINS: u64 = ROWS_READ_MAX + 1000;
+const GRAINS: u64 = 401_000;
 
 /// Shares outlast connections, so each probe needs a player that has used none.
 fn new_player(stage: &mut Stage) -> String {
@@ -164,30 +160,11 @@ fn ask(session: &mut Session, sql: &str) -> Result<()> {
 }
 
 fn large_reads(stage: &mut Stage) -> Result<()> {
-    let [a, b, c, d] = [(); 4].map(|()| new_player(stage));
+    let [reader, c, d] = [(); 3].map(|()| new_player(stage));
     let target = &stage.cluster.target;
-    let mut admin = field(target)?;
-    // Planning counts too, and rows that are passed over may count in whole pages.
-    ask(
-        &mut Session::greet(target, &Hello::new(&a))?,
-        &scan(ROWS_READ_MAX - 1000),
-    )?;
-    let refusal = ask(&mut Session::greet(target, &Hello::new(&b))?, &scan(GRAINS));
-    ensure!(
-        refusal
-            .as_ref()
-            .is_err_and(|error| error.to_string().contains("TooLarge")),
-        "a read past the limit: {refusal:?}"
-    );
-    // At a player's pace, these would take longer than the check waits for anything.
-    let start = Instant::now();
-    for _ in 0..20 {
-        ask(&mut admin, &scan(GRAINS))?;
-        ensure!(
-            start.elapsed() < STUCK,
-            "an administrator's reads are paced"
-        );
-    }
+    field(target)?;
+    let mut session = Session::greet(target, &Hello::new(&reader))?;
+    ask(&mut session, &scan(GRAINS)).context("a read of very many rows")?;
     let first = |rows| format!("SELECT * FROM grain WHERE id < {rows}");
     Session::greet(target, &watching(&c, &first(ROWS_HELD_MAX)))
         .context("as many rows as a player may hold")?;
@@ -198,64 +175,36 @@ fn large_reads(stage: &mut Stage) -> Result<()> {
     )
 }
 
-fn paced_reads(stage: &mut Stage) -> Result<()> {
-    let [brief, long, indebted, other] = [(); 4].map(|()| new_player(stage));
+fn endless_reads(stage: &mut Stage) -> Result<()> {
+    let (player, other) = (new_player(stage), new_player(stage));
     let target = &stage.cluster.target;
     field(target)?;
-    let takes_at_least = |seconds: f64, start: Instant| {
-        let time = start.elapsed();
-        ensure!(
-            time.as_secs_f64() >= seconds,
-            "they took {time:?}, not {seconds} s"
-        );
+    let (answered, is_over) = (AtomicU64::new(0), AtomicBool::new(false));
+    let flood = |_| {
+        let mut session = Session::greet(target, &Hello::new(&player))?;
+        while !is_over.load(SeqCst) {
+            ask(&mut session, &scan(GRAINS))?;
+            answered.fetch_add(1, SeqCst);
+        }
         Ok(())
     };
-
-    // 200 reads of 0.75 ms. All but 25 ms and the last read come at 5%.
-    let start = Instant::now();
-    in_parallel(8, |_| {
-        let mut session = Session::greet(target, &Hello::new(&brief))?;
-        (0..25).try_for_each(|_| ask(&mut session, &scan(15_000)))
-    })?;
-    takes_at_least(2.4, start).context("brief reads on eight connections")?;
-
-    // 40 reads of 5 ms, in slices. They too come at 5%.
-    let (start, http) = (Instant::now(), Http::new(&long, STUCK));
-    in_parallel(4, |_| {
-        (0..5).try_for_each(|_| {
-            http.query(&target.nodes[0], &scan(100_000))?;
-            ask(
-                &mut Session::greet(target, &Hello::new(&long))?,
-                &scan(100_000),
-            )
-        })
-    })?;
-    takes_at_least(3.4, start).context("long reads, each on a new connection")?;
-
-    // A `LIMIT` opens in one piece. Of these 19.5 ms, 12.5 are past the reserve, and come back at 0.2%.
-    let ranking = format!("{} ORDER BY weight LIMIT 1", scan(390_000));
-    let start = Instant::now();
-    let mut session = Session::greet(target, &watching(&indebted, &ranking))?;
+    let read_beside = || {
+        let mut session = Session::greet(target, &Hello::new(&other))?;
+        eventually("the flood is answered", || {
+            (answered.load(SeqCst) > 0)
+                .then_some(())
+                .context("it has no answer")
+        })?;
+        ask(&mut session, &scan(100_000))?;
+        Session::greet(target, &watching(&other, &scan(100_000)))?;
+        session.commit().map(drop)
+    };
     thread::scope(|scope| {
-        let waiting = scope.spawn(|| {
-            Session::greet(target, &watching(&indebted, &scan(100_000)))?;
-            takes_at_least(6.2, start)
-        });
-        Session::greet(target, &watching(&indebted, &scan(10)))
-            .context("a brief snapshot in debt")?;
-        Session::greet(target, &watching(&other, &scan(100_000))).context("another player")?;
-        let has_waited = waiting.is_finished();
-        waiting
-            .join()
-            .expect("it does not panic")
-            .context("a long snapshot in debt")?;
-        ensure!(
-            !has_waited,
-            "a brief snapshot, or another player's, waited for the debt"
-        );
-        Ok(())
-    })?;
-    session.commit().map(drop)
+        let flooding = scope.spawn(|| in_parallel(16, flood));
+        let served = read_beside().context("another player");
+        is_over.store(true, SeqCst);
+        served.and(flooding.join().expect("it does not panic"))
+    })
 }
 
 fn costly_subscription(stage: &mut Stage) -> Result<()> {
@@ -265,7 +214,7 @@ fn costly_subscription(stage: &mut Stage) -> Result<()> {
     let (player, other) = (new_player(stage), new_player(stage));
     let target = &stage.cluster.target;
     let mut admin = field(target)?;
-    let costly = Session::greet(target, &watching(&player, WIDE))?;
+    let mut costly = Session::greet(target, &watching(&player, WIDE))?;
     let mut bystander = Session::greet(target, &watching(&other, ONE))?;
     // Each time that the first grain changes, all must be read again.
     let sow = admin.schema.calls["sow"];
@@ -274,14 +223,10 @@ fn costly_subscription(stage: &mut Stage) -> Result<()> {
         outbound::call(sequence, admin.sequence, sow, &arguments.0)
     });
     admin.send(toggles.collect());
-    costly.gets_closed_by(Vec::new(), "OverLimit")?;
-    expect_turned_away(target, &watching(&player, ONE), "OverLimit")
-        .context("a subscription before the reserve is full")?;
-    Session::greet(target, &Hello::new(&player))?.commit()?;
+    (0..200).try_for_each(|_| admin.outcome().map(drop))?;
     bystander.commit().context("a bystander")?;
-    eventually("the player may subscribe again", || {
-        Session::greet(target, &watching(&player, ONE)).map(drop)
-    })
+    costly.commit().context("the player itself")?;
+    Session::greet(target, &watching(&player, ONE)).map(drop)
 }
 
 /// Takes streams on all nodes until the world refuses, and counts them.
