@@ -199,7 +199,8 @@ impl Audience {
     /// See [`Shift::shuffle`]. No player knows the checksum, and a simulation can repeat it.
     fn next_shuffle(&mut self, snapshot: Snapshot) -> u64 {
         self.shuffles += 1;
-        fastrand::Rng::with_seed(snapshot.world.checksum() ^ self.shuffles).u64(..)
+        let seed = (self.limits.shuffle_seed).unwrap_or_else(|| snapshot.world.checksum());
+        fastrand::Rng::with_seed(seed ^ self.shuffles).u64(..)
     }
 
     fn watchers_with(&self, wanted: impl Fn(&Watcher) -> bool) -> Vec<WatcherId> {

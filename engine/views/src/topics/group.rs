@@ -287,7 +287,9 @@ impl Group {
     /// Whether a change to one of its rows can matter to a group of anchors.
     #[inline]
     pub fn is_followed_in(&self, change: &Change) -> bool {
-        self.uses(change.columns)
+        // Which columns a hidden write has changed must not decide whether it is looked up.
+        self.is_guarded
+            || self.uses(change.columns)
             || change.columns.intersects(self.tested[0])
             || change.old.is_none()
             || change.new.is_none()

@@ -35,7 +35,11 @@ fn chats() -> [Stage; 2] {
 /// The first table shows its rows with `shown > 0`, by a rule that no index can follow.
 pub fn with_remainder(ruled: Table, other: Table) -> Stage {
     let ruled = ruled.rule("EXISTS (SELECT 1 FROM level l WHERE l.id = 0 AND shown > l.least)");
-    let mut stage = Stage::new(schema([ruled, other, numbers("level", "id least").private()]));
+    let mut stage = Stage::new(schema([
+        ruled,
+        other,
+        numbers("level", "id least").private(),
+    ]));
     stage.put("level", row![0, 0]);
     stage
 }
@@ -703,7 +707,10 @@ fn edges_of_a_move(mut after_move: impl FnMut(&mut Stage)) -> [usize; 2] {
 fn a_hidden_row_does_not_decide_whether_a_padded_move_comes_late() {
     let [right, wrong] = edges_of_a_move(|_| {});
     assert_eq!(right, wrong, "late for one guess");
-    assert!((1..30_000).contains(&right), "the padding must reach the limit");
+    assert!(
+        (1..30_000).contains(&right),
+        "the padding must reach the limit"
+    );
 }
 
 /// The second view reads no table with a rule.

@@ -186,7 +186,8 @@ impl Stage {
             let steps = self.views.commit(&self.world, &applied, &mut self.deltas);
             delivered.append(&mut self.run(steps));
         }
-        self.world.file_rows(if self.delays_filing { 0 } else { usize::MAX });
+        self.world
+            .file_rows(if self.delays_filing { 0 } else { usize::MAX });
         let evicted = self.views.take_evicted().into_iter();
         self.evicted = evicted.map(|(viewer, why)| (client(viewer), why)).collect();
         if self.world.offset() > before {

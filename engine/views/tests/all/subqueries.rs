@@ -36,7 +36,9 @@ fn a_ban_costs_the_same_however_many_watch_and_however_many_are_banned() {
 fn a_ban_without_a_declared_index_passes_only_its_own_rows() {
     let mut stage = ban_list(numbers("shout", "id author zone").hashed("zone"));
     stage.fill("shout", 100_000, |n| row![n, n, n / 10]);
-    stage.set(1, 0, "SELECT * FROM shout WHERE zone = 0").unwrap();
+    stage
+        .set(1, 0, "SELECT * FROM shout WHERE zone = 0")
+        .unwrap();
     stage.set(2, 0, "SELECT * FROM shout").unwrap();
     let work = stage.work(|stage| stage.fill("banned", 1000, |n| row![9 + n]));
     assert_eq!(stage.told(1), "-shout 9 9 0");

@@ -105,14 +105,21 @@ fn schema(rng: &mut Rng) -> (Schema, Vec<Differing>) {
                 && rule.contains(":viewer")
                 && (rule.contains("NOT") || rule.contains("<>"));
             // A search passes the rows whose permission has lately changed, if something else hides them too.
-            let hints = rule.split(" AND ").filter(|it| it.contains("SELECT") && !it.contains(":viewer") && *it != rule);
-            let named = if has_remainder { rule.to_owned() } else { hints.collect() };
+            let hints = rule
+                .split(" AND ")
+                .filter(|it| it.contains("SELECT") && !it.contains(":viewer") && *it != rule);
+            let named = if has_remainder {
+                rule.to_owned()
+            } else {
+                hints.collect()
+            };
             let is_named = |n: usize| {
-                !named.is_empty() && (table.key.contains(&(n as u16)) || named.contains(&format!("{}.c{n}", table.name)))
+                !named.is_empty()
+                    && (table.key.contains(&(n as u16))
+                        || named.contains(&format!("{}.c{n}", table.name)))
             };
-            let may_differ = |&n: &usize| {
-                is_only_guarded(&schema, table) && !may_block && !is_named(n)
-            };
+            let may_differ =
+                |&n: &usize| is_only_guarded(&schema, table) && !may_block && !is_named(n);
             (
                 table.clone(),
                 (0..table.columns.len()).filter(may_differ).collect(),
@@ -239,7 +246,10 @@ fn in_both<T: PartialEq + Debug>(
 fn play(seed: u64, tally: &mut Tally) {
     let mut rng = Rng::with_seed(seed);
     let (schema, tables) = schema(&mut rng);
-    let mut limits = Limits::default();
+    let mut limits = Limits {
+        shuffle_seed: Some(seed),
+        ..Limits::default()
+    };
     if rng.bool() {
         limits.brief_work = rng.usize(20..400);
         limits.commit_work_max = rng.usize(50..2000);

@@ -199,7 +199,8 @@ fn costly_probe(rng: &mut Rng) -> Query {
 fn very_many_hidden_rows_change_no_answer_or_refusal() {
     let mut tally = Tally::new();
     // Indexes leave out what the first hides, but not the second.
-    let rules = ["", "WHERE :viewer IS NOT NULL"].map(|it| format!(" AND id NOT IN (SELECT id FROM buried {it})"));
+    let rules = ["", "WHERE :viewer IS NOT NULL"]
+        .map(|it| format!(" AND id NOT IN (SELECT id FROM buried {it})"));
     for (seed, rule) in seeds(12).flat_map(|seed| rules.iter().map(move |it| (seed, it))) {
         let rng = &mut Rng::with_seed(seed);
         let schema = random_schema(rng, rule);
