@@ -2,19 +2,25 @@
 
 use crate::error::Result;
 use crate::positions::AmbiguousPositions;
-use crate::rule::Rule;
-use crate::{Key, Plan, Scalar, contain_panic, parse, plan};
+use crate::rule::{Rule, WantedIndex};
+use crate::scalar::{integer_limits, is_float, present_type};
+use crate::{Flag, Key, Plan, Scalar, contain_panic, parse, plan};
+use smallvec::SmallVec;
 use std::sync::Arc;
 use worldkeep_protocol::TableShape;
+use worldkeep_schema::limits::FIRST_ADDED_INDEX;
 use worldkeep_schema::{
-    ColumnMask, Composite, IndexKind, Reader, RowLayout, Schema, SchemaError, TableDef, TableId,
-    TableKind, Type, Visibility,
+    ColumnMask, Composite, IndexDef, IndexKind, Reader, RowLayout, Schema, SchemaError, TableDef,
+    TableId, TableKind, Type, Visibility,
 };
+
+/// For one table. A rule that wants more is as safe, but some of its searches are slower.
+const ADDED_INDEXES_MAX: usize = 24;
 
 #[derive(Debug, Default)]
 pub struct Catalog {
     /// By id.
-    tables: Vec<Option<Table>>,
+    tables: Vec<Option<Arc<Table>>>,
     pub(crate) ambiguous: AmbiguousPositions,
 }
 
@@ -22,20 +28,27 @@ pub struct Catalog {
 pub struct Table {
     definition: TableDef,
     layout: RowLayout,
+    /// The declared ones, those for rules' partners, and then the added ones.
     paths: Vec<Path>,
+    declared_paths: usize,
+    first_added_path: usize,
     rule: Option<Result<Arc<Rule>>>,
-    rule_columns: ColumnMask,
 }
+
+/// The encoded values of an index's columns, in its order.
+pub type HashKey = SmallVec<[u8; 32]>;
 
 /// A way to find rows without reading the whole table.
 #[derive(Debug)]
 pub struct Path {
-    /// A position in the table's indexes, or `None` for its primary key.
+    /// A position in the table's indexes, from [`FIRST_ADDED_INDEX`] on if a rule adds it, or `None` for its primary key.
     pub index: Option<usize>,
     pub columns: Vec<u16>,
     pub mask: ColumnMask,
     pub ordered: bool,
     pub unique: bool,
+    /// If set, it has only the rows that pass this.
+    pub flag: Option<Arc<Flag>>,
 }
 
 /// Checks that every visibility rule can be enforced. A publish must pass this.
@@ -63,7 +76,7 @@ impl Catalog {
         for definition in &schema.tables {
             let id = usize::from(definition.id.0);
             (catalog.tables).resize_with(catalog.tables.len().max(id + 1), || None);
-            catalog.tables[id] = Some(Table::new(definition));
+            catalog.tables[id] = Some(Arc::new(Table::new(definition)));
         }
         for definition in &schema.tables {
             let Visibility::Rule(text) = &definition.visibility else {
@@ -71,10 +84,13 @@ impl Catalog {
             };
             let rule = contain_panic(|| Rule::new(&catalog, catalog.table(definition.id), text));
             let rule = rule.map(Arc::new);
-            let table = catalog.tables[usize::from(definition.id.0)].as_mut();
-            let table = table.expect("just added");
-            table.rule_columns = rule.as_ref().map_or(ColumnMask(0), |rule| rule.columns());
-            table.rule = Some(rule);
+            catalog.table_mut(definition.id).rule = Some(rule);
+        }
+        for (table, columns) in catalog.unindexed_rule_columns() {
+            catalog.table_mut(table).add_partner_index(columns);
+        }
+        for wanted in Vec::from_iter(catalog.rules().flat_map(|it| it.wanted_indexes(&catalog))) {
+            catalog.table_mut(wanted.table).add_index(wanted);
         }
         catalog
     }
@@ -104,11 +120,8 @@ impl Catalog {
     }
 
     /// The sets of columns that rules look values up in, and that no index has whole.
-    pub fn unindexed_rule_columns(&self) -> Vec<(TableId, ColumnMask)> {
-        let rules = self
-            .tables()
-            .filter_map(|table| table.rule.as_ref()?.as_ref().ok());
-        let mut lacking = Vec::from_iter(rules.flat_map(|rule| rule.lookups(self)));
+    fn unindexed_rule_columns(&self) -> Vec<(TableId, ColumnMask)> {
+        let mut lacking = Vec::from_iter(self.rules().flat_map(|rule| rule.lookups(self)));
         lacking.retain(|&(table, columns)| {
             let has_all =
                 |path: &Path| path.known_prefix(columns) == columns.0.count_ones() as usize;
@@ -124,9 +137,13 @@ impl Catalog {
         lacking
     }
 
+    fn rules(&self) -> impl Iterator<Item = &Rule> {
+        (self.tables()).filter_map(|table| table.rule.as_ref()?.as_deref().ok())
+    }
+
     #[inline]
     pub fn get(&self, id: TableId) -> Option<&Table> {
-        self.tables.get(usize::from(id.0))?.as_ref()
+        self.tables.get(usize::from(id.0))?.as_deref()
     }
 
     /// For ids that came from this catalog.
@@ -136,7 +153,21 @@ impl Catalog {
     }
 
     pub fn tables(&self) -> impl Iterator<Item = &Table> + Clone {
-        self.tables.iter().flatten()
+        self.tables.iter().flatten().map(Arc::as_ref)
+    }
+
+    /// For what may outlast this catalog.
+    pub fn shared_table(&self, id: TableId) -> Arc<Table> {
+        self.tables[usize::from(id.0)]
+            .clone()
+            .expect("a table of this schema")
+    }
+
+    fn table_mut(&mut self, id: TableId) -> &mut Table {
+        let table = self.tables[usize::from(id.0)]
+            .as_mut()
+            .and_then(Arc::get_mut);
+        table.expect("a table that is not yet shared")
     }
 }
 
@@ -148,18 +179,50 @@ impl Table {
             mask: ColumnMask::of(columns),
             ordered: kind == IndexKind::Ordered,
             unique,
+            flag: None,
         };
         let key = (definition.kind == TableKind::Rows)
             .then(|| path(None, &definition.key, IndexKind::Hash, true));
         let indexes = (definition.indexes.iter().enumerate())
             .map(|(n, index)| path(Some(n), &index.columns, index.kind, index.unique));
+        let paths = Vec::from_iter(key.into_iter().chain(indexes));
         Table {
             definition: definition.clone(),
             layout: definition.layout(),
-            paths: key.into_iter().chain(indexes).collect(),
+            declared_paths: paths.len(),
+            first_added_path: paths.len(),
+            paths,
             rule: None,
-            rule_columns: ColumnMask::default(),
         }
+    }
+
+    fn add_partner_index(&mut self, mask: ColumnMask) {
+        self.paths.push(Path {
+            index: Some(self.definition.indexes.len() + self.partner_paths().len()),
+            columns: self.positions(mask).map(|column| column as u16).collect(),
+            mask,
+            ordered: false,
+            unique: false,
+            flag: None,
+        });
+        self.first_added_path = self.paths.len();
+    }
+
+    fn add_index(&mut self, wanted: WantedIndex) {
+        let added = self.added_paths().len();
+        if added == ADDED_INDEXES_MAX || self.paths.iter().any(|it| wanted.is_served_by(it)) {
+            return;
+        }
+        let leading = self.positions(wanted.leading).map(|column| column as u16);
+        let columns = Vec::from_iter(leading.chain(wanted.sorted.iter().copied()));
+        self.paths.push(Path {
+            index: Some(FIRST_ADDED_INDEX + added),
+            mask: ColumnMask::of(&columns),
+            columns,
+            ordered: !wanted.sorted.is_empty(),
+            unique: false,
+            flag: wanted.flag,
+        });
     }
 
     #[inline]
@@ -190,18 +253,88 @@ impl Table {
         matches!(self.definition.visibility, Visibility::Public)
     }
 
+    /// Its primary key and the indexes that the game declares.
+    #[inline]
     pub fn paths(&self) -> &[Path] {
+        &self.paths[..self.declared_paths]
+    }
+
+    /// The indexes that rules add. Only committed state has them, and not at once after a publish.
+    #[inline]
+    pub fn added_paths(&self) -> &[Path] {
+        &self.paths[self.first_added_path..]
+    }
+
+    /// The indexes in which other tables' rules look values up. Every copy of the world has them.
+    pub fn partner_paths(&self) -> &[Path] {
+        &self.paths[self.declared_paths..self.first_added_path]
+    }
+
+    /// Those of its rule's branches.
+    pub fn flags(&self) -> impl Iterator<Item = &Flag> {
+        let branches = self.rule.iter().flatten().flat_map(|rule| &rule.parts);
+        branches.filter_map(|parts| parts.guard.gate.flag.as_deref())
+    }
+
+    /// The hash index of all its rows on exactly `columns`, as in [`Path::index`], and what it files `key` under.
+    #[inline]
+    pub fn hashed(&self, columns: ColumnMask, key: &[u8]) -> Option<(Option<usize>, HashKey)> {
+        let fits = |path: &&Path| !path.ordered && path.mask == columns && path.flag.is_none();
+        let path = self.paths.iter().find(fits)?;
+        Some((path.index, path.key_of(self, columns, key)))
+    }
+
+    #[inline]
+    pub fn all_paths(&self) -> &[Path] {
         &self.paths
+    }
+
+    /// What a publish's plan says of searches on it: what they reveal, scan and need.
+    pub fn search_notes(&self) -> Vec<String> {
+        let rule = self.rule.iter().flatten();
+        let added = self.added_paths().iter().map(|path| {
+            let columns = self.names(path.columns.iter().map(|&it| it.into()));
+            let name = self.name();
+            match (&path.flag, &columns[..]) {
+                (None, _) => format!("index `{name}` by ({columns}) for a rule"),
+                (Some(_), "") => format!("index the rows of `{name}` that its rule may show"),
+                (Some(_), _) => {
+                    format!("index the rows of `{name}` that its rule may show by ({columns})")
+                }
+            }
+        });
+        added.chain(rule.flat_map(|it| it.notes(self))).collect()
+    }
+
+    /// The names of `columns`, with commas between them.
+    pub fn names(&self, columns: impl IntoIterator<Item = usize>) -> String {
+        let name = |column: usize| &self.definition.columns[column].name[..];
+        Vec::from_iter(columns.into_iter().map(name)).join(", ")
+    }
+
+    pub(crate) fn names_of(&self, columns: ColumnMask) -> String {
+        self.names(self.positions(columns))
+    }
+
+    /// Whether queries read `column` as a whole number.
+    pub fn holds_integers(&self, column: usize) -> bool {
+        integer_limits(present_type(self.column_type(column))).is_some()
+    }
+
+    pub(crate) fn float_columns(&self) -> ColumnMask {
+        let floats = (self.positions(ColumnMask::ALL))
+            .filter(|&it| is_float(present_type(self.column_type(it))));
+        floats.map(|column| ColumnMask(1 << column)).collect()
+    }
+
+    #[inline]
+    pub fn key_columns(&self) -> ColumnMask {
+        ColumnMask::of(&self.definition.key)
     }
 
     /// An error if the table has a rule that cannot be enforced.
     pub(crate) fn rule(&self) -> Result<Option<Arc<Rule>>> {
         self.rule.clone().transpose()
-    }
-
-    /// The columns that the visibility rule restricts.
-    pub fn rule_columns(&self) -> ColumnMask {
-        self.rule_columns
     }
 
     #[inline]
@@ -266,22 +399,62 @@ impl Table {
 
     /// Whether knowing `columns` narrows a search through some index.
     pub fn is_indexed_by(&self, columns: ColumnMask) -> bool {
-        self.paths.iter().any(|path| path.known_prefix(columns) > 0)
+        self.paths()
+            .iter()
+            .any(|path| path.known_prefix(columns) > 0)
     }
 
     /// Whether some index narrows a search by `column`, if `others` are known too.
     pub(crate) fn finds_by(&self, column: usize, others: ColumnMask) -> bool {
         let known = ColumnMask(others.0 | 1 << column);
-        (self.paths.iter()).any(|p| p.columns[..p.known_prefix(known)].contains(&(column as u16)))
+        (self.paths().iter()).any(|p| p.columns[..p.known_prefix(known)].contains(&(column as u16)))
     }
 
     /// Whether at most one row has any given values in `columns`, of which none is NULL.
     pub fn is_identified_by(&self, columns: ColumnMask) -> bool {
-        (self.paths.iter()).any(|path| path.unique && path.is_covered_by(columns))
+        (self.paths().iter()).any(|path| path.unique && path.is_covered_by(columns))
     }
 }
 
 impl Path {
+    /// What a hash index files the rows under whose `columns`, which include its own, hold `key`.
+    #[inline]
+    pub fn key_of(&self, table: &Table, columns: ColumnMask, key: &[u8]) -> HashKey {
+        if self.mask == columns && self.columns.is_sorted() {
+            return SmallVec::from_slice(key);
+        }
+        let value = |&column: &u16| {
+            table
+                .split_key(key, columns)
+                .find(|it| it.0 == usize::from(column))
+        };
+        self.columns
+            .iter()
+            .filter_map(value)
+            .flat_map(|it| it.1)
+            .copied()
+            .collect()
+    }
+
+    /// For one that the game did not declare.
+    pub fn definition(&self) -> IndexDef {
+        IndexDef {
+            name: "rule".into(),
+            columns: self.columns.clone(),
+            kind: if self.ordered {
+                IndexKind::Ordered
+            } else {
+                IndexKind::Hash
+            },
+            unique: false,
+        }
+    }
+
+    /// Whether it files the same rows in the same way.
+    pub fn is_like(&self, other: &Path) -> bool {
+        (&self.columns, self.ordered, &self.flag) == (&other.columns, other.ordered, &other.flag)
+    }
+
     #[inline]
     pub fn is_covered_by(&self, columns: ColumnMask) -> bool {
         self.mask.0 & !columns.0 == 0

@@ -4,12 +4,15 @@
 //! private tables and rules, and is for administrators only.
 
 use crate::Limits;
+use crate::anchors::FollowedOnce;
+use crate::answer::Answer;
 use crate::once;
-use crate::replay::PastAnswer;
+use crate::plans::Prepared;
+use std::sync::Arc;
 use worldkeep_protocol::{Query, QueryError, QueryErrorKind, Rows, TableShape};
 use worldkeep_query::{
-    AnchorRows, AnchorSelections, Anchors, Filter, HiddenSearch, Meter, Order, Path, Plan,
-    Selection, Table,
+    AnchorRows, AnchorSelections, Anchors, Filter, Flag, HiddenSearch, Link, Meter, Order, Path,
+    Plan, Selection, Table,
 };
 use worldkeep_schema::{
     Codec, ColumnMask, Field, Identity, Principal, TableId, TableKind, Type, Value,
@@ -19,6 +22,8 @@ use worldkeep_search::{Budget, Snapshot, TIME_PER_ROW, UNLIMITED};
 const KEYWORD: &str = "EXPLAIN";
 /// The parameter that names whose view is explained.
 const VIEWER: &str = "viewer";
+/// The query is run in one go, so it is stopped here.
+const RUN_WORK_MAX: usize = 400_000;
 
 /// Searches that are made in the same way.
 struct Step {
@@ -71,38 +76,40 @@ pub(crate) fn answer(
     }
     let catalog = snapshot.catalog;
     // Only an administrator could ask a query that names a private table.
-    let (plan, budget) = match catalog.plan(text, false) {
-        Ok(plan) => (plan, Budget::new(limits.request_work_max)),
-        Err(_) => (
-            catalog.plan(text, true)?,
-            Budget::with(snapshot.budget.limit(), None),
-        ),
-    };
-    let mut lines = Notes::of(snapshot, (&plan, &query), viewer)?;
-    let limit = budget.limit();
-    let (answered, charge, budget) = if plan.has_rules() {
-        let (mut answer, budget) = (
-            PastAnswer::new(snapshot.offset, viewer),
-            Budget::with(UNLIMITED, None),
-        );
-        let (latest, work) = (snapshot.spending(&budget), limit.saturating_mul(2));
-        let answered = answer.advance(latest, (&plan, &query), (limits, true), work);
-        (answered, answer.charge, budget)
+    let plan = (catalog.plan(text, false)).or_else(|_| catalog.plan(text, true))?;
+    let prepared = Arc::new(Prepared {
+        text: text.into(),
+        plan,
+    });
+    let plan = &prepared.plan;
+    let mut lines = Notes::of(snapshot, (plan, &query), viewer)?;
+    let budget = Budget::new(if plan.has_rules() {
+        UNLIMITED
     } else {
-        let answered = once::answer(snapshot.spending(&budget), (&plan, &query), viewer);
-        (Some(answered), budget.charge(), budget)
+        RUN_WORK_MAX
+    });
+    let answered = if plan.has_rules() {
+        let player = Principal {
+            identity: viewer,
+            admin: false,
+        };
+        let mut answer = Answer::new(prepared.clone(), player, snapshot.offset);
+        answer.advance(snapshot.spending(&budget), &query, (limits, RUN_WORK_MAX))
+    } else {
+        let rows = once::answer(snapshot.spending(&budget), (plan, &query), viewer);
+        (!budget.is_exhausted()).then_some(rows).transpose()
     };
     let work = budget.spent();
     let cost = match answered {
-        Some(Ok(rows)) => format!(
-            "returns {} rows for the work of {work}, about {:?}; charged {charge}, with a limit of {limit}",
+        Ok(Some(rows)) => format!(
+            "returns {} rows for the work of {work}, about {:?}",
             rows.count,
             TIME_PER_ROW * work as u32
         ),
-        Some(Err(error)) => format!("refused: {}", error.reason),
-        None => format!("takes the work of over {work}, in slices, since its rows may be hidden"),
+        Ok(None) => format!("takes the work of over {RUN_WORK_MAX}, in slices"),
+        Err(error) => format!("refused: {}", error.reason),
     };
-    snapshot.budget.spend(budget.spent());
+    snapshot.budget.spend(work);
     lines.push(["cost".to_owned(), String::new(), cost, String::new()]);
     let mut rows = Vec::new();
     for (number, line) in (1u32..).zip(&lines) {
@@ -128,11 +135,7 @@ pub(crate) fn answer(
 }
 
 fn names(table: &Table, columns: impl IntoIterator<Item = usize>) -> String {
-    let name = |column: usize| &table.definition().columns[column].name[..];
-    format!(
-        "({})",
-        Vec::from_iter(columns.into_iter().map(name)).join(", ")
-    )
+    format!("({})", table.names(columns))
 }
 
 fn path_name(table: &Table, path: &Path) -> String {
@@ -233,7 +236,7 @@ impl<'a, 'b> Notes<'a, 'b> {
         let table = snapshot.catalog.table(filter.table);
         let walked =
             ranked.and_then(|(order, limit)| snapshot.walked_path(selection, order, limit));
-        let first_link = snapshot.best_link(selection).filter(|_| walked.is_none());
+        let first_link = snapshot.best_link(selection);
         if table.holds_events() {
             self.note(
                 what,
@@ -260,7 +263,7 @@ impl<'a, 'b> Notes<'a, 'b> {
                 None,
             );
         } else {
-            self.note_search(what, filter);
+            self.note_search(what, filter, &selection.links);
         }
         for link in &selection.links {
             let what = match (link.kind.of_rule, link.kind.negated) {
@@ -270,7 +273,7 @@ impl<'a, 'b> Notes<'a, 'b> {
                 (true, true) => "rule excludes",
             };
             if first_link == Some(link) {
-                self.note_search(what, &link.filter);
+                self.note_search(what, &link.filter, &[]);
                 continue;
             }
             let far = snapshot.catalog.table(link.filter.table);
@@ -316,27 +319,32 @@ impl<'a, 'b> Notes<'a, 'b> {
         }
     }
 
-    fn note_search(&mut self, what: &'static str, filter: &Filter) {
+    fn note_search(&mut self, what: &'static str, filter: &Filter, links: &[Link]) {
         let table = self.snapshot.catalog.table(filter.table);
-        let path = self.snapshot.searched_path(filter);
-        let narrows = |column: usize| {
-            path.is_some_and(|path| {
-                let reach = path.known_prefix(filter.equal) + usize::from(path.ordered);
-                path.columns
-                    .iter()
-                    .take(reach)
-                    .any(|&c| usize::from(c) == column)
-            })
-        };
+        let (path, reach) = self.snapshot.searched_path(filter, links).unzip();
+        let flagged = path
+            .and_then(|it| it.flag.as_deref())
+            .map(Flag::columns)
+            .unwrap_or_default();
+        let narrowed = path
+            .zip(reach)
+            .map(|(path, reach)| ColumnMask::of(&path.columns[..reach]));
+        let narrows = |column: usize| narrowed.is_some_and(|it| it.contains(column));
         let ranged = filter
             .ranges()
             .map(|range| range.0)
+            .filter(|&column| !flagged.contains(column))
             .max_by_key(|&c| narrows(c));
         let wanted = Vec::from_iter(equal_columns(table, filter).chain(ranged));
         let is_served =
             table.is_identified_by(filter.non_null(table)) || wanted.iter().all(|&c| narrows(c));
+        let guard = filter.guard.as_deref().filter(|it| it.has_remainder());
+        let is_barred =
+            |&it: &usize| guard.is_some_and(|guard| !guard.steering_columns().contains(it));
+        let barred = Vec::from_iter(wanted.iter().copied().filter(is_barred));
         let lacks = match (is_served, ranged) {
             (true, _) => String::new(),
+            _ if !barred.is_empty() => format!("REVEALING {} in its rule", names(table, barred)),
             (false, None) => format!("an index on {}", names(table, wanted)),
             (false, Some(_)) => format!("an ordered index on {}", names(table, wanted)),
         };
@@ -348,7 +356,7 @@ impl<'a, 'b> Notes<'a, 'b> {
             filter.table,
             how,
             lacks,
-            Some(self.snapshot.rows_to_pass(filter)),
+            Some(self.snapshot.rows_to_pass(filter, links)),
         );
     }
 }
@@ -366,11 +374,11 @@ impl<'a> Anchors<'a> for Notes<'a, '_> {
             "follows"
         };
         (selections.iter()).for_each(|selection| self.note_selection(what, selection, None));
-        self.snapshot.read(selections, used, meter)
+        FollowedOnce::new(self.snapshot).read(selections, used, meter)
     }
 
-    fn charge(&mut self, steps: usize, meter: Meter) {
-        self.snapshot.charge(steps, meter);
+    fn charge(&mut self, steps: usize, _: Meter) {
+        self.snapshot.budget.spend(steps);
     }
 
     fn prepay(&mut self, _: &HiddenSearch) -> Result<(), QueryError> {
@@ -382,6 +390,7 @@ impl<'a> Anchors<'a> for Notes<'a, '_> {
     }
 
     fn pay(&mut self, steps: usize) -> Result<(), QueryError> {
-        self.snapshot.pay(steps)
+        self.snapshot.budget.spend(steps);
+        self.snapshot.budget.check()
     }
 }

@@ -3,10 +3,10 @@
 use crate::tables::game;
 use crate::{Bench, Times, numbered, report, row, viewer};
 use fastrand::Rng;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use worldkeep_protocol::{Query, QueryId};
 use worldkeep_schema::Value;
-use worldkeep_views::{Limits, Views};
+use worldkeep_views::{Has, Limits, Update, Views};
 
 const PLAYERS: u32 = 40_000;
 const VIEWERS: u32 = 19_000;
@@ -147,6 +147,7 @@ pub fn edge() {
         );
     };
     measure(&mut bench, "edge/apply_alone", false);
+    bench.world.keep_added_indexes();
     bench.views = Views::new(&bench.world, Limits::default());
     measure(&mut bench, "edge/no_viewers", true);
     (0..EDGE_VIEWERS).for_each(|n| _ = bench.subscribe(n, queries(n)));
@@ -218,25 +219,9 @@ fn resumes(
         bench.fan_out(&steps);
         players.play(bench, gap);
         for n in slots {
-            let ((viewer, principal), queries, start) = (viewer(n), queries(n), Instant::now());
-            match (bench.views)
-                .resume(
-                    &bench.world,
-                    viewer,
-                    principal,
-                    &queries,
-                    from,
-                    &mut bench.deltas,
-                )
-                .unwrap()
-            {
-                Some(done) => {
-                    resumed.0.push(start.elapsed());
-                    bench.fan_out(&[done.steps]);
-                }
-                None => refused
-                    .0
-                    .push(start.elapsed() + bench.subscribe(n, queries)),
+            match bench.connect(n, &queries(n), Has::Cache(from)) {
+                (slices, Update::Resumed(_)) => resumed.0.push(slices.iter().sum()),
+                (slices, _) => refused.0.push(slices.iter().sum()),
             }
         }
     }

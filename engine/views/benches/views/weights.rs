@@ -1,14 +1,15 @@
 //! Checks the counts of work against a clock, on the requests that a client can make costliest.
 //!
-//! Pacing takes each row of work for `TIME_PER_ROW`. A request whose rows take much longer than
-//! that holds the thread for longer than it pays for.
+//! Slices end by the count, so a request whose rows take much longer than `TIME_PER_ROW` holds the
+//! thread for too long.
 
 use crate::tables::{numbers, schema};
 use crate::{Bench, numbered, report, row, viewer};
 use fastrand::Rng;
-use std::time::Instant;
-use worldkeep_protocol::{Query, QueryChange};
+use std::time::{Duration, Instant};
+use worldkeep_protocol::Query;
 use worldkeep_schema::Value;
+use worldkeep_views::Has;
 
 const UNITS: u32 = 900_000;
 
@@ -75,28 +76,46 @@ pub fn run() {
     );
     let (viewer, principal) = viewer(0);
     for (name, queries) in requests() {
-        let mut time = |how: &str, request: &mut dyn FnMut(&mut Bench)| {
-            let (work, start) = (bench.views.work(), Instant::now());
-            request(&mut bench);
-            let (time, work) = (start.elapsed().as_secs_f64(), bench.views.work() - work);
+        let mut time = |how: &str, request: &mut dyn FnMut(&mut Bench) -> Vec<Duration>| {
+            let (before, slices) = (bench.views.work(), request(&mut bench));
+            let (time, work) = (
+                slices.iter().sum::<Duration>().as_secs_f64(),
+                bench.views.work() - before,
+            );
             let name = format!("weights/{name}/{how}");
             report(&name, time * 1e3, "ms");
             report(&format!("{name}/row"), time * 1e9 / work as f64, "ns");
+            let longest = slices.into_iter().max().unwrap_or_default();
+            report(
+                &format!("{name}/longest_slice"),
+                longest.as_secs_f64() * 1e3,
+                "ms",
+            );
         };
-        let (drop, set) = (Vec::new(), numbered(queries));
-        let change = QueryChange { drop, set };
-        time("subscribed", &mut |Bench {
-                                     world,
-                                     views,
-                                     deltas,
-                                     ..
-                                 }| {
-            _ = views.subscribe(world, viewer, principal, &change, deltas);
-            _ = views.remove(viewer, deltas);
+        let queries = numbered(queries);
+        time("subscribed", &mut |bench| {
+            let (since, may_lack_events) = (bench.world.offset(), false);
+            let (slices, _) = bench.connect(
+                0,
+                &queries,
+                Has::NoCache {
+                    since,
+                    may_lack_events,
+                },
+            );
+            let steps = bench.views.remove(viewer, &mut bench.deltas);
+            bench.fan_out(&[steps]);
+            slices
         });
-        if let [(_, query)] = &change.set[..] {
+        if let [(_, query)] = &queries[..] {
             time("once", &mut |Bench { world, views, .. }| {
-                _ = views.query_once(world, principal, query);
+                let (mut slices, mut answer) = (Vec::new(), None);
+                while answer.is_none() {
+                    let start = Instant::now();
+                    answer = views.answer(world, (viewer, principal), query);
+                    slices.push(start.elapsed());
+                }
+                slices
             });
         }
     }

@@ -22,6 +22,16 @@ pub struct Select {
     pub parameters: Vec<(String, Value)>,
 }
 
+impl Select {
+    pub fn whole(table: &TableDef) -> Select {
+        Select {
+            table: table.id,
+            body: format!("FROM {{{}}} t", table.id),
+            ..Select::default()
+        }
+    }
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Class {
     Number,
