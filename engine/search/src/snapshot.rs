@@ -7,7 +7,7 @@ use crate::scan::Scan;
 use crate::stored::READ_AHEAD_ROWS;
 use smallvec::SmallVec;
 use worldkeep_query::{AnchorRows, Catalog, Filter, Link, LinkTurn, Selection, Table};
-use worldkeep_schema::{ColumnMask, Offset, TableId};
+use worldkeep_schema::{ColumnMask, Offset, TableId, Timestamp};
 use worldkeep_state::World;
 
 /// The world at one offset. What it reads is incomplete once the budget is exhausted.
@@ -26,6 +26,14 @@ impl<'a, 'b> Snapshot<'a, 'b> {
     #[must_use]
     pub fn at(self, offset: Offset) -> Self {
         Snapshot { offset, ..self }
+    }
+
+    /// A time at which the world stood at this offset.
+    pub fn time(self) -> Timestamp {
+        match self.offset == self.world.offset() {
+            true => self.world.time(),
+            false => (self.history).time_of(self.offset.max(self.history.start().next())),
+        }
     }
 
     pub fn spending(self, budget: &Budget) -> Snapshot<'a, '_> {

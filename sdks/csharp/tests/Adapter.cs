@@ -95,6 +95,7 @@ namespace Worldkeep.Tests
             client.Updated += update => Print(update.Cause.ToString().ToLowerInvariant(), new JsonObject
             {
                 ["offset"] = update.Offset,
+                ["time_ms"] = update.Time.Micros / 1000,
                 ["tag"] = Hex.Format(update.Tag),
                 ["own"] = update.Call != null,
                 ["lacks_events"] = update.LacksEvents,

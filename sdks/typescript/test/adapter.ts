@@ -93,9 +93,10 @@ class Adapter {
     client.on("schema", (schema) => {
       for (const { name, columns } of schema.tables) this.rowTypes.set(name, { struct: columns });
     });
-    client.on("update", ({ cause, offset, tag, call, changes, lacksEvents }) => {
+    client.on("update", ({ cause, offset, timeMs, tag, call, changes, lacksEvents }) => {
       print(cause, {
         offset,
+        time_ms: timeMs,
         tag: toJson("bytes", tag),
         own: call !== null,
         lacks_events: lacksEvents,

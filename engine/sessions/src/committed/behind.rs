@@ -60,6 +60,7 @@ impl Behind {
     pub fn send_transaction(&mut self, release: &mut Release, transaction: Transaction) {
         let Transaction {
             offset,
+            time,
             tag,
             mut ops,
         } = transaction;
@@ -77,6 +78,7 @@ impl Behind {
             self.viewer,
             News::Replay {
                 offset,
+                time: time.into(),
                 tag,
                 ops,
                 own,

@@ -109,6 +109,7 @@ impl Committed {
 fn block_of(
     CacheRows {
         offset,
+        time,
         ops,
         shapes,
     }: CacheRows,
@@ -117,6 +118,7 @@ fn block_of(
     (
         Block {
             offset,
+            time: time.into(),
             reset,
             has_all_events,
             shapes,

@@ -107,6 +107,8 @@ impl Committed {
             mark: mark_of(epoch, term, &marks),
             marks,
             term,
+            // The shard, which has the clock, puts that here.
+            time: world.time(),
         };
         let schema = match principal.admin {
             true => &schemas.admins,

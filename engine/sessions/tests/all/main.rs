@@ -17,4 +17,5 @@ mod players;
 mod requests;
 mod rig;
 mod suspended;
+mod time;
 mod versions;

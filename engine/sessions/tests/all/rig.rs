@@ -54,6 +54,8 @@ struct Wires {
 pub struct Heard {
     pub messages: Vec<ServerMessage>,
     pub transactions: Vec<Offset>,
+    /// One for each transaction.
+    pub times: Vec<Millis>,
     pub outcomes: Vec<Outcome>,
     /// The transactions that were marked as its own calls.
     pub own_transactions: Vec<Offset>,
@@ -362,7 +364,13 @@ impl Rig {
     fn read_item(&self, reader: &mut Reader<'_>, heard: &mut Heard) {
         let layout = |table| self.world().table(table).unwrap().layout();
         match ops::read_item(reader).unwrap() {
-            Item::Transaction { advance, .. } => {
+            Item::Transaction {
+                advance,
+                elapsed_ms,
+                ..
+            } => {
+                let last = heard.times.last().map_or(0, |time| time.0);
+                heard.times.push(Millis(last + elapsed_ms));
                 heard.offset.0 += advance;
                 heard.transactions.push(heard.offset);
             }

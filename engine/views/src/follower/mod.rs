@@ -19,7 +19,7 @@ use following::{Followed, Following};
 use read::Read;
 use std::collections::{BTreeMap, BTreeSet};
 use worldkeep_protocol::{QueryError, QueryId};
-use worldkeep_schema::{Offset, Principal, TableId};
+use worldkeep_schema::{Offset, Principal, TableId, Timestamp};
 use worldkeep_search::Snapshot;
 
 /// What one slice of work is done with.
@@ -34,6 +34,7 @@ pub(crate) struct Slice<'a> {
 #[derive(Debug, Eq, PartialEq)]
 pub struct Transaction {
     pub offset: Offset,
+    pub time: Timestamp,
     pub tag: Vec<u8>,
     pub ops: Vec<u8>,
 }
@@ -286,6 +287,7 @@ impl Follower {
                     let (offset, shapes) = (self.offset, bound.watcher().shapes(latest.catalog));
                     return Ok(Some(Found::Rows(CacheRows {
                         offset,
+                        time: latest.at(offset).time(),
                         ops,
                         shapes,
                     })));
@@ -295,7 +297,12 @@ impl Follower {
         Ok((!ops.is_empty()).then(|| {
             let offset = self.offset;
             let tag = latest.history.commit(offset, latest.catalog).0.to_vec();
-            Found::Transaction(Transaction { offset, tag, ops })
+            Found::Transaction(Transaction {
+                offset,
+                time: latest.history.time_of(offset),
+                tag,
+                ops,
+            })
         }))
     }
 

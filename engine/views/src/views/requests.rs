@@ -10,7 +10,7 @@ use crate::audience::{StandingQuery, check_ids};
 use crate::follower::{Follower, Slice, Transaction};
 use crate::{Deltas, Steps, Viewer};
 use worldkeep_protocol::{Query, QueryChange, QueryError, QueryId, TableShape};
-use worldkeep_schema::{Offset, Principal};
+use worldkeep_schema::{Offset, Principal, Timestamp};
 use worldkeep_search::{Budget, UNLIMITED};
 use worldkeep_state::World;
 
@@ -77,6 +77,7 @@ pub enum Update {
 #[derive(Debug)]
 pub struct CacheRows {
     pub offset: Offset,
+    pub time: Timestamp,
     pub ops: Vec<u8>,
     /// Of all the viewer's tables. `ops` assume that any other, or any in another shape, is dropped.
     pub shapes: Vec<TableShape>,

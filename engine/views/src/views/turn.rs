@@ -115,6 +115,7 @@ impl Turn<'_> {
                 self.live.install(watcher, self.deltas);
                 CacheRows {
                     offset,
+                    time: latest.time(),
                     ops,
                     shapes,
                 }

@@ -137,6 +137,7 @@ fn update_json(update: &Update<'_>) -> Json {
     json!({
         "event": event,
         "offset": update.offset.0,
+        "time_ms": update.time.0 / 1000,
         "tag": hex::encode(update.tag),
         "own": update.call.is_some(),
         "lacks_events": update.lacks_events,
