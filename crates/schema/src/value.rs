@@ -156,10 +156,6 @@ impl Value {
         }
     }
 
-    /// A node adds a query parameter of this name, which no text can use, to say that the others
-    /// come from a client of release 0.1.0. It gives positions in an order that nobody else knows.
-    pub const UNKNOWN_ORDER: &str = "(unknown order)";
-
     /// Whether its meaning depends on the order of some type's fields or variants.
     pub fn is_positional(&self) -> bool {
         match self {

@@ -1,7 +1,6 @@
 //! A schema, prepared for planning: its tables' layouts, indexes and rules.
 
 use crate::error::Result;
-use crate::positions::AmbiguousPositions;
 use crate::rule::{Rule, WantedIndex};
 use crate::scalar::{integer_limits, is_float, present_type};
 use crate::{Flag, Key, Plan, Scalar, contain_panic, parse, plan};
@@ -10,8 +9,8 @@ use std::sync::Arc;
 use worldkeep_protocol::TableShape;
 use worldkeep_schema::limits::FIRST_ADDED_INDEX;
 use worldkeep_schema::{
-    ColumnMask, Composite, IndexDef, IndexKind, Reader, RowLayout, Schema, SchemaError, TableDef,
-    TableId, TableKind, Type, Visibility,
+    ColumnMask, IndexDef, IndexKind, Reader, RowLayout, Schema, SchemaError, TableDef, TableId,
+    TableKind, Type, Visibility,
 };
 
 /// For one table. A rule that wants more is as safe, but some of its searches are slower.
@@ -21,7 +20,6 @@ const ADDED_INDEXES_MAX: usize = 24;
 pub struct Catalog {
     /// By id.
     tables: Vec<Option<Arc<Table>>>,
-    pub(crate) ambiguous: AmbiguousPositions,
 }
 
 #[derive(Debug)]
@@ -93,13 +91,6 @@ impl Catalog {
             catalog.table_mut(wanted.table).add_index(wanted);
         }
         catalog
-    }
-
-    /// Refuses parameters that give one of these variants or fields by its number.
-    #[must_use]
-    pub fn refusing<'a>(mut self, positions: impl Iterator<Item = (&'a Composite, usize)>) -> Self {
-        positions.for_each(|(within, number)| self.ambiguous.add(within, number));
-        self
     }
 
     /// An administrator's plan ignores the rules, so plans must not be shared across `admin`.

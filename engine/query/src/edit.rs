@@ -281,7 +281,7 @@ fn assignments(
         }
         // A value that is nothing but a quoted name is a mistake even if the name is used elsewhere.
         quoted.retain(|name| !given.used.contains(&&**name) || text == format!("':{name}'"));
-        let arguments = Parameter::values(catalog, (&parameters, &quoted), given.values)?;
+        let arguments = Parameter::values((&parameters, &quoted), given.values)?;
         assignments.push(Assignment {
             column,
             value,

@@ -188,7 +188,6 @@ impl World {
         let module = self.staged.module.as_ref();
         let room = self.room_for_publish(module.map_or(0, |it| it.bytes().len()))?;
         let room = room.saturating_sub(memory_to_write(migration.rows, bytes.len()));
-        let old = Arc::clone(self.schema());
         let mut transaction = self.begin(undo);
         transaction.world.pending.size_bytes_max = usize::MAX;
         let installed = transaction
@@ -200,7 +199,6 @@ impl World {
         })?;
         let room = transaction.world.build_indexes_within(room)?;
         transaction.world.define_tables().map_or(Ok(()), Err)?;
-        (transaction.note_lost_positions(&old)).map_err(|error| error.to_string())?;
         transaction.world.pending.room_bytes = Some(room);
         hook(&mut transaction)?;
         transaction.keep_changes(&mut bytes);

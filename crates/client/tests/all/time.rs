@@ -72,6 +72,6 @@ fn the_quickest_exchange_sets_the_clock_until_a_later_one_rules_it_out() {
         assert_eq!(harness.client.round_trip(), Some((up_ms + down_ms) * MS));
         harness.now = harness.now + 1000 * MS;
         assert_eq!(harness.sent(), [], "a later Ping waits for company");
-        harness.client.lookup("1-1".parse().unwrap());
+        harness.client.query("SELECT * FROM hero").unwrap();
     }
 }

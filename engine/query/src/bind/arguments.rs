@@ -3,10 +3,9 @@
 use super::SELECTIONS_MAX;
 use crate::error::{Result, invalid, too_large};
 use crate::parse::VIEWER;
-use crate::positions::depends_on_order;
 use crate::scalar::present_type;
 use crate::tree::{Kind, Parameter};
-use crate::{Catalog, Plan, Scalar};
+use crate::{Plan, Scalar};
 use smallvec::SmallVec;
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -32,23 +31,18 @@ impl Argument {
 }
 
 impl Plan {
-    pub(super) fn arguments(
-        &self,
-        catalog: &Catalog,
-        given: &[(impl AsRef<str>, Value)],
-    ) -> Result<Arguments> {
-        Arguments::new(catalog, (&self.parameters, &self.quoted_names), given)
+    pub(super) fn arguments(&self, given: &[(impl AsRef<str>, Value)]) -> Result<Arguments> {
+        Arguments::new((&self.parameters, &self.quoted_names), given)
     }
 }
 
 impl Parameter {
     /// A value for each of these, none of which is in a list.
     pub fn values(
-        catalog: &Catalog,
         named: (&[Parameter], &BTreeSet<String>),
         given: &[(String, Value)],
     ) -> Result<Vec<Scalar>> {
-        let Arguments(arguments) = Arguments::new(catalog, named, given)?;
+        let Arguments(arguments) = Arguments::new(named, given)?;
         Ok(arguments.iter().map(|it| it.values()[0].clone()).collect())
     }
 }
@@ -56,7 +50,6 @@ impl Parameter {
 impl Arguments {
     /// Values that the text does not mention are ignored.
     fn new(
-        catalog: &Catalog,
         (parameters, quoted_names): (&[Parameter], &BTreeSet<String>),
         given: &[(impl AsRef<str>, Value)],
     ) -> Result<Arguments> {
@@ -78,17 +71,13 @@ impl Arguments {
         by_name.sort_unstable_by_key(|&(name, _)| name);
         let mut arguments = SmallVec::with_capacity(parameters.len());
         for parameter in parameters {
-            arguments.push(argument(catalog, parameter, &by_name)?);
+            arguments.push(argument(parameter, &by_name)?);
         }
         Ok(Arguments(arguments))
     }
 }
 
-fn argument(
-    catalog: &Catalog,
-    parameter: &Parameter,
-    by_name: &[(&str, &Value)],
-) -> Result<Argument> {
+fn argument(parameter: &Parameter, by_name: &[(&str, &Value)]) -> Result<Argument> {
     let Parameter { name, kind, .. } = parameter;
     let first = by_name.partition_point(|&(given, _)| given < name.as_str());
     let mut values = by_name[first..]
@@ -99,16 +88,9 @@ fn argument(
         (None, _) => return Err(invalid(format!("`:{name}` has no value"))),
         _ => return Err(invalid(format!("`:{name}` has two values"))),
     };
-    if matches!(kind, Kind::Typed(ty) if catalog.ambiguous.are_used_by(value, ty)) {
+    if matches!(kind, Kind::Typed(ty) if is_given_by_position(value, ty)) {
         return Err(invalid(format!(
-            "`:{name}` is given by position, and a publish has changed what that position means; give it by name"
-        )));
-    }
-    let is_order_unknown =
-        || (by_name.binary_search_by_key(&Value::UNKNOWN_ORDER, |it| it.0)).is_ok();
-    if matches!(kind, Kind::Typed(ty) if is_order_unknown() && depends_on_order(value, ty)) {
-        return Err(invalid(format!(
-            "`:{name}` is given by position, and a client of release 0.1.0 does not say which order it was built with; upgrade its SDK, or give a variant's name as text"
+            "`:{name}` is given by position, which a publish can change; give its fields or its variant by name, as `Query::bind_typed` and `Value::with_names` do"
         )));
     }
     let convert = |value| {
@@ -124,6 +106,28 @@ fn argument(
             (items.iter().map(convert).collect::<Result<_>>()).map(Argument::Many)
         }
         value => convert(value).map(Argument::One),
+    }
+}
+
+/// A tuple has only one order, so it does not count. A list may stand for several values of `ty`.
+fn is_given_by_position(value: &Value, ty: &Type) -> bool {
+    match (value, ty) {
+        (Value::Option(Some(value)), _) => is_given_by_position(value, ty),
+        (_, Type::Option(inner) | Type::List(inner)) => is_given_by_position(value, inner),
+        (Value::List(values), _) => values.iter().any(|value| is_given_by_position(value, ty)),
+        (Value::Enum(..), Type::Enum(_)) => true,
+        (Value::Struct(parts), Type::Struct(within)) => {
+            (parts.iter().zip(&within.fields).enumerate()).any(|(number, (part, field))| {
+                field.name != number.to_string() || is_given_by_position(part, &field.ty)
+            })
+        }
+        (Value::Named(parts), Type::Struct(within) | Type::Enum(within)) => {
+            parts.iter().any(|(name, part)| {
+                let field = within.fields.iter().find(|field| field.name == *name);
+                field.is_some_and(|field| is_given_by_position(part, &field.ty))
+            })
+        }
+        _ => false,
     }
 }
 

@@ -102,7 +102,7 @@ impl Plan {
         anchors: &mut dyn Anchors<'r>,
     ) -> Result<Bound> {
         anchors.charge(parameters.len(), Meter::Open);
-        let arguments = &self.arguments(catalog, parameters)?;
+        let arguments = &self.arguments(parameters)?;
         let mut binder = Binder::new(catalog, (self, arguments), viewer, anchors, Meter::Open);
         let bound = self.bind_with(&mut binder);
         binder.finish();

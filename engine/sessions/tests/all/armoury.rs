@@ -70,4 +70,3 @@ macro_rules! version {
 
 version!(first, [Sword, Shield], Rain);
 version!(shouting, [Sword, Shield], Snow);
-version!(reordered, [Shield, Sword], Hail);

@@ -332,7 +332,6 @@ impl Rig {
                         .with(&crate::endings::hidden_cards::MODULE)
                         .with(&armoury::first::MODULE)
                         .with(&armoury::shouting::MODULE)
-                        .with(&armoury::reordered::MODULE)
                         .compile(module.bytes());
                     self.writer.compiled(module.digest(), logic);
                 }

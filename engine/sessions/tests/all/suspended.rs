@@ -222,7 +222,7 @@ fn a_resume_that_one_query_spoils_still_brings_the_others_their_events() {
 }
 
 #[test]
-fn a_variant_by_number_is_refused_once_that_has_had_two_names() {
+fn a_variant_may_be_given_only_by_name() {
     let mut rig = Rig::new(Config::default());
     rig.publish(native_module(&armoury::first::MODULE).to_vec());
     let sword = Value::Enum(0, Box::new(Value::Struct(Vec::new())));
@@ -234,12 +234,9 @@ fn a_variant_by_number_is_refused_once_that_has_had_two_names() {
         queries: vec![(QueryId(0), asking(kind))],
         ..hello(1, &[])
     };
-    for (module, expected) in [
-        (&armoury::shouting::MODULE, "snapshot"),
-        (&armoury::reordered::MODULE, "closed"),
-    ] {
-        rig.publish(native_module(module).to_vec());
-        let peer = rig.join(greeting(&sword));
+    let name = Value::from("Sword");
+    for (kind, expected) in [(&name, "snapshot"), (&sword, "closed")] {
+        let peer = rig.join(greeting(kind));
         assert_eq!(story(&rig, peer), [expected]);
     }
 }

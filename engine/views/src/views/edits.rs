@@ -1,6 +1,6 @@
 //! The rows of an administrator's statement: those that it comes to, and those that it changed.
 
-use super::{Views, catalog_of};
+use super::Views;
 use crate::limits::UNSLICED_WORK_MAX;
 use crate::{once, timer_tables};
 use worldkeep_protocol::{Edit, Query, QueryError};
@@ -13,7 +13,7 @@ impl Views {
     /// For the writer, whose world has no views. It reads in one go, and needs the indexes to be
     /// up to date.
     pub fn edit_of(world: &World, admin: Principal, statement: &Query) -> Result<Edit, QueryError> {
-        let catalog = &catalog_of(world);
+        let catalog = &worldkeep_query::Catalog::new(world.schema());
         let snapshot = Snapshot {
             recall: None,
             catalog,

@@ -102,14 +102,10 @@ fn changes_of(applied: &Applied) -> impl Iterator<Item = Change<'_>> + Clone {
     applied.changes().chain(events)
 }
 
-fn catalog_of(world: &World) -> Catalog {
-    Catalog::new(world.schema()).refusing(world.ambiguous_positions())
-}
-
 impl Views {
     /// After the world is replaced, as by a restore, make a new one.
     pub fn new(world: &World, limits: Limits) -> Views {
-        let catalog = catalog_of(world);
+        let catalog = Catalog::new(world.schema());
         Views {
             past: Past {
                 catalog,
@@ -217,7 +213,7 @@ impl Views {
         if !published.schema_changed && published.rewritten.is_empty() && !oversized {
             return self.write_commit(world, applied, deltas);
         }
-        let old = std::mem::replace(&mut self.past.catalog, catalog_of(world));
+        let old = std::mem::replace(&mut self.past.catalog, Catalog::new(world.schema()));
         let mut alterations = Alterations::new(&old, &self.past.catalog, published);
         let mut reshaped_events = alterations.tables_without_past();
         reshaped_events.retain(|&it| old.get(it).is_some_and(Table::holds_events));

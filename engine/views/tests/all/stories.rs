@@ -311,7 +311,13 @@ fn enums_times_lists_large_integers_and_nan_compare_as_documented() {
     };
     let (first, second) = ("card 1", format!("card {}", u64::MAX));
     assert_eq!(ids("suit = 'Hearts'", Value::NONE), first);
-    assert_eq!(ids("suit > :p", suit(0)), second);
+    assert_eq!(
+        ids(
+            "suit > :p",
+            Value::Named(vec![("Hearts".into(), Value::Struct(Vec::new()))])
+        ),
+        second
+    );
     assert_eq!(ids("at < :p - 10", Timestamp(100).into()), first);
     assert_eq!(ids("id IN (:p, 7)", Value::List(row![1, 2, -1])), first);
     assert_eq!(ids("id > 18446744073709551614", Value::NONE), second);

@@ -105,7 +105,8 @@ fn a_parameter_keeps_its_meaning_when_its_type_is_reordered_or_its_query_is_refu
         stage
             .set(1, 0, query().bind("wanted", value.with_names(ty)))
             .unwrap();
-        stage.set(2, 0, query().bind("wanted", value)).unwrap();
+        let error = stage.set(2, 0, query().bind("wanted", value)).unwrap_err();
+        assert!(error.reason.contains("by position"), "{error}");
         let mut migration = Migration::new(&offers(["Shield", "Sword"], ["y", "x"]));
         migration.rewrite(before.tables[0].id, 0);
         stage.publish(migration, |writes| {
@@ -125,7 +126,5 @@ fn a_parameter_keeps_its_meaning_when_its_type_is_reordered_or_its_query_is_refu
         });
         assert!(stage.resnapshot_what_fits(1).is_empty());
         assert_eq!(stage.told(1), "+offer 1");
-        let error = stage.resnapshot(2).unwrap_err();
-        assert!(error.reason.contains("by position"), "{error}");
     }
 }

@@ -305,7 +305,8 @@ fn no_query_summary_or_edit_panics() {
             for n in 0..3 {
                 let columns = &rng.choice(&schema.tables).unwrap().columns;
                 let column = rng.choice(columns.iter().take(3));
-                let value = column.and_then(|column| odd_value(rng, &column.ty));
+                let value = column
+                    .and_then(|column| Some(odd_value(rng, &column.ty)?.with_names(&column.ty)));
                 query = query.bind(format!("p{n}"), value.unwrap_or(Value::NONE));
             }
             let outcome = catch_unwind(AssertUnwindSafe(|| {
