@@ -18,6 +18,7 @@ pub(crate) struct Answer {
     prepared: Arc<Prepared>,
     principal: Principal,
     stage: Stage,
+    work: usize,
 }
 
 enum Stage {
@@ -43,6 +44,7 @@ impl Answer {
             prepared,
             principal,
             stage,
+            work: 0,
         }
     }
 
@@ -54,12 +56,16 @@ impl Answer {
         (limits, work): (&Limits, usize),
     ) -> Result<Option<Rows>, QueryError> {
         if self.offset < latest.history.start() {
-            return Err(outlasted_history());
+            if !limits.allows_another_try(self.work) {
+                return Err(outlasted_history());
+            }
+            (self.offset, self.stage) = (latest.offset, Stage::Binding(Box::default()));
         }
         let mut rows = None;
         while rows.is_none() && latest.budget.spent() < work {
             rows = self.step(latest.at(self.offset), query, limits)?;
         }
+        self.work += latest.budget.spent();
         Ok(rows)
     }
 

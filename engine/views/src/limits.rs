@@ -26,6 +26,8 @@ pub struct Limits {
     pub brief_work: usize,
     /// For one search in a commit. Past it, those who need the search are left behind.
     pub commit_work_max: usize,
+    /// The same for all of a commit's searches together, short ones included.
+    pub searches_work_max: usize,
     /// Whether players are held to their shares of the time. Off only where time is not real.
     pub paced: bool,
     /// Operations that wait in one [`Deltas`](crate::Deltas). Past it, a view that moves is left behind.
@@ -49,6 +51,7 @@ impl Default for Limits {
             held_bytes_max: 4 << 20,
             brief_work: 20_000,
             commit_work_max: 100_000,
+            searches_work_max: usize::MAX,
             paced: true,
             deltas_bytes_max: 64 << 20,
             resumed_transactions_max: 10_000,
@@ -68,6 +71,12 @@ impl Limits {
     /// What one search or one move may take in a step.
     pub(crate) fn step_work(&self) -> usize {
         self.commit_work_max.min(self.brief_work / 2)
+    }
+
+    /// Whether a read that has outlasted the history begins again. One that has had less than a
+    /// second's work in all was overtaken by a burst of commits, and is not too long itself.
+    pub(crate) fn allows_another_try(&self, work: usize) -> bool {
+        work / 1000 < self.brief_work
     }
 
     pub(crate) fn rows_max_for(&self, principal: Principal) -> usize {

@@ -32,6 +32,7 @@ pub(super) struct Router<'a, 'b> {
     /// The world after the transaction. Each search replaces its budget.
     pub after: Snapshot<'a, 'b>,
     pub search_work_max: usize,
+    searches_work_max: usize,
     /// What is left for searches that are not short. A short one never fails.
     long_work_left: Cell<usize>,
     /// For the loads to take.
@@ -51,6 +52,7 @@ impl<'a, 'b> Router<'a, 'b> {
         Router {
             after,
             search_work_max: limits.commit_work_max,
+            searches_work_max: limits.searches_work_max,
             long_work_left: Cell::new(limits.commit_work_max.saturating_mul(LONG_SEARCHES_MAX)),
             readings: RefCell::default(),
             broken: RefCell::default(),
@@ -189,6 +191,7 @@ impl<'a, 'b> Router<'a, 'b> {
         search: impl FnOnce(Snapshot<'a, '_>) -> T,
     ) -> (Option<T>, usize) {
         let sure = self.sure_work(rows);
+        let most = most.min(self.searches_work_max.saturating_sub(self.searched.get()));
         let budget = Budget::new(most.min(sure + self.long_work_left.get()));
         let found = search(snapshot.spending(&budget));
         self.searched.set(self.searched.get() + budget.spent());

@@ -32,6 +32,7 @@ impl Bound {
     pub fn new(limits: &Limits) -> Bound {
         let limits = Limits {
             commit_work_max: limits.step_work(),
+            searches_work_max: limits.brief_work,
             encoded_bytes_max: 0,
             paced: false,
             ..*limits

@@ -187,18 +187,23 @@ impl Follower {
     }
 
     /// Lets a snapshot that has failed go on, without the queries that are to blame. Returns those.
-    pub fn leave_out_failed(&mut self, latest: Snapshot) -> Vec<QueryId> {
+    pub fn leave_out_failed(&mut self) -> Vec<QueryId> {
         let Some((_, Stage::ReadingRequest(read))) = self.progress.as_deref_mut() else {
             unreachable!("a snapshot is under way");
         };
-        let is_outlasted = self.offset < latest.history.start();
-        let ids = match is_outlasted {
-            true => Vec::from_iter(read.present_query()),
-            false => read.leave_out_failed(),
-        };
-        self.progress.take_if(|_| is_outlasted);
-        self.suspend(&ids);
-        ids
+        read.leave_out_failed()
+    }
+
+    /// The query whose rows a snapshot or a change is reading.
+    pub fn present_query(&self) -> Option<QueryId> {
+        match self.stage()? {
+            Stage::ReadingRequest(read) => read.present_query(),
+            _ => None,
+        }
+    }
+
+    pub fn is_outlasted(&self, latest: Snapshot) -> bool {
+        self.offset < latest.history.start_of(&self.tables)
     }
 
     pub fn suspend(&mut self, ids: &[QueryId]) {
@@ -219,7 +224,7 @@ impl Follower {
 
     /// Takes steps until it finds something, has reached the latest offset, or the slice is over.
     pub fn advance(&mut self, slice: &mut Slice) -> Result<Option<Found>, QueryError> {
-        if self.offset < slice.latest.history.start_of(&self.tables) {
+        if self.is_outlasted(slice.latest) {
             return Err(outlasted_history());
         }
         let mut found = None;

@@ -44,6 +44,17 @@ pub(super) struct Replacement {
     pub left_out: Vec<QueryError>,
     /// Whether it has been tried at once, in vain.
     pub is_long: bool,
+    /// On its rows, so far.
+    pub work: usize,
+}
+
+impl Cache {
+    pub fn replacement(&mut self) -> &mut Replacement {
+        match self {
+            Cache::Lost(replacement) => replacement,
+            _ => unreachable!("only a lost cache is replaced"),
+        }
+    }
 }
 
 impl Behind {
@@ -74,12 +85,10 @@ impl Behind {
                 may_lack_events: false,
                 left_out: Vec::new(),
                 is_long: false,
+                work: 0,
             }));
         }
-        match &mut self.cache {
-            Cache::Lost(replacement) => replacement,
-            _ => unreachable!("it has just been lost"),
-        }
+        self.cache.replacement()
     }
 
     /// Has the cache replaced by a snapshot without these queries.

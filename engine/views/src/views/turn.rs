@@ -38,9 +38,12 @@ impl Turn<'_> {
         loop {
             let was_behind = behind.is_some();
             let step = match &mut behind {
-                Some(it) if matches!(it.cache, Cache::Lost(_)) => self.replace_cache(it),
-                Some(it) if it.follower.is_reading_request() => self.read_change(it),
-                Some(it) => self.catch_up(it),
+                Some(it) => match (&it.cache, it.follower.is_reading_request()) {
+                    (Cache::Lost(_), false) => self.begin_snapshot(it),
+                    (Cache::Lost(_), true) => self.read_snapshot(it),
+                    (_, true) => self.read_change(it),
+                    (_, false) => self.catch_up(it),
+                },
                 None => self.change_live(&mut behind),
             };
             match step {
@@ -61,6 +64,10 @@ impl Turn<'_> {
 
     fn is_heavy(&self, principal: Principal) -> bool {
         !principal.admin && self.live.loads.is_heavy(Some(principal.identity))
+    }
+
+    fn must_trail(&self, follower: &Follower) -> bool {
+        self.is_heavy(follower.principal) && !follower.served.is_empty()
     }
 
     fn change_live(&mut self, behind: &mut Option<Box<Behind>>) -> Step {
@@ -139,6 +146,12 @@ impl Turn<'_> {
         match found {
             Ok(Some(Found::Rows(rows))) => self.answer_first(Ok(rows)),
             Ok(_) => {}
+            Err(_)
+                if follower.is_outlasted(self.slice.latest)
+                    && self.slice.limits.allows_another_try(change.work) =>
+            {
+                follower.abandon_change()
+            }
             // Once those queries are suspended, the change has no row left to read.
             Err(_) if change.set.is_empty() => {
                 let served = follower.served.iter().map(|it| it.id);
@@ -191,7 +204,7 @@ impl Turn<'_> {
             self.updates
                 .extend(resume.transactions.into_iter().map(Update::Transaction));
         }
-        if !self.is_heavy(follower.principal) || follower.served.is_empty() {
+        if !self.must_trail(follower) {
             follower.attach(latest, self.live, self.deltas);
             return Break(Need::Nothing);
         }
@@ -218,64 +231,69 @@ impl Turn<'_> {
         }
     }
 
-    fn replace_cache(&mut self, behind: &mut Behind) -> Step {
-        let (Cache::Lost(replacement), follower) = (&mut behind.cache, &mut behind.follower) else {
-            unreachable!("only a lost cache is replaced");
-        };
-        let rows = if follower.is_reading_request() {
-            self.allow(Need::Reading)?;
-            match follower.advance(&mut self.slice) {
-                Ok(Some(Found::Rows(rows))) => Some(Ok(rows)),
-                Ok(_) => None,
-                Err(error) if behind.may_suspend => {
-                    let ids = follower.leave_out_failed(self.slice.latest);
-                    replacement
-                        .left_out
-                        .extend(ids.iter().map(|&id| blame(id, error.clone())));
-                    if replacement
-                        .events
-                        .leave_out(follower, &ids, EVENTS_WORK_MAX)
-                    {
-                        follower.rest();
-                    }
-                    None
-                }
-                Err(error) => Some(Err(error)),
+    /// Collects the missed events, and then makes the snapshot at once or begins to read it.
+    fn begin_snapshot(&mut self, behind: &mut Behind) -> Step {
+        let (replacement, follower) = (behind.cache.replacement(), &mut behind.follower);
+        while !replacement.events.has_reached(self.slice.latest.offset) {
+            self.allow(Need::CatchingUp)?;
+            replacement.events.advance(&mut self.slice);
+        }
+        if std::mem::replace(&mut replacement.is_long, true) || self.must_trail(follower) {
+            // It begins even at the end of a slice, since the next may find the events behind again.
+            if self.may_read {
+                follower.begin_snapshot(&self.slice);
             }
-        } else {
-            while !replacement.events.has_reached(self.slice.latest.offset) {
-                self.allow(Need::CatchingUp)?;
-                replacement.events.advance(&mut self.slice);
+            return self.allow(Need::Reading);
+        }
+        let watcher = Watcher::new(self.viewer, follower.principal, follower.suspended.clone());
+        match self.try_at_once(watcher, &follower.served) {
+            Some(Ok(rows)) => {
+                self.send_snapshot(behind, rows);
+                Break(Need::Nothing)
             }
-            // The rows begin even at the end of a slice, since the next may find the events behind again.
-            if std::mem::replace(&mut replacement.is_long, true)
-                || self.is_heavy(follower.principal) && !follower.served.is_empty()
-            {
-                if self.may_read {
-                    follower.begin_snapshot(&self.slice);
-                }
-                return self.allow(Need::Reading);
-            }
-            let watcher = Watcher::new(self.viewer, follower.principal, follower.suspended.clone());
+            Some(Err(error)) if !behind.may_suspend => self.refuse(error),
             // The slow way finds out which queries to leave out.
-            (self.try_at_once(watcher, &follower.served))
-                .filter(|it| it.is_ok() || !behind.may_suspend)
-        };
-        let is_live = !follower.has_reached(follower.offset);
-        match rows {
-            None => return Continue(()),
-            Some(Ok(rows)) => self.send_snapshot(behind, rows),
-            Some(Err(error)) => {
-                self.updates.push(Update::Refused(error));
-                self.changes.clear();
-                return Break(Need::Nothing);
+            _ => Continue(()),
+        }
+    }
+
+    fn read_snapshot(&mut self, behind: &mut Behind) -> Step {
+        self.allow(Need::Reading)?;
+        let (replacement, follower) = (behind.cache.replacement(), &mut behind.follower);
+        let before = self.slice.latest.budget.spent();
+        let found = follower.advance(&mut self.slice);
+        replacement.work += self.slice.latest.budget.spent() - before;
+        let is_outlasted = follower.is_outlasted(self.slice.latest);
+        match found {
+            Ok(Some(Found::Rows(rows))) => self.send_snapshot(behind, rows),
+            Ok(_) => {}
+            Err(_) if is_outlasted && self.slice.limits.allows_another_try(replacement.work) => {
+                follower.rest()
+            }
+            Err(error) if !behind.may_suspend => return self.refuse(error),
+            Err(error) => {
+                let ids = match is_outlasted {
+                    true => Vec::from_iter(follower.present_query()),
+                    false => follower.leave_out_failed(),
+                };
+                follower.suspend(&ids);
+                (replacement.left_out).extend(ids.iter().map(|&id| blame(id, error.clone())));
+                if replacement
+                    .events
+                    .leave_out(follower, &ids, EVENTS_WORK_MAX)
+                    || is_outlasted
+                {
+                    follower.rest();
+                }
             }
         }
-        if is_live {
-            Break(Need::Nothing)
-        } else {
-            Continue(())
-        }
+        Continue(())
+    }
+
+    fn refuse(&mut self, error: QueryError) -> Step {
+        self.updates.push(Update::Refused(error));
+        self.changes.clear();
+        Break(Need::Nothing)
     }
 
     fn send_snapshot(&mut self, behind: &mut Behind, mut rows: CacheRows) {

@@ -243,17 +243,39 @@ fn outlast_history(stage: &mut Stage) {
 }
 
 #[test]
-fn a_read_that_outlasts_its_history_is_refused_and_its_client_keeps_its_other_queries() {
+fn a_read_that_a_burst_of_commits_overtakes_begins_again() {
     let (mut stage, all) = (among_cards(0), Query::new("SELECT * FROM card"));
-    stage.set(1, 0, "SELECT * FROM pick").unwrap();
-    let asked = stage.rows_while(1, &all, outlast_history).map(drop);
     // The first slice only tries it at once.
     let mut slices = 0..;
-    let changed = stage.set_while(1, 1, all, |stage| {
-        if slices.next() == Some(1) {
-            outlast_history(stage);
+    let burst =
+        move |stage: &mut Stage| _ = (slices.next() == Some(1)).then(|| outlast_history(stage));
+    let rows = stage.rows_while(1, &all, burst.clone()).unwrap();
+    assert_eq!(rows, stage.rows(1, &all).unwrap());
+    stage.set_while(1, 0, all.clone(), burst).unwrap();
+    assert_eq!(
+        stage.caches[&1].rows().len(),
+        stage.ask(1, all).unwrap().len()
+    );
+}
+
+#[test]
+fn a_long_read_that_outlasts_its_history_is_refused_and_its_client_keeps_its_other_queries() {
+    let mut stage = among_cards(0);
+    let passes = Vec::from_iter((0..200).map(|n| format!("id <> {n}"))).join(" OR ");
+    let long = Query::new(format!("SELECT * FROM card WHERE {passes}"));
+    stage.set(1, 0, "SELECT * FROM pick").unwrap();
+    let burst_after = |work: usize| {
+        let mut due = Some(work + 500_000);
+        move |stage: &mut Stage| {
+            _ = due
+                .take_if(|due| stage.views.work() > *due)
+                .map(|_| outlast_history(stage))
         }
-    });
+    };
+    let asked = stage
+        .rows_while(1, &long, burst_after(stage.views.work()))
+        .map(drop);
+    let changed = stage.set_while(1, 1, long, burst_after(stage.views.work()));
     for error in [asked, changed.map(drop)].map(Result::unwrap_err) {
         assert!(error.reason.contains("keeps its history"), "{error}");
     }
