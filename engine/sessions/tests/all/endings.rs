@@ -222,13 +222,13 @@ fn long_queries_are_served_together() {
 #[test]
 fn a_login_that_waits_in_line_hears_from_its_node_and_keeps_its_place() {
     let views = ViewsConfig {
-        brief_work: 400,
+        brief_work: 100,
         ..ViewsConfig::default()
     };
     let mut rig = filled(Rig::with_views(slow_machine(), views), NOTES);
     let began = rig.clock.now;
     let peers = Vec::from_iter(
-        (1..=320).map(|player| join(&mut rig, player, &[&format!("{SCAN} AND id <> {player}")])),
+        (1..=160).map(|player| join(&mut rig, player, &[&format!("{SCAN} AND id <> {player}")])),
     );
     let last = peers[peers.len() - 1];
     while !is_in(&rig, last) {

@@ -594,7 +594,13 @@ impl<'t> Run<'t> {
                 None => self.commit(4),
             }
         };
-        assert_eq!(answer.offset, due, "seed {}: {query:?}", self.seed);
+        // It also begins again if it outlasts the history, which some runs keep short.
+        let is_outlasted = due < self.stage.views.statistics().history_start && due < answer.offset;
+        assert!(
+            answer.offset == due || is_outlasted,
+            "seed {}: {query:?}",
+            self.seed
+        );
         self.count(
             "answers in the past",
             (due < self.stage.world.offset()).into(),
