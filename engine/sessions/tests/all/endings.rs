@@ -222,7 +222,7 @@ fn long_queries_are_served_together() {
 #[test]
 fn a_login_that_waits_in_line_hears_from_its_node_and_keeps_its_place() {
     let views = ViewsConfig {
-        brief_work: 100,
+        brief_work: 80,
         ..ViewsConfig::default()
     };
     let mut rig = filled(Rig::with_views(slow_machine(), views), NOTES);
