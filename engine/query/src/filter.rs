@@ -2,7 +2,7 @@
 //!
 //! They are kept in one normal form, so that two viewers who want the same rows get equal values.
 
-use crate::{Comparison, Guard, Scalar, Table};
+use crate::{Comparison, Flag, Guard, Scalar, Table};
 use smallvec::SmallVec;
 use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
@@ -60,7 +60,7 @@ pub enum Test {
         column: usize,
         values: Box<[Scalar]>,
     },
-    /// `values` are sorted. Only a guard has this, since a list makes a filter for each value.
+    /// `values` are sorted. A rule has this, but a player's conditions do not, since a list makes a filter for each value.
     OneOf {
         column: usize,
         values: Box<[Scalar]>,
@@ -150,17 +150,21 @@ impl Filter {
             })
     }
 
-    /// No row of `table`.
+    /// No row of `table`, since its rule shows none.
     pub(crate) fn none(table: TableId) -> Filter {
-        let never = Test::Columns {
-            left: 0,
-            comparison: Comparison::Less,
-            right: 0,
-        };
-        Filter {
-            tests: [never].into(),
-            ..Filter::all(table)
-        }
+        let (column, values, hints) = (0, Box::default(), Box::default());
+        let tests = Box::from([Test::OneOf { column, values }]);
+        let (mut filter, mut guard) = (Filter::all(table), Guard::default());
+        filter.tests.clone_from(&tests);
+        guard.gate.flag = Some(Arc::new(Flag { tests, hints }));
+        filter.guard = Some(Arc::new(guard));
+        filter
+    }
+
+    /// Whether it stands in a link for partners of which the viewer may see none.
+    #[inline]
+    pub fn is_none(&self) -> bool {
+        matches!(self.tests.first(), Some(Test::OneOf { values, .. }) if values.is_empty())
     }
 
     /// It tries the rule's conditions first.
@@ -248,7 +252,8 @@ impl Filter {
         values.dedup();
         let equal = self.equal | other.equal;
         let mut decided = (other.tests.iter()).filter(|test| self.equal.includes(test.columns()));
-        let agrees = values.len() == equal.count()
+        let agrees = !other.is_none()
+            && values.len() == equal.count()
             && decided.all(|test| test.holds(|column| self.fixed_value(table, column)));
         agrees.then(|| Filter {
             table: self.table,

@@ -22,6 +22,9 @@ pub struct Guard {
     pub revealed: ColumnMask,
     /// Those of its remainder, and of any hints that it lists.
     pub tests: Box<[Test]>,
+    /// Whether it was bound at an old offset, and may no longer hold. The rows that have been written
+    /// under it since then are hidden as if by a remainder.
+    pub has_lapsed: bool,
 }
 
 /// The conditions of a branch by which rows can be filed, whoever the viewer is.
@@ -79,7 +82,7 @@ impl Guard {
 
     #[inline]
     pub fn has_remainder(&self) -> bool {
-        !(self.compared.is_empty() && self.linked.is_empty())
+        self.has_lapsed || !(self.compared.is_empty() && self.linked.is_empty())
     }
 }
 
@@ -190,7 +193,10 @@ impl Filter {
     #[inline]
     pub fn safe_columns(&self) -> ColumnMask {
         match &self.guard {
-            Some(guard) if !(guard.linked.is_empty() && self.equal.includes(guard.compared)) => {
+            Some(guard)
+                if guard.has_lapsed
+                    || !(guard.linked.is_empty() && self.equal.includes(guard.compared)) =>
+            {
                 guard.gate.keys | guard.revealed
             }
             _ => ColumnMask::ALL,

@@ -113,6 +113,16 @@ impl ChainKey<'_> {
         self.table.key_of(row, self.columns) == self.key
     }
 
+    /// Whether a change in the commit at `offset` is filed under it.
+    pub fn has(&self, offset: Offset, images: Images) -> bool {
+        (self.hashes_of(offset, images).iter().flatten())
+            .any(|it| self.hashes.binary_search(it).is_ok())
+    }
+
+    fn hashes_of(&self, offset: Offset, [old, new]: Images) -> [Option<u32>; 2] {
+        [(old, Offset(offset.0 - 1)), (new, offset)].map(|(row, at)| self.hash_of(row?, at))
+    }
+
     /// A row that a hint hid at `offset` is filed under that value, for those who read from before it was hidden.
     fn hash_of(&self, row: &[u8], offset: Offset) -> Option<u32> {
         if let Some(flag) = self.flag {
@@ -148,9 +158,8 @@ impl Chains {
             && self.uses_hints != key.logs.is_empty()
     }
 
-    pub fn add(&mut self, key: &ChainKey, (entry, offset): (u32, Offset), [old, new]: Images) {
-        let sides = [(old, Offset(offset.0 - 1)), (new, offset)];
-        let [old, new] = sides.map(|(row, offset)| key.hash_of(row?, offset));
+    pub fn add(&mut self, key: &ChainKey, (entry, offset): (u32, Offset), images: Images) {
+        let [old, new] = key.hashes_of(offset, images);
         for hash in old.into_iter().chain(new.filter(|_| new != old)) {
             let next = self.heads.insert(hash, self.links.len() as u32);
             self.links.push((entry, next.unwrap_or(u32::MAX)));

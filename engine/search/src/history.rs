@@ -11,7 +11,7 @@ use hashbrown::HashMap;
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use worldkeep_query::Catalog;
-use worldkeep_schema::{ColumnMask, Offset, TableId};
+use worldkeep_schema::{ColumnMask, Offset, TableId, Timestamp};
 use worldkeep_state::Change;
 
 /// A block is full at these. They lie just under powers of two, to which its buffers grow.
@@ -49,6 +49,7 @@ struct Block {
 }
 
 struct Commit {
+    time: Timestamp,
     first_entry: u32,
     /// Where the tag's length is, with the tag after it.
     tag: u32,
@@ -122,6 +123,7 @@ impl History {
     pub fn append<'a>(
         &mut self,
         offset: Offset,
+        time: Timestamp,
         tag: &[u8],
         changes: impl Iterator<Item = Change<'a>>,
     ) {
@@ -132,6 +134,7 @@ impl History {
         assert_eq!(offset, block.end(), "a gap in the commits");
         let commit = block.commits.len() as u16;
         block.commits.push(Commit {
+            time,
             first_entry: block.entries.len() as u32,
             tag: block.bytes.len() as u32,
         });
@@ -190,6 +193,12 @@ impl History {
         let entries = block.entries_of(offset).iter().filter(is_kept);
         let changes = entries.map(|entry| block.change(entry, catalog));
         (&tag[1..=tag[0].into()], changes)
+    }
+
+    /// When a commit after [`History::start`] ran.
+    pub fn time_of(&self, offset: Offset) -> Timestamp {
+        let block = &self.blocks[self.place_of(offset)];
+        block.commits[(offset.0 - block.first.0) as usize].time
     }
 
     /// Only its changes to `tables`, which are sorted. It spends what passing over the others takes.
@@ -253,14 +262,15 @@ impl History {
                 return;
             }
             let entries = block.first_entry(from)..block.entries.len();
+            let is_chained = entries.len() > UNCHAINED_MAX;
             let mut found = |entry: &Entry| {
-                let offset = block.offset_of(entry);
-                if offset <= until {
-                    visit(offset, block.images(entry));
+                let (offset, images) = (block.offset_of(entry), block.images(entry));
+                if offset <= until && (is_chained || key.has(offset, images)) {
+                    visit(offset, images);
                 }
                 budget.spend(1)
             };
-            if entries.len() <= UNCHAINED_MAX {
+            if !is_chained {
                 let recent = block.entries[entries].iter().rev();
                 recent.filter(|e| e.table == key.table.id()).all(&mut found);
             } else {

@@ -34,7 +34,7 @@ struct Reading {
     pass: Pass,
     /// The history has been read up to here.
     known_until: Offset,
-    /// The primary keys of the rows that have been written since, and pass its filter on either side.
+    /// The primary keys of the rows that have been written since, and that its pass could meet.
     written: HashSet<Key>,
     /// Rows that pass its filter, and whose links are yet to be tried.
     untried: Vec<Box<[u8]>>,
@@ -144,12 +144,13 @@ impl Reading {
             (filter, &selection.links[..]),
         );
         snapshot.changes(selected, offsets, |_, rows| changes.push(rows));
-        let passes = |row: &&[u8]| snapshot.passes_filter(selected, row);
         for [old, new] in changes.into_iter().rev() {
-            let old = old.filter(passes);
-            if let Some(row) = old.or_else(|| new.filter(passes))
+            // Only a row's first change has it as it was. The viewer may never have seen the others.
+            let mut rows = old.into_iter().chain(new);
+            if let Some(row) = rows.find(|row| filter.permits(table, row))
                 && self.written.insert(primary_key(table, row))
             {
+                let old = old.filter(|row| snapshot.passes_filter(selected, row));
                 self.untried.extend(old.map(Box::from));
             }
         }

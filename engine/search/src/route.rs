@@ -50,9 +50,16 @@ pub(crate) struct Merit {
 }
 
 impl<'a> Snapshot<'a, '_> {
-    /// `links` are those of the filter's selection. `None` if one of them hides all its rows.
+    /// `links` are those of the filter's selection. `None` if it plainly has no row.
     #[inline]
     pub(crate) fn seek<'f>(self, filter: &'f Filter, links: &[Link]) -> Option<Sought<'a, 'f>> {
+        if filter.is_none()
+            || links
+                .iter()
+                .any(|it| !it.kind.negated && it.filter.is_none())
+        {
+            return None;
+        }
         let mut sought = self.seek_without_links(filter);
         if let Some(holds) = self.try_links_on_key(filter, links) {
             sought.has_passed_links = holds.then_some(true)?;
@@ -87,9 +94,10 @@ impl<'a> Sought<'a, '_> {
     /// filter in `fixed` and `ranged`, and the flag.
     pub fn steering(&self, fixed: ColumnMask, ranged: ColumnMask) -> ColumnMask {
         let meets_hidden = |guard: &&Guard| {
-            !(fixed.includes(guard.gate.keys | guard.linked)
-                && (fixed | ranged).includes(guard.compared)
-                && (self.has_passed_links || guard.linked.is_empty()))
+            guard.has_lapsed
+                || !(fixed.includes(guard.gate.keys | guard.linked)
+                    && (fixed | ranged).includes(guard.compared)
+                    && (self.has_passed_links || guard.linked.is_empty()))
         };
         let guard = self.filter.guard.as_deref().filter(meets_hidden);
         guard.map_or(ColumnMask::ALL, |guard| self.open_columns(guard))

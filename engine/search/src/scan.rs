@@ -80,7 +80,7 @@ impl<'a: 'f, 'f> Scan<'a, 'f> {
                 None => Stored::One(sought.stored.get(&key)),
             };
             for row in rows.take_while(|_| !self.budget.is_exhausted()) {
-                if self.sieve.passes(row, false) && !self.rewritten.contains_key(row) {
+                if !self.rewritten.contains_key(row) && self.sieve.passes(row, false) {
                     self.rewritten.insert(row, true);
                     self.restored.push(row);
                 }

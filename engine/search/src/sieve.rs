@@ -119,7 +119,7 @@ impl Snapshot<'_, '_> {
 
     /// Whether the filter's rule shows `row`, apart from the links of its remainder.
     #[inline]
-    pub(crate) fn permits(self, filter: &Filter, row: &[u8]) -> bool {
+    pub fn permits(self, filter: &Filter, row: &[u8]) -> bool {
         filter.guard.as_deref().is_none_or(|guard| {
             let table = self.catalog.table(filter.table);
             filter.permits(table, row)
@@ -138,19 +138,34 @@ impl Snapshot<'_, '_> {
         partners.is_some_and(|it| self.has_any(&it, &link.filter)) != link.kind.negated
     }
 
-    /// Whether the links of the rule's remainder hold for the filter's key. `None` if that does not decide them.
+    /// Whether the links of the rule's remainder hold for the filter's key. `None` if that does not
+    /// decide them, or if they have [lapsed](crate::lapses).
     #[inline]
     pub(crate) fn try_links_on_key(self, filter: &Filter, links: &[Link]) -> Option<bool> {
         let linked = filter.guard.as_ref()?.linked;
-        let mut first = links
+        if linked.is_empty() || links.is_empty() || !filter.equal.includes(linked) {
+            return None;
+        }
+        let mut has_lapsed = false;
+        for link in links
             .iter()
-            .filter(|link| filter.turn_of(link) == LinkTurn::First);
-        (!linked.is_empty() && !links.is_empty() && filter.equal.includes(linked)).then(|| {
-            first.all(|link| {
-                let [table, far] = [filter, &link.filter].map(|it| self.catalog.table(it.table));
-                let partners = link.partners_by(|column| filter.fixed_value(table, column), far);
-                partners.is_some_and(|it| self.has_any(&it, &link.filter)) != link.kind.negated
-            })
-        })
+            .filter(|it| filter.turn_of(it) == LinkTurn::First)
+        {
+            let [table, far] = [filter, &link.filter].map(|it| self.catalog.table(it.table));
+            let partners = link.partners_by(|column| filter.fixed_value(table, column), far);
+            let holds = |at: Snapshot| {
+                partners
+                    .as_ref()
+                    .is_some_and(|it| at.has_any(it, &link.filter))
+                    != link.kind.negated
+            };
+            if !holds(self) {
+                return Some(false);
+            }
+            let has_changed = |partners| self.has_changed(partners, link.filter.columns());
+            has_lapsed |= (self.latest_if_old())
+                .is_some_and(|at| !holds(at) || partners.as_ref().is_some_and(has_changed));
+        }
+        (!has_lapsed).then_some(true)
     }
 }

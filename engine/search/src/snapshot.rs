@@ -44,8 +44,7 @@ impl<'a, 'b> Snapshot<'a, 'b> {
         'a: 'f,
         'b: 'f,
     {
-        self.scan_linked(filter, &[])
-            .expect("there is no link to hide its rows")
+        self.scan_linked(filter, &[]).into_iter().flatten()
     }
 
     /// The rows of `filter` that pass `links`. `None` if those hide them all.

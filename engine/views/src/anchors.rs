@@ -111,10 +111,6 @@ impl<'a> Anchors<'a> for FollowedOnce<'a, '_> {
         self.worst_case.add_search(self.snapshot, search)
     }
 
-    fn close_rule(&mut self) -> Result<(), QueryError> {
-        Ok(())
-    }
-
     fn pay(&mut self, steps: usize) -> Result<(), QueryError> {
         self.worst_case.add_steps(steps)
     }

@@ -385,10 +385,6 @@ impl<'a> Anchors<'a> for Notes<'a, '_> {
         Ok(())
     }
 
-    fn close_rule(&mut self) -> Result<(), QueryError> {
-        Ok(())
-    }
-
     fn pay(&mut self, steps: usize) -> Result<(), QueryError> {
         self.snapshot.budget.spend(steps);
         self.snapshot.budget.check()

@@ -32,10 +32,6 @@ impl Anchors<'static> for NoRows {
         Ok(())
     }
 
-    fn close_rule(&mut self) -> Result<()> {
-        Ok(())
-    }
-
     fn pay(&mut self, _: usize) -> Result<()> {
         Ok(())
     }

@@ -50,8 +50,12 @@ pub struct HiddenSearch<'s> {
     pub bytes: usize,
 }
 
-/// What a rule comes to for one viewer, for each of its branches. A row is visible if it passes any.
-pub(super) type Permits<'a> = Vec<Vec<Conditions<'a>>>;
+/// What a rule comes to for one viewer.
+pub(super) struct Permits<'a> {
+    /// For each of its branches. A row is visible if it passes any.
+    by_branch: Vec<Vec<Conditions<'a>>>,
+    have_lapsed: bool,
+}
 
 /// What one branch's permits count as.
 #[derive(Clone, Copy)]
@@ -80,10 +84,10 @@ impl Opened {
 
 impl Conditions<'_> {
     /// What marks this settled permit's conditions in a filter. `None` if it hides nothing.
-    fn guard(&self, parts: &Parts, purpose: Purpose) -> Option<Arc<Guard>> {
+    fn guard(&self, parts: &Parts, purpose: Purpose, has_lapsed: bool) -> Option<Arc<Guard>> {
         let (common, gate) = (&parts.guard, &parts.guard.gate);
         let lists_hints = matches!(purpose, Purpose::Partners) && !gate.hints().is_empty();
-        if !lists_hints && !common.has_remainder() {
+        if !lists_hints && !has_lapsed && !common.has_remainder() {
             return (*gate != Gate::default()).then(|| common.clone());
         }
         // A window of cells becomes keys, and so does a subquery that cannot be a link here.
@@ -107,6 +111,7 @@ impl Conditions<'_> {
             compared,
             linked: common.linked & joined.map(|on| ColumnMask(1 << on.0)).collect(),
             tests: tests.into(),
+            has_lapsed,
         }))
     }
 
@@ -142,7 +147,11 @@ impl<'a> Binder<'a, '_, '_> {
         let (all_permits, mut all) = (self.permits(rule, purpose)?, Selected::default());
         let listed = own.domains.listed();
         let primary_key = own.domains.table.key_columns();
-        for ((shape, parts), permits) in rule.shapes.iter().zip(&rule.parts).zip(all_permits.iter())
+        for ((shape, parts), permits) in rule
+            .shapes
+            .iter()
+            .zip(&rule.parts)
+            .zip(&all_permits.by_branch)
         {
             // Each side lists its own windows, so that together they make no more than was counted.
             let mut permits = permits.clone();
@@ -173,7 +182,7 @@ impl<'a> Binder<'a, '_, '_> {
             };
             permits.retain(|_| selected.most > 0);
             for both in &mut permits {
-                let guard = both.guard(parts, purpose);
+                let guard = both.guard(parts, purpose, all_permits.have_lapsed);
                 both.domains.intersect(&own.domains);
                 both.add_tests_and_joins(own);
                 // One row by the rule's own key can share its topic with whoever else follows it.
@@ -278,7 +287,7 @@ impl<'a> Binder<'a, '_, '_> {
         // A rule has no parameters, so it looks at no arguments.
         let plan = (&rule.plan, self.arguments);
         let mut binder = Binder::new(self.catalog, plan, self.viewer, self.anchors, Meter::Rule);
-        let mut permits = Permits::new();
+        let mut by_branch = Vec::new();
         let bound =
             (rule.plan.branches.chunks(1).zip(&rule.shapes)).try_for_each(|(branch, shape)| {
                 let mut found = Vec::with_capacity(1);
@@ -293,12 +302,15 @@ impl<'a> Binder<'a, '_, '_> {
                     (first.domains).add_listed(others.iter().map(|other| &other.domains));
                     found.truncate(1);
                 }
-                permits.push(found);
+                by_branch.push(found);
                 Ok(())
             });
         binder.finish();
-        self.anchors.close_rule().and(bound)?;
-        let permits = Rc::new(permits);
+        let have_lapsed = bound.map(|()| self.anchors.take_lapse())?;
+        let permits = Rc::new(Permits {
+            by_branch,
+            have_lapsed,
+        });
         self.permits.push((key, permits.clone()));
         Ok(permits)
     }

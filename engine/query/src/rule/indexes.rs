@@ -1,5 +1,6 @@
 //! The indexes that let a search stay among the rows that a rule shows, and what a publish says of them.
 
+use super::parts::{is_viewers, keys_of};
 use super::{Parts, Rule};
 use crate::{Catalog, Flag, Path, Table};
 use std::sync::Arc;
@@ -73,7 +74,8 @@ impl Rule {
             }
             wanted.extend((!has_keys_alone).then(|| copy(leading, Vec::new())));
         }
-        for &(id, columns) in self.parts.iter().flat_map(|parts| &parts.looked_up) {
+        let looked_up = self.parts.iter().flat_map(|parts| &parts.looked_up);
+        for (id, columns) in looked_up.copied().chain(self.viewers_keys(catalog)) {
             let table = catalog.table(id);
             let is_served =
                 columns.is_empty() || table.holds_events() || table.is_indexed_by(columns);
@@ -81,6 +83,18 @@ impl Rule {
         }
         wanted.extend(copies);
         wanted
+    }
+
+    /// The columns by which it picks the rows that mention the viewer.
+    fn viewers_keys(&self, catalog: &Catalog) -> impl Iterator<Item = (TableId, ColumnMask)> {
+        let inner = self.plan.subqueries.iter().flat_map(|it| &it.branches);
+        let anchors = self
+            .plan
+            .branches
+            .iter()
+            .chain(inner)
+            .flat_map(|it| &it.anchors);
+        (anchors.filter(|it| is_viewers(&it.step))).map(|it| keys_of(catalog, &it.step))
     }
 
     /// Those under whose keys there can be many stored rows.

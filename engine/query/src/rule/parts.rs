@@ -102,7 +102,7 @@ impl Parts {
     }
 }
 
-fn keys_of(catalog: &Catalog, step: &Step) -> (TableId, ColumnMask) {
+pub(super) fn keys_of(catalog: &Catalog, step: &Step) -> (TableId, ColumnMask) {
     (
         step.table,
         step.fixed() & !catalog.table(step.table).float_columns(),
@@ -122,8 +122,10 @@ fn is_block_list(plan: &Plan, condition: &Condition) -> bool {
 }
 
 fn is_viewers_own(subquery: &Subquery) -> bool {
-    subquery.branches.iter().all(|branch| {
-        let mut conditions = branch.anchors.iter().flat_map(|it| &it.step.conditions);
-        conditions.any(|(_, it)| *it == Condition::Compare(Comparison::Equal, Term::Viewer))
-    })
+    (subquery.branches.iter()).all(|branch| branch.anchors.iter().any(|it| is_viewers(&it.step)))
+}
+
+pub(super) fn is_viewers(step: &Step) -> bool {
+    let mut conditions = step.conditions.iter();
+    conditions.any(|(_, it)| *it == Condition::Compare(Comparison::Equal, Term::Viewer))
 }

@@ -50,6 +50,7 @@ struct TopicFinder<'a, 'b, 't> {
     count: usize,
     bytes: usize,
     worst_case: WorstCase,
+    has_lapsed: bool,
 }
 
 impl StandingQuery {
@@ -126,6 +127,7 @@ impl Subscription {
             count: 0,
             bytes: 0,
             worst_case: WorstCase::default(),
+            has_lapsed: false,
         };
         let bound = self.find_topics(&mut finder, viewer);
         bound.map_err(|error| blame(self.query.id, error))?;
@@ -236,6 +238,7 @@ impl<'a> Anchors<'a> for TopicFinder<'a, '_, '_> {
         self.worst_case
             .add_followed(selections.len(), &rows, meter)?;
         let (snapshot, is_open) = (self.snapshot, meter == Meter::Open);
+        self.has_lapsed |= meter == Meter::Rule && snapshot.has_lapsed(&selections, used, &rows);
         for mut selection in selections {
             let mut used = used;
             if !selection.links.is_empty() {
@@ -278,8 +281,8 @@ impl<'a> Anchors<'a> for TopicFinder<'a, '_, '_> {
         self.worst_case.add_search(self.snapshot, search)
     }
 
-    fn close_rule(&mut self) -> Result<(), QueryError> {
-        Ok(())
+    fn take_lapse(&mut self) -> bool {
+        std::mem::take(&mut self.has_lapsed)
     }
 
     fn pay(&mut self, steps: usize) -> Result<(), QueryError> {

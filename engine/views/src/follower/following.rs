@@ -7,6 +7,7 @@ use crate::Limits;
 use crate::deltas::TopicId;
 use crate::topics::{Subject, Topic, Topics};
 use std::collections::BTreeSet;
+use worldkeep_query::{Filter, Link};
 use worldkeep_schema::{Offset, TableId};
 use worldkeep_search::{Snapshot, work};
 
@@ -119,12 +120,18 @@ pub(super) fn for_each_commit(
     for filter in partners.chain([(&selection.filter, &selection.links[..])]) {
         reached.changes(filter, (reached.offset, until), |offset, rows| {
             let mut sides = [Offset(offset.0 - 1), offset].into_iter().zip(rows);
-            if sides
-                .any(|(at, row)| row.is_some_and(|row| reached.at(at).passes_filter(filter, row)))
-            {
+            if sides.any(|(at, row)| row.is_some_and(|row| matters(reached.at(at), filter, row))) {
                 visit(offset);
             }
         });
+    }
+}
+
+fn matters(at: Snapshot, (filter, links): (&Filter, &[Link]), row: &[u8]) -> bool {
+    match filter.guard.as_ref().is_some_and(|it| it.has_lapsed) {
+        // The commit may lie past the end of the permission.
+        true => at.permits(filter, row),
+        false => at.passes_filter((filter, links), row),
     }
 }
 

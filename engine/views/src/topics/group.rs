@@ -271,13 +271,13 @@ impl Group {
             filing,
             ..
         } = self.search();
-        let is_unknown = driver.is_some() || !gate.hints().is_empty();
         let has_key = |row| {
             self.index
                 .has(self.index.code_of_row((table, row), filing.equal))
         };
-        let may_have = |row| gate.passes_tests(table, row) && (is_unknown || has_key(row));
-        change.new.is_some_and(may_have)
+        let may_have = |row| gate.passes_tests(table, row) && (driver.is_some() || has_key(row));
+        !gate.hints().is_empty()
+            || change.new.is_some_and(may_have)
             || (change.new.is_none()
                 || gate.flag.is_some()
                 || change.columns.intersects(filing.equal))

@@ -176,7 +176,7 @@ impl Views {
             let needed = behind.chain(self.answers.values().map(|it| it.offset));
             needed.for_each(|offset| history.keep_after(offset));
         }
-        history.append(world.offset(), applied.tag(), changes);
+        history.append(world.offset(), world.time(), applied.tag(), changes);
     }
 
     /// Hands the viewers that did not get the commit at `offset` to followers.

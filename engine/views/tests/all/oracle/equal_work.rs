@@ -2,6 +2,7 @@
 //!
 //! The worlds have the same visible rows, permissions and numbers of hidden writes. Under a rule with
 //! a remainder, hidden rows also agree in their primary key and in the columns that the rule names.
+//! Where permissions change, each key has as many hidden rows and writes in both, since it may have been open.
 
 use super::generate::{self, Select};
 use super::sqlite::Sqlite;
@@ -12,6 +13,7 @@ use crate::tables::{self, encode};
 use fastrand::Rng;
 use std::collections::BTreeSet;
 use std::fmt::Debug;
+use std::time::Duration;
 use worldkeep_protocol::{Query, QueryId};
 use worldkeep_schema::{Schema, TableDef, TableId, TableKind, Type, Value, Visibility};
 use worldkeep_views::Limits;
@@ -49,7 +51,7 @@ struct World {
     writes: Vec<(TableDef, Vec<Value>, bool)>,
 }
 
-fn schema(rng: &mut Rng) -> (Schema, Vec<Differing>) {
+fn schema(rng: &mut Rng, permissions_change: bool) -> (Schema, Vec<Differing>) {
     let (mut schema, has_secrets) = (generate::schema(rng), rng.u8(..3) > 0);
     let mut has_remainder = Vec::new();
     for table in &mut schema.tables {
@@ -104,14 +106,12 @@ fn schema(rng: &mut Rng) -> (Schema, Vec<Differing>) {
             let may_block = !has_secrets
                 && rule.contains(":viewer")
                 && (rule.contains("NOT") || rule.contains("<>"));
-            // A search passes the rows whose permission has lately changed, if something else hides them too.
-            let hints = rule
-                .split(" AND ")
-                .filter(|it| it.contains("SELECT") && !it.contains(":viewer") && *it != rule);
+            let permissions = rule.split(" AND ").flat_map(|it| it.split(" OR "));
+            let permissions = permissions.filter(|it| permissions_change && it.contains("SELECT"));
             let named = if has_remainder {
                 rule.to_owned()
             } else {
-                hints.collect()
+                permissions.collect()
             };
             let is_named = |n: usize| {
                 !named.is_empty()
@@ -245,7 +245,8 @@ fn in_both<T: PartialEq + Debug>(
 
 fn play(seed: u64, tally: &mut Tally) {
     let mut rng = Rng::with_seed(seed);
-    let (schema, tables) = schema(&mut rng);
+    let permissions_change = rng.bool();
+    let (schema, tables) = schema(&mut rng, permissions_change);
     let mut limits = Limits {
         shuffle_seed: Some(seed),
         ..Limits::default()
@@ -263,7 +264,8 @@ fn play(seed: u64, tally: &mut Tally) {
     let mut count = |what, happened| *tally.entry(what).or_default() += usize::from(happened);
     for turn in 0..40 {
         for _ in 0..if turn == 0 { 80 } else { rng.usize(..10) } {
-            let table = rng.choice(&tables).unwrap();
+            let written = tables.len() - usize::from(turn > 0 && !permissions_change);
+            let table = rng.choice(&tables[..written]).unwrap();
             count("differing writes", write_twins(&mut rng, worlds, table));
         }
         let context = |what: &str| format!("seed {seed}, turn {turn}: {what}, with {standing:?}");
@@ -276,6 +278,7 @@ fn play(seed: u64, tally: &mut Tally) {
             let (set, from) = ([(QueryId(0), query)], *rng.choice(&offsets).unwrap());
             let replayed = in_both(worlds, &context("a resume"), |World { stage, .. }| {
                 stage.disconnect(PLAYER);
+                stage.pass(Duration::from_secs(6));
                 let resumed = stage.resume(PLAYER, &set, from);
                 stage.disconnect(PLAYER);
                 resumed.map(|it| it.map(|it| it.transactions.len()))
