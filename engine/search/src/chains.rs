@@ -126,11 +126,11 @@ impl ChainKey<'_> {
     /// A row that a hint hid at `offset` is filed under that value, for those who read from before it was hidden.
     fn hash_of(&self, row: &[u8], offset: Offset) -> Option<u32> {
         if let Some(flag) = self.flag {
-            flag.passes_tests(self.table, row).then_some(())?;
             let mut hints = self.logs.iter().zip(&flag.hints);
             if let Some((_, hint)) = hints.find(|(log, _)| !log.showed(self.table, row, offset)) {
                 return Some(!hash(&self.table.key_of(row, hint.columns())));
             }
+            flag.passes_tests(self.table, row).then_some(())?;
         }
         Some(hash(&self.table.key_of(row, self.columns)))
     }

@@ -11,6 +11,7 @@ use crate::ordered::Ties;
 use crate::route::{Route, Sought};
 use crate::sieve::{Known, Sieve};
 use crate::stored::KeyRange;
+use crate::written::Written;
 use std::ops::Bound::{Excluded, Included};
 use worldkeep_query::{Filter, HashKey, Link, Order, Table};
 use worldkeep_store::SlotId;
@@ -92,11 +93,11 @@ impl Cursor {
         self.rests.clear();
     }
 
-    /// Appends those that pass of about the next `count` rows.
+    /// Appends those that pass of about the next `count` rows, and were not `written`.
     pub fn read<'a>(
         &mut self,
         snapshot: Snapshot<'a, '_>,
-        (links, known): (&[Link], &mut Known),
+        (links, known, written): (&[Link], &mut Known, &Written),
         (count, out): (usize, &mut Vec<&'a [u8]>),
     ) {
         let Some(rest) = self.rests.last_mut() else {
@@ -104,12 +105,12 @@ impl Cursor {
         };
         if let Rest::Unique = rest {
             self.rests.clear();
-            return out.extend(
-                snapshot
-                    .scan_linked(&self.filter, links)
-                    .into_iter()
-                    .flatten(),
-            );
+            let table = snapshot.catalog.table(self.filter.table);
+            let rows = snapshot
+                .scan_linked(&self.filter, links)
+                .into_iter()
+                .flatten();
+            return out.extend(rows.filter(|row| !written.has(table, row)));
         }
         let (mut sought, mut met) = (snapshot.seek_without_links(&self.filter), Vec::new());
         sought.has_passed_links = self.has_passed_links;
@@ -118,7 +119,12 @@ impl Cursor {
         }
         let mut sieve = Sieve::new(snapshot, (&sought, None), (&self.filter, links));
         sieve.known = std::mem::take(known);
-        out.extend(met.into_iter().filter(|row| sieve.passes(row, false)));
+        for row in met {
+            match written.has(sought.table, row) {
+                true => _ = snapshot.budget.spend(1),
+                false => out.extend(sieve.passes(row, false).then_some(row)),
+            }
+        }
         *known = sieve.known;
     }
 

@@ -7,6 +7,7 @@ use crate::cursor::Cursor;
 use crate::joins::JoinedKeys;
 use crate::ordered::Ties;
 use crate::sieve::Known;
+use crate::written::Written;
 use worldkeep_query::{Filter, Link, Order, Selection};
 use worldkeep_schema::Offset;
 
@@ -32,6 +33,7 @@ struct Partners {
     link: Link,
     cursor: Cursor,
     keys: JoinedKeys,
+    written: Written,
 }
 
 struct Walk {
@@ -47,6 +49,7 @@ impl Pass {
             link: link.clone(),
             cursor: Cursor::new(snapshot, (link.filter.clone(), &[]), None).0,
             keys: JoinedKeys::default(),
+            written: Written::default(),
         });
         Pass {
             first,
@@ -66,14 +69,17 @@ impl Pass {
         selection: &Selection,
         offsets: (Offset, Offset),
     ) {
-        let Some(Partners { link, keys, .. }) = &mut self.partners else {
+        let Some(Partners {
+            link,
+            keys,
+            written,
+            ..
+        }) = &mut self.partners
+        else {
             return;
         };
-        let partners = (&link.filter, &[][..]);
-        snapshot.changes(partners, offsets, |_, [old, _]| {
-            let old = old.filter(|row| snapshot.passes_filter(partners, row));
-            self.waiting
-                .extend(old.and_then(|row| keys.filter_for(snapshot, (selection, link), row)));
+        written.add(snapshot, (&link.filter, &[]), offsets, |row| {
+            (self.waiting).extend(keys.filter_for(snapshot, (selection, link), row));
         });
     }
 
@@ -82,7 +88,7 @@ impl Pass {
         &mut self,
         snapshot: Snapshot<'a, '_>,
         (selection, count): (&Selection, usize),
-        was_written: impl Fn(&[u8]) -> bool,
+        written: &Written,
     ) -> Option<Vec<&'a [u8]>> {
         let mut rows = Vec::new();
         let Some(cursor) = self.cursor.as_mut().filter(|it| !it.is_finished()) else {
@@ -95,10 +101,9 @@ impl Pass {
             .map_or(count, |walk| count.min(walk.left.max(WALKED_ROWS_MIN)));
         cursor.read(
             snapshot,
-            (&selection.links, &mut self.known),
+            (&selection.links, &mut self.known, written),
             (count, &mut rows),
         );
-        rows.retain(|row| !was_written(row));
         if self.known.len() > KNOWN_MAX {
             self.known.clear();
         }
@@ -128,13 +133,21 @@ impl Pass {
             });
             return true;
         }
-        let Some(Partners { link, cursor, keys }) =
-            self.partners.as_mut().filter(|it| !it.cursor.is_finished())
+        let Some(Partners {
+            link,
+            cursor,
+            keys,
+            written,
+        }) = self.partners.as_mut().filter(|it| !it.cursor.is_finished())
         else {
             return false;
         };
         let mut rows = Vec::new();
-        cursor.read(snapshot, (&[], &mut Known::new()), (count, &mut rows));
+        cursor.read(
+            snapshot,
+            (&[], &mut Known::new(), written),
+            (count, &mut rows),
+        );
         self.waiting.extend(
             rows.iter()
                 .filter_map(|row| keys.filter_for(snapshot, (selection, link), row)),

@@ -6,8 +6,8 @@
 
 use crate::budget::work;
 use crate::pass::Pass;
+use crate::written::Written;
 use crate::{Search, Snapshot};
-use hashbrown::HashSet;
 use std::collections::BTreeSet;
 use worldkeep_query::{Key, Selection, Table};
 use worldkeep_schema::Offset;
@@ -34,8 +34,7 @@ struct Reading {
     pass: Pass,
     /// The history has been read up to here.
     known_until: Offset,
-    /// The primary keys of the rows that have been written since, and that its pass could meet.
-    written: HashSet<Key>,
+    written: Written,
     /// Rows that pass its filter, and whose links are yet to be tried.
     untried: Vec<Box<[u8]>>,
 }
@@ -111,8 +110,10 @@ impl Recollection {
                 false => rows_max.clamp(1, ROWS_PER_STEP),
             };
             snapshot.budget.spend(1);
-            let was_written = |row: &[u8]| reading.written.contains(&primary_key(table, row));
-            match reading.pass.step(snapshot, (selection, count), was_written) {
+            match reading
+                .pass
+                .step(snapshot, (selection, count), &reading.written)
+            {
                 Some(rows) => rows.into_iter().map(recalled).for_each(keep),
                 None => self.reading = None,
             }
@@ -126,7 +127,7 @@ impl Reading {
         Reading {
             pass: Pass::new(snapshot, selection, search.first.clone()),
             known_until: snapshot.offset,
-            written: HashSet::new(),
+            written: Written::default(),
             untried: Vec::new(),
         }
     }
@@ -138,22 +139,10 @@ impl Reading {
             snapshot.history.end_of_block(self.known_until),
         );
         self.known_until = offsets.1;
-        let (filter, mut changes) = (&selection.filter, Vec::new());
-        let (table, selected) = (
-            snapshot.catalog.table(filter.table),
-            (filter, &selection.links[..]),
-        );
-        snapshot.changes(selected, offsets, |_, rows| changes.push(rows));
-        for [old, new] in changes.into_iter().rev() {
-            // Only a row's first change has it as it was. The viewer may never have seen the others.
-            let mut rows = old.into_iter().chain(new);
-            if let Some(row) = rows.find(|row| filter.permits(table, row))
-                && self.written.insert(primary_key(table, row))
-            {
-                let old = old.filter(|row| snapshot.passes_filter(selected, row));
-                self.untried.extend(old.map(Box::from));
-            }
-        }
+        let selected = (&selection.filter, &selection.links[..]);
+        (self.written).add(snapshot, selected, offsets, |row| {
+            self.untried.push(row.into())
+        });
         self.pass.note_commits(snapshot, selection, offsets);
     }
 }

@@ -67,9 +67,9 @@ impl<'a: 'f, 'f> Scan<'a, 'f> {
             self.rewritten.extend(old.map(|row| (row, true)));
         });
         let present = self.rewritten.iter().filter(|it| *it.1).map(|it| *it.0);
-        self.restored = present
-            .filter(|row| self.sieve.passes(row, false))
-            .collect();
+        // A hidden row's later values can look like its first, since its other changes were not met.
+        let shown = present.filter(|row| snapshot.permits(filter, row));
+        self.restored = shown.filter(|row| self.sieve.passes(row, false)).collect();
     }
 
     fn add_unfiled(&mut self, snapshot: Snapshot<'a, '_>, sought: &Sought<'a, 'f>) {

@@ -267,14 +267,15 @@ impl Domains<'_> {
 
     /// The same for what a rule opens. A column of which it only excludes values is not listed, or
     /// one looked-up value would turn one range into every other value of an optional byte.
-    pub fn settle_permit(&mut self, to_be_listed: ColumnMask) {
+    /// Nor are the `flagged` columns, whose ranges the branch's indexes have applied.
+    pub fn settle_permit(&mut self, to_be_listed: ColumnMask, flagged: ColumnMask) {
         let only_excludes = |it: &Domain| {
             let is_whole = it.low == Excluded(Scalar::Null) && it.high == Unbounded;
             is_whole && it.listed.is_none() && !it.excluded.is_empty()
         };
         let excluding = self.columns.iter().filter(|it| only_excludes(&it.1));
         let unlisted = excluding.fold(0, |mask, (column, _)| mask | 1 << column);
-        self.settle_without(to_be_listed, ColumnMask(unlisted));
+        self.settle_without(to_be_listed, ColumnMask(unlisted) | flagged);
     }
 
     /// No window on the `unlisted` columns becomes a list of cells.

@@ -164,11 +164,13 @@ impl<'a> Binder<'a, '_, '_> {
                     &mut copy
                 }
             };
+            let tests = parts.guard.gate.flag.iter().flat_map(|flag| &flag.tests);
+            let flagged = ColumnMask::from_iter(tests.map(Test::columns)) & !parts.guard.compared;
             // Each cell that could not steer a search would pass over the same rows.
             (own.domains).settle_without(shape.equal, !parts.guard.steering_columns());
             permits
                 .iter_mut()
-                .for_each(|permit| permit.domains.settle_permit(listed));
+                .for_each(|permit| permit.domains.settle_permit(listed, flagged));
             let opened = Opened::new(shape, &permits);
             let selected = self.price(own, (shape, opened), purpose)?;
             let mut made = 0;

@@ -263,9 +263,14 @@ fn play(seed: u64, tally: &mut Tally) {
     let (mut standing, mut offsets) = (None::<Query>, Vec::new());
     let mut count = |what, happened| *tally.entry(what).or_default() += usize::from(happened);
     for turn in 0..40 {
+        // A commit that opens or closes a key tries both sides of the rows that it writes under it.
+        let written = match tables.split_last().unwrap() {
+            _ if turn == 0 => &tables,
+            (secret, _) if permissions_change && rng.u8(..4) == 0 => std::slice::from_ref(secret),
+            (_, others) => others,
+        };
         for _ in 0..if turn == 0 { 80 } else { rng.usize(..10) } {
-            let written = tables.len() - usize::from(turn > 0 && !permissions_change);
-            let table = rng.choice(&tables[..written]).unwrap();
+            let table = rng.choice(written).unwrap();
             count("differing writes", write_twins(&mut rng, worlds, table));
         }
         let context = |what: &str| format!("seed {seed}, turn {turn}: {what}, with {standing:?}");
