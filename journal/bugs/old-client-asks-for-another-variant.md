@@ -25,3 +25,5 @@ A setting by which an operator vouches for the old order was not built. Newer SD
 
 **Tests.** `an_old_client_may_give_a_variant_only_by_name`, which failed before the fix, and `a_struct_is_refused_only_if_another_order_could_change_it`. The first replaces
 a test that expected an old client's number to be served until a publish changed its name. It now expects that of a newer client.
+
+**Since 0.2.0,** nodes refuse clients of 0.1.0, so the code and the tests that served those [are gone](../client-protocol-2.md).

@@ -10,3 +10,5 @@ positions, so after a conversion from `(x, y)` to `(zone, x, y)` an old client w
 **Fix.** Tuples, tuple structs and tuple variants are not trimmed, though structs inside them are. The client stops as incompatible, as released ones do.
 
 **Tests.** "a tuple that has grown is not read by position", in each SDK's own tests. The conformance suite's tuples are in a struct that both of its modules share.
+
+**Since 0.2.0,** nodes refuse clients of 0.1.0, so the code and the tests that served those [are gone](../client-protocol-2.md).

@@ -14,3 +14,5 @@ Sending the events in transactions of their own was not built: the cache would b
 **Cost.** A reconnect, where there was a silent gap. In a fuzzer's run with such clients, 65 snapshots became 2 reconnects.
 
 **Test.** `an_old_client_is_disconnected_rather_than_miss_events_in_silence`, in the sessions.
+
+**Since 0.2.0,** nodes refuse clients of 0.1.0, so the code and the tests that served those [are gone](../client-protocol-2.md).

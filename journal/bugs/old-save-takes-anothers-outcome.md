@@ -75,3 +75,5 @@ call still needs its true outcome.
 
 **Tests.** Those in the sessions' `twins.rs`. `a_reloaded_tab_is_not_given_the_outcome_of_its_twins_call` had been expected to fail.
 `a_lone_client_that_is_reloaded_twice_gets_its_outcome` asked for the opposite from the same bytes, and is gone.
+
+**Since 0.2.0,** nodes refuse clients of 0.1.0, so the code and the tests that served those [are gone](../client-protocol-2.md).
