@@ -1,7 +1,7 @@
 //! Rust bindings. The derives of `worldkeep-schema` do the encoding.
 
-use crate::HEADER;
 use crate::names::{Names, inline_payload, is_tuple};
+use crate::{HEADER, numbers_fit};
 use worldkeep_schema::{CallDef, Field, Schema, SchemaError, TableDef, Type};
 
 const KEYWORDS: &str = "abstract as async await become box break const continue do dyn else enum \
@@ -81,7 +81,19 @@ fn declaration(names: &Names, name: &str, ty: &Type) -> Written {
         }
         _ => unreachable!("only structs and enums have names"),
     };
-    Ok(format!("{}pub {item}\n", derives(ty, "")))
+    Ok(format!("{}{}pub {item}\n", derives(ty, ""), repr(ty)))
+}
+
+/// Numbered variants need one if they have payloads, or pass a small target's `isize`.
+fn repr(ty: &Type) -> &'static str {
+    match ty {
+        Type::Enum(inner) if !inner.has_own_numbers() => "",
+        Type::Enum(inner) if numbers_fit::<i32>(inner) => "#[repr(i32)]\n",
+        Type::Enum(inner) if numbers_fit::<i64>(inner) => "#[repr(i64)]\n",
+        Type::Enum(inner) if numbers_fit::<u64>(inner) => "#[repr(u64)]\n",
+        Type::Enum(_) => "#[repr(i128)]\n",
+        _ => "",
+    }
 }
 
 fn variant(names: &Names, variant: &Field) -> Written {
@@ -91,7 +103,11 @@ fn variant(names: &Names, variant: &Field) -> Written {
         Some(fields) => format!(" {}", named_fields(names, fields, "        ", "", &[])?),
         None => format!("({})", spell(names, &variant.ty)),
     };
-    Ok(format!("    {}{payload},\n", identifier(&variant.name)?))
+    let number = (variant.number).map_or(String::new(), |number| format!(" = {number}"));
+    Ok(format!(
+        "    {}{payload}{number},\n",
+        identifier(&variant.name)?
+    ))
 }
 
 /// A type without floats can be part of a key, which must be ordered and hashed.

@@ -1,7 +1,7 @@
 //! TypeScript bindings: a static type for everything, and the descriptions that the SDK decodes by.
 
 use crate::HEADER;
-use crate::names::Names;
+use crate::names::{NamedType, Names};
 use worldkeep_schema::{CallDef, Field, Schema, TableDef, Type};
 
 pub fn write(schema: &Schema) -> String {
@@ -45,7 +45,29 @@ pub fn write(schema: &Schema) -> String {
         "export const calls = {{\n{}}};\n",
         calls.collect::<String>()
     ));
+    let numbers = String::from_iter(names.types.iter().filter_map(numbers));
+    items.push(format!(
+        "/** The number that the game gives each variant. */\nexport const numbers = {{\n{numbers}}} as const;\n"
+    ));
     items.join("\n")
+}
+
+/// They are all `bigint`s if a `number` cannot hold one of them.
+fn numbers(named: &NamedType) -> Option<String> {
+    let Type::Enum(inner) = named.ty else {
+        return None;
+    };
+    let are_safe = inner
+        .numbers()
+        .all(|number| number.unsigned_abs() < 1 << f64::MANTISSA_DIGITS);
+    let suffix = if are_safe { "" } else { "n" };
+    let entries = (inner.fields.iter().zip(inner.numbers()))
+        .map(|(variant, number)| format!("{}: {number}{suffix}", property(&variant.name)));
+    Some(format!(
+        "  {}: {{ {} }},\n",
+        named.name,
+        join(entries, ", ")
+    ))
 }
 
 fn table(names: &Names, row: &str, table: &TableDef) -> String {
@@ -130,7 +152,7 @@ fn declaration(names: &Names, name: &str, ty: &Type) -> String {
     }
 }
 
-fn variant(names: &Names, Field { name, ty }: &Field) -> String {
+fn variant(names: &Names, Field { name, ty, .. }: &Field) -> String {
     let value = match ty {
         Type::Struct(inner) if inner.fields.is_empty() => String::new(),
         _ => format!("; readonly value: {}", spell(names, ty)),

@@ -45,9 +45,14 @@ fn call(id: u32, name: &str, parameters: Vec<Field>, value: Type, access: Access
     }
 }
 
+fn numbered(name: &str, numbers: [i128; 3]) -> Type {
+    let variants = ["First", "Number", "__proto__"].map(|name| (name, Type::unit()));
+    Type::numbered_enumeration(name, fields(variants), &numbers)
+}
+
 fn schema() -> Schema {
     let point = |ty: Type| Type::structure("Point", fields([("x", ty.clone()), ("y", ty)]));
-    let shape = Type::enumeration(
+    let shape = Type::numbered_enumeration(
         "Shape",
         fields([
             ("None", Type::unit()),
@@ -55,7 +60,9 @@ fn schema() -> Schema {
             ("Pair", <(u8, String)>::ty()),
             ("Single", <(u64,)>::ty()),
             ("Boxed", Type::structure("", fields([("type", Type::Bool)]))),
+            ("Number", Type::U8),
         ]),
+        &[9, 10, -1, 0, 1, 2],
     );
     let nine = (0..9).map(|at| Field::new(at.to_string(), Type::U8));
     let trade = fields([
@@ -74,6 +81,8 @@ fn schema() -> Schema {
         ),
         ("marker", Type::structure("Vec", Vec::new())),
         ("__proto__", Type::Duration),
+        ("flag", numbered("Flag", [u64::MAX.into(), 1, 2])),
+        ("debt", numbered("Debt", [0, -(1 << 40), 5])),
     ]);
     Schema {
         tables: vec![
@@ -188,6 +197,33 @@ fn rust_bindings_describe_the_schema_that_they_came_from() {
     check_table::<bindings::Row3dPing>();
     check_call::<bindings::TradeCall>();
     check_call::<bindings::Reset>();
+}
+
+#[test]
+fn rust_bindings_keep_the_numbers_of_variants() {
+    assert_eq!(bindings::Flag::First as u64, u64::MAX);
+    assert_eq!(bindings::Debt::Number as i64, -(1 << 40));
+    assert_eq!(
+        bindings::Flag::ty(),
+        numbered("Flag", [u64::MAX.into(), 1, 2])
+    );
+    let Type::Enum(shape) = bindings::Shape::ty() else {
+        panic!("it is an enum");
+    };
+    assert_eq!(Vec::from_iter(shape.numbers()), [9, 10, -1, 0, 1, 2]);
+}
+
+#[test]
+fn numbers_that_cannot_be_written_are_an_error() {
+    let error = |numbers| {
+        let columns = fields([("tier", numbered("Tier", numbers))]);
+        let (tables, calls) = (vec![table(0, "t", columns, &[0])], Vec::new());
+        worldkeep_codegen::csharp(&Schema { tables, calls })
+            .unwrap_err()
+            .0
+    };
+    assert!(error([1, 0, 1]).contains("the variant number `1` appears twice"));
+    assert!(error([-1, 0, 1 << 63]).contains("the numbers of `Tier` need more than"));
 }
 
 #[test]

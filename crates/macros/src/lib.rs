@@ -56,7 +56,7 @@ pub fn module(input: TokenStream) -> TokenStream {
 }
 
 /// Encodes a struct as its fields in order, and an enum as its variant's index and fields.
-#[proc_macro_derive(Codec)]
+#[proc_macro_derive(Codec, attributes(codec))]
 pub fn derive_codec(input: TokenStream) -> TokenStream {
     derive::expand(input, derive::codec::expand)
 }

@@ -142,8 +142,7 @@ mod tests {
 
     /// Checks the splice between two rows of one column, and returns it.
     fn splice_between<T: Codec + Typed>(old: &T, new: &T) -> Vec<u8> {
-        let (name, ty) = ("value".into(), T::ty());
-        let layout = RowLayout::new(&[Field { name, ty }], &[]);
+        let layout = RowLayout::new(&[Field::new("value", T::ty())], &[]);
         let (old, new) = (old.to_bytes(), new.to_bytes());
         let (mut splice, mut row) = (Vec::new(), Vec::new());
         write(&layout, &old, &new, &mut splice);

@@ -205,6 +205,17 @@ impl<const N: usize> Codec for [u8; N] {
     }
 }
 
+/// For a variant's number. No column has this type.
+impl Codec for i128 {
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.extend_from_slice(&self.to_le_bytes());
+    }
+
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        reader.array().map(i128::from_le_bytes)
+    }
+}
+
 impl<T: Codec> Codec for Vec<T> {
     #[inline]
     fn encode(&self, out: &mut Vec<u8>) {

@@ -11,6 +11,7 @@ pub struct Schema {
 #[derive(Clone, Debug, Codec, Eq, PartialEq)]
 pub struct TableDef {
     pub id: TableId,
+    #[codec(attributes_first)]
     pub name: String,
     pub kind: TableKind,
     pub columns: Vec<Field>,
@@ -29,6 +30,7 @@ pub enum TableKind {
 
 #[derive(Clone, Debug, Codec, Eq, PartialEq)]
 pub struct IndexDef {
+    #[codec(attributes_first)]
     pub name: String,
     /// Positions in the table's columns.
     pub columns: Vec<u16>,
@@ -56,6 +58,7 @@ pub enum Visibility {
 #[derive(Clone, Debug, Codec, Eq, PartialEq)]
 pub struct CallDef {
     pub id: CallId,
+    #[codec(attributes_first)]
     pub name: String,
     pub parameters: Vec<Field>,
     pub value: Type,

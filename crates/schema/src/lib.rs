@@ -7,6 +7,7 @@
 extern crate self as worldkeep_schema;
 
 mod allowance;
+mod attributes;
 mod codec;
 mod definition;
 mod ids;
@@ -26,6 +27,8 @@ mod value;
 mod widening;
 
 pub use allowance::Allowance;
+#[doc(hidden)]
+pub use attributes::Attributes;
 pub use codec::{Codec, write_bytes, write_varint};
 pub use definition::{
     Access, CallDef, IndexDef, IndexKind, Schema, TableDef, TableKind, Visibility,

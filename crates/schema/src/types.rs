@@ -31,14 +31,19 @@ pub enum Type {
 #[derive(Clone, Debug, Codec, Eq, Hash, PartialEq)]
 pub struct Composite {
     /// For generated code only. Empty for a tuple or a variant's payload.
+    #[codec(attributes_first)]
     pub name: String,
     pub fields: Vec<Field>,
 }
 
 #[derive(Clone, Debug, Codec, Eq, Hash, PartialEq)]
 pub struct Field {
+    #[codec(attributes_first)]
     pub name: String,
     pub ty: Type,
+    /// A variant's own number, unless it follows the one before: see [`Composite::numbers`].
+    #[codec(attribute = 1)]
+    pub number: Option<i128>,
 }
 
 impl Field {
@@ -46,12 +51,27 @@ impl Field {
         Field {
             name: name.into(),
             ty,
+            number: None,
         }
     }
 }
 
 impl Composite {
-    /// Reads an enum's variant number.
+    /// The numbers that the game gives this enum's variants, as in `Iron = 2`. They are for generated
+    /// code only: a value holds its variant's position.
+    pub fn numbers(&self) -> impl Iterator<Item = i128> {
+        self.fields.iter().scan(-1_i128, |last, variant| {
+            *last = variant.number.unwrap_or(last.wrapping_add(1));
+            Some(*last)
+        })
+    }
+
+    /// Whether any variant's number is not its position.
+    pub fn has_own_numbers(&self) -> bool {
+        self.fields.iter().any(|variant| variant.number.is_some())
+    }
+
+    /// Reads the position of an enum's variant.
     pub(crate) fn read_variant(
         &self,
         reader: &mut Reader<'_>,
@@ -82,6 +102,34 @@ impl Type {
             name: name.into(),
             fields,
         })
+    }
+
+    /// An enum whose variants have these numbers.
+    pub fn numbered_enumeration(
+        name: impl Into<String>,
+        mut variants: Vec<Field>,
+        numbers: &[i128],
+    ) -> Self {
+        let mut next = 0;
+        for (variant, &number) in variants.iter_mut().zip(numbers) {
+            variant.number = (number != next).then_some(number);
+            next = number.wrapping_add(1);
+        }
+        Type::enumeration(name, variants)
+    }
+
+    /// Forgets the numbers of variants, at any depth. No value changes its bytes.
+    pub fn clear_numbers(&mut self) {
+        match self {
+            Type::Option(inner) | Type::List(inner) => inner.clear_numbers(),
+            Type::Struct(inner) | Type::Enum(inner) => {
+                for field in &mut inner.fields {
+                    field.number = None;
+                    field.ty.clear_numbers();
+                }
+            }
+            _ => {}
+        }
     }
 
     /// Whether values of this type take no bytes.

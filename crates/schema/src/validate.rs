@@ -98,6 +98,7 @@ fn check_type(ty: &Type, depth: usize) -> Checked {
                 check_names("type", [&inner.name].into_iter())?;
             }
             check_names("field", inner.fields.iter().map(|field| &field.name))?;
+            distinct("the variant number", inner.numbers())?;
         }
         _ => {}
     }

@@ -324,3 +324,31 @@ fn a_finite_float_is_not_written_as_an_infinite_one() {
         assert_eq!(write(float), Ok(()));
     }
 }
+
+#[test]
+fn a_definition_has_attributes_only_if_it_needs_them_and_unknown_ones_are_passed_over() {
+    use worldkeep_schema::Field;
+    let plain = Field::new("a", Type::U8);
+    assert_eq!(plain.to_bytes(), b"\x01a\x01");
+    assert_eq!(
+        Field::from_bytes(b"\x01#\x01\x63\x02xy\x01a\x01"),
+        Ok(plain.clone())
+    );
+
+    let numbered = Field {
+        number: Some(-1),
+        ..plain
+    };
+    let bytes = [&b"\x01#\x01\x01\x11\x01"[..], &[0xff; 16], b"\x01a\x01"].concat();
+    assert_eq!(numbered.to_bytes(), bytes);
+    assert_eq!(Field::from_bytes(&bytes), Ok(numbered));
+    for at in 0..bytes.len() {
+        assert!(Field::from_bytes(&bytes[..at]).is_err());
+        for byte in 0..=u8::MAX {
+            let changed = [&bytes[..at], &[byte], &bytes[at + 1..]].concat();
+            if let Ok(field) = Field::from_bytes(&changed) {
+                assert_eq!(Field::from_bytes(&field.to_bytes()), Ok(field));
+            }
+        }
+    }
+}

@@ -71,6 +71,10 @@ pub(crate) fn load(mut runtime: impl Runtime) -> Result<Box<dyn Logic>, CompileE
 fn read_description(reply: &[u8]) -> Result<Description, String> {
     let description = Description::from_bytes(reply.get(1..).unwrap_or_default())
         .map_err(|error| format!("the module's description of itself is malformed: {error}"))?;
+    // Decoding passes over attributes that it does not know, and one might be a safeguard.
+    if description.to_bytes() != reply[1..] {
+        return Err("the module was built with a newer Worldkeep; upgrade the nodes first".into());
+    }
     description.schema.validate().map_err(|error| error.0)?;
     Ok(description)
 }

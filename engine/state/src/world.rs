@@ -388,7 +388,7 @@ fn bad_arguments(call: &CallDef, arguments: &[u8], error: DecodeError) -> Refusa
     let mut reader = Reader::new(arguments);
     let bad = (call.parameters.iter()).find(|each| each.ty.skip(&mut reader).is_err());
     Refusal::BadArguments(match bad {
-        Some(Field { name, ty }) => format!("`{name}` ({ty}): {error}"),
+        Some(Field { name, ty, .. }) => format!("`{name}` ({ty}): {error}"),
         None => error.to_string(),
     })
 }

@@ -24,6 +24,15 @@ namespace Worldkeep.Tests
             Check.Equal(0, client.PendingCalls);
         }
 
+        public static void AnEnumHasTheGamesNumbersAndIsSentByPosition()
+        {
+            Check.Equal((1, 2, 10), ((int)Tier.Wood, (int)Tier.Iron, (int)Tier.Gold));
+            Check.Equal("01", Hex.Format(Codecs.Tier.Encode((Tier)2)));
+            Check.Equal(10, (int)Codecs.Tier.Decode(Hex.Parse("02")));
+            Check.Equal("0 is no variant of Tier", Check.Throws<ArgumentException>(() => Codecs.Tier.Encode(default)).Message);
+            Check.Equal(300, new Bindings.Shape.Label().Number);
+        }
+
         public static void IntegersConvertWhereTheyFit()
         {
             foreach (sbyte value in new sbyte[] { -128, -1, 0, 1, 127 })

@@ -2,7 +2,7 @@
 
 import { Reader } from "./binary.js";
 import * as c from "./codec.js";
-import { fieldsCodec, typeCodec } from "./types.js";
+import { fieldsCodec, nameCodec, typeCodec } from "./types.js";
 
 export const VERSION = 2;
 export const PATH = "/v1/connect";
@@ -174,14 +174,14 @@ export const sizedOutcome = sized(outcome);
 
 const table = {
   id: c.u16,
-  name: c.string,
+  name: nameCodec,
   kind: c.variants({ Rows: c.unit, Events: c.unit }),
   columns: fieldsCodec,
   key: c.list(c.u16),
 };
 const shape = c.struct(table);
 const index = c.struct({
-  name: c.string,
+  name: nameCodec,
   columns: c.list(c.u16),
   kind: c.variants({ Hash: c.unit, Ordered: c.unit }),
   unique: c.bool,
@@ -197,7 +197,7 @@ const schema = c.struct({
   calls: c.list(
     c.struct({
       id: c.u32,
-      name: c.string,
+      name: nameCodec,
       parameters: fieldsCodec,
       value: typeCodec,
       error: typeCodec,

@@ -62,11 +62,23 @@ function codecsFor(fields: readonly Field[]): c.Fields {
   return fields.map(([name, type]) => [name, codecFor(type)]);
 }
 
+const attributes = c.list(c.tuple(c.u32, c.bytes));
+/** The name of anything in a schema. Attributes may precede it, and this SDK needs none of them. */
+export const nameCodec: c.Codec<string> = {
+  read(reader) {
+    const name = c.string.read(reader);
+    if (name !== "#") return name;
+    attributes.read(reader);
+    return c.string.read(reader);
+  },
+  write: c.string.write,
+};
+
 const nested = c.lazy(() => typeCodec);
-export const fieldsCodec: c.Codec<readonly Field[]> = c.list(c.tuple(c.string, nested));
+export const fieldsCodec: c.Codec<readonly Field[]> = c.list(c.tuple(nameCodec, nested));
 /** A struct's or an enum's own name matters only to generated code. */
 const composite = c.mapped(
-  c.tuple(c.string, fieldsCodec),
+  c.tuple(nameCodec, fieldsCodec),
   ([, fields]) => fields,
   (fields) => ["", fields] as const,
 );

@@ -5,7 +5,14 @@ use syn::{Data, DeriveInput, Fields};
 pub fn expand(input: &DeriveInput, schema: &Tokens) -> syn::Result<Tokens> {
     let name = &input.ident;
     let mut types = Vec::new();
+    let mut keeps_all_bytes = true;
     let (encode, decode) = match &input.data {
+        Data::Struct(data)
+            if let Some(bodies) = super::attributes::bodies(&data.fields, schema) =>
+        {
+            keeps_all_bytes = false;
+            bodies
+        }
         Data::Struct(data) => {
             types.extend(data.fields.iter().map(|field| &field.ty));
             let (pattern, write, read) = fields(&quote!(Self), &data.fields, schema);
@@ -47,7 +54,7 @@ pub fn expand(input: &DeriveInput, schema: &Tokens) -> syn::Result<Tokens> {
             #[inline]
             #[allow(unconditional_recursion)]
             fn is_exact() -> ::core::primitive::bool {
-                true #(&& <#types as #schema::Codec>::is_exact())*
+                #keeps_all_bytes #(&& <#types as #schema::Codec>::is_exact())*
             }
         }
     })

@@ -1,5 +1,6 @@
 //! Derives `Codec`, `Typed` and `Row`. The traits are documented in `worldkeep-schema`.
 
+mod attributes;
 pub(crate) mod codec;
 mod recursion;
 pub(crate) mod row;

@@ -1,5 +1,5 @@
 use proc_macro2::TokenStream as Tokens;
-use quote::{quote, quote_spanned};
+use quote::{format_ident, quote, quote_spanned};
 use syn::ext::IdentExt;
 use syn::{Data, DataEnum, DeriveInput, Fields, Ident};
 
@@ -15,7 +15,15 @@ pub fn expand(input: &DeriveInput, schema: &Tokens) -> syn::Result<Tokens> {
                 let payload = describe("", &variant.fields, schema);
                 quote!(#schema::Field::new(#name, #payload))
             });
-            quote!(#schema::Type::enumeration(#name, ::std::vec![#(#variants),*]))
+            let variants = quote!(::std::vec![#(#variants),*]);
+            match discriminants(input, data) {
+                Some(numbers) => quote!(#schema::Type::numbered_enumeration(
+                    #name,
+                    #variants,
+                    &const { #numbers }.map(|number| number as ::core::primitive::i128),
+                )),
+                None => quote!(#schema::Type::enumeration(#name, #variants)),
+            }
         }
         Data::Union(_) => return Err(syn::Error::new_spanned(ident, "a union has no type")),
     };
@@ -46,10 +54,22 @@ fn sorts_as_derived(input: &DeriveInput, schema: &Tokens) -> Tokens {
     quote!((#own) #(&& <#types as #schema::Typed>::SORTS_AS_DERIVED)*)
 }
 
-/// Works them out as the compiler does, since an enum with fields cannot be cast.
 fn discriminants_ascend(input: &DeriveInput, data: &DataEnum) -> Tokens {
-    if (data.variants.iter()).all(|variant| variant.discriminant.is_none()) {
+    let Some(numbers) = discriminants(input, data) else {
         return quote!(true);
+    };
+    let (earlier, later) = (0..data.variants.len() - 1, 1..data.variants.len());
+    quote!({
+        let _numbers = #numbers;
+        true #(&& _numbers[#earlier] < _numbers[#later])*
+    })
+}
+
+/// An array of them, if any is written out. It works them out as the compiler does, since an enum
+/// with fields cannot be cast.
+fn discriminants(input: &DeriveInput, data: &DataEnum) -> Option<Tokens> {
+    if (data.variants.iter()).all(|variant| variant.discriminant.is_none()) {
+        return None;
     }
     let mut integer = quote!(isize);
     for repr in input.attrs.iter().filter(|it| it.path().is_ident("repr")) {
@@ -65,17 +85,18 @@ fn discriminants_ascend(input: &DeriveInput, data: &DataEnum) -> Tokens {
             }
         });
     }
-    let mut values = data.variants.iter().map(|it| it.discriminant.as_ref());
-    let first = (values.next().flatten()).map_or(quote!(0), |(_, value)| quote!(#value));
-    let rest = values.map(|it| it.map_or(quote!(_last + 1), |(_, value)| quote!(#value)));
-    quote!({
-        let (_last, ascending): (#integer, bool) = (#first, true);
-        #(
-            let next: #integer = #rest;
-            let (_last, ascending) = (next, ascending && _last < next);
-        )*
-        ascending
-    })
+    let names = Vec::from_iter((0..data.variants.len()).map(|at| format_ident!("number_{at}")));
+    let values = data.variants.iter().enumerate().map(|(at, variant)| {
+        match (&variant.discriminant, names[..at].last()) {
+            (Some((_, value)), _) => quote!(#value),
+            (None, Some(before)) => quote!(#before + 1),
+            (None, None) => quote!(0),
+        }
+    });
+    Some(quote!({
+        #(let #names: #integer = #values;)*
+        [#(#names),*]
+    }))
 }
 
 /// A newtype is encoded as what it wraps, so it is described that way too.

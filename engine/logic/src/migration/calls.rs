@@ -126,7 +126,7 @@ fn recode(
 ) -> Result<(Recode, Vec<String>), String> {
     let gone = (0..old.len()).filter(|&position| !sources.contains(&Some(position)));
     let mut dropped = Vec::from_iter(gone.map(|position| old[position].name.clone()));
-    let source = |(Field { name, ty }, found): (&Field, &Option<usize>)| match *found {
+    let source = |(Field { name, ty, .. }, found): (&Field, &Option<usize>)| match *found {
         Some(position) => Recode::between(&old[position].ty, ty, &mut dropped)
             .map(|recode| Source::Old(position, recode))
             .map_err(|problem| format!("`{name}`: {problem}")),

@@ -24,8 +24,11 @@ fn name(conversion: &Conversion) -> &str {
     conversion.function.rsplit("::").next().unwrap_or_default()
 }
 
+/// Variants' numbers are left out: they change no value, and the world remembers parameters without them.
 fn takes(conversion: &Conversion) -> Type {
-    Type::structure("", conversion.from.clone())
+    let mut parameter = Type::structure("", conversion.from.clone());
+    parameter.clear_numbers();
+    parameter
 }
 
 fn by_name(table: TableId, conversion: &Conversion) -> Fact {
@@ -175,7 +178,7 @@ impl Choice<'_> {
             running.peek().is_none() && !is_remembered(by_name) && is_remembered(hashed);
         is_only_hashed
             || is_remembered(by_name_and_parameter)
-            || running.any(|it| it.from == conversion.from)
+            || running.any(|it| takes(it) == takes(conversion))
     }
 
     /// Of the new conversions that read the stored rows, the one that all the others would read too.

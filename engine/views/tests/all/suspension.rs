@@ -103,7 +103,7 @@ fn a_parameter_keeps_its_meaning_when_its_type_is_reordered_or_its_query_is_refu
     let before = offers(["Sword", "Shield"], ["x", "y"]);
     let first_variant = || Value::Enum(0, Box::new(Value::Struct(Vec::new())));
     for (column, value) in [(1, first_variant()), (2, Value::Struct(row![1u32, 2u32]))] {
-        let Field { name, ty } = &before.tables[0].columns[column];
+        let Field { name, ty, .. } = &before.tables[0].columns[column];
         let query = || Query::new(format!("SELECT id FROM offer WHERE {name} = :wanted"));
         let mut stage = Stage::new(before.clone());
         stage

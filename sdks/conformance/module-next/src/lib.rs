@@ -46,5 +46,5 @@ pub fn entitle(cx: &Context, id: u32, name: String) -> Result<()> {
 
 module! {
     tables: [Title, Account, Receipt, Note, Sample],
-    calls: [Entitle, Open, Remove, Relocate, Transfer, Crash, WriteNote, Keep, Reset, ThrowOut],
+    calls: [Entitle, Open, Remove, Relocate, Transfer, Crash, WriteNote, Keep, Reset, ThrowOut, Appraise],
 }

@@ -44,10 +44,18 @@ pub struct Values {
 }
 
 #[data]
+#[repr(i16)]
 pub enum Shape {
-    Empty,
-    Label(String),
-    Box { width: u32, height: u32 },
+    Empty = -1,
+    Label(String) = 300,
+    Box { width: u32, height: u32 } = 7,
+}
+
+#[data]
+pub enum Tier {
+    Wood = 1,
+    Iron,
+    Gold = 10,
 }
 
 #[data]
@@ -112,6 +120,12 @@ pub fn keep(cx: &Context, name: String, number: u64, values: Values) -> Result<V
         values: values.clone(),
     });
     Ok(values)
+}
+
+/// Returns the tier's number, as the logic sees it.
+#[call]
+pub fn appraise(_cx: &Context, tier: Tier) -> Result<u32> {
+    Ok(tier as u32)
 }
 
 #[call(admin)]

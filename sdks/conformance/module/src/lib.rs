@@ -21,5 +21,5 @@ pub fn open(cx: &Context, id: u32, gold: i64, zone: u16) {
 
 module! {
     tables: [Account, Receipt, Note, Sample],
-    calls: [Open, Remove, Relocate, Transfer, Crash, WriteNote, Keep, Reset, ThrowOut],
+    calls: [Open, Remove, Relocate, Transfer, Crash, WriteNote, Keep, Reset, ThrowOut, Appraise],
 }

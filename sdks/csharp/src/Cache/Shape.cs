@@ -15,7 +15,7 @@ namespace Worldkeep
         public Shape(Reader reader)
         {
             int start = reader.Position;
-            (Id, Name) = ((int)reader.Varint(ushort.MaxValue), reader.String());
+            (Id, Name) = ((int)reader.Varint(ushort.MaxValue), WireType.ReadName(reader));
             HoldsEvents = reader.Variant(2) == 1;
             Row = WireType.ReadFields(reader);
             Key = reader.List(r => r.Variant(Row.Fields.Count));

@@ -103,7 +103,7 @@ namespace Worldkeep
         private static Shape ReadTable(Reader reader)
         {
             var shape = new Shape(reader);
-            reader.List(index => (index.String(), index.List(column => column.Int()), index.Variant(2), index.Bool()));
+            reader.List(index => (WireType.ReadName(index), index.List(column => column.Int()), index.Variant(2), index.Bool()));
             const int rule = 2;
             if (reader.Variant(3) == rule) reader.String();
             return shape;
@@ -111,8 +111,8 @@ namespace Worldkeep
 
         private static (uint Id, Signature Signature) ReadCall(Reader reader)
         {
-            var call = (reader.U32(), new Signature(reader.String(), WireType.ReadFields(reader), WireType.Read(reader),
-                WireType.Read(reader)));
+            var call = (reader.U32(), new Signature(WireType.ReadName(reader), WireType.ReadFields(reader),
+                WireType.Read(reader), WireType.Read(reader)));
             reader.Variant(3);
             return call;
         }

@@ -49,12 +49,21 @@ namespace Worldkeep
         {
             if (depth > NestingMax) throw new DecodeException("types are nested too deeply");
             var kind = (TypeKind)reader.Variant((int)TypeKind.Enum + 1);
-            if (kind >= TypeKind.Struct) return ReadFields(reader, kind, reader.String(), depth);
+            if (kind >= TypeKind.Struct) return ReadFields(reader, kind, ReadName(reader), depth);
             return new WireType(kind, kind >= TypeKind.Option ? Read(reader, depth + 1) : null);
         }
 
         internal static WireType ReadFields(Reader reader, TypeKind kind = TypeKind.Struct, string name = "", int depth = 0) =>
-            new WireType(kind, name, reader.List(r => (r.String(), Read(r, depth + 1))));
+            new WireType(kind, name, reader.List(r => (ReadName(r), Read(r, depth + 1))));
+
+        /// <summary>The name of anything in a schema. Attributes may precede it, and this SDK needs none of them.</summary>
+        internal static string ReadName(Reader reader)
+        {
+            string name = reader.String();
+            if (name != "#") return name;
+            reader.List(attribute => (attribute.U32(), attribute.Bytes()));
+            return reader.String();
+        }
 
         internal void Write(Writer writer)
         {

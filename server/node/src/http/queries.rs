@@ -282,7 +282,16 @@ fn type_json(ty: &Type) -> JsonValue {
         Type::Option(inner) => json!({ "option": type_json(inner) }),
         Type::List(element) => json!({ "list": type_json(element) }),
         Type::Struct(inner) => json!({ "struct": fields_json(&inner.fields) }),
-        Type::Enum(inner) => json!({ "enum": fields_json(&inner.fields) }),
+        Type::Enum(inner) => {
+            let mut variants = fields_json(&inner.fields);
+            for (position, number) in inner.numbers().enumerate() {
+                variants[position]["number"] = match number.unsigned_abs() <= 1 << 53 {
+                    true => json!(number as i64),
+                    false => json!(number.to_string()),
+                };
+            }
+            json!({ "enum": variants })
+        }
         scalar => json!(scalar.to_string()),
     }
 }
