@@ -146,7 +146,7 @@ namespace Worldkeep.Tests
             foreach (var (name, view) in new[]
             {
                 View(Calls.Open), View(Calls.Remove), View(Calls.Relocate), View(Calls.Transfer), View(Calls.Crash),
-                View(Calls.WriteNote), View(Calls.Keep), View(Calls.Reset), View(Calls.ThrowOut),
+                View(Calls.WriteNote), View(Calls.Keep), View(Calls.Reset), View(Calls.ThrowOut), View(Calls.Appraise),
             }) calls.Add(name, view);
         }
 

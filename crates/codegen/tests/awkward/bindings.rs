@@ -35,6 +35,8 @@ pub struct OptionRow {
     pub loose: Loose,
     pub marker: VecData,
     pub __proto__: std::time::Duration,
+    pub flag: Flag,
+    pub debt: Debt,
 }
 
 #[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed, schema::Row)]
@@ -83,14 +85,16 @@ pub struct PointData {
 }
 
 #[derive(Clone, Debug, PartialEq, schema::Codec, schema::Typed)]
+#[repr(i32)]
 pub enum Shape {
-    None,
+    None = 9,
     Dot(PointData),
-    Pair(u8, String),
+    Pair(u8, String) = -1,
     Single((u64,)),
     Boxed {
         r#type: bool,
     },
+    Number(u8),
 }
 
 #[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
@@ -103,3 +107,19 @@ pub struct Loose {
 
 #[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
 pub struct VecData {}
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
+#[repr(u64)]
+pub enum Flag {
+    First = 18446744073709551615,
+    Number = 1,
+    __proto__,
+}
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
+#[repr(i64)]
+pub enum Debt {
+    First,
+    Number = -1099511627776,
+    __proto__ = 5,
+}

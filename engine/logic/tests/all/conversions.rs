@@ -5,11 +5,11 @@ use xxhash_rust::xxh3::xxh3_128;
 
 /// Gold becomes copper, if the conversion is listed.
 macro_rules! release {
-    ($name:ident, $money:ty, [$($kind:ident),*], $old_money:ty, [$($conversion:ident)?]) => {
+    ($name:ident, $money:ty, [$($kinds:tt)*], $old_money:ty, [$($conversion:ident)?]) => {
         #[allow(dead_code, clippy::useless_conversion)]
         mod $name {
             use worldkeep_module::prelude::*;
-            #[data] pub enum Kind { $($kind),* }
+            #[data] pub enum Kind { $($kinds)* }
             #[table] pub struct Hero { #[key] pub id: u32, pub kind: Kind, pub money: $money }
             #[data] pub struct OldHero { id: u32, kind: Kind, money: $old_money }
             fn to_copper(OldHero { id, kind, money }: OldHero) -> Hero {
@@ -27,6 +27,7 @@ release!(gold, u32, [Knight, Mage], u32, []);
 release!(copper, u64, [Knight, Mage], u32, [to_copper]);
 release!(with_bard, u64, [Knight, Mage, Bard], u32, [to_copper]);
 release!(reordered, u64, [Mage, Knight], u32, [to_copper]);
+release!(numbered, u64, [Knight = 5, Mage], u32, [to_copper]);
 release!(same_columns, u32, [Knight, Mage], u32, [to_copper]);
 release!(same_name, i64, [Knight, Mage], u64, [to_copper]);
 release!(same_name_mistaken, i64, [Knight, Mage], u16, [to_copper]);
@@ -66,6 +67,21 @@ fn it_does_not_run_again_after_a_rollback() {
         let refusal = rig.publish(native(module)).unwrap_err();
         assert_mentions(&refusal, "`to_copper` was in an earlier publish");
     }
+}
+
+#[test]
+fn numbering_an_enum_changes_neither_its_parameter_nor_a_row() {
+    let mut rig = world();
+    for module in [
+        &copper::MODULE,
+        &numbered::MODULE,
+        &copper::MODULE,
+        &numbered::MODULE,
+    ] {
+        rig.publish(native(module)).unwrap();
+    }
+    let hero = rig.rows::<numbered::Hero>().remove(0);
+    assert_eq!((hero.kind as u8, hero.money), (6, 700));
 }
 
 #[test]

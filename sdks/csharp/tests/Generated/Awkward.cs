@@ -21,6 +21,8 @@ namespace Bindings
         public Game::Loose Loose;
         public Game::VecData Marker;
         public Sdk::Duration Proto;
+        public Game::Flag Flag;
+        public Game::Debt Debt;
     }
 
     public partial struct Row3dPing
@@ -231,6 +233,20 @@ namespace Bindings
         {
             public bool Type;
         }
+        public sealed partial class Number : Game::Shape
+        {
+            public byte Value;
+        }
+        public int NumberItem => this switch
+        {
+            Game::Shape.None => 9,
+            Game::Shape.Dot => 10,
+            Game::Shape.Pair => -1,
+            Game::Shape.Single => 0,
+            Game::Shape.Boxed => 1,
+            Game::Shape.Number => 2,
+            _ => throw new global::System.ArgumentException($"{this} is no variant of Shape"),
+        };
     }
 
     public partial struct Nine
@@ -253,22 +269,36 @@ namespace Bindings
 
     public partial struct VecData { }
 
-    public enum CodecsData
+    public enum Flag : ulong
     {
-        Value,
-        ValueItem,
-        ToStringItem,
-        Item,
-        Item0,
-        Item0Item,
-        Class,
-        System,
-        Tables,
-        All,
-        Calls,
-        Game,
-        Sdk,
-        ValueItem2,
+        First = 18446744073709551615,
+        Number = 1,
+        Proto = 2,
+    }
+
+    public enum Debt : long
+    {
+        First = 0,
+        Number = -1099511627776,
+        Proto = 5,
+    }
+
+    public enum CodecsData : int
+    {
+        Value = 0,
+        ValueItem = 1,
+        ToStringItem = 2,
+        Item = 3,
+        Item0 = 4,
+        Item0Item = 5,
+        Class = 6,
+        System = 7,
+        Tables = 8,
+        All = 9,
+        Calls = 10,
+        Game = 11,
+        Sdk = 12,
+        ValueItem2 = 13,
     }
 
     public abstract partial class ValueData
@@ -349,7 +379,7 @@ namespace Bindings
         }
     }
 
-    public enum Bindings { }
+    public enum Bindings : int { }
 
     public static class Codecs
     {
@@ -375,7 +405,8 @@ namespace Bindings
                 Sdk::Codec.U64.Field("0", (ref global::System.ValueTuple<ulong> it) => ref it.Item1)).Map(value => new Game::Shape.Single { Value = value }, it => it.Value).Variant<Game::Shape>("Single"),
             Sdk::Codec.Record(
                 "", () => new Game::Shape.Boxed(),
-                Sdk::Codec.Bool.Field("type", (ref Game::Shape.Boxed it) => ref it.Type)).Variant<Game::Shape>("Boxed"));
+                Sdk::Codec.Bool.Field("type", (ref Game::Shape.Boxed it) => ref it.Type)).Variant<Game::Shape>("Boxed"),
+            Sdk::Codec.U8.Map(value => new Game::Shape.Number { Value = value }, it => it.Value).Variant<Game::Shape>("Number"));
         public static readonly Sdk::Codec<Game::Nine> Nine = Sdk::Codec.Struct<Game::Nine>(
             "",
             Sdk::Codec.U8.Field("0", (ref Game::Nine it) => ref it.Item0),
@@ -392,7 +423,37 @@ namespace Bindings
             Sdk::Codec.Timestamp.Field("since", (ref Game::Loose it) => ref it.Since));
         public static readonly Sdk::Codec<Game::VecData> VecData = Sdk::Codec.Struct<Game::VecData>(
             "Vec");
-        public static readonly Sdk::Codec<Game::CodecsData> CodecsData = Sdk::Codec.Enum("Codecs", "value", "Value", "to_string", "_", "0", "item0", "class", "system", "tables", "all", "calls", "game", "sdk", "value__").Map(number => (Game::CodecsData)number, value => (int)value);
+        public static readonly Sdk::Codec<Game::Flag> Flag = Sdk::Codec.Enum("Flag", "First", "Number", "__proto__").Map(
+            position => position switch
+            {
+                0 => Game::Flag.First,
+                1 => Game::Flag.Number,
+                2 => Game::Flag.Proto,
+                _ => throw new global::System.ArgumentException($"{position} is no variant of Flag"),
+            },
+            value => value switch
+            {
+                Game::Flag.First => 0,
+                Game::Flag.Number => 1,
+                Game::Flag.Proto => 2,
+                _ => throw new global::System.ArgumentException($"{value} is no variant of Flag"),
+            });
+        public static readonly Sdk::Codec<Game::Debt> Debt = Sdk::Codec.Enum("Debt", "First", "Number", "__proto__").Map(
+            position => position switch
+            {
+                0 => Game::Debt.First,
+                1 => Game::Debt.Number,
+                2 => Game::Debt.Proto,
+                _ => throw new global::System.ArgumentException($"{position} is no variant of Debt"),
+            },
+            value => value switch
+            {
+                Game::Debt.First => 0,
+                Game::Debt.Number => 1,
+                Game::Debt.Proto => 2,
+                _ => throw new global::System.ArgumentException($"{value} is no variant of Debt"),
+            });
+        public static readonly Sdk::Codec<Game::CodecsData> CodecsData = Sdk::Codec.Enum("Codecs", "value", "Value", "to_string", "_", "0", "item0", "class", "system", "tables", "all", "calls", "game", "sdk", "value__").Map(position => (Game::CodecsData)position, value => (int)value);
         public static readonly Sdk::Codec<Game::ValueData> ValueData = Sdk::Codec.Union(
             "Value",
             Sdk::Codec.U8.Map(value => new Game::ValueData.Value { ValueItem3 = value }, it => it.ValueItem3).Variant<Game::ValueData>("value"),
@@ -425,7 +486,7 @@ namespace Bindings
                 Game::Codecs.CodecsData.Field("game", (ref Game::ValueData.Inline it) => ref it.GameItem),
                 Game::Codecs.CodecsData.Field("sdk", (ref Game::ValueData.Inline it) => ref it.SdkItem),
                 Game::Codecs.CodecsData.Field("value__", (ref Game::ValueData.Inline it) => ref it.ValueItem5)).Variant<Game::ValueData>("Inline"));
-        public static readonly Sdk::Codec<Game::Bindings> Bindings = Sdk::Codec.Enum("Bindings").Map(number => (Game::Bindings)number, value => (int)value);
+        public static readonly Sdk::Codec<Game::Bindings> Bindings = Sdk::Codec.Enum("Bindings").Map(position => (Game::Bindings)position, value => (int)value);
         public static readonly Sdk::Codec<Game::Trade> Trade = Sdk::Codec.Struct<Game::Trade>(
             "Trade",
             Game::Codecs.Point.Field("at", (ref Game::Trade it) => ref it.At),
@@ -455,7 +516,9 @@ namespace Bindings
             Game::Codecs.Nine.Field("nine", (ref Game::OptionRow it) => ref it.Nine),
             Game::Codecs.Loose.Field("loose", (ref Game::OptionRow it) => ref it.Loose),
             Game::Codecs.VecData.Field("marker", (ref Game::OptionRow it) => ref it.Marker),
-            Sdk::Codec.Duration.Field("__proto__", (ref Game::OptionRow it) => ref it.Proto));
+            Sdk::Codec.Duration.Field("__proto__", (ref Game::OptionRow it) => ref it.Proto),
+            Game::Codecs.Flag.Field("flag", (ref Game::OptionRow it) => ref it.Flag),
+            Game::Codecs.Debt.Field("debt", (ref Game::OptionRow it) => ref it.Debt));
         public static readonly Sdk::TableDef<Game::Row3dPing, Sdk::Unit> Item3dPing = new(
             "3d_ping",
             Sdk::Codec.Unit,

@@ -77,6 +77,11 @@ namespace Bindings
         public string Reason;
     }
 
+    public partial struct Appraise
+    {
+        public Game::Tier Tier;
+    }
+
     public abstract partial class Shape
     {
         private Shape() { }
@@ -90,6 +95,13 @@ namespace Bindings
             public uint Width;
             public uint Height;
         }
+        public int Number => this switch
+        {
+            Game::Shape.Empty => -1,
+            Game::Shape.Label => 300,
+            Game::Shape.Box => 7,
+            _ => throw new global::System.ArgumentException($"{this} is no variant of Shape"),
+        };
     }
 
     public partial struct Values
@@ -115,6 +127,13 @@ namespace Bindings
         {
             public long Has;
         }
+    }
+
+    public enum Tier : int
+    {
+        Wood = 1,
+        Iron = 2,
+        Gold = 10,
     }
 
     public static class Codecs
@@ -161,6 +180,21 @@ namespace Bindings
             Sdk::Codec.Record(
                 "", () => new Game::Denial.TooPoor(),
                 Sdk::Codec.I64.Field("has", (ref Game::Denial.TooPoor it) => ref it.Has)).Variant<Game::Denial>("TooPoor"));
+        public static readonly Sdk::Codec<Game::Tier> Tier = Sdk::Codec.Enum("Tier", "Wood", "Iron", "Gold").Map(
+            position => position switch
+            {
+                0 => Game::Tier.Wood,
+                1 => Game::Tier.Iron,
+                2 => Game::Tier.Gold,
+                _ => throw new global::System.ArgumentException($"{position} is no variant of Tier"),
+            },
+            value => value switch
+            {
+                Game::Tier.Wood => 0,
+                Game::Tier.Iron => 1,
+                Game::Tier.Gold => 2,
+                _ => throw new global::System.ArgumentException($"{value} is no variant of Tier"),
+            });
     }
 
     public static class Tables
@@ -268,6 +302,13 @@ namespace Bindings
                 Sdk::Codec.Identity.Field("player", (ref Game::ThrowOut it) => ref it.Player),
                 Sdk::Codec.String.Field("reason", (ref Game::ThrowOut it) => ref it.Reason)),
             Sdk::Codec.Unit,
+            Sdk::Codec.String);
+        public static readonly Sdk::CallDef<Game::Appraise, uint, string> Appraise = new(
+            "appraise",
+            Sdk::Codec.Struct<Game::Appraise>(
+                "",
+                Game::Codecs.Tier.Field("tier", (ref Game::Appraise it) => ref it.Tier)),
+            Sdk::Codec.U32,
             Sdk::Codec.String);
     }
 }

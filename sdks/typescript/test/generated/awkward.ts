@@ -16,6 +16,8 @@ export interface OptionRow {
   readonly loose: Loose;
   readonly marker: VecData;
   readonly ["__proto__"]: worldkeep.Duration;
+  readonly flag: Flag;
+  readonly debt: Debt;
 }
 
 export interface Row3dPing {
@@ -49,9 +51,10 @@ export type Shape =
   | { readonly tag: "Dot"; readonly value: PointData }
   | { readonly tag: "Pair"; readonly value: { readonly "0": number; readonly "1": string } }
   | { readonly tag: "Single"; readonly value: { readonly "0": bigint } }
-  | { readonly tag: "Boxed"; readonly value: { readonly type: boolean } };
+  | { readonly tag: "Boxed"; readonly value: { readonly type: boolean } }
+  | { readonly tag: "Number"; readonly value: number };
 
-const typeShape: worldkeep.Type = { enum: [["None", { struct: [] }], ["Dot", typePointData], ["Pair", { struct: [["0", "u8"], ["1", "string"]] }], ["Single", { struct: [["0", "u64"]] }], ["Boxed", { struct: [["type", "bool"]] }]] };
+const typeShape: worldkeep.Type = { enum: [["None", { struct: [] }], ["Dot", typePointData], ["Pair", { struct: [["0", "u8"], ["1", "string"]] }], ["Single", { struct: [["0", "u64"]] }], ["Boxed", { struct: [["type", "bool"]] }], ["Number", "u8"]] };
 
 export interface Nine {
   readonly "0": number;
@@ -77,6 +80,20 @@ export type VecData = undefined;
 
 const typeVecData: worldkeep.Type = { struct: [] };
 
+export type Flag =
+  | { readonly tag: "First" }
+  | { readonly tag: "Number" }
+  | { readonly tag: "__proto__" };
+
+const typeFlag: worldkeep.Type = { enum: [["First", { struct: [] }], ["Number", { struct: [] }], ["__proto__", { struct: [] }]] };
+
+export type Debt =
+  | { readonly tag: "First" }
+  | { readonly tag: "Number" }
+  | { readonly tag: "__proto__" };
+
+const typeDebt: worldkeep.Type = { enum: [["First", { struct: [] }], ["Number", { struct: [] }], ["__proto__", { struct: [] }]] };
+
 const typeTrade: worldkeep.Type = { struct: [["at", typePoint], ["match", "u64"], ["shape", typeShape]] };
 
 export const tables = {
@@ -88,7 +105,7 @@ export const tables = {
   ),
   option: new worldkeep.TableDef<OptionRow, Uint8Array>(
     "option",
-    [["id", "bytes"], ["maybe", { option: { option: "u8" } }], ["grid", { list: { list: { option: "i64" } } }], ["nine", typeNine], ["loose", typeLoose], ["marker", typeVecData], ["__proto__", "duration"]],
+    [["id", "bytes"], ["maybe", { option: { option: "u8" } }], ["grid", { list: { list: { option: "i64" } } }], ["nine", typeNine], ["loose", typeLoose], ["marker", typeVecData], ["__proto__", "duration"], ["flag", typeFlag], ["debt", typeDebt]],
     ["id"],
   ),
   "3d_ping": new worldkeep.TableDef<Row3dPing, never>(
@@ -119,3 +136,10 @@ export const calls = {
     "string",
   ),
 };
+
+/** The number that the game gives each variant. */
+export const numbers = {
+  Shape: { None: 9, Dot: 10, Pair: -1, Single: 0, Boxed: 1, Number: 2 },
+  Flag: { First: 18446744073709551615n, Number: 1n, ["__proto__"]: 2n },
+  Debt: { First: 0, Number: -1099511627776, ["__proto__"]: 5 },
+} as const;

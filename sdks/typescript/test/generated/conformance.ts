@@ -63,6 +63,10 @@ export interface ThrowOut {
   readonly reason: string;
 }
 
+export interface Appraise {
+  readonly tier: Tier;
+}
+
 export type Shape =
   | { readonly tag: "Empty" }
   | { readonly tag: "Label"; readonly value: string }
@@ -91,6 +95,13 @@ export type Denial =
   | { readonly tag: "TooPoor"; readonly value: { readonly has: bigint } };
 
 const typeDenial: worldkeep.Type = { enum: [["NoAccount", { struct: [] }], ["TooPoor", { struct: [["has", "i64"]] }]] };
+
+export type Tier =
+  | { readonly tag: "Wood" }
+  | { readonly tag: "Iron" }
+  | { readonly tag: "Gold" };
+
+const typeTier: worldkeep.Type = { enum: [["Wood", { struct: [] }], ["Iron", { struct: [] }], ["Gold", { struct: [] }]] };
 
 export const tables = {
   account: new worldkeep.TableDef<Account, number>(
@@ -174,4 +185,17 @@ export const calls = {
     { struct: [] },
     "string",
   ),
+  appraise: new worldkeep.CallDef<Appraise, number, string>(
+    "appraise",
+    [["tier", typeTier]],
+    "u32",
+    "string",
+  ),
 };
+
+/** The number that the game gives each variant. */
+export const numbers = {
+  Shape: { Empty: -1, Label: 300, Box: 7 },
+  Denial: { NoAccount: 0, TooPoor: 1 },
+  Tier: { Wood: 1, Iron: 2, Gold: 10 },
+} as const;

@@ -155,13 +155,25 @@ impl schema::Call for ThrowOut {
 }
 
 #[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
+pub struct Appraise {
+    pub tier: Tier,
+}
+
+impl schema::Call for Appraise {
+    const NAME: &'static str = "appraise";
+    type Value = u32;
+    type Error = String;
+}
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
+#[repr(i32)]
 pub enum Shape {
-    Empty,
-    Label(String),
+    Empty = -1,
+    Label(String) = 300,
     Box {
         width: u32,
         height: u32,
-    },
+    } = 7,
 }
 
 #[derive(Clone, Debug, PartialEq, schema::Codec, schema::Typed)]
@@ -185,4 +197,12 @@ pub enum Denial {
     TooPoor {
         has: i64,
     },
+}
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
+#[repr(i32)]
+pub enum Tier {
+    Wood = 1,
+    Iron,
+    Gold = 10,
 }

@@ -5,7 +5,7 @@ mod bindings;
 mod report;
 
 use anyhow::{Context, Result, bail};
-use bindings::{Crash, Keep, Open, Relocate, Remove, Reset, Transfer, WriteNote};
+use bindings::{Appraise, Crash, Keep, Open, Relocate, Remove, Reset, Transfer, WriteNote};
 use report::{AccountGold, Reporter};
 use serde_json::Value as Json;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -178,6 +178,7 @@ fn call_typed(client: &mut Client, command: &Json) -> Result<Ticket> {
         Transfer::NAME => call::<Transfer>(client, command),
         Crash::NAME => call::<Crash>(client, command),
         WriteNote::NAME => call::<WriteNote>(client, command),
+        Appraise::NAME => call::<Appraise>(client, command),
         Keep::NAME => call::<Keep>(client, command),
         Reset::NAME => call::<Reset>(client, command),
         other => bail!("the bindings have no call `{other}`"),
