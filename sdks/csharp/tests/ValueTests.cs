@@ -33,6 +33,18 @@ namespace Worldkeep.Tests
             Check.Equal(300, new Bindings.Shape.Label().Number);
         }
 
+        public static void ScalarsSortCompareAndPrint()
+        {
+            string Sorted<T>(params T[] values) => string.Join(" ", values.Distinct().OrderBy(value => value));
+            Check.Equal("1969-12-31T23:59:59Z 1970-01-01T00:00:00.000002Z",
+                Sorted(new Timestamp(2), new Timestamp(-1_000_000), new Timestamp(1) + new Duration(1)));
+            Check.Equal("00:00:00 00:00:01", Sorted(new Duration(1_000_000), default));
+            Check.Equal("none -1 2", Sorted<Option<int>>(2, default, -1, 2));
+            string first = "00ff".PadRight(32, 'f'), second = "01".PadRight(32, '0');
+            Check.Equal($"{first} {second}", Sorted(Identity.Parse(second), Identity.Parse(first)));
+            Check.Equal((true, -10L), (new Timestamp(1) < new Timestamp(2), (new Timestamp(1) - new Timestamp(2)).Ticks));
+        }
+
         public static void IntegersConvertWhereTheyFit()
         {
             foreach (sbyte value in new sbyte[] { -128, -1, 0, 1, 127 })
