@@ -72,9 +72,11 @@ function socketUrl(address: string): string {
   if (!url || !/^wss?:/i.test(text)) {
     throw new TypeError(`bad node address \`${address}\`; write it like ws://HOST:PORT`);
   }
-  const path = url.pathname.replace(/\/+$/, "");
-  url.pathname = path.endsWith(PATH) ? path : path + PATH;
-  return url.href;
+  // React Native's `URL` has no setters.
+  return url.href.replace(/^[^?#]*/, (start) => {
+    const base = start.replace(/\/+$/, "");
+    return base.endsWith(PATH) ? base : base + PATH;
+  });
 }
 
 /** The jsdom of Jest 29 has no `URL.canParse`. */

@@ -5,15 +5,18 @@ interface Utf8 {
   decode(bytes: Uint8Array): string;
 }
 
-function byTextCodecs(): Utf8 {
-  const [encoder, decoder] = [
-    new TextEncoder(),
-    new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }),
-  ];
-  return { encode: (text) => encoder.encode(text), decode: (bytes) => decoder.decode(bytes) };
+/** `null` if they are missing, as in Jest's jsdom, or cannot be strict, as React Native's polyfill. */
+function byTextCodecs(): Utf8 | null {
+  try {
+    const encoder = new TextEncoder();
+    const decoder = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
+    return { encode: (text) => encoder.encode(text), decode: (bytes) => decoder.decode(bytes) };
+  } catch {
+    return null;
+  }
 }
 
-/** Slower, but part of the language. Jest's jsdom has no `TextEncoder` or `TextDecoder`. */
+/** Slower, but part of the language. */
 const byUriEscapes: Utf8 = {
   encode: (text) =>
     Uint8Array.from(encodeURIComponent(text).match(/%..|./g) ?? [], (part) =>
@@ -25,8 +28,7 @@ const byUriEscapes: Utf8 = {
     ),
 };
 
-const hasTextCodecs = typeof TextEncoder === "function" && typeof TextDecoder === "function";
-const utf8 = hasTextCodecs ? byTextCodecs() : byUriEscapes;
+const utf8 = byTextCodecs() ?? byUriEscapes;
 
 export const fromUtf8 = utf8.decode;
 

@@ -14,6 +14,16 @@ test("a scheme means the same in capitals", () => {
   assert.equal(url("HTTP://a"), url("ws://a"));
 });
 
+test("the path is added by a `URL` without setters, as in React Native", (t) => {
+  const real = URL;
+  t.after(() => Object.assign(globalThis, { URL: real }));
+  class Bare {
+    constructor(readonly href: string) {}
+  }
+  Object.assign(globalThis, { URL: Bare });
+  assert.equal(new Dialer(["a:1/game/?x=/"], 0, 1000).url, "ws://a:1/game/v1/connect?x=/");
+});
+
 test("in Node, an address that opens and does not serve is followed by the name's next", async (t) => {
   const hosts = ["127.0.0.1", "127.0.0.2"];
   const found = hosts.map((address) => ({ address, family: 4 }));
