@@ -20,7 +20,12 @@ The next tester showed that (`comment-in-a-query-freezes-the-players-calls`). An
 
 [A later mend](event-name-in-a-list-freezes-calls.md) took lists out of the tokens' offer altogether.
 
-**What is left.** A new table that is joined by a comma, or that takes the name of a table of rows, is not waited for until the shard has the new schema.
+**Commas, and large changes.** A new table that was joined by a comma was still not waited for, and nor was one behind a comment in a change of over 16 KiB. The quick look at the text now
+follows the list of tables, from `FROM` to `WHERE` or `BY`. An unknown name after a comma counts there, and so does any comment.
+
+**A name that changes its kind.** A publish can drop a table of rows and give its name to a table of events. A query that a node reads before it has that publish is, to that node, a query on
+rows, and calls pass it. No node can know better: the publish may not even have been sent when the call is passed on, and may still commit before it. Only holding every call behind every query
+would cover that, which is [the freeze](turning-a-page-freezes-the-players-calls.md) that this rule ended. A client that has the new schema is safe, since its node had it first.
 
 **Cost.** A call also waits for the refusal of a query on a table that does not exist, or that is private.
 

@@ -25,15 +25,11 @@ impl EventTables {
         let mut examined = 0;
         change.set.iter().any(|(_, query)| {
             let text = query.text.to_ascii_lowercase();
-            let is_mentioned = self.is_mentioned_in(&text);
-            // A comment can stand between `FROM` and a name.
-            (is_mentioned || text.contains("--") || text.contains("/*")) && {
+            self.is_mentioned_in(&text) && {
                 examined += text.len();
-                match examined > EXAMINED_BYTES_MAX {
-                    true => is_mentioned,
-                    false => (possible_event_sources(&text).iter())
-                        .any(|name| self.may_be_events(name, true)),
-                }
+                examined > EXAMINED_BYTES_MAX
+                    || (possible_event_sources(&text).iter())
+                        .any(|name| self.may_be_events(name, true))
             }
         })
     }
@@ -44,11 +40,29 @@ impl EventTables {
     }
 
     fn is_mentioned_in(&self, text: &str) -> bool {
-        let words = text.split(|it: char| !it.is_ascii_alphanumeric() && it != '_');
-        let mut before = "";
-        words.filter(|word| !word.is_empty()).any(|word| {
-            let is_table = matches!(std::mem::replace(&mut before, word), "from" | "join");
-            self.may_be_events(word, is_table)
-        })
+        let is_separator = |it: char| !it.is_ascii_alphanumeric() && it != '_';
+        let (mut is_in_from, mut is_table) = (false, false);
+        let mut rest = text;
+        for piece in text.split_inclusive(is_separator) {
+            let word = piece.trim_end_matches(is_separator);
+            if !word.is_empty() {
+                if self.may_be_events(word, is_table) {
+                    return true;
+                }
+                is_table = matches!(word, "from" | "join");
+                is_in_from = is_table || is_in_from && !matches!(word, "where" | "by");
+            }
+            // A comment can hide where the list of tables goes on.
+            if is_in_from
+                && ["--", "/*"]
+                    .iter()
+                    .any(|it| rest[word.len()..].starts_with(it))
+            {
+                return true;
+            }
+            is_table |= is_in_from && piece.ends_with(',');
+            rest = &rest[piece.len()..];
+        }
+        false
     }
 }

@@ -111,7 +111,7 @@ fn a_call_waits_only_for_a_query_on_events() {
 
 #[test]
 fn a_call_waits_for_a_query_on_events_whose_table_is_published_before_its_turn() {
-    for before_name in ["", "/* new */", "-- new\n"] {
+    for before_name in ["", "/* new */", "-- new\n", "note,", "note AS n ,\n"] {
         let mut rig = rig_with_notes(20_000);
         let peer = join(&mut rig, &[]);
         turn_pages(
