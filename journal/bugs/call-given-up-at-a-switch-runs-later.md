@@ -22,4 +22,9 @@ evictions, so that the unknown call's ID is not given to another call.
 **Cost and limits.** One more connection, only after a switch with a call on its way. The call can still run while Bob plays, which "unknown" allows.
 A save does not hold the stream that was left, so a new process does not shut it.
 
+**Why those two stay.** In both, nothing that proves Ann's identity and names her stream reaches any node before the delayed call does. Bob's Hello names the stream, but must not be able
+to shut it. A new process of Ann's names none, and looks like her second device, whose first may go on calling. So to the node the call is a slow message on a live connection, as
+after a crash without a save. The promises hold: it runs at most once, it was never reported as refused, and a look-up of its ID with Ann's token tells what it did. Cancelling that ID
+over HTTP settles it for good.
+
 **Test.** The scenario `09-switch-and-back` failed in all three SDKs before the fix.

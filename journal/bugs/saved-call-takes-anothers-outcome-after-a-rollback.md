@@ -21,12 +21,12 @@ The SDKs only compare marks, so none changed, and those of the last release are 
 - *Using the term only for streams that have seen a broken one.* It would keep more marks short. But the first history's plain counts would then meet those
   of a client of 0.1.0, or of an older node, in the second.
 
-**What is left.** Three kinds of connection still get a count as their mark, so two of them, one in each history, can meet as before:
+**Old connections.** Three kinds of connection still got a count as their mark. Those on an older node and those of a client of 0.1.0 are no longer served. A count that such a
+connection left in a save cannot meet a new mark, which has its top bit set.
 
-- One on a node of an earlier release.
-- One of a client of 0.1.0. It reads no marks, the node orders its connections by their epochs, and it proves no history in any case.
-- The second of a stream that still keeps an outcome from nodes of 0.1.0. The SDKs give such an outcome to a save of that release only if the epoch is 2, and
-  without it the upgrade would make those calls unknown. Reporting those outcomes with the mark 1 would do as well for the SDKs, but an HTTP session would then take a worker's stream for a game's.
+The third is the second connection of a stream that still keeps an outcome which nodes of 0.1.0 wrote. The SDKs give such an outcome to a save of that release only under the mark 2.
+To meet the fault, a world must go straight from 0.1.0 to this version, a client must resume such a stream within its hour and save a call, and all three disks must then go back to before that
+login. That rollback is beyond the promises, and no node can know of the login that it erased. Dropping the mark 2 would end it, but would make every call that is pending across that upgrade unknown.
 
 **Cost.** After a client's first reconnect, each of its requests' marks takes 5 bytes and not 1, on the way to the primary, in the log and in the kept outcome. That was not timed.
 
