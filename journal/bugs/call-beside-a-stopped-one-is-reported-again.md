@@ -1,4 +1,4 @@
-# Open: a value that was had beside a stopped call is reported again after a restart
+# A value that was had beside a stopped call was reported again after a restart
 
 Found by a model that tested the SDKs' mends, with `call-beside-a-stopped-one-is-reported-again`. It is in TypeScript, with `manualAcknowledge`.
 
@@ -7,7 +7,7 @@ second finishes, but the first stays in saves. A restart reports its outcome aga
 
 **Cause.** The SDK guessed that the game had a value once the promise of the last call of its turn resolved, and the stop had rejected that promise.
 
-**No exact mend exists.** Waiting for the last call to finish, rather than for its promise, would end this repeat. But if the two were in one `Promise.all`, the stop has
+**No guess is exact.** Waiting for the last call to finish, rather than for its promise, would end this repeat. But if the two were in one `Promise.all`, the stop has
 rejected that, and the game never gets the first value. The SDK sees the same in both cases, so it must either repeat the one or lose the other.
 
 All that the SDK can see of a promise is that its `then` is called, and with what. These programs look the same up to a save and a restart:
@@ -21,7 +21,16 @@ All that the SDK can see of a promise is that its `then` is called, and with wha
 The first and the last both reach `first` by an `await`, so no inspection of `then`'s arguments parts them. Nor can the value tell that it was read, as `outcome` does: it may be a number.
 A later `acknowledge()` proves nothing either, since other code may call it for another outcome.
 
-**What was done.** The bug is not mended, and is wider than it was. The guess [is gone](outcome-behind-promise-all-is-forgotten.md), since it lost outcomes. So a saved `call` whose value only its
-promise has had is repeated, with or without a stop, and the manual says so. A game that keeps a `finished` listener, or reads `outcome` from `send`, gets no repeat.
+**What was done.** The guess [went first](outcome-behind-promise-all-is-forgotten.md), since it lost outcomes. That left `call` as the one way to
+make a call whose outcome a game could not take. The fault was in the API: only the game knows which of the three programs it is, and it had no way to say.
+`await client.take(promise)` now says it. An outcome is thus in saves exactly until it is taken, and a restart reports exactly those that were not.
 
-**Tests.** "saves keep ... values that a ... had beside a stopped call". The case of a promise is expected to fail. For a time it asserted the repeat instead. The case of a `Promise.all` holds what any mend must keep.
+A bare `await` still takes nothing, so a game that saves a `call`, has no `finished` listener and does not use `take` hears of that call after a restart.
+
+| Other option, not built | Trouble |
+| --- | --- |
+| `acknowledge()` covers every promise that has resolved | It loses the outcome of the second and third programs, which the manual promises to keep |
+| Count a `save()` in the microtask that follows the promise | It misses a game that awaits through a helper, and loses the outcome of one that saves its next call before it records this one |
+| Report such outcomes by another event after a restart | A game that listens only for `finished` would lose them |
+
+**Tests.** "saves keep ... values that a ... had beside a stopped call". The case of `take` stands where that of a bare promise was expected to fail.

@@ -1,6 +1,6 @@
 # A close before the first rows sent no Goodbye
 
-Found by a model that tested the SDKs as a game uses them, with `close-while-loading-does-not-log-out`, after an earlier lead. **It is open for a close before the Welcome.**
+Found by a model that tested the SDKs as a game uses them, with `close-while-loading-does-not-log-out`, after an earlier lead.
 
 **How it showed.** A TypeScript client subscribed to 12 MB of rows, and closed once it was welcomed. Its player stayed online for 10.1 to 10.5 s.
 
@@ -12,7 +12,9 @@ The Rust client took any closing connection for one that has its rows. A heartbe
 
 **Cost.** Such a `close` takes up to the usual patience of 1.5 s, where it returned at once.
 
-**What is left.** A node takes no message before its Welcome. A client that closes then would have to wait for it, through an election perhaps, which was not tried.
-Its player is logged out after the grace period, as after a close between two connections.
+**Before the Welcome.** At first a node took no message before its Welcome, so a client that closed then left its player online for the grace period. Waiting for the Welcome
+could take an election, and a closing tab cannot wait at all. So a node now takes a `Goodbye` from the Hello on. It lets the login go on, since only that can end a session which
+the Hello resumes, and then ends it. A socket that closes first counts as a logout too. A client that has no connection cannot say anything, and its player leaves after the grace period.
 
-**Tests.** `closing_before_the_rows_says_goodbye_and_leaves_the_cache_at_its_offset`, and its likes in TypeScript and C#. `closing_before_the_welcome_says_goodbye_once_that_comes` is expected to fail.
+**Tests.** `closing_before_the_rows_says_goodbye_and_leaves_the_cache_at_its_offset`, `closing_before_the_welcome_says_goodbye`, their likes in TypeScript and C#, and
+`a_goodbye_before_the_welcome_leaves_nobody_online`.

@@ -12,11 +12,18 @@ The first mend held requests until that step, which [broke `Flush`](flush-sends-
 
 **Test.** `ACallWaitsForASchemaThatHasComeSinceTheLastPoll`.
 
-**Still open.** Another model showed with `idle-client-with-a-backlog-is-refused` that the call is still refused, 4 times of 4, if over 1 MiB of updates wait ahead of the schema.
-The connection has stopped reading by then. The call has not run, and commits if it is made again. `ACallIsSentByASchemaThatComesBehindAFullBacklog` is expected to fail.
+**Behind a backlog.** Another model showed with `idle-client-with-a-backlog-is-refused` that the call was still refused, 4 times of 4, if over 1 MiB of updates wait ahead of the schema.
+The connection has stopped reading by then. The call has not run, and commits if it is made again.
 
-| Option, none of them built | Trouble |
+| Option | Trouble |
 | --- | --- |
 | Read on | A client that is not polled would grow without bound |
 | Hold calls while the backlog is full | `Flush` would again send nothing, with or without a publish |
 | Make the refused call again | It would run out of order, and under another ID |
+| Read on only when a call is to be sent, up to an answer from the node | Chosen, and the only one built |
+
+A call that finds the backlog full first sends a look-up of the ID 0-0. Its answer comes behind all that the node had sent, so the link reads until then, and the call goes by
+the newest schema. That ends after 1 s or at 32 MiB at the latest, and happens once for a call. `Poll` does not wait for it, and `Flush` does. A client that keeps up pays nothing.
+A publish that commits while the call is on its way still gets it refused, as in any SDK.
+
+**Test.** `ACallIsSentByASchemaThatComesBehindAFullBacklog`, which was expected to fail.

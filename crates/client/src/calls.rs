@@ -81,6 +81,13 @@ enum Lookup {
     Answered(Option<Outcome>),
 }
 
+struct Kept {
+    sequence: u64,
+    bytes: usize,
+    has_label: bool,
+    was_saved: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct Calls {
     stream: Option<(WorldId, StreamId)>,
@@ -119,8 +126,8 @@ pub(crate) struct Calls {
     /// The outcomes from `acknowledged` up to here are of no call that this process knows. The
     /// program hears of none, so they are acknowledged for it once they hold a request up.
     forgettable: u64,
-    /// The sequences and sizes of the unacknowledged outcomes, if the program acknowledges by hand.
-    kept: VecDeque<(u64, usize)>,
+    /// The unacknowledged outcomes, if the program acknowledges by hand.
+    kept: VecDeque<Kept>,
     manual_acknowledge: bool,
     /// The outcome that this connection brings next.
     expected: u64,
@@ -529,6 +536,7 @@ impl Calls {
     pub fn next_request(&mut self, catalog: Option<&Catalog>) -> Option<ClientMessage> {
         let call = self.pending.get(self.sent)?;
         let sequence = call.sequence.filter(|_| !call.awaits_lookup())?;
+        self.acknowledge_unwanted(sequence);
         if sequence > self.acknowledged + REQUESTS_IN_FLIGHT_MAX {
             if sequence > self.forgettable + REQUESTS_IN_FLIGHT_MAX {
                 return None;
@@ -559,21 +567,40 @@ impl Calls {
         }))
     }
 
+    /// Acknowledges the outcomes that would hold this request up or get it refused, up to one that
+    /// the program wants. It shows that by a label, or by saving every call. A save alone does not,
+    /// since that of a purchase also holds the moves that were pending.
+    fn acknowledge_unwanted(&mut self, sequence: u64) {
+        while (self
+            .kept
+            .pop_front_if(|it| it.sequence <= self.acknowledged))
+        .is_some()
+        {}
+        let saves_all = (self.pending.back()).is_some_and(|it| it.label == 0 && it.saved.get());
+        let is_wanted = |it: &Kept| it.has_label || it.was_saved && saves_all;
+        let mut bytes: usize = self.kept.iter().map(|it| it.bytes).sum();
+        while let Some(oldest) = self.kept.pop_front_if(|it| {
+            !is_wanted(it)
+                && (bytes > KEPT_BYTES_MAX || sequence >= it.sequence + REQUESTS_IN_FLIGHT_MAX)
+        }) {
+            (self.acknowledged, bytes) = (oldest.sequence, bytes - oldest.bytes);
+        }
+    }
+
     /// What is forgettable must get no call refused. So the oldest of it is acknowledged, and for
     /// the rest a request waits until the results before it would fit at their largest.
     fn make_room_for_results(&mut self, sequence: u64) -> bool {
-        while (self.kept.pop_front_if(|(at, _)| *at <= self.acknowledged)).is_some() {}
         // Those beyond `sent` are of calls that this process does not know.
         let to_come = (sequence - 1).saturating_sub(self.settled) as usize;
         let has_forgettable = |it: &Self| it.forgettable > it.acknowledged || to_come > it.sent;
         if !has_forgettable(self) {
             return true;
         }
-        let mut bytes: usize = self.kept.iter().map(|(_, size)| size).sum();
+        let mut bytes: usize = self.kept.iter().map(|it| it.bytes).sum();
         while bytes > KEPT_BYTES_MAX
-            && let Some((at, size)) = self.kept.pop_front_if(|(at, _)| *at <= self.forgettable)
+            && let Some(oldest) = self.kept.pop_front_if(|it| it.sequence <= self.forgettable)
         {
-            (self.acknowledged, bytes) = (at, bytes - size);
+            (self.acknowledged, bytes) = (oldest.sequence, bytes - oldest.bytes);
         }
         !has_forgettable(self) || bytes + to_come * RESULT_BYTES_MAX <= ROOM_FOR_RESULTS
     }
@@ -593,15 +620,18 @@ impl Calls {
         self.expected += 1;
         let is_repeat = sequence <= self.settled;
         self.settled = self.settled.max(sequence);
+        let call = (self.pending).pop_front_if(|call| call.sequence == Some(sequence));
         if !self.manual_acknowledge {
             self.acknowledge();
         } else if !is_repeat {
-            self.kept.push_back((sequence, outcome.to_bytes().len()));
+            self.kept.push_back(Kept {
+                sequence,
+                bytes: outcome.to_bytes().len(),
+                has_label: call.as_ref().is_some_and(|call| call.label != 0),
+                was_saved: call.as_ref().is_some_and(|call| call.saved.get()),
+            });
         }
-        let Some(call) = self
-            .pending
-            .pop_front_if(|call| call.sequence == Some(sequence))
-        else {
+        let Some(call) = call else {
             if !is_repeat && sequence == self.forgettable.max(self.acknowledged) + 1 {
                 self.forgettable = sequence;
             }

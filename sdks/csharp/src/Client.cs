@@ -149,7 +149,7 @@ namespace Worldkeep
             Begin();
             try
             {
-                session.Tend();
+                session.SendNow();
             }
             finally
             {

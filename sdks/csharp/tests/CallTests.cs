@@ -111,21 +111,20 @@ namespace Worldkeep.Tests
             }
         }
 
-        /// <summary>A known bug, so it is expected to fail: see journal/bugs/idle-client-is-refused-after-a-widening.md.</summary>
         public static void ACallIsSentByASchemaThatComesBehindAFullBacklog()
         {
             var node = new FakeNode().Live();
             var (backlog, schema) = (new Writer().Varint(node.Offset), node.Schema(Calls.Transfer.Signature, id: 6));
             while (backlog.Length <= 1 << 20) backlog.Byte(2 << 3 | (int)ItemKind.Message).Count((int)ServerMessage.Term).Varint(1);
-            var reader = new Thread(() => Array.ForEach(new[] { backlog, schema }, node.Link.Give)) { IsBackground = true };
+            var frames = new[] { backlog, schema, node.Message(ServerMessage.Found).Varint(0).Varint(0).Count(2).Bool(false).Varint(0) };
+            var reader = new Thread(() => Array.ForEach(frames, node.Link.Give)) { IsBackground = true };
             reader.Start();
             while (!reader.Join(10) && (reader.ThreadState & ThreadState.WaitSleepJoin) == 0) { }
             Transfer(node, 0);
             node.Client.Flush();
             string sent = node.TakeRequests();
             node.Client.Dispose();
-            var failure = Check.Throws<Exception>(() => Check.Equal("1:6(000000)", sent));
-            Check.Equal(true, failure.Message.EndsWith("but got 1:5(000000)"));
+            Check.Equal("1:6(000000)", sent);
         }
 
         public static void ASavedCallIsNotMadeAgainInARestoredWorld()
@@ -351,6 +350,15 @@ namespace Worldkeep.Tests
             node.Welcome();
             node.Client.Close();
             node.Poll();
+            Check.Equal(((byte)ClientMessage.Goodbye, Status.Closing), (node.Link.Sent.Last().Last(), node.Client.Status));
+        }
+
+        public static void ClosingBeforeTheWelcomeSaysGoodbye()
+        {
+            var node = new FakeNode();
+            node.Client.Close();
+            node.Poll();
+            node.Welcome();
             Check.Equal(((byte)ClientMessage.Goodbye, Status.Closing), (node.Link.Sent.Last().Last(), node.Client.Status));
         }
 

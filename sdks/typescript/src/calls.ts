@@ -94,6 +94,8 @@ class Pending implements PendingCall {
   restored = false;
   /** Its promise has passed the outcome on, though perhaps only to another promise. */
   awaited = false;
+  /** A stop has rejected its promise, which therefore never gives its outcome. */
+  wasStopped = false;
   /** The outcome under its number is another request's, or may be if it has no mark. */
   idTaken = false;
   /** The ID under which a twin may have run it, on a stream that is gone. */
@@ -120,6 +122,10 @@ class Pending implements PendingCall {
     return (
       this.mayHaveRun || (this.savedOn !== null && Date.now() - this.savedOn > SAVE_AGE_MAX_MS)
     );
+  }
+
+  get wasSaved(): boolean {
+    return this.savedOn !== null || this.restored;
   }
 
   /** Whether the program has shown that it will ask for the outcome, however late. */
@@ -167,6 +173,12 @@ class Pending implements PendingCall {
     this.done.resolve(finished);
     return finished;
   }
+}
+
+interface Kept {
+  readonly size: number;
+  readonly hasLabel: boolean;
+  readonly wasSaved: boolean;
 }
 
 interface Stream {
@@ -223,8 +235,10 @@ export class Calls {
    * for it once they hold a request up, or would get it refused.
    */
   private forgettable = 0;
-  /** The sizes of the unacknowledged outcomes, by sequence, if the program acknowledges by hand. */
-  private readonly kept = new Map<number, number>();
+  /** The unacknowledged outcomes, by sequence, if the program acknowledges by hand. */
+  private readonly kept = new Map<number, Kept>();
+  /** The calls behind the promises that `resultOf` has made, if the program acknowledges by hand. */
+  private readonly results = new WeakMap<Promise<unknown>, Pending>();
   /** The `acknowledged` that the node has been told. */
   private told = 0;
   /** Known once a node has welcomed this process on the stream. */
@@ -361,14 +375,24 @@ export class Calls {
 
   /**
    * The value of a call that has just been pushed, or a `CallError`. A bare value cannot show that
-   * it was read, so this never hands the outcome over.
+   * it was read, so the program says that by `handOverResult`.
    */
   resultOf<V, E>(pushed: PendingCall<V, E>): Promise<V> {
     const call = pushed as PendingCall as Pending;
-    return call.done.promise.then(({ request, outcome }) => {
+    const result = call.done.promise.then(({ request, outcome }) => {
       if (outcome.kind !== "committed") throw new CallError(request, outcome);
       return outcome.value as V;
     });
+    if (this.manualAcknowledge) this.results.set(result, call);
+    return result;
+  }
+
+  handOverResult(result: Promise<unknown>): void {
+    const call = this.results.get(result);
+    if (call?.wasStopped === false) this.handOverCall(call);
+    if (!call && this.manualAcknowledge) {
+      throw new TypeError("`take` needs the very promise that this client's `call` returned");
+    }
   }
 
   private handOverCall(call: Pending): void {
@@ -597,6 +621,7 @@ export class Calls {
 
   private makeRoomFor(sequence: number): boolean {
     const least = sequence - REQUESTS_IN_FLIGHT_MAX;
+    this.acknowledgeUnwanted(least);
     if (least > Math.max(this.acknowledged, this.forgettable)) return false;
     this.acknowledged = Math.max(this.acknowledged, least);
     if (!this.makeRoomForResults(sequence)) return false;
@@ -609,16 +634,39 @@ export class Calls {
   }
 
   /**
+   * Acknowledges the outcomes up to `least`, and those that would get a call refused, but stops at one
+   * that the program wants. It shows that by a label, or by saving every call. A save alone does not,
+   * since that of a purchase also holds the moves that were pending.
+   */
+  private acknowledgeUnwanted(least: number): void {
+    const newest = this.pending.at(-1);
+    const savesAll = newest?.label === 0 && newest.wasSaved;
+    let bytes = this.sumKept();
+    for (const [sequence, { size, hasLabel, wasSaved }] of this.kept) {
+      if (hasLabel || (wasSaved && savesAll)) break;
+      if (sequence > least && bytes <= KEPT_BYTES_MAX) break;
+      this.acknowledged = sequence;
+      bytes -= size;
+    }
+  }
+
+  /** Drops those that have been acknowledged, and returns the bytes of the rest. */
+  private sumKept(): number {
+    let bytes = 0;
+    for (const [sequence, { size }] of this.kept) {
+      if (sequence <= this.acknowledged) this.kept.delete(sequence);
+      else bytes += size;
+    }
+    return bytes;
+  }
+
+  /**
    * What is forgettable must get no call refused. So the oldest of it is acknowledged, and for the
    * rest a request waits until the results before it would fit at their largest.
    */
   private makeRoomForResults(request: number): boolean {
-    let bytes = 0;
-    for (const [sequence, size] of this.kept) {
-      if (sequence <= this.acknowledged) this.kept.delete(sequence);
-      else bytes += size;
-    }
-    for (const [sequence, size] of this.kept) {
+    let bytes = this.sumKept();
+    for (const [sequence, { size }] of this.kept) {
       if (bytes <= KEPT_BYTES_MAX || sequence > this.forgettable) break;
       this.acknowledged = sequence;
       bytes -= size;
@@ -685,10 +733,13 @@ export class Calls {
     this.expected++;
     const isRepeat = sequence <= this.settled;
     this.settled = Math.max(this.settled, sequence);
+    const call = this.pending[0]?.sequence === sequence ? this.pending[0] : undefined;
     if (!this.manualAcknowledge) this.acknowledged = this.settled;
-    else if (!isRepeat) this.kept.set(sequence, keptBytes(outcome));
-    const call = this.pending[0];
-    if (call?.sequence !== sequence) {
+    else if (!isRepeat) {
+      const [hasLabel, wasSaved] = [Boolean(call?.label), Boolean(call?.wasSaved)];
+      this.kept.set(sequence, { size: keptBytes(outcome), hasLabel, wasSaved });
+    }
+    if (!call) {
       const isNext = sequence === Math.max(this.forgettable, this.acknowledged) + 1;
       if (isNext && !isRepeat) this.forgettable = sequence;
       return null;
@@ -722,7 +773,7 @@ export class Calls {
   private finishOldest(outcome: Outcome): Finished {
     const call = this.pending.shift() as Pending;
     const finished = call.finish(outcome);
-    const isWanted = call.label !== 0 || call.savedOn !== null || call.restored;
+    const isWanted = call.label !== 0 || call.wasSaved;
     if (this.manualAcknowledge && isWanted) this.unseen.set(finished, call);
     return finished;
   }
@@ -738,6 +789,7 @@ export class Calls {
   stop(error: ConnectionError): void {
     for (const call of this.pending) {
       if (!call.restored || error.kind === "closed") call.cancel();
+      call.wasStopped = true;
       call.done.reject(error);
     }
   }

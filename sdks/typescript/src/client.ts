@@ -258,8 +258,25 @@ export class Client {
    * Resolves to the call's value once the cache shows its changes, or rejects with a `CallError`.
    * Calls run in the order that they are made, each at most once, through any number of reconnects.
    */
-  async call<A, V, E>(call: CallDef<A, V, E>, args: NoInfer<A>): Promise<V> {
-    return this.state.calls.resultOf(this.send(call, args));
+  call<A, V, E>(call: CallDef<A, V, E>, args: NoInfer<A>): Promise<V> {
+    // An `async` method would return another promise, which `take` would not know.
+    try {
+      return this.state.calls.resultOf(this.send(call, args));
+    } catch (error) {
+      return Promise.reject(error);
+    }
+  }
+
+  /**
+   * Awaits the promise of a `call`, and counts its outcome as had: with `manualAcknowledge` it then
+   * leaves saves, and the next `acknowledge` covers it. Record it in the function that awaits this.
+   */
+  async take<V>(result: Promise<V>): Promise<V> {
+    try {
+      return await result;
+    } finally {
+      this.state.calls.handOverResult(result);
+    }
   }
 
   /** Makes a call that can be cancelled. `label` comes back with its outcome, even after a save. */

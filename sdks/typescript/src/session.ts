@@ -145,13 +145,13 @@ export class Session {
     if (!this.state.calls.mustSwitchNow) this.flush();
     // A listener may have closed the client meanwhile.
     if (this.stopReason) return;
-    if (!this.frames || this.frames.phase === "greeting") {
+    if (!this.frames) {
       this.lose(closed());
       return;
     }
     // Before the rows, the node has yet to repeat the outcomes.
-    const value = this.frames.phase === "live" ? this.state.calls.acknowledged : 0;
-    this.send([{ tag: "Acknowledge", value }, { tag: "Goodbye" }]);
+    const acknowledgement = { tag: "Acknowledge", value: this.state.calls.acknowledged } as const;
+    this.send([...(this.frames.phase === "live" ? [acknowledgement] : []), { tag: "Goodbye" }]);
     this.closing = true;
     this.after(this.options.silenceMaxMs, () => this.lose(closed()));
   }

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { CallDef, type ClientOptions, type Finished, sql, TableDef, type Update } from "worldkeep";
 import { type FakeSocket, Frame, heroes, Scripted } from "./frames.js";
-import { tables } from "./generated/awkward.js";
+import { numbers, tables } from "./generated/awkward.js";
 
 const pay = new CallDef<{ amount: number }, undefined, string>(
   "pay",
@@ -245,7 +245,8 @@ test("generated tables with awkward keys and names keep their rows", async (cont
 
   const odd = { id: Uint8Array.of(1), grid: [[null, -1n]], ["__proto__"]: 7n };
   const nine = Object.fromEntries(Array.from({ length: 9 }, (_, at) => [at, at]));
-  const whole = { ...odd, maybe: [null], nine, loose: { since: 0n }, marker: undefined };
+  const enums = { flag: { tag: "First" }, debt: { tag: "Number" } };
+  const whole = { ...odd, ...enums, maybe: [null], nine, loose: { since: 0n }, marker: undefined };
   socket.receive(new Frame(11, tables.option).snapshot(12, [whole]));
   assert.deepEqual([...client.cache.table(tables.option)], [whole]);
 
@@ -253,6 +254,13 @@ test("generated tables with awkward keys and names keep their rows", async (cont
   const other = await live(context, { tables: [picked] });
   other.socket.receive(new Frame(10, picked).snapshot(11, [odd]));
   assert.deepEqual(other.client.cache.table(picked).get(Uint8Array.of(1)), odd);
+});
+
+test("generated bindings give the game's numbers of variants", () => {
+  assert.deepEqual(
+    [numbers.Shape.Dot, numbers.Shape.Pair, numbers.Flag.First],
+    [10, -1, 2n ** 64n - 1n],
+  );
 });
 
 test("damaged frames never throw or tear the cache", async (context) => {
@@ -316,16 +324,18 @@ test("a close settles though a listener reconnects at the stop", async (context)
   assert.equal(await Promise.race([closed, new Promise(setImmediate)]), "settled");
 });
 
-test("closing before the rows says goodbye", async () => {
-  const node = new Scripted();
-  const socket = await node.accept();
-  socket.receive(new Frame(0).welcome());
-  const closed = node.client.close();
-  const [last, status] = [socket.sent.at(-1)?.tag, node.client.status];
-  socket.dispatchEvent(new Event("close"));
-  await closed;
-  assert.deepEqual([last, status], ["Goodbye", "closing"]);
-});
+for (const awaited of ["Welcome", "rows"]) {
+  test(`closing before the ${awaited} says goodbye`, async () => {
+    const node = new Scripted();
+    const socket = await node.accept();
+    if (awaited === "rows") socket.receive(new Frame(0).welcome());
+    const closed = node.client.close();
+    const [last, status] = [socket.sent.at(-1)?.tag, node.client.status];
+    socket.dispatchEvent(new Event("close"));
+    await closed;
+    assert.deepEqual([last, status], ["Goodbye", "closing"]);
+  });
+}
 
 test("a table definition that throws stops the client before the transaction", async (context) => {
   const error = new Error("unlucky");

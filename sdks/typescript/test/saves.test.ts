@@ -424,15 +424,15 @@ test("values that no listener has had hold no call up, and saves keep only the l
 
 for (const [taker, kept] of [
   ["`Promise.all`", 2],
-  ["promise", 1],
+  ["`take`", 1],
   ["listener", 0],
 ] as const) {
-  const isOpen = taker === "promise";
-  test(`${isOpen ? "expected to fail: " : ""}saves keep ${kept} values that a ${taker} had beside a stopped call`, async (context) => {
+  test(`saves keep ${kept} values that a ${taker} had beside a stopped call`, async (context) => {
     const { node, client, commit, saved } = await awaiting(context);
     if (taker === "listener") client.on("finished", () => {});
     const calls = [1, 2].map((amount) => client.call(pay, { amount }));
-    for (const taken of taker === "`Promise.all`" ? [Promise.all(calls)] : calls)
+    const awaited = taker === "`take`" ? calls.map((call) => client.take(call)) : calls;
+    for (const taken of taker === "`Promise.all`" ? [Promise.all(calls)] : awaited)
       taken.catch(() => {});
     assert.equal(saved(), 2);
     await commit(1);
@@ -447,10 +447,7 @@ for (const [taker, kept] of [
     (await node.accept()).receive(frame);
     await new Promise(setImmediate);
     assert.equal(client.pendingCalls, 0);
-    const check = () => assert.equal(saved(), kept);
-    // An open bug: see journal/bugs/call-beside-a-stopped-one-is-reported-again.md.
-    if (isOpen) assert.throws(check, { actual: 2, expected: 1 });
-    else check();
+    assert.equal(saved(), kept);
   });
 }
 
@@ -471,16 +468,14 @@ for (const label of [0, 1]) {
   });
 }
 
-test("expected to fail: unread outcomes without a label need no acknowledgement", async (context) => {
+test("unread outcomes without a label need no acknowledgement", async (context) => {
   const { client, socket, commit } = await awaiting(context);
   for (let sequence = 1; sequence <= 256; sequence++) {
     client.send(pay, { amount: 1 });
     await commit(sequence);
   }
   client.send(pay, { amount: 1 });
-  const sent = await actions(socket);
-  // An open bug: see journal/bugs/manuals-purchase-freezes-later-moves.md.
-  assert.throws(() => assert.deepEqual(sent, ["Call"]), { actual: [] });
+  assert.deepEqual(await actions(socket), ["Call"]);
 });
 
 for (const [epoch, mark, kind] of [

@@ -63,6 +63,8 @@ pub(super) struct Session {
     pub may_send: bool,
     /// Whether this connection has brought a snapshot, or has resumed.
     pub has_rows: bool,
+    /// The Goodbye went before the Welcome came, so nothing that this connection brings is read.
+    pub is_left_unwelcomed: bool,
     pub bytes_received: u64,
     /// When the calls that a limit of 0 holds are refused.
     pub refusal_due: Option<Moment>,
@@ -97,6 +99,7 @@ impl Session {
             has_work: false,
             may_send: false,
             has_rows: false,
+            is_left_unwelcomed: false,
             bytes_received: 0,
             refusal_due: None,
             wish: None,
@@ -120,7 +123,7 @@ impl Session {
     }
 
     fn may_say_goodbye(&self) -> bool {
-        self.may_send || self.phase == Phase::Syncing
+        self.may_send || matches!(self.phase, Phase::Greeting | Phase::Syncing)
     }
 
     fn has_paused_too_long(&self, now: Moment) -> bool {
@@ -367,6 +370,7 @@ impl Client {
             if std::mem::take(&mut self.session.may_send) {
                 ClientMessage::Acknowledge(self.rest.calls.acknowledged()).encode(&mut message);
             }
+            self.session.is_left_unwelcomed = self.session.phase == Phase::Greeting;
             self.enter(Phase::Closing, now, 1);
             ClientMessage::Goodbye.encode(&mut message);
             return Some(Effect::Send(message));
@@ -508,6 +512,7 @@ impl Client {
         self.session.must_disconnect |= self.session.is_connected();
         self.session.phase = Phase::Offline;
         (self.session.may_send, self.session.has_rows) = (false, false);
+        self.session.is_left_unwelcomed = false;
         (self.session.held_over, self.session.refusal_due) = (None, None);
         (self.rest.parts, self.rest.link_patience, self.rest.uploads) = Default::default();
         if let Some(catalog) = &self.rest.catalog

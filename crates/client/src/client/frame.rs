@@ -50,7 +50,7 @@ impl Client {
         handler: &mut impl Handler,
         is_late: impl Fn() -> bool,
     ) -> Option<Vec<u8>> {
-        if !self.session.is_connected() {
+        if !self.session.is_connected() || self.session.is_left_unwelcomed {
             return None;
         }
         self.heard(now);

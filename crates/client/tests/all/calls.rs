@@ -115,7 +115,8 @@ fn the_window_and_the_backlog_are_bounded() {
     let mut config = config();
     (config.pending_calls_max, config.manual_acknowledge) = (300, true);
     let mut harness = Harness::live(config);
-    pay(&mut harness, 300);
+    harness.client.call_labelled(&Pay { amount: 0 }, 1).unwrap();
+    pay(&mut harness, 299);
     assert!(matches!(
         harness.client.call(&Pay { amount: 0 }),
         Err(Error::Backlog(300))

@@ -191,17 +191,14 @@ fn closing_before_the_rows_says_goodbye_and_leaves_the_cache_at_its_offset() {
 
 /// An open bug: see journal/bugs/close-before-the-rows-sends-no-goodbye.md.
 #[test]
-#[should_panic(expected = "the login is left to its grace period")]
-fn closing_before_the_welcome_says_goodbye_once_that_comes() {
+fn closing_before_the_welcome_says_goodbye() {
     let mut harness = Harness::new(config());
     harness.greet();
     harness.client.close();
-    assert!(
-        !harness.effects().contains(&Effect::Disconnect),
-        "the login is left to its grace period"
-    );
-    harness.receive(Frame::from(0).message(welcome(1, 1, 0)));
     assert_eq!(harness.sent(), [ClientMessage::Goodbye]);
+    harness.receive(Frame::from(0).message(welcome(1, 1, 0)));
+    assert_eq!(harness.effects(), []);
+    assert_eq!(harness.client.status(), Status::Closing);
 }
 
 #[test]

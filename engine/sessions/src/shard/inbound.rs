@@ -55,7 +55,11 @@ impl Shard {
                     self.count_held(clock.now, held);
                 }
                 Phase::Opening | Phase::Admitted => {
-                    return Err(malformed("a message came before the Welcome"));
+                    let Ok((ClientMessage::Goodbye, _)) = decode(&mut reader) else {
+                        return Err(malformed("a message came before the Welcome"));
+                    };
+                    // The login goes on, since only it can end a session that the Hello resumes.
+                    self.connections[id.0 as usize].said_goodbye = true;
                 }
                 Phase::Live(_) => {
                     let (message, held) = decode(&mut reader)?;
@@ -150,7 +154,7 @@ impl Shard {
                 session.requests.acknowledge(through, &mut self.uplink)?
             }
             ClientMessage::Goodbye => {
-                session.said_goodbye = true;
+                connection.said_goodbye = true;
                 Worth::Nothing
             }
             ClientMessage::Unknown(_) => Worth::Nothing,
@@ -176,7 +180,7 @@ impl Shard {
         if !connection.sealed.is_empty() || connection.blocked.is_some() {
             return;
         }
-        if session.said_goodbye && session.requests.is_idle() {
+        if connection.said_goodbye && session.requests.is_idle() {
             self.end_session(slot);
             self.closing.push(slot);
         } else if let Some(read) = session.reads.start() {

@@ -163,6 +163,7 @@ struct Connection {
     written_at: Moment,
     /// Messages since the last sweep that changed nothing.
     idle_messages: u32,
+    said_goodbye: bool,
 }
 
 /// A full socket, and the frame that filled it.
@@ -193,7 +194,6 @@ struct Session {
     requests: Requests,
     reads: Reads,
     event_tables: EventTables,
-    said_goodbye: bool,
 }
 
 impl Shard {
@@ -344,14 +344,12 @@ impl Shard {
     /// Returns false if it had ended already.
     fn end_session(&mut self, slot: u32) -> bool {
         let connection = &mut self.connections[slot as usize];
-        let clean = match std::mem::take(&mut connection.phase) {
+        match std::mem::take(&mut connection.phase) {
             Phase::Ended => return false,
-            Phase::Greeting | Phase::Opening | Phase::Admitted => false,
-            Phase::Live(mut session) => {
-                session.requests.abandon(&mut self.uplink);
-                session.said_goodbye
-            }
-        };
+            Phase::Greeting | Phase::Opening | Phase::Admitted => {}
+            Phase::Live(mut session) => session.requests.abandon(&mut self.uplink),
+        }
+        let clean = connection.said_goodbye;
         connection.blocked = None;
         // Its topics go on delivering until committed state has heard of this.
         let frame = &mut self.frames[slot as usize];

@@ -248,7 +248,6 @@ impl Shard {
                     requests: Requests::new(welcome, *epoch, window.clone()),
                     reads: Reads::default(),
                     event_tables: event_tables.clone(),
-                    said_goodbye: false,
                 });
                 frame.message(&ServerMessage::Welcome(welcome.clone()));
             }

@@ -159,6 +159,22 @@ fn a_goodbye_lets_pending_calls_finish_and_ends_the_session_at_once() {
 }
 
 #[test]
+fn a_goodbye_before_the_welcome_leaves_nobody_online() {
+    for hangs_up in [false, true] {
+        let mut rig = Rig::new(Config::default());
+        let peer = rig.connect();
+        rig.send(peer, &ClientMessage::Hello(hello(1, &[])));
+        rig.send(peer, &ClientMessage::Goodbye);
+        if hangs_up {
+            rig.hang_up(peer);
+        }
+        rig.run_ms(50);
+        assert_eq!(rig.rows("online"), 0);
+        assert!(hangs_up || rig.wire(peer).closed && rig.heard(peer).close_reason().is_none());
+    }
+}
+
+#[test]
 fn no_session_outlives_a_connection_that_left_while_opening_or_without_a_primary() {
     let mut rig = Rig::new(Config::default());
     let (_stays, leaves_unheard) = (rig.join(hello(1, &[])), rig.join(hello(2, &[])));

@@ -19,6 +19,8 @@ namespace Worldkeep
         /// While the game is this many bytes behind, the link reads no more, and the node treats it as any slow reader.
         /// </summary>
         private const int BacklogMax = 1 << 20;
+        /// <summary>Reading ahead ends at this backlog, or after so many milliseconds.</summary>
+        private const int ReadAheadBytesMax = 32 << 20, ReadAheadTimeMax = 1000;
 
         public readonly FrameDecoder Decoder;
         private readonly ManualResetEventSlim arrival;
@@ -27,6 +29,8 @@ namespace Worldkeep
         /// <summary>The bytes that have been decoded, and how many of those the game has caught up with.</summary>
         private long decoded, taken;
         private double heardAt, dialledAt = double.PositiveInfinity;
+        /// <summary>It reads ahead until this time, or until the decoder has counted more than so many empty look-ups.</summary>
+        private (double Until, int Lookups) readAhead;
         private int decoders;
         private bool hasEnded;
         private volatile bool isClosed;
@@ -65,6 +69,38 @@ namespace Worldkeep
                 if (taken == decoded || !Decoder.Steps.IsEmpty) return;
                 taken = decoded;
                 Monitor.PulseAll(room);
+            }
+        }
+
+        public bool IsReadingAhead
+        {
+            get
+            {
+                lock (room)
+                {
+                    return Decoder.EmptyLookups == readAhead.Lookups && Clock.Now < readAhead.Until
+                        && decoded - taken <= ReadAheadBytesMax;
+                }
+            }
+        }
+
+        /// <summary>Lets a link whose backlog is full read on. If it returns true, the session must look up the ID 0-0.</summary>
+        public bool StartReadingAhead()
+        {
+            lock (room)
+            {
+                if (decoded - taken is <= BacklogMax or > ReadAheadBytesMax) return false;
+                readAhead = (Clock.Now + ReadAheadTimeMax, Decoder.EmptyLookups);
+                Monitor.PulseAll(room);
+                return true;
+            }
+        }
+
+        public void AwaitReadingAhead()
+        {
+            lock (room)
+            {
+                while (IsReadingAhead) Monitor.Wait(room, (int)Math.Max(readAhead.Until - Clock.Now, 1));
             }
         }
 
@@ -109,7 +145,8 @@ namespace Worldkeep
             {
                 decoded += count;
                 arrival.Set();
-                while (decoded - taken > BacklogMax && !isClosed) Monitor.Wait(room);
+                Monitor.PulseAll(room);
+                while (decoded - taken > BacklogMax && !IsReadingAhead && !isClosed) Monitor.Wait(room);
             }
             Heard();
             Interlocked.Decrement(ref decoders);

@@ -32,6 +32,8 @@ namespace Worldkeep
         public ulong Announced;
         /// <summary>The last that this connection has brought. Its step may still be waiting.</summary>
         public volatile Catalog NewestCatalog;
+        /// <summary>How many look-ups of the ID 0-0 have been answered. Each ends a <see cref="Link.StartReadingAhead"/>.</summary>
+        public volatile int EmptyLookups;
         private readonly Cache cache;
         private Dictionary<ulong, TableFeed> feeds = new Dictionary<ulong, TableFeed>();
         private bool isWelcomed, isLive;
@@ -182,6 +184,7 @@ namespace Worldkeep
                     return session => session.Questions.Answer(rows);
                 case ServerMessage.Found:
                     var found = new FoundAnswer(reader);
+                    if (found.Request.Stream == 0) EmptyLookups++;
                     return session => session.Questions.Answer(found);
                 case ServerMessage.Term:
                     ulong term = reader.Varint();

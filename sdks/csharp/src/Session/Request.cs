@@ -41,6 +41,8 @@ namespace Worldkeep
         /// <summary>The only identity that it may run under, once that is known.</summary>
         public Identity? Owner;
         public bool MayHaveRun;
+        /// <summary>The link has read ahead for it, which it does once at most.</summary>
+        public bool HasReadAhead;
         /// <summary>When a save first had it under its number. Its types must stay those of the save.</summary>
         public DateTime? SavedOn;
         /// <summary>

@@ -50,8 +50,8 @@ namespace Worldkeep
         /// request up, or would get it refused.
         /// </summary>
         private ulong forgettable;
-        /// <summary>The sizes of the unacknowledged outcomes, if the game acknowledges by hand.</summary>
-        private readonly Queue<(ulong Sequence, int Bytes)> kept = new Queue<(ulong, int)>();
+        /// <summary>The unacknowledged outcomes, if the game acknowledges by hand.</summary>
+        private readonly Queue<(ulong Sequence, int Bytes, bool HasLabel, bool WasSaved)> kept = new();
         /// <summary>The `Acknowledged` that the node has been told.</summary>
         private ulong told;
         private Identity world;
@@ -83,6 +83,8 @@ namespace Worldkeep
         public Requests(bool manualAcknowledge) => this.manualAcknowledge = manualAcknowledge;
 
         public int Count => pending.Count;
+
+        public Request FirstUnsent => sent < pending.Count ? pending[sent] : null;
 
         public Request Newest => pending[pending.Count - 1];
 
@@ -334,7 +336,7 @@ namespace Worldkeep
         /// <summary>Writes the next request that the window has room for.</summary>
         public bool WriteNext(Writer writer, Subscriptions subscriptions, Catalog catalog, out ulong sequence)
         {
-            var request = sent < pending.Count ? pending[sent] : null;
+            var request = FirstUnsent;
             sequence = request == null ? 0 : request.Id.Sequence;
             if (request?.HasNumber != true || request.MarkToLookUp != null) return false;
             if (subscriptions.HoldsUp(request, catalog) || !MakeRoomFor(sequence)) return false;
@@ -357,6 +359,7 @@ namespace Worldkeep
         private bool MakeRoomFor(ulong sequence)
         {
             ulong least = sequence - Math.Min(sequence, Wire.RequestsInFlightMax);
+            AcknowledgeUnwanted(least);
             if (least > Math.Max(Acknowledged, forgettable)) return false;
             Acknowledged = Math.Max(Acknowledged, least);
             if (!MakeRoomForResults(sequence)) return false;
@@ -364,6 +367,28 @@ namespace Worldkeep
             if (unseen.Count > 0 && least > LastBeforeUnseen(_ => true)) DropUnseen(least);
             return true;
         }
+
+        /// <summary>
+        /// Acknowledges the outcomes up to `least`, and those that would get a call refused, but stops at one that the game wants.
+        /// It shows that by a label, or by saving every call. A save alone does not, since that of a purchase also holds the moves
+        /// that were pending.
+        /// </summary>
+        private void AcknowledgeUnwanted(ulong least)
+        {
+            while (kept.Count > 0 && kept.Peek().Sequence <= Acknowledged) kept.Dequeue();
+            bool savesAll = Newest.Label == 0 && WasSaved(Newest);
+            long bytes = 0;
+            foreach (var outcome in kept) bytes += outcome.Bytes;
+            while (kept.Count > 0 && (kept.Peek().Sequence <= least || bytes > KeptBytesMax))
+            {
+                var oldest = kept.Peek();
+                if (oldest.HasLabel || oldest.WasSaved && savesAll) return;
+                (Acknowledged, bytes) = (oldest.Sequence, bytes - kept.Dequeue().Bytes);
+            }
+        }
+
+        /// <summary>Only a request that comes from a save has nobody to settle.</summary>
+        private static bool WasSaved(Request request) => request.SavedOn != null || request.Settle == null;
 
         private void DropUnseen(ulong last) => unseen.RemoveAll(request => !request.MustBeTaken && request.Id.Sequence <= last);
 
@@ -420,9 +445,10 @@ namespace Worldkeep
             CheckTurn(sequence);
             bool isRepeat = sequence <= Settled;
             (Expected, Settled) = (sequence + 1, Math.Max(Settled, sequence));
+            bool isOwn = Oldest?.Id.Sequence == sequence;
             if (!manualAcknowledge) Acknowledged = Settled;
-            else if (!isRepeat) kept.Enqueue((sequence, KeptBytes(outcome)));
-            if (Oldest?.Id.Sequence != sequence)
+            else if (!isRepeat) kept.Enqueue((sequence, KeptBytes(outcome), isOwn && Oldest.Label != 0, isOwn && WasSaved(Oldest)));
+            if (!isOwn)
             {
                 if (!isRepeat && sequence == Math.Max(forgettable, Acknowledged) + 1) forgettable = sequence;
                 return null;
@@ -452,9 +478,11 @@ namespace Worldkeep
         {
             var request = lastFinished = pending[0];
             pending.RemoveAt(0);
-            if (manualAcknowledge && (request.Label != 0 || request.SavedOn != null || request.Settle == null)) unseen.Add(request);
+            if (manualAcknowledge && (request.Label != 0 || WasSaved(request))) unseen.Add(request);
             return request.Finish(outcome);
         }
+
+        public void NoteReadingAhead() => pending.ForEach(request => request.HasReadAhead = true);
 
         public void CancelAll() => pending.ForEach(request => request.Cancel());
 

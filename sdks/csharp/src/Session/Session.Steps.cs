@@ -112,7 +112,7 @@ namespace Worldkeep
             EnterTerm(welcome.Term);
             (Identity, hasAskedForToken) = (welcome.Identity, false);
             if (token == tokenSent) token = welcome.Token ?? token;
-            Enter(Phase.Syncing);
+            if (phase != Phase.Closing) Enter(Phase.Syncing);
             client.RaiseConnected();
             while (Report(Requests.NextForgotten())) { }
         }

@@ -120,7 +120,7 @@ namespace Worldkeep
 
         public void Reconnect()
         {
-            reopens = phase == Phase.Closing || phase >= Phase.Syncing && wish == Wish.Close;
+            reopens = phase == Phase.Closing || phase >= Phase.Greeting && wish == Wish.Close;
             if (!reopens) wish = Wish.Reconnect;
             (StopReason, hasAskedForToken, freshToken) = (null, false, null);
         }
@@ -151,7 +151,7 @@ namespace Worldkeep
             // The calls that wait may be the next session's.
             if (!reopens && !Requests.MustSwitchNow) Flush();
             if (StopReason != null) Requests.Stop(Ending.Closed());
-            else if (phase is Phase.Syncing or Phase.Live)
+            else if (phase is Phase.Greeting or Phase.Syncing or Phase.Live)
             {
                 // Before the rows, the node has yet to repeat the outcomes.
                 if (phase == Phase.Live) outgoing.Start(ClientMessage.Acknowledge).Varint(Requests.Acknowledged).End();
@@ -297,6 +297,7 @@ namespace Worldkeep
 
         private bool WriteRequest()
         {
+            if (MustReadAhead()) return false;
             // The world would refuse a call under an id that it has given up. The outcome comes after the schema's step.
             var catalog = link.Decoder.NewestCatalog ?? Requests.Catalog;
             int start = outgoing.Length;
@@ -305,6 +306,31 @@ namespace Worldkeep
             uploads.Sent(acknowledgedAt, sequence, outgoing.Length - start);
             if (mayTimeCall) (mayTimeCall, calledAt) = (false, acknowledgedAt);
             return true;
+        }
+
+        /// <summary>
+        /// A new schema may wait behind a full backlog. So before a call is sent, the link reads up to the answer to a look-up,
+        /// which comes behind all that the node had sent.
+        /// </summary>
+        private bool MustReadAhead()
+        {
+            if (Requests.FirstUnsent is not { Intent: Intent.Run } request) return false;
+            if (!link.IsReadingAhead && !request.HasReadAhead && link.StartReadingAhead())
+            {
+                Requests.NoteReadingAhead();
+                Questions.LookUp(default, _ => { }, _ => { });
+            }
+            return link.IsReadingAhead;
+        }
+
+        /// <summary>As `Tend`, but it waits while the link reads ahead, so that the calls are sent.</summary>
+        public void SendNow()
+        {
+            Tend();
+            if (Requests.FirstUnsent == null) return;
+            link?.AwaitReadingAhead();
+            Requests.NoteReadingAhead();
+            Tend();
         }
 
         /// <summary>Sends the first bytes of `outgoing` as one message.</summary>
