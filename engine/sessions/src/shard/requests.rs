@@ -510,12 +510,16 @@ pub(super) fn screen(
             let problem = "the only refusal that a client may ask for is Cancelled";
             return Err(CloseReason::Malformed(problem.into()));
         }
-        Action::Publish(_) | Action::Timer(_) | Action::Edit(_) | Action::Statement { .. }
+        Action::Publish(_)
+        | Action::Timer(_)
+        | Action::Purge
+        | Action::Edit(_)
+        | Action::Statement { .. }
             if !admin =>
         {
             return Ok(Action::Refuse(Refusal::Forbidden));
         }
-        Action::Timer(_) => return Ok(action),
+        Action::Timer(_) | Action::Purge => return Ok(action),
         Action::Edit(_) | Action::Statement { .. } => (action.to_bytes().len(), Edit::BYTES_MAX),
         Action::Publish(publish) => {
             // The writer knows what the world leaves, but its way there takes memory too.
