@@ -1,57 +1,47 @@
 //! A replay goes in slices, so what it costs decides only how long it takes.
 
 use crate::row;
-use crate::stage::{Stage, catch_up_from, identity, viewer};
+use crate::stage::{Stage, identity, viewer};
 use crate::tables::{numbers, schema, table};
-use std::time::Duration;
 use worldkeep_protocol::{Query, QueryError, QueryId};
-use worldkeep_schema::{Moment, Type};
+use worldkeep_schema::{Offset, Type};
 use worldkeep_state::Migration;
-use worldkeep_views::{Deltas, Limits, REPLAY_TIME_MAX, Views};
+use worldkeep_views::{Has, Limits, Need, Update, Views};
 
 /// The number of transactions that are replayed, or `None` for a snapshot.
 pub type Replayed = Result<Option<usize>, QueryError>;
 
-/// Player 1 misses `gap` on a node that has no other client, and has resumed nobody. Also returns
-/// what it is charged, and the real work of its longest turn. It gets a slice every 10 ms, so
-/// a replay that needs too much work is given up.
+/// Player 1 misses `gap` on a node that has no other client, and has resumed nobody. A replay that
+/// has taken about 5 seconds' work is given up, as a node would.
 pub fn resume_after(
     stage: &mut Stage,
     queries: &[Query],
     gap: impl FnOnce(&mut Stage),
-) -> (Replayed, usize, usize) {
-    resume_in_time(stage, (queries, Duration::from_millis(10)), gap)
+) -> Replayed {
+    resume_within(stage, (queries, 100_000_000), gap)
 }
 
-/// The same with another time for each slice.
-pub fn resume_in_time(
+pub fn resume_within(
     stage: &mut Stage,
-    (queries, slice_time): (&[Query], Duration),
+    (queries, work): (&[Query], usize),
     gap: impl FnOnce(&mut Stage),
-) -> (Replayed, usize, usize) {
-    if stage.caches.contains_key(&1) {
-        stage.disconnect(1);
-    }
-    stage.views = Views::new(&stage.world, Limits::default());
+) -> Replayed {
+    stage.disconnect(1);
+    (stage.views, stage.longest_slice) = (Views::new(&stage.world, Limits::default()), 0);
     let from = stage.world.offset();
     gap(stage);
     let set = Vec::from_iter((0..).map(QueryId).zip(queries.iter().cloned()));
-    let (mut resumed, mut longest, mut now) = (None, 0, Moment(0));
-    while resumed.is_none() {
-        let attempt = |stage: &mut Stage| resumed = stage.in_turn(1, |it| it.resume(1, &set, from));
-        longest = longest.max(stage.work(attempt));
-        let mut is_ready = resumed.is_some();
-        while !is_ready {
-            now = now + slice_time;
-            stage.views.time_replay(viewer(1), now);
-            longest = longest.max(stage.work(|stage| is_ready = stage.read_slice(1)));
-        }
+    stage.arrive(1, &set, (Has::Cache(from), false))?;
+    let mut updates = Vec::new();
+    while updates.is_empty() && stage.views.work() < work {
+        updates = stage.slice(1).0;
     }
-    let charged = stage.views.charged();
-    stage.caches.insert(1, Default::default());
     stage.disconnect(1);
-    let replayed = (resumed.unwrap()).map(|resumed| resumed.map(|it| it.transactions.len()));
-    (replayed, charged, longest)
+    match &updates[..] {
+        [Update::Refused(error)] => Err(error.clone()),
+        [Update::Resumed(_), missed @ ..] => Ok(Some(missed.len())),
+        _ => Ok(None),
+    }
 }
 
 #[test]
@@ -65,11 +55,11 @@ fn a_view_that_follows_a_busy_row_is_replayed_in_linear_work() {
     let mut stage = Stage::new(schema([avatar, numbers("orc", "id zone").hashed("zone")]));
     stage.fill("orc", 4000, |n| row![n, n]);
     let near = "SELECT o.* FROM orc o JOIN avatar me ON o.zone = me.zone WHERE me.id = 0";
-    let (resumed, _, longest) = resume_after(&mut stage, &[Query::new(near)], |stage| {
+    let resumed = resume_after(&mut stage, &[Query::new(near)], |stage| {
         (0..4000).for_each(|zone| stage.put("avatar", row![0, identity(1), zone]));
     });
     assert_eq!(resumed, Ok(Some(4000)));
-    assert!(longest < 2 * Limits::default().brief_work, "{longest}");
+    assert!(stage.longest_slice < Limits::default().brief_work);
     assert!(stage.views.work() < 4000 * 500, "{}", stage.views.work());
 }
 
@@ -79,7 +69,7 @@ fn a_players_events_are_replayed_however_many_others_have() {
     let hit = table("hit", &columns).events().rule("target = :viewer");
     let mut stage = Stage::new(schema([hit]));
     let own = Query::new("SELECT * FROM hit WHERE damage > 0");
-    let (resumed, ..) = resume_after(&mut stage, &[own], |stage| {
+    let resumed = resume_after(&mut stage, &[own], |stage| {
         stage.put("hit", row![identity(1), 5]);
         stage.fill("hit", 300_000, |_| row![identity(2), 5]);
         stage.put("hit", row![identity(1), 5]);
@@ -88,7 +78,7 @@ fn a_players_events_are_replayed_however_many_others_have() {
 }
 
 #[test]
-fn a_replay_that_does_not_catch_up_in_time_is_given_up_for_good() {
+fn a_replay_that_does_not_catch_up_in_time_becomes_a_snapshot() {
     let card = numbers("card", "id pin shown").rule("shown > 0");
     let mut stage = Stage::new(schema([card]));
     stage.fill("card", 100_000, |n| row![n, n, 0]);
@@ -96,15 +86,15 @@ fn a_replay_that_does_not_catch_up_in_time_is_given_up_for_good() {
     stage.put("card", row![0, 0, 1]);
     let top = Query::new("SELECT * FROM card ORDER BY pin LIMIT 3");
     let set = [(QueryId(0), top)];
-    let resume = |stage: &mut Stage| stage.in_turn(1, |it| it.resume(1, &set, from).unwrap());
-    assert!(resume(&mut stage).is_none());
-    for (now, is_over) in [(Moment(0), false), (Moment(0) + REPLAY_TIME_MAX, true)] {
-        stage.views.time_replay(viewer(1), now);
-        assert_eq!(stage.read_slice(1), is_over);
-    }
-    for _ in 0..2 {
-        assert!(matches!(resume(&mut stage), Some(None)));
-    }
+    stage.arrive(1, &set, (Has::Cache(from), false)).unwrap();
+    assert_eq!(stage.slice(1).1, Need::CatchingUp);
+    assert!(stage.views.give_up(viewer(1), false));
+    stage.caches.insert(1, Default::default());
+    assert!(matches!(
+        stage.settle(1, |_| {})[..],
+        [Update::Snapshot { .. }]
+    ));
+    assert_eq!(stage.told(1), "+card 0 0 1");
 }
 
 #[test]
@@ -119,11 +109,8 @@ fn the_history_waits_for_a_replay_that_is_between_its_slices() {
     (0..100).for_each(|step| stage.put("orc", row![0, step]));
     let set = [(QueryId(0), Query::new("SELECT * FROM orc WHERE id = 0"))];
     let mut steps = 0..6000;
-    let resumed = stage.in_slices(
-        1,
-        |stage| stage.resume(1, &set, from).unwrap(),
-        |stage| (&mut steps).for_each(|step| stage.put("orc", row![1, step])),
-    );
+    let commit = |stage: &mut Stage| (&mut steps).for_each(|step| stage.put("orc", row![1, step]));
+    let resumed = stage.resume_while(1, (&set, from), commit).unwrap();
     assert_eq!(resumed.map(|it| it.transactions.len()), Some(100));
 }
 
@@ -134,9 +121,23 @@ fn a_storm_of_resumes_that_cannot_finish_does_not_all_wait_for_slices() {
         let from = stage.world.offset();
         (0..commits).for_each(|step| stage.put("orc", row![0, step]));
         let set = [(QueryId(0), Query::new("SELECT * FROM orc"))];
-        let mut resume = |client| stage.in_turn(client, |it| it.resume(client, &set, from));
-        let lined_up = (10..2000).filter(|&it| resume(it).is_none()).count();
-        assert!(lined_up < 150, "{lined_up} after {commits}");
+        let mut is_lined_up = |client| {
+            stage
+                .arrive(client, &set, (Has::Cache(from), false))
+                .unwrap();
+            stage.slice(client).1 != Need::Nothing
+        };
+        assert_eq!(
+            (10..2000).filter(|&it| is_lined_up(it)).count(),
+            256,
+            "{commits}"
+        );
+        (10..2000).for_each(|client| _ = stage.disconnect(client));
+        let recent = Offset(stage.world.offset().0 - 3);
+        assert!(
+            stage.resume(1, &set, recent).unwrap().is_some(),
+            "the storm is over"
+        );
     }
 }
 
@@ -146,7 +147,7 @@ fn a_replay_pays_little_for_the_other_rows_of_a_large_commit() {
         let orc = numbers("orc", "id step").rule("id < 5");
         let mut stage = Stage::new(schema([orc, numbers("brain", "id step").private()]));
         let own = Query::new("SELECT * FROM orc WHERE id = 0");
-        let (resumed, ..) = resume_after(&mut stage, &[own], |stage| {
+        let resumed = resume_after(&mut stage, &[own], |stage| {
             for step in 0..20 {
                 stage.commit(|writes| {
                     writes.put("orc", row![0, step]);
@@ -161,7 +162,7 @@ fn a_replay_pays_little_for_the_other_rows_of_a_large_commit() {
 }
 
 #[test]
-fn a_commit_is_replayed_to_the_same_bytes_whether_it_is_followed_or_compared() {
+fn a_commit_is_replayed_to_the_same_operations_whether_it_is_followed_or_compared() {
     let texts = [
         "SELECT b.* FROM bid b JOIN desk d ON b.round = d.round WHERE d.id = 1 ORDER BY b.gold DESC LIMIT 5",
         "SELECT o.id, o.round FROM orc o JOIN desk d ON o.round = d.round WHERE d.id = 1",
@@ -189,6 +190,8 @@ fn a_commit_is_replayed_to_the_same_bytes_whether_it_is_followed_or_compared() {
             stage.fill(table, 40, |n| row![n * 7 % 40, n, 1 + n % 2]);
         }
         stage.put("desk", row![1, 1]);
+        stage.connect(1, &set);
+        let mut cache = stage.disconnect(1);
         let from = stage.world.offset();
         stage.commit(|writes| {
             writes.put("orc", row![50, 0, 2]);
@@ -196,9 +199,10 @@ fn a_commit_is_replayed_to_the_same_bytes_whether_it_is_followed_or_compared() {
             writes.put("orc", row![0, 0, 2]);
             (0..6).for_each(|n| writes.put(["horn", "bell"][n as usize % 2], row![9 - n]));
         });
-        stage.resume(1, &set, from).unwrap().unwrap().transactions
+        cache.apply(&stage.resume(1, &set, from).unwrap().unwrap().transactions[0].ops);
+        (cache.told, cache.events)
     });
-    assert_eq!(followed.len(), 1);
+    assert_eq!(followed.1.len(), 6);
     assert_eq!(followed, compared);
 }
 
@@ -241,19 +245,19 @@ fn a_publish_ends_only_the_replays_of_the_tables_that_it_alters() {
     };
     for (orc, expected) in [("id step", Some(100)), ("id stride", None)] {
         let limits = Limits {
-            rows_max: 10,
+            commit_work_max: 0,
             ..Limits::default()
         };
         let mut stage = Stage::limited(tables("id step", &[]), limits);
-        stage.set(1, 0, "SELECT * FROM orc").unwrap();
+        let next = "SELECT o.* FROM orc o JOIN orc me ON o.id > me.step WHERE me.id = 0";
+        stage.set(1, 0, next).unwrap();
         stage.set(1, 1, "SELECT * FROM shout").unwrap();
-        let from = stage.world.offset();
         stage.fill("orc", 11, |n| row![n, 0]);
         (1..11).for_each(|id| stage.commit(|writes| writes.delete("orc", id)));
         (0..89).for_each(|n| stage.put("shout", row![n]));
         stage.publish(Migration::new(&tables(orc, &["other"])), |_| {});
-        let (views, world, deltas) = (&mut stage.views, &stage.world, &mut Deltas::default());
-        let resumed = views.catch_up(world, viewer(1), catch_up_from(from), deltas);
-        assert_eq!(resumed.map(|it| it.transactions.len()), expected);
+        let updates = stage.settle(1, |_| {});
+        let is_replayed = matches!(updates[0], Update::Transaction(_));
+        assert_eq!(is_replayed.then_some(updates.len()), expected);
     }
 }

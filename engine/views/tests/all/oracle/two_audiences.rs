@@ -4,7 +4,7 @@
 use super::sqlite::Sqlite;
 use super::two_worlds::PLAYER;
 use super::{Tally, generate, seeds, write};
-use crate::stage::{Stage, identity};
+use crate::stage::Stage;
 use fastrand::Rng;
 use std::fmt::Debug;
 use std::time::Duration;
@@ -13,18 +13,15 @@ use worldkeep_views::Limits;
 
 const OTHERS: [u32; 3] = [2, 3, 4];
 
-/// Makes a request in both worlds, and requires the same result and charge.
+/// Makes a request in both worlds, and requires the same result.
 fn request<T: Debug + PartialEq>(
     stages: &mut [Stage; 2],
     context: &str,
     request: impl Fn(&mut Stage) -> T,
 ) -> T {
-    let [left, right] = stages.each_mut().map(|stage| {
-        let before = stage.views.charged();
-        (request(stage), stage.views.charged() - before)
-    });
+    let [left, right] = stages.each_mut().map(request);
     assert_eq!(left, right, "{context}");
-    left.0
+    left
 }
 
 fn leave(stage: &mut Stage, client: u32) {
@@ -38,7 +35,8 @@ fn play(seed: u64, tally: &mut Tally) {
     let schema = generate::schema(&mut rng);
     let mut limits = Limits::default();
     if rng.bool() {
-        limits.request_work_max = rng.usize(100..2000);
+        limits.brief_work = rng.usize(100..2000);
+        limits.topics_max = rng.usize(1..10);
     }
     let mut stages = [(); 2].map(|()| Stage::limited(schema.clone(), limits));
     let mut sqlites = [(); 2].map(|()| Sqlite::new(&schema));
@@ -56,14 +54,14 @@ fn play(seed: u64, tally: &mut Tally) {
             stage.commit(|to| {
                 (0..count).for_each(|_| write(&mut rng, &schema, to, &mut sqlites[side]))
             });
+            stage.catch_up();
             let evicted = std::mem::take(&mut stage.evicted);
             (evicted.iter()).for_each(|(client, _)| drop(stage.disconnect(*client)));
-            let own = evicted.into_iter().find(|(client, _)| *client == PLAYER);
-            (own, stage.views.billed_to(identity(PLAYER)))
+            stage.caches.get(&PLAYER).map(|cache| cache.told.clone())
         });
         let context = format!("seed {seed}, turn {turn}: {standing:?}\n{schema:?}");
         assert_eq!(left, right, "a commit, {context}");
-        *tally.entry("bills").or_default() += usize::from(left.1 > 0);
+        *tally.entry("operations").or_default() += left.map_or(0, |told| told.len());
         let query = rng.choice(&queries).unwrap();
         let context = format!("{query:?}, {context}");
         match rng.u8(..8) {
@@ -99,11 +97,11 @@ fn play(seed: u64, tally: &mut Tally) {
 }
 
 #[test]
-fn what_others_watch_changes_no_refusal_charge_or_bill() {
+fn what_others_watch_changes_no_row_or_refusal() {
     let mut tally = Tally::new();
     seeds(400).for_each(|seed| play(seed, &mut tally));
     println!("{tally:#?}");
-    for what in ["bills", "answered", "refused"] {
+    for what in ["operations", "answered", "refused"] {
         assert!(tally[what] > seeds(400).count() / 2, "too few {what}");
     }
 }

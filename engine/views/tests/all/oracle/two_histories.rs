@@ -1,11 +1,11 @@
 //! Two worlds whose commits differ only in what a player may not see must look the same to it:
-//! in every answer and its order, refusal, charge, eviction and resume.
+//! in every answer and its order, refusal, eviction and resume.
 
 use super::generate::{self, Select};
 use super::sqlite::Sqlite;
 use super::two_worlds::{PLAYER, ask_and_subscribe, is_only_guarded};
 use super::{Tally, seeds};
-use crate::stage::{Stage, principal};
+use crate::stage::{Resumed, Stage, principal};
 use crate::tables::{self, encode};
 use fastrand::Rng;
 use std::collections::BTreeSet;
@@ -145,7 +145,7 @@ impl World {
     }
 
     fn commit(&mut self) -> impl PartialEq + std::fmt::Debug + use<> {
-        let (billed, writes) = (self.stage.views.billed(), std::mem::take(&mut self.writes));
+        let writes = std::mem::take(&mut self.writes);
         self.stage.pass(Duration::from_micros(1));
         self.stage.commit(|to| {
             for write in writes {
@@ -167,7 +167,7 @@ impl World {
         if !evicted.is_empty() {
             self.stage.disconnect(PLAYER);
         }
-        (told, evicted, self.stage.views.billed() - billed)
+        (told, evicted)
     }
 }
 
@@ -189,8 +189,8 @@ fn play(seed: u64, tally: &mut Tally) {
     let schema = schema(&mut rng);
     let mut limits = Limits::default();
     if rng.bool() {
-        limits.request_work_max = rng.usize(200..2000);
-        limits.topics_max = rng.usize(4..40);
+        limits.brief_work = rng.usize(200..2000);
+        limits.topics_max = rng.usize(2..20);
     }
     let stored = Vec::from_iter(schema.tables.iter().filter(|t| t.kind == TableKind::Rows));
     let may_differ = |table: &&TableDef| table.name == "secret" || is_only_guarded(&schema, table);
@@ -221,18 +221,13 @@ fn play(seed: u64, tally: &mut Tally) {
                 if stage.caches.contains_key(&PLAYER) {
                     stage.disconnect(PLAYER);
                 }
-                let before = stage.views.charged();
                 let resumed = stage.resume(PLAYER, &set, from);
-                let work = stage.views.charged() - before;
-                stage.caches.insert(PLAYER, Default::default());
                 stage.disconnect(PLAYER);
-                let offsets = |r: worldkeep_views::Resumed| {
-                    Vec::from_iter(r.transactions.iter().map(|t| t.0))
-                };
-                (resumed.map(|resumed| resumed.map(offsets)), work)
+                let offsets = |r: Resumed| Vec::from_iter(r.transactions.iter().map(|t| t.offset));
+                resumed.map(|resumed| resumed.map(offsets))
             });
             assert_eq!(left, right, "a resume, {context}");
-            *tally.entry("resumes").or_default() += usize::from(matches!(left.0, Ok(Some(_))));
+            *tally.entry("resumes").or_default() += usize::from(matches!(left, Ok(Some(_))));
         }
         if !worlds[0].stage.caches.contains_key(&PLAYER) || rng.u8(..4) == 0 {
             let query = generate::select(&mut rng, &schema, |_| None).query();
@@ -241,19 +236,19 @@ fn play(seed: u64, tally: &mut Tally) {
                 .map(|w| ask_and_subscribe(&mut w.stage, &query));
             assert_eq!(left, right, "{query:?}, {context}");
             *tally
-                .entry(if left[1].0.is_ok() {
+                .entry(if left[1].is_ok() {
                     "answered"
                 } else {
                     "refused"
                 })
                 .or_default() += 1;
-            standing = left[1].0.is_ok().then_some(query).or(standing);
+            standing = left[1].is_ok().then_some(query).or(standing);
         }
     }
 }
 
 #[test]
-fn hidden_writes_change_no_answer_order_bill_or_resume() {
+fn hidden_writes_change_no_answer_order_or_resume() {
     let mut tally = Tally::new();
     seeds(200).for_each(|seed| play(seed, &mut tally));
     println!("{tally:#?}");

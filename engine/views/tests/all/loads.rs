@@ -1,10 +1,10 @@
-//! A player pays for what its standing queries cost in commits, and nobody else does.
+//! Commits stop working for a player whose standing queries take too much of them, and for nobody else.
 
 use crate::row;
-use crate::stage::{ADMIN, SAME_PLAYER, Stage, principal, viewer};
+use crate::stage::{ADMIN, SAME_PLAYER, Stage, viewer};
 use crate::tables::{numbers, schema};
 use std::time::Duration;
-use worldkeep_protocol::{Query, QueryId};
+use worldkeep_protocol::Query;
 use worldkeep_views::{Eviction, Limits};
 
 const UNITS: u32 = 20_000;
@@ -35,7 +35,8 @@ fn stage(limits: Limits) -> Stage {
 
 /// Commits 50,000 times a second, until somebody is evicted. Returns how many commits that took.
 fn play(stage: &mut Stage, commits: u32) -> Option<u32> {
-    (0..commits).find(|n| {
+    (0..commits).find(|_| {
+        let n = stage.world.offset().0 as u32;
         stage.pass(Duration::from_micros(20));
         stage.commit(|writes| {
             writes.put("unit", row![0, 1 - n % 2, 9 - n % 2 * 9, 0]);
@@ -68,7 +69,7 @@ const WIDE_JOIN: &str =
     "SELECT u.* FROM unit u JOIN zone z ON z.id = u.zone WHERE z.owner = 1 AND u.y BETWEEN 6 AND 8";
 
 #[test]
-fn each_costly_kind_of_standing_query_ends_its_own_player_alone() {
+fn each_costly_kind_of_standing_query_leaves_only_its_own_player_behind() {
     let single = [WIDE_VIEW, UNINDEXED_TOP, WIDE_JOIN].map(|text| vec![text.into()]);
     for queries in single
         .into_iter()
@@ -87,27 +88,29 @@ fn each_costly_kind_of_standing_query_ends_its_own_player_alone() {
         for (client, eviction) in &stage.evicted {
             assert_eq!(
                 (client % SAME_PLAYER, eviction),
-                (ABUSER, &Eviction::Overdrawn)
+                (ABUSER, &Eviction::Postponed)
             );
         }
     }
 }
 
 #[test]
-fn a_player_who_was_overdrawn_waits_until_its_reserve_is_whole() {
+fn a_heavy_player_gets_every_transaction_in_slices_and_is_taken_back_after_a_while() {
     let mut stage = stage(Limits::default());
-    stage.set(ABUSER, 0, WIDE_VIEW).unwrap();
+    for client in [ABUSER, ADMIN] {
+        stage
+            .set(client, 0, &*WIDE_VIEW.replace("15000", "18000"))
+            .unwrap();
+    }
     play(&mut stage, 5000).unwrap();
-    stage.disconnect(ABUSER);
-    let barred_for =
-        |stage: &Stage, client| stage.views.barred_for(&stage.world, principal(client));
-    assert_eq!(barred_for(&stage, BYSTANDER), None);
-    let wait = barred_for(&stage, ABUSER).unwrap();
-    assert!((6..8).contains(&wait.as_secs()), "{wait:?}");
-    stage.pass(wait - Duration::from_millis(1));
-    assert!(barred_for(&stage, ABUSER).is_some());
-    stage.pass(Duration::from_millis(1));
-    assert_eq!(barred_for(&stage, ABUSER), None);
+    let trails = Vec::from_iter((2..20).map(|x| {
+        let count = stage.catch_up();
+        assert_eq!(stage.told(ABUSER), stage.told(ADMIN));
+        stage.pass(Duration::from_secs(1));
+        stage.put("unit", row![0, x, 5, 0]);
+        count
+    }));
+    assert_eq!(trails, [&[1; 11][..], &[0; 7]].concat());
 }
 
 #[test]
@@ -118,7 +121,7 @@ fn one_commit_stops_working_for_a_player_who_has_run_out() {
         stage.set(ABUSER, n, top.as_str()).unwrap();
     }
     let work = stage.work(|stage| stage.put("unit", row![0, 0, 9, 0]));
-    assert_eq!(stage.evicted, [(ABUSER, Eviction::Overdrawn)]);
+    assert_eq!(stage.evicted, [(ABUSER, Eviction::Postponed)]);
     assert!(work < 400_000, "{work}; all the rankings take 8 million");
 }
 
@@ -127,6 +130,7 @@ fn nobody_pays_for_seeing_every_commit_or_for_an_occasional_large_move() {
     let mut stage = stage(Limits::default());
     stage.set(3, 0, "SELECT * FROM unit WHERE x < 100").unwrap();
     let far = "SELECT u.* FROM unit u JOIN unit me ON u.x > me.x WHERE me.id = 1";
+    stage.put("unit", row![1, UNITS, 5, 0]);
     stage.set(4, 0, far).unwrap();
     // No time passes, as if the commits came infinitely fast.
     for n in 0..20_000 {
@@ -135,34 +139,18 @@ fn nobody_pays_for_seeing_every_commit_or_for_an_occasional_large_move() {
     }
     for n in 0..20 {
         stage.pass(Duration::from_secs(3));
-        stage.put("unit", row![1, n % 2 * UNITS, 5, 0]);
+        stage.put("unit", row![1, UNITS - n % 2 * 5000, 5, 0]);
         assert_eq!(stage.evicted, []);
     }
 }
 
 #[test]
-fn an_administrator_or_a_topic_that_players_share_is_not_ended() {
+fn an_administrator_or_a_topic_that_players_share_is_not_left_behind() {
     for clients in [&[ADMIN][..], &[3, 4]] {
         let mut stage = stage(Limits::default());
         (clients.iter()).for_each(|&client| stage.set(client, 0, UNINDEXED_TOP).unwrap());
         assert_eq!(play(&mut stage, 200), None);
     }
-}
-
-#[test]
-fn a_parameter_does_not_show_in_how_soon_another_player_runs_out() {
-    let top = Query::new(UNINDEXED_TOP.replace("5000", ":end")).bind("end", 5000u32);
-    let [admin, alone, with_player, with_admin] =
-        [&[ADMIN][..], &[3], &[3, 4], &[3, ADMIN]].map(|clients| {
-            let mut stage = stage(Limits::default());
-            (clients.iter()).for_each(|&client| stage.set(client, 0, top.clone()).unwrap());
-            let ended_at = play(&mut stage, 200);
-            let players = clients.iter().filter(|&&client| client != ADMIN);
-            assert!(stage.evicted.iter().map(|(client, _)| client).eq(players));
-            ended_at
-        });
-    assert!(admin.is_none() && alone.is_some());
-    assert_eq!([with_player, with_admin], [alone; 2]);
 }
 
 #[test]
@@ -274,8 +262,20 @@ fn a_few_stay_in_a_busy_chat_however_they_give_their_numbers() {
     }
 }
 
+/// The queries that the abuser loses if it turns heavy, and then fails twice to catch up.
+fn blamed(stage: &mut Stage) -> Vec<u32> {
+    play(stage, 5000).unwrap();
+    stage.catch_up();
+    for _ in 0..20 {
+        play(stage, 1);
+        stage.catch_up();
+    }
+    assert!(stage.views.give_up(viewer(ABUSER), true));
+    stage.resnapshot_what_fits(ABUSER)
+}
+
 #[test]
-fn only_the_query_that_overdraws_a_player_is_blamed() {
+fn only_the_query_that_cannot_keep_up_is_blamed() {
     for costly in [WIDE_VIEW, UNINDEXED_TOP, WIDE_JOIN] {
         let mut stage = stage(Limits {
             commit_work_max: 1_000_000,
@@ -285,10 +285,7 @@ fn only_the_query_that_overdraws_a_player_is_blamed() {
         for (id, text) in (0..).zip(["SELECT * FROM zone", costly, cheap]) {
             stage.set(ABUSER, id, text).unwrap();
         }
-        stage.set(ABUSER + SAME_PLAYER, 0, cheap).unwrap();
-        play(&mut stage, 5000).unwrap();
-        let blamed = [ABUSER, ABUSER + SAME_PLAYER].map(|it| stage.views.take_costly(viewer(it)));
-        assert_eq!(blamed, [vec![QueryId(1)], vec![]], "{costly}");
+        assert_eq!(blamed(&mut stage), [1], "{costly}");
     }
 }
 
@@ -303,10 +300,7 @@ fn a_cheap_query_that_follows_a_row_is_not_blamed_for_anothers_moves() {
         for (id, text) in (0..).zip([cheap, WIDE_VIEW]) {
             stage.set(ABUSER, id, text).unwrap();
         }
-        stage.set(ABUSER + SAME_PLAYER, 0, cheap).unwrap();
-        play(&mut stage, 5000).unwrap();
-        let blamed = [ABUSER, ABUSER + SAME_PLAYER].map(|it| stage.views.take_costly(viewer(it)));
-        assert_eq!(blamed, [vec![QueryId(1)], vec![]], "{cheap}");
+        assert_eq!(blamed(&mut stage), [1], "{cheap}");
     }
 }
 
@@ -324,15 +318,13 @@ fn a_view_is_blamed_for_the_rows_that_it_reads_and_not_for_those_that_it_returns
             for (id, text) in (0..).zip([cheap, &costly]) {
                 stage.set(ABUSER, id, text).unwrap();
             }
-            play(&mut stage, 5000).unwrap();
-            let blamed = stage.views.take_costly(viewer(ABUSER));
-            assert_eq!(blamed, [QueryId(1)], "{cheap}, {returned}");
+            assert_eq!(blamed(&mut stage), [1], "{cheap}, {returned}");
         }
     }
 }
 
 #[test]
-fn a_move_that_cannot_end_in_its_commit_is_neither_begun_nor_billed() {
+fn a_move_that_cannot_end_in_its_commit_is_not_begun() {
     const ESTATE: &str =
         "SELECT p.* FROM plot p JOIN player me ON p.zone = me.guild WHERE me.id = 0";
     let tables = [numbers("plot", "id zone"), numbers("player", "id guild")];
@@ -346,33 +338,10 @@ fn a_move_that_cannot_end_in_its_commit_is_neither_begun_nor_billed() {
         stage.put("player", row![0, guild]);
         assert_eq!(stage.evicted, [(1, Eviction::Postponed)], "at {guild}");
         assert!(stage.views.commit_work() - before < 1000);
-        assert!(stage.views.billed_to(principal(1).identity) < 1000);
         assert_eq!(stage.catch_up(), 1);
         stage.set(ADMIN, 0, ESTATE).unwrap();
         assert_eq!(stage.caches[&1].rows().len(), 100);
         assert_eq!(stage.disconnect(ADMIN).rows(), stage.caches[&1].rows());
-    }
-}
-
-#[test]
-fn a_query_is_not_blamed_beside_a_far_costlier_one_on_another_connection() {
-    let modest = WIDE_VIEW.replace("15000", "18500");
-    for clients in [
-        [ABUSER, ABUSER + SAME_PLAYER],
-        [ABUSER + SAME_PLAYER, ABUSER],
-    ] {
-        let mut stage = stage(Limits {
-            commit_work_max: 1_000_000,
-            ..Limits::default()
-        });
-        stage
-            .set(clients[0], 0, WIDE_VIEW.replace("15000", "1").as_str())
-            .unwrap();
-        stage.set(clients[1], 0, modest.as_str()).unwrap();
-        stage.set(clients[1], 1, "SELECT * FROM zone").unwrap();
-        play(&mut stage, 5000).unwrap();
-        let blamed = clients.map(|it| stage.views.take_costly(viewer(it)));
-        assert_eq!(blamed, [vec![QueryId(0)], vec![]]);
     }
 }
 
@@ -408,54 +377,17 @@ fn a_crowds_text_does_not_pay_for_one_players_many_topics() {
     CROWD.for_each(|client| stage.set(client, 1, below(2)).unwrap());
     (0..40).for_each(|n| stage.set(ABUSER, n, below(n + 2)).unwrap());
     assert!(play(&mut stage, 20_000).is_some());
-    assert_eq!(stage.evicted, [(ABUSER, Eviction::Overdrawn)]);
+    assert_eq!(stage.evicted, [(ABUSER, Eviction::Postponed)]);
 }
 
 #[test]
-fn a_crowd_that_would_take_the_whole_thread_is_ended() {
+fn a_crowd_that_would_take_the_whole_thread_is_left_behind() {
     let mut stage = crowded(CHAT);
     let is_ended = (0..5000).any(|n| {
         stage.put("line", row![n, 0]);
         !stage.evicted.is_empty()
     });
     assert!(is_ended);
-}
-
-#[test]
-fn a_bill_does_not_show_which_rows_a_crowd_watches() {
-    let bills = [0, 1].map(|theirs: u32| {
-        let text = "SELECT * FROM line WHERE channel = :me ORDER BY id DESC LIMIT 5";
-        let mut stage = crowded(text);
-        let channel = |number: u32| Query::new(text).bind("me", number);
-        CROWD.for_each(|client| stage.set(client, 0, channel(theirs)).unwrap());
-        stage.put("line", row![0, 0]);
-        stage.set(ABUSER, 0, channel(0)).unwrap();
-        let bill_after = |n: u32| {
-            stage.put("line", row![n, 0]);
-            stage.views.billed_to(principal(ABUSER).identity)
-        };
-        Vec::from_iter((1..50).map(bill_after))
-    });
-    assert!(bills[0] == bills[1] && bills[0][48] > 0, "{bills:?}");
-}
-
-#[test]
-fn a_crowd_can_come_back_one_by_one_but_is_forgotten_in_the_end() {
-    let mut stage = crowded(CHAT);
-    stage.put("channel", row![0, 0]);
-    CROWD
-        .skip(1)
-        .for_each(|client| drop(stage.disconnect(client)));
-    let mut lines = 0..;
-    let is_ended = [1, 20, 60].map(|seconds| {
-        stage.pass(Duration::from_secs(seconds));
-        lines.by_ref().take(500).any(|n| {
-            stage.pass(Duration::from_millis(1));
-            stage.put("line", row![n, 0]);
-            !stage.evicted.is_empty()
-        })
-    });
-    assert_eq!(is_ended, [false, false, true]);
 }
 
 #[test]
