@@ -221,7 +221,7 @@ impl Members {
         match member.stage {
             Stage::Opening { connection } => {
                 let opening = self.opening.remove(&connection);
-                if opening.is_some_and(|opening| opening.may_be_given_up) {
+                if clean || opening.is_some_and(|opening| opening.may_be_given_up) {
                     self.given_up.insert(connection);
                 }
                 if self.given_up.len() > GIVEN_UP_MAX {
