@@ -1,5 +1,6 @@
 //! Whether to restart this node, and whether to send it clients. Both are open to anyone.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,8 +15,11 @@ use super::round_trip::RoundTrips;
 use super::{HttpError, Shared};
 use crate::clock;
 use crate::node::Node;
+use crate::process::cpu_time_of_thread;
+use crate::threads::visit;
 
 const THREADS_PATIENCE: Duration = Duration::from_secs(10);
+const WORK_CHECK_PERIOD: Duration = Duration::from_millis(100);
 const COMMIT_PATIENCE: Duration = Duration::from_secs(2);
 /// However many ask, the node looks no more often than this.
 const VERDICT_KEPT: Duration = Duration::from_millis(500);
@@ -37,7 +41,7 @@ struct Commits {
 pub(super) async fn health(State(gateway): Shared) -> Answer {
     let mut alive = gateway.probe.alive.lock().await;
     if alive.is_none_or(|(at, _)| clock::now().since(at) >= VERDICT_KEPT) {
-        let answered = timeout(THREADS_PATIENCE, gateway.node.status())
+        let answered = timeout(THREADS_PATIENCE, signs_of_life(&gateway.node))
             .await
             .is_ok();
         *alive = Some((clock::now(), answered));
@@ -51,6 +55,31 @@ pub(super) async fn health(State(gateway): Shared) -> Answer {
             "a thread of this node does not respond",
         )),
     }
+}
+
+async fn signs_of_life(node: &Node) {
+    if !node.is_starting() {
+        node.status().await;
+        return;
+    }
+    // A turn that replays the log may build an index for minutes, and a restart would only begin it again.
+    let router = &node.router;
+    answer_or_work(visit(&router.committed, |_| ()), "committed").await;
+    if node.config.id.is_some() {
+        answer_or_work(visit(&router.voter.writer, |_| ()), "writer").await;
+    }
+    for shard in &router.shards {
+        visit(shard, |_| ()).await;
+    }
+    node.replica_status().await;
+}
+
+/// Ends once the thread of this name has answered, or has used the CPU.
+async fn answer_or_work(answer: impl Future<Output = ()>, thread: &str) {
+    let (mut answer, before) = (pin!(answer), cpu_time_of_thread(thread));
+    while timeout(WORK_CHECK_PERIOD, &mut answer).await.is_err()
+        && cpu_time_of_thread(thread) == before
+    {}
 }
 
 /// Ready: a request from this node has just been through the writer and two disks, and come back.
@@ -93,4 +122,26 @@ async fn judge(
     };
     (timeout(COMMIT_PATIENCE, judging).await)
         .unwrap_or_else(|_| Err(HttpError::unavailable("a commit took too long")))
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::future::pending;
+    use std::sync::mpsc::{self, TryRecvError};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_silent_thread_is_alive_only_if_it_works() {
+        let (stop, stopped) = mpsc::channel::<()>();
+        let thread = std::thread::Builder::new().name("replaying".into());
+        let thread = thread.spawn(move || while stopped.try_recv() == Err(TryRecvError::Empty) {});
+        while cpu_time_of_thread("replaying").is_none() {}
+        let within = |time| timeout(time, answer_or_work(pending(), "replaying"));
+        assert!(within(Duration::from_secs(60)).await.is_ok());
+        drop(stop);
+        thread.unwrap().join().unwrap();
+        while cpu_time_of_thread("replaying").is_some() {}
+        assert!(within(3 * WORK_CHECK_PERIOD).await.is_err());
+    }
 }
