@@ -1,19 +1,19 @@
-//! Work is paid for before it is done, and by the bytes that it handles.
+//! Work is counted by the bytes that it handles, so that slices are short and memory is bounded.
 
 use crate::row;
-use crate::stage::Stage;
+use crate::stage::{SLICE_WORK_MAX, Stage};
 use crate::tables::{numbers, schema, table};
 use worldkeep_protocol::{QueryChange, QueryErrorKind, QueryId};
 use worldkeep_schema::{Type, Value};
 
-/// Its `tiles` come to 32 MiB, which is more than a request may copy.
+/// Its `tiles` come to 64 MiB, which is more than a request may keep.
 fn chunks(rule: Option<&str>) -> Stage {
     let columns = [("id", Type::U32), ("tiles", Type::Bytes)];
     let chunk = rule
         .into_iter()
         .fold(table("chunk", &columns), |it, rule| it.rule(rule));
     let mut stage = Stage::new(schema([chunk.hashed("tiles")]));
-    for first in (0..8192).step_by(32) {
+    for first in (0..16_384).step_by(32) {
         let tiles = |n: u32| Value::Bytes(n.to_be_bytes().repeat(1024));
         stage.commit(|writes| {
             (first..first + 32).for_each(|n| writes.put("chunk", row![n, tiles(n)]))
@@ -28,9 +28,9 @@ fn long_values_that_are_copied_and_not_returned_count_toward_the_limit() {
         let mut stage = chunks(rule);
         for text in [
             "SELECT id FROM chunk ORDER BY tiles",
-            "SELECT id FROM chunk ORDER BY tiles LIMIT 8000",
+            "SELECT id FROM chunk ORDER BY tiles LIMIT 16000",
         ] {
-            let answer = stage.in_slices(1, |stage| stage.ask(1, text), |_| {});
+            let answer = stage.ask(1, text);
             assert_eq!(
                 answer.err().map(|it| it.kind),
                 Some(QueryErrorKind::TooLarge),
@@ -38,31 +38,28 @@ fn long_values_that_are_copied_and_not_returned_count_toward_the_limit() {
             );
         }
         let text = "SELECT id FROM chunk WHERE id < 2000 ORDER BY tiles";
-        assert_eq!(
-            stage
-                .in_slices(1, |stage| stage.ask(1, text), |_| {})
-                .unwrap()
-                .len(),
-            2000
-        );
+        assert_eq!(stage.ask(1, text).unwrap().len(), 2000);
     }
 }
 
 #[test]
-fn no_long_value_is_copied_once_the_limit_is_reached() {
+fn long_values_are_copied_in_short_slices() {
     let mut stage = chunks(None);
     for text in [
         "SELECT id FROM chunk ORDER BY tiles",
         "SELECT id FROM chunk WHERE X'00' IN (SELECT tiles FROM chunk WHERE id + 0 >= 0)",
     ] {
-        let work = stage.work(|stage| assert!(stage.ask(1, text).is_err()));
-        let least = if text.contains("ORDER") { 0 } else { 400_000 };
-        assert!((least..540_000).contains(&work), "{text}: {work}");
+        assert!(stage.ask(1, text).is_err());
+        assert!(
+            stage.longest_slice < SLICE_WORK_MAX,
+            "{text}: {}",
+            stage.longest_slice
+        );
     }
 }
 
 #[test]
-fn dropping_a_limit_whose_join_has_become_costly_keeps_to_the_limit() {
+fn dropping_a_limit_whose_join_has_become_costly_goes_in_slices() {
     let columns = [
         ("id", Type::U32),
         ("guild", Type::U32),
@@ -80,13 +77,17 @@ fn dropping_a_limit_whose_join_has_become_costly_keeps_to_the_limit() {
     stage.fill("member", 600_000, |n| row![1000 + n, n % 1000, 0]);
     stage.fill("member", 1000, |n| row![700_000 + n, n, 1]);
     stage.fill("member", 1000, |n| row![n, n, 0]);
-    assert_eq!(stage.evicted, []);
+    stage.settle(1, |_| {});
     let drop = QueryChange {
         drop: vec![QueryId(1)],
         set: Vec::new(),
     };
-    let work = stage.work(|stage| _ = stage.change(1, &drop));
-    assert!((100_000..410_000).contains(&work), "{work}");
+    stage.change(1, &drop).unwrap();
+    assert!(
+        stage.longest_slice < SLICE_WORK_MAX,
+        "{}",
+        stage.longest_slice
+    );
 }
 
 #[test]

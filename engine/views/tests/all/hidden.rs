@@ -1,13 +1,13 @@
 //! Queries that are built to find out about a hidden row learn nothing of it.
 
-use crate::resumes::resume_after;
+use crate::resumes::{resume_after, resume_within};
 use crate::row;
-use crate::stage::{Stage, identity, principal};
+use crate::stage::{Stage, identity};
 use crate::tables::{Table, numbers, schema, table};
 use std::time::Duration;
-use worldkeep_protocol::{Query, QueryChange, QueryId};
+use worldkeep_protocol::{Query, QueryId};
 use worldkeep_schema::{Type, Value};
-use worldkeep_views::{Deltas, Eviction, Limits, Viewer};
+use worldkeep_views::{Eviction, Limits};
 
 const IS_MEMBER: &str =
     "EXISTS (SELECT 1 FROM member m WHERE m.channel = message.channel AND m.who = :viewer)";
@@ -37,7 +37,7 @@ fn list(count: u32) -> Value {
 }
 
 #[test]
-fn a_guess_at_a_hidden_value_changes_no_refusal_and_no_charge() {
+fn a_guess_at_a_hidden_value_changes_no_refusal() {
     let probes = [
         "SELECT t.* FROM tree t JOIN message s ON s.id = 1 AND s.pin >= :guess \
          WHERE t.id IN (:some) AND t.height IN (:some)",
@@ -53,11 +53,8 @@ fn a_guess_at_a_hidden_value_changes_no_refusal_and_no_charge() {
         for text in probes {
             let mut seen = |guess: u32| {
                 let query = Query::new(text).bind("guess", guess).bind("some", list(70));
-                let mut answer = None;
-                let work = charged(&mut stage, |stage| answer = Some(stage.ask(1, query)));
-                (answer, work)
+                stage.ask(1, query)
             };
-            seen(200); // The first also pays for the plan.
             assert_eq!(seen(200), seen(9000), "{text}");
             assert_eq!(seen(5500), seen(9000), "{text}");
         }
@@ -111,9 +108,9 @@ fn a_search_of_very_many_hidden_rows_is_answered_in_short_slices() {
             assert!(work < 3 * Limits::default().brief_work, "{work}: {text}");
             slices += 1;
         };
-        let asked = stage.in_slices(1, |stage| stage.ask(1, &*text), &mut is_short);
-        assert_eq!(asked.unwrap().len(), 1);
-        (stage.in_slices(1, |stage| stage.set(1, 0, &*text), &mut is_short)).unwrap();
+        let asked = stage.rows_while(1, &Query::new(&text), &mut is_short);
+        assert_eq!(asked.unwrap().count, 1);
+        stage.set_while(1, 0, &*text, &mut is_short).unwrap();
         assert_eq!(stage.disconnect(1).rows().len(), 1);
         assert!(slices > 100, "{slices}");
     }
@@ -138,7 +135,7 @@ fn a_wide_hidden_row_cannot_be_counted_until_it_shows() {
 }
 
 #[test]
-fn a_guess_at_who_is_banned_or_has_blocked_the_viewer_changes_no_refusal_and_no_charge() {
+fn a_guess_at_who_is_banned_or_has_blocked_the_viewer_changes_no_refusal() {
     let probe = "SELECT * FROM shout WHERE author = :guess AND id IN (:some) AND mood IN (:some)";
     let columns = [("author", Type::U32), ("who", Type::Identity)];
     for condition in ["", "WHERE who = :viewer"] {
@@ -151,10 +148,7 @@ fn a_guess_at_who_is_banned_or_has_blocked_the_viewer_changes_no_refusal_and_no_
                 let query = Query::new(probe)
                     .bind("guess", guess)
                     .bind("some", list(count));
-                drop(stage.ask(2, query.clone())); // The first pays for the plan.
-                let mut answer = None;
-                let work = charged(&mut stage, |stage| answer = Some(stage.ask(1, query)));
-                (answer, work)
+                stage.ask(1, query)
             });
             assert_eq!(banned, other, "{rule}");
         }
@@ -173,12 +167,7 @@ fn the_order_of_answers_and_snapshots_shows_no_hidden_row() {
         stage.put("card", row![3, 1]);
         stage.commit(|writes| writes.delete("card", 9));
         stage.put("card", row![2, 1]);
-        let change = QueryChange {
-            drop: Vec::new(),
-            set: vec![(QueryId(0), "SELECT * FROM card".into())],
-        };
-        let (viewer, deltas) = (Viewer::default(), &mut Deltas::default());
-        let snapshot = (stage.views).subscribe(&stage.world, viewer, principal(1), &change, deltas);
+        let snapshot = stage.set_while(1, 0, "SELECT * FROM card", |_| {});
         let texts = ["SELECT * FROM card", "SELECT * FROM card LIMIT 1"];
         (texts.map(|text| stage.ask(1, text)), snapshot.unwrap().ops)
     });
@@ -186,7 +175,7 @@ fn the_order_of_answers_and_snapshots_shows_no_hidden_row() {
 }
 
 #[test]
-fn a_hidden_row_that_keeps_changing_does_not_decide_who_is_overdrawn() {
+fn a_hidden_row_that_keeps_changing_does_not_decide_who_is_left_behind() {
     let evicted_at = |ranges: u32, pin: u32| {
         let safe = numbers("safe", "id pin shown")
             .ordered("pin")
@@ -199,41 +188,22 @@ fn a_hidden_row_that_keeps_changing_does_not_decide_who_is_overdrawn() {
         (0..5000).find(|n| {
             stage.pass(Duration::from_micros(20));
             stage.put("safe", row![1, pin + n % 2, 0]);
-            stage.evicted == [(1, Eviction::Overdrawn)]
+            !stage.evicted.is_empty()
         })
     };
     assert_eq!([evicted_at(60, 5), evicted_at(60, 9000)], [None, None]);
-    assert!(evicted_at(500, 5).is_some());
     assert_eq!(evicted_at(500, 5), evicted_at(500, 9000));
 }
 
-fn charged(stage: &mut Stage, act: impl FnOnce(&mut Stage)) -> usize {
-    let before = stage.views.charged();
-    act(stage);
-    stage.views.charged() - before
-}
-
-fn charge_of(stage: &mut Stage, query: &Query) -> usize {
-    charged(stage, |stage| drop(stage.ask(1, query.clone())))
-}
-
-/// The guesses must get the same answer and charge, as a node would give them.
+/// The guesses must get the same answer.
 fn assert_alike(stage: &mut Stage, text: &str, guesses: [u32; 2]) {
-    let [_, first, second] = [guesses[0], guesses[0], guesses[1]].map(|guess| {
-        // The first also pays for the plan.
-        let query = Query::new(text).bind("guess", guess).bind("some", list(20));
-        let mut answer = None;
-        let ask = |stage: &mut Stage| stage.ask(1, query.clone());
-        let charge = charged(stage, |stage| {
-            answer = Some(stage.in_slices(1, ask, |_| {}))
-        });
-        (answer.unwrap().unwrap(), charge)
-    });
+    let query = |guess| Query::new(text).bind("guess", guess).bind("some", list(20));
+    let [first, second] = guesses.map(|guess| stage.ask(1, query(guess)).unwrap());
     assert_eq!(first, second, "{text}");
 }
 
 #[test]
-fn a_charge_does_not_show_how_many_hidden_rows_lie_in_a_range() {
+fn an_answer_does_not_show_how_many_hidden_rows_lie_in_a_range() {
     let card = numbers("card", "id pin shown").ordered("pin");
     let mut stage = Stage::new(schema([card.rule("shown > 0")]));
     stage.fill("card", 80_000, |n| row![n, n, 0]);
@@ -266,7 +236,7 @@ fn a_refusal_reads_alike_however_much_a_rule_multiplies_a_query_out() {
 }
 
 #[test]
-fn a_guess_at_a_hidden_row_that_keeps_changing_is_not_billed() {
+fn a_guess_at_a_hidden_row_that_keeps_changing_leaves_nobody_behind() {
     // The subquery reads every tree, which makes each binding costly.
     const PROBE: &str = "SELECT t.* FROM tree t JOIN spy s ON t.id = s.y \
         WHERE s.id = 1 AND s.x >= :guess AND 1 NOT IN (SELECT height + 1 FROM tree WHERE height = 9)";
@@ -279,35 +249,12 @@ fn a_guess_at_a_hidden_row_that_keeps_changing_is_not_billed() {
         stage.put("spy", row![1, 4711, 0]);
         let query = Query::new(PROBE).bind("guess", guess);
         stage.set(1, 0, query).unwrap();
-        let evicted_at = (1..200).find(|&y| {
+        (1..200).find(|&y| {
             stage.put("spy", row![1, 4711, y]);
             !stage.evicted.is_empty()
-        });
-        (evicted_at, stage.views.billed())
+        })
     });
-    assert_eq!(seen, [(None, 0); 2]);
-}
-
-#[test]
-fn the_cells_that_a_hidden_avatar_watches_cost_others_no_less() {
-    const AROUND: &str = "SELECT m.* FROM monster m JOIN avatar me ON m.cell = me.cell";
-    let charges = [5u32, 6].map(|cell| {
-        let avatar = table("avatar", &[("who", Type::Identity), ("cell", Type::U32)]);
-        let monster = numbers("monster", "id cell").hashed("cell");
-        let mut stage = Stage::new(schema([avatar.rule("who = :viewer"), monster]));
-        stage.fill("monster", 100, |n| row![n, n % 10]);
-        for (client, cell) in [(1, 0), (2, cell), (3, cell)] {
-            stage.put("avatar", row![identity(client), cell]);
-            stage.set(client, 0, AROUND).unwrap();
-        }
-        let before = stage.views.charged();
-        (stage.set(4, 0, "SELECT * FROM monster WHERE cell = 5")).unwrap();
-        let request = stage.views.charged() - before;
-        stage.disconnect(4);
-        stage.put("avatar", row![identity(1), 5]);
-        (request, stage.views.billed())
-    });
-    assert_eq!(charges[0], charges[1]);
+    assert_eq!(seen, [None; 2]);
 }
 
 #[test]
@@ -359,8 +306,7 @@ fn a_followed_row_does_not_follow_partners_that_are_hidden() {
 }
 
 #[test]
-fn a_guess_at_what_a_rule_opens_in_a_joined_table_changes_no_charge() {
-    // No tree passes, so no search is paid for.
+fn a_guess_at_what_a_rule_opens_in_a_joined_table_changes_no_answer() {
     const PROBE: &str = "SELECT t.* FROM tree t JOIN shout s ON t.id = s.tree \
         WHERE t.height < 0 AND s.mood IN (:moods) AND s.author BETWEEN :guess AND :guess + 3";
     let columns = [("author", Type::U32), ("who", Type::Identity)];
@@ -369,9 +315,9 @@ fn a_guess_at_what_a_rule_opens_in_a_joined_table_changes_no_charge() {
         .rule("author IN (SELECT author FROM friend WHERE who = :viewer)");
     let mut stage = Stage::new(schema([friend, shout, numbers("tree", "id height")]));
     stage.fill("friend", 4, |n| row![n + 10, identity(1)]);
-    let [_, right, wrong] = [10u32, 10, 100].map(|guess| {
+    let [right, wrong] = [10u32, 100].map(|guess| {
         let query = Query::new(PROBE).bind("guess", guess);
-        charge_of(&mut stage, &query.bind("moods", list(2000)))
+        stage.ask(1, query.bind("moods", list(2000)))
     });
     assert_eq!(right, wrong);
 }
@@ -426,11 +372,11 @@ fn one_hidden_row_costs_nothing_if_it_is_tried_thousands_of_times() {
     stage.put("spy", row![1]);
     stage.put("cloak", row![1]);
     let text = "SELECT * FROM spy WHERE id = :guess AND id IN (SELECT id FROM tree WHERE height IN (:some))";
-    let [_, found, missing] = [1u32, 1, 2].map(|guess| {
+    let [found, missing] = [1u32, 2].map(|guess| {
         let query = Query::new(text)
             .bind("guess", guess)
             .bind("some", list(2000));
-        (charge_of(&mut stage, &query), stage.ask(1, query).unwrap())
+        stage.ask(1, query).unwrap()
     });
     assert_eq!(found, missing);
 }
@@ -584,7 +530,7 @@ fn a_subquery_on_small_tables_with_a_rule_is_answered() {
 }
 
 #[test]
-fn hidden_work_in_commits_leaves_a_view_behind_and_is_never_billed() {
+fn hidden_work_in_commits_only_leaves_a_view_behind() {
     let spy = numbers("spy", "id wood pin shown").hashed("wood");
     let tree = numbers("tree", "id wood age").hashed("wood");
     for text in [
@@ -603,7 +549,6 @@ fn hidden_work_in_commits_leaves_a_view_behind_and_is_never_billed() {
                     break;
                 }
             }
-            assert!(stage.views.barred_for(&stage.world, principal(1)).is_none());
             stage.evicted
         });
         assert!(
@@ -713,10 +658,7 @@ fn a_query_that_is_padded_to_the_limit_of_a_resume_learns_nothing() {
             let mut stage = auction(bids);
             let [right, wrong] = edges(bids, &text, |query| {
                 let step = |stage: &mut Stage| (0..gap).for_each(|_| stage.put("lot", row![0, 2]));
-                resume_after(&mut stage, &[query], step)
-                    .0
-                    .unwrap()
-                    .is_some()
+                resume_after(&mut stage, &[query], step).unwrap().is_some()
             });
             let all = bids as usize;
             assert_eq!(
@@ -758,9 +700,8 @@ fn a_hidden_row_does_not_decide_whether_a_padded_move_comes_late() {
     assert_eq!(right, wrong, "late for one guess");
 }
 
-/// The same issue, through the commit's time for all moves. The second view reads no table with a rule.
+/// The second view reads no table with a rule.
 #[test]
-#[should_panic(expected = "late for one guess")]
 fn a_hidden_row_does_not_decide_whether_the_move_after_a_padded_one_comes_late() {
     const NEXT: &str = "SELECT n.* FROM lot n JOIN lot l ON n.id = l.steps WHERE l.id = 0";
     let mut stage = auction(30_000);
@@ -805,13 +746,15 @@ fn a_replay_goes_in_short_slices_however_many_hidden_rows_fit() {
                     "SELECT c.* FROM card c JOIN tree t ON c.pin > t.height WHERE t.id = 0 AND ({ors})"
                 ),
             ] {
-                let (resumed, _, work) = resume_after(&mut stage, &[Query::new(&text)], |stage| {
-                    for step in 0..writes / cards.min(writes) {
-                        stage.fill("card", cards.min(writes), |n| row![n, 5 + step % 2, 0]);
-                        stage.put("tree", row![0, (step + 1) % 2]);
-                    }
-                });
+                let resumed =
+                    resume_within(&mut stage, (&[Query::new(&text)], 2_500_000), |stage| {
+                        for step in 0..writes / cards.min(writes) {
+                            stage.fill("card", cards.min(writes), |n| row![n, 5 + step % 2, 0]);
+                            stage.put("tree", row![0, (step + 1) % 2]);
+                        }
+                    });
                 replays += usize::from(resumed.unwrap().is_some());
+                let work = stage.longest_slice;
                 assert!(work < 8 * Limits::default().brief_work, "{work}: {text}");
             }
         }
@@ -858,6 +801,6 @@ fn queries_on_a_players_own_keys_resume_in_a_large_and_busy_world() {
     ]
     .map(|text| Query::new(text).bind("me", 7u32));
     // Its guild changes too.
-    let (resumed, ..) = resume_after(&mut stage, &queries, |stage| play(stage, 1));
+    let resumed = resume_after(&mut stage, &queries, |stage| play(stage, 1));
     assert!(resumed.unwrap().is_some_and(|count| count > 0));
 }

@@ -9,14 +9,6 @@ use worldkeep_schema::{Field, Schema, Type, Value};
 use worldkeep_state::Migration;
 use worldkeep_views::Limits;
 
-fn with_work_max(request_work_max: usize) -> Stage {
-    let limits = Limits {
-        request_work_max,
-        ..Limits::default()
-    };
-    Stage::limited(game(), limits)
-}
-
 fn with_hp(hp: u32) -> Query {
     Query::new("SELECT * FROM avatar WHERE hp = :hp").bind("hp", hp)
 }
@@ -24,7 +16,11 @@ fn with_hp(hp: u32) -> Query {
 #[test]
 fn a_query_that_outgrows_a_limit_is_left_out_wherever_it_stands() {
     for large in 0..3 {
-        let mut stage = with_work_max(10_000);
+        let limits = Limits {
+            rows_max: 10_000,
+            ..Limits::default()
+        };
+        let mut stage = Stage::limited(game(), limits);
         stage.fill("avatar", 3000, |n| row![n, 1, 1, n]);
         for id in 0..3 {
             let query = if id == large {
@@ -44,8 +40,8 @@ fn a_query_that_outgrows_a_limit_is_left_out_wherever_it_stands() {
 
 #[test]
 fn queries_that_were_accepted_one_by_one_can_be_resumed_and_sent_afresh() {
-    let mut stage = with_work_max(10_000);
-    stage.fill("avatar", 3000, |n| row![n, 1, 1, n]);
+    let mut stage = Stage::new(game());
+    stage.fill("avatar", 120_000, |n| row![n, 1, 1, n]);
     let queries = Vec::from_iter((0..5).map(|id| (QueryId(id), with_hp(id))));
     for (id, query) in &queries {
         stage.set(1, id.0, query.clone()).unwrap();

@@ -1,7 +1,7 @@
 //! No query, summary or edit panics, on schemas at the edges of what a module may declare.
 
 use super::{Tally, seeds};
-use crate::stage::{ADMIN, Stage, identity, principal};
+use crate::stage::{ADMIN, Stage, identity};
 use crate::tables::{encode, schema, table};
 use fastrand::Rng;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -256,9 +256,7 @@ fn print(rows: &Rows) {
 }
 
 fn run(stage: &mut Stage, client: u32, kind: &str, query: &Query) -> Result<(), QueryError> {
-    let ask = |stage: &mut Stage, client, query: &Query| {
-        (stage.views).query_once(&stage.world, principal(client), query)
-    };
+    let ask = |stage: &mut Stage, client, query: &Query| stage.rows(client, query);
     let with_text = |text| Query {
         text,
         ..query.clone()
@@ -338,6 +336,6 @@ fn an_event_without_fields_counts_as_none() {
         .unwrap()
         .unwrap();
     let query = Query::new(summary.rows_query(stage.world.schema()));
-    let rows = (stage.views).query_once(&stage.world, principal(1), &query);
+    let rows = stage.rows(1, &query);
     assert_eq!(summary.fold(&rows.unwrap()).unwrap().rows, [0]);
 }
