@@ -6,7 +6,9 @@ Found by a model that tested as an operator. A voter restarted after a publish t
 **Cause.** `/health` waited for a turn of each thread. By reading, a turn's replay is bounded in bytes, and a step of an index is a tiny record with much work.
 
 Until a node has first served, its writer and its committed state now count as alive if they answer or use the CPU. Only a thread that stands
-fails the check. Bounding replay by time would keep `status` answering too, which this does not, but it changes how the writer takes
+fails the check. With 3 million rows, `/health` then took 0.2 s at most, at two restarts in a row.
+
+Bounding replay by time would keep `status` answering too, which this does not, but it changes how the writer takes
 batches, and was not tried. A loop without end during the start now looks healthy, though never ready.
 
 **Test.** `a_silent_thread_is_alive_only_if_it_works`, in `server/node/src/http/health.rs`.
