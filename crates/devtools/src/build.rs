@@ -24,8 +24,9 @@ pub(crate) const LOCK_FILE: &str = ".worldkeep-lock";
 const PROFILE_SETTINGS: [&str; 6] = [
     "inherits='release'",
     "lto='fat'",
-    "debug=false",
-    "strip='debuginfo'",
+    // For the backtraces in the module's log.
+    "debug='line-tables-only'",
+    "strip='none'",
     "panic='abort'",
     // Gold that wraps around is worse than a failed call, and tests already run with checks.
     "overflow-checks=true",

@@ -3,11 +3,11 @@
 use crate::node::{ADMIN_TOKEN, player_token};
 use crate::stage::Stage;
 use crate::{LogLine, Refusal, TestPlayer};
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::time::Duration;
 use worldkeep_client::protocol::consent;
 use worldkeep_client::{CloseReason, Publish, Reason};
-use worldkeep_logic::Module;
+use worldkeep_logic::{Level, Module};
 use worldkeep_schema::{Codec, Outcome, Row, Timestamp};
 use worldkeep_state::{Status, World};
 
@@ -33,6 +33,30 @@ impl Default for Options {
 /// A world of its own, in memory.
 pub struct TestWorld {
     pub(crate) stage: RefCell<Stage>,
+    /// Those that the test has been shown in the log.
+    timer_failures_seen: Cell<[u64; 2]>,
+}
+
+/// A timer has no caller to tell, so its failure would pass unseen.
+impl Drop for TestWorld {
+    fn drop(&mut self) {
+        let node = &self.stage.get_mut().node;
+        let mut counts = node
+            .timer_failures()
+            .into_iter()
+            .zip(self.timer_failures_seen.get());
+        if counts.any(|(now, seen)| now > seen) && !std::thread::panicking() {
+            let errors = node.log.iter().filter(|line| line.level == Level::Error);
+            let errors = String::from_iter(
+                errors
+                    .take(10)
+                    .map(|it| format!("\n{}: {}", it.source, it.text)),
+            );
+            panic!(
+                "a timer or a job has failed; if the test expects that, read it with `take_log`:{errors}"
+            );
+        }
+    }
 }
 
 impl TestWorld {
@@ -48,6 +72,7 @@ impl TestWorld {
         assert_eq!(stage.add_seat(ADMIN_TOKEN), ADMIN_SEAT);
         let world = TestWorld {
             stage: RefCell::new(stage),
+            timer_failures_seen: Cell::default(),
         };
         if let Err(problem) = world.publish(module) {
             panic!("the module was not published: {problem}");
@@ -131,9 +156,12 @@ impl TestWorld {
         self.stage.borrow().node.world().timer_count()
     }
 
-    /// The module's log since the last time, panics included.
+    /// The module's log since the last time, panics included. A test fails at its end if a timer or
+    /// a job has failed since it last took the log.
     pub fn take_log(&self) -> Vec<LogLine> {
-        std::mem::take(&mut self.stage.borrow_mut().node.log)
+        let node = &mut self.stage.borrow_mut().node;
+        self.timer_failures_seen.set(node.timer_failures());
+        std::mem::take(&mut node.log)
     }
 
     /// Replaces the module and migrates the data. Returns the report, or why it was refused.

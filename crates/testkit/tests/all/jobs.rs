@@ -323,3 +323,29 @@ fn an_argument_is_never_cut_and_is_dropped_only_with_consent() {
     world.advance(SECOND);
     assert_eq!(log(&world), ["upgrade: 200"]);
 }
+
+version!(broken {
+    #[call(timer)] fn tick(_: &Context) { panic!("out of sand") }
+    #[call] pub fn start(cx: &Context) { cx.every(Duration::from_secs(1), &Tick {}); }
+    module! { tables: [], calls: [Tick, Start] }
+});
+
+#[test]
+fn a_timers_failure_fails_the_test_unless_it_has_read_the_log() {
+    let run = |reads_log: bool| {
+        std::panic::catch_unwind(|| {
+            let world = TestWorld::new(&broken::MODULE);
+            world.admin().call(broken::Start {}).unwrap();
+            world.advance(SECOND);
+            if reads_log {
+                world.take_log();
+            }
+        })
+    };
+    assert!(run(true).is_ok());
+    let said = run(false).unwrap_err().downcast::<String>().unwrap();
+    assert!(
+        said.contains("tick: ") && said.contains("out of sand"),
+        "{said}"
+    );
+}

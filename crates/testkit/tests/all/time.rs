@@ -78,6 +78,7 @@ fn the_clock_moves_on_while_a_timer_rests_after_a_failed_tick() {
         |time: worldkeep_schema::Timestamp| time.since(Options::default().start).as_millis();
     let ran = Vec::from_iter(world.rows::<Strike>().iter().map(|it| millis(it.ran)));
     assert_eq!(ran, [&[100, 200][..], &[1300; 9]].concat());
+    assert!(world.take_log()[0].text.contains("the bell sticks"));
 }
 
 #[test]
