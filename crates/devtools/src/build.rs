@@ -24,9 +24,8 @@ pub(crate) const LOCK_FILE: &str = ".worldkeep-lock";
 const PROFILE_SETTINGS: [&str; 6] = [
     "inherits='release'",
     "lto='fat'",
-    // For the backtraces in the module's log.
-    "debug='line-tables-only'",
-    "strip='none'",
+    "debug=false",
+    "strip='debuginfo'",
     "panic='abort'",
     // Gold that wraps around is worse than a failed call, and tests already run with checks.
     "overflow-checks=true",

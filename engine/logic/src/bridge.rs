@@ -98,7 +98,7 @@ pub(crate) struct Bridge<'a, 'w> {
     /// Descriptions and conversions have none.
     transaction: Option<&'a mut Transaction<'w>>,
     binding: &'a Binding,
-    pub log: &'a mut Log,
+    log: &'a mut Log,
     pub limits: &'a Limits,
     pub first_scan: Option<Subject>,
     /// Whether the entry is a [chained step](crate::chained_step).

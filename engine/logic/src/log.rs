@@ -16,8 +16,6 @@ pub(crate) struct Log {
     pub lines: Vec<LogLine>,
     /// Of the running entry, whose name is looked up only if there are any.
     pending: Vec<(Level, String)>,
-    /// Where the running entry failed. It goes to the log alone, and never to a caller.
-    pub backtrace: String,
 }
 
 impl Log {
@@ -32,14 +30,11 @@ impl Log {
 
     /// Unlike other lines, this is never dropped.
     pub fn write_failure(&mut self, text: &str) {
-        let backtrace = std::mem::take(&mut self.backtrace);
-        self.pending
-            .push((Level::Error, format!("{text}{backtrace}")));
+        self.pending.push((Level::Error, text.into()));
     }
 
     #[inline]
     pub fn end_entry<'a>(&mut self, source: impl Fn() -> &'a str) {
-        self.backtrace.clear();
         if self.pending.is_empty() {
             return;
         }

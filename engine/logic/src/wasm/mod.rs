@@ -3,7 +3,6 @@
 //! A trap, a panic, a passed deadline or a passed memory limit ends the entry, and the instance is
 //! thrown away, since its heap and stack may be in any state.
 
-mod backtrace;
 mod imports;
 mod meter;
 mod ticker;
@@ -15,12 +14,8 @@ use crate::{CompileError, Compiler, Logic};
 use imports::Guest;
 use meter::Meter;
 use rustix::process::{Resource, getrlimit};
-use std::num::NonZero;
 use ticker::Ticker;
-use wasmtime::{
-    Config, Engine, InstancePre, Linker, Memory, Module, Store, Trap, TypedFunc,
-    WasmBacktraceDetails,
-};
+use wasmtime::{Config, Engine, InstancePre, Linker, Memory, Module, Store, Trap, TypedFunc};
 use worldkeep_module::abi::names;
 
 /// Enough for the input of most calls.
@@ -65,8 +60,9 @@ impl WasmCompiler {
             .max_wasm_stack(FRAMES_BYTES_MAX)
             // Unused, but it must not be the smaller.
             .async_stack_size(Self::THREAD_STACK_BYTES)
-            .wasm_backtrace_max_frames(NonZero::new(backtrace::FRAMES_MAX))
-            .wasm_backtrace_details(WasmBacktraceDetails::Enable)
+            // A panic names its own file and line, and a backtrace would slow every failure.
+            .wasm_backtrace_max_frames(None)
+            .generate_address_map(false)
             .native_unwind_info(false)
             // Spares each indirect call a check.
             .table_lazy_init(false)
@@ -174,10 +170,6 @@ impl Runtime for Wasm {
     fn enter(&mut self, input: &[u8], bridge: &mut Bridge<'_, '_>) -> Result<&[u8], Fault> {
         let reply = self.run(input, bridge).map_err(|error| {
             self.instance = None;
-            bridge.log.backtrace = error
-                .downcast_ref()
-                .map(backtrace::describe)
-                .unwrap_or_default();
             fault_from(error)
         })?;
         let instance = self.instance.as_ref().expect("it has just run");

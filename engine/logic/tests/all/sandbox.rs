@@ -84,20 +84,3 @@ fn a_retired_instance_keeps_its_statics_to_itself() {
     rig.logic.use_retired(false);
     assert_eq!(rig.call(CountCalls {}), Ok(2));
 }
-
-#[test]
-fn the_log_names_the_games_lines_at_a_panic_or_a_deadline_and_the_caller_gets_none() {
-    let mut rig = Rig::new(wasm_probe());
-    for (misdeed, place) in [
-        (Misdeed::Panic, "misbehave at "),
-        (Misdeed::Loop, "probe/src/lib.rs:"),
-    ] {
-        assert!(
-            !rig.attempt(Misbehave { misdeed })
-                .unwrap_err()
-                .contains("; in ")
-        );
-        let line = rig.logic.take_log().pop().unwrap().text;
-        assert!(line.contains(place) && !line.contains("/rustc/"), "{line}");
-    }
-}
