@@ -263,6 +263,7 @@ fn engine_config(config: &NodeConfig) -> worldkeep_parts::Config {
     let mut engine = worldkeep_parts::Config::new(cluster_config(config), shards as u16, seed);
     let frames = config.clients.frames_per_second_max.unwrap_or(u64::MAX);
     engine.sessions.frames_per_second = frames.div_ceil(shards as u64);
+    engine.sessions.stopwatch = engine.writer.stopwatch;
     if let Some(hold) = config.clients.frame_hold_max_ms {
         engine.sessions.hold_max = std::time::Duration::from_millis(hold);
     }

@@ -2,7 +2,7 @@
 
 use crate::oracle::sqlite::to_sql;
 use crate::row;
-use crate::stage::{ADMIN, Stage, identity, principal};
+use crate::stage::{ADMIN, Stage, identity};
 use crate::tables::{schema, table};
 use fastrand::Rng;
 use rusqlite::types::Value as Sql;
@@ -33,7 +33,7 @@ fn stage() -> Stage {
 fn summarize(stage: &mut Stage, client: u32, text: &str) -> Result<Vec<Vec<Sql>>, QueryError> {
     let summary = Summary::parse(text).expect("a summary")?;
     let query = Query::new(summary.rows_query(stage.world.schema()));
-    let rows = (stage.views).query_once(&stage.world, principal(client), &query)?;
+    let rows = stage.rows(client, &query)?;
     let rows = summary.fold(&rows)?;
     let mut reader = Reader::new(&rows.rows);
     let mut read = |ty| to_sql(&Value::read(ty, &mut reader).unwrap());

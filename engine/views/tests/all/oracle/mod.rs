@@ -12,18 +12,17 @@ mod two_histories;
 mod two_worlds;
 
 use crate::cache::{Cache, Rows};
-use crate::stage::{ADMIN, Stage, Writes, principal};
+use crate::stage::{ADMIN, Stage, Writes, principal, viewer};
 use crate::tables::encode;
 use fastrand::Rng;
 use generate::Select;
 use sqlite::Sqlite;
-use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use worldkeep_protocol::{Query, QueryChange, QueryError, QueryErrorKind, QueryId};
-use worldkeep_schema::{Offset, Schema, TableDef, TableId, TableKind, Visibility};
+use worldkeep_schema::{Offset, Schema, TableDef, TableId, TableKind};
 use worldkeep_state::Migration;
-use worldkeep_views::Limits;
+use worldkeep_views::{Has, Limits, Need, Update};
 
 const CLIENTS: u32 = ADMIN + 1;
 const TURNS: usize = 200;
@@ -31,7 +30,9 @@ const TURNS: usize = 200;
 /// How often each thing happened, to show that the runs reach it.
 type Tally = BTreeMap<&'static str, usize>;
 
-#[derive(Debug, Default, PartialEq)]
+type Selects = BTreeMap<QueryId, Select>;
+
+#[derive(Clone, Debug, Default, PartialEq)]
 struct View {
     rows: Rows,
     events: Vec<(TableId, Vec<u8>)>,
@@ -39,17 +40,21 @@ struct View {
 
 #[derive(Default)]
 struct Client {
-    selects: BTreeMap<QueryId, Select>,
+    selects: Selects,
     /// Decides which columns it chooses of each table.
     taste: u64,
-    away: Option<Away>,
+    is_connected: bool,
+    /// What those two become if the change that it has asked for is made.
+    asked: Option<(Selects, u64)>,
+    lag: Option<Lag>,
 }
 
-struct Away {
+/// A client that commits do not reach.
+struct Lag {
     cache: Cache,
-    since: Offset,
-    /// What it should have seen at each later offset.
-    missed: Vec<View>,
+    offset: Offset,
+    /// What it should see at that offset and each later one: with its queries, and with those that it has asked for.
+    views: BTreeMap<Offset, [View; 2]>,
 }
 
 struct Run<'t> {
@@ -96,7 +101,7 @@ fn caches_equal_sqlite_after_every_commit() {
         "most queries must be accepted"
     );
     assert!(
-        tally["snapshots"] < tally["resumes"],
+        tally["returns"] < 2 * tally["resumes"],
         "most resumes must succeed"
     );
 }
@@ -114,7 +119,12 @@ fn reads_in_slices_equal_sqlite_while_commits_go_on() {
         run.play();
     }
     println!("{tally:#?}");
-    for what in ["answers in the past", "answers after commits"] {
+    for what in [
+        "answers in the past",
+        "changes in the past",
+        "events in snapshots",
+        "rests",
+    ] {
         assert!(
             tally.get(what).unwrap_or(&0) * 2 >= seeds.clone().count() - 1,
             "too few {what}"
@@ -126,16 +136,19 @@ fn reads_in_slices_equal_sqlite_while_commits_go_on() {
 
 /// Most runs have the real limits; the others reach theirs all the time.
 fn limits(rng: &mut Rng) -> Limits {
-    let real = Limits::default();
+    // No time passes here, so players who are held to their shares soon trail for good.
+    let real = Limits {
+        paced: rng.u8(..4) == 0,
+        ..Limits::default()
+    };
     match rng.u8(..10) {
         0 => Limits {
             commit_work_max: rng.usize(..200),
-            resume_work_max: rng.usize(..3000),
+            resumed_transactions_max: rng.usize(..20),
             ..real
         },
         1 => Limits {
             rows_max: rng.usize(5..60),
-            request_work_max: rng.usize(100..2000),
             ..real
         },
         2 => Limits {
@@ -209,18 +222,27 @@ impl<'t> Run<'t> {
         self.commit(30);
         for _ in 0..TURNS {
             let client = self.rng.u32(..CLIENTS);
-            let is_away = self.clients[client as usize].away.is_some();
+            let Client {
+                is_connected,
+                asked,
+                lag,
+                ..
+            } = &self.clients[client as usize];
+            let is_away = !is_connected && lag.is_some();
             match self.rng.u8(..100) {
                 0 if self.rng.bool() => self.publish(),
                 1..3 => self.commit(40),
-                3..20 if !is_away => self.change(client),
-                3..15 => self.come_back(client),
-                20..27 if self.stage.caches.contains_key(&client) => self.leave(client),
+                3..20 if !is_away && asked.is_none() => self.change(client),
+                3..15 if is_away => self.come_back(client),
+                20..27 if *is_connected => self.leave(client),
                 27..32 => self.ask(client),
+                32..36 if self.is_sliced => self.interrupt(client),
                 _ => self.commit(4),
             }
         }
-        for client in Vec::from_iter(self.stage.caches.keys().copied()) {
+        self.is_sliced = false;
+        for client in 0..CLIENTS {
+            self.work_for(client);
             self.stage.disconnect(client);
         }
         let left = self.stage.views.statistics();
@@ -229,41 +251,6 @@ impl<'t> Run<'t> {
 
     fn count(&mut self, what: &'static str, count: usize) {
         *self.tally.entry(what).or_default() += count;
-    }
-
-    /// `None` if the client was disconnected meanwhile.
-    fn request<T>(&mut self, client: u32, request: impl Fn(&mut Stage) -> T) -> Option<T> {
-        self.request_with(client, request, |_| {})
-    }
-
-    fn request_with<T>(
-        &mut self,
-        client: u32,
-        request: impl Fn(&mut Stage) -> T,
-        mut after_commit: impl FnMut(&mut Self),
-    ) -> Option<T> {
-        if !self.is_sliced {
-            return Some(request(&mut self.stage));
-        }
-        let (was_connected, mut commits) = (self.stage.caches.contains_key(&client), 0..20);
-        loop {
-            if let Some(result) = self.stage.in_turn(client, &request) {
-                return Some(result);
-            }
-            while !self.stage.read_slice(client) {
-                if self.rng.bool() && commits.next().is_some() {
-                    self.count("commits between slices", 1);
-                    match self.rng.u8(..100) {
-                        0 => self.publish(),
-                        _ => self.commit(4),
-                    }
-                    after_commit(self);
-                }
-                if was_connected && !self.stage.caches.contains_key(&client) {
-                    return None;
-                }
-            }
-        }
     }
 
     fn commit(&mut self, writes_max: usize) {
@@ -289,33 +276,192 @@ impl<'t> Run<'t> {
     }
 
     fn check_commit(&mut self) {
-        let count = self.stage.catch_up();
-        self.count("postponed", count);
-        let evicted = std::mem::take(&mut self.stage.evicted);
+        let (evicted, latest) = (
+            std::mem::take(&mut self.stage.evicted),
+            self.stage.world.offset(),
+        );
+        self.count("evictions", evicted.len());
+        for (client, _) in evicted {
+            self.begin_lag(client, Offset(latest.0 - 1));
+        }
         for client in 0..CLIENTS {
-            if self.clients[client as usize].away.is_some() {
-                let view = self.view(client);
-                (self.clients[client as usize].away.as_mut().unwrap().missed).push(view);
-            } else if evicted.iter().all(|(other, _)| *other != client) {
-                self.check(client);
-            }
+            self.note_views(client);
+            self.check(client);
         }
         self.sqlite.forget_events(&self.schema);
         self.count("commits", 1);
-        for (client, _) in evicted {
-            self.count("evictions", 1);
-            if let Err(error) = self.stage.resnapshot(client) {
-                self.refused(&error);
-                self.stage.disconnect(client);
-                self.clients[client as usize].selects.clear();
-            }
-            self.check(client);
+        (0..CLIENTS).for_each(|client| self.work_for(client));
+    }
+
+    fn begin_lag(&mut self, client: u32, offset: Offset) {
+        let (cache, views) = (
+            self.stage.caches.remove(&client).unwrap_or_default(),
+            BTreeMap::new(),
+        );
+        self.clients[client as usize].lag.get_or_insert(Lag {
+            cache,
+            offset,
+            views,
+        });
+    }
+
+    /// Notes what a client that lags should see at the latest offset, as far as that is not known.
+    fn note_views(&mut self, number: u32) {
+        let client = &self.clients[number as usize];
+        if client.lag.is_some() {
+            let own = self.view(number, &client.selects);
+            let asked = client.asked.as_ref().map(|it| self.view(number, &it.0));
+            let views = &mut self.clients[number as usize].lag.as_mut().unwrap().views;
+            let views = views
+                .entry(self.stage.world.offset())
+                .or_insert([own, View::default()]);
+            views[1] = asked.unwrap_or_default();
         }
     }
 
-    fn view(&self, client: u32) -> View {
+    /// Does all that a client needs, or if it `is_sliced` a few slices of it.
+    fn work_for(&mut self, number: u32) {
+        for _ in 0..if self.is_sliced {
+            self.rng.usize(..40)
+        } else {
+            usize::MAX
+        } {
+            let client = &self.clients[number as usize];
+            if !client.is_connected || client.lag.is_none() && client.asked.is_none() {
+                return;
+            }
+            let latest = self.stage.world.offset();
+            if client.lag.is_none() {
+                self.begin_lag(number, latest);
+                self.note_views(number);
+            }
+            let (updates, need) = self.stage.slice(number);
+            let mut lag = self.clients[number as usize].lag.take().unwrap();
+            if let Err(error) = updates
+                .iter()
+                .try_for_each(|it| self.take(number, &mut lag, it))
+            {
+                self.refused(&error);
+                self.stage.disconnect(number);
+                self.clients[number as usize] = Client::default();
+                return;
+            }
+            if !self.stage.views.is_behind(viewer(number)) {
+                self.pass_to(number, &mut lag, latest);
+                self.stage.caches.insert(number, lag.cache);
+                continue;
+            }
+            let reached = self.stage.views.offset_of(viewer(number));
+            reached.inspect(|&offset| self.pass_to(number, &mut lag, offset));
+            self.clients[number as usize].lag = Some(lag);
+            if need == Need::NextCommit {
+                return self.count("trailing", 1);
+            }
+        }
+        self.count("commits between slices", 1);
+    }
+
+    /// Checks that the commits up to `offset` have nothing more for the client.
+    fn pass_to(&mut self, client: u32, lag: &mut Lag, offset: Offset) {
+        assert!(
+            lag.offset <= offset,
+            "seed {}: an offset went back",
+            self.seed
+        );
+        while lag.offset < offset {
+            lag.offset = lag.offset.next();
+            lag.cache.apply(&[]);
+            self.compare(client, &lag.cache, &lag.views[&lag.offset][0]);
+        }
+    }
+
+    /// The error is for a query that the client has lost.
+    fn take(&mut self, number: u32, lag: &mut Lag, update: &Update) -> Result<(), QueryError> {
+        let mut events = Vec::new();
+        match update {
+            Update::Resumed(_) => {
+                self.count("resumes", 1);
+                lag.cache.update(update);
+                return Ok(());
+            }
+            Update::Transaction(it) => {
+                assert!(it.tag.is_empty() || it.tag == it.offset.0.to_string().as_bytes());
+                self.count("replayed", 1);
+                self.pass_to(number, lag, Offset(it.offset.0 - 1));
+                (lag.offset, events) = (it.offset, lag.views[&it.offset][0].events.clone());
+            }
+            Update::Snapshot { left_out, .. } if !left_out.is_empty() => {
+                return Err(left_out[0].clone());
+            }
+            Update::Snapshot {
+                rows,
+                has_all_events,
+                ..
+            } => {
+                self.count("snapshots", 1);
+                assert!(
+                    lag.offset <= rows.offset,
+                    "seed {}: an offset went back",
+                    self.seed
+                );
+                let missed = lag
+                    .views
+                    .range(..=rows.offset)
+                    .filter(|it| *it.0 > lag.offset);
+                events.extend(missed.flat_map(|(_, views)| views[0].events.clone()));
+                lag.offset = rows.offset;
+                lag.cache.update(update);
+                let mut all = events.iter();
+                if !has_all_events
+                    && lag
+                        .cache
+                        .events
+                        .iter()
+                        .all(|it| all.any(|other| other == it))
+                {
+                    events.clone_from(&lag.cache.events);
+                }
+                self.count("events in snapshots", events.len());
+            }
+            Update::Changed(Err(error)) => {
+                self.clients[number as usize].asked = None;
+                self.refused(error);
+                return Ok(());
+            }
+            Update::Changed(Ok(rows)) => {
+                self.count(
+                    "changes in the past",
+                    (rows.offset < self.stage.world.offset()).into(),
+                );
+                self.pass_to(number, lag, rows.offset);
+                let client = &mut self.clients[number as usize];
+                (client.selects, client.taste) = client.asked.take().unwrap();
+                lag.views.values_mut().for_each(|views| views.swap(0, 1));
+            }
+            other => panic!("nothing asked for {other:?}"),
+        }
+        lag.cache.update(update);
+        let rows = lag.views[&lag.offset][0].rows.clone();
+        self.compare(number, &lag.cache, &View { rows, events });
+        Ok(())
+    }
+
+    /// As a node does when a client has to wait, or has taken too long.
+    fn interrupt(&mut self, client: u32) {
+        self.count("rests", self.stage.views.is_behind(viewer(client)).into());
+        match self
+            .rng
+            .choice([Some(Need::CatchingUp), Some(Need::Reading), None])
+            .unwrap()
+        {
+            Some(need) => self.stage.views.rest(viewer(client), need),
+            None => _ = self.stage.views.give_up(viewer(client), false),
+        }
+    }
+
+    fn view(&self, client: u32, selects: &Selects) -> View {
         let (mut rows, mut events) = (Rows::new(), BTreeMap::new());
-        for select in self.clients[client as usize].selects.values() {
+        for select in selects.values() {
             for (id, row) in self.sqlite.answer(&self.schema, select, principal(client)) {
                 match self.schema.table(select.table).unwrap().kind {
                     TableKind::Rows => drop(rows.insert((select.table, row))),
@@ -329,7 +475,11 @@ impl<'t> Run<'t> {
 
     fn check(&mut self, client: u32) {
         if let Some(cache) = self.stage.caches.get(&client).cloned() {
-            self.compare(client, &cache, &self.view(client));
+            self.compare(
+                client,
+                &cache,
+                &self.view(client, &self.clients[client as usize].selects),
+            );
         }
     }
 
@@ -390,115 +540,71 @@ impl<'t> Run<'t> {
             selects.insert(id, select);
         }
         self.count("changes", 1);
-        match self.request(number, |stage| stage.change(number, &change)) {
-            None => {}
-            Some(Ok(())) => {
-                let client = &mut self.clients[number as usize];
-                (client.selects, client.taste) = (selects, taste);
-                self.check(number);
-            }
-            Some(Err(error)) => self.refused(&error),
+        if !std::mem::replace(&mut self.clients[number as usize].is_connected, true) {
+            self.stage.connect(number, &[]);
         }
+        self.clients[number as usize].asked = Some((selects, taste));
+        self.note_views(number);
+        self.stage.views.change(viewer(number), &change);
+        self.work_for(number);
     }
 
-    fn leave(&mut self, client: u32) {
-        self.clients[client as usize].away = Some(Away {
-            cache: self.stage.disconnect(client),
-            since: self.stage.world.offset(),
-            missed: Vec::new(),
-        });
+    fn leave(&mut self, number: u32) {
+        self.begin_lag(number, self.stage.world.offset());
+        self.stage.disconnect(number);
+        let client = &mut self.clients[number as usize];
+        (client.is_connected, client.asked) = (false, None);
+        self.note_views(number);
     }
 
-    fn come_back(&mut self, client: u32) {
-        let set = self.clients[client as usize].queries();
-        let since = self.clients[client as usize].away.as_ref().unwrap().since;
-        let resumed = self.request(client, |stage| stage.resume(client, &set, since));
-        let mut away = self.clients[client as usize].away.take().unwrap();
-        let Some(Ok(Some(resumed))) = resumed else {
-            // As a node does once the request has ended, and when the connection has.
-            self.stage.caches.insert(client, Cache::default());
-            self.stage.disconnect(client);
-            self.count("snapshots", 1);
-            if let Err(error) = self.stage.change(
-                client,
-                &QueryChange {
-                    drop: Vec::new(),
-                    set,
-                },
-            ) {
-                self.refused(&error);
-                self.clients[client as usize].selects.clear();
-            }
-            return self.check(client);
-        };
-        self.count("resumes", 1);
-        self.count("replayed", resumed.transactions.len());
-        away.cache.reshape(resumed.shapes);
-        let mut transactions = resumed.transactions.into_iter().peekable();
-        for (offset, expected) in (away.since.0 + 1..).zip(&away.missed) {
-            let (_, tag, ops) =
-                (transactions.next_if(|next| next.0.0 == offset)).unwrap_or_default();
-            assert!(tag.is_empty() || tag == offset.to_string().as_bytes());
-            away.cache.apply(&ops);
-            self.compare(client, &away.cache, expected);
-        }
-        assert_eq!(transactions.next(), None);
-        self.stage.caches.insert(client, away.cache);
+    fn come_back(&mut self, number: u32) {
+        let client = &mut self.clients[number as usize];
+        client.is_connected = true;
+        let has = Has::Cache(client.lag.as_ref().unwrap().offset);
+        self.stage
+            .arrive(number, &client.queries(), (has, true))
+            .unwrap();
+        self.count("returns", 1);
+        self.work_for(number);
     }
 
     fn ask(&mut self, client: u32) {
         let taste = self.rng.u64(..);
         let select = generate::select(&mut self.rng, &self.schema, |t| chosen_columns(taste, t));
         let query = select.query();
-        let (has_rule, first_ruled_try) = (Cell::new(false), Cell::new(None));
-        let ask = |stage: &mut Stage| {
-            let ruled_try = has_rule.get().then(|| stage.world.offset());
-            first_ruled_try.set(first_ruled_try.get().or(ruled_try));
-            (stage.views).query_once(&stage.world, principal(client), &query)
-        };
-        let mut since_asked = BTreeMap::new();
-        let mut schema = self.schema.clone();
-        let mut note = |run: &mut Self| {
-            // Another schema makes it begin again, perhaps under other rules.
-            if schema != run.schema {
-                schema = run.schema.clone();
-                first_ruled_try.set(None);
+        let (mut since_asked, mut commits) = (BTreeMap::new(), 0..20);
+        let (mut due, mut schema) = (self.stage.world.offset(), self.schema.clone());
+        let was_connected = self.clients[client as usize].is_connected;
+        let answer = loop {
+            if was_connected && !self.clients[client as usize].is_connected {
+                return;
             }
-            let is_read = |it: &&TableDef| select.body.contains(&format!("{{{}}}", it.id));
-            let mut tables = run.schema.tables.iter().filter(is_read);
-            has_rule.set(
-                client != ADMIN && tables.any(|it| matches!(it.visibility, Visibility::Rule(_))),
-            );
-            let rows = run.sqlite.answer(&run.schema, &select, principal(client));
-            since_asked.insert(run.stage.world.offset(), rows);
+            let latest = self.stage.world.offset();
+            // Another schema makes it begin again.
+            if schema != self.schema {
+                (due, schema) = (latest, self.schema.clone());
+            }
+            let rows = || self.sqlite.answer(&self.schema, &select, principal(client));
+            since_asked.entry(latest).or_insert_with(rows);
+            match self.stage.answer_slice(client, &query) {
+                Some(Ok(answer)) => break answer,
+                Some(Err(error)) => return self.refused(&error),
+                None if !self.is_sliced || self.rng.bool() || commits.next().is_none() => {}
+                None if self.rng.u8(..100) == 0 => self.publish(),
+                None => self.commit(4),
+            }
         };
-        note(self);
-        let answer = match self.request_with(client, ask, note) {
-            None => return,
-            Some(Ok(answer)) => answer,
-            Some(Err(error)) => return self.refused(&error),
-        };
-        let latest = self.stage.world.offset();
-        let due = first_ruled_try.get().unwrap_or(latest);
         // It also begins again if it outlasts the history, which some runs keep short.
-        let has_outlasted =
-            due < self.stage.views.statistics().history_start && due < answer.offset;
+        let is_outlasted = due < self.stage.views.statistics().history_start && due < answer.offset;
         assert!(
-            answer.offset == due || has_outlasted,
-            "seed {}: at {}, not {due}: {query:?}",
-            self.seed,
-            answer.offset
+            answer.offset == due || is_outlasted,
+            "seed {}: {query:?}",
+            self.seed
         );
-        if since_asked.len() > 1 {
-            self.count(
-                if due < latest {
-                    "answers in the past"
-                } else {
-                    "answers after commits"
-                },
-                1,
-            );
-        }
+        self.count(
+            "answers in the past",
+            (due < self.stage.world.offset()).into(),
+        );
         let mut reader = worldkeep_schema::Reader::new(&answer.rows);
         let next = |_| {
             answer

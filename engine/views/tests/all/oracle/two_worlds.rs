@@ -17,7 +17,7 @@ const SHARED_ROWS: usize = 8;
 const OWN_ROWS_MAX: usize = 8;
 
 /// What a player can tell of a request.
-pub type Seen = (Result<Vec<String>, QueryError>, usize);
+pub type Seen = Result<Vec<String>, QueryError>;
 
 /// Whether a rule decides what is visible in `table`, and no rule's subquery reads it. What those
 /// yield is the player's permission, which the two worlds must share.
@@ -78,36 +78,25 @@ fn world(schema: &Schema, limits: Limits, shared: u64, own: u64) -> (Stage, usiz
     (stage, count)
 }
 
-/// Makes a request as a node does, in slices if it is long.
-pub fn see(
-    stage: &mut Stage,
-    request: impl Fn(&mut Stage) -> Result<Vec<String>, QueryError>,
-) -> Seen {
-    let before = stage.views.charged();
-    let result = stage.in_slices(PLAYER, request, |_| {});
-    (result, stage.views.charged() - before)
-}
-
 pub fn ask_and_subscribe(stage: &mut Stage, query: &Query) -> [Seen; 2] {
-    let asked = see(stage, |stage| stage.ask(PLAYER, query.clone()));
-    let subscribed = see(stage, |stage| {
-        stage.set(PLAYER, 0, query.clone())?;
+    let asked = stage.ask(PLAYER, query.clone());
+    let subscribed = stage.set(PLAYER, 0, query.clone()).map(|()| {
         let rows = stage.caches[&PLAYER].rows().into_iter();
-        Ok(rows.map(|row| format!("{row:?}")).collect())
+        rows.map(|row| format!("{row:?}")).collect()
     });
     [asked, subscribed]
 }
 
 #[test]
-fn hidden_rows_change_no_answer_refusal_or_charge() {
+fn hidden_rows_change_no_answer_or_refusal() {
     let mut tally = Tally::new();
     for seed in seeds(600) {
         let mut rng = Rng::with_seed(seed);
         let schema = generate::schema(&mut rng);
         let mut limits = Limits::default();
         if rng.bool() {
-            limits.request_work_max = rng.usize(100..1500);
-            limits.topics_max = rng.usize(4..40);
+            limits.brief_work = rng.usize(100..1500);
+            limits.topics_max = rng.usize(2..20);
         }
         let shared = rng.u64(..);
         let [(mut left, added), (mut right, _)] =
@@ -118,7 +107,7 @@ fn hidden_rows_change_no_answer_refusal_or_charge() {
             let seen = ask_and_subscribe(&mut left, &query);
             let other = ask_and_subscribe(&mut right, &query);
             assert_eq!(seen, other, "seed {seed}: {query:?}\n{schema:?}");
-            let what = match &seen[1].0 {
+            let what = match &seen[1] {
                 Ok(rows) if rows.is_empty() => "empty",
                 Ok(_) => "answered",
                 Err(_) => "refused",
@@ -127,10 +116,8 @@ fn hidden_rows_change_no_answer_refusal_or_charge() {
             queries.push(query);
         }
         for query in queries.chunks(1).step_by(4) {
-            let [seen, other] = [&mut left, &mut right].map(|stage| {
-                let (replayed, charged, _) = resume_after(stage, query, |it| it.commit(|_| {}));
-                (replayed, charged)
-            });
+            let [seen, other] = [&mut left, &mut right]
+                .map(|stage| resume_after(stage, query, |it| it.commit(|_| {})));
             assert_eq!(seen, other, "a resume, seed {seed}: {query:?}\n{schema:?}");
         }
     }
