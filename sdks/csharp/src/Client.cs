@@ -158,7 +158,7 @@ namespace Worldkeep
             Begin();
             try
             {
-                session.Tend();
+                session.SendNow();
             }
             finally
             {

@@ -251,7 +251,6 @@ impl Shard {
                     requests: Requests::new(welcome, *epoch, window.clone()),
                     reads: Reads::default(),
                     event_tables: event_tables.clone(),
-                    said_goodbye: false,
                 });
                 let time = self.clock.wall + now.since(self.clock.now);
                 frame.message(&ServerMessage::Welcome(Welcome {

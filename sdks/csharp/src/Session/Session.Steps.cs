@@ -113,7 +113,7 @@ namespace Worldkeep
             ServerClock.Welcomed(Clock.Now, welcome.Time, (welcome.Features & Wire.ClockFeature) != 0);
             (Identity, hasAskedForToken) = (welcome.Identity, false);
             if (token == tokenSent) token = welcome.Token ?? token;
-            Enter(Phase.Syncing);
+            if (phase != Phase.Closing) Enter(Phase.Syncing);
             client.RaiseConnected();
             while (Report(Requests.NextForgotten())) { }
         }
