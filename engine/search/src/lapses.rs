@@ -17,7 +17,7 @@ const CHECK_WORK_MAX: usize = 20_000;
 impl Snapshot<'_, '_> {
     /// The latest offset, unless this one is recent.
     #[inline]
-    pub(crate) fn latest_if_old(self) -> Option<Self> {
+    pub fn latest_if_old(self) -> Option<Self> {
         let latest = self.world.offset();
         let is_old = self.offset < latest
             && self.history.time_of(self.offset.next()) + RECENT < self.world.time();

@@ -66,6 +66,9 @@ impl<'a: 'f, 'f> Scan<'a, 'f> {
             self.rewritten.extend(new.map(|row| (row, false)));
             self.rewritten.extend(old.map(|row| (row, true)));
         });
+        if self.budget.is_exhausted() {
+            return;
+        }
         let present = self.rewritten.iter().filter(|it| *it.1).map(|it| *it.0);
         // A hidden row's later values can look like its first, since its other changes were not met.
         let shown = present.filter(|row| snapshot.permits(filter, row));

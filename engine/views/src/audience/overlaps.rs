@@ -3,16 +3,19 @@
 use crate::deltas::TopicId;
 use crate::topics::{Fit, GroupId, Subject, Topics};
 use smallvec::SmallVec;
-use worldkeep_query::{Key, Table};
+use worldkeep_query::{Key, Selection, Table};
 use worldkeep_schema::{ColumnMask, TableId};
 use worldkeep_search::Snapshot;
+
+/// Sorted.
+type Keyed = Vec<(Key, TopicId)>;
 
 #[derive(Default)]
 pub(crate) struct Overlaps {
     /// A row is in one topic at most of each of these groups, which its key finds.
     exact: SmallVec<[GroupId; 2]>,
-    /// The other topics by the columns that they fix, each list sorted by those columns' values.
-    others: Vec<(ColumnMask, Vec<(Key, TopicId)>)>,
+    /// The other topics by their group, and by the safe columns that they fix.
+    others: Vec<((GroupId, ColumnMask), Keyed)>,
 }
 
 impl Overlaps {
@@ -36,17 +39,17 @@ impl Overlaps {
     }
 
     fn add_other(&mut self, topics: &Topics, topic: TopicId) {
+        let group = topics[topic].group;
         let (equal, key) = match &topics[topic].subject {
-            Subject::Selection(selection) => (selection.filter.equal, selection.filter.key.clone()),
+            Subject::Selection(Selection { filter, .. }) => {
+                let equal = filter.equal & filter.safe_columns();
+                (equal, filter.key_in(equal, topics[group].table()))
+            }
             Subject::Ranking(_) => (ColumnMask(0), Key::new()),
         };
-        match self
-            .others
-            .iter_mut()
-            .find(|(columns, _)| *columns == equal)
-        {
+        match (self.others.iter_mut()).find(|it| it.0 == (group, equal)) {
             Some((_, keyed)) => keyed.push((key, topic)),
-            None => self.others.push((equal, vec![(key, topic)])),
+            None => self.others.push(((group, equal), vec![(key, topic)])),
         }
     }
 
@@ -75,13 +78,25 @@ impl Overlaps {
         snapshot
             .budget
             .spend(self.exact.len() + self.others.len() / 2);
+        // An event may be hidden.
+        let passes_gate = |group: GroupId| {
+            let gate = topics[group].form.search.as_ref().map(|it| &it.gate);
+            gate.is_none_or(|it| {
+                it.passes_tests(table, row) && snapshot.passes_hints(it, (table, row))
+            })
+        };
         let mut found = false;
-        for &group in self.exact.iter().filter(|&&group| Some(group) != own_group) {
+        for &group in self
+            .exact
+            .iter()
+            .filter(|&&group| Some(group) != own_group && passes_gate(group))
+        {
             topics[group].near(table, row, |topic, fit| {
                 found |= wanted(topic) && (fit == Fit::Sure || has_row(topic));
             });
         }
-        let mut candidates = self.others.iter().flat_map(|(columns, keyed)| {
+        let others = self.others.iter().filter(|it| passes_gate(it.0.0));
+        let mut candidates = others.flat_map(|((_, columns), keyed)| {
             let key = table.key_of(row, *columns);
             let from = &keyed[keyed.partition_point(|(other, _)| *other < key)..];
             from.iter().take_while(move |(other, _)| *other == key)

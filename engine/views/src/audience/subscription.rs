@@ -252,16 +252,19 @@ impl<'a> Anchors<'a> for TopicFinder<'a, '_, '_> {
                             .rows_of(std::slice::from_ref(&selection))
                             .is_empty()
                 };
-                let is_one = table.is_identified_by(filter.non_null(table)) && !may_be_hidden();
+                let is_linked = filter
+                    .guard
+                    .as_ref()
+                    .is_some_and(|it| !it.linked.is_empty());
+                let is_one = table.is_identified_by(filter.non_null(table))
+                    && !(is_linked && snapshot.latest_if_old().is_some())
+                    && !may_be_hidden();
                 self.add_partners(is_open, &selection, is_one);
                 links.iter().for_each(|link| used.0 |= link.columns().0.0);
                 // Its partners change with the row, even while it has none.
                 if is_one {
                     // The rule shows it, and it is bound again when that ends.
-                    selection
-                        .filter
-                        .guard
-                        .take_if(|_| links.iter().any(|it| it.kind.of_rule));
+                    selection.filter.guard.take_if(|_| is_linked);
                     selection.links = Box::default();
                 }
             }

@@ -133,6 +133,10 @@ impl Group {
         self.form.search.as_ref().expect("a group of selections")
     }
 
+    pub fn table(&self) -> &Table {
+        &self.tables[0]
+    }
+
     #[inline]
     pub fn encoder(&self) -> &Encoder {
         self.encoder.as_ref().expect("a group that viewers watch")

@@ -43,9 +43,7 @@ fn a_player_can_get_all_that_it_may_hold_in_one_snapshot() {
     stage.change(1, &QueryChange { drop, set }).unwrap();
 }
 
-/// A known issue. See `journal/bugs/a-padded-move-tells-a-hidden-value.md`.
 #[test]
-#[should_panic(expected = "left == right")]
 fn a_hidden_row_does_not_change_the_work_of_asking_for_it() {
     let mut stage = guildmates();
     stage.put("item", row![30, 3, 1]);
