@@ -107,9 +107,10 @@ impl Rule {
     /// to do without an index that is there for another branch's keys.
     fn is_worth_copying(&self, parts: &Parts, path: &Path) -> bool {
         let is_for = |other: &Parts| other.guard.gate.keys.includes(path.mask);
-        (path.ordered || !path.unique)
-            && !parts.guard.leading.includes(path.mask)
-            && !(parts.has_own_keys && self.parts.iter().any(is_for))
+        let is_of_other_branch = parts.has_own_keys && self.parts.iter().any(is_for);
+        !(path.unique && !path.ordered
+            || is_of_other_branch
+            || parts.guard.leading.includes(path.mask))
     }
 
     /// Whether a search could be narrowed by more of the index than the branch's keys.

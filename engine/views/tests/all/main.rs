@@ -13,6 +13,7 @@ mod publishing;
 mod rankings;
 mod refusals;
 mod resumes;
+mod rule_indexes;
 mod stage;
 mod stories;
 mod subqueries;

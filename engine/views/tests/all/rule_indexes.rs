@@ -1,0 +1,242 @@
+//! The indexes that rules add: which there are, what they save, and reads while they are behind.
+
+use crate::row;
+use crate::stage::{Stage, identity};
+use crate::tables::{Table, numbers, schema, table};
+use fastrand::Rng;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+use worldkeep_protocol::Query;
+use worldkeep_query::{Catalog, check_rules};
+use worldkeep_schema::{Codec, Reader, TableId, Type};
+use worldkeep_state::Migration;
+use worldkeep_views::Limits;
+
+const NOT_BANNED: &str = "author NOT IN (SELECT who FROM banned)";
+const NEAR: &str =
+    "EXISTS (SELECT 1 FROM me WHERE me.who = :viewer AND unit.x BETWEEN me.x - 9 AND me.x + 9)";
+
+fn me() -> Table {
+    table("me", &[("who", Type::Identity), ("x", Type::U32)]).private()
+}
+
+fn notes(ruled: Table) -> Vec<String> {
+    Catalog::new(&schema([ruled, me()]))
+        .table(TableId(0))
+        .search_notes()
+}
+
+#[test]
+fn keys_that_are_declared_indexes_need_no_copy() {
+    let mine = |column| format!("{column} IN (SELECT x FROM me WHERE who = :viewer)");
+    let offer = numbers("offer", "id seller buyer")
+        .hashed("seller")
+        .hashed("buyer");
+    let rule = [mine("seller"), mine("buyer"), mine("id")].join(" OR ");
+    assert_eq!(notes(offer.rule(&rule)), [""; 0]);
+}
+
+#[test]
+fn a_plan_says_what_is_indexed_scanned_and_revealed() {
+    let unit = || numbers("unit", "id x kind").hashed("kind");
+    assert_eq!(
+        notes(unit().rule("x = 1")),
+        [
+            "index `unit` by (x) for a rule",
+            "index `unit` by (x, kind) for a rule"
+        ]
+    );
+    let [scanned] = &notes(unit().rule(NEAR))[..] else {
+        panic!("not one note");
+    };
+    assert!(scanned.contains("by scanning") && scanned.ends_with("REVEALING (kind)"));
+    assert_eq!(
+        notes(unit().rule(&format!("{NEAR} revealing (kind)"))),
+        [
+            "let a player who times queries on `unit` try values of (kind) in rows that its rule hides"
+        ]
+    );
+    let unknown = check_rules(&schema([unit().rule("x = 1 REVEALING (knid)")]));
+    assert!(unknown.unwrap_err().0.contains("there is no column `knid`"));
+}
+
+#[test]
+fn under_a_remainder_only_a_revealed_column_steers() {
+    let [plain, revealed] = ["", "REVEALING (kind)"].map(|ending| {
+        let unit = numbers("unit", "id x kind").hashed("kind");
+        let mut stage = Stage::new(schema([unit.rule(&format!("{NEAR} {ending}")), me()]));
+        stage.put("me", row![identity(1), 0]);
+        stage.fill("unit", 5000, |n| row![n, n, n / 100]);
+        let query =
+            |kind: u32| Query::new("SELECT * FROM unit WHERE kind = :kind").bind("kind", kind);
+        [7, 99].map(|kind| stage.real_work(1, query(kind)).unwrap())
+    });
+    assert!(plain[0] == plain[1] && plain[0] > 5000, "{plain:?}");
+    assert!(
+        revealed[1] < revealed[0] && revealed[0] < 300,
+        "{revealed:?}"
+    );
+}
+
+#[test]
+fn a_small_joined_table_serves_as_a_list_of_keys() {
+    for rule in [None, Some("price > 0")] {
+        let auction = numbers("auction", "id kind price").hashed("kind");
+        let auction = auction.ordered("kind price").ordered("price");
+        let auction = rule.into_iter().fold(auction, Table::rule);
+        let mut stage = Stage::new(schema([
+            auction,
+            numbers("kind", "id rarity").ordered("rarity"),
+        ]));
+        stage.fill("kind", 5, |n| row![n, n]);
+        stage.fill("auction", 60_000, |n| row![n, n % 5, n * 7919 % 503]);
+        let first = |rows, order| {
+            Query::new(format!(
+                "SELECT a.* FROM auction a {rows} ORDER BY a.price {order} LIMIT 10"
+            ))
+        };
+        for (rows, order) in [
+            (
+                "WHERE kind IN (SELECT id FROM kind WHERE rarity > 0)",
+                "ASC",
+            ),
+            ("JOIN kind k ON k.id = a.kind WHERE k.rarity <> 0", "DESC"),
+        ] {
+            let (joined, listed) = (
+                first(rows, order),
+                first("WHERE kind IN (1, 2, 3, 4)", order),
+            );
+            assert_eq!(stage.ask(1, joined.clone()), stage.ask(1, listed.clone()));
+            let [joined, listed] = [joined, listed].map(|it| stage.real_work(1, it).unwrap());
+            assert!(
+                joined < 4 * listed && joined < 1000,
+                "{joined} against {listed}: {rows}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_new_rules_indexes_are_built_while_queries_are_answered() {
+    let bid = || numbers("bid", "id gold round").ordered("gold");
+    let mut stage = Stage::new(schema([bid()]));
+    stage.fill("bid", 20_000, |n| row![n, n, n % 10]);
+    stage.delays_filing = true;
+    stage.publish(Migration::new(&schema([bid().rule("round < 5")])), |_| {});
+    let work = |stage: &mut Stage, gold: u32| {
+        let query = Query::new("SELECT * FROM bid WHERE gold = :gold").bind("gold", gold);
+        stage.real_work(1, query).unwrap()
+    };
+    assert_eq!(work(&mut stage, 19_999), work(&mut stage, 30_000));
+    let mut deleted = 0;
+    while stage.world.file_rows(1000) {
+        // Enough rows go for the others to move.
+        stage.commit(|writes| (0..1000).for_each(|n| writes.delete("bid", deleted + n)));
+        deleted += 1000;
+        assert_eq!(
+            stage.ask(1, "SELECT * FROM bid").unwrap().len(),
+            (20_000 - deleted as usize) / 2
+        );
+    }
+    assert_eq!(
+        stage.ask(1, "SELECT * FROM bid").unwrap().len(),
+        (20_000 - deleted as usize) / 2
+    );
+    assert!(deleted > 10_000 && work(&mut stage, 19_999) < 50);
+    stage.publish(
+        Migration::new(&schema([bid().rule("round < 5"), me()])),
+        |_| {},
+    );
+    assert!(
+        !stage.world.file_rows(0),
+        "an index that stays is not built again"
+    );
+}
+
+#[test]
+fn banning_very_many_rows_makes_no_commit_long() {
+    let shout = numbers("shout", "id author zone")
+        .hashed("zone")
+        .rule(NOT_BANNED);
+    let mut stage = Stage::new(schema([shout, numbers("banned", "who").private()]));
+    stage.fill("shout", 200_000, |n| row![n, 7, n / 10]);
+    stage
+        .set(1, 0, "SELECT * FROM shout WHERE zone = 5")
+        .unwrap();
+    let work = stage.work(|stage| {
+        stage.put("banned", row![7]);
+        stage.catch_up();
+    });
+    assert!(work < 2000 && stage.caches[&1].rows().is_empty(), "{work}");
+    stage.pass(Duration::from_secs(10));
+    assert!(stage.real_work(1, "SELECT * FROM shout".into()) < Some(50));
+}
+
+/// Authors 0 and 1 have so many rows that those linger, and the others more than a commit refiles.
+#[test]
+fn reads_are_exact_while_permissions_change_and_rows_wait_to_be_refiled() {
+    let shout = numbers("shout", "id author zone")
+        .ordered("zone")
+        .rule(NOT_BANNED);
+    let tables = [
+        shout,
+        numbers("banned", "who").private(),
+        numbers("zone", "id"),
+    ];
+    let limits = Limits {
+        brief_work: 400,
+        ..Limits::default()
+    };
+    let (mut stage, mut rng) = (Stage::limited(schema(tables), limits), Rng::with_seed(1));
+    let author = |rng: &mut Rng| rng.u32(..40).saturating_sub(30).max(rng.u32(..2));
+    let mut shouts =
+        BTreeMap::from_iter((0..4000u32).map(|id| (id, (author(&mut rng), rng.u32(..2000)))));
+    stage.fill("shout", 4000, |id| row![id, shouts[&id].0, shouts[&id].1]);
+    stage.fill("zone", 60, |id| row![id]);
+    stage.delays_filing = true;
+    let (mut banned, mut slices) = (BTreeSet::new(), 0);
+    for turn in 0..150 {
+        let shown = shouts
+            .iter()
+            .filter(|(_, (author, _))| !banned.contains(author));
+        let shown = BTreeSet::from_iter(shown.map(|(&id, &(_, zone))| (zone, id)));
+        let (text, mut expected): (_, Vec<u32>) = match turn % 3 {
+            0 => (
+                "SELECT id FROM shout WHERE zone < 900",
+                shown.range(..(900, 0)).map(|it| it.1).collect(),
+            ),
+            1 => (
+                "SELECT id FROM shout ORDER BY zone LIMIT 200",
+                shown.iter().take(200).map(|it| it.1).collect(),
+            ),
+            _ => (
+                "SELECT * FROM zone WHERE id IN (SELECT zone FROM shout)",
+                shown.range(..(60, 0)).map(|it| it.0).collect(),
+            ),
+        };
+        let mut change = |stage: &mut Stage| {
+            let (id, who, zone) = (rng.u32(..4000), author(&mut rng), rng.u32(..2000));
+            match rng.u8(..8) {
+                0 if banned.insert(who) => stage.put("banned", row![who]),
+                1 if banned.remove(&who) => stage.commit(|writes| writes.delete("banned", who)),
+                2 => stage.pass(Duration::from_secs(4)),
+                3 | 4 => _ = stage.world.file_rows(rng.usize(..2000)),
+                _ => {
+                    shouts.insert(id, (who, zone));
+                    stage.put("shout", row![id, who, zone]);
+                }
+            }
+            slices += 1;
+        };
+        let rows = stage.rows_while(1, &text.into(), &mut change).unwrap();
+        (0..5).for_each(|_| change(&mut stage));
+        let mut reader = Reader::new(&rows.rows);
+        let mut found = Vec::from_iter((0..rows.count).map(|_| u32::decode(&mut reader).unwrap()));
+        for ids in [&mut found, &mut expected] {
+            ids.sort_unstable();
+        }
+        expected.dedup();
+        assert_eq!(found, expected, "turn {turn}: {text}");
+    }
+    assert!(slices > 2000, "{slices}");
+}
