@@ -49,6 +49,14 @@ impl LocalCluster {
             .map(drop)
     }
 
+    /// Also waits until the voters have compiled the world's module. Requests wait for that, and
+    /// on a busy machine it can take longer than they may.
+    pub fn wait_until_compiled(&mut self) -> Result<(), LocalError> {
+        let has_compiled = |status: &Status| status.serving && !status.lacks_logic;
+        self.wait_for("the module to compile", has_compiled, |_| true)
+            .map(drop)
+    }
+
     /// Waits until every node that is neither killed nor paused has the same offset and checksum.
     pub fn wait_until_agreed(&mut self) -> Result<Status, LocalError> {
         let agreed = |statuses: &[(usize, Status)]| {

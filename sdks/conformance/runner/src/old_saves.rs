@@ -24,7 +24,8 @@ pub fn play(command: &[String]) -> Result<()> {
         tar.current_dir(&directory).status()?.success(),
         "cannot unpack {ARCHIVE}"
     );
-    let cluster = LocalCluster::start(LocalOptions::for_tests().directory(directory.path()))?;
+    let mut cluster = LocalCluster::start(LocalOptions::for_tests().directory(directory.path()))?;
+    cluster.wait_until_compiled()?;
     for (writer, payer) in WRITERS {
         let saved = std::fs::read_to_string(directory.path().join(format!("{writer}.save")))?;
         // Nothing is acknowledged, so a second process hears the same, and runs nothing.

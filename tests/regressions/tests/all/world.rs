@@ -120,7 +120,7 @@ pub fn restore(file: &Path, extra: &[&str]) -> LocalCluster {
     command.env_clear().arg("restore").arg(file).args(extra);
     command.args(["--node", cluster.admin(0).url()]);
     run(command.arg("--keys").arg(cluster.keys()));
-    cluster.wait_until_serving().unwrap();
+    cluster.wait_until_compiled().unwrap();
     cluster
 }
 
