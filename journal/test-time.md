@@ -46,3 +46,9 @@ Ports now come from below the system's range. The holder binds without `SO_REUSE
 
 raft 0.7 depends on protobuf 2 with either codec, so it cannot be dropped. The advisory is about parsing. raft parses in two places, both for a
 proposed change of membership, and nothing here makes an entry of that type. With the advisories of 1 January 2027, the only other findings were two unmaintained crates.
+
+## At a load of 200
+
+A run as an ordinary user, with seven times more work than cores, failed in one way that seems due to the load. The first request to a world that had just been
+opened got "the primary did not answer in time". A node serves before it has compiled the module, and the request probably waited for that; no log was kept to prove it.
+Tests that open or restore a stored world now wait until it has compiled.
