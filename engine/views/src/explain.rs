@@ -344,7 +344,7 @@ impl<'a, 'b> Notes<'a, 'b> {
         let barred = Vec::from_iter(wanted.iter().copied().filter(is_barred));
         let lacks = match (is_served, ranged) {
             (true, _) => String::new(),
-            _ if !barred.is_empty() => format!("REVEALING {} in its rule", names(table, barred)),
+            _ if !barred.is_empty() => format!("`REVEALING {}` in its rule", table.names(barred)),
             (false, None) => format!("an index on {}", names(table, wanted)),
             (false, Some(_)) => format!("an ordered index on {}", names(table, wanted)),
         };

@@ -18,7 +18,7 @@ use crate::tree::{Body, Kind, Parameter, Predicate, Statement, Subquery, Term};
 use crate::{Catalog, Table};
 use scope::{Author, Scope, Source};
 use sqlparser::ast::{self, Expr, JoinConstraint, JoinOperator, SelectItem};
-use sqlparser::parser::{IsOptional, Parser, ParserError};
+use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, Word};
 use std::collections::BTreeSet;
 use worldkeep_schema::{ColumnMask, TableId, Type};
@@ -104,7 +104,7 @@ fn revealed_names(parser: &mut Parser) -> std::result::Result<Vec<ast::Ident>, P
         return Ok(Vec::new());
     }
     parser.next_token();
-    parser.parse_parenthesized_column_list(IsOptional::Mandatory, false)
+    parser.parse_comma_separated(Parser::parse_identifier)
 }
 
 /// A value for a column of type `ty`, which may use the other columns of its row. It comes with its

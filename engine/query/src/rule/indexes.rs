@@ -157,7 +157,7 @@ impl Rule {
             let columns = table.names_of(unused);
             let note = format!(
                 "answer players' searches of `{name}` by ({columns}) by scanning {rows}; \
-                 if those values are no secret, end the rule with REVEALING ({columns})"
+                 if those values are no secret, end the rule with `REVEALING {columns}`"
             );
             if !unused.is_empty() && !notes.contains(&note) {
                 notes.push(note);

@@ -144,7 +144,8 @@ impl Group {
 
     pub fn insert(&mut self, ids: (GroupId, TopicId), selection: &Selection) {
         for (tested, filter) in self.tested.iter_mut().zip(selection.filters()) {
-            *tested |= filter.columns();
+            *tested |=
+                filter.columns() | filter.gate().flag.iter().map(|it| it.columns()).collect();
         }
         self.file(ids, selection, 1);
     }

@@ -49,20 +49,20 @@ fn a_plan_says_what_is_indexed_scanned_and_revealed() {
     let [scanned] = &notes(unit().rule(NEAR))[..] else {
         panic!("not one note");
     };
-    assert!(scanned.contains("by scanning") && scanned.ends_with("REVEALING (kind)"));
+    assert!(scanned.contains("by scanning") && scanned.ends_with("`REVEALING kind`"));
     assert_eq!(
-        notes(unit().rule(&format!("{NEAR} revealing (kind)"))),
+        notes(unit().rule(&format!("{NEAR} revealing kind"))),
         [
             "let a player who times queries on `unit` try values of (kind) in rows that its rule hides"
         ]
     );
-    let unknown = check_rules(&schema([unit().rule("x = 1 REVEALING (knid)")]));
+    let unknown = check_rules(&schema([unit().rule("x = 1 REVEALING x, knid")]));
     assert!(unknown.unwrap_err().0.contains("there is no column `knid`"));
 }
 
 #[test]
 fn under_a_remainder_only_a_revealed_column_steers() {
-    let [plain, revealed] = ["", "REVEALING (kind)"].map(|ending| {
+    let [plain, revealed] = ["", "REVEALING kind"].map(|ending| {
         let unit = numbers("unit", "id x kind").hashed("kind");
         let mut stage = Stage::new(schema([unit.rule(&format!("{NEAR} {ending}")), me()]));
         stage.put("me", row![identity(1), 0]);
@@ -170,6 +170,23 @@ fn banning_very_many_rows_makes_no_commit_long() {
     assert!(work < 2000 && stage.caches[&1].rows().is_empty(), "{work}");
     stage.pass(Duration::from_secs(10));
     assert!(stage.real_work(1, "SELECT * FROM shout".into()) < Some(50));
+}
+
+#[test]
+fn a_followed_row_is_lost_when_it_takes_a_banned_value() {
+    let shout = numbers("shout", "id author zone").rule(NOT_BANNED);
+    let mut stage = Stage::new(schema([
+        shout,
+        numbers("banned", "who").private(),
+        numbers("zone", "id"),
+    ]));
+    stage.put("banned", row![7]);
+    stage.put("zone", row![3]);
+    stage.put("shout", row![1, 6, 3]);
+    let text = "SELECT z.* FROM zone z JOIN shout s ON z.id = s.zone WHERE s.id = 1";
+    stage.set(1, 0, text).unwrap();
+    stage.put("shout", row![1, 7, 3]);
+    assert_eq!(stage.told(1), "-zone 3");
 }
 
 /// Authors 0 and 1 have so many rows that those linger, and the others more than a commit refiles.
