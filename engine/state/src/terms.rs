@@ -30,6 +30,14 @@ pub(crate) struct TermStart {
     last_stream: StreamId,
 }
 
+impl TermStart {
+    /// `issued` is a stream that is known not to have been skipped.
+    fn may_have_skipped(&self, previous: &TermStart, issued: StreamId) -> bool {
+        let gap = self.last_stream.0 - previous.last_stream.max(issued).0;
+        self.term != previous.term && gap >= skipped_streams(self.term)
+    }
+}
+
 /// Whether every new world would come to issue this ID, unless it skipped it.
 pub fn is_early_stream(stream: StreamId) -> bool {
     stream.0 < 1 << 24
@@ -109,13 +117,21 @@ impl World {
         let starts = &self.terms.starts;
         let pairs = starts.windows(2).rev();
         let mut since = pairs.take_while(|pair| pair[1].last_stream >= stream);
-        let may_have_skipped = |pair: &&[TermStart]| {
-            let gap = pair[1].last_stream.0 - pair[0].last_stream.max(stream).0;
-            pair[1].term != pair[0].term && gap >= skipped_streams(pair[1].term)
-        };
+        let may_have_skipped = |pair: &&[TermStart]| pair[1].may_have_skipped(&pair[0], stream);
         let older_than_all = || starts.first().filter(|first| first.last_stream >= stream);
         let start = since.find(may_have_skipped).map(|pair| &pair[1]);
         start.or_else(older_than_all).map(|start| start.offset)
+    }
+
+    /// The earliest offset to which a restore or a rollback may have taken this world back.
+    pub fn first_break(&self) -> Option<Offset> {
+        let starts = &self.terms.starts;
+        if starts.first().is_none_or(|first| first.offset > Offset(0)) {
+            return Some(Offset(0));
+        }
+        (starts.windows(2))
+            .find(|pair| pair[1].may_have_skipped(&pair[0], pair[0].last_stream))
+            .map(|pair| pair[1].offset)
     }
 
     /// Whether the stream is known to be from `term` or a later one. The terms' numbers cannot

@@ -360,3 +360,25 @@ fn a_feed_starts_from_a_status_unless_a_restore_has_erased_that() {
     );
     fails(&mut feed(&world, offset, &term), "not in this world's past");
 }
+
+#[test]
+fn a_count_of_elections_does_not_carry_a_feed_into_another_history() {
+    let mut world = World::start(options());
+    let (_directory, file) = backup_place();
+    succeeds(&mut following(&world, &["backup", &file]));
+    world.run_once_accepted(&["hand-over"]);
+    call(&world, "ann", "buy", json!(["erased"]));
+    let erased = world.cluster.wait_until_agreed().unwrap();
+
+    crate::rollbacks::empty_all(&mut world);
+    world.run_once_accepted(&["restore", &file]);
+    while world.cluster.wait_until_agreed().unwrap().term < erased.term {
+        world.run_once_accepted(&["hand-over"]);
+    }
+    for _ in 0..2 {
+        call(&world, "ann", "buy", json!(["stall"]));
+    }
+    let mut feed = following(&world, &["changes"]);
+    feed.arg(format!("--after={}", erased.offset));
+    fails(feed.arg(format!("--term={}", erased.term)), "full_term");
+}
