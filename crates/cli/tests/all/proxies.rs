@@ -166,6 +166,21 @@ fn a_command_for_one_node_is_not_misled_by_a_url_of_several() {
 }
 
 #[test]
+fn a_url_of_several_nodes_is_noticed_though_one_is_down() {
+    let mut world = World::without_module(options().edges(1));
+    world.cluster.kill(3);
+    let is_drained = |node| world.cluster.admin(node).status().unwrap().draining;
+    for order in [[0, 1, 3], [0, 3, 1], [3, 0, 1]] {
+        let mut drain = world.command(&["drain", &round_robin(&world, &order)]);
+        fails(&mut drain, "several nodes");
+        assert!(!(0..3).any(is_drained));
+        world.run(&["drain", world.cluster.admin(1).url()]);
+        world.run(&["drain", &round_robin(&world, &order), "--undo"]);
+        assert!(!(0..3).any(is_drained));
+    }
+}
+
+#[test]
 #[ignore = "needs root and `ip`"]
 fn a_check_finds_a_device_that_is_not_there() {
     let directory = tempfile::tempdir().unwrap();
