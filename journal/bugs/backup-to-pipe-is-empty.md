@@ -13,7 +13,7 @@ What a pipe changes:
 | The stream ends without its end mark | For a file, `restore` warns and goes on, since a recorder that died leaves nothing better. A pipe more likely broke on the way from a whole backup, and a founding cannot be undone. So it needs `--offset`. `export` and `changes` fail too. |
 | "image complete" went to standard output | It goes to standard error only when the backup is there, since scripts wait for that line. |
 | `2>&1`, `>>` onto an earlier backup, or a terminal | Refused, since the result would be damaged and the status 0. |
-| `restore --offset` stops reading early | It reads the rest, or `gunzip` would die of SIGPIPE and fail the pipeline after a good restore. |
+| `restore --offset` stops reading early | It reads the rest, or `gunzip` would die of SIGPIPE and fail the pipeline after a good restore. `export --offset` was missed at first, and now does the same. |
 | `changes --follow` flushed only at a file's end | A pipe blocks there instead, so it flushes before each step. |
 | The reader dies with the last bytes in the pipe | Not seen. Waiting for the pipe to empty would hang a parent that waits before it reads, and would still not show that they were stored. |
 

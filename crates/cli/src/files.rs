@@ -33,6 +33,14 @@ pub fn is_pipe(file: &File) -> bool {
     file.metadata().is_ok_and(|it| !it.is_file())
 }
 
+/// A pipe's writer fails, and so does the whole pipeline, if any of it is left unread.
+pub fn finish_reading(mut file: &File) -> io::Result<()> {
+    if is_pipe(file) {
+        io::copy(&mut file, &mut io::sink())?;
+    }
+    Ok(())
+}
+
 pub fn is_standard_output(path: &Path) -> bool {
     names(path, io::stdout())
 }

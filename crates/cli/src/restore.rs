@@ -52,11 +52,7 @@ impl Restore {
         progress(&format!("reading {name}"));
         let restored =
             worldkeep_backup::restore(BufReader::new(&file), self.point()).context(name.clone())?;
-        let is_piped = files::is_pipe(&file);
-        if is_piped {
-            // Its writer would fail if the part after the point were left unread.
-            io::copy(&mut &file, &mut io::sink()).context(name.clone())?;
-        }
+        files::finish_reading(&file).context(name.clone())?;
         let summary = format!(
             "offset {}, {} rows, checksum {:016x}, as of {}",
             restored.offset,
@@ -74,7 +70,7 @@ impl Restore {
         if is_cut_short {
             // The transfer may have broken off, while the backup itself is whole.
             ensure!(
-                !is_piped,
+                !files::is_pipe(&file),
                 "nothing was restored: {name} was cut short after offset {0}; \
                  send it again, or give up any later commits with --offset {0}",
                 restored.offset

@@ -51,6 +51,9 @@ impl Export {
             mark.offset,
             mark.term
         ));
+        if let Replay::Backup(_, file) = &replay {
+            crate::files::finish_reading(file)?;
+        }
         Ok(())
     }
 

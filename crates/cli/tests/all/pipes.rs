@@ -155,3 +155,17 @@ fn the_other_commands_take_pipes_too() {
     assert_eq!(shell.world.sales(0, "booth"), 1);
     assert_eq!(shell.run("ls"), "shop.wasm\n");
 }
+
+#[test]
+fn a_command_that_stops_at_an_offset_does_not_break_its_pipe() {
+    let shell = Shell::after_a_sale();
+    let offset = shell.sell("stall");
+    shell.sell("later");
+    shell.run("$W backup whole --keep-history --config $NODE");
+    for command in ["export till --backup", "restore --check"] {
+        // The zeros stand for more of the backup than a pipe holds.
+        shell.run(&format!(
+            "(cat whole; head -c 4000000 /dev/zero) | $W {command} - --offset {offset}"
+        ));
+    }
+}
