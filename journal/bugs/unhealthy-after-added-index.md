@@ -9,6 +9,9 @@ Until a node has first served, its writer and its committed state now count as a
 fails the check. With 3 million rows, `/health` then took 0.2 s at most, at two restarts in a row.
 
 Bounding replay by time would keep `status` answering too, which this does not, but it changes how the writer takes
-batches, and was not tried. A loop without end during the start now looks healthy, though never ready.
+batches, and was not tried.
+
+At first the excuse had no end, so a thread that looped before the node had served looked healthy for good. A model that tested the mend
+found that by reading. It now ends once one turn has lasted 10 minutes, which is what the watchdog first allows a migration.
 
 **Test.** `a_silent_thread_is_alive_only_if_it_works`, in `server/node/src/http/health.rs`.

@@ -49,7 +49,8 @@ pub(crate) struct Node {
     pub http_closing: http::Closing,
     draining: Mutex<bool>,
     leaving: AtomicBool,
-    starting: AtomicBool,
+    /// While it starts: when all its threads last took a turn.
+    starting_turn: Mutex<Option<Instant>>,
 }
 
 impl Node {
@@ -75,7 +76,7 @@ impl Node {
             http_closing: Default::default(),
             draining,
             leaving,
-            starting: AtomicBool::new(true),
+            starting_turn: Mutex::new(Some(Instant::now())),
         })
     }
 
@@ -164,18 +165,22 @@ impl Node {
 
     /// Whether it has yet to serve with the world's module compiled. No later publish changes that.
     pub fn is_starting(&self) -> bool {
-        self.starting.load(Ordering::Relaxed)
+        self.silence_at_start().is_some()
+    }
+
+    /// If it is starting: how long some thread has taken no turn.
+    pub fn silence_at_start(&self) -> Option<Duration> {
+        let turn = self.starting_turn.lock().expect("a panic ends the process");
+        turn.map(|at| at.elapsed())
     }
 
     async fn finish_starting(self: Arc<Self>) {
-        loop {
+        while self.is_starting() {
             let status = self.status().await;
-            if status.serving && !status.lacks_logic {
-                break;
-            }
+            *self.starting_turn.lock().expect("a panic ends the process") =
+                (!status.serving || status.lacks_logic).then(Instant::now);
             sleep(START_CHECK_PERIOD).await;
         }
-        self.starting.store(false, Ordering::Relaxed);
     }
 
     /// Logs changes of role, and what game logic has logged.

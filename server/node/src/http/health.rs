@@ -19,6 +19,8 @@ use crate::process::cpu_time_of_thread;
 use crate::threads::visit;
 
 const THREADS_PATIENCE: Duration = Duration::from_secs(10);
+/// A longer turn is taken for an endless loop.
+const REPLAY_TURN_MAX: Duration = Duration::from_secs(600);
 const WORK_CHECK_PERIOD: Duration = Duration::from_millis(100);
 const COMMIT_PATIENCE: Duration = Duration::from_secs(2);
 /// However many ask, the node looks no more often than this.
@@ -58,15 +60,15 @@ pub(super) async fn health(State(gateway): Shared) -> Answer {
 }
 
 async fn signs_of_life(node: &Node) {
-    if !node.is_starting() {
+    let Some(silence) = node.silence_at_start() else {
         node.status().await;
         return;
-    }
+    };
     // A turn that replays the log may build an index for minutes, and a restart would only begin it again.
     let router = &node.router;
-    answer_or_work(visit(&router.committed, |_| ()), "committed").await;
+    answer_or_work(visit(&router.committed, |_| ()), "committed", silence).await;
     if node.config.id.is_some() {
-        answer_or_work(visit(&router.voter.writer, |_| ()), "writer").await;
+        answer_or_work(visit(&router.voter.writer, |_| ()), "writer", silence).await;
     }
     for shard in &router.shards {
         visit(shard, |_| ()).await;
@@ -74,11 +76,11 @@ async fn signs_of_life(node: &Node) {
     node.replica_status().await;
 }
 
-/// Ends once the thread of this name has answered, or has used the CPU.
-async fn answer_or_work(answer: impl Future<Output = ()>, thread: &str) {
+/// Ends once the thread of this name has answered, or has used the CPU and has not been silent for too long.
+async fn answer_or_work(answer: impl Future<Output = ()>, thread: &str, silence: Duration) {
     let (mut answer, before) = (pin!(answer), cpu_time_of_thread(thread));
     while timeout(WORK_CHECK_PERIOD, &mut answer).await.is_err()
-        && cpu_time_of_thread(thread) == before
+        && (silence > REPLAY_TURN_MAX || cpu_time_of_thread(thread) == before)
     {}
 }
 
@@ -137,8 +139,11 @@ mod tests {
         let thread = std::thread::Builder::new().name("replaying".into());
         let thread = thread.spawn(move || while stopped.try_recv() == Err(TryRecvError::Empty) {});
         while cpu_time_of_thread("replaying").is_none() {}
-        let within = |time| timeout(time, answer_or_work(pending(), "replaying"));
+        let check = |silence| answer_or_work(pending(), "replaying", silence);
+        let within = |time| timeout(time, check(THREADS_PATIENCE));
         assert!(within(Duration::from_secs(60)).await.is_ok());
+        let spinning = timeout(10 * WORK_CHECK_PERIOD, check(2 * REPLAY_TURN_MAX));
+        assert!(spinning.await.is_err());
         drop(stop);
         thread.unwrap().join().unwrap();
         while cpu_time_of_thread("replaying").is_some() {}
