@@ -16,3 +16,5 @@ refuse at once if the voters that they reach are of both releases, which the sta
 
 **Tests.** `a_removal_that_a_running_voter_does_not_answer_says_to_upgrade_it`, which failed before, and
 `commands_work_in_an_upgrade_or_say_what_to_upgrade`.
+
+Since 0.2.0 no older node shares a cluster with this one, so the tests of commands through such a node are gone.

@@ -18,3 +18,5 @@ A node of bb8e745 lacks the command's path, and said only "there is no such path
 
 **Tests.** `a_rollbacks_condition_is_part_of_an_ordinary_publish` and `a_rollback_through_a_node_of_an_earlier_release_says_so`, in
 `crates/cli/tests/all/previous_module.rs`. Only the script runs the old program.
+
+Since 0.2.0 no older node shares a cluster with this one, so the tests of commands through such a node are gone.
