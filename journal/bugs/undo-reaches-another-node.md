@@ -14,4 +14,4 @@ whenever nothing was drained would be simpler, but an undo must be safe to repea
 **Test.** `a_command_for_one_node_is_not_misled_by_a_url_of_several`, in `crates/cli/tests/all/proxies.rs`.
 
 **With one node down.** The search stopped at the first connection that failed, so a URL with a dead node behind it passed for a single node, and
-`drain` hit whichever came next. It now goes on past failures. Test: `a_url_of_several_nodes_is_noticed_though_one_is_down`.
+`drain` hit whichever came next. It now goes on past failures, and so does the undo. Test: `a_url_of_several_nodes_is_noticed_though_one_is_down`.

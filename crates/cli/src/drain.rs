@@ -53,7 +53,12 @@ fn undo(node: &Api, listed: &Fleet) -> Result<()> {
     let body = json!({ "undo": true, "boot": is_shared.then(|| drained[0].boot) });
     let send = || (node.reconnected()).change("/v1/admin/drain", &body, "clients");
     let mut answers = std::iter::repeat_with(send).take(TRIES_PER_NODE * behind.len());
-    let answer = answers.find(|it| !matches!(it, Err(ApiError::Refused { status: 421, .. })));
+    let answer = answers.find(|answer| match answer {
+        Ok(_) => true,
+        Err(ApiError::Refused { status, .. }) => *status != 421,
+        // It may have gone to a node that is down, and is safe to repeat.
+        Err(_) => !is_shared,
+    });
     outcome::of(answer.unwrap_or_else(send), SEE_STATUS)?;
     progress(&match drained.first() {
         Some(status) if status.serving => format!("{url} takes clients again"),
