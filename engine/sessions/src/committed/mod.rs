@@ -39,6 +39,10 @@ use worldkeep_views::{Viewer, Views};
 
 /// How soon to look again whether the shards have caught up.
 const BACKLOG_RECHECK: Duration = Duration::from_millis(1);
+/// Of rows in the indexes that rules add. It takes about half a millisecond.
+const FILINGS_PER_TURN: usize = 512;
+/// Reads that need those indexes are slow until they are complete, so most turns go to that.
+const FILING_TURNS_PER_READ: u64 = 4;
 
 pub struct Committed {
     config: Config,
@@ -64,6 +68,7 @@ pub struct Committed {
     world_time: (Timestamp, Moment),
     releases: Releases,
     applied: Applied,
+    filing_turns: u64,
     resumes: u64,
     snapshots: u64,
 }
@@ -121,6 +126,7 @@ impl Committed {
             world_time: (Timestamp(0), Moment(0)),
             releases: Releases::default(),
             applied: Applied::default(),
+            filing_turns: 0,
             resumes: 0,
             snapshots: 0,
         }
@@ -149,7 +155,8 @@ impl Committed {
         self.loaded = None;
     }
 
-    pub fn load(&mut self, id: WorldId, world: World) {
+    pub fn load(&mut self, id: WorldId, mut world: World) {
+        world.keep_added_indexes();
         let views = Views::new(&world, self.views_config);
         let schemas = Schemas::of(world.schema());
         self.loaded = Some(Loaded {
@@ -222,7 +229,11 @@ impl Committed {
         }
         self.releases.reclaim();
         self.wake_trailing();
-        if !self.is_backlogged() {
+        let is_filing = self
+            .world_mut()
+            .is_some_and(|it| it.file_rows(FILINGS_PER_TURN));
+        self.filing_turns = if is_filing { self.filing_turns + 1 } else { 0 };
+        if !self.is_backlogged() && self.filing_turns.is_multiple_of(FILING_TURNS_PER_READ) {
             self.work_one_turn();
         }
         let check_at = self.check_those_behind();
@@ -235,7 +246,7 @@ impl Committed {
         if self.is_backlogged() {
             return Some(now + BACKLOG_RECHECK);
         }
-        let has_work = self.players.have_tasks() || !self.lines.is_empty();
+        let has_work = is_filing || self.players.have_tasks() || !self.lines.is_empty();
         let work_at = [has_work.then_some(now), check_at, self.retries.next_due()];
         let work_at = work_at.into_iter().flatten().map(|due| due.max(now));
         resend_at.into_iter().chain(work_at).min()

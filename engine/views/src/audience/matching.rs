@@ -99,7 +99,6 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
                 );
             }
         }
-        self.add_unindexed(topics, limits.commit_work_max);
         if self.feeds_hit {
             self.rank(topics, limits);
         }
