@@ -95,6 +95,7 @@ namespace Worldkeep.Tests
             client.Updated += update => Print(update.Cause.ToString().ToLowerInvariant(), new JsonObject
             {
                 ["offset"] = update.Offset,
+                ["time_ms"] = update.Time.Micros / 1000,
                 ["tag"] = Hex.Format(update.Tag),
                 ["own"] = update.Call != null,
                 ["lacks_events"] = update.LacksEvents,
@@ -146,7 +147,7 @@ namespace Worldkeep.Tests
             foreach (var (name, view) in new[]
             {
                 View(Calls.Open), View(Calls.Remove), View(Calls.Relocate), View(Calls.Transfer), View(Calls.Crash),
-                View(Calls.WriteNote), View(Calls.Keep), View(Calls.Reset), View(Calls.ThrowOut),
+                View(Calls.WriteNote), View(Calls.Keep), View(Calls.Reset), View(Calls.ThrowOut), View(Calls.Appraise),
             }) calls.Add(name, view);
         }
 

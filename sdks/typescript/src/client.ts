@@ -11,6 +11,7 @@ import {
   PUBLISH,
   type Work,
 } from "./calls.js";
+import { ServerClock } from "./clock.js";
 import { bytes, counter, encode } from "./codec.js";
 import { openBrowserSocket } from "./datagram/socket.js";
 import { CallDef, type TableDef } from "./definitions.js";
@@ -95,6 +96,7 @@ export class Client {
     this.state = {
       cache: new RowCache(Object.values(options.tables ?? [])),
       calls: new Calls(saved, options.manualAcknowledge ?? false),
+      clock: new ServerClock(),
       history: new History(saved?.history ?? null),
       subscriptions: new Subscriptions(),
       questions: new Questions(),
@@ -150,6 +152,16 @@ export class Client {
    */
   set token(token: string) {
     this.session.setToken(token);
+  }
+
+  /** What the nodes' clock shows now, once one has welcomed the client. It counts as `Date.now()` does. */
+  get serverTimeMs(): number | null {
+    return this.state.clock.time;
+  }
+
+  /** The latest that was measured to this node. */
+  get roundTripMs(): number | null {
+    return this.state.clock.roundTrip;
   }
 
   /** Whether small calls go by datagram now. Otherwise the WebSocket carries them. */
@@ -258,8 +270,25 @@ export class Client {
    * Resolves to the call's value once the cache shows its changes, or rejects with a `CallError`.
    * Calls run in the order that they are made, each at most once, through any number of reconnects.
    */
-  async call<A, V, E>(call: CallDef<A, V, E>, args: NoInfer<A>): Promise<V> {
-    return this.state.calls.resultOf(this.send(call, args));
+  call<A, V, E>(call: CallDef<A, V, E>, args: NoInfer<A>): Promise<V> {
+    // An `async` method would return another promise, which `take` would not know.
+    try {
+      return this.state.calls.resultOf(this.send(call, args));
+    } catch (error) {
+      return Promise.reject(error);
+    }
+  }
+
+  /**
+   * Awaits the promise of a `call`, and counts its outcome as had: with `manualAcknowledge` it then
+   * leaves saves, and the next `acknowledge` covers it. Record it in the function that awaits this.
+   */
+  async take<V>(result: Promise<V>): Promise<V> {
+    try {
+      return await result;
+    } finally {
+      this.state.calls.handOverResult(result);
+    }
   }
 
   /** Makes a call that can be cancelled. `label` comes back with its outcome, even after a save. */

@@ -2,7 +2,7 @@
 
 import { Reader } from "./binary.js";
 import * as c from "./codec.js";
-import { fieldsCodec, typeCodec } from "./types.js";
+import { fieldsCodec, nameCodec, typeCodec } from "./types.js";
 
 export const VERSION = 2;
 export const PATH = "/v1/connect";
@@ -15,7 +15,7 @@ export const ARGUMENT_BYTES_MAX = 64 << 10;
 export const REQUESTS_IN_FLIGHT_MAX = 256;
 
 /** Bits of a Hello's and a Welcome's `features`. */
-export const Feature = { ShortParts: 1n } as const;
+export const Feature = { ShortParts: 1n, Clock: 2n } as const;
 
 /** The low three bits of an item's header. */
 export const Item = {
@@ -151,6 +151,7 @@ const clientVariants = c.variants({
   Query: c.struct({ ticket: c.u32, query }),
   Lookup: requestId,
   Goodbye: c.unit,
+  Ping: c.unit,
 });
 const sizedClientMessage = sized(clientVariants);
 
@@ -174,14 +175,14 @@ export const sizedOutcome = sized(outcome);
 
 const table = {
   id: c.u16,
-  name: c.string,
+  name: nameCodec,
   kind: c.variants({ Rows: c.unit, Events: c.unit }),
   columns: fieldsCodec,
   key: c.list(c.u16),
 };
 const shape = c.struct(table);
 const index = c.struct({
-  name: c.string,
+  name: nameCodec,
   columns: c.list(c.u16),
   kind: c.variants({ Hash: c.unit, Ordered: c.unit }),
   unique: c.bool,
@@ -197,7 +198,7 @@ const schema = c.struct({
   calls: c.list(
     c.struct({
       id: c.u32,
-      name: c.string,
+      name: nameCodec,
       parameters: fieldsCodec,
       value: typeCodec,
       error: typeCodec,
@@ -234,9 +235,11 @@ const welcome = c.struct({
   mark: c.u64,
   marks: c.list(c.u64),
   term: c.u64,
+  time: c.i64,
 });
 const block = c.struct({
   offset: c.counter,
+  timeMs: c.counter,
   reset: c.bool,
   hasAllEvents: c.bool,
   shapes: c.list(shape),
@@ -264,6 +267,7 @@ const serverMessages = {
   QueriesSuspended: c.list(queryError),
   QueryRestored: c.u32,
   CallLimit: c.option(c.u32),
+  Pong: c.i64,
 };
 export const serverMessage = c.variants(serverMessages);
 const SERVER_MESSAGES = Object.keys(serverMessages).length;

@@ -38,7 +38,7 @@ use sweep::Sweep;
 use worldkeep_protocol::{
     ADMIN_MESSAGE_BYTES_MAX, CloseReason, MESSAGE_BYTES_MAX, ServerMessage, ops,
 };
-use worldkeep_schema::{Moment, Offset, Principal, Timestamp};
+use worldkeep_schema::{Clock, Moment, Offset, Principal, Timestamp};
 use worldkeep_state::MemoryLimit;
 use worldkeep_views::{Fanout, Viewer};
 
@@ -138,6 +138,8 @@ pub struct Shard {
     asks: Vec<Ask>,
     /// Every live connection has been given all that touches it up to here.
     offset: Offset,
+    /// As of the last message from a client.
+    clock: Clock,
     memory_limit: Option<MemoryLimit>,
     draining: bool,
     status: ShardStatus,
@@ -163,6 +165,7 @@ struct Connection {
     written_at: Moment,
     /// Messages since the last sweep that changed nothing.
     idle_messages: u32,
+    said_goodbye: bool,
 }
 
 /// A full socket, and the frame that filled it.
@@ -193,7 +196,6 @@ struct Session {
     requests: Requests,
     reads: Reads,
     event_tables: EventTables,
-    said_goodbye: bool,
 }
 
 impl Shard {
@@ -219,6 +221,7 @@ impl Shard {
             uplink: Uplink::default(),
             asks: Vec::new(),
             offset: Offset(0),
+            clock: Clock::default(),
             memory_limit: None,
             draining: false,
             status: ShardStatus::default(),
@@ -344,14 +347,12 @@ impl Shard {
     /// Returns false if it had ended already.
     fn end_session(&mut self, slot: u32) -> bool {
         let connection = &mut self.connections[slot as usize];
-        let clean = match std::mem::take(&mut connection.phase) {
+        match std::mem::take(&mut connection.phase) {
             Phase::Ended => return false,
-            Phase::Greeting | Phase::Opening | Phase::Admitted => false,
-            Phase::Live(mut session) => {
-                session.requests.abandon(&mut self.uplink);
-                session.said_goodbye
-            }
-        };
+            Phase::Greeting | Phase::Opening | Phase::Admitted => {}
+            Phase::Live(mut session) => session.requests.abandon(&mut self.uplink),
+        }
+        let clean = connection.said_goodbye;
         connection.blocked = None;
         // Its topics go on delivering until committed state has heard of this.
         let frame = &mut self.frames[slot as usize];

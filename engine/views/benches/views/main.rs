@@ -10,10 +10,10 @@ mod tables;
 mod weights;
 
 use std::time::{Duration, Instant};
-use worldkeep_protocol::{Query, QueryChange, QueryId};
+use worldkeep_protocol::{Query, QueryId};
 use worldkeep_schema::{CallId, Identity, Principal, Reader, Schema, Value};
 use worldkeep_state::{Applied, Cause, Transaction, Undo, World};
-use worldkeep_views::{Deltas, Fanout, Limits, Steps, Viewer, Views};
+use worldkeep_views::{Arrival, Deltas, Fanout, Has, Limits, Need, Steps, Update, Viewer, Views};
 
 /// The one that nodes run with.
 #[global_allocator]
@@ -93,19 +93,50 @@ impl Bench {
     }
 
     fn subscribe(&mut self, slot: u32, set: Vec<(QueryId, Query)>) -> Duration {
-        let ((viewer, principal), change) = (
-            viewer(slot),
-            QueryChange {
-                drop: Vec::new(),
-                set,
+        let (since, may_lack_events) = (self.world.offset(), false);
+        let (slices, first) = self.connect(
+            slot,
+            &set,
+            Has::NoCache {
+                since,
+                may_lack_events,
             },
         );
-        let start = Instant::now();
-        let subscribed =
-            (self.views).subscribe(&self.world, viewer, principal, &change, &mut self.deltas);
-        let time = start.elapsed();
-        self.fan_out(&[subscribed.unwrap().steps]);
-        time
+        assert!(matches!(first, Update::Snapshot { .. }));
+        slices.iter().sum()
+    }
+
+    /// Returns the time of each slice, and the first update.
+    fn connect(
+        &mut self,
+        slot: u32,
+        queries: &[(QueryId, Query)],
+        has: Has,
+    ) -> (Vec<Duration>, Update) {
+        let ((viewer, principal), suspended, may_suspend) = (viewer(slot), &[][..], false);
+        let (mut slices, mut updates, mut start) = (Vec::new(), Vec::new(), Instant::now());
+        self.views
+            .add(
+                viewer,
+                &Arrival {
+                    principal,
+                    queries,
+                    suspended,
+                    may_suspend,
+                    has,
+                },
+            )
+            .unwrap();
+        loop {
+            let (steps, need) =
+                (self.views).advance(&self.world, (viewer, true), &mut self.deltas, &mut updates);
+            slices.push(start.elapsed());
+            self.fan_out(&[steps]);
+            if need == Need::Nothing {
+                return (slices, updates.swap_remove(0));
+            }
+            start = Instant::now();
+        }
     }
 
     /// Writes each row in a transaction of its own, on the primary.

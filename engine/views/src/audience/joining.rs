@@ -3,37 +3,25 @@
 //! They are read only if a value has gained its first partner for some topic, or lost its last.
 
 use super::matching::Matching;
-use crate::meter::Meter;
+use crate::cause::Cause;
 use crate::topics::{Fit, Group, GroupId, Topics};
 use foldhash::fast::FixedState;
 use hashbrown::{HashMap, HashSet};
 use std::cell::RefCell;
-use worldkeep_query::{Filter, Key, Table};
+use std::hash::BuildHasher;
+use worldkeep_query::{Filter, Selection, Table};
 use worldkeep_schema::{ColumnMask, Offset};
-use worldkeep_search::{Budget, Snapshot, conceal_order, work};
+use worldkeep_search::{Snapshot, conceal_order, work};
 use worldkeep_state::Change;
-
-/// Of finding out whether a partner is the first or the last, which may be known already.
-const DECISION_PRICE: usize = 2 * work::LOOKUP;
-/// A row's key is tested in a fraction of the time that reading it counts for.
-const UNINDEXED_ROWS_PER_WORK: usize = 8;
 
 /// What one commit has followed so far.
 #[derive(Default)]
 pub(super) struct Joins {
     /// The work of each search for rows, and whether they could all be routed.
-    searches: HashMap<Filter, (usize, bool), FixedState>,
-    /// The meters that have counted each.
-    counted: HashSet<(Meter, Filter), FixedState>,
+    searches: HashMap<Vec<Selection>, (usize, bool), FixedState>,
+    /// The causes that have counted each, by its hash.
+    counted: HashSet<(Cause, u64), FixedState>,
     steady: RefCell<Steady>,
-    unindexed: Vec<Unindexed>,
-}
-
-/// The values of some columns whose rows a rule's link needs, and no index finds.
-struct Unindexed {
-    group: GroupId,
-    columns: ColumnMask,
-    keys: HashSet<Key>,
 }
 
 /// Whether the rows with some key have one that passes a filter, both before and after the commit.
@@ -60,12 +48,11 @@ impl Partner<'_> {
             return false;
         }
         let on = self.on.iter().map(|&(_, far)| (far, far));
-        let Some(peers) = Filter::joining(self.table, (self.table, self.row), on) else {
+        let peers = Filter::joining(self.table, (self.table, self.row), on);
+        let Some(peers) = peers.and_then(|it| it.with_key_of(filter, self.table)) else {
             return false;
         };
-        let peers = peers.with_key_of(filter, self.table);
-        let has_any =
-            |at: Snapshot, peers: &Filter| at.scan_both(peers, Some(filter)).next().is_some();
+        let has_any = |at: Snapshot, peers: &Filter| at.has_any(peers, filter);
         let is_steady = |(peers, _): &(Filter, _)| {
             has_any(after, peers) && has_any(after.at(Offset(after.offset.0 - 1)), peers)
         };
@@ -86,7 +73,7 @@ impl<'a> Matching<'a, '_, '_> {
     pub(super) fn add_joined(&mut self, topics: &mut Topics, id: GroupId, change: &Change) {
         let (group, after) = (&topics[id], self.router.after);
         let near = after.catalog.table(group.form.table);
-        self.router.count_try(None, work::SEARCH);
+        self.router.count_look_up(topics, id, change.table);
         let mut searches = Vec::new();
         for (position, link) in group.search().links.iter().enumerate() {
             let is_moved = (link.on.iter()).any(|&(_, column)| change.columns.contains(column));
@@ -94,46 +81,55 @@ impl<'a> Matching<'a, '_, '_> {
             if link.table != change.table || !matters || near.holds_events() {
                 continue;
             }
-            let images = [(change.old, change.new), (change.new, change.old)];
-            let images = images
-                .into_iter()
-                .filter_map(|(row, other)| Some((row?, other)));
+            let (router, far) = (&*self.router, after.catalog.table(link.table));
+            let images = [
+                (router.before(), change.old, change.new),
+                (after, change.new, change.old),
+            ];
+            let images = images.map(|(at, row, other)| {
+                Some((
+                    row.filter(|row| router.passes_gate(at, (id, &link.gate), (far, row)))?,
+                    other,
+                ))
+            });
+            let images = images.into_iter().flatten();
             // After `NOT IN`, a NULL joins whatever there is.
             let nulls = Filter::null_in(near, link.on[0].0).filter(|_| link.kind.negated);
             let ways = std::iter::once(None).chain(nulls.as_ref().map(Some));
             for (nulls, (row, other)) in ways.flat_map(|way| images.clone().map(move |i| (way, i)))
             {
                 let partner = Partner {
-                    table: after.catalog.table(change.table),
+                    table: far,
                     row,
                     twin: other.filter(|_| !is_moved || nulls.is_some()),
                     on: if nulls.is_some() { &[] } else { &link.on },
                     changed: (!is_moved).then_some(change.columns),
                 };
-                let meters = self.meters_decided(topics, (group, position), &partner);
-                if meters.is_empty() {
+                let causes = self.causes_decided(topics, (group, position), &partner);
+                if causes.is_empty() {
                     continue;
                 }
                 let on = link.on.iter().map(|&(near, far)| (far, near));
                 let joined =
                     (nulls.cloned()).or_else(|| Filter::joining(near, (partner.table, row), on));
-                searches.extend(joined.map(|joined| (joined, meters, link.kind.of_rule)));
+                // A player picks the values of its own links, but not those of a rule's.
+                let rows = joined.map(|joined| match link.kind.of_rule {
+                    true => vec![joined.into()],
+                    false => group.permitted_rows(joined),
+                });
+                searches.extend(rows.map(|rows| (rows, causes)));
             }
         }
-        let is_guarded = group.is_guarded;
-        for (joined, meters, is_of_rule) in searches {
-            if !near.is_indexed_by(joined.equal) {
-                self.note_unindexed(id, joined);
-                continue;
-            }
+        for (joined, causes) in searches {
             let (work, is_done) = self.add_rows_of(topics, &joined);
-            for meter in meters {
+            let search = FixedState::default().hash_one(&joined);
+            for cause in causes {
                 self.router
                     .broken
                     .get_mut()
-                    .extend((!is_done).then_some(meter));
-                if !is_of_rule && self.joins.counted.insert((meter, joined.clone())) {
-                    self.router.count_search((meter, is_guarded), work);
+                    .extend((!is_done).then_some(cause));
+                if self.joins.counted.insert((cause, search)) {
+                    self.router.put_down_to(cause, work);
                 }
             }
         }
@@ -141,112 +137,64 @@ impl<'a> Matching<'a, '_, '_> {
     }
 
     /// Does that once in a commit. Returns its price, and whether it could be finished.
-    fn add_rows_of(&mut self, topics: &mut Topics, joined: &Filter) -> (usize, bool) {
+    fn add_rows_of(&mut self, topics: &mut Topics, joined: &[Selection]) -> (usize, bool) {
         if let Some(&known) = self.joins.searches.get(joined) {
             return known;
         }
+        let Some(table) = joined.first().map(|it| it.filter.table) else {
+            return (0, true);
+        };
         let (router, most) = (&self.router, self.router.search_work_max);
         let (rows, work) = router.search(router.after, (0, most), |after| {
-            let mut rows = Vec::from_iter(after.scan(joined));
-            if !after.catalog.table(joined.table).is_public() {
+            // Too many rows are not even begun, so that they hold up nobody else.
+            let least: usize = joined.iter().map(|it| after.least_rows_to_pass(it)).sum();
+            let mut rows = (least <= most).then(|| after.rows_of(joined).into_vec())?;
+            if !after.catalog.table(table).is_public() {
                 conceal_order(&mut rows);
             }
-            rows
+            Some(rows)
         });
+        let rows = rows.flatten();
         let price = work + rows.as_ref().map_or(0, Vec::len) * work::UNWRITTEN_ROW;
-        let is_done = rows.is_some_and(|rows| self.add_unwritten(topics, joined.table, rows));
-        self.joins.searches.insert(joined.clone(), (price, is_done));
+        let is_done = rows.is_some_and(|rows| self.add_unwritten(topics, table, rows));
+        self.joins
+            .searches
+            .insert(joined.to_vec(), (price, is_done));
         (price, is_done)
     }
 
-    /// The meters of the topics whose rows `partner` may decide.
-    fn meters_decided(
+    /// The causes of the topics whose rows `partner` may decide.
+    fn causes_decided(
         &self,
         topics: &Topics,
         (group, position): (&Group, usize),
         partner: &Partner,
-    ) -> Vec<Meter> {
-        let (router, mut meters) = (&self.router, Vec::new());
-        let mut try_filter = |filter: &Filter, meter| {
+    ) -> Vec<Cause> {
+        let (router, mut causes) = (&self.router, Vec::new());
+        let mut try_filter = |filter: &Filter, cause| {
             // Only the columns that other topics test may have led here.
-            if partner
-                .changed
-                .is_some_and(|columns| !columns.intersects(filter.columns()))
-            {
-                return router.count_try(None, work::SEARCH);
+            let is_idle = (partner.changed).is_some_and(|it| !it.intersects(filter.columns()));
+            router.count_try(Some(cause), work::SEARCH);
+            if is_idle || !filter.matches(partner.table, partner.row) {
+                return;
             }
-            if !filter.matches(partner.table, partner.row) {
-                return router.count_try((!group.is_guarded).then_some(meter), work::SEARCH);
-            }
-            router.count_try((!group.is_guarded).then_some(meter), DECISION_PRICE);
-            let decides = router.search_for((meter, true), router.after, |after| {
+            let decides = router.search_for(cause, router.after, |after| {
                 partner.may_decide(after, filter, &mut self.joins.steady.borrow_mut())
             });
-            meters.extend((decides == Some(true)).then_some(meter));
+            causes.extend((decides == Some(true)).then_some(cause));
         };
         if group.search().driver == Some(position) {
             group.near(partner.table, partner.row, |topic, fit| match fit {
                 Fit::No => router.count_try(None, work::SEARCH),
                 _ => try_filter(
                     &topics[topic].selection().links[position].filter,
-                    Meter::Topic(topic),
+                    Cause::Topic(topic),
                 ),
             });
         } else {
             let filters = group.link_filters(position, (partner.table, partner.row));
-            filters.for_each(|(filter, meter)| try_filter(filter, meter));
+            filters.for_each(|(filter, cause)| try_filter(filter, *cause));
         }
-        meters
-    }
-
-    fn note_unindexed(&mut self, group: GroupId, joined: Filter) {
-        let is_it = |other: &Unindexed| (other.group, other.columns) == (group, joined.equal);
-        let position = self
-            .joins
-            .unindexed
-            .iter()
-            .position(is_it)
-            .unwrap_or_else(|| {
-                self.joins.unindexed.push(Unindexed {
-                    group,
-                    columns: joined.equal,
-                    keys: HashSet::new(),
-                });
-                self.joins.unindexed.len() - 1
-            });
-        self.joins.unindexed[position].keys.insert(joined.key);
-    }
-
-    /// Passes once over a table for all the values that the commit changed, or over the rows that
-    /// are watched if those are fewer. All such passes together may take `work_max`.
-    pub(super) fn add_unindexed(&mut self, topics: &mut Topics, work_max: usize) {
-        let budget = Budget::with(work_max.saturating_mul(UNINDEXED_ROWS_PER_WORK), None);
-        let after = self.router.after.spending(&budget);
-        for Unindexed {
-            group,
-            columns,
-            keys,
-        } in std::mem::take(&mut self.joins.unindexed)
-        {
-            let table = after.catalog.table(topics[group].form.table);
-            let whole = Filter::all(table.id());
-            let mut filters = vec![&whole];
-            if after.rows_to_pass(&whole) > topics.len() && budget.spend(topics.len()) {
-                let own = topics.iter().filter(|topic| topic.group == group);
-                let watched = Vec::from_iter(own.map(|topic| &topic.selection().filter));
-                let rows = watched.iter().map(|f| after.rows_to_pass(f) + work::LOOKUP);
-                if rows.sum::<usize>() < after.rows_to_pass(&whole) {
-                    filters = watched;
-                }
-            }
-            let candidates = filters.into_iter().flat_map(|filter| after.scan(filter));
-            let mut rows =
-                Vec::from_iter(candidates.filter(|row| keys.contains(&table.key_of(row, columns))));
-            conceal_order(&mut rows);
-            if budget.is_exhausted() || !self.add_unwritten(topics, table.id(), rows) {
-                self.router.broken.get_mut().push(Meter::Group(group));
-            }
-        }
-        (self.router.searched).set(self.router.searched.get() + budget.spent());
+        causes
     }
 }

@@ -15,6 +15,7 @@ pub(super) const SPARE_ROWS_BOUNDS: (usize, usize) = (64, 2048);
 
 type SortKey = SmallVec<[u8; 24]>;
 
+#[derive(Clone)]
 pub(crate) struct KeptOrder {
     /// The primary key of every candidate up to `horizon`.
     keys: BTreeMap<SortKey, Key>,
@@ -108,12 +109,12 @@ fn fetch<'a, 'k>(
 ) -> Vec<&'a [u8]> {
     let row = |(_, key): (_, &Key)| {
         let filter = Filter {
-            table: table.id(),
             equal: key_mask(table),
             key: key.clone(),
-            tests: Box::default(),
+            ..Filter::all(table.id())
         };
         snapshot.scan(&filter).next()
     };
+    let entries = entries.take_while(|_| !snapshot.budget.is_exhausted());
     entries.filter_map(row).collect()
 }

@@ -1,7 +1,8 @@
 //! The rows of an administrator's statement: those that it comes to, and those that it changed.
 
-use super::{Views, catalog_of, turns::ADMIN_WORK_FACTOR};
-use crate::{Limits, once, timer_tables};
+use super::Views;
+use crate::limits::UNSLICED_WORK_MAX;
+use crate::{once, timer_tables};
 use worldkeep_protocol::{Edit, Query, QueryError};
 use worldkeep_query::{EditStatement, contain_panic};
 use worldkeep_schema::{Offset, Principal};
@@ -12,14 +13,14 @@ impl Views {
     /// For the writer, whose world has no views. It reads in one go, and needs the indexes to be
     /// up to date.
     pub fn edit_of(world: &World, admin: Principal, statement: &Query) -> Result<Edit, QueryError> {
-        let catalog = &catalog_of(world);
+        let catalog = &worldkeep_query::Catalog::new(world.schema());
         let snapshot = Snapshot {
             recall: None,
             catalog,
             world,
             history: &History::new(world.offset(), 0),
             offset: world.offset(),
-            budget: &Budget::with(Limits::default().request_work_max * ADMIN_WORK_FACTOR, None),
+            budget: &Budget::new(UNSLICED_WORK_MAX),
         };
         let read = |query| match timer_tables::may_be_named(query, admin) {
             true => timer_tables::answer(snapshot, query, admin),
@@ -41,6 +42,7 @@ impl Views {
         offset: Offset,
     ) -> Option<impl Iterator<Item = Change<'_>> + use<'_>> {
         let is_kept = self.past.history.start() < offset
+            && self.past.oversized != Some(offset)
             && (self.past.schema_since..=world.offset()).contains(&offset);
         is_kept.then(|| self.past.history.commit(offset, &self.past.catalog).1)
     }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use worldkeep_protocol::TableShape;
 use worldkeep_protocol::ops::{self, Item};
 use worldkeep_schema::{Reader, TableId, Value};
+use worldkeep_views::Update;
 
 pub type Rows = BTreeSet<(TableId, Vec<u8>)>;
 
@@ -29,6 +30,23 @@ impl Cache {
             |table| (self.shapes.iter()).any(|old| old.table == table && shapes.contains(old));
         self.by_key.retain(|(table, _), _| stays(*table));
         self.shapes = shapes;
+    }
+
+    pub fn update(&mut self, update: &Update) {
+        if let Update::Snapshot { .. } = update {
+            *self = Cache::default();
+        }
+        match update {
+            Update::Resumed(shapes) => self.reshape(shapes.clone()),
+            Update::Transaction(transaction) => self.apply(&transaction.ops),
+            Update::Snapshot { rows, .. }
+            | Update::Changed(Ok(rows))
+            | Update::Restored(_, rows) => {
+                self.reshape(rows.shapes.clone());
+                self.apply(&rows.ops);
+            }
+            Update::Refused(_) | Update::Changed(Err(_)) | Update::NotRestored(..) => {}
+        }
     }
 
     pub fn apply(&mut self, ops: &[u8]) {

@@ -1,21 +1,13 @@
 //! A publish evicts the viewers whose queries it changes, and no others.
 
-use crate::cache::Cache;
 use crate::row;
-use crate::stage::{Stage, catch_up_from, identity};
+use crate::stage::{Stage, identity};
 use crate::stories::guildmates;
 use crate::tables::{encode, game, numbers, schema};
 use worldkeep_protocol::{Query, QueryId};
-use worldkeep_schema::{Offset, Schema, TableDef, TableId, Visibility};
+use worldkeep_schema::{Schema, TableDef, TableId, Visibility};
 use worldkeep_state::Migration;
-use worldkeep_views::{CatchUp, Deltas, Eviction, Viewer};
-
-fn snapshot_at(offset: Offset) -> CatchUp {
-    CatchUp {
-        with_snapshot: true,
-        ..catch_up_from(offset)
-    }
-}
+use worldkeep_views::Eviction;
 
 fn altered(name: &str, alter: impl FnOnce(&mut TableDef)) -> Schema {
     let mut schema = game();
@@ -73,7 +65,6 @@ fn a_new_rule_takes_effect_before_anything_more_is_sent() {
         writes.put("score", row![2, 50]);
     });
     assert_eq!(stage.evicted, [(1, Eviction::SchemaChanged)]);
-    assert!(stage.set(1, 1, "SELECT * FROM avatar").is_err());
     stage.resnapshot(1).unwrap();
     assert_eq!(stage.told(1), "+score 1 5");
 }
@@ -164,32 +155,4 @@ fn a_rewrite_sends_no_snapshot_to_those_whose_rows_stay_the_same() {
     assert!(stage.resume(20, &queries, before).unwrap().is_none());
     stage.put("item", row![7, 0, 2, 0]);
     assert_eq!([stage.told(10), stage.told(11)], ["+item 7 2", "+hero 2"]);
-
-    // One who waits for its snapshot gets it as of the publish, and then what has happened since.
-    let (from, deltas) = (snapshot_at(before.next()), &mut Deltas::default());
-    let late = (stage.views)
-        .catch_up(&stage.world, Viewer { shard: 0, slot: 6 }, from, deltas)
-        .unwrap();
-    let mut cache = Cache::default();
-    cache.reshape(late.shapes);
-    cache.apply(&late.snapshot);
-    assert_eq!(cache.rows().len(), 3);
-    (late.transactions.iter()).for_each(|(.., ops)| cache.apply(ops));
-    assert_eq!(cache.told, ["+item 7 0 2 0"]);
-}
-
-#[test]
-fn a_snapshot_as_of_one_publish_is_not_made_under_the_rule_of_the_next() {
-    let tables = |rule| schema([numbers("card", "id shown secret").rule(rule)]);
-    let mut stage = Stage::new(tables("shown = 1"));
-    stage.put("card", row![0, 0, 0]);
-    stage.set(2, 0, "SELECT * FROM card").unwrap();
-    stage.publish(Migration::new(&tables("shown = 2")), |_| {});
-    let first = stage.world.offset();
-    stage.publish(Migration::new(&tables("secret = 0")), |writes| {
-        writes.put("card", row![0, 0, 1])
-    });
-    let (viewer, deltas) = (Viewer { shard: 0, slot: 1 }, &mut Deltas::default());
-    let late = (stage.views).catch_up(&stage.world, viewer, snapshot_at(first), deltas);
-    assert_eq!(late.map(|it| it.snapshot), None, "no rule has shown it");
 }

@@ -2,9 +2,9 @@
 
 use crate::cache::{Cache, describe};
 use crate::tables::encode;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use worldkeep_protocol::{Query, QueryChange, QueryError, QueryId};
+use worldkeep_protocol::{Query, QueryChange, QueryError, QueryId, Rows};
 use worldkeep_schema::{
     CallId, Codec, Identity, Offset, Outcome, Principal, Reader, RequestId, Schema, Value,
 };
@@ -12,7 +12,7 @@ use worldkeep_state::{
     Applied, Attachment, Cause, Migration, Session, Status, Transaction, Undo, World,
 };
 use worldkeep_views::{
-    CatchUp, Deltas, Eviction, Fanout, Limits, Resumed, Steps, Subscribed, Turn, Viewer, Views,
+    Arrival, CacheRows, Deltas, Eviction, Fanout, Has, Limits, Need, Steps, Update, Viewer, Views,
 };
 
 const SHARDS: u32 = 2;
@@ -20,6 +20,8 @@ const SHARDS: u32 = 2;
 pub const ADMIN: u32 = 5;
 /// Clients whose numbers are this far apart have one identity.
 pub const SAME_PLAYER: u32 = 10_000;
+/// Two milliseconds' worth.
+pub const SLICE_WORK_MAX: usize = 40_000;
 
 pub struct Stage {
     primary: World,
@@ -29,7 +31,19 @@ pub struct Stage {
     deltas: Deltas,
     /// Of the clients that are connected.
     pub caches: BTreeMap<u32, Cache>,
+    queries: BTreeMap<u32, BTreeMap<QueryId, Query>>,
+    /// Those who did not get the latest commit, and were not behind before it.
+    /// Whether rows that wait for the indexes that rules add are left waiting after a commit.
+    pub delays_filing: bool,
     pub evicted: Vec<(u32, Eviction)>,
+    /// Those whom every commit leaves behind.
+    trailing: BTreeSet<u32>,
+    /// The work of the longest slice so far.
+    pub longest_slice: usize,
+}
+
+pub struct Resumed {
+    pub transactions: Vec<worldkeep_views::Transaction>,
 }
 
 pub struct Writes<'a, 'w>(pub &'a mut Transaction<'w>);
@@ -49,14 +63,6 @@ pub fn viewer(client: u32) -> Viewer {
     Viewer {
         shard: (client % SHARDS) as u16,
         slot: client / SHARDS,
-    }
-}
-
-pub fn catch_up_from(from: Offset) -> CatchUp {
-    CatchUp {
-        from,
-        with_snapshot: false,
-        is_late: false,
     }
 }
 
@@ -87,7 +93,8 @@ impl Stage {
     }
 
     pub fn limited(schema: Schema, limits: Limits) -> Stage {
-        let world = World::with_schema(schema);
+        let mut world = World::with_schema(schema);
+        world.keep_added_indexes();
         Stage {
             primary: world.clone(),
             views: Views::new(&world, limits),
@@ -95,7 +102,11 @@ impl Stage {
             fanouts: (0..SHARDS as u16).map(Fanout::new).collect(),
             deltas: Deltas::default(),
             caches: BTreeMap::new(),
+            queries: BTreeMap::new(),
+            delays_filing: false,
             evicted: Vec::new(),
+            trailing: BTreeSet::new(),
+            longest_slice: 0,
         }
     }
 
@@ -169,14 +180,21 @@ impl Stage {
 
     fn apply(&mut self, batch: &[u8]) {
         let (mut reader, mut applied) = (Reader::new(batch), Applied::default());
-        let mut delivered = BTreeMap::new();
+        let (mut delivered, before) = (BTreeMap::new(), self.world.offset());
         while !reader.is_empty() {
             self.world.apply_next(&mut reader, &mut applied).unwrap();
             let steps = self.views.commit(&self.world, &applied, &mut self.deltas);
             delivered.append(&mut self.run(steps));
         }
+        self.world
+            .file_rows(if self.delays_filing { 0 } else { usize::MAX });
         let evicted = self.views.take_evicted().into_iter();
         self.evicted = evicted.map(|(viewer, why)| (client(viewer), why)).collect();
+        if self.world.offset() > before {
+            let trailing = std::mem::take(&mut self.trailing).into_iter();
+            self.evicted
+                .extend(trailing.map(|it| (it, Eviction::Postponed)));
+        }
         for (client, _) in &self.evicted {
             assert!(!delivered.contains_key(client), "part of a transaction");
         }
@@ -201,145 +219,245 @@ impl Stage {
         delivered
     }
 
+    /// Does one slice of a client's work. The caller must apply the updates.
+    pub fn slice(&mut self, client: u32) -> (Vec<Update>, Need) {
+        let (before, mut updates) = (self.views.work(), Vec::new());
+        let (steps, need) = (self.views).advance(
+            &self.world,
+            (viewer(client), true),
+            &mut self.deltas,
+            &mut updates,
+        );
+        assert!(self.run(steps).is_empty());
+        self.longest_slice = self.longest_slice.max(self.views.work() - before);
+        self.trailing.remove(&client);
+        self.trailing
+            .extend((need == Need::NextCommit).then_some(client));
+        (updates, need)
+    }
+
+    /// Does all of a client's work, and calls `between` after each slice but the last.
+    fn finish(&mut self, client: u32, mut between: impl FnMut(&mut Stage)) -> Vec<Update> {
+        let mut all = Vec::new();
+        loop {
+            let (updates, need) = self.slice(client);
+            all.extend(updates);
+            if matches!(need, Need::Nothing | Need::NextCommit) {
+                return all;
+            }
+            between(self);
+        }
+    }
+
+    /// The same, and applies the updates to its cache.
+    pub fn settle(&mut self, client: u32, between: impl FnMut(&mut Stage)) -> Vec<Update> {
+        let updates = self.finish(client, between);
+        let cache = self.caches.get_mut(&client).unwrap();
+        updates.iter().for_each(|update| cache.update(update));
+        updates
+    }
+
+    /// It is yet to [settle](Stage::settle).
+    pub fn arrive(
+        &mut self,
+        client: u32,
+        queries: &[(QueryId, Query)],
+        (has, may_suspend): (Has, bool),
+    ) -> Result<(), QueryError> {
+        let (principal, suspended) = (principal(client), &[][..]);
+        self.queries
+            .insert(client, queries.iter().cloned().collect());
+        self.views.add(
+            viewer(client),
+            &Arrival {
+                principal,
+                queries,
+                suspended,
+                may_suspend,
+                has,
+            },
+        )
+    }
+
+    pub fn connect(&mut self, client: u32, queries: &[(QueryId, Query)]) -> Vec<Update> {
+        let (since, may_lack_events) = (self.world.offset(), false);
+        self.arrive(
+            client,
+            queries,
+            (
+                Has::NoCache {
+                    since,
+                    may_lack_events,
+                },
+                true,
+            ),
+        )
+        .unwrap();
+        self.caches.insert(client, Cache::default());
+        self.settle(client, |_| {})
+    }
+
     pub fn change(&mut self, client: u32, change: &QueryChange) -> Result<(), QueryError> {
-        let (viewer, principal) = (viewer(client), principal(client));
-        let subscribed =
-            (self.views).subscribe(&self.world, viewer, principal, change, &mut self.deltas)?;
-        self.accept(client, subscribed);
-        Ok(())
+        self.change_while(client, change, |_| {}).map(drop)
+    }
+
+    /// A client that this connects is disconnected again if it is refused.
+    pub fn change_while(
+        &mut self,
+        client: u32,
+        change: &QueryChange,
+        between: impl FnMut(&mut Stage),
+    ) -> Result<CacheRows, QueryError> {
+        let is_new = !self.caches.contains_key(&client);
+        if is_new {
+            self.connect(client, &[]);
+        }
+        self.views.change(viewer(client), change);
+        let answer = self
+            .settle(client, between)
+            .into_iter()
+            .find_map(|it| match it {
+                Update::Changed(answer) => Some(answer),
+                _ => None,
+            });
+        let rows = answer
+            .unwrap()
+            .inspect_err(|_| _ = is_new.then(|| self.disconnect(client)))?;
+        let queries = self.queries.get_mut(&client).unwrap();
+        queries.retain(|id, _| !change.drop.contains(id));
+        queries.extend(change.set.iter().cloned());
+        Ok(rows)
     }
 
     /// Adds or replaces one query.
     pub fn set(&mut self, client: u32, id: u32, query: impl Into<Query>) -> Result<(), QueryError> {
-        let (drop, set) = (Vec::new(), vec![(QueryId(id), query.into())]);
-        self.change(client, &QueryChange { drop, set })
+        self.set_while(client, id, query, |_| {}).map(drop)
     }
 
+    pub fn set_while(
+        &mut self,
+        client: u32,
+        id: u32,
+        query: impl Into<Query>,
+        between: impl FnMut(&mut Stage),
+    ) -> Result<CacheRows, QueryError> {
+        let (drop, set) = (Vec::new(), vec![(QueryId(id), query.into())]);
+        self.change_while(client, &QueryChange { drop, set }, between)
+    }
+
+    /// The snapshot that the client waits for, or else that of a new connection. Returns what it leaves out.
+    fn snapshot(&mut self, client: u32) -> Vec<QueryError> {
+        let left_out = |updates: Vec<Update>| {
+            updates.into_iter().find_map(|it| match it {
+                Update::Snapshot { left_out, .. } => Some(left_out),
+                _ => None,
+            })
+        };
+        left_out(self.settle(client, |_| {})).unwrap_or_else(|| {
+            let queries = Vec::from_iter(self.queries[&client].clone());
+            self.disconnect(client);
+            left_out(self.connect(client, &queries)).unwrap()
+        })
+    }
+
+    /// The error is for the first query that is left out.
     pub fn resnapshot(&mut self, client: u32) -> Result<(), QueryError> {
-        let subscribed = (self.views).resnapshot(&self.world, viewer(client), &mut self.deltas)?;
-        self.caches.remove(&client);
-        self.accept(client, subscribed);
-        Ok(())
+        self.snapshot(client).into_iter().next().map_or(Ok(()), Err)
     }
 
     /// Returns the ids of the queries that were left out.
     pub fn resnapshot_what_fits(&mut self, client: u32) -> Vec<u32> {
-        let snapshot = (self.views).resnapshot_what_fits(
-            &self.world,
-            viewer(client),
-            (&[], ""),
-            &mut self.deltas,
-        );
-        let Some((subscribed, left_out)) = snapshot else {
-            return Vec::new();
-        };
-        self.caches.remove(&client);
-        self.accept(client, subscribed);
-        left_out
+        self.snapshot(client)
             .iter()
             .map(|error| error.query.unwrap().0)
             .collect()
     }
 
-    /// Replays the latest commit for the clients that it postponed, and returns for how many it could.
+    /// Brings up to date the clients that the latest commit postponed. Returns how many needed no
+    /// snapshot for that. The others still count as evicted.
     pub fn catch_up(&mut self) -> usize {
-        let (from, evicted) = (
-            Offset(self.world.offset().0 - 1),
-            std::mem::take(&mut self.evicted),
-        );
-        let count = evicted.len();
-        for (client, why) in evicted {
-            let replay = || {
-                (self.views).catch_up(
-                    &self.world,
-                    viewer(client),
-                    catch_up_from(from),
-                    &mut self.deltas,
-                )
-            };
-            let Some(resumed) = (why == Eviction::Postponed).then(replay).flatten() else {
-                self.evicted.push((client, why));
-                continue;
-            };
-            assert!(self.run(resumed.steps).is_empty());
-            for (.., ops) in resumed.transactions {
-                self.caches.get_mut(&client).unwrap().apply(&ops);
-            }
-        }
+        let mut evicted = std::mem::take(&mut self.evicted);
+        let (count, is_snapshot) = (evicted.len(), |it: &Update| {
+            matches!(it, Update::Snapshot { .. })
+        });
+        evicted.retain(|&(client, why)| {
+            why != Eviction::Postponed || self.settle(client, |_| {}).iter().any(is_snapshot)
+        });
+        self.evicted = evicted;
         count - self.evicted.len()
-    }
-
-    /// Makes a request as a node does. `None` if it must be read in slices, and then made again.
-    pub fn in_turn<T>(&mut self, client: u32, request: impl FnOnce(&mut Stage) -> T) -> Option<T> {
-        let (viewer, may_be_long) = (viewer(client), true);
-        self.views.set_turn(Some(Turn {
-            viewer,
-            may_be_long,
-        }));
-        let result = request(self);
-        let is_done = !self.views.was_cut_short();
-        self.views.set_turn(None);
-        assert_eq!(is_done, !self.views.is_reading(viewer));
-        is_done.then_some(result)
-    }
-
-    /// Returns whether to make the request again.
-    pub fn read_slice(&mut self, client: u32) -> bool {
-        self.views.read_slice(&self.world, viewer(client))
-    }
-
-    /// Sees a request through, and calls `between` after each slice but the last.
-    pub fn in_slices<T>(
-        &mut self,
-        client: u32,
-        request: impl Fn(&mut Stage) -> T,
-        mut between: impl FnMut(&mut Stage),
-    ) -> T {
-        loop {
-            if let Some(result) = self.in_turn(client, &request) {
-                return result;
-            }
-            while !self.read_slice(client) {
-                between(self);
-            }
-        }
-    }
-
-    fn accept(&mut self, client: u32, subscribed: Subscribed) {
-        assert!(self.run(subscribed.steps).is_empty());
-        let cache = self.caches.entry(client).or_default();
-        cache.reshape(subscribed.shapes);
-        cache.apply(&subscribed.ops);
     }
 
     pub fn disconnect(&mut self, client: u32) -> Cache {
         let steps = self.views.remove(viewer(client), &mut self.deltas);
         assert!(self.run(steps).is_empty());
-        self.caches.remove(&client).unwrap()
+        self.trailing.remove(&client);
+        self.caches.remove(&client).unwrap_or_default()
     }
 
-    /// If it succeeds, the caller puts the client's cache back.
+    /// If it succeeds, the caller puts the client's cache back. Otherwise the client is not connected.
     pub fn resume(
         &mut self,
         client: u32,
         queries: &[(QueryId, Query)],
         from: Offset,
     ) -> Result<Option<Resumed>, QueryError> {
-        let (viewer, principal) = (viewer(client), principal(client));
-        let resumed = (self.views).resume(
-            &self.world,
-            viewer,
-            principal,
-            queries,
-            from,
-            &mut self.deltas,
-        )?;
-        Ok(resumed.inspect(|resumed| assert!(self.run(resumed.steps).is_empty())))
+        self.resume_while(client, (queries, from), |_| {})
+    }
+
+    pub fn resume_while(
+        &mut self,
+        client: u32,
+        (queries, from): (&[(QueryId, Query)], Offset),
+        between: impl FnMut(&mut Stage),
+    ) -> Result<Option<Resumed>, QueryError> {
+        self.arrive(client, queries, (Has::Cache(from), false))?;
+        let mut resumed = None;
+        for update in self.finish(client, between) {
+            match (update, &mut resumed) {
+                (Update::Resumed(_), None) => {
+                    resumed = Some(Resumed {
+                        transactions: Vec::new(),
+                    })
+                }
+                (Update::Transaction(missed), Some(it)) => it.transactions.push(missed),
+                (Update::Refused(error), _) => return Err(error),
+                _ => _ = self.disconnect(client),
+            }
+        }
+        Ok(resumed)
+    }
+
+    /// Does one slice of a one-off query.
+    pub fn answer_slice(&mut self, client: u32, query: &Query) -> Option<Result<Rows, QueryError>> {
+        let before = self.views.work();
+        let result = self
+            .views
+            .answer(&self.world, (viewer(client), principal(client)), query);
+        self.longest_slice = self.longest_slice.max(self.views.work() - before);
+        result
+    }
+
+    pub fn rows(&mut self, client: u32, query: &Query) -> Result<Rows, QueryError> {
+        self.rows_while(client, query, |_| {})
+    }
+
+    pub fn rows_while(
+        &mut self,
+        client: u32,
+        query: &Query,
+        mut between: impl FnMut(&mut Stage),
+    ) -> Result<Rows, QueryError> {
+        loop {
+            match self.answer_slice(client, query) {
+                Some(result) => return result,
+                None => between(self),
+            }
+        }
     }
 
     /// The rows of a one-off query, in its order.
     pub fn ask(&mut self, client: u32, query: impl Into<Query>) -> Result<Vec<String>, QueryError> {
-        let rows = (self.views).query_once(&self.world, principal(client), &query.into())?;
+        let rows = self.rows(client, &query.into())?;
         let (layout, mut reader) = (rows.shape.layout(), Reader::new(&rows.rows));
         let next = |_| describe(&rows.shape, layout.read_row(&mut reader).unwrap());
         Ok((0..rows.count).map(next).collect())

@@ -9,14 +9,6 @@ use worldkeep_schema::{Field, Schema, Type, Value};
 use worldkeep_state::Migration;
 use worldkeep_views::Limits;
 
-fn with_work_max(request_work_max: usize) -> Stage {
-    let limits = Limits {
-        request_work_max,
-        ..Limits::default()
-    };
-    Stage::limited(game(), limits)
-}
-
 fn with_hp(hp: u32) -> Query {
     Query::new("SELECT * FROM avatar WHERE hp = :hp").bind("hp", hp)
 }
@@ -24,7 +16,11 @@ fn with_hp(hp: u32) -> Query {
 #[test]
 fn a_query_that_outgrows_a_limit_is_left_out_wherever_it_stands() {
     for large in 0..3 {
-        let mut stage = with_work_max(10_000);
+        let limits = Limits {
+            rows_max: 10_000,
+            ..Limits::default()
+        };
+        let mut stage = Stage::limited(game(), limits);
         stage.fill("avatar", 3000, |n| row![n, 1, 1, n]);
         for id in 0..3 {
             let query = if id == large {
@@ -44,8 +40,8 @@ fn a_query_that_outgrows_a_limit_is_left_out_wherever_it_stands() {
 
 #[test]
 fn queries_that_were_accepted_one_by_one_can_be_resumed_and_sent_afresh() {
-    let mut stage = with_work_max(10_000);
-    stage.fill("avatar", 3000, |n| row![n, 1, 1, n]);
+    let mut stage = Stage::new(game());
+    stage.fill("avatar", 120_000, |n| row![n, 1, 1, n]);
     let queries = Vec::from_iter((0..5).map(|id| (QueryId(id), with_hp(id))));
     for (id, query) in &queries {
         stage.set(1, id.0, query.clone()).unwrap();
@@ -103,13 +99,14 @@ fn a_parameter_keeps_its_meaning_when_its_type_is_reordered_or_its_query_is_refu
     let before = offers(["Sword", "Shield"], ["x", "y"]);
     let first_variant = || Value::Enum(0, Box::new(Value::Struct(Vec::new())));
     for (column, value) in [(1, first_variant()), (2, Value::Struct(row![1u32, 2u32]))] {
-        let Field { name, ty } = &before.tables[0].columns[column];
+        let Field { name, ty, .. } = &before.tables[0].columns[column];
         let query = || Query::new(format!("SELECT id FROM offer WHERE {name} = :wanted"));
         let mut stage = Stage::new(before.clone());
         stage
             .set(1, 0, query().bind("wanted", value.with_names(ty)))
             .unwrap();
-        stage.set(2, 0, query().bind("wanted", value)).unwrap();
+        let error = stage.set(2, 0, query().bind("wanted", value)).unwrap_err();
+        assert!(error.reason.contains("by position"), "{error}");
         let mut migration = Migration::new(&offers(["Shield", "Sword"], ["y", "x"]));
         migration.rewrite(before.tables[0].id, 0);
         stage.publish(migration, |writes| {
@@ -129,7 +126,5 @@ fn a_parameter_keeps_its_meaning_when_its_type_is_reordered_or_its_query_is_refu
         });
         assert!(stage.resnapshot_what_fits(1).is_empty());
         assert_eq!(stage.told(1), "+offer 1");
-        let error = stage.resnapshot(2).unwrap_err();
-        assert!(error.reason.contains("by position"), "{error}");
     }
 }
