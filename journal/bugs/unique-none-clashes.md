@@ -12,9 +12,9 @@ Replay and undo never checked uniqueness, so old logs replay as they did. Three 
 - The planner took `unique_column IS NULL` for one row. A join then dropped or repeated a row when one of its several partners changed.
   It now counts only the columns that are fixed at something other than NULL.
 - A pass kept its place as the last row's indexed values, so it would have visited one `None` row and skipped the rest. The host now finds a step's next row,
-  and adds the primary key to a place that has a `None`. A stored module has the old loop compiled in, so one whose job walks such an index must be rebuilt.
-- `cx.find` and `cx.filter` were one request, whose second row `find` would have taken for a decoding error. The old request now finds nothing for a
-  `None` in a unique index, which is right for a stored module's `find`. `filter` has a new one.
+  and adds the primary key to a place that has a `None`. A stored module has the old loop compiled in, which [took another fix](stored-module-skips-rows-with-none.md).
+- `cx.find` and `cx.filter` were one request, whose second row `find` would have taken for a decoding error. `find` now has its own,
+  which finds nothing for a `None` in a unique index.
 
 **Options** for the unique hash index, only reasoned about:
 

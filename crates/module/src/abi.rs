@@ -123,8 +123,8 @@ ops! {
     SkipIds,
     /// Nothing. Rows back to back, and their number.
     All,
-    /// As `Filter`, but in a unique index, values with a `None` find nothing.
-    Find,
+    /// The values of an index's columns. Rows, as for `All`.
+    Filter,
     /// A [`Range`]. Rows, as for `All`.
     Scan,
     /// An event.
@@ -147,8 +147,8 @@ ops! {
     EndStep,
     /// An identity, then a reason as text.
     EndSessions,
-    /// The values of an index's columns. Rows, as for `All`.
-    Filter,
+    /// As `Filter`, but in a unique index, values with a `None` find nothing.
+    Find,
     /// A place in a job's index, as in [`StepEnd`]. The next row's place, that row and 1; or 0.
     NextRow,
 }

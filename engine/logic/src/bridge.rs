@@ -1,8 +1,9 @@
 //! Serves a module's requests from a transaction. Every part of a request is checked.
 
-use crate::chained_step::ShortenedStep;
+use crate::chained_step::{ShortenedStep, with_whole_place};
 use crate::limits::Limits;
 use crate::log::{Log, line_text};
+use crate::walk::Walk;
 use crate::{Level, TimerId};
 use std::ops::Bound;
 use worldkeep_module::abi::{Conflict, Edge, Op, Range, Schedule, StepEnd, Subject};
@@ -104,8 +105,9 @@ pub(crate) struct Bridge<'a, 'w> {
     /// Whether the entry is a [chained step](crate::chained_step).
     pub is_chained_step: bool,
     pub shortened_step: Option<ShortenedStep>,
-    /// A step has begun at a place that [is ahead](Place::is_ahead), and has read no row yet.
-    is_place_ahead: bool,
+    walk: Walk,
+    /// Where a chained step stands. It scans only once, so any later scan is the game's own.
+    chained_walk: Walk,
 }
 
 impl<'a, 'w> Bridge<'a, 'w> {
@@ -124,7 +126,8 @@ impl<'a, 'w> Bridge<'a, 'w> {
             first_scan: None,
             is_chained_step: false,
             shortened_step: None,
-            is_place_ahead: false,
+            walk: Walk::default(),
+            chained_walk: Walk::default(),
         }
     }
 
@@ -184,35 +187,44 @@ impl<'a, 'w> Bridge<'a, 'w> {
                 )
             }
             Op::NextRow => {
-                let exclusive = !std::mem::take(&mut self.is_place_ahead);
+                let exclusive = std::mem::take(&mut self.walk) != Walk::Begun { is_ahead: true };
                 let place = Option::from_bytes(input)?.map(|values| Edge { values, exclusive });
                 next_row(tx.table(id()?)?, index, &place.unwrap_or_default(), output)
             }
             Op::Scan => {
                 let (table, mut range) = (tx.table(id()?)?, Range::from_bytes(input)?);
-                // A stored module may be older than `NextRow`, and begin its step with a scan.
-                range.lower.exclusive &= !std::mem::take(&mut self.is_place_ahead);
-                let is_first = self.first_scan.is_none();
-                self.first_scan.get_or_insert(subject);
-                if !(self.is_chained_step && is_first && range.limit > 1) {
-                    return scan(table, index, &range, scan_bytes, output);
+                if self.is_chained_step && self.first_scan.is_none() && range.limit > 0 {
+                    self.walk = Walk::Begun { is_ahead: false };
                 }
+                self.first_scan.get_or_insert(subject);
+                let Some(lower) = self.walk.start_of_scan(subject, &range) else {
+                    return scan(table, index, &range, scan_bytes, output);
+                };
                 let rows_wanted = std::mem::replace(&mut range.limit, 1);
-                let count = scan(table, index, &range, scan_bytes, output)?;
-                self.shortened_step =
-                    (count > 0).then(|| ShortenedStep::new(rows_wanted, table, index, output));
+                let count = scan(table, index, &Range { lower, ..range }, scan_bytes, output)?;
+                if count > 0 {
+                    self.walk = Walk::at(subject, table, output);
+                    if rows_wanted > 1 {
+                        let step = ShortenedStep::new(rows_wanted, table, index, output);
+                        self.shortened_step = Some(step);
+                    }
+                    if self.is_chained_step {
+                        self.chained_walk = std::mem::take(&mut self.walk);
+                    }
+                }
                 Ok(count)
             }
             Op::Emit => answer(tx.emit(id()?, input)?, output),
-            Op::Schedule => answer(schedule(tx, binding, input)?, output),
+            Op::Schedule => answer(schedule(tx, binding, &self.chained_walk, input)?, output),
             Op::Cancel => Ok(tx.cancel(TimerId::from_bytes(input)?.0)?.into()),
             Op::StartStep => {
                 let run = tx.world().run(TimerId::from_bytes(input)?.0);
                 let run = run.ok_or_else(|| Fault::Other("a job has no pass under way".into()))?;
-                self.is_place_ahead = run.place.as_ref().is_some_and(Place::is_ahead);
+                let is_ahead = run.place.as_ref().is_some_and(Place::is_ahead);
+                self.walk = Walk::Begun { is_ahead };
                 answer(run.place.map(|place| place.values), output)
             }
-            Op::EndStep => end_step(tx, (id()?, index), input),
+            Op::EndStep => end_step(tx, (id()?, index), &self.walk, input),
             Op::SetTag => answer(tx.set_tag(input)?, output),
             Op::IsOnline => Ok(tx.is_online(Identity::from_bytes(input)?).into()),
             Op::EndSessions => {
@@ -337,7 +349,12 @@ fn rows_between<'t>(
     ))
 }
 
-fn schedule(tx: &mut Transaction<'_>, binding: &Binding, input: &[u8]) -> Result<TimerId, Fault> {
+fn schedule(
+    tx: &mut Transaction<'_>,
+    binding: &Binding,
+    chained_walk: &Walk,
+    input: &[u8],
+) -> Result<TimerId, Fault> {
     let mut input = Reader::new(input);
     let Schedule {
         call,
@@ -345,12 +362,15 @@ fn schedule(tx: &mut Transaction<'_>, binding: &Binding, input: &[u8]) -> Result
         repeat,
     } = Schedule::decode(&mut input)?;
     let call = listed(&binding.calls, call, "call")?;
-    Ok(TimerId(tx.schedule(call, input.rest(), first, repeat)?))
+    let amended = with_whole_place(tx.world(), call, input.rest(), chained_walk);
+    let arguments = amended.as_deref().unwrap_or(input.rest());
+    Ok(TimerId(tx.schedule(call, arguments, first, repeat)?))
 }
 
 fn end_step(
     tx: &mut Transaction<'_>,
     (id, index): (TableId, usize),
+    walk: &Walk,
     input: &[u8],
 ) -> Result<u32, Fault> {
     let StepEnd { pass, rows, place } = StepEnd::from_bytes(input)?;
@@ -359,7 +379,7 @@ fn end_step(
     let place = place.map(|values| Place {
         table: id,
         columns: columns.clone(),
-        values,
+        values: walk.whole_place(&values).unwrap_or(values),
     });
     Ok(tx.end_step(pass.0, rows, place)?.into())
 }

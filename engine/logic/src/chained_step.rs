@@ -6,9 +6,10 @@
 //! timer for the next step is set here too.
 
 use crate::bridge::Fault;
+use crate::walk::Walk;
 use std::time::Duration;
 use worldkeep_schema::{Access, CallDef, CallId, Codec, Field, Reader, Timestamp, Type};
-use worldkeep_state::{Place, Table, Transaction};
+use worldkeep_state::{Place, Table, Transaction, World};
 
 /// What such a module waits after all the rows of a step.
 const PAUSE: Duration = Duration::from_millis(1);
@@ -24,6 +25,30 @@ pub(crate) fn own_parameters(call: &CallDef) -> &[Field] {
 
 pub(crate) fn is_chained(call: &CallDef) -> bool {
     call.access == Access::Timer && own_parameters(call).len() < call.parameters.len()
+}
+
+/// A job's own arguments, and its place.
+fn split_arguments<'a>(call: &CallDef, arguments: &'a [u8]) -> Result<(&'a [u8], &'a [u8]), Fault> {
+    let mut reader = Reader::new(arguments);
+    (own_parameters(call).iter()).try_for_each(|own| own.ty.skip(&mut reader))?;
+    Ok((reader.read_since(arguments), reader.rest()))
+}
+
+/// A job whose steps have one row sets the next timer itself. If these are that timer's arguments,
+/// this returns them with the [whole place](Walk::whole_place).
+pub(crate) fn with_whole_place(
+    world: &World,
+    call: CallId,
+    arguments: &[u8],
+    walk: &Walk,
+) -> Option<Vec<u8>> {
+    if *walk == Walk::Idle {
+        return None;
+    }
+    let (own, place) =
+        split_arguments(world.call(call).filter(|it| is_chained(it))?, arguments).ok()?;
+    let place = walk.whole_place(&Option::<Vec<u8>>::from_bytes(place).ok()??)?;
+    Some([own, &Some(place).to_bytes()].concat())
 }
 
 /// A step that got one row where it asked for more.
@@ -47,9 +72,7 @@ impl ShortenedStep {
         transaction: &mut Transaction<'_>,
     ) -> Result<(), Fault> {
         let definition = transaction.world().call(call).expect("the call has run");
-        let mut reader = Reader::new(arguments);
-        (own_parameters(definition).iter()).try_for_each(|own| own.ty.skip(&mut reader))?;
-        let mut next = reader.read_since(arguments).to_vec();
+        let mut next = split_arguments(definition, arguments)?.0.to_vec();
         Some(self.place).encode(&mut next);
         transaction.schedule(call, &next, now + PAUSE / self.rows_wanted, None)?;
         Ok(())
