@@ -20,3 +20,9 @@ Still refused, by name: a time without an offset or `--time-zone`, `1.000` as an
 | JSON Lines, which is now scanned for each row's end | 4.4, 4.4, 4.8 | 5.0, 4.8, 4.8 |
 
 **Tests.** `crates/cli/src/data/file/tests.rs`, and the random ones in `records.rs`.
+
+## What the first fix broke
+
+A model that tested it against the release before found three faults. `--origin elsewhere` dropped a text's spaces if the header or a number was padded, so nothing could keep them.
+A database's file was refused if one name in it began with a space; that space is kept again if most rows have none. And a row typed as `2, Bob` at the end of an export kept its space,
+though an export guards every text that starts with one. Test: `spaces_are_kept_where_the_file_or_its_origin_shows_them_to_be_text`.

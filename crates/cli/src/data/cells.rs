@@ -37,6 +37,8 @@ pub struct Style {
     pub has_quoted_headings: bool,
     /// Whether the spaces around cells only lay them out.
     pub is_spaced: bool,
+    /// Whether the other rows show that a lone space is a part of its text.
+    pub is_mostly_unspaced: bool,
 }
 
 pub fn holds_text(ty: &Type) -> bool {
@@ -87,10 +89,11 @@ fn text_of(cell: &Cell<'_>, is_optional: bool, style: Style) -> Result<Json> {
     const ASK: &str = "say which with --origin export or --origin elsewhere";
     let text = match style.origin {
         _ if cell.is_quoted => &cell.text,
-        // It quotes no text for the spaces at its end.
-        Some(Origin::Export) if style.is_spaced => cell.text.trim_ascii_start(),
+        Some(Origin::Elsewhere) => &cell.text,
+        // It guards a text that starts with a space, but not one that ends with one.
+        Some(Origin::Export) => cell.text.trim_ascii_start(),
         _ if style.is_spaced => cell.text.trim_ascii(),
-        None if cell.is_indented => bail!(
+        None if cell.is_indented && !style.is_mostly_unspaced => bail!(
             "the space before it may be a part of the text; --origin typed drops it, and --origin elsewhere keeps it"
         ),
         _ => &cell.text,
@@ -170,6 +173,7 @@ mod tests {
         has_decimal_comma: true,
         has_quoted_headings: false,
         is_spaced: false,
+        is_mostly_unspaced: false,
     };
 
     fn read(cell: Cell<'_>, ty: &Type, style: Style) -> Result<Value> {

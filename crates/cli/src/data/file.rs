@@ -79,13 +79,15 @@ fn read_csv(
         origin: origin.or(is_export.then_some(Origin::Export)),
         has_decimal_comma: csv.delimiter == b';',
         has_quoted_headings: cells.iter().all(|cell| cell.is_quoted),
+        is_mostly_unspaced: csv.clone().is_mostly_unspaced(),
         is_spaced: origin == Some(Origin::Typed) || cells.iter().any(|cell| cell.is_indented),
     };
     while let Some(number) = csv.next_row(&mut cells)? {
         // No program writes a space before a quote or a number, so such a row was typed.
         let is_typed = cells.iter().zip(&header).any(|(cell, column)| {
             let holds_text = |it: usize| cells::holds_text(&table.columns[it].ty);
-            cell.is_indented && (cell.is_quoted || !column.is_none_or(holds_text))
+            let is_value = !column.is_none_or(holds_text) && !cell.text.trim().is_empty();
+            cell.is_indented && (cell.is_quoted || is_value)
         });
         let style = Style {
             is_spaced: style.is_spaced || is_typed,

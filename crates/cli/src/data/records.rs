@@ -15,6 +15,7 @@ pub enum Format<'a> {
 
 /// The `csv` crate cannot tell which cells were quoted, nor see a quote that follows a space, and it
 /// takes the rows after an open quote for one cell.
+#[derive(Clone)]
 pub struct Csv<'a> {
     rest: &'a [u8],
     pub delimiter: u8,
@@ -121,6 +122,18 @@ impl<'a> Csv<'a> {
             }
         }
         Ok(None)
+    }
+
+    /// Whether most rows have a cell straight after a delimiter, and none after a space.
+    pub fn is_mostly_unspaced(mut self) -> bool {
+        let (mut cells, mut lead) = (Vec::new(), 0_i64);
+        while let Ok(Some(_)) = self.next_row(&mut cells) {
+            lead += match cells[1..].iter().any(|cell| cell.is_indented) {
+                true => -1,
+                false => cells[1..].iter().any(|cell| !cell.text.is_empty()).into(),
+            };
+        }
+        lead > 0
     }
 
     fn cell(&mut self, column: usize) -> Result<Cell<'a>> {

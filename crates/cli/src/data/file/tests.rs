@@ -145,6 +145,35 @@ fn a_doubtful_value_is_named_and_an_option_settles_it() {
 }
 
 #[test]
+fn spaces_are_kept_where_the_file_or_its_origin_shows_them_to_be_text() {
+    let export = format!("id,the_value,{GUARD_HEADING}\n1,' a\n2, b\n");
+    for (text, origin, expected) in [
+        (
+            "id,the_value\n1,a\n2, b\n3,c\n",
+            None,
+            json!(["a", " b", "c"]),
+        ),
+        (
+            "id,the_value\n  1, a \n",
+            Some(Origin::Elsewhere),
+            json!([" a "]),
+        ),
+        (
+            "id, the_value\n1, a \n",
+            Some(Origin::Elsewhere),
+            json!([" a "]),
+        ),
+        (&export, None, json!([" a", "b"])),
+    ] {
+        assert_eq!(
+            read_with(text, &Type::String, &Spelling::default(), origin),
+            Ok(expected),
+            "{text}"
+        );
+    }
+}
+
+#[test]
 fn a_replacement_must_give_every_field() {
     let stats = Type::structure("Stats", vec![Field::new("gem", optional(Type::U32))]);
     let kind = Type::enumeration("Kind", vec![Field::new("Ring", stats.clone())]);
