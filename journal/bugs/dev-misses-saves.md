@@ -15,3 +15,7 @@ cost another build at a game's first start, and repeated its errors. But Cargo w
 looks at it between the two. Test: `a_lock_file_that_is_saved_during_a_build_is_published`.
 
 The last three faults of this kind went with [a simpler watcher](dev-builds-without-end.md#the-watcher-that-replaced-these).
+
+**An included file outside `src`** was not watched until a build had succeeded with it, so mending its typo built nothing. The compiler's own list of inputs was tried first: it is written after a wrong name,
+but not after a syntax error or for a missing file. So `dev` now watches the files that the compiler's messages name. The input of a build script that has never succeeded is still unknown to it.
+Test: `an_included_file_is_watched_though_no_build_has_succeeded_with_it`.

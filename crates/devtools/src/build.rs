@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use std::env;
 use std::ffi::OsString;
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader};
+use std::io::{self, BufRead, BufReader, IsTerminal, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::SystemTime;
@@ -71,8 +71,8 @@ pub(crate) enum Reuse {
 /// What a build shows besides its module, even if it fails.
 #[derive(Default)]
 pub(crate) struct Findings {
-    /// The local files that went into it, if it succeeded. A build script may name a directory, or
-    /// nothing that exists.
+    /// The local files that went into it or, if it failed, those that its errors name. Any may be a
+    /// directory, or nothing that exists.
     pub inputs: Vec<PathBuf>,
     /// When the last build script of a local package had ended, if there was one.
     pub scripts_ended: Option<SystemTime>,
@@ -99,6 +99,34 @@ struct Message {
     target: serde_json::Value,
     filenames: Vec<PathBuf>,
     out_dir: Option<PathBuf>,
+    message: Diagnostic,
+}
+
+/// A message of the compiler's.
+#[derive(Default, Deserialize)]
+struct Diagnostic {
+    message: String,
+    spans: Vec<Span>,
+    rendered: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct Span {
+    file_name: String,
+}
+
+impl Diagnostic {
+    /// They may be relative to the workspace's root. A file that is missing has no span.
+    fn files(&self) -> impl Iterator<Item = &str> {
+        let unread = self.message.strip_prefix("couldn't read `");
+        let unread = unread.and_then(|rest| Some(rest.rsplit_once("`: ")?.0));
+        self.spans.iter().map(|span| &*span.file_name).chain(unread)
+    }
+}
+
+fn without_outputs(files: impl Iterator<Item = PathBuf>, messages: &[Message]) -> Vec<PathBuf> {
+    let made = Vec::from_iter(messages.iter().flat_map(|message| &message.out_dir));
+    (files.filter(|path| !made.iter().any(|it| path.starts_with(it)))).collect()
 }
 
 pub(crate) struct Cargo<'a> {
@@ -138,10 +166,14 @@ impl<'a> Cargo<'a> {
     }
 
     pub fn build(&self, findings: &mut Findings) -> Result<Vec<u8>, BuildError> {
+        let format = match io::stderr().is_terminal() && env::var_os("NO_COLOR").is_none() {
+            true => "--message-format=json-diagnostic-rendered-ansi",
+            false => "--message-format=json",
+        };
         let mut build = self.for_module("rustc");
         build
             .args(["--lib", "--crate-type", "cdylib"])
-            .arg("--message-format=json-render-diagnostics")
+            .arg(format)
             // No file lies below this, so all paths in the list of inputs are absolute.
             .args(["--config", "build.dep-info-basedir='Cargo.toml/none'"])
             .args([
@@ -158,9 +190,7 @@ impl<'a> Cargo<'a> {
         let rule = fs::read_to_string(&list).map_err(file_error(&list))?;
         let rule = rule.trim_end().replace("\\ ", "\0");
         let listed = (rule.split(' ').skip(1)).map(|path| PathBuf::from(path.replace('\0', " ")));
-        let made = Vec::from_iter(messages.iter().flat_map(|message| &message.out_dir));
-        findings.inputs =
-            (listed.filter(|path| !made.iter().any(|it| path.starts_with(it)))).collect();
+        findings.inputs = without_outputs(listed, &messages);
         fs::read(module).map_err(file_error(module))
     }
 
@@ -179,6 +209,9 @@ impl<'a> Cargo<'a> {
         for message in
             (lines.map_while(Result::ok)).flat_map(|line| serde_json::from_slice::<Message>(&line))
         {
+            if let Some(text) = &message.message.rendered {
+                _ = io::stderr().write_all(text.as_bytes());
+            }
             if message.package_id.starts_with("path+") {
                 if message.target["kind"][0] == "custom-build" {
                     unfinished.insert(message.package_id.clone());
@@ -194,8 +227,18 @@ impl<'a> Cargo<'a> {
         if !unfinished.is_empty() {
             findings.scripts_ended = Some(SystemTime::now());
         }
-        (status.success().then_some(messages))
-            .ok_or_else(|| BuildError::Compilation(self.directory.into()))
+        if status.success() {
+            return Ok(messages);
+        }
+        let directory = self
+            .directory
+            .canonicalize()
+            .map_err(file_error(self.directory))?;
+        let named = messages.iter().flat_map(|it| it.message.files());
+        let files = named.flat_map(|file| directory.ancestors().map(move |root| root.join(file)));
+        // A directory that is included by mistake may hold anything, even the world's own files.
+        findings.inputs = without_outputs(files.filter(|it| !it.is_dir()), &messages);
+        Err(BuildError::Compilation(self.directory.into()))
     }
 
     /// Crates of one name share a file there, so no other build may come between this one and

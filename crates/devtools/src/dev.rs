@@ -69,7 +69,7 @@ pub fn dev(
 #[derive(Default)]
 struct Game {
     watched: BTreeSet<PathBuf>,
-    /// What Cargo listed after any build that succeeded, since one that fails lists nothing.
+    /// Those of every build so far, since one that fails lists only a few.
     inputs: BTreeSet<PathBuf>,
     /// The files that the last build read, unless one changed under it.
     built: Option<Fingerprint>,

@@ -340,6 +340,18 @@ fn a_file_that_an_earlier_build_included_stays_watched() {
 }
 
 #[test]
+fn an_included_file_is_watched_though_no_build_has_succeeded_with_it() {
+    let files = [
+        ("game/Cargo.toml", ALONE),
+        ("game/src/lib.rs", &showing("include!(\"../map\")")),
+    ];
+    let saves = [("game/map", "\"unclosed"), ("game/map", "\"the-mended\"")];
+    assert_eq!(develop(&files, &saves, &["", "", "the-mended"]), 3);
+    let files = [files[0], files[1], saves[0]];
+    assert_eq!(develop(&files, &saves[1..], &["", "the-mended"]), 2);
+}
+
+#[test]
 fn a_lock_file_that_is_saved_during_a_build_is_published() {
     // It stands for `cargo update`.
     let script = r#"fn main() {
