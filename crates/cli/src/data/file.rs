@@ -79,7 +79,7 @@ fn read_csv(
         origin: origin.or(is_export.then_some(Origin::Export)),
         has_decimal_comma: csv.delimiter == b';',
         has_quoted_headings: cells.iter().all(|cell| cell.is_quoted),
-        is_mostly_unspaced: csv.clone().is_mostly_unspaced(),
+        is_mostly_unspaced: csv.is_mostly_unspaced(),
         is_spaced: origin == Some(Origin::Typed) || cells.iter().any(|cell| cell.is_indented),
     };
     while let Some(number) = csv.next_row(&mut cells)? {

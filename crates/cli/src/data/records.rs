@@ -125,9 +125,9 @@ impl<'a> Csv<'a> {
     }
 
     /// Whether most rows have a cell straight after a delimiter, and none after a space.
-    pub fn is_mostly_unspaced(mut self) -> bool {
-        let (mut cells, mut lead) = (Vec::new(), 0_i64);
-        while let Ok(Some(_)) = self.next_row(&mut cells) {
+    pub fn is_mostly_unspaced(&self) -> bool {
+        let (mut rest, mut cells, mut lead) = (self.clone(), Vec::new(), 0_i64);
+        while let Ok(Some(_)) = rest.next_row(&mut cells) {
             lead += match cells[1..].iter().any(|cell| cell.is_indented) {
                 true => -1,
                 false => cells[1..].iter().any(|cell| !cell.text.is_empty()).into(),
