@@ -6,7 +6,7 @@ use crate::build::{BuildError, Cargo, Findings, Reuse};
 use crate::watched::{Fingerprint, Stamp, add_package, fingerprint};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
@@ -66,6 +66,12 @@ pub fn dev(
     Ok(())
 }
 
+/// The compiler names an included file as `src/../map`.
+fn lies_in(file: &Path, directory: &Path) -> bool {
+    file.strip_prefix(directory)
+        .is_ok_and(|rest| !rest.components().any(|it| it == Component::ParentDir))
+}
+
 #[derive(Default)]
 struct Game {
     watched: BTreeSet<PathBuf>,
@@ -99,9 +105,7 @@ impl Game {
 
         let has_changed = |&(file, stamp): &(&PathBuf, &Stamp)| match before.get(file) {
             Some(old) => old != stamp,
-            None => {
-                stamp.changed >= started || watched_before.iter().any(|it| file.starts_with(it))
-            }
+            None => stamp.changed >= started || watched_before.iter().any(|it| lies_in(file, it)),
         };
         let mut is_current = before.keys().all(|file| after.contains_key(file));
         let earlier = std::mem::take(&mut self.rewrites);
