@@ -397,9 +397,13 @@ impl<D: Disk> Background<D> {
         } else {
             0
         };
-        let low = free_bytes < self.config.free_bytes_min + margin
-            || self.log_stalled
-            || (self.wanted_segment.is_some() && self.unprepared.is_none());
+        let lacks_room =
+            self.log_stalled || (self.wanted_segment.is_some() && self.unprepared.is_none());
+        let low = free_bytes < self.config.free_bytes_min + margin || lacks_room;
+        // A write that was just tried again may yet succeed.
+        if lacks_room && (!self.log_stalled || free_bytes < self.config.segment_bytes_min) {
+            output.done.push(Done::SegmentPostponed);
+        }
         if std::mem::replace(&mut self.space_low, low) != low {
             output.done.push(Done::Space { low, free_bytes });
         }

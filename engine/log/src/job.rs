@@ -250,6 +250,9 @@ pub enum Done {
     SegmentEnded {
         index: u64,
     },
+    /// There is no room for the next segment, so the present one cannot end yet. Each
+    /// [`Job::CheckSpace`] says so again.
+    SegmentPostponed,
     /// The files that pruning through this index allowed to go are gone.
     Deleted {
         through: u64,

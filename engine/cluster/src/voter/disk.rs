@@ -25,6 +25,7 @@ impl Voter {
                 self.repairs.segment_ended(index);
                 self.purges.segment_ended(cx, index);
             }
+            Done::SegmentPostponed => self.purges.segment_postponed(cx),
             Done::Deleted { through } => self.purges.deleted(cx, through),
             Done::CheckpointDamaged { position, finding } => {
                 self.checkpoints.damaged(position);

@@ -43,6 +43,12 @@ impl Purges {
         self.deleted(cx, self.deleted_through);
     }
 
+    pub fn segment_postponed(&mut self, cx: &mut Context) {
+        if self.waiting.iter().any(|purge| purge.segment_end.is_none()) {
+            self.checkpoint_failed(cx, "the disk has no room for a new segment of the log");
+        }
+    }
+
     pub fn deleted(&mut self, cx: &mut Context, through: u64) {
         self.deleted_through = through;
         let is_done = |purge: &mut Purge| purge.segment_end.is_some_and(|end| end <= through);

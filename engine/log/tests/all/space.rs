@@ -182,3 +182,19 @@ fn a_full_disk_warns_first_then_holds_syncs_and_loses_nothing() {
             .collect::<Vec<_>>()
     );
 }
+
+/// Otherwise a purge would wait for it in silence.
+#[test]
+fn a_segment_that_cannot_end_for_lack_of_room_is_reported() {
+    let disk = MemoryDisk::default();
+    let mut storage = Storage::open(disk.clone(), SMALL).unwrap();
+    append(&mut storage, 1);
+    disk.set_capacity(Some(disk.used_bytes()));
+    // This uses up the segment that was ready.
+    run(&mut storage, vec![Job::EndSegment]).unwrap();
+    let done = run(&mut storage, vec![Job::EndSegment, Job::CheckSpace]).unwrap();
+    assert!(done.contains(&Done::SegmentPostponed), "{done:?}");
+    disk.set_capacity(None);
+    let done = run(&mut storage, vec![Job::CheckSpace]).unwrap();
+    assert!(done.contains(&Done::SegmentEnded { index: 1 }), "{done:?}");
+}
