@@ -8,10 +8,11 @@
 use super::step::{Conditions, Purpose, Selected};
 use super::{Binder, Meter, SELECTIONS_MAX, too_many_selections};
 use crate::error::Result;
-use crate::rule::{Rule, Shape};
-use crate::{Filter, Scalar, Selection};
+use crate::rule::{Parts, Rule, Shape};
+use crate::{Filter, Gate, Guard, Hint, Scalar, Selection, Test};
 use smallvec::SmallVec;
 use std::rc::Rc;
+use std::sync::Arc;
 use worldkeep_schema::{ColumnMask, TableId};
 
 /// Up to this many permits cost the same as one, and as none.
@@ -49,8 +50,12 @@ pub struct HiddenSearch<'s> {
     pub bytes: usize,
 }
 
-/// What a rule comes to for one viewer, for each of its branches. A row is visible if it passes any.
-pub(super) type Permits<'a> = Vec<Vec<Conditions<'a>>>;
+/// What a rule comes to for one viewer.
+pub(super) struct Permits<'a> {
+    /// For each of its branches. A row is visible if it passes any.
+    by_branch: Vec<Vec<Conditions<'a>>>,
+    have_lapsed: bool,
+}
 
 /// What one branch's permits count as.
 #[derive(Clone, Copy)]
@@ -78,6 +83,38 @@ impl Opened {
 }
 
 impl Conditions<'_> {
+    /// What marks this settled permit's conditions in a filter. `None` if it hides nothing.
+    fn guard(&self, parts: &Parts, purpose: Purpose, has_lapsed: bool) -> Option<Arc<Guard>> {
+        let (common, gate) = (&parts.guard, &parts.guard.gate);
+        let lists_hints = matches!(purpose, Purpose::Partners) && !gate.hints().is_empty();
+        if !lists_hints && !has_lapsed && !common.has_remainder() {
+            return (*gate != Gate::default()).then(|| common.clone());
+        }
+        // A window of cells becomes keys, and so does a subquery that cannot be a link here.
+        let (remainder, domains) = (common.compared | common.linked, &self.domains);
+        let keys = gate.keys | domains.listed() & remainder & !domains.table.float_columns();
+        let mut tests = Vec::from_iter(domains.tests_of(remainder & !keys));
+        let compared = tests.iter().map(Test::columns).collect();
+        if lists_hints {
+            let hinted = ColumnMask::from_iter(gate.hints().iter().map(Hint::columns));
+            tests.extend(domains.tests_of(hinted & !(remainder | keys)));
+        }
+        let joined = self.joins.iter().flat_map(|join| &join.on);
+        Some(Arc::new(Guard {
+            gate: Gate {
+                keys,
+                flag: gate.flag.clone(),
+                lists_hints,
+            },
+            leading: common.leading,
+            revealed: common.revealed,
+            compared,
+            linked: common.linked & joined.map(|on| ColumnMask(1 << on.0)).collect(),
+            tests: tests.into(),
+            has_lapsed,
+        }))
+    }
+
     /// How many selections a settled permit counts as. Copying it takes no longer than making them.
     fn count(&self) -> usize {
         let count = match self.domains.measure(&self.tests).0 {
@@ -109,7 +146,13 @@ impl<'a> Binder<'a, '_, '_> {
         };
         let (all_permits, mut all) = (self.permits(rule, purpose)?, Selected::default());
         let listed = own.domains.listed();
-        for (shape, permits) in rule.shapes.iter().zip(all_permits.iter()) {
+        let primary_key = own.domains.table.key_columns();
+        for ((shape, parts), permits) in rule
+            .shapes
+            .iter()
+            .zip(&rule.parts)
+            .zip(&all_permits.by_branch)
+        {
             // Each side lists its own windows, so that together they make no more than was counted.
             let mut permits = permits.clone();
             // Listed values stay as they are, so most steps need no copy for each branch.
@@ -121,10 +164,13 @@ impl<'a> Binder<'a, '_, '_> {
                     &mut copy
                 }
             };
-            own.domains.settle(shape.equal);
+            let tests = parts.guard.gate.flag.iter().flat_map(|flag| &flag.tests);
+            let flagged = ColumnMask::from_iter(tests.map(Test::columns)) & !parts.guard.compared;
+            // Each cell that could not steer a search would pass over the same rows.
+            (own.domains).settle_without(shape.equal, !parts.guard.steering_columns());
             permits
                 .iter_mut()
-                .for_each(|permit| permit.domains.settle_permit(listed));
+                .for_each(|permit| permit.domains.settle_permit(listed, flagged));
             let opened = Opened::new(shape, &permits);
             let selected = self.price(own, (shape, opened), purpose)?;
             let mut made = 0;
@@ -138,9 +184,21 @@ impl<'a> Binder<'a, '_, '_> {
             };
             permits.retain(|_| selected.most > 0);
             for both in &mut permits {
+                let guard = both.guard(parts, purpose, all_permits.have_lapsed);
                 both.domains.intersect(&own.domains);
                 both.add_tests_and_joins(own);
-                both.multiply(&mut self.scratch, &mut *give);
+                // One row by the rule's own key can share its topic with whoever else follows it.
+                let is_one_row = |it: &Selection| {
+                    matches!(purpose, Purpose::Rows { .. })
+                        && [parts.guard.gate.keys, it.filter.equal] == [primary_key; 2]
+                        && it.filter.tests.len() + it.links.len() == 0
+                };
+                both.multiply(&mut self.scratch, |mut selection| {
+                    if !is_one_row(&selection) {
+                        selection.filter.guard.clone_from(&guard);
+                    }
+                    give(selection);
+                });
             }
             debug_assert!(made <= selected.most, "more selections than were paid for");
             all = match purpose {
@@ -231,7 +289,7 @@ impl<'a> Binder<'a, '_, '_> {
         // A rule has no parameters, so it looks at no arguments.
         let plan = (&rule.plan, self.arguments);
         let mut binder = Binder::new(self.catalog, plan, self.viewer, self.anchors, Meter::Rule);
-        let mut permits = Permits::new();
+        let mut by_branch = Vec::new();
         let bound =
             (rule.plan.branches.chunks(1).zip(&rule.shapes)).try_for_each(|(branch, shape)| {
                 let mut found = Vec::with_capacity(1);
@@ -246,12 +304,15 @@ impl<'a> Binder<'a, '_, '_> {
                     (first.domains).add_listed(others.iter().map(|other| &other.domains));
                     found.truncate(1);
                 }
-                permits.push(found);
+                by_branch.push(found);
                 Ok(())
             });
         binder.finish();
-        self.anchors.close_rule().and(bound)?;
-        let permits = Rc::new(permits);
+        let have_lapsed = bound.map(|()| self.anchors.take_lapse())?;
+        let permits = Rc::new(Permits {
+            by_branch,
+            have_lapsed,
+        });
         self.permits.push((key, permits.clone()));
         Ok(permits)
     }
