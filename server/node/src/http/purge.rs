@@ -36,19 +36,32 @@ pub(super) async fn purge(
         Outcome::Refused(refusal) => return Err(refusal_error(&refusal)),
         _ => unreachable!("a purge is no transaction"),
     };
-    (gateway.node.router.command(Command::Purge).await).map_err(|error| match error {
-        // This is no doubt: without a new checkpoint, the old files stay.
-        CommandError::Disk(cause) => {
-            let problem =
-                format!("it could not write a checkpoint, so its old files stay: {cause}");
-            HttpError::new(StatusCode::INSUFFICIENT_STORAGE, "refused", problem)
-        }
-        other => other.into(),
-    })?;
+    (gateway.node.router.command(Command::Purge).await).map_err(purge_error)?;
     tracing::info!(by = %caller.principal.identity, "purged the disk");
     Json::ok(if list_kept {
         json!({ "kept": Vec::from_iter(kept.lines()) })
     } else {
         json!({})
     })
+}
+
+fn purge_error(error: CommandError) -> HttpError {
+    match error {
+        // This is no doubt: without a new checkpoint, the old files stay.
+        CommandError::Disk(cause) => {
+            let problem =
+                format!("it could not write a checkpoint, so its old files stay: {cause}");
+            HttpError::new(StatusCode::CONFLICT, "refused", problem)
+        }
+        other => other.into(),
+    }
+}
+
+/// Commands take a status that the docs do not give `refused` for a proxy's, and hide the cause.
+#[test]
+fn a_full_disk_is_answered_as_a_refusal() {
+    use axum::response::IntoResponse;
+    let error = purge_error(CommandError::Disk("no room".into()));
+    assert!(error.message().ends_with("no room"));
+    assert_eq!(error.into_response().status(), StatusCode::CONFLICT);
 }
