@@ -95,6 +95,7 @@ impl Gathered {
         self.bytes
     }
 
+    /// With each leaf's copy of its first, which doubles long keys.
     pub fn key_bytes(&self) -> usize {
         self.key_bytes
     }
@@ -123,6 +124,7 @@ impl Gathered {
         if count > LEAF_ENTRIES_MAX || count > 1 && bytes > LEAF_BYTES_MAX {
             let [keys, values] =
                 [&mut leaf.keys, &mut leaf.values].map(|it| it.split_off(count / 2));
+            self.key_bytes += keys.get(0).len();
             self.leaves
                 .insert(keys.get(0).into(), Leaf { keys, values });
         }
@@ -135,7 +137,7 @@ impl Gathered {
         self.bytes -= leaf.get_mut().values.remove_last();
         self.len -= 1;
         if leaf.get().keys.ends.is_empty() {
-            leaf.remove();
+            self.key_bytes -= leaf.remove_entry().0.len();
         }
     }
 
@@ -169,6 +171,23 @@ impl Gathered {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn every_copy_of_a_long_key_is_counted() {
+        let held = |it: &Gathered| -> usize {
+            let leaves = it.leaves.iter();
+            (leaves.map(|(first, leaf)| first.len() + leaf.keys.bytes.len())).sum()
+        };
+        let mut gathered = Gathered::default();
+        for byte in 0..100 {
+            gathered.insert(&[byte; 16_384], &[]);
+            assert_eq!(gathered.key_bytes(), held(&gathered));
+        }
+        for _ in 0..100 {
+            gathered.remove_last();
+            assert_eq!(gathered.key_bytes(), held(&gathered));
+        }
+    }
 
     #[test]
     fn it_holds_what_a_map_does() {
