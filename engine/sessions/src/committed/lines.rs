@@ -11,12 +11,19 @@ use std::time::Duration;
 use worldkeep_schema::Principal;
 use worldkeep_views::Viewer;
 
-/// Reads and catching up have two each: one for new jobs, and one for slow ones.
-pub(super) const LINES: usize = 4;
+/// A job moves on to the next line when it has taken each of these, so that none waits for the end of
+/// a far longer one. If it has to wait there it begins again, which is why they are far apart.
+const MOVES_ON_AFTER: [Duration; 4] = [
+    Duration::from_millis(10),
+    Duration::from_millis(100),
+    Duration::from_secs(1),
+    Duration::from_secs(10),
+];
+/// Reads have a set of so many lines, and catching up has another. All but the first are *slow*.
+const LINES_PER_SET: usize = MOVES_ON_AFTER.len() + 1;
+const LINES: usize = 2 * LINES_PER_SET;
 /// So many at the front of a line take turns. The others wait.
 const UNDER_WAY_MAX: usize = 4;
-/// A job that has taken this long is slow, and makes room for new ones.
-const NEW_FOR: Duration = Duration::from_millis(100);
 
 /// A viewer has one job of each kind at most.
 #[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
@@ -37,14 +44,17 @@ pub(super) struct Job {
 #[derive(Default)]
 pub(super) struct Lines {
     lines: [VecDeque<Job>; LINES],
-    /// For each player with a job in a pair of lines, its next ones.
+    /// Within each set, the slow line that had the last turn.
+    last_slow: [usize; 2],
+    /// For each player with a job in a set of lines, its next ones.
     later: BTreeMap<(Key, bool), VecDeque<Job>>,
     all: BTreeSet<(Viewer, Kind)>,
 }
 
 impl Job {
     fn line(&self) -> usize {
-        2 * usize::from(self.kind == Kind::CatchUp) + usize::from(self.used >= NEW_FOR)
+        let moves = MOVES_ON_AFTER.partition_point(|&time| time <= self.used);
+        LINES_PER_SET * usize::from(self.kind == Kind::CatchUp) + moves
     }
 
     fn turn_key(&self) -> (Key, bool) {
@@ -63,6 +73,17 @@ impl Lines {
             .iter()
             .flat_map(|line| line.iter().take(UNDER_WAY_MAX));
         under_way.any(|job| (job.viewer, job.kind) == (viewer, kind))
+    }
+
+    /// Of each set, the first line and one slow one, so that more lines make no longer turn.
+    pub fn for_next_turn(&mut self) -> impl Iterator<Item = usize> + use<> {
+        let of_sets = [0, 1].map(|set| {
+            let (first, last) = (set * LINES_PER_SET, &mut self.last_slow[set]);
+            let mut slow = (*last + 1..LINES_PER_SET).chain(1..=*last);
+            *last = (slow.find(|it| !self.lines[first + it].is_empty())).unwrap_or(1);
+            [first, first + *last]
+        });
+        of_sets.into_iter().flatten()
     }
 
     /// A line gets all of a turn's time once it is full.
@@ -95,6 +116,11 @@ impl Lines {
             true => line.insert(line.len().min(UNDER_WAY_MAX - 1), job),
             false => line.push_back(job),
         }
+    }
+
+    /// Whether a job of the same player waits for this one, and has had less time.
+    pub fn holds_up_shorter(&self, job: &Job) -> bool {
+        (self.later[&job.turn_key()].iter()).any(|it| it.used < job.used)
     }
 
     pub fn end(&mut self, job: &Job) {

@@ -4,7 +4,7 @@
 //! goes on in slices, in a [line](super::lines). The thread never idles while there is work.
 
 use super::Committed;
-use super::lines::{Job, Kind, LINES};
+use super::lines::{Job, Kind};
 use crate::messages::{Greeting, Read};
 use std::time::Duration;
 use worldkeep_protocol::QueryId;
@@ -33,7 +33,7 @@ impl Committed {
         {
             self.try_first(viewer, task);
         }
-        for line in 0..LINES {
+        for line in self.lines.for_next_turn() {
             let end = self.stopwatch() + self.lines.part_for(line, self.config.read_turn);
             while self.has_room(end)
                 && let Some(job) = self.lines.take_next(line)
@@ -76,6 +76,7 @@ impl Committed {
     fn go_on_with(&mut self, mut job: Job, line: usize) {
         let (Job { viewer, kind, .. }, start) = (&job, self.stopwatch());
         let (viewer, kind) = (*viewer, *kind);
+        let reached = self.views().offset_of(viewer);
         let next = self.work_a_slice(viewer, &mut job.task, kind == Kind::Rows);
         let time = self.stopwatch() - start;
         job.used += time;
@@ -87,7 +88,14 @@ impl Committed {
             next.inspect(|&kind| self.line_up(viewer, kind, job.task));
             return;
         }
-        self.lines.put_back(job, line);
+        // Catching up may never end, but just after a commit it loses little by waiting.
+        let may_wait = kind == Kind::CatchUp && self.views().offset_of(viewer) != reached;
+        if may_wait && self.lines.holds_up_shorter(&job) {
+            self.lines.end(&job);
+            self.lines.add(job);
+        } else {
+            self.lines.put_back(job, line);
+        }
         if self.rest_if_waiting(viewer, kind) && kind == Kind::Rows {
             self.queue_catching_up(viewer);
         }

@@ -180,9 +180,13 @@ pub mod casino {
 }
 
 /// Passes every card so many times.
-fn ask(rig: &mut Rig, player: u32, passes: u32) -> Peer {
+fn passing(passes: u32) -> String {
     let ors = Vec::from_iter((0..passes).map(|n| format!("id <> {n}"))).join(" OR ");
-    let query = Query::new(format!("SELECT * FROM card WHERE shown > 0 AND ({ors})"));
+    format!("SELECT * FROM card WHERE shown > {passes} AND ({ors})")
+}
+
+fn ask(rig: &mut Rig, player: u32, passes: u32) -> Peer {
+    let query = Query::new(passing(passes));
     let peer = rig.join(hello(player, &[]));
     rig.send(peer, &ClientMessage::Query { ticket: 1, query });
     peer
@@ -195,8 +199,7 @@ fn is_answered(rig: &Rig, peer: Peer) -> bool {
     })
 }
 
-#[test]
-fn slow_reads_end_and_keep_no_other_read_waiting() {
+fn rig_with_cards() -> Rig {
     let mut rig = Rig::new(Config::default());
     let admin = rig.join(hello(0, &[]));
     let publish = Publish::new(native_module(&casino::MODULE).to_vec());
@@ -207,6 +210,38 @@ fn slow_reads_end_and_keep_no_other_read_waiting() {
     rig.request(admin, Action::Call { call, arguments });
     rig.run_ms(10);
     assert_eq!(rig.rows("card"), 20_000);
+    rig
+}
+
+#[test]
+fn a_slow_read_does_not_wait_for_the_end_of_far_slower_ones() {
+    let mut rig = rig_with_cards();
+    // Each takes 4 s, and the other 150 ms.
+    let texts = Vec::from_iter((500..508).map(passing));
+    let queries = Vec::from_iter(texts.iter().map(String::as_str));
+    let slowest = Vec::from_iter((1..=4).map(|player| rig.join(hello(player, &queries))));
+    rig.run_ms(6000);
+    let other = ask(&mut rig, 7, 150);
+    rig.run_ms(1000);
+    assert!(is_answered(&rig, other));
+    for peer in slowest {
+        assert!(blocks(&rig, peer).is_empty() && rig.heard(peer).close_reason().is_none());
+    }
+}
+
+#[test]
+fn a_short_read_waits_little_for_a_crowd_of_slow_ones() {
+    let mut rig = rig_with_cards();
+    (1..=60).for_each(|player| _ = ask(&mut rig, player, 300));
+    rig.run_ms(100);
+    let other = ask(&mut rig, 61, 3);
+    rig.run_ms(1000);
+    assert!(is_answered(&rig, other));
+}
+
+#[test]
+fn slow_reads_end_and_keep_no_other_read_waiting() {
+    let mut rig = rig_with_cards();
     // Each takes 300 ms.
     let slow = Vec::from_iter((1..=6).map(|player| ask(&mut rig, player, 300)));
     rig.run_ms(500);
@@ -352,4 +387,24 @@ fn a_storm_of_long_replays_ends_in_time_and_keeps_no_other_read_waiting() {
     let were_replayed = followers.iter().filter(|&&it| blocks(&rig, it).len() == 1);
     let count = were_replayed.count();
     assert!((4..100).contains(&count), "{count}");
+}
+
+#[test]
+fn a_view_keeps_up_beside_one_that_cannot_on_its_players_other_connection() {
+    const FOLLOWER: &str =
+        "SELECT n.* FROM note n JOIN note me ON n.text > me.text WHERE me.id = 0";
+    let mut rig = rig_with_notes(60_000);
+    let author = rig.join(hello(2, &[]));
+    let texts = Vec::from_iter((1..=40).map(|id| format!("{FOLLOWER} AND n.id >= {id}")));
+    let costly = rig.join(hello(1, &Vec::from_iter(texts.iter().map(String::as_str))));
+    let modest = rig.join(hello(1, &[FOLLOWER, FIRST_NOTE]));
+    rig.run_ms(1000);
+    for step in 1..=120 {
+        rig.request(author, rig.writing(0, vec![step]));
+        rig.run_ms(100);
+        let lag = rig.world().offset().0 - rig.heard(modest).offset.0;
+        assert!(lag < 10, "{lag} commits behind at step {step}");
+    }
+    assert!(blocks(&rig, costly).len() > 1);
+    assert_eq!(blocks(&rig, modest).len(), 1);
 }
