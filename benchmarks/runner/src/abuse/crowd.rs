@@ -12,6 +12,10 @@ use worldkeep_client::{Client, ClientId, Event, Pool, Query, SocketOptions};
 pub const MOVERS: u32 = 1_000;
 /// These only drop their connections and come back.
 const RETURNERS: u32 = 100;
+/// Each of its steps makes its view pass over 40,000 rows twice.
+const SLOW_VIEWER: u32 = MOVERS + RETURNERS;
+const SLOW_VIEW: &str = "SELECT u.* FROM unit u JOIN unit me \
+    ON u.score BETWEEN me.score + 9000000 AND me.score + 13000000 WHERE me.id = :id AND u.zone < u.x";
 const PLAY: Duration = Duration::from_secs(5);
 /// What has no answer this long after the end is infinitely late, as is anything refused.
 const GRACE: Duration = Duration::from_secs(2);
@@ -25,13 +29,15 @@ enum Act {
     Call,
     Query,
     Reconnect,
+    SlowMove,
 }
 
 /// Each with its name, and how many are due in a second.
-const ACTS: [(Act, &str, u32); 3] = [
+const ACTS: [(Act, &str, u32); 4] = [
     (Act::Call, "calls", 5_000),
     (Act::Query, "queries", 500),
     (Act::Reconnect, "reconnects", 100),
+    (Act::SlowMove, "slow-view", 10),
 ];
 
 pub struct Crowd {
@@ -41,12 +47,11 @@ pub struct Crowd {
     next_steps: Vec<i32>,
     /// When each unanswered act was due. A client's answers come in order.
     unanswered: HashMap<(ClientId, Act), VecDeque<Instant>>,
-    waits: Waits,
+    waits: [Vec<Duration>; ACTS.len()],
 }
 
 /// Of the acts that succeeded.
-#[derive(Default)]
-pub struct Waits([Vec<Duration>; ACTS.len()]);
+pub struct Waits(Vec<Vec<Duration>>);
 
 fn zone_of(player: u32) -> Query {
     Query::new("SELECT * FROM unit WHERE zone = :zone").bind("zone", player / Unit::PER_ZONE)
@@ -59,29 +64,32 @@ fn due_in_all(per_second: u32) -> u32 {
 impl Crowd {
     pub fn new(world: &World) -> Result<Crowd> {
         let (mut pool, mut players) = (Pool::new()?, Vec::new());
-        for player in 0..MOVERS + RETURNERS {
+        for player in 0..=SLOW_VIEWER {
             let mut client = Client::new(world.player(&format!("player {player}")).table::<Unit>());
-            client.subscribe(zone_of(player % MOVERS))?;
+            client.subscribe(match player {
+                SLOW_VIEWER => Query::new(SLOW_VIEW).bind("id", player),
+                _ => zone_of(player % MOVERS),
+            })?;
             players.push(pool.add(client, SocketOptions::default())?);
         }
-        let (unanswered, waits) = Default::default();
         let mut crowd = Crowd {
             pool,
             players,
-            next_steps: vec![1; MOVERS as usize],
-            unanswered,
-            waits,
+            next_steps: vec![1; SLOW_VIEWER as usize + 1],
+            unanswered: HashMap::new(),
+            waits: Default::default(),
         };
         ensure!(crowd.recovers()?, "the players could not log in");
         Ok(crowd)
     }
 
-    pub fn play(&mut self) -> Result<Waits> {
+    pub fn play(&mut self, has_slow_view: bool) -> Result<Waits> {
         let (started, mut done) = (Instant::now(), [0; ACTS.len()]);
-        self.waits = Waits::default();
+        let acts = ACTS.len() - usize::from(!has_slow_view);
+        self.waits = Default::default();
         loop {
             let now = Instant::now();
-            for ((act, _, per_second), done) in ACTS.into_iter().zip(&mut done) {
+            for ((act, _, per_second), done) in ACTS.into_iter().zip(&mut done[..acts]) {
                 while *done < due_in_all(per_second)
                     && let due = started + Duration::from_secs(1) * *done / per_second
                     && due <= now
@@ -91,7 +99,7 @@ impl Crowd {
                 }
             }
             if now > started + PLAY + GRACE || now > started + PLAY && self.is_calm() {
-                return Ok(std::mem::take(&mut self.waits));
+                return Ok(Waits(self.waits[..acts].to_vec()));
             }
             self.poll()?;
         }
@@ -116,11 +124,12 @@ impl Crowd {
         let player = match act {
             Act::Call | Act::Query => number % MOVERS,
             Act::Reconnect => MOVERS + number % RETURNERS,
+            Act::SlowMove => SLOW_VIEWER,
         };
         let id = self.players[player as usize];
         let client = self.pool.client_mut(id);
         match act {
-            Act::Call => {
+            Act::Call | Act::SlowMove => {
                 let by = self.next_steps[player as usize];
                 self.next_steps[player as usize] = -by;
                 client.call(&Shift { id: player, by })?;
@@ -144,7 +153,7 @@ impl Crowd {
             // One connection answers all the reconnects that were due before it.
             let answered = if act == Act::Reconnect { dues.len() } else { 1 };
             let waits = dues.drain(..answered).map(|due| due.elapsed());
-            self.waits.0[act as usize].extend(waits.filter(|_| succeeded));
+            self.waits[act as usize].extend(waits.filter(|_| succeeded));
         })?;
         std::thread::sleep(NAP);
         Ok(())

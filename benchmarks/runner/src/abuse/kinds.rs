@@ -17,6 +17,8 @@ pub struct Kind {
     /// What each connection subscribes to.
     pub standing: fn(&mut Rng) -> Vec<Query>,
     pub misdeed: Misdeed,
+    /// Whether one of the ordinary players keeps moving a slow view.
+    pub has_slow_view: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -30,13 +32,10 @@ pub enum Misdeed {
     StopReading,
 }
 
-pub const KINDS: [Kind; 18] = [
+pub const KINDS: [Kind; 21] = [
     doing("small-queries", Misdeed::Ask(|_| lowest(1_000))),
     doing("large-queries", Misdeed::Ask(|_| lowest(290_000))),
-    doing(
-        "scans",
-        Misdeed::Ask(|_| "SELECT * FROM unit WHERE y = -1".into()),
-    ),
+    doing("scans", Misdeed::Ask(scan)),
     doing(
         "sorts",
         Misdeed::Ask(|_| "SELECT * FROM unit ORDER BY y DESC LIMIT 10".into()),
@@ -50,19 +49,16 @@ pub const KINDS: [Kind; 18] = [
     watching("rankings", rankings),
     watching("wide-joins", wide_joins),
     Kind {
-        name: "logins",
-        standing: everything,
         misdeed: Misdeed::LogInAnew,
+        ..watching("logins", everything)
     },
     Kind {
-        name: "reconnects",
-        standing: everything,
         misdeed: Misdeed::Reconnect,
+        ..watching("reconnects", everything)
     },
     Kind {
-        name: "not-reading",
-        standing: everything,
         misdeed: Misdeed::StopReading,
+        ..watching("not-reading", everything)
     },
     doing("call-flood", Misdeed::Call(cheap_call)),
     doing(
@@ -73,6 +69,9 @@ pub const KINDS: [Kind; 18] = [
         "slow-calls",
         Misdeed::Call(|client, _| client.call(&Ponder { rounds: u32::MAX })),
     ),
+    beside_slow_view(doing("slow-view-alone", Misdeed::None)),
+    beside_slow_view(doing("slow-view-and-scans", Misdeed::Ask(scan))),
+    beside_slow_view(watching("slow-view-and-followers", followers)),
 ];
 
 const fn doing(name: &'static str, misdeed: Misdeed) -> Kind {
@@ -80,6 +79,7 @@ const fn doing(name: &'static str, misdeed: Misdeed) -> Kind {
         name,
         standing: |_| Vec::new(),
         misdeed,
+        has_slow_view: false,
     }
 }
 
@@ -88,7 +88,19 @@ const fn watching(name: &'static str, standing: fn(&mut Rng) -> Vec<Query>) -> K
         name,
         standing,
         misdeed: Misdeed::None,
+        has_slow_view: false,
     }
+}
+
+const fn beside_slow_view(kind: Kind) -> Kind {
+    Kind {
+        has_slow_view: true,
+        ..kind
+    }
+}
+
+fn scan(_: &mut Rng) -> Query {
+    "SELECT * FROM unit WHERE y = -1".into()
 }
 
 fn lowest(units: i32) -> Query {

@@ -14,7 +14,7 @@ use kinds::{KINDS, Kind};
 use std::sync::atomic::{AtomicBool, Ordering};
 use worldkeep_bench_module::{Populate, Unit};
 
-/// More than one query may read.
+/// More than one query may return.
 const UNITS: u32 = 900_000;
 const UNITS_PER_CALL: u32 = 250;
 const SIDE: u32 = UNITS.isqrt();
@@ -32,7 +32,7 @@ pub fn names<'a>() -> impl Iterator<Item = &'a str> {
 
 pub fn run(wanted: &[&str]) -> Result<()> {
     let mut scene = Scene::new()?;
-    scene.crowd.play()?.report("abuse/alone");
+    scene.crowd.play(false)?.report("abuse/alone");
     for kind in KINDS.iter().filter(|kind| wanted.contains(&kind.name)) {
         for connections in CONNECTIONS {
             if !scene.crowd.recovers()? {
@@ -63,7 +63,7 @@ impl Scene {
         );
         let waits = std::thread::scope(|scope| {
             let abuser = scope.spawn(|| abuser::run(kind, &config, connections, &over));
-            let waits = self.crowd.play();
+            let waits = self.crowd.play(kind.has_slow_view);
             over.store(true, Ordering::Relaxed);
             abuser.join().expect("the abuser failed").and(waits)
         })?;
