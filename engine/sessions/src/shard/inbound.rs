@@ -3,7 +3,9 @@
 use super::requests::{Worth, screen};
 use super::{ConnectionId, Phase, Shard};
 use crate::messages::{Greeting, Question, Read};
-use worldkeep_protocol::{ClientMessage, CloseReason, DECODED_BYTES_MAX, Features, Hello, VERSION};
+use worldkeep_protocol::{
+    ClientMessage, CloseReason, DECODED_BYTES_MAX, Features, Hello, ServerMessage, VERSION,
+};
 use worldkeep_schema::{Clock, Codec, DecodeError, Moment, Reader};
 
 /// Messages that change nothing, in one sweep's time. A reconnect repeats a window of requests.
@@ -15,6 +17,7 @@ const NO_HELLO: &str = "the first message must be a Hello";
 impl Shard {
     /// One binary WebSocket message has arrived.
     pub fn received(&mut self, clock: Clock, connection: ConnectionId, message: &[u8]) {
+        self.clock = clock;
         if let Err(reason) = self.read_messages(clock, connection, message) {
             self.close(connection, reason);
         }
@@ -55,7 +58,11 @@ impl Shard {
                     self.count_held(clock.now, held);
                 }
                 Phase::Opening | Phase::Admitted => {
-                    return Err(malformed("a message came before the Welcome"));
+                    let Ok((ClientMessage::Goodbye, _)) = decode(&mut reader) else {
+                        return Err(malformed("a message came before the Welcome"));
+                    };
+                    // The login goes on, since only it can end a session that the Hello resumes.
+                    self.connections[id.0 as usize].said_goodbye = true;
                 }
                 Phase::Live(_) => {
                     let (message, held) = decode(&mut reader)?;
@@ -150,7 +157,13 @@ impl Shard {
                 session.requests.acknowledge(through, &mut self.uplink)?
             }
             ClientMessage::Goodbye => {
-                session.said_goodbye = true;
+                connection.said_goodbye = true;
+                Worth::Nothing
+            }
+            ClientMessage::Ping => {
+                let frame = &mut self.frames[slot as usize];
+                frame.message(&ServerMessage::Pong(self.clock.wall));
+                self.pacer.hurry(slot, frame);
                 Worth::Nothing
             }
             ClientMessage::Unknown(_) => Worth::Nothing,
@@ -176,7 +189,7 @@ impl Shard {
         if !connection.sealed.is_empty() || connection.blocked.is_some() {
             return;
         }
-        if session.said_goodbye && session.requests.is_idle() {
+        if connection.said_goodbye && session.requests.is_idle() {
             self.end_session(slot);
             self.closing.push(slot);
         } else if let Some(read) = session.reads.start() {

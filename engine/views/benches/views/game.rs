@@ -147,6 +147,7 @@ pub fn edge() {
         );
     };
     measure(&mut bench, "edge/apply_alone", false);
+    bench.world.keep_added_indexes();
     bench.views = Views::new(&bench.world, Limits::default());
     measure(&mut bench, "edge/no_viewers", true);
     (0..EDGE_VIEWERS).for_each(|n| _ = bench.subscribe(n, queries(n)));

@@ -8,30 +8,20 @@ use crate::topics::{Fit, Group, GroupId, Topics};
 use foldhash::fast::FixedState;
 use hashbrown::{HashMap, HashSet};
 use std::cell::RefCell;
-use worldkeep_query::{Filter, Key, Table};
+use std::hash::BuildHasher;
+use worldkeep_query::{Filter, Selection, Table};
 use worldkeep_schema::{ColumnMask, Offset};
-use worldkeep_search::{Budget, Snapshot, conceal_order, work};
+use worldkeep_search::{Snapshot, conceal_order, work};
 use worldkeep_state::Change;
-
-/// A row's key is tested in a fraction of the time that reading it counts for.
-const UNINDEXED_ROWS_PER_WORK: usize = 8;
 
 /// What one commit has followed so far.
 #[derive(Default)]
 pub(super) struct Joins {
     /// The work of each search for rows, and whether they could all be routed.
-    searches: HashMap<Filter, (usize, bool), FixedState>,
-    /// The causes that have counted each.
-    counted: HashSet<(Cause, Filter), FixedState>,
+    searches: HashMap<Vec<Selection>, (usize, bool), FixedState>,
+    /// The causes that have counted each, by its hash.
+    counted: HashSet<(Cause, u64), FixedState>,
     steady: RefCell<Steady>,
-    unindexed: Vec<Unindexed>,
-}
-
-/// The values of some columns whose rows a rule's link needs, and no index finds.
-struct Unindexed {
-    group: GroupId,
-    columns: ColumnMask,
-    keys: HashSet<Key>,
 }
 
 /// Whether the rows with some key have one that passes a filter, both before and after the commit.
@@ -58,12 +48,11 @@ impl Partner<'_> {
             return false;
         }
         let on = self.on.iter().map(|&(_, far)| (far, far));
-        let Some(peers) = Filter::joining(self.table, (self.table, self.row), on) else {
+        let peers = Filter::joining(self.table, (self.table, self.row), on);
+        let Some(peers) = peers.and_then(|it| it.with_key_of(filter, self.table)) else {
             return false;
         };
-        let peers = peers.with_key_of(filter, self.table);
-        let has_any =
-            |at: Snapshot, peers: &Filter| at.scan_both(peers, Some(filter)).next().is_some();
+        let has_any = |at: Snapshot, peers: &Filter| at.has_any(peers, filter);
         let is_steady = |(peers, _): &(Filter, _)| {
             has_any(after, peers) && has_any(after.at(Offset(after.offset.0 - 1)), peers)
         };
@@ -92,17 +81,25 @@ impl<'a> Matching<'a, '_, '_> {
             if link.table != change.table || !matters || near.holds_events() {
                 continue;
             }
-            let images = [(change.old, change.new), (change.new, change.old)];
-            let images = images
-                .into_iter()
-                .filter_map(|(row, other)| Some((row?, other)));
+            let (router, far) = (&*self.router, after.catalog.table(link.table));
+            let images = [
+                (router.before(), change.old, change.new),
+                (after, change.new, change.old),
+            ];
+            let images = images.map(|(at, row, other)| {
+                Some((
+                    row.filter(|row| router.passes_gate(at, (id, &link.gate), (far, row)))?,
+                    other,
+                ))
+            });
+            let images = images.into_iter().flatten();
             // After `NOT IN`, a NULL joins whatever there is.
             let nulls = Filter::null_in(near, link.on[0].0).filter(|_| link.kind.negated);
             let ways = std::iter::once(None).chain(nulls.as_ref().map(Some));
             for (nulls, (row, other)) in ways.flat_map(|way| images.clone().map(move |i| (way, i)))
             {
                 let partner = Partner {
-                    table: after.catalog.table(change.table),
+                    table: far,
                     row,
                     twin: other.filter(|_| !is_moved || nulls.is_some()),
                     on: if nulls.is_some() { &[] } else { &link.on },
@@ -115,21 +112,23 @@ impl<'a> Matching<'a, '_, '_> {
                 let on = link.on.iter().map(|&(near, far)| (far, near));
                 let joined =
                     (nulls.cloned()).or_else(|| Filter::joining(near, (partner.table, row), on));
-                searches.extend(joined.map(|joined| (joined, causes)));
+                // A player picks the values of its own links, but not those of a rule's.
+                let rows = joined.map(|joined| match link.kind.of_rule {
+                    true => vec![joined.into()],
+                    false => group.permitted_rows(joined),
+                });
+                searches.extend(rows.map(|rows| (rows, causes)));
             }
         }
         for (joined, causes) in searches {
-            if !near.is_indexed_by(joined.equal) {
-                self.note_unindexed(id, joined);
-                continue;
-            }
             let (work, is_done) = self.add_rows_of(topics, &joined);
+            let search = FixedState::default().hash_one(&joined);
             for cause in causes {
                 self.router
                     .broken
                     .get_mut()
                     .extend((!is_done).then_some(cause));
-                if self.joins.counted.insert((cause, joined.clone())) {
+                if self.joins.counted.insert((cause, search)) {
                     self.router.put_down_to(cause, work);
                 }
             }
@@ -138,21 +137,29 @@ impl<'a> Matching<'a, '_, '_> {
     }
 
     /// Does that once in a commit. Returns its price, and whether it could be finished.
-    fn add_rows_of(&mut self, topics: &mut Topics, joined: &Filter) -> (usize, bool) {
+    fn add_rows_of(&mut self, topics: &mut Topics, joined: &[Selection]) -> (usize, bool) {
         if let Some(&known) = self.joins.searches.get(joined) {
             return known;
         }
+        let Some(table) = joined.first().map(|it| it.filter.table) else {
+            return (0, true);
+        };
         let (router, most) = (&self.router, self.router.search_work_max);
         let (rows, work) = router.search(router.after, (0, most), |after| {
-            let mut rows = Vec::from_iter(after.scan(joined));
-            if !after.catalog.table(joined.table).is_public() {
+            // Too many rows are not even begun, so that they hold up nobody else.
+            let least: usize = joined.iter().map(|it| after.least_rows_to_pass(it)).sum();
+            let mut rows = (least <= most).then(|| after.rows_of(joined).into_vec())?;
+            if !after.catalog.table(table).is_public() {
                 conceal_order(&mut rows);
             }
-            rows
+            Some(rows)
         });
+        let rows = rows.flatten();
         let price = work + rows.as_ref().map_or(0, Vec::len) * work::UNWRITTEN_ROW;
-        let is_done = rows.is_some_and(|rows| self.add_unwritten(topics, joined.table, rows));
-        self.joins.searches.insert(joined.clone(), (price, is_done));
+        let is_done = rows.is_some_and(|rows| self.add_unwritten(topics, table, rows));
+        self.joins
+            .searches
+            .insert(joined.to_vec(), (price, is_done));
         (price, is_done)
     }
 
@@ -186,59 +193,8 @@ impl<'a> Matching<'a, '_, '_> {
             });
         } else {
             let filters = group.link_filters(position, (partner.table, partner.row));
-            filters.for_each(|(filter, cause)| try_filter(filter, cause));
+            filters.for_each(|(filter, cause)| try_filter(filter, *cause));
         }
         causes
-    }
-
-    fn note_unindexed(&mut self, group: GroupId, joined: Filter) {
-        let is_it = |other: &Unindexed| (other.group, other.columns) == (group, joined.equal);
-        let position = self
-            .joins
-            .unindexed
-            .iter()
-            .position(is_it)
-            .unwrap_or_else(|| {
-                self.joins.unindexed.push(Unindexed {
-                    group,
-                    columns: joined.equal,
-                    keys: HashSet::new(),
-                });
-                self.joins.unindexed.len() - 1
-            });
-        self.joins.unindexed[position].keys.insert(joined.key);
-    }
-
-    /// Passes once over a table for all the values that the commit changed, or over the rows that
-    /// are watched if those are fewer. All such passes together may take `work_max`.
-    pub(super) fn add_unindexed(&mut self, topics: &mut Topics, work_max: usize) {
-        let budget = Budget::new(work_max.saturating_mul(UNINDEXED_ROWS_PER_WORK));
-        let after = self.router.after.spending(&budget);
-        for Unindexed {
-            group,
-            columns,
-            keys,
-        } in std::mem::take(&mut self.joins.unindexed)
-        {
-            let table = after.catalog.table(topics[group].form.table);
-            let whole = Filter::all(table.id());
-            let mut filters = vec![&whole];
-            if after.rows_to_pass(&whole) > topics.len() && budget.spend(topics.len()) {
-                let own = topics.iter().filter(|topic| topic.group == group);
-                let watched = Vec::from_iter(own.map(|topic| &topic.selection().filter));
-                let rows = watched.iter().map(|f| after.rows_to_pass(f) + work::LOOKUP);
-                if rows.sum::<usize>() < after.rows_to_pass(&whole) {
-                    filters = watched;
-                }
-            }
-            let candidates = filters.into_iter().flat_map(|filter| after.scan(filter));
-            let mut rows =
-                Vec::from_iter(candidates.filter(|row| keys.contains(&table.key_of(row, columns))));
-            conceal_order(&mut rows);
-            if budget.is_exhausted() || !self.add_unwritten(topics, table.id(), rows) {
-                self.router.broken.get_mut().push(Cause::Group(group));
-            }
-        }
-        (self.router.searched).set(self.router.searched.get() + budget.spent());
     }
 }

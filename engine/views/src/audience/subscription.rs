@@ -7,7 +7,7 @@ use crate::plans::{Plans, Prepared};
 use crate::topics::{Contest, Role, Topics};
 use hashbrown::HashSet;
 use smallvec::{Array, SmallVec};
-use std::cell::{LazyCell, RefCell};
+use std::cell::RefCell;
 use std::sync::Arc;
 use worldkeep_protocol::{Query, QueryError, QueryId};
 use worldkeep_query::{
@@ -50,6 +50,7 @@ struct TopicFinder<'a, 'b, 't> {
     count: usize,
     bytes: usize,
     worst_case: WorstCase,
+    has_lapsed: bool,
 }
 
 impl StandingQuery {
@@ -126,6 +127,7 @@ impl Subscription {
             count: 0,
             bytes: 0,
             worst_case: WorstCase::default(),
+            has_lapsed: false,
         };
         let bound = self.find_topics(&mut finder, viewer);
         bound.map_err(|error| blame(self.query.id, error))?;
@@ -215,8 +217,6 @@ impl TopicFinder<'_, '_, '_> {
                             tests: link.filter.tests.clone(),
                             ..joined
                         })
-                        // The row's value may replace one that a rule fixed, and lead to hidden rows.
-                        .filter(|partners| partners.implies(&link.filter, far))
                 }
             };
             if let Some(partners) = partners {
@@ -237,8 +237,8 @@ impl<'a> Anchors<'a> for TopicFinder<'a, '_, '_> {
         let rows = self.snapshot.followed_rows(&selections);
         self.worst_case
             .add_followed(selections.len(), &rows, meter)?;
-        let visible = LazyCell::new(|| HashSet::<&[u8]>::from_iter(rows.iter().copied()));
         let (snapshot, is_open) = (self.snapshot, meter == Meter::Open);
+        self.has_lapsed |= meter == Meter::Rule && snapshot.has_lapsed(&selections, used, &rows);
         for mut selection in selections {
             let mut used = used;
             if !selection.links.is_empty() {
@@ -248,19 +248,28 @@ impl<'a> Anchors<'a> for TopicFinder<'a, '_, '_> {
                 let may_be_hidden = || {
                     meter == Meter::Hidden
                         && links.iter().any(|link| link.kind.of_rule)
-                        && !snapshot.scan(filter).any(|row| visible.contains(row))
+                        && snapshot
+                            .rows_of(std::slice::from_ref(&selection))
+                            .is_empty()
                 };
-                let is_one = table.is_identified_by(filter.non_null(table)) && !may_be_hidden();
+                let is_linked = filter
+                    .guard
+                    .as_ref()
+                    .is_some_and(|it| !it.linked.is_empty());
+                let is_one = table.is_identified_by(filter.non_null(table))
+                    && !(is_linked && snapshot.latest_if_old().is_some())
+                    && !may_be_hidden();
                 self.add_partners(is_open, &selection, is_one);
                 links.iter().for_each(|link| used.0 |= link.columns().0.0);
                 // Its partners change with the row, even while it has none.
                 if is_one {
+                    // The rule shows it, and it is bound again when that ends.
+                    selection.filter.guard.take_if(|_| is_linked);
                     selection.links = Box::default();
                 }
             }
             self.add(is_open, Role::Anchor { used }, selection);
         }
-        drop(visible);
         self.snapshot.budget.check().map(|()| rows)
     }
 
@@ -275,8 +284,8 @@ impl<'a> Anchors<'a> for TopicFinder<'a, '_, '_> {
         self.worst_case.add_search(self.snapshot, search)
     }
 
-    fn close_rule(&mut self) -> Result<(), QueryError> {
-        Ok(())
+    fn take_lapse(&mut self) -> bool {
+        std::mem::take(&mut self.has_lapsed)
     }
 
     fn pay(&mut self, steps: usize) -> Result<(), QueryError> {

@@ -109,10 +109,9 @@ fn fetch<'a, 'k>(
 ) -> Vec<&'a [u8]> {
     let row = |(_, key): (_, &Key)| {
         let filter = Filter {
-            table: table.id(),
             equal: key_mask(table),
             key: key.clone(),
-            tests: Box::default(),
+            ..Filter::all(table.id())
         };
         snapshot.scan(&filter).next()
     };

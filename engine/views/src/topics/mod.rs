@@ -5,19 +5,23 @@
 
 mod boxes;
 mod encoded;
+mod form;
 mod group;
+mod index;
 mod kept_order;
 mod ranking;
 
 pub(crate) use encoded::ENCODED_BYTES_MAX;
-pub(crate) use group::{Fit, Group, Role};
+pub(crate) use form::Role;
+pub(crate) use group::Group;
+pub(crate) use index::Fit;
 pub(crate) use ranking::{Boundary, Contest, Field, Move, Ranking, Standing};
 
 use crate::Limits;
 use crate::cause::Cause;
 use crate::deltas::TopicId;
 use encoded::{Encoded, Freshness};
-use group::{Form, sole_code};
+use form::{Form, sole_code};
 use hashbrown::{DefaultHashBuilder, HashMap};
 use smallvec::SmallVec;
 use std::hash::{BuildHasher, Hash};
@@ -143,10 +147,6 @@ impl Topics {
         self.groups.len()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Topic> {
-        self.topics.iter().map(|(_, topic)| topic)
-    }
-
     pub fn ids(&self) -> impl Iterator<Item = TopicId> {
         self.topics.iter().map(|(slot, _)| TopicId(slot.0))
     }
@@ -248,7 +248,7 @@ impl Topics {
         let topic = self.add(snapshot, hash, form, Subject::Selection(selection));
         let id = self[topic].group;
         let group = &mut self.groups[id.slot()];
-        group.insert((id, topic), |topic| self.topics[topic.slot()].selection());
+        group.insert((id, topic), self.topics[topic.slot()].selection());
         topic
     }
 
@@ -377,7 +377,9 @@ impl Topics {
         let (code, filter) = (sole_code(selection)?, &selection.filter);
         let fits = |Group { form, .. }: &Group| {
             (form.table, form.role) == (filter.table, role)
-                && (form.search.as_ref()).is_some_and(|s| s.exact && s.equal == filter.equal)
+                && (form.search.as_ref()).is_some_and(|s| {
+                    s.exact && s.filing.equal == filter.equal && s.gate == *filter.gate()
+                })
         };
         if !(self.recent_group).is_some_and(|id| self.groups.get(id.slot()).is_some_and(fits)) {
             self.recent_group = self.forms.get(&Form::of(role, selection)).copied();
@@ -443,7 +445,7 @@ impl Topics {
         let (role, topic) = (self.role(id), &self.topics[id.slot()]);
         let hash = match &topic.subject {
             Subject::Selection(selection) => {
-                self.groups[topic.group.slot()].remove(id, selection);
+                self.groups[topic.group.slot()].remove((topic.group, id), selection);
                 self.hash_unless_keyed(role, selection)
             }
             Subject::Ranking(ranking) => Some(self.hash(role, &ranking.contest)),

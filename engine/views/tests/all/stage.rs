@@ -33,6 +33,8 @@ pub struct Stage {
     pub caches: BTreeMap<u32, Cache>,
     queries: BTreeMap<u32, BTreeMap<QueryId, Query>>,
     /// Those who did not get the latest commit, and were not behind before it.
+    /// Whether rows that wait for the indexes that rules add are left waiting after a commit.
+    pub delays_filing: bool,
     pub evicted: Vec<(u32, Eviction)>,
     /// Those whom every commit leaves behind.
     trailing: BTreeSet<u32>,
@@ -91,7 +93,8 @@ impl Stage {
     }
 
     pub fn limited(schema: Schema, limits: Limits) -> Stage {
-        let world = World::with_schema(schema);
+        let mut world = World::with_schema(schema);
+        world.keep_added_indexes();
         Stage {
             primary: world.clone(),
             views: Views::new(&world, limits),
@@ -100,6 +103,7 @@ impl Stage {
             deltas: Deltas::default(),
             caches: BTreeMap::new(),
             queries: BTreeMap::new(),
+            delays_filing: false,
             evicted: Vec::new(),
             trailing: BTreeSet::new(),
             longest_slice: 0,
@@ -182,6 +186,8 @@ impl Stage {
             let steps = self.views.commit(&self.world, &applied, &mut self.deltas);
             delivered.append(&mut self.run(steps));
         }
+        self.world
+            .file_rows(if self.delays_filing { 0 } else { usize::MAX });
         let evicted = self.views.take_evicted().into_iter();
         self.evicted = evicted.map(|(viewer, why)| (client(viewer), why)).collect();
         if self.world.offset() > before {

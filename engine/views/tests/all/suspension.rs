@@ -99,13 +99,14 @@ fn a_parameter_keeps_its_meaning_when_its_type_is_reordered_or_its_query_is_refu
     let before = offers(["Sword", "Shield"], ["x", "y"]);
     let first_variant = || Value::Enum(0, Box::new(Value::Struct(Vec::new())));
     for (column, value) in [(1, first_variant()), (2, Value::Struct(row![1u32, 2u32]))] {
-        let Field { name, ty } = &before.tables[0].columns[column];
+        let Field { name, ty, .. } = &before.tables[0].columns[column];
         let query = || Query::new(format!("SELECT id FROM offer WHERE {name} = :wanted"));
         let mut stage = Stage::new(before.clone());
         stage
             .set(1, 0, query().bind("wanted", value.with_names(ty)))
             .unwrap();
-        stage.set(2, 0, query().bind("wanted", value)).unwrap();
+        let error = stage.set(2, 0, query().bind("wanted", value)).unwrap_err();
+        assert!(error.reason.contains("by position"), "{error}");
         let mut migration = Migration::new(&offers(["Shield", "Sword"], ["y", "x"]));
         migration.rewrite(before.tables[0].id, 0);
         stage.publish(migration, |writes| {
@@ -125,7 +126,5 @@ fn a_parameter_keeps_its_meaning_when_its_type_is_reordered_or_its_query_is_refu
         });
         assert!(stage.resnapshot_what_fits(1).is_empty());
         assert_eq!(stage.told(1), "+offer 1");
-        let error = stage.resnapshot(2).unwrap_err();
-        assert!(error.reason.contains("by position"), "{error}");
     }
 }

@@ -30,6 +30,7 @@ namespace Worldkeep
         public readonly Dialer Dialer;
         public readonly Subscriptions Subscriptions = new Subscriptions();
         public readonly Questions Questions = new Questions();
+        public readonly ServerClock ServerClock = new ServerClock();
         public readonly Callbacks Callbacks = new Callbacks();
         /// <summary>Set when a connection has new steps.</summary>
         public readonly ManualResetEventSlim Arrival = new ManualResetEventSlim();
@@ -120,7 +121,7 @@ namespace Worldkeep
 
         public void Reconnect()
         {
-            reopens = phase == Phase.Closing || phase >= Phase.Syncing && wish == Wish.Close;
+            reopens = phase == Phase.Closing || phase >= Phase.Greeting && wish == Wish.Close;
             if (!reopens) wish = Wish.Reconnect;
             (StopReason, hasAskedForToken, freshToken) = (null, false, null);
         }
@@ -151,7 +152,7 @@ namespace Worldkeep
             // The calls that wait may be the next session's.
             if (!reopens && !Requests.MustSwitchNow) Flush();
             if (StopReason != null) Requests.Stop(Ending.Closed());
-            else if (phase is Phase.Syncing or Phase.Live)
+            else if (phase is Phase.Greeting or Phase.Syncing or Phase.Live)
             {
                 // Before the rows, the node has yet to repeat the outcomes.
                 if (phase == Phase.Live) outgoing.Start(ClientMessage.Acknowledge).Varint(Requests.Acknowledged).End();
@@ -207,7 +208,8 @@ namespace Worldkeep
                 isResumable = false;
             }
             link.Decoder.Announced = isResumable ? Cache.Offset : 0;
-            outgoing.Count((int)ClientMessage.Hello).Count(Wire.Version).Varint(0).String(token).Bool(options.Presence);
+            outgoing.Count((int)ClientMessage.Hello).Count(Wire.Version).Varint(Wire.ClockFeature);
+            outgoing.String(token).Bool(options.Presence);
             Requests.WriteResume(outgoing, isResumable ? Cache.Offset : (ulong?)null, token);
             Subscriptions.WriteHello(outgoing.Varint(Requests.Catalog?.Hash ?? 0), isResumable);
             Subscriptions.WriteHelloEnd(HistoryMark.Write(outgoing, History).Varint(Requests.Settled));
@@ -282,21 +284,31 @@ namespace Worldkeep
                 if (whole > 0 && outgoing.Length > Wire.MessageBytesMax) Send(whole);
             }
             if (outgoing.Length == 0 && quiet >= HeartbeatPeriod) Acknowledge();
-            if (outgoing.Length > 0) Send(outgoing.Length);
+            SendLive();
             if (Clock.Now - acknowledgedAt >= Requests.AcknowledgementDelay) Acknowledge();
         }
 
         private void Acknowledge()
         {
             Requests.WriteAcknowledgement(outgoing);
-            Send(outgoing.Length);
+            SendLive();
             acknowledgedAt = sentAt;
+        }
+
+        /// <summary>A `Ping` goes along if one is due, but not with a long message, which may have no room for it.</summary>
+        private void SendLive()
+        {
+            const int companyBytesMax = 1024;
+            if (outgoing.Length <= companyBytesMax && ServerClock.Asks(Clock.Now, outgoing.Length > 0))
+                outgoing.Start(ClientMessage.Ping).End();
+            if (outgoing.Length > 0) Send(outgoing.Length);
         }
 
         private bool WriteNext() => Subscriptions.WriteNext(outgoing) || WriteRequest() || Questions.WriteNext(outgoing);
 
         private bool WriteRequest()
         {
+            if (MustReadAhead()) return false;
             // The world would refuse a call under an id that it has given up. The outcome comes after the schema's step.
             var catalog = link.Decoder.NewestCatalog ?? Requests.Catalog;
             int start = outgoing.Length;
@@ -305,6 +317,31 @@ namespace Worldkeep
             uploads.Sent(acknowledgedAt, sequence, outgoing.Length - start);
             if (mayTimeCall) (mayTimeCall, calledAt) = (false, acknowledgedAt);
             return true;
+        }
+
+        /// <summary>
+        /// A new schema may wait behind a full backlog. So before a call is sent, the link reads up to the answer to a look-up,
+        /// which comes behind all that the node had sent.
+        /// </summary>
+        private bool MustReadAhead()
+        {
+            if (Requests.FirstUnsent is not { Intent: Intent.Run } request) return false;
+            if (!link.IsReadingAhead && !request.HasReadAhead && link.StartReadingAhead())
+            {
+                Requests.NoteReadingAhead();
+                Questions.LookUp(default, _ => { }, _ => { });
+            }
+            return link.IsReadingAhead;
+        }
+
+        /// <summary>As `Tend`, but it waits while the link reads ahead, so that the calls are sent.</summary>
+        public void SendNow()
+        {
+            Tend();
+            if (Requests.FirstUnsent == null) return;
+            link?.AwaitReadingAhead();
+            Requests.NoteReadingAhead();
+            Tend();
         }
 
         /// <summary>Sends the first bytes of `outgoing` as one message.</summary>

@@ -1,0 +1,128 @@
+//! What the topics of one group have in common.
+
+use super::index::{Filing, short_code};
+use worldkeep_query::{Gate, Link, LinkKind, LinkTurn, Selection};
+use worldkeep_schema::{ColumnMask, TableId};
+
+/// Why a topic is kept.
+#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
+pub(crate) enum Role {
+    /// Viewers get these columns of its rows.
+    Rows(ColumnMask),
+    /// Viewers are bound again when these columns of its rows change.
+    Anchor { used: ColumnMask },
+    /// Rankings choose from its rows.
+    Feed,
+}
+
+#[derive(Clone, Debug, Eq, Hash, PartialEq)]
+pub(crate) struct Form {
+    pub table: TableId,
+    pub role: Role,
+    /// `None` for rankings, which are found through their feeds.
+    pub search: Option<Search>,
+}
+
+#[derive(Clone, Debug, Eq, Hash, PartialEq)]
+pub(crate) struct Search {
+    /// A row is tried against this before any topic is looked for.
+    pub gate: Gate,
+    pub links: Box<[Join]>,
+    /// The link by whose filter the topics are indexed, unless that is their own.
+    pub driver: Option<usize>,
+    pub filing: Filing,
+    /// With a driver, the columns of their own table by which they are indexed too. A row that their
+    /// rule hides then finds none of them.
+    pub own_key: ColumnMask,
+    /// Whether a hidden row can find its topics, since their rule has a remainder.
+    pub meets_hidden: bool,
+    /// Whether having the key is all that a topic asks of a row.
+    pub exact: bool,
+    /// Whether the key and the indexed ranges are.
+    pub boxed: bool,
+}
+
+#[derive(Clone, Debug, Eq, Hash, PartialEq)]
+pub(crate) struct Join {
+    pub table: TableId,
+    pub on: Box<[(usize, usize)]>,
+    pub kind: LinkKind,
+    /// As in [`Search`], for the partners.
+    pub gate: Gate,
+    pub meets_hidden: bool,
+}
+
+/// Set if a short key is all that a selection asks of a row. Its group then knows it by this alone.
+#[inline]
+pub(super) fn sole_code(selection: &Selection) -> Option<u64> {
+    short_code([&selection.filter.key[..]].into_iter()).filter(|_| is_exact(selection))
+}
+
+#[inline]
+fn is_exact(selection: &Selection) -> bool {
+    let filter = &selection.filter;
+    selection.links.is_empty()
+        && filter.tests.is_empty()
+        && filter.safe_columns() == ColumnMask::ALL
+}
+
+impl Form {
+    pub fn of(role: Role, selection: &Selection) -> Form {
+        Form {
+            table: selection.filter.table,
+            role,
+            search: Some(Search::of(selection)),
+        }
+    }
+}
+
+impl Search {
+    fn of(selection: &Selection) -> Search {
+        let (filter, driver) = (&selection.filter, driver_of(selection));
+        let filing = Filing::of(driver.map_or(filter, |(_, link)| &link.filter));
+        let own_key =
+            driver
+                .filter(|_| filter.guard.is_some())
+                .map(|(_, link)| match link.kind.of_rule {
+                    true => filter.safe_columns() | link.columns().0,
+                    false => filter.safe_columns(),
+                });
+        let meets_hidden = filter.safe_columns() != ColumnMask::ALL;
+        let join = |link: &Link| Join {
+            table: link.filter.table,
+            on: link.on.clone(),
+            kind: link.kind,
+            gate: link.filter.gate().clone(),
+            meets_hidden: link.filter.safe_columns() != ColumnMask::ALL,
+        };
+        Search {
+            gate: filter.gate().clone(),
+            links: selection.links.iter().map(join).collect(),
+            driver: driver.map(|(position, _)| position),
+            own_key: filter.equal & own_key.unwrap_or_default(),
+            meets_hidden,
+            exact: is_exact(selection),
+            boxed: selection.links.is_empty()
+                && !meets_hidden
+                && filter.tests.len() == filing.narrowness().1,
+            filing,
+        }
+    }
+}
+
+/// A link of the rule's remainder, since a row that it hides then finds no topic. Else the narrowest
+/// of the player's links that may steer, if that is narrower than the selection's own filter.
+fn driver_of(selection: &Selection) -> Option<(usize, &Link)> {
+    let filter = &selection.filter;
+    let is_of_remainder = |link| filter.turn_of(link) == LinkTurn::First;
+    let narrowness = |link: &Link| Filing::of(&link.filter).narrowness();
+    let is_narrower = |link: &Link| {
+        !link.kind.of_rule
+            && filter.safe_columns().includes(link.columns().0)
+            && narrowness(link) > Filing::of(filter).narrowness()
+    };
+    let links = selection.links.iter().enumerate();
+    let usable =
+        links.filter(|(_, it)| !it.kind.negated && (is_of_remainder(it) || is_narrower(it)));
+    usable.max_by_key(|(_, link)| (link.kind.of_rule, narrowness(link)))
+}
