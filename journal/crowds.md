@@ -1,5 +1,7 @@
 # What a crowd pays for a topic
 
+[One way to read](one-way-to-read.md) has since replaced much of what this says of the views.
+
 **Problem.** In 0.1.0 a topic was free once two players held it, which showed where a hidden avatar was. Then every holder paid for all
 of it, and that ended honest crowds. In a chat whose lines are joined to 2,000 members, each line passes over all of them, and every
 player with that form of query was billed for it. At 1,000 lines a second, a tenth of the thread, all 300 watchers of a test were ended at

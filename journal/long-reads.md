@@ -1,5 +1,7 @@
 # Reading in slices
 
+[One way to read](one-way-to-read.md) has since replaced much of what this says of the views.
+
 ## The problem
 
 A read was done whole, so one of 290,000 rows held a node's other clients for 20 to 75 ms ([abuse](abuse.md)). The limits on

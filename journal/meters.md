@@ -1,5 +1,7 @@
 # Billing that does not show who else is watching
 
+[One way to read](one-way-to-read.md) has since replaced much of what this says of the views.
+
 ## The problem
 
 A topic with one holder was billed to it, and one with several to nobody. So a player who kept its account near the limit

@@ -1,5 +1,7 @@
 # Replays go in slices
 
+[One way to read](one-way-to-read.md) has since replaced much of what this says of the views.
+
 ## The problem
 
 A replay was done at once, so it needed a limit. A limit on its real work [gave away hidden values](bugs/resume-reads-a-hidden-rows-value.md), and so did the

@@ -1,5 +1,7 @@
 # Sharing the writer by time
 
+[One way to read](one-way-to-read.md) has since replaced much of what this says of the views.
+
 **Problem.** Each kind of work had a rule of its own, and each pair of rules had a hole. Hooks were paced by count, so 3,000
 logins of 1 ms froze everyone for 3 s. Timers took the hooks' part of a slice. An import queued ahead of the nodes' signs of life,
 and so logged every player out. Hashed accounts gave strangers each other's refusals.

@@ -1,13 +1,14 @@
 # A moving subscription over very many hidden rows is not served under load
 
-**Still open.**
+**Mended** by [one way to read](../one-way-to-read.md), which is the second option below. A snapshot always ends, and a search passes no hidden row. A view whose visible rows cost more than
+the whole thread still cannot be served by any design. It is suspended after it has failed twice to catch up.
 
 **Found by** a model that tested reads and moves, as a subscription that never ended. It passes very many hidden rows, and follows a row that every commit changes.
 [Since then](reads-begin-again-for-ever.md#subscriptions-are-refused) it ends, after 18 s with 800,000 rows, but with a refusal or a suspension. It is served once commits let it.
 
 **Cause.** A subscription must be exact at the latest offset, and each commit that moves it makes its read begin again. It could end only if commits waited, and they wait for 400,000 to 600,000 rows at most.
 
-**Why it stays.** These were reasoned, not run.
+**Why it stayed at first.** These were reasoned, not run.
 
 | Option | Why not |
 | --- | --- |
@@ -16,4 +17,4 @@
 
 An index that narrows its search avoids it.
 
-**Test.** `such_a_subscription_is_served_while_the_load_lasts`, in the sessions' `endings.rs`, is expected to fail.
+**Test.** `such_a_subscription_is_served_while_the_load_lasts`, in the sessions' `endings.rs`, was expected to fail until then.

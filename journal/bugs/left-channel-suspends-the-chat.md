@@ -25,3 +25,5 @@ rows passes the rest of the rule.
 A right guess that finds no row costs as much there.
 
 **Test.** `a_key_that_the_rule_does_not_open_costs_none_of_its_rows`, under four rules. Before, its first case took 20,063 rows of work. Each now takes under 2,000.
+
+**Since then** no wrong key is searched at all, and [no limit on work refuses anything](../one-way-to-read.md). So the look that could tell whether a hidden row passes the rest of a rule is gone.

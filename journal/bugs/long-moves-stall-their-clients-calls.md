@@ -1,6 +1,6 @@
 # A view with long moves stalls its client's calls
 
-**Still open.** A mend was undone.
+**Mended** by [one way to read](../one-way-to-read.md), after a first mend was undone. Catching up now gets all the spare time, counts no rows at its end, and sends each outcome as it is found.
 
 **Found by** a model that tested reads and moves. A view follows an avatar over 150,000 rows without an index, so each move is too long for a commit and is replayed. Outcomes wait for that, and its client's calls take seconds
 for as long as the avatar moves. Nobody else waits, and with an index they take 4 ms. It was blamed on [not billing such moves](a-move-in-vain-is-billed.md), but release bb8e745 does the same.
@@ -44,4 +44,4 @@ To spare a closed branch, the weighing would have to show whether it is closed, 
 **Not built: taking the count from the replay,** which has just read those rows in slices. It would mend the second cause alone. But a replay has every count only if it compared a commit,
 and hidden rows can decide that. They would then decide whether the limit on a client's rows is checked, which would be a new leak. This was reasoned, not run.
 
-**Tests.** `calls_are_answered_in_good_time_though_their_moves_outrun_the_replays` and `calls_are_answered_in_good_time_though_their_view_is_long_to_count`, in the sessions' `long_reads.rs`, are expected to fail.
+**Tests.** The three whose names begin with `calls_are_answered_in_good_time`, in the sessions' `long_reads.rs`. Two were expected to fail until then.

@@ -71,3 +71,8 @@ reach the latest offset. The client would stay behind for good, and changes of q
 **Tests.** The last three in the sessions' `endings.rs`, two of which were expected to fail until then, and the last two in the views' `long_reads.rs`.
 
 A tester also saw reads unanswered 15 s after the load had stopped. That was not traced. One hurried read can owe the reserve for that long.
+
+## Every read is in the past
+
+With [one way to read](../one-way-to-read.md), no move makes a read begin again. Hurrying, its secret draws and its refusal are gone, and so is the row that enough refusals could tell.
+A read is refused only if it outlasts the history, and hidden rows add nothing to its work.

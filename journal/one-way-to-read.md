@@ -1,0 +1,59 @@
+# One way to read
+
+## The problem
+
+The views had four ways to read a row: at once, as a move, as a *shadow* that commits kept exact, and at an old offset. Three meters, prepaid prices, accounts, crowds' discounts and
+secret draws kept hidden rows out of the limits that refused. They [still leaked](bugs/a-padded-move-tells-a-hidden-value.md), and they harmed honest players. A node's only player
+waited 7 s for the third page of a search, and [long moves stalled their client's calls](bugs/long-moves-stall-their-clients-calls.md).
+
+The bills had to be exact because they led to refusals. So the rule changed: **work decides when a client gets something, and only what it may see decides what it gets.**
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Several threads for the views | A model that reviewed the design measured 2 times on four threads, since each routes every row. It removes no accounting. |
+| Pages that are copied on write | Not built. It needs a new store under the writer. |
+| A reader thread with its own copy of the world | Not built. It needs no slices, but a voter would take half as much memory again. |
+| **One thread; a fixed offset, slices, and then catching up** | Chosen. |
+
+## The design
+
+A viewer is either live or has a `Follower`, an audience of one at an offset of its own. A snapshot, a change of queries and a commit that is too long are one operation there:
+bind what differs, gather the rows of the topics that differ, and go through both sides in the order of their keys. The live audience then *adopts* the follower's topics and
+rankings, and reads no row for that. A request is still tried at once for a millisecond first, by the code of a move, since gathering a row costs about ten times what copying it does.
+
+First tries go by each player's recent time on an injected stopwatch, and the thread never idles. Longer work waits in four lines, as before. Letting all of it go on side by side
+would hold every read's rows at once, and make each outlast the history.
+
+Commits count work rather than time. Reading a clock would cost as much as a try, and a thread that the kernel took away would blame a bystander. A player past 5% is *heavy*
+for 10 s, during which its follower trails the commits.
+
+## What went wrong on the way
+
+| First version | What showed | Now |
+| --- | --- | --- |
+| Shared work was divided by the square of its holders' number, up to 16 | One ban that hid 20,000 rows made both watchers heavy. By the same arithmetic, 30,000 would have done so to a whole crowd, and each would have read the table again. | The node bears shared work first: 200 ms, and then half of the time. |
+| A viewer that a commit left behind compared that commit at once | 199 followers of a move over 2,000 rows missed their test's half second. Most had only been short of the commit's time. | It tries the live code first. |
+| A read kept its place in line while it caught up afterwards | A player whose view never caught up waited 11 s for a one-off query. | The place is given up with the rows. |
+| A read that outlasted the history was refused | The simulator, with 512 bytes of history, had good queries refused in over 20 of its fixed seeds. A burst of commits could do that to a real node. | It begins again until it has had a second of work. |
+
+## Costs
+
+- A long change of queries holds back its own client's updates and outcomes while it is read. Before, they went on.
+- A one-off query no longer waits for a client that is behind, so its answer may be newer than the cache.
+- A player that keeps asking now gets all the spare time, where it got 5%. Others wait for its slice or its first try more often.
+- Rows are counted when they are read, and a resume reads none. So the limit of 300,000 rows does not count a resumed client's topics, unless another viewer has had them counted.
+  A player at that very limit could tell in that way that somebody watches a public topic, as its clock can. The test of two audiences showed this at seed 306 with a limit under 20 rows.
+- A view that outruns the whole thread is suspended when it fails to catch up twice in a minute. Before, it got a snapshot every 5 s for good.
+
+These steps still cannot be sliced: planning and binding one query, opening a ranking with a very large `LIMIT` once its rows are found, copying a finished result, and an
+administrator's `EXPLAIN` and queries on the engine's tables.
+
+## Events that a connected client can lose
+
+A snapshot brings the events of the transactions that it stands for, by a follower with only the queries on events. It lacks some, and says so, in three cases. The client has been behind for
+longer than the history. The events pass 8 MiB or a second of work. Or a publish altered their tables while the client was behind. In each the client lags too far, for which the promises allow even a disconnect,
+followed by a fresh snapshot. Keeping the connection loses no more than that would. Keeping every event would take unbounded memory, or sending rows in a shape that is gone.
+
+A client that was away across a publish now gets the events from before it too, if their tables stayed as they were.
