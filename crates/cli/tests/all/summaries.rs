@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use crate::guild::{self, call};
-use crate::world::{World, options, refusal};
+use crate::world::{World, eventually, options, refusal};
 
 #[test]
 fn each_asker_sums_only_the_rows_that_it_may_see() {
@@ -40,4 +40,27 @@ fn a_long_read_is_summed_whole_and_a_private_table_not_at_all() {
     assert_eq!(admin.query(text, json!({})).unwrap()["rows"], expected);
     let refused = refusal(world.player(0, "ann").query(text, json!({})));
     assert_eq!(refused, (400, "invalid_query".into()));
+}
+
+#[test]
+fn a_count_is_answered_by_a_node_that_is_yet_to_hear_of_a_renamed_key() {
+    let modules = ["grid", "grid-next"].map(guild::build);
+    let mut world = World::without_module(options());
+    let (edge, admin) = (world.cluster.add_edge().unwrap(), world.cluster.admin(0));
+    admin.publish(&modules[0], Default::default()).unwrap();
+    world.run(&["edit", "INSERT INTO chest (id, item) VALUES (1, 'sword')"]);
+    world.run(&["edit", "INSERT INTO hero (id, gold) VALUES (1, 7)"]);
+    let far = world.cluster.admin(edge);
+    let count = move || far.query("SELECT COUNT(*) AS n FROM chest", json!({}));
+    eventually("the edge serves", || count().ok());
+    world.cluster.pause(edge);
+    admin.publish(&modules[1], Default::default()).unwrap();
+    let asked = std::thread::spawn(count);
+    std::thread::sleep(std::time::Duration::from_millis(100));
+    world.cluster.resume(edge);
+    // An edge that was paused for long may be unavailable for a moment, but the query is valid.
+    match asked.join().unwrap() {
+        Ok(answer) => assert_eq!(answer["rows"], json!([{ "n": 1 }])),
+        refused => assert_eq!(refusal(refused).0, 503),
+    }
 }
