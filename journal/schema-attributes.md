@@ -24,5 +24,5 @@ client. A module that an earlier release built has no numbers, and gets them whe
 **What nearly broke.** The world remembers a conversion by a hash of its parameter's encoding. A game that was only rebuilt could, by reading, have had its conversion refused as
 changed. Numbers are therefore cleared before that hash.
 
-**In the bindings.** Rust and C# get the numbers as their languages have them. A C# value that is no variant throws, which includes the default of an enum that has no 0.
+**In the bindings.** Rust and C# get the numbers as their languages have them. A C# value that is no variant throws, [except 0](bugs/unset-csharp-enum-throws.md).
 TypeScript's variants are tags, so it gets a table, `numbers`.

@@ -130,11 +130,10 @@ fn plain_enum(name: &str, variants: &Composite) -> Result<(String, String), Sche
         name,
         values().map(|(at, value)| format!("{at} => {value},")),
     );
-    let write = switch(
-        "value",
-        name,
-        values().map(|(at, value)| format!("{value} => {at},")),
-    );
+    // A field that was never set holds 0, and means the first variant unless another has that number.
+    let unset = (variants.numbers().all(|number| number != 0)).then(|| "0 => 0,".into());
+    let arms = values().map(|(at, value)| format!("{value} => {at},"));
+    let write = switch("value", name, arms.chain(unset));
     let quoted = String::from_iter(variants.fields.iter().map(|it| format!(", {:?}", it.name)));
     let map = format!("Sdk::Codec.Enum({:?}{quoted}).Map", variants.name);
     let codec = match variants.has_own_numbers() {

@@ -29,7 +29,8 @@ namespace Worldkeep.Tests
             Check.Equal((1, 2, 10), ((int)Tier.Wood, (int)Tier.Iron, (int)Tier.Gold));
             Check.Equal("01", Hex.Format(Codecs.Tier.Encode((Tier)2)));
             Check.Equal(10, (int)Codecs.Tier.Decode(Hex.Parse("02")));
-            Check.Equal("0 is no variant of Tier", Check.Throws<ArgumentException>(() => Codecs.Tier.Encode(default)).Message);
+            Check.Equal(Tier.Wood, Codecs.Tier.Decode(Codecs.Tier.Encode(default)));
+            Check.Equal("3 is no variant of Tier", Check.Throws<ArgumentException>(() => Codecs.Tier.Encode((Tier)3)).Message);
             Check.Equal(300, new Bindings.Shape.Label().Number);
         }
 

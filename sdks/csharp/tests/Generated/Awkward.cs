@@ -436,6 +436,7 @@ namespace Bindings
                 Game::Flag.First => 0,
                 Game::Flag.Number => 1,
                 Game::Flag.Proto => 2,
+                0 => 0,
                 _ => throw new global::System.ArgumentException($"{value} is no variant of Flag"),
             });
         public static readonly Sdk::Codec<Game::Debt> Debt = Sdk::Codec.Enum("Debt", "First", "Number", "__proto__").Map(

@@ -193,6 +193,7 @@ namespace Bindings
                 Game::Tier.Wood => 0,
                 Game::Tier.Iron => 1,
                 Game::Tier.Gold => 2,
+                0 => 0,
                 _ => throw new global::System.ArgumentException($"{value} is no variant of Tier"),
             });
     }
