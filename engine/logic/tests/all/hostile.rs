@@ -15,7 +15,15 @@ fn forge(
     body: &str,
     more: &str,
 ) -> Result<Box<dyn Logic>, CompileError> {
-    let reply = (0u8, description.clone()).to_bytes();
+    forge_encoded(&description.to_bytes(), body, more)
+}
+
+fn forge_encoded(
+    description: &[u8],
+    body: &str,
+    more: &str,
+) -> Result<Box<dyn Logic>, CompileError> {
+    let reply = [&[0], description].concat();
     let data: String = reply.iter().map(|byte| format!("\\{byte:02x}")).collect();
     let length = reply.len();
     let text = format!(
@@ -45,6 +53,16 @@ fn refusal(compiled: Result<Box<dyn Logic>, CompileError>) -> String {
         Some(CompileError::Module(problem)) => problem,
         other => panic!("the module is not refused: {other:?}"),
     }
+}
+
+#[test]
+fn a_module_with_an_unknown_attribute_is_refused() {
+    let mut description = probe::MODULE.describe().to_bytes();
+    let name = b"\x07account";
+    let at = (description.windows(name.len()).position(|it| it == name)).unwrap();
+    description.splice(at..at, *b"\x01#\x01\x63\x01x");
+    let problem = refusal(forge_encoded(&description, "unreachable", ""));
+    assert_mentions(&problem, "upgrade the nodes first");
 }
 
 #[test]
