@@ -8,6 +8,7 @@
 //! the epoch of the connection that numbered it, and takes only an outcome with that mark.
 
 use crate::catalog::{Catalog, Target};
+use crate::kept::{Kept, KeptOutcomes};
 use crate::queries::Questions;
 use crate::token::is_same_player;
 use crate::{Finished, Intent, Reason, Saved, SavedCall, SavedRequest, Ticket};
@@ -61,6 +62,9 @@ struct Pending {
     may_have_run: bool,
     /// A save has it under its number, so its types must stay those of the save.
     saved: Cell<bool>,
+    /// It has a label, or was saved before it was sent, so its outcome waits for the program's
+    /// acknowledgement. A later save does not count: that of a purchase holds the moves on their way.
+    is_wanted: Cell<bool>,
     /// No save from before this has its number.
     saved_since: Cell<Option<Moment>>,
     /// The node's limit has refused it, or kept it from a number when it was saved. It must not run then,
@@ -79,13 +83,6 @@ enum Lookup {
     Due { mark: u64 },
     Asked { mark: u64 },
     Answered(Option<Outcome>),
-}
-
-struct Kept {
-    sequence: u64,
-    bytes: usize,
-    has_label: bool,
-    was_saved: bool,
 }
 
 #[derive(Default)]
@@ -127,7 +124,7 @@ pub(crate) struct Calls {
     /// program hears of none, so they are acknowledged for it once they hold a request up.
     forgettable: u64,
     /// The unacknowledged outcomes, if the program acknowledges by hand.
-    kept: VecDeque<Kept>,
+    kept: KeptOutcomes,
     manual_acknowledge: bool,
     /// The outcome that this connection brings next.
     expected: u64,
@@ -233,6 +230,7 @@ impl Calls {
             owner: self.identity,
             may_have_run: false,
             saved: Cell::new(false),
+            is_wanted: Cell::new(label != 0),
             saved_since: Cell::new(None),
             barred_by_limit: Cell::new(false),
             id_taken: false,
@@ -386,6 +384,7 @@ impl Calls {
     /// `now` may be earlier than the true time, which only makes a call doubtful sooner.
     pub fn save(&self, now: Moment, history: Option<HistoryMark>) -> Saved {
         for call in &self.pending {
+            call.is_wanted.update(|was| was || !call.may_have_run);
             match call.sequence {
                 Some(_) => call.saved_since.update(|since| since.or(Some(now))),
                 None => (call.barred_by_limit).update(|was| was || self.is_limited()),
@@ -568,22 +567,16 @@ impl Calls {
     }
 
     /// Acknowledges the outcomes that would hold this request up or get it refused, up to one that
-    /// the program wants. It shows that by a label, or by saving every call. A save alone does not,
-    /// since that of a purchase also holds the moves that were pending.
+    /// the program wants. Those that it has not taken by then leave its saves too.
     fn acknowledge_unwanted(&mut self, sequence: u64) {
-        while (self
-            .kept
-            .pop_front_if(|it| it.sequence <= self.acknowledged))
-        .is_some()
-        {}
-        let saves_all = (self.pending.back()).is_some_and(|it| it.label == 0 && it.saved.get());
-        let is_wanted = |it: &Kept| it.has_label || it.was_saved && saves_all;
-        let mut bytes: usize = self.kept.iter().map(|it| it.bytes).sum();
-        while let Some(oldest) = self.kept.pop_front_if(|it| {
-            !is_wanted(it)
+        let before = self.acknowledged;
+        self.kept.release(&mut self.acknowledged, |it, bytes| {
+            !it.is_wanted
                 && (bytes > KEPT_BYTES_MAX || sequence >= it.sequence + REQUESTS_IN_FLIGHT_MAX)
-        }) {
-            (self.acknowledged, bytes) = (oldest.sequence, bytes - oldest.bytes);
+        });
+        let released = Some(before + 1)..=Some(self.acknowledged);
+        while (self.unseen.front()).is_some_and(|call| released.contains(&call.sequence)) {
+            self.unseen.pop_front();
         }
     }
 
@@ -596,13 +589,10 @@ impl Calls {
         if !has_forgettable(self) {
             return true;
         }
-        let mut bytes: usize = self.kept.iter().map(|it| it.bytes).sum();
-        while bytes > KEPT_BYTES_MAX
-            && let Some(oldest) = self.kept.pop_front_if(|it| it.sequence <= self.forgettable)
-        {
-            (self.acknowledged, bytes) = (oldest.sequence, bytes - oldest.bytes);
-        }
-        !has_forgettable(self) || bytes + to_come * RESULT_BYTES_MAX <= ROOM_FOR_RESULTS
+        self.kept.release(&mut self.acknowledged, |it, bytes| {
+            bytes > KEPT_BYTES_MAX && it.sequence <= self.forgettable
+        });
+        !has_forgettable(self) || self.kept.bytes() + to_come * RESULT_BYTES_MAX <= ROOM_FOR_RESULTS
     }
 
     pub fn expected(&self) -> u64 {
@@ -624,11 +614,10 @@ impl Calls {
         if !self.manual_acknowledge {
             self.acknowledge();
         } else if !is_repeat {
-            self.kept.push_back(Kept {
+            self.kept.push(Kept {
                 sequence,
                 bytes: outcome.to_bytes().len(),
-                has_label: call.as_ref().is_some_and(|call| call.label != 0),
-                was_saved: call.as_ref().is_some_and(|call| call.saved.get()),
+                is_wanted: call.as_ref().is_some_and(|call| call.is_wanted.get()),
             });
         }
         let Some(call) = call else {
@@ -802,6 +791,7 @@ impl Pending {
             owner: None,
             may_have_run: sequence.is_some(),
             saved: Cell::new(true),
+            is_wanted: Cell::new(true),
             saved_since: Cell::new(None),
             barred_by_limit: Cell::new(false),
             id_taken: false,

@@ -16,6 +16,7 @@ mod dialer;
 mod error;
 mod event;
 mod held;
+mod kept;
 #[cfg(feature = "net")]
 mod net;
 mod publish;

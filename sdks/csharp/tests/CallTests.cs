@@ -236,6 +236,17 @@ namespace Worldkeep.Tests
             Check.Equal("", SavedRequests(node));
         }
 
+        public static void ACallThatWasOnItsWayAtASaveNeedsNoAcknowledgement()
+        {
+            var node = Awaiting();
+            for (int made = 0; made < 257; made++) Transfer(node, 0);
+            node.Poll();
+            node.TakeRequests();
+            node.Client.Save();
+            node.Commit(1, 0);
+            Check.Equal("257:5(000000)", node.TakeRequests());
+        }
+
         public static void AnInfiniteTimeoutNeverRunsOut()
         {
             int polls = 0;

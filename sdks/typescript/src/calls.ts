@@ -85,6 +85,7 @@ class Pending implements PendingCall {
   mayHaveRun = false;
   /** When a save first had it under its number. Its types must stay those of the save. */
   savedOn: number | null = null;
+  wasSavedUnsent = false;
   /**
    * The node's limit kept it from a number when it was saved. It was cancelled for that, since a restart
    * could not find its outcome.
@@ -126,6 +127,14 @@ class Pending implements PendingCall {
 
   get wasSaved(): boolean {
     return this.savedOn !== null || this.restored;
+  }
+
+  /**
+   * Whether its outcome waits for the program's acknowledgement. A save after it was sent does not
+   * count: that of a purchase holds the moves on their way.
+   */
+  get isWanted(): boolean {
+    return this.label !== 0 || this.wasSavedUnsent || this.restored;
   }
 
   /** Whether the program has shown that it will ask for the outcome, however late. */
@@ -176,9 +185,9 @@ class Pending implements PendingCall {
 }
 
 interface Kept {
-  readonly size: number;
-  readonly hasLabel: boolean;
-  readonly wasSaved: boolean;
+  readonly sequence: number;
+  readonly bytes: number;
+  readonly isWanted: boolean;
 }
 
 interface Stream {
@@ -235,8 +244,9 @@ export class Calls {
    * for it once they hold a request up, or would get it refused.
    */
   private forgettable = 0;
-  /** The unacknowledged outcomes, by sequence, if the program acknowledges by hand. */
-  private readonly kept = new Map<number, Kept>();
+  /** The unacknowledged outcomes, in order, if the program acknowledges by hand. */
+  private kept: Kept[] = [];
+  private bytesKept = 0;
   /** The calls behind the promises that `resultOf` has made, if the program acknowledges by hand. */
   private readonly results = new WeakMap<Promise<unknown>, Pending>();
   /** The `acknowledged` that the node has been told. */
@@ -476,6 +486,7 @@ export class Calls {
   save(history: wire.HistoryMark | null): string {
     for (const call of this.pending) {
       this.adapt(call);
+      call.wasSavedUnsent ||= !call.mayHaveRun;
       if (call.sequence) call.savedOn ??= Date.now();
       else if (this.isLimited && call.intent === "Run") {
         call.cancel();
@@ -621,7 +632,7 @@ export class Calls {
 
   private makeRoomFor(sequence: number): boolean {
     const least = sequence - REQUESTS_IN_FLIGHT_MAX;
-    this.acknowledgeUnwanted(least);
+    this.release((it) => !it.isWanted && (it.sequence <= least || this.bytesKept > KEPT_BYTES_MAX));
     if (least > Math.max(this.acknowledged, this.forgettable)) return false;
     this.acknowledged = Math.max(this.acknowledged, least);
     if (!this.makeRoomForResults(sequence)) return false;
@@ -633,31 +644,14 @@ export class Calls {
     return true;
   }
 
-  /**
-   * Acknowledges the outcomes up to `least`, and those that would get a call refused, but stops at one
-   * that the program wants. It shows that by a label, or by saving every call. A save alone does not,
-   * since that of a purchase also holds the moves that were pending.
-   */
-  private acknowledgeUnwanted(least: number): void {
-    const newest = this.pending.at(-1);
-    const savesAll = newest?.label === 0 && newest.wasSaved;
-    let bytes = this.sumKept();
-    for (const [sequence, { size, hasLabel, wasSaved }] of this.kept) {
-      if (hasLabel || (wasSaved && savesAll)) break;
-      if (sequence > least && bytes <= KEPT_BYTES_MAX) break;
-      this.acknowledged = sequence;
-      bytes -= size;
+  /** Drops the kept outcomes that are acknowledged, and acknowledges more while the oldest may go. */
+  private release(mayGo: (oldest: Kept) => boolean): void {
+    for (let oldest = this.kept[0]; oldest; oldest = this.kept[0]) {
+      if (oldest.sequence > this.acknowledged && !mayGo(oldest)) return;
+      this.kept.shift();
+      this.bytesKept -= oldest.bytes;
+      this.acknowledged = Math.max(this.acknowledged, oldest.sequence);
     }
-  }
-
-  /** Drops those that have been acknowledged, and returns the bytes of the rest. */
-  private sumKept(): number {
-    let bytes = 0;
-    for (const [sequence, { size }] of this.kept) {
-      if (sequence <= this.acknowledged) this.kept.delete(sequence);
-      else bytes += size;
-    }
-    return bytes;
   }
 
   /**
@@ -665,16 +659,11 @@ export class Calls {
    * rest a request waits until the results before it would fit at their largest.
    */
   private makeRoomForResults(request: number): boolean {
-    let bytes = this.sumKept();
-    for (const [sequence, { size }] of this.kept) {
-      if (bytes <= KEPT_BYTES_MAX || sequence > this.forgettable) break;
-      this.acknowledged = sequence;
-      bytes -= size;
-    }
+    this.release((it) => this.bytesKept > KEPT_BYTES_MAX && it.sequence <= this.forgettable);
     // Those beyond `sent` are of calls that this process does not know.
     const toCome = request - 1 - this.settled;
     const hasForgettable = this.forgettable > this.acknowledged || toCome > this.sent;
-    return !hasForgettable || bytes + toCome * RESULT_BYTES_MAX <= ROOM_FOR_RESULTS;
+    return !hasForgettable || this.bytesKept + toCome * RESULT_BYTES_MAX <= ROOM_FOR_RESULTS;
   }
 
   private action({ work, definition, intent }: Pending): wire.Action {
@@ -736,8 +725,9 @@ export class Calls {
     const call = this.pending[0]?.sequence === sequence ? this.pending[0] : undefined;
     if (!this.manualAcknowledge) this.acknowledged = this.settled;
     else if (!isRepeat) {
-      const [hasLabel, wasSaved] = [Boolean(call?.label), Boolean(call?.wasSaved)];
-      this.kept.set(sequence, { size: keptBytes(outcome), hasLabel, wasSaved });
+      const bytes = keptBytes(outcome);
+      this.kept.push({ sequence, bytes, isWanted: call?.isWanted ?? false });
+      this.bytesKept += bytes;
     }
     if (!call) {
       const isNext = sequence === Math.max(this.forgettable, this.acknowledged) + 1;
@@ -767,14 +757,15 @@ export class Calls {
     }
     this.stream = this.nextSequence = null;
     this.sent = this.settled = this.acknowledged = this.forgettable = this.evictions = 0;
-    this.kept.clear();
+    this.kept = [];
+    this.bytesKept = 0;
   }
 
   private finishOldest(outcome: Outcome): Finished {
     const call = this.pending.shift() as Pending;
     const finished = call.finish(outcome);
-    const isWanted = call.label !== 0 || call.wasSaved;
-    if (this.manualAcknowledge && isWanted) this.unseen.set(finished, call);
+    const staysInSaves = call.label !== 0 || call.wasSaved;
+    if (this.manualAcknowledge && staysInSaves) this.unseen.set(finished, call);
     return finished;
   }
 

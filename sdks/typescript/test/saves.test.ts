@@ -478,6 +478,15 @@ test("unread outcomes without a label need no acknowledgement", async (context) 
   assert.deepEqual(await actions(socket), ["Call"]);
 });
 
+test("a call that was on its way at a save needs no acknowledgement", async (context) => {
+  const { client, socket, commit } = await awaiting(context);
+  for (let made = 0; made < 257; made++) client.send(pay, { amount: 1 });
+  assert.equal((await actions(socket)).length, 256);
+  client.save();
+  await commit(1);
+  assert.deepEqual(await actions(socket), ["Call"]);
+});
+
 for (const [epoch, mark, kind] of [
   [2n, 0n, "committed"],
   [3n, 1n, "committed"],

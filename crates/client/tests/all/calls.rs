@@ -129,6 +129,18 @@ fn the_window_and_the_backlog_are_bounded() {
 }
 
 #[test]
+fn a_call_that_was_on_its_way_at_a_save_needs_no_acknowledgement() {
+    let mut config = config();
+    config.manual_acknowledge = true;
+    let mut harness = Harness::live(config);
+    pay(&mut harness, 257);
+    assert_eq!(sequences(&mut harness), Vec::from_iter(1..=256));
+    harness.client.save().unwrap();
+    harness.receive(Frame::from(10).transaction(1, &[]).committed());
+    assert_eq!(sequences(&mut harness), [257]);
+}
+
+#[test]
 fn outcomes_that_were_not_acknowledged_are_reported_once() {
     let mut config = config();
     config.manual_acknowledge = true;

@@ -189,7 +189,6 @@ fn closing_before_the_rows_says_goodbye_and_leaves_the_cache_at_its_offset() {
     assert_eq!(harness.greet().resume.unwrap().offset, Some(Offset(10)));
 }
 
-/// An open bug: see journal/bugs/close-before-the-rows-sends-no-goodbye.md.
 #[test]
 fn closing_before_the_welcome_says_goodbye() {
     let mut harness = Harness::new(config());

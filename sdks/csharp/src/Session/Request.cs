@@ -45,6 +45,7 @@ namespace Worldkeep
         public bool HasReadAhead;
         /// <summary>When a save first had it under its number. Its types must stay those of the save.</summary>
         public DateTime? SavedOn;
+        public bool WasSavedUnsent;
         /// <summary>
         /// The node's limit kept it from a number when it was saved. It was cancelled for that, since a restart could not
         /// find its outcome.
@@ -71,6 +72,12 @@ namespace Worldkeep
 
         /// <summary>Whether it may have run on a stream that is now gone.</summary>
         public bool IsInDoubt => MayHaveRun || DateTime.UtcNow - SavedOn > SaveAgeMax;
+
+        /// <summary>
+        /// Whether its outcome waits for the game's acknowledgement. A save after it was sent does not count: that of a purchase
+        /// holds the moves on their way.
+        /// </summary>
+        public bool IsWanted => Label != 0 || WasSavedUnsent || Settle == null;
 
         /// <summary>Whether the game has shown that it will ask for the outcome, however late.</summary>
         public bool MustBeTaken => Label != 0 && Settle != null && Intent == Intent.Run;

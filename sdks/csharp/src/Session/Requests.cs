@@ -51,7 +51,8 @@ namespace Worldkeep
         /// </summary>
         private ulong forgettable;
         /// <summary>The unacknowledged outcomes, if the game acknowledges by hand.</summary>
-        private readonly Queue<(ulong Sequence, int Bytes, bool HasLabel, bool WasSaved)> kept = new();
+        private readonly Queue<(ulong Sequence, int Bytes, bool IsWanted)> kept = new();
+        private long bytesKept;
         /// <summary>The `Acknowledged` that the node has been told.</summary>
         private ulong told;
         private Identity world;
@@ -231,6 +232,7 @@ namespace Worldkeep
             foreach (var request in pending)
             {
                 Adapt(request, Catalog);
+                request.WasSavedUnsent |= !request.MayHaveRun;
                 if (request.HasNumber) request.SavedOn ??= DateTime.UtcNow;
                 else if (IsLimited && request.Intent == Intent.Run)
                     (request.Intent, request.IsBarredByLimit) = (Intent.Cancel, true);
@@ -370,21 +372,18 @@ namespace Worldkeep
 
         /// <summary>
         /// Acknowledges the outcomes up to `least`, and those that would get a call refused, but stops at one that the game wants.
-        /// It shows that by a label, or by saving every call. A save alone does not, since that of a purchase also holds the moves
-        /// that were pending.
         /// </summary>
         private void AcknowledgeUnwanted(ulong least)
         {
-            while (kept.Count > 0 && kept.Peek().Sequence <= Acknowledged) kept.Dequeue();
-            bool savesAll = Newest.Label == 0 && WasSaved(Newest);
-            long bytes = 0;
-            foreach (var outcome in kept) bytes += outcome.Bytes;
-            while (kept.Count > 0 && (kept.Peek().Sequence <= least || bytes > KeptBytesMax))
-            {
-                var oldest = kept.Peek();
-                if (oldest.HasLabel || oldest.WasSaved && savesAll) return;
-                (Acknowledged, bytes) = (oldest.Sequence, bytes - kept.Dequeue().Bytes);
-            }
+            while (kept.Count > 0 && kept.Peek().Sequence <= Acknowledged) ReleaseOldest();
+            while (kept.Count > 0 && !kept.Peek().IsWanted && (kept.Peek().Sequence <= least || bytesKept > KeptBytesMax))
+                ReleaseOldest();
+        }
+
+        private void ReleaseOldest()
+        {
+            var oldest = kept.Dequeue();
+            (Acknowledged, bytesKept) = (Math.Max(Acknowledged, oldest.Sequence), bytesKept - oldest.Bytes);
         }
 
         /// <summary>Only a request that comes from a save has nobody to settle.</summary>
@@ -398,18 +397,12 @@ namespace Worldkeep
         /// </summary>
         private bool MakeRoomForResults(ulong sequence)
         {
-            while (kept.Count > 0 && kept.Peek().Sequence <= Acknowledged) kept.Dequeue();
             // Those beyond `sent` are of calls that this process does not know.
             long toCome = (long)(sequence - 1 - Settled);
             bool HasForgettable() => forgettable > Acknowledged || toCome > sent;
             if (!HasForgettable()) return true;
-            long bytes = kept.Sum(it => (long)it.Bytes);
-            while (bytes > KeptBytesMax && kept.Count > 0 && kept.Peek().Sequence <= forgettable)
-            {
-                Acknowledged = kept.Peek().Sequence;
-                bytes -= kept.Dequeue().Bytes;
-            }
-            return !HasForgettable() || bytes + toCome * ResultBytesMax <= RoomForResults;
+            while (bytesKept > KeptBytesMax && kept.Peek().Sequence <= forgettable) ReleaseOldest();
+            return !HasForgettable() || bytesKept + toCome * ResultBytesMax <= RoomForResults;
         }
 
         /// <summary>A full world has room for far less, so its refusal counts as more than may be kept.</summary>
@@ -447,7 +440,11 @@ namespace Worldkeep
             (Expected, Settled) = (sequence + 1, Math.Max(Settled, sequence));
             bool isOwn = Oldest?.Id.Sequence == sequence;
             if (!manualAcknowledge) Acknowledged = Settled;
-            else if (!isRepeat) kept.Enqueue((sequence, KeptBytes(outcome), isOwn && Oldest.Label != 0, isOwn && WasSaved(Oldest)));
+            else if (!isRepeat)
+            {
+                kept.Enqueue((sequence, KeptBytes(outcome), isOwn && Oldest.IsWanted));
+                bytesKept += KeptBytes(outcome);
+            }
             if (!isOwn)
             {
                 if (!isRepeat && sequence == Math.Max(forgettable, Acknowledged) + 1) forgettable = sequence;
@@ -471,6 +468,7 @@ namespace Worldkeep
                 request.Id = default;
             }
             kept.Clear();
+            bytesKept = 0;
             (world, stream, nextSequence, sent, Settled, Acknowledged, forgettable, evictions) = (default, 0, 0, 0, 0, 0, 0, 0);
         }
 
