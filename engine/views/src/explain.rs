@@ -11,8 +11,8 @@ use crate::plans::Prepared;
 use std::sync::Arc;
 use worldkeep_protocol::{Query, QueryError, QueryErrorKind, Rows, TableShape};
 use worldkeep_query::{
-    AnchorRows, AnchorSelections, Anchors, Filter, HiddenSearch, Meter, Order, Path, Plan,
-    Selection, Table,
+    AnchorRows, AnchorSelections, Anchors, Filter, Flag, HiddenSearch, Link, Meter, Order, Path,
+    Plan, Selection, Table,
 };
 use worldkeep_schema::{
     Codec, ColumnMask, Field, Identity, Principal, TableId, TableKind, Type, Value,
@@ -135,11 +135,7 @@ pub(crate) fn answer(
 }
 
 fn names(table: &Table, columns: impl IntoIterator<Item = usize>) -> String {
-    let name = |column: usize| &table.definition().columns[column].name[..];
-    format!(
-        "({})",
-        Vec::from_iter(columns.into_iter().map(name)).join(", ")
-    )
+    format!("({})", table.names(columns))
 }
 
 fn path_name(table: &Table, path: &Path) -> String {
@@ -240,7 +236,7 @@ impl<'a, 'b> Notes<'a, 'b> {
         let table = snapshot.catalog.table(filter.table);
         let walked =
             ranked.and_then(|(order, limit)| snapshot.walked_path(selection, order, limit));
-        let first_link = snapshot.best_link(selection).filter(|_| walked.is_none());
+        let first_link = snapshot.best_link(selection);
         if table.holds_events() {
             self.note(
                 what,
@@ -267,7 +263,7 @@ impl<'a, 'b> Notes<'a, 'b> {
                 None,
             );
         } else {
-            self.note_search(what, filter);
+            self.note_search(what, filter, &selection.links);
         }
         for link in &selection.links {
             let what = match (link.kind.of_rule, link.kind.negated) {
@@ -277,7 +273,7 @@ impl<'a, 'b> Notes<'a, 'b> {
                 (true, true) => "rule excludes",
             };
             if first_link == Some(link) {
-                self.note_search(what, &link.filter);
+                self.note_search(what, &link.filter, &[]);
                 continue;
             }
             let far = snapshot.catalog.table(link.filter.table);
@@ -323,27 +319,32 @@ impl<'a, 'b> Notes<'a, 'b> {
         }
     }
 
-    fn note_search(&mut self, what: &'static str, filter: &Filter) {
+    fn note_search(&mut self, what: &'static str, filter: &Filter, links: &[Link]) {
         let table = self.snapshot.catalog.table(filter.table);
-        let path = self.snapshot.searched_path(filter);
-        let narrows = |column: usize| {
-            path.is_some_and(|path| {
-                let reach = path.known_prefix(filter.equal) + usize::from(path.ordered);
-                path.columns
-                    .iter()
-                    .take(reach)
-                    .any(|&c| usize::from(c) == column)
-            })
-        };
+        let (path, reach) = self.snapshot.searched_path(filter, links).unzip();
+        let flagged = path
+            .and_then(|it| it.flag.as_deref())
+            .map(Flag::columns)
+            .unwrap_or_default();
+        let narrowed = path
+            .zip(reach)
+            .map(|(path, reach)| ColumnMask::of(&path.columns[..reach]));
+        let narrows = |column: usize| narrowed.is_some_and(|it| it.contains(column));
         let ranged = filter
             .ranges()
             .map(|range| range.0)
+            .filter(|&column| !flagged.contains(column))
             .max_by_key(|&c| narrows(c));
         let wanted = Vec::from_iter(equal_columns(table, filter).chain(ranged));
         let is_served =
             table.is_identified_by(filter.non_null(table)) || wanted.iter().all(|&c| narrows(c));
+        let guard = filter.guard.as_deref().filter(|it| it.has_remainder());
+        let is_barred =
+            |&it: &usize| guard.is_some_and(|guard| !guard.steering_columns().contains(it));
+        let barred = Vec::from_iter(wanted.iter().copied().filter(is_barred));
         let lacks = match (is_served, ranged) {
             (true, _) => String::new(),
+            _ if !barred.is_empty() => format!("`REVEALING {}` in its rule", table.names(barred)),
             (false, None) => format!("an index on {}", names(table, wanted)),
             (false, Some(_)) => format!("an ordered index on {}", names(table, wanted)),
         };
@@ -355,7 +356,7 @@ impl<'a, 'b> Notes<'a, 'b> {
             filter.table,
             how,
             lacks,
-            Some(self.snapshot.rows_to_pass(filter)),
+            Some(self.snapshot.rows_to_pass(filter, links)),
         );
     }
 }
@@ -381,10 +382,6 @@ impl<'a> Anchors<'a> for Notes<'a, '_> {
     }
 
     fn prepay(&mut self, _: &HiddenSearch) -> Result<(), QueryError> {
-        Ok(())
-    }
-
-    fn close_rule(&mut self) -> Result<(), QueryError> {
         Ok(())
     }
 

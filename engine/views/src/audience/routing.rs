@@ -6,10 +6,10 @@ use crate::cause::Cause;
 use crate::deltas::{Sides, TopicId};
 use crate::topics::{Fit, GroupId, Topics};
 use foldhash::fast::FixedState;
-use hashbrown::HashSet;
+use hashbrown::HashMap;
 use smallvec::SmallVec;
 use std::cell::{Cell, RefCell};
-use worldkeep_query::{Filter, Link};
+use worldkeep_query::{Filter, Gate, Link, LinkTurn, Selection, Table};
 use worldkeep_schema::{Offset, TableId};
 use worldkeep_search::{Budget, SHORT_WORK_MAX, Snapshot, work};
 use worldkeep_state::Change;
@@ -26,6 +26,9 @@ pub(super) struct Hit {
     pub group: GroupId,
     pub sides: Sides,
 }
+
+/// Whether each of the rules' links holds for one row. Many topics can have the same.
+type KnownLinks<'t> = HashMap<&'t Link, bool, FixedState>;
 
 /// For one transaction.
 pub(super) struct Router<'a, 'b> {
@@ -90,8 +93,7 @@ impl<'a, 'b> Router<'a, 'b> {
             return find(self.after, new, Sides::BOTH);
         }
         if let Some(old) = change.old {
-            let before = self.after.at(Offset(self.after.offset.0 - 1));
-            find(before, old, Sides::BEFORE);
+            find(self.before(), old, Sides::BEFORE);
         }
         if let Some(new) = change.new {
             find(self.after, new, Sides::AFTER);
@@ -112,17 +114,19 @@ impl<'a, 'b> Router<'a, 'b> {
     ) {
         let group = &topics[id];
         let (search, table) = (group.search(), snapshot.catalog.table(group.form.table));
-        let mut hiding = HashSet::default();
+        if !self.passes_gate(snapshot, (id, &search.gate), (table, row)) {
+            return;
+        }
+        let mut known = KnownLinks::default();
         let mut check = |topic: TopicId, fit: Fit| {
             let cause = (!search.exact).then_some(Cause::Topic(topic));
-            match fit {
+            let has_row = match fit {
                 Fit::No => return self.count_try(cause, work::SEARCH),
-                Fit::Maybe if !search.boxed => {
-                    self.count_try(cause, topics[topic].selection().filter.work(row));
-                }
-                Fit::Maybe | Fit::Sure => {}
-            }
-            if fit == Fit::Sure || self.selects(snapshot, (topics, topic), row, &mut hiding) {
+                Fit::Maybe if search.boxed => topics[topic].selection().filter.matches(table, row),
+                Fit::Maybe => self.selects(snapshot, (topics, topic), (table, row), &mut known),
+                Fit::Sure => true,
+            };
+            if has_row {
                 self.count_try(cause, work::HIT);
                 visit(topic);
             }
@@ -131,37 +135,80 @@ impl<'a, 'b> Router<'a, 'b> {
             return group.near(table, row, check);
         };
         let far = snapshot.catalog.table(link.table);
-        if let Some(joined) = Filter::joining(far, (table, row), link.on.iter().copied()) {
+        if let Some(own_key) = group.own_key(table, row)
+            && let Some(joined) = Filter::joining(far, (table, row), link.on.iter().copied())
+        {
             self.search_for(Cause::Group(id), snapshot, |snapshot| {
-                (snapshot.scan(&joined)).for_each(|partner| group.near(far, partner, &mut check));
+                for partners in group.permitted_partners(joined, far) {
+                    snapshot.for_each(&partners, |partner| {
+                        if self.passes_gate(snapshot, (id, &link.gate), (far, partner)) {
+                            group.near_partner(&own_key, (far, partner), &mut check);
+                        }
+                        true
+                    });
+                }
             });
         }
     }
 
-    /// `hiding` are the rules' links that the row has failed. Trying them again for each topic would
-    /// make a commit longer exactly when a hidden row fits a player's guess.
+    /// False if no topic of the group can have `row`, or have it as a partner, whatever its key.
+    #[inline]
+    pub fn passes_gate(
+        &self,
+        at: Snapshot<'a, '_>,
+        (group, gate): (GroupId, &Gate),
+        row: (&Table, &[u8]),
+    ) -> bool {
+        let passes_hints = |at: Snapshot| match gate.lists_hints {
+            false => at.passes_hints(gate, row),
+            // The group has topics from before this commit's bindings, and from after.
+            true => [self.after, self.before()]
+                .iter()
+                .any(|it| at.at(it.offset).passes_hints(gate, row)),
+        };
+        gate.passes_tests(row.0, row.1)
+            && (gate.hints().is_empty()
+                || self.search_for(Cause::Group(group), at, passes_hints) == Some(true))
+    }
+
+    #[inline]
+    pub fn before(&self) -> Snapshot<'a, 'b> {
+        self.after.at(Offset(self.after.offset.0 - 1))
+    }
+
+    /// Tries the rule before anything that the player wrote. The row has passed the group's gate.
     fn selects<'t>(
         &self,
         snapshot: Snapshot<'a, '_>,
         (topics, id): (&'t Topics, TopicId),
-        row: &[u8],
-        hiding: &mut HashSet<&'t Link, FixedState>,
+        (table, row): (&Table, &[u8]),
+        known: &mut KnownLinks<'t>,
     ) -> bool {
-        let selection = topics[id].selection();
-        let table = snapshot.catalog.table(selection.filter.table);
-        if !selection.filter.matches(table, row)
-            || selection.links.iter().any(|link| hiding.contains(link))
-        {
-            return false;
-        }
-        if selection.links.is_empty() {
-            return true;
-        }
-        let failed = self.search_for(Cause::Topic(id), snapshot, |at| {
-            at.failed_link(selection, row)
-        });
-        hiding.extend(failed.flatten().filter(|link| link.kind.of_rule));
-        failed.is_some_and(|link| link.is_none())
+        let (Selection { filter, links }, cause) = (topics[id].selection(), Cause::Topic(id));
+        let holds = |link| self.search_for(cause, snapshot, |at| at.link_holds(link, (table, row)));
+        let due = |turn| {
+            links
+                .iter()
+                .filter(move |link| filter.turn_of(link) == turn)
+        };
+        let holds_once = |link: &'t Link| {
+            let found = known.get(link).copied().or_else(|| holds(link));
+            known.extend(found.map(|holds| (link, holds)));
+            found == Some(true)
+        };
+        let is_shown = filter.permits(table, row) && due(LinkTurn::First).all(holds_once);
+        self.count_try(
+            Some(cause),
+            if is_shown {
+                filter.work(row)
+            } else {
+                work::SEARCH
+            },
+        );
+        is_shown
+            && filter.matches_key(table, row)
+            && filter.passes_tests(table, row)
+            && due(LinkTurn::Last).all(|link| holds(link) == Some(true))
     }
 
     /// Runs a search for the topics with one cause. `None` if it was too long, which breaks them.

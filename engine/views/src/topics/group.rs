@@ -1,72 +1,26 @@
-//! The index from a row to the topics that may have it.
+//! The topics of one form, and the ways from a row to those that may have it.
 //!
-//! Topics of one form make a group. Within it a row's values lead through a hash table to the
-//! topics with those keys, and from there through an R-tree to those whose ranges hold it. So a
-//! commit pays for each form of query on its tables, but not for queries that it does not touch.
+//! A commit pays for each form of query on its tables, but not for queries that it does not touch.
 
 use super::GroupId;
-use super::boxes::{Boxes, DIMENSIONS_MAX, Extent, Point, Stabbed};
-use crate::FlatMap;
+use super::form::{Form, Role, Search};
+use super::index::{Fit, TopicIndex};
 use crate::cause::Cause;
 use crate::deltas::TopicId;
 use crate::encoder::Encoder;
 use foldhash::fast::FixedState;
-use foldhash::quality::RandomState;
 use hashbrown::HashMap;
+use hashbrown::hash_map::Entry;
 use smallvec::SmallVec;
-use std::hash::BuildHasher;
-use std::ops::Bound;
-use worldkeep_query::{Catalog, Filter, Key, Link, LinkKind, Scalar, Selection, Table};
-use worldkeep_schema::{ColumnMask, TableId};
+use std::hash::Hash;
+use std::sync::Arc;
+use worldkeep_query::{Catalog, Filter, Key, LinkTurn, Selection, Table};
+use worldkeep_schema::ColumnMask;
 use worldkeep_state::Change;
-use worldkeep_store::{Slab, SlotId};
 
-/// Stands for infinity, which would make the R-tree's volumes meaningless.
-const FAR: f64 = 1e30;
-/// A key of up to this many bytes is its own code. No key is a prefix of another, so zeros can pad it.
-const SHORT_KEY_BYTES: usize = 7;
-/// Marks the code of a longer key, which is a hash that other keys may share.
-const HASHED: u64 = 1 << 63;
-
-/// Why a topic is kept.
-#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
-pub(crate) enum Role {
-    /// Viewers get these columns of its rows.
-    Rows(ColumnMask),
-    /// Viewers are bound again when these columns of its rows change.
-    Anchor { used: ColumnMask },
-    /// Rankings choose from its rows.
-    Feed,
-}
-
-#[derive(Clone, Debug, Eq, Hash, PartialEq)]
-pub(crate) struct Form {
-    pub table: TableId,
-    pub role: Role,
-    /// `None` for rankings, which are found through their feeds.
-    pub search: Option<Search>,
-}
-
-#[derive(Clone, Debug, Eq, Hash, PartialEq)]
-pub(crate) struct Search {
-    pub links: Box<[Join]>,
-    /// The link by whose filter the topics are indexed, unless that is their own.
-    pub driver: Option<usize>,
-    pub equal: ColumnMask,
-    /// Each column, and whether it has a low and a high end. Open ranges would spoil a shared tree.
-    ranges: SmallVec<[(usize, bool, bool); DIMENSIONS_MAX]>,
-    /// Whether having the key is all that a topic asks of a row.
-    pub exact: bool,
-    /// Whether the key and the indexed ranges are.
-    pub boxed: bool,
-}
-
-#[derive(Clone, Debug, Eq, Hash, PartialEq)]
-pub(crate) struct Join {
-    pub table: TableId,
-    pub on: Box<[(usize, usize)]>,
-    pub kind: LinkKind,
-}
+/// A join looks under each permit of a group while it has so few. With more it passes once over all
+/// the rows with the joined value, of which each hidden one takes a look-up.
+const PERMITS_SEARCHED_MAX: usize = 16;
 
 pub(crate) struct Group {
     pub form: Form,
@@ -76,153 +30,100 @@ pub(crate) struct Group {
     pub topic_count: usize,
     /// Whether it reads a table whose rows may be hidden from its holders.
     pub is_guarded: bool,
-    /// By the code of each key.
-    buckets: FlatMap<Bucket>,
-    trees: Slab<Boxes>,
-    hasher: RandomState,
-    /// For each link but the driver, by the columns that they fix and then by their keys.
-    link_filters: Vec<FixedMap<u128, FixedMap<Key, LinkFilters>>>,
+    /// By the topics' own filters, or by their drivers'.
+    index: TopicIndex,
+    /// Its own and each link's, as they were when its topics were made.
+    tables: SmallVec<[Arc<Table>; 1]>,
+    joins: Box<Joins>,
+}
+
+/// What only a group with links needs.
+#[derive(Default)]
+struct Joins {
+    /// If there is a [`Search::own_key`], the topics by that and by their drivers' filters.
+    keyed_index: TopicIndex,
+    own_keys: Counts<Key>,
+    /// For each link but the driver, by the columns that they are filed by and then by those values.
+    link_filters: Vec<FixedMap<ColumnMask, FixedMap<Key, LinkFilters>>>,
+    /// What rules open to the topics' viewers, in their own table and in their drivers'.
+    permits: Counts<Selection>,
+    driver_permits: Counts<Selection>,
 }
 
 type FixedMap<K, V> = HashMap<K, V, FixedState>;
-/// Each with its cause, and how many topics have it.
-type LinkFilters = FixedMap<Filter, (Cause, usize)>;
+/// How many topics have each.
+type Counts<K> = FixedMap<K, isize>;
+type LinkFilters = Counts<(Filter, Cause)>;
 
-#[derive(Clone, Copy)]
-enum Bucket {
-    One(TopicId),
-    Many(SlotId),
+/// Changes the value of `key`, and drops it unless `change` returns true.
+fn update<K: Eq + Hash, V: Default>(
+    map: &mut FixedMap<K, V>,
+    key: K,
+    change: impl FnOnce(&mut V) -> bool,
+) -> bool {
+    let mut entry = match map.entry(key) {
+        Entry::Occupied(entry) => entry,
+        Entry::Vacant(entry) => entry.insert_entry(V::default()),
+    };
+    if !change(entry.get_mut()) {
+        entry.remove();
+    }
+    !map.is_empty()
 }
 
-/// What the index can tell of whether a topic has a row.
-#[derive(Clone, Copy, Eq, PartialEq)]
-pub(crate) enum Fit {
-    Sure,
-    Maybe,
-    /// The topic took time to rule out.
-    No,
+/// Returns whether any are left.
+fn count<K: Eq + Hash>(counts: &mut Counts<K>, key: K, step: isize) -> bool {
+    update(counts, key, |count| {
+        *count += step;
+        *count > 0
+    })
 }
 
-impl Default for Bucket {
-    fn default() -> Self {
-        Bucket::One(TopicId(0))
+fn narrow(permits: &Counts<Selection>, joined: Filter, table: &Table) -> Vec<Selection> {
+    let is_whole = |it: &Selection| it.links.is_empty() && it.filter == Filter::all(table.id());
+    if permits.len() > PERMITS_SEARCHED_MAX || permits.keys().any(is_whole) {
+        return vec![joined.into()];
     }
-}
-
-fn coordinate(bound: &Bound<Scalar>, open: f64) -> f64 {
-    match bound {
-        Bound::Included(value) | Bound::Excluded(value) => value.coordinate().clamp(-FAR, FAR),
-        Bound::Unbounded => open,
-    }
-}
-
-#[inline]
-fn short_code<'k>(values: impl Iterator<Item = &'k [u8]>) -> Option<u64> {
-    let (mut code, mut length) = (0, 0);
-    for value in values {
-        if length + value.len() > SHORT_KEY_BYTES {
-            return None;
-        }
-        for &byte in value {
-            code |= u64::from(byte) << (8 * length);
-            length += 1;
-        }
-    }
-    Some(code)
-}
-
-/// Set if a short key is all that a selection asks of a row. Its group then knows it by this alone.
-#[inline]
-pub(super) fn sole_code(selection: &Selection) -> Option<u64> {
-    short_code([&selection.filter.key[..]].into_iter()).filter(|_| is_exact(selection))
-}
-
-#[inline]
-fn is_exact(selection: &Selection) -> bool {
-    selection.links.is_empty() && selection.filter.tests.is_empty()
-}
-
-impl Form {
-    pub fn of(role: Role, selection: &Selection) -> Form {
-        Form {
-            table: selection.filter.table,
-            role,
-            search: Some(Search::of(selection)),
-        }
-    }
-}
-
-impl Search {
-    fn of(selection: &Selection) -> Search {
-        let narrowness = |filter: &Filter| (filter.equal.0.count_ones(), filter.ranges().count());
-        let links = (selection.links.iter().enumerate()).filter(|(_, link)| !link.kind.negated);
-        let driver = (links.max_by_key(|(_, link)| narrowness(&link.filter)))
-            .filter(|(_, link)| narrowness(&link.filter) > narrowness(&selection.filter));
-        let filter = driver.map_or(&selection.filter, |(_, link)| &link.filter);
-        let ends = |(column, low, high)| {
-            (
-                column,
-                coordinate(low, -FAR) > -FAR,
-                coordinate(high, FAR) < FAR,
-            )
-        };
-        let join = |link: &Link| Join {
-            table: link.filter.table,
-            on: link.on.clone(),
-            kind: link.kind,
-        };
-        Search {
-            links: selection.links.iter().map(join).collect(),
-            driver: driver.map(|(position, _)| position),
-            equal: filter.equal,
-            ranges: filter.ranges().take(DIMENSIONS_MAX).map(ends).collect(),
-            exact: is_exact(selection),
-            boxed: selection.links.is_empty()
-                && filter.tests.len() == filter.ranges().take(DIMENSIONS_MAX).count(),
-        }
-    }
-
-    fn filter<'s>(&self, selection: &'s Selection) -> &'s Filter {
-        (self.driver).map_or(&selection.filter, |link| &selection.links[link].filter)
-    }
-
-    /// The filters of the links that are not the driver.
-    fn followed_filters<'s>(
-        &self,
-        selection: &'s Selection,
-    ) -> impl Iterator<Item = (usize, &'s Filter)> + use<'s> {
-        let (driver, filters) = (self.driver, selection.links.iter().map(|link| &link.filter));
-        filters
-            .enumerate()
-            .filter(move |(position, _)| driver != Some(*position))
-    }
-
-    fn extent(&self, selection: &Selection) -> Extent {
-        let mut extent = Extent::default();
-        for (ends, (_, from, to)) in extent.iter_mut().zip(self.filter(selection).ranges()) {
-            *ends = [coordinate(from, -FAR), coordinate(to, FAR)];
-        }
-        extent
-    }
+    let narrowed = |permit: &Selection| {
+        let (filter, links) = (
+            permit.filter.narrowed(&joined, table)?,
+            permit.links.clone(),
+        );
+        Some(Selection { filter, links })
+    };
+    permits.keys().filter_map(narrowed).collect()
 }
 
 impl Group {
     pub fn new(catalog: &Catalog, form: Form) -> Group {
-        let joins = form.search.as_ref().map_or(&[][..], |search| &search.links);
-        let mut tables = joins.iter().map(|join| join.table).chain([form.table]);
-        let links = joins.len();
+        let search = form.search.as_ref();
+        let links = search.map_or(&[][..], |search| &search.links);
+        let own = (form.table, search.is_some_and(|it| it.meets_hidden));
+        let sides = [own]
+            .into_iter()
+            .chain(links.iter().map(|it| (it.table, it.meets_hidden)));
+        // Which columns a hidden write has changed must not decide how often it is tried.
+        let tested = |(_, meets_hidden)| {
+            if meets_hidden {
+                ColumnMask::ALL
+            } else {
+                ColumnMask(0)
+            }
+        };
         Group {
-            is_guarded: !tables.all(|table| catalog.table(table).is_public()),
-            link_filters: vec![HashMap::default(); links],
+            is_guarded: !sides.clone().all(|(id, _)| catalog.table(id).is_public()),
             encoder: match form.role {
                 Role::Rows(columns) => Some(Encoder::new(catalog.table(form.table), columns)),
                 _ => None,
             },
-            tested: SmallVec::from_elem(ColumnMask(0), 1 + links),
+            tested: sides.clone().map(tested).collect(),
             topic_count: 0,
-            buckets: FlatMap::default(),
-            trees: Slab::default(),
-            hasher: RandomState::default(),
+            index: TopicIndex::default(),
+            tables: sides.map(|(id, _)| catalog.shared_table(id)).collect(),
+            joins: Box::new(Joins {
+                link_filters: vec![HashMap::default(); links.len()],
+                ..Joins::default()
+            }),
             form,
         }
     }
@@ -232,147 +133,168 @@ impl Group {
         self.form.search.as_ref().expect("a group of selections")
     }
 
+    pub fn table(&self) -> &Table {
+        &self.tables[0]
+    }
+
     #[inline]
     pub fn encoder(&self) -> &Encoder {
         self.encoder.as_ref().expect("a group that viewers watch")
     }
 
-    pub fn insert<'s>(
-        &mut self,
-        (id, topic): (GroupId, TopicId),
-        selection_of: impl Fn(TopicId) -> &'s Selection,
-    ) {
-        let selection = selection_of(topic);
+    pub fn insert(&mut self, ids: (GroupId, TopicId), selection: &Selection) {
         for (tested, filter) in self.tested.iter_mut().zip(selection.filters()) {
-            tested.0 |= filter.columns().0;
+            *tested |=
+                filter.columns() | filter.gate().flag.iter().map(|it| it.columns()).collect();
         }
-        for (position, filter) in self.search().followed_filters(selection) {
-            let keyed = self.link_filters[position]
-                .entry(filter.equal.0)
-                .or_default();
-            let filters = keyed.entry(filter.key.clone()).or_default();
-            let cause = Cause::of_link(id, position, filter);
-            filters.entry(filter.clone()).or_insert((cause, 0)).1 += 1;
-        }
-        let (code, extent) = (self.code(selection), self.search().extent(selection));
-        let tree = match self.buckets.get(code) {
-            // A tree even for one, so that its ranges rule out the same rows whoever shares its key.
-            None if !self.search().ranges.is_empty() => {
-                self.trees.insert(Boxes::new(self.search().ranges.len()))
-            }
-            None => return self.buckets.insert(code, Bucket::One(topic)),
-            Some(Bucket::Many(tree)) => tree,
-            Some(Bucket::One(other)) => {
-                let mut tree = Boxes::new(self.search().ranges.len());
-                tree.insert(other, self.search().extent(selection_of(other)));
-                self.trees.insert(tree)
-            }
+        self.file(ids, selection, 1);
+    }
+
+    pub fn remove(&mut self, ids: (GroupId, TopicId), selection: &Selection) {
+        self.file(ids, selection, -1);
+    }
+
+    /// Adds a topic if `step` is 1, and removes it if that is -1.
+    fn file(&mut self, (id, topic): (GroupId, TopicId), selection: &Selection, step: isize) {
+        let search = self.form.search.as_ref().expect("a group of selections");
+        let (own, tables, joins) = (&selection.filter, &self.tables, &mut *self.joins);
+        let driver = search
+            .driver
+            .map(|at| (&selection.links[at], &*tables[1 + at]));
+        let (filter, table) = driver.map_or((own, &*tables[0]), |(link, far)| (&link.filter, far));
+        let file_in = |index: &mut TopicIndex, key: &[u8]| match step {
+            1 => index.insert((index.code(key), topic), &search.filing, filter),
+            _ => index.remove((index.code(key), topic)),
         };
-        self.buckets.insert(code, Bucket::Many(tree));
-        self.trees[tree].insert(topic, extent);
+        let key = filter.key_in(search.filing.equal, table);
+        file_in(&mut self.index, &key);
+        if selection.links.is_empty() {
+            return;
+        }
+        if !search.own_key.is_empty() {
+            let own_key = own.key_in(search.own_key, &tables[0]);
+            file_in(&mut joins.keyed_index, &[&own_key[..], &key].concat());
+            count(&mut joins.own_keys, own_key, step);
+        }
+        if let Some((link, far)) = driver {
+            let permit = if link.kind.of_rule {
+                filter.clone()
+            } else {
+                filter.permit(far)
+            };
+            count(&mut joins.driver_permits, permit.into(), step);
+        }
+        if selection.links.iter().any(|link| !link.kind.of_rule) {
+            let links = selection
+                .links
+                .iter()
+                .filter(|it| own.turn_of(it) == LinkTurn::First);
+            let (filter, links) = (own.permit(&tables[0]), links.cloned().collect());
+            count(&mut joins.permits, Selection { filter, links }, step);
+        }
+        let filters = selection.links.iter().map(|link| &link.filter).enumerate();
+        for (at, filter) in filters.filter(|(at, _)| search.driver != Some(*at)) {
+            let columns = filter.equal & filter.safe_columns();
+            let counted = (filter.clone(), Cause::of_link(id, at, filter));
+            update(&mut joins.link_filters[at], columns, |keyed| {
+                update(keyed, filter.key_in(columns, &tables[1 + at]), |it| {
+                    count(it, counted, step)
+                })
+            });
+        }
     }
 
-    pub fn remove(&mut self, topic: TopicId, selection: &Selection) {
-        for (position, filter) in self.search().followed_filters(selection) {
-            self.forget_link_filter(position, filter)
-                .expect("a filter that was counted");
-        }
-        let code = self.code(selection);
-        if let Bucket::Many(tree) = self.buckets.get(code).expect("an indexed topic") {
-            self.trees[tree].remove(topic);
-            if !self.trees[tree].is_empty() {
-                return;
-            }
-            self.trees.remove(tree);
-        }
-        self.buckets.remove(code);
-    }
-
-    fn forget_link_filter(&mut self, position: usize, filter: &Filter) -> Option<()> {
-        let keyed = self.link_filters[position].get_mut(&filter.equal.0)?;
-        let filters = keyed.get_mut(&filter.key)?;
-        let (_, count) = filters.get_mut(filter)?;
-        *count -= 1;
-        if *count == 0 {
-            filters.remove(filter);
-        }
-        if filters.is_empty() {
-            keyed.remove(&filter.key);
-        }
-        if keyed.is_empty() {
-            self.link_filters[position].remove(&filter.equal.0);
-        }
-        Some(())
-    }
-
-    /// Those with the key of `row`, on a link that is not the driver.
+    /// Those that may have `row`, on a link that is not the driver.
     pub fn link_filters(
         &self,
         position: usize,
         (table, row): (&Table, &[u8]),
-    ) -> impl Iterator<Item = (&Filter, Cause)> {
-        let by_columns = self.link_filters[position].iter();
-        let keyed = by_columns.filter_map(move |(columns, keyed)| {
-            keyed.get(&table.key_of(row, ColumnMask(*columns)))
-        });
-        keyed.flatten().map(|(filter, (cause, _))| (filter, *cause))
+    ) -> impl Iterator<Item = &(Filter, Cause)> {
+        let by_columns = self.joins.link_filters[position].iter();
+        let keyed =
+            by_columns.filter_map(move |(&columns, keyed)| keyed.get(&table.key_of(row, columns)));
+        keyed.flat_map(HashMap::keys)
+    }
+
+    /// Selections that have, of its own table's rows with the key of `joined`, all that its viewers may see.
+    pub fn permitted_rows(&self, joined: Filter) -> Vec<Selection> {
+        narrow(&self.joins.permits, joined, &self.tables[0])
+    }
+
+    /// The same for the table of its driver.
+    pub fn permitted_partners(&self, joined: Filter, far: &Table) -> Vec<Selection> {
+        narrow(&self.joins.driver_permits, joined, far)
     }
 
     #[inline]
     pub fn prefetch(&self, sole_code: u64) {
-        self.buckets.prefetch(sole_code);
+        self.index.prefetch(sole_code);
     }
 
     #[inline]
     pub fn topic_with(&self, sole_code: u64) -> Option<TopicId> {
-        match self.buckets.get(sole_code)? {
-            Bucket::One(topic) => Some(topic),
-            Bucket::Many(_) => unreachable!("equal selections are one topic"),
-        }
+        self.index.only(sole_code)
     }
 
     /// Visits at least the topics whose indexed filter passes `row`, a row of that filter's table.
     /// A sure fit saves reading the topic to ask it.
     #[inline]
-    pub fn near(&self, table: &Table, row: &[u8], mut visit: impl FnMut(TopicId, Fit)) {
-        let search = self.search();
-        let code = self.code_of_row(table, row);
-        let sure_if = |sure: bool| match sure && code & HASHED == 0 {
-            true => Fit::Sure,
-            false => Fit::Maybe,
-        };
-        match self.buckets.get(code) {
-            None => {}
-            Some(Bucket::One(topic)) => visit(topic, sure_if(search.exact)),
-            Some(Bucket::Many(tree)) => {
-                let mut point = Point::default();
-                for (place, &(column, ..)) in point.iter_mut().zip(&search.ranges) {
-                    *place = table.value(row, column).coordinate().clamp(-FAR, FAR);
-                }
-                self.trees[tree].stab(&point, &mut |topic, stabbed| match stabbed {
-                    Stabbed::Inside => visit(topic, sure_if(search.boxed)),
-                    Stabbed::OnEdge => visit(topic, Fit::Maybe),
-                    Stabbed::Outside => visit(topic, Fit::No),
-                });
-            }
+    pub fn near(&self, table: &Table, row: &[u8], visit: impl FnMut(TopicId, Fit)) {
+        let Search { filing, boxed, .. } = self.search();
+        let code = self.index.code_of_row((table, row), filing.equal);
+        self.index.near((code, filing, *boxed), (table, row), visit);
+    }
+
+    /// The row's values of [`Search::own_key`]. `None` if no topic has those.
+    pub fn own_key(&self, table: &Table, row: &[u8]) -> Option<Key> {
+        let columns = self.search().own_key;
+        Some(table.key_of(row, columns))
+            .filter(|it| columns.is_empty() || self.joins.own_keys.contains_key(it))
+    }
+
+    /// As [`Group::near`], for a partner of a row with `own_key`.
+    pub fn near_partner(
+        &self,
+        own_key: &[u8],
+        (far, partner): (&Table, &[u8]),
+        visit: impl FnMut(TopicId, Fit),
+    ) {
+        let (search, index) = (self.search(), &self.joins.keyed_index);
+        if search.own_key.is_empty() {
+            return self.near(far, partner, visit);
         }
+        let code = index.code(&[own_key, &far.key_of(partner, search.filing.equal)].concat());
+        index.near((code, &search.filing, false), (far, partner), visit);
     }
 
     /// False only if no topic has the row, before the change or after it.
     #[inline]
     pub fn may_have(&self, table: &Table, change: &Change) -> bool {
-        let search = self.search();
-        let has_key = |row| self.buckets.get(self.code_of_row(table, row)).is_some();
-        search.driver.is_some()
-            || change.new.is_some_and(has_key)
-            || (change.new.is_none() || change.columns.intersects(search.equal))
-                && change.old.is_some_and(has_key)
+        let Search {
+            gate,
+            driver,
+            filing,
+            ..
+        } = self.search();
+        let has_key = |row| {
+            self.index
+                .has(self.index.code_of_row((table, row), filing.equal))
+        };
+        let may_have = |row| gate.passes_tests(table, row) && (driver.is_some() || has_key(row));
+        !gate.hints().is_empty()
+            || change.new.is_some_and(may_have)
+            || (change.new.is_none()
+                || gate.flag.is_some()
+                || change.columns.intersects(filing.equal))
+                && change.old.is_some_and(may_have)
     }
 
     /// Whether a change to one of its rows can matter to a group of anchors.
     #[inline]
     pub fn is_followed_in(&self, change: &Change) -> bool {
-        self.uses(change.columns)
+        // Which columns a hidden write has changed must not decide whether it is looked up.
+        self.is_guarded
+            || self.uses(change.columns)
             || change.columns.intersects(self.tested[0])
             || change.old.is_none()
             || change.new.is_none()
@@ -382,21 +304,5 @@ impl Group {
     #[inline]
     pub fn uses(&self, columns: ColumnMask) -> bool {
         matches!(self.form.role, Role::Anchor { used } if columns.intersects(used))
-    }
-
-    #[inline]
-    fn code_of_row(&self, table: &Table, row: &[u8]) -> u64 {
-        let equal = self.search().equal;
-        short_code(table.values(row, equal))
-            .unwrap_or_else(|| self.hashed_code(&table.key_of(row, equal)))
-    }
-
-    fn code(&self, selection: &Selection) -> u64 {
-        let key = &self.search().filter(selection).key[..];
-        short_code([key].into_iter()).unwrap_or_else(|| self.hashed_code(key))
-    }
-
-    fn hashed_code(&self, key: &[u8]) -> u64 {
-        self.hasher.hash_one(key) | HASHED
     }
 }

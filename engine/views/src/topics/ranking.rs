@@ -96,7 +96,7 @@ impl<'a> Field<'a, '_, '_> {
     fn capacity_to_keep(&self) -> Option<usize> {
         let (snapshot, contest) = (self.snapshot, self.contest);
         let unindexed = (self.feeds.iter()).filter(|feed| !snapshot.can_step(feed, &contest.order));
-        let candidates = unindexed.map(|feed| snapshot.rows_to_pass(&feed.filter));
+        let candidates = unindexed.map(|feed| snapshot.rows_to_pass(&feed.filter, &feed.links));
         let capacity = KeptOrder::capacity_for(contest.limit, candidates.reduce(|a, b| a + b)?);
         (capacity <= self.room).then_some(capacity)
     }

@@ -2,6 +2,7 @@
 //!
 //! `ORACLE_SEEDS=1000..50000` runs other seeds.
 
+mod equal_work;
 mod generate;
 mod odd_schemas;
 mod probes;

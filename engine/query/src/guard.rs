@@ -1,0 +1,231 @@
+//! The part of a filter that a visibility rule wrote.
+//!
+//! A filter has the rule's conditions and the player's together, and means the same rows without its
+//! guard. The guard tells a search which are the rule's, so that it can apply those first. The
+//! player's conditions then only choose among rows that the player may see.
+
+use crate::{Filter, Key, Link, LinkKind, Table, Test};
+use std::sync::Arc;
+use worldkeep_schema::{ColumnMask, TableId};
+
+/// One branch of a rule, for one viewer.
+#[derive(Clone, Debug, Default, Eq, Hash, PartialEq)]
+pub struct Guard {
+    pub gate: Gate,
+    /// The columns with which the branch's indexes begin.
+    pub leading: ColumnMask,
+    /// The columns that its remainder compares with values.
+    pub compared: ColumnMask,
+    /// The columns that its remainder looks up through the selection's links.
+    pub linked: ColumnMask,
+    /// The columns on which the player may steer a search past rows that its remainder hides.
+    pub revealed: ColumnMask,
+    /// Those of its remainder, and of any hints that it lists.
+    pub tests: Box<[Test]>,
+    /// Whether it was bound at an old offset, and may no longer hold. The rows that have been written
+    /// under it since then are hidden as if by a remainder.
+    pub has_lapsed: bool,
+}
+
+/// The conditions of a branch by which rows can be filed, whoever the viewer is.
+#[derive(Clone, Debug, Default, Eq, Hash, PartialEq)]
+pub struct Gate {
+    /// The columns that the rule fixes. The filter has their values.
+    pub keys: ColumnMask,
+    pub flag: Option<Arc<Flag>>,
+    /// Whether the filter lists the values that the flag's hints had when it was bound, in place of
+    /// linking to them. It is also used for the commit before that, and for the one that changes them.
+    pub lists_hints: bool,
+}
+
+/// What a branch asks of a row for every viewer alike, other than equalities.
+#[derive(Debug, Eq, Hash, PartialEq)]
+pub struct Flag {
+    pub tests: Box<[Test]>,
+    pub hints: Box<[Hint]>,
+}
+
+/// A rule's join that does not mention the viewer, such as to a list of bans. Indexes follow it some
+/// time after it has changed, so it is still tested on the rows that they give.
+#[derive(Clone, Debug, Eq, Hash, PartialEq)]
+pub struct Hint {
+    pub far: TableId,
+    /// As in [`Link`].
+    pub on: Box<[(usize, usize)]>,
+    pub negated: bool,
+    /// A partner passes any of these.
+    pub filters: Box<[Filter]>,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum LinkTurn {
+    /// Never, since one of the flag's hints stands for it.
+    AsHint,
+    /// Before anything that the player wrote, since it is of the rule's remainder.
+    First,
+    Last,
+}
+
+impl Guard {
+    /// The columns by which the rule or the player can ever steer a search.
+    pub fn steering_columns(&self) -> ColumnMask {
+        match self.has_remainder() {
+            true => self.gate.keys | self.compared | self.linked | self.revealed,
+            false => ColumnMask::ALL,
+        }
+    }
+
+    #[inline]
+    pub fn is_only_keys(&self) -> bool {
+        self.gate.flag.is_none() && !self.has_remainder()
+    }
+
+    #[inline]
+    pub fn has_remainder(&self) -> bool {
+        self.has_lapsed || !(self.compared.is_empty() && self.linked.is_empty())
+    }
+}
+
+impl Gate {
+    #[inline]
+    pub fn hints(&self) -> &[Hint] {
+        self.flag.as_ref().map_or(&[], |flag| &flag.hints)
+    }
+
+    /// Whether `row` passes the flag, apart from its hints.
+    #[inline]
+    pub fn passes_tests(&self, table: &Table, row: &[u8]) -> bool {
+        (self.flag.as_ref()).is_none_or(|flag| flag.passes_tests(table, row))
+    }
+}
+
+impl Flag {
+    #[inline]
+    pub fn passes_tests(&self, table: &Table, row: &[u8]) -> bool {
+        self.tests.iter().all(|test| test.passes(table, row))
+    }
+
+    /// Every column of a row that decides it.
+    pub fn columns(&self) -> ColumnMask {
+        let hinted = self.hints.iter().map(Hint::columns);
+        (self.tests.iter().map(Test::columns).chain(hinted)).collect()
+    }
+}
+
+impl Hint {
+    /// Those of the rule's own table.
+    pub fn columns(&self) -> ColumnMask {
+        (self.on.iter().map(|on| ColumnMask(1 << on.0))).collect()
+    }
+
+    pub fn links(&self) -> impl Iterator<Item = Link> {
+        let (negated, of_rule) = (self.negated, true);
+        self.filters.iter().map(move |filter| Link {
+            on: self.on.clone(),
+            filter: filter.clone(),
+            kind: LinkKind { negated, of_rule },
+        })
+    }
+
+    /// Whether every row that it shows passes `link`.
+    fn implies(&self, link: &Link) -> bool {
+        (link.kind.of_rule, link.kind.negated, &link.on) == (true, self.negated, &self.on)
+            && (self.negated || self.filters.len() == 1)
+            && self.filters.contains(&link.filter)
+    }
+}
+
+impl Filter {
+    /// Whether the rule shows `row`, apart from its links. It tries nothing that the player wrote.
+    #[inline]
+    pub fn permits(&self, table: &Table, row: &[u8]) -> bool {
+        self.guard.as_ref().is_none_or(|guard| {
+            self.matches_key_in(guard.gate.keys, table, row)
+                && guard.gate.passes_tests(table, row)
+                && guard.tests.iter().all(|test| test.passes(table, row))
+        })
+    }
+
+    #[inline]
+    fn matches_key_in(&self, columns: ColumnMask, table: &Table, row: &[u8]) -> bool {
+        if columns == self.equal {
+            return self.matches_key(table, row);
+        }
+        columns.is_empty() || (self.values_in(columns, table)).eq(table.values(row, columns))
+    }
+
+    fn values_in(&self, columns: ColumnMask, table: &Table) -> impl Iterator<Item = &[u8]> {
+        let values = table.split_key(&self.key, self.equal);
+        values.filter_map(move |(column, value)| columns.contains(column).then_some(value))
+    }
+
+    /// The part of its key that is in `columns`.
+    #[inline]
+    pub fn key_in(&self, columns: ColumnMask, table: &Table) -> Key {
+        match columns == self.equal {
+            true => self.key.clone(),
+            false => self.values_in(columns, table).flatten().copied().collect(),
+        }
+    }
+
+    #[inline]
+    pub fn gate(&self) -> &Gate {
+        static OPEN: Gate = Gate {
+            keys: ColumnMask(0),
+            flag: None,
+            lists_hints: false,
+        };
+        self.guard.as_ref().map_or(&OPEN, |guard| &guard.gate)
+    }
+
+    /// When `link`, of a selection with this filter, is tried on a row.
+    #[inline]
+    pub fn turn_of(&self, link: &Link) -> LinkTurn {
+        match self.guard.as_ref().filter(|_| link.kind.of_rule) {
+            Some(guard) if guard.gate.hints().iter().any(|it| it.implies(link)) => LinkTurn::AsHint,
+            Some(guard) if guard.linked.includes(link.columns().0) => LinkTurn::First,
+            _ => LinkTurn::Last,
+        }
+    }
+
+    /// The columns by whose conditions it can be filed, so that no guess of the player's decides
+    /// whether a hidden row finds it.
+    #[inline]
+    pub fn safe_columns(&self) -> ColumnMask {
+        match &self.guard {
+            Some(guard)
+                if guard.has_lapsed
+                    || !(guard.linked.is_empty() && self.equal.includes(guard.compared)) =>
+            {
+                guard.gate.keys | guard.revealed
+            }
+            _ => ColumnMask::ALL,
+        }
+    }
+
+    /// Its tests of `columns`, which include the rule's, and the rule's tests of all others.
+    #[inline]
+    pub fn tests_in(&self, columns: ColumnMask) -> impl Iterator<Item = &Test> {
+        let is_in = move |test: &&Test| columns.includes(test.columns());
+        let ruled = self.guard.iter().flat_map(|guard| &guard.tests);
+        (self.tests.iter().filter(is_in)).chain(ruled.filter(move |it| !is_in(it)))
+    }
+
+    /// The rule's conditions alone.
+    #[must_use]
+    pub fn permit(&self, table: &Table) -> Filter {
+        let Gate { keys, flag, .. } = self.gate();
+        let flagged = flag.iter().flat_map(|flag| &flag.tests);
+        Filter {
+            table: self.table,
+            equal: *keys,
+            key: self.key_in(*keys, table),
+            tests: self
+                .tests_in(ColumnMask(0))
+                .chain(flagged)
+                .cloned()
+                .collect(),
+            guard: self.guard.clone(),
+        }
+    }
+}

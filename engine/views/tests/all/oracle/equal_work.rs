@@ -1,0 +1,315 @@
+//! A player's queries must add equal work to a node in two worlds that differ only in hidden values.
+//!
+//! The worlds have the same visible rows, permissions and numbers of hidden writes. Under a rule with
+//! a remainder, hidden rows also agree in their primary key and in the columns that the rule names.
+//! Where permissions change, each key has as many hidden rows and writes in both, since it may have been open.
+
+use super::generate::{self, Select};
+use super::sqlite::Sqlite;
+use super::two_worlds::{PLAYER, is_only_guarded};
+use super::{Tally, seeds};
+use crate::stage::{Stage, principal};
+use crate::tables::{self, encode};
+use fastrand::Rng;
+use std::collections::BTreeSet;
+use std::fmt::Debug;
+use std::time::Duration;
+use worldkeep_protocol::{Query, QueryId};
+use worldkeep_schema::{Schema, TableDef, TableId, TableKind, Type, Value, Visibility};
+use worldkeep_views::Limits;
+
+/// In each, `{a}` and `{b}` are the table's first two columns, in either order.
+const RULES_WITHOUT_REMAINDER: [&str; 12] = [
+    "{a} > 2",
+    "{a} <> {b} AND {b} < 5",
+    "{a} = 1 OR {b} IN (2, 3)",
+    "{a} NOT IN (SELECT value FROM secret)",
+    "{a} IN (SELECT value FROM secret WHERE flag) AND {b} <> 3",
+    "{a} IN (SELECT value FROM secret WHERE flag OR number < 3)",
+    "{a} NOT IN (SELECT value FROM secret) AND {b} NOT IN (SELECT number FROM secret WHERE flag)",
+    "{a} IN (SELECT value FROM secret WHERE who = :viewer)",
+    "{a} IN (SELECT value FROM secret WHERE who = :viewer) OR {b} > 3",
+    "{a} IN (SELECT value FROM secret WHERE who = :viewer) AND {b} NOT IN (SELECT value FROM secret WHERE flag)",
+    "{a} IN (SELECT value FROM secret WHERE who = :viewer) OR {b} IN (SELECT number FROM secret WHERE who = :viewer)",
+    ":viewer IN (SELECT who FROM secret WHERE flag AND value = 0) OR {a} < 2",
+];
+const RULES_WITH_REMAINDER: [&str; 5] = [
+    "EXISTS (SELECT 1 FROM secret s WHERE s.value = {a} AND s.who = :viewer)",
+    "EXISTS (SELECT 1 FROM secret s WHERE s.who = :viewer AND {a} > s.value)",
+    "EXISTS (SELECT 1 FROM secret s WHERE s.who = :viewer AND {a} = s.value AND {b} >= s.number)",
+    "EXISTS (SELECT 1 FROM secret s WHERE s.who = :viewer AND {a} BETWEEN s.value - 2 AND s.value + 2 AND {b} BETWEEN s.number - 2 AND s.number + 2)",
+    "{a} IN (SELECT value FROM secret WHERE who = :viewer) AND {b} NOT IN (SELECT number FROM secret WHERE who = :viewer)",
+];
+
+/// A table, with the columns in which its hidden rows may differ.
+type Differing = (TableDef, Vec<usize>);
+
+struct World {
+    stage: Stage,
+    sqlite: Sqlite,
+    /// Those of the next commit, each with whether it deletes the row.
+    writes: Vec<(TableDef, Vec<Value>, bool)>,
+}
+
+fn schema(rng: &mut Rng, permissions_change: bool) -> (Schema, Vec<Differing>) {
+    let (mut schema, has_secrets) = (generate::schema(rng), rng.u8(..3) > 0);
+    let mut has_remainder = Vec::new();
+    for table in &mut schema.tables {
+        // A hidden row could otherwise keep a visible one from being written.
+        table.indexes.iter_mut().for_each(|it| it.unique = false);
+        let (choice, first) = (rng.u8(..6), rng.u8(..2));
+        let rules = if choice == 0 {
+            &RULES_WITH_REMAINDER[..]
+        } else {
+            &RULES_WITHOUT_REMAINDER
+        };
+        let [a, b] = [first, 1 - first].map(|it| format!("{}.c{it}", table.name));
+        let rule = rng
+            .choice(rules)
+            .unwrap()
+            .replace("{a}", &a)
+            .replace("{b}", &b);
+        if has_secrets {
+            table.visibility = if choice < 4 {
+                Visibility::Rule(rule)
+            } else {
+                Visibility::Public
+            };
+        }
+        let may_have = |rule: &str| rule.contains("SELECT") || rule.contains(":viewer");
+        has_remainder.push(if has_secrets {
+            choice == 0
+        } else {
+            may_have(rule_of(table))
+        });
+    }
+    let columns = [
+        ("number", Type::U8),
+        ("value", Type::U8),
+        ("who", Type::Identity),
+        ("flag", Type::Bool),
+    ];
+    let indexed = ["value", "who"].into_iter().filter(|_| rng.bool());
+    let secret = indexed.fold(tables::table("secret", &columns).private(), |t, c| {
+        t.hashed(c)
+    });
+    let id = TableId(schema.tables.len() as u16);
+    schema.tables.push(TableDef { id, ..secret.0 });
+    has_remainder.push(false);
+    let differing = schema
+        .tables
+        .iter()
+        .zip(has_remainder)
+        .map(|(table, has_remainder)| {
+            let rule = rule_of(table);
+            // Searches steer past what a block list hides.
+            let may_block = !has_secrets
+                && rule.contains(":viewer")
+                && (rule.contains("NOT") || rule.contains("<>"));
+            let permissions = rule.split(" AND ").flat_map(|it| it.split(" OR "));
+            let permissions = permissions.filter(|it| permissions_change && it.contains("SELECT"));
+            let named = if has_remainder {
+                rule.to_owned()
+            } else {
+                permissions.collect()
+            };
+            let is_named = |n: usize| {
+                !named.is_empty()
+                    && (table.key.contains(&(n as u16))
+                        || named.contains(&format!("{}.c{n}", table.name)))
+            };
+            let may_differ =
+                |&n: &usize| is_only_guarded(&schema, table) && !may_block && !is_named(n);
+            (
+                table.clone(),
+                (0..table.columns.len()).filter(may_differ).collect(),
+            )
+        });
+    let differing = differing.collect();
+    (schema, differing)
+}
+
+fn rule_of(table: &TableDef) -> &str {
+    match &table.visibility {
+        Visibility::Rule(rule) => rule,
+        _ => "",
+    }
+}
+
+fn key_of(table: &TableDef, row: &[Value]) -> Vec<u8> {
+    let mut key = Vec::new();
+    table.layout().write_key(&encode(table, row), &mut key);
+    key
+}
+
+impl World {
+    fn visible(&self) -> Vec<BTreeSet<Vec<u8>>> {
+        let schema = self.stage.world.schema();
+        let named = (schema.tables.iter()).filter(|t| t.visibility != Visibility::Private);
+        let rows = |table: &TableDef| {
+            let rows = self
+                .sqlite
+                .answer(schema, &Select::whole(table), principal(PLAYER));
+            // Equal events count for as many as there are.
+            let count = rows.len().to_le_bytes().to_vec();
+            rows.into_iter()
+                .map(|(_, row)| row)
+                .chain([count])
+                .collect()
+        };
+        named.map(rows).collect()
+    }
+
+    /// Leaves `new` under the key of `row` in SQLite, and returns what was there.
+    fn replace(
+        &mut self,
+        table: &TableDef,
+        row: &[Value],
+        new: Option<Vec<Value>>,
+    ) -> Option<Vec<Value>> {
+        let is_it = |(_, other): &(_, Vec<Value>)| match table.kind {
+            TableKind::Rows => key_of(table, other) == key_of(table, row),
+            TableKind::Events => new.is_none(),
+        };
+        let old = self.sqlite.rows_of(table.id).into_iter().rfind(is_it);
+        (old.iter()).for_each(|(id, _)| self.sqlite.delete(table, *id));
+        new.into_iter()
+            .for_each(|row| self.sqlite.insert(table, row));
+        old.map(|(_, row)| row)
+    }
+
+    fn has_written(&self, table: &TableDef, row: &[Value]) -> bool {
+        let is_it = |(other, written, _): &(TableDef, Vec<Value>, _)| {
+            other.id == table.id && key_of(table, written) == key_of(table, row)
+        };
+        table.kind == TableKind::Rows && self.writes.iter().any(is_it)
+    }
+
+    fn commit(&mut self) -> impl PartialEq + Debug + use<> {
+        let writes = std::mem::take(&mut self.writes);
+        self.stage.commit(|to| {
+            for (table, row, deletes) in writes {
+                match deletes {
+                    true => drop(to.0.delete(table.id, &key_of(&table, &row)).unwrap()),
+                    false => to.put(&table.name, row),
+                }
+            }
+        });
+        self.stage.evicted.clone()
+    }
+}
+
+/// Makes one write of the same kind in each world, unless the player could tell them apart. Returns
+/// whether it has made two that differ.
+fn write_twins(rng: &mut Rng, worlds: &mut [World; 2], (table, differing): &Differing) -> bool {
+    let deletes = table.kind == TableKind::Rows && rng.u8(..5) == 0;
+    let row = Vec::from_iter(table.columns.iter().map(|it| generate::value(rng, &it.ty)));
+    let (mut rows, differs) = ([row.clone(), row], rng.u8(..3) > 0);
+    for &column in differing.iter().filter(|_| differs) {
+        rows[1][column] = generate::value(rng, &table.columns[column].ty);
+    }
+    let olds =
+        [0, 1].map(|n| worlds[n].replace(table, &rows[n], (!deletes).then(|| rows[n].clone())));
+    let is_change = |n: usize| {
+        !worlds[n].has_written(table, &rows[n])
+            && (deletes
+                || olds[n]
+                    .as_ref()
+                    .is_none_or(|old| encode(table, old) != encode(table, &rows[n])))
+    };
+    let is_kept = is_change(0)
+        && is_change(1)
+        && olds[0].is_some() == olds[1].is_some()
+        && worlds[0].visible() == worlds[1].visible();
+    let differs = is_kept && rows[0] != rows[1];
+    for ((world, row), old) in worlds.iter_mut().zip(rows).zip(olds) {
+        match is_kept {
+            true => world.writes.push((table.clone(), row, deletes)),
+            false => drop(world.replace(table, &row, old)),
+        }
+    }
+    differs
+}
+
+/// Does the same in both worlds. It must have the same outcome, and take the same work.
+fn in_both<T: PartialEq + Debug>(
+    worlds: &mut [World; 2],
+    what: &str,
+    act: impl Fn(&mut World) -> T,
+) -> T {
+    let work = |world: &World| [world.stage.views.work(), world.stage.views.commit_work()];
+    let [left, right] = worlds.each_mut().map(|world| (act(world), work(world)));
+    assert_eq!(left, right, "{what}\n{:?}", worlds[0].stage.world.schema());
+    left.0
+}
+
+fn play(seed: u64, tally: &mut Tally) {
+    let mut rng = Rng::with_seed(seed);
+    let permissions_change = rng.bool();
+    let (schema, tables) = schema(&mut rng, permissions_change);
+    let mut limits = Limits {
+        shuffle_seed: Some(seed),
+        ..Limits::default()
+    };
+    if rng.bool() {
+        limits.brief_work = rng.usize(20..400);
+        limits.commit_work_max = rng.usize(50..2000);
+    }
+    let worlds = &mut [(); 2].map(|()| World {
+        stage: Stage::limited(schema.clone(), limits),
+        sqlite: Sqlite::new(&schema),
+        writes: Vec::new(),
+    });
+    let (mut standing, mut offsets) = (None::<Query>, Vec::new());
+    let mut count = |what, happened| *tally.entry(what).or_default() += usize::from(happened);
+    for turn in 0..40 {
+        // A commit that opens or closes a key tries both sides of the rows that it writes under it.
+        let written = match tables.split_last().unwrap() {
+            _ if turn == 0 => &tables,
+            (secret, _) if permissions_change && rng.u8(..4) == 0 => std::slice::from_ref(secret),
+            (_, others) => others,
+        };
+        for _ in 0..if turn == 0 { 80 } else { rng.usize(..10) } {
+            let table = rng.choice(written).unwrap();
+            count("differing writes", write_twins(&mut rng, worlds, table));
+        }
+        let context = |what: &str| format!("seed {seed}, turn {turn}: {what}, with {standing:?}");
+        in_both(worlds, &context("a commit"), World::commit);
+        let caught_up = in_both(worlds, &context("catching up"), |it| it.stage.catch_up());
+        count("left behind", caught_up > 0);
+        offsets.push(worlds[0].stage.world.offset());
+        let is_evicted = !worlds[0].stage.evicted.is_empty();
+        if let Some(query) = standing.clone().filter(|_| is_evicted || rng.u8(..5) == 0) {
+            let (set, from) = ([(QueryId(0), query)], *rng.choice(&offsets).unwrap());
+            let replayed = in_both(worlds, &context("a resume"), |World { stage, .. }| {
+                stage.disconnect(PLAYER);
+                stage.pass(Duration::from_secs(6));
+                let resumed = stage.resume(PLAYER, &set, from);
+                stage.disconnect(PLAYER);
+                resumed.map(|it| it.map(|it| it.transactions.len()))
+            });
+            count("replays", matches!(replayed, Ok(Some(1..))));
+        }
+        if !worlds[0].stage.caches.contains_key(&PLAYER) || rng.u8(..4) == 0 {
+            let query = generate::select(&mut rng, &schema, |_| None).query();
+            let asked = in_both(worlds, &context(&format!("asking {query:?}")), |it| {
+                it.stage.ask(PLAYER, query.clone())
+            });
+            count("answers", asked.is_ok_and(|rows| !rows.is_empty()));
+            let set = in_both(worlds, &context(&format!("setting {query:?}")), |it| {
+                it.stage.set(PLAYER, 0, query.clone())
+            });
+            standing = set.is_ok().then_some(query).or(standing);
+        }
+    }
+}
+
+#[test]
+fn hidden_values_change_no_work() {
+    let mut tally = Tally::new();
+    seeds(300).for_each(|seed| play(seed, &mut tally));
+    println!("{tally:#?}");
+    for what in ["differing writes", "left behind", "replays", "answers"] {
+        assert!(tally[what] > seeds(300).count() / 10, "too few {what}");
+    }
+}
