@@ -1,4 +1,4 @@
-# An idle C# client's call was refused after a widening
+# An idle client's call was refused after a widening
 
 Found by a model that tested the SDKs as a game uses them, with `idle-client-is-refused-after-a-widening`.
 
@@ -27,3 +27,18 @@ the newest schema. That ends after 1 s or at 32 MiB at the latest, and happens o
 A publish that commits while the call is on its way still gets it refused, as in any SDK.
 
 **Test.** `ACallIsSentByASchemaThatComesBehindAFullBacklog`, which was expected to fail.
+
+**On real nodes.** That mend had met only a fake node. A model that tested it let 3.3 MB of updates and a publish pile up for about 8 s. `Flush` then waited its whole second,
+and the call was still refused, on .NET and on Mono. The first guess was that datagrams held the stream up. But the node had dropped the slow reader, so behind the backlog
+lay no schema and no answer, only the connection's end. The call was written into that connection, counted as sent, and so kept its old types on the next one.
+Now the end of a link also ends its reading ahead, and no call is written into it. The same call commits in 0.3 to 0.5 s. The test is `ACallIsNotWrittenIntoALinkThatHasEnded`.
+
+**Rust had the fault too.** A `Connection` reads only inside its methods, and `call` sent before it read.
+
+| Option | Trouble |
+| --- | --- |
+| After a pause, a pool empties the socket before it sends | Tried, and still refused: most of a backlog waits in the node |
+| Always wait for a look-up after a pause | Every occasional call would take two round trips |
+| After a pause, `call` polls once, and waits for a look-up only if that brought over 16 KiB | Chosen |
+
+The test is `a_call_after_a_pause_goes_by_a_schema_that_came_meanwhile`. A call that is made through `client_mut` or a `Pool` goes by the schema of the last poll.

@@ -127,6 +127,15 @@ namespace Worldkeep.Tests
             Check.Equal("1:6(000000)", sent);
         }
 
+        public static void ACallIsNotWrittenIntoALinkThatHasEnded()
+        {
+            var node = new FakeNode().Live();
+            node.Link.Give(node.Message(ServerMessage.Close).Count((int)EndReason.Silent));
+            Transfer(node, 0);
+            node.Client.Flush();
+            Check.Equal("", node.TakeRequests());
+        }
+
         public static void ASavedCallIsNotMadeAgainInARestoredWorld()
         {
             var node = new FakeNode().Live();

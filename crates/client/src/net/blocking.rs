@@ -15,9 +15,13 @@ use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::time::{Duration, Instant};
 use worldkeep_protocol::{Found, Query, QueryChange, QueryId};
-use worldkeep_schema::{Call, Offset, RequestId, Schema, Timestamp, Value};
+use worldkeep_schema::{Call, Offset, RequestId, Schema, StreamId, Timestamp, Value};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+/// After so long without a poll, a call first takes in what has come.
+const PAUSE: Duration = Duration::from_millis(20);
+/// So many waiting bytes may have filled the socket.
+const BACKLOG_BYTES: u64 = 16 << 10;
 
 type Listener = Box<dyn FnMut(&mut Client, &Event<'_>) + Send>;
 
@@ -29,6 +33,7 @@ pub struct Connection {
     pool: Pool,
     id: ClientId,
     timeout: Duration,
+    polled_at: Instant,
     listener: Option<Listener>,
     /// Why the client is offline, if it is.
     last_failure: Option<String>,
@@ -63,6 +68,7 @@ impl Connection {
             id: pool.add(client, options)?,
             pool,
             timeout,
+            polled_at: Instant::now(),
             listener: None,
             last_failure: None,
             held: HeldEvents::default(),
@@ -154,13 +160,32 @@ impl Connection {
 
     /// When it returns a value, the cache shows the call's changes.
     pub fn call<C: Call + 'static>(&mut self, call: &C) -> Result<C::Value, CallError<C::Error>> {
+        self.catch_up()?;
         let ticket = self.client_mut().call(call)?;
         self.wait_or_cancel(ticket)?.result::<C>()
     }
 
     pub fn call_dynamic(&mut self, name: &str, arguments: Vec<Value>) -> Result<Finished, Error> {
+        self.catch_up()?;
         let ticket = self.client_mut().call_dynamic(name, arguments)?;
         self.wait_or_cancel(ticket)
+    }
+
+    /// A new schema may have come during a pause, and a call by the old one could be refused as unknown.
+    fn catch_up(&mut self) -> Result<(), Error> {
+        if self.polled_at.elapsed() < PAUSE {
+            return Ok(());
+        }
+        let before = self.client().bytes_received();
+        self.holding(|_| false, |this, hold| this.poll_pool(Duration::ZERO, hold))?;
+        if self.client().bytes_received() > before + BACKLOG_BYTES {
+            // Its answer comes behind all that the node still holds.
+            self.lookup(RequestId {
+                stream: StreamId(0),
+                sequence: 0,
+            })?;
+        }
+        Ok(())
     }
 
     /// Returns the publish's report.
@@ -355,6 +380,7 @@ impl Connection {
         {
             return Err(Error::Stopped(reason.clone()));
         }
+        self.polled_at = Instant::now();
         let (last_failure, listener) = (&mut self.last_failure, &mut self.listener);
         let finished = &mut self.finished;
         Ok((

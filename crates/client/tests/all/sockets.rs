@@ -6,11 +6,11 @@ use rustls::pki_types::PrivateKeyDer;
 use std::io::{Read, Write};
 use std::net::TcpListener;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Barrier, mpsc};
 use std::time::{Duration, Instant};
 use tungstenite::Message;
-use worldkeep_client::protocol::ClientMessage;
-use worldkeep_client::schema::{Codec, Reader, Type};
+use worldkeep_client::protocol::{Action, ClientMessage, Found, Origin, ServerMessage};
+use worldkeep_client::schema::{CallId, Codec, Outcome, Reader, Refusal, Type};
 use worldkeep_client::{
     Client, Conditions, Config, Connection, Error, Event, Pool, SocketOptions, Status, Trust,
 };
@@ -189,6 +189,65 @@ fn a_listener_that_panics_keeps_no_event_from_the_handler() {
         panics += usize::from(catch_unwind(AssertUnwindSafe(poll)).is_err());
     }
     assert_eq!(seen, [0, ROWS as usize]);
+}
+
+/// Gives `pay` a new id once it is told to, and reports back. Behind a backlog it holds the schema
+/// until it is asked something, as a node with a full socket would.
+fn publishing_node(listener: TcpListener, backlog: usize, steps: &Barrier) -> Option<()> {
+    let mut socket = tungstenite::accept(listener.accept().ok()?.0).ok()?;
+    socket.get_ref().set_nodelay(true).ok()?;
+    socket.read().ok()?;
+    let greeting = Frame::from(0)
+        .message(welcome(1, 1, 0))
+        .message(schema(7, Type::U32))
+        .block(5, true, &[], Frame::default());
+    socket.send(Message::Binary(greeting.0.into())).ok()?;
+    steps.wait();
+    let published = || Frame::from(5).message(schema(8, Type::U32));
+    let news = match backlog {
+        0 => published(),
+        _ => (0..backlog).fold(Frame::from(5), |it, _| it.message(ServerMessage::Term(1))),
+    };
+    socket.send(Message::Binary(news.0.into())).ok()?;
+    steps.wait();
+    loop {
+        let answer = match ClientMessage::from_bytes(&socket.read().ok()?.into_data()).ok()? {
+            ClientMessage::Lookup(request) => published().message(ServerMessage::Found {
+                request,
+                found: Found::Gone,
+                origin: Origin {
+                    call: None,
+                    mark: 0,
+                },
+            }),
+            ClientMessage::Request(request) => match request.action {
+                Action::Call {
+                    call: CallId(8), ..
+                } => Frame::from(5).transaction(1, &[]).committed(),
+                _ => Frame::from(5).outcome(1, Outcome::Refused(Refusal::UnknownCall)),
+            },
+            _ => continue,
+        };
+        socket.send(Message::Binary(answer.0.into())).ok()?;
+    }
+}
+
+#[test]
+fn a_call_after_a_pause_goes_by_a_schema_that_came_meanwhile() {
+    for backlog in [0, 8000] {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut config = Config::new([format!("ws://{}", listener.local_addr().unwrap())]);
+        config.silence_max = PATIENCE;
+        let steps = Arc::new(Barrier::new(2));
+        let nodes_steps = steps.clone();
+        std::thread::spawn(move || publishing_node(listener, backlog, &nodes_steps));
+        let mut connection =
+            Connection::connect_with(config, SocketOptions::default(), PATIENCE).unwrap();
+        steps.wait();
+        steps.wait();
+        std::thread::sleep(Duration::from_millis(100));
+        connection.call(&Pay { amount: 1 }).unwrap();
+    }
 }
 
 /// How many transactions [`paying_node`] sends at a time.

@@ -32,8 +32,7 @@ namespace Worldkeep
         /// <summary>It reads ahead until this time, or until the decoder has counted more than so many empty look-ups.</summary>
         private (double Until, int Lookups) readAhead;
         private int decoders;
-        private bool hasEnded;
-        private volatile bool isClosed;
+        private volatile bool hasEnded, isClosed;
 
         protected Link(FrameDecoder decoder, ManualResetEventSlim arrival) => (Decoder, this.arrival) = (decoder, arrival);
 
@@ -47,6 +46,9 @@ namespace Worldkeep
         }
 
         public bool IsDecoding => Volatile.Read(ref decoders) > 0;
+
+        /// <summary>The step that says why may still be waiting.</summary>
+        public bool HasEnded => hasEnded;
 
         public virtual bool UsesDatagrams => false;
 
@@ -79,7 +81,7 @@ namespace Worldkeep
                 lock (room)
                 {
                     return Decoder.EmptyLookups == readAhead.Lookups && Clock.Now < readAhead.Until
-                        && decoded - taken <= ReadAheadBytesMax;
+                        && decoded - taken <= ReadAheadBytesMax && !hasEnded;
                 }
             }
         }
@@ -118,6 +120,7 @@ namespace Worldkeep
                 Post(session => throw reason);
                 hasEnded = true;
             }
+            lock (room) Monitor.PulseAll(room);
         }
 
         private void Post(Action<Session> action)

@@ -308,7 +308,8 @@ namespace Worldkeep
 
         private bool WriteRequest()
         {
-            if (MustReadAhead()) return false;
+            // A call that is written into an ended link would count as sent, and so could not follow a new schema.
+            if (MustReadAhead() || link.HasEnded) return false;
             // The world would refuse a call under an id that it has given up. The outcome comes after the schema's step.
             var catalog = link.Decoder.NewestCatalog ?? Requests.Catalog;
             int start = outgoing.Length;
