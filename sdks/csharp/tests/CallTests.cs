@@ -127,6 +127,15 @@ namespace Worldkeep.Tests
             Check.Equal("1:6(000000)", sent);
         }
 
+        public static void ACallIsNotWrittenIntoALinkThatHasEnded()
+        {
+            var node = new FakeNode().Live();
+            node.Link.Give(node.Message(ServerMessage.Close).Count((int)EndReason.Silent));
+            Transfer(node, 0);
+            node.Client.Flush();
+            Check.Equal("", node.TakeRequests());
+        }
+
         public static void ASavedCallIsNotMadeAgainInARestoredWorld()
         {
             var node = new FakeNode().Live();
@@ -234,6 +243,17 @@ namespace Worldkeep.Tests
             Check.Equal("1:5(010000)", SavedRequests(node));
             first.GetResult();
             Check.Equal("", SavedRequests(node));
+        }
+
+        public static void ACallThatWasOnItsWayAtASaveNeedsNoAcknowledgement()
+        {
+            var node = Awaiting();
+            for (int made = 0; made < 257; made++) Transfer(node, 0);
+            node.Poll();
+            node.TakeRequests();
+            node.Client.Save();
+            node.Commit(1, 0);
+            Check.Equal("257:5(000000)", node.TakeRequests());
         }
 
         public static void AnInfiniteTimeoutNeverRunsOut()
