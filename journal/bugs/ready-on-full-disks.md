@@ -4,7 +4,9 @@ Found by a model that tested as an operator. With all disks full, `status` print
 
 `/ready` stays so. All nodes would leave the balancer together, and players would lose their reads and subscriptions as well.
 
-`status` now fails. Failing for any one low disk would be simpler, but the world runs well on the other two. So it goes by the flag with
-which the primary's writer refuses calls, or by two low disks if the primary is not among its nodes. An edge alone cannot tell.
+`status` now fails. Failing for any one low disk would be simpler, but the world runs well on the other two.
 
-**Test.** `writes_are_refused_before_the_disk_fills_and_a_full_one_loses_nothing`, in `tests/regressions`.
+The first mend went by the primary's own flag, or by two low disks among the nodes that were asked. So, given only an edge or one standby, `status` still succeeded. The primary's verdict now rides on its heartbeats and on the feed's beacons,
+so every node has it, and the count of low disks is gone. Asking the writer with a trial request was not tried, since a status should write nothing.
+
+**Tests.** `the_status_of_any_one_node_shows_that_full_disks_refuse_calls` and the one before it, in `tests/regressions/tests/all/storage.rs`.

@@ -82,7 +82,7 @@ pub struct Status {
     pub log_durable: u64,
     pub log_released: u64,
     pub disk_low: bool,
-    /// On the primary: every call is refused, since no two disks have room for it.
+    /// Every call is refused, since no two disks have room for it.
     pub disks_full: bool,
     /// Findings of damaged or missing files, and those of them whose files are not replaced yet.
     pub damage_found: u64,

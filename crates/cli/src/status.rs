@@ -1,6 +1,5 @@
 //! Commands that only look: `status`, `console` and `logs`.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
@@ -60,11 +59,8 @@ impl Status {
             "{serving} of {} nodes are serving",
             statuses.len()
         );
-        // Two voters' disks show it even if the primary is not among the nodes.
-        let answers = || statuses.iter().flatten();
-        let low = BTreeSet::from_iter(answers().filter(|it| it.disk_low).map(|it| it.id));
         ensure!(
-            low.len() < 2 && !answers().any(|status| status.disks_full),
+            !statuses.iter().flatten().any(|status| status.disks_full),
             "every call is refused, since the voters' disks are full; free some space"
         );
         Ok(())

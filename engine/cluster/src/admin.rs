@@ -102,6 +102,8 @@ pub struct Status {
     pub lag: Duration,
     pub checkpoint: Option<Position>,
     pub disk_low: bool,
+    /// The primary has said that it refuses every call, for lack of room on the disks.
+    pub disks_full: bool,
     /// How far apart this voter keeps its syncs, because its disk is rationed.
     pub sync_gap: Duration,
     /// How long a commit takes if this voter is the primary, by its disk and its links.

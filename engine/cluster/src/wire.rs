@@ -219,6 +219,7 @@ pub(crate) enum Raft {
     Heartbeat {
         commit: Place,
         takes_inputs: bool,
+        disks_full: bool,
         challenge: Option<u64>,
     },
     Alive {
@@ -384,6 +385,8 @@ pub(crate) struct Beacon {
     pub lagging: bool,
     /// Calls wait for room on the link up from the source, or from an edge above it.
     pub is_uplink_full: bool,
+    /// The primary refuses every call, for lack of room on the disks.
+    pub disks_full: bool,
     pub term: u64,
     pub primary: Option<VoterId>,
     /// The source is the primary, and leaves edges to the standbys if it can.

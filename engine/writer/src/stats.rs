@@ -21,8 +21,6 @@ pub struct Stats {
     pub busy: Duration,
     pub queued_bytes: usize,
     pub ahead_bytes: usize,
-    /// Calls are refused for want of room on the disks.
-    pub disk_full: bool,
     /// The world's module did not compile here, so no call, hook or timer can run.
     pub logic_failed: bool,
     /// The world's module is not compiled here yet, so all inputs wait.
@@ -60,7 +58,6 @@ impl Writer {
         Stats {
             queued_bytes: self.lead.intake.size_bytes() + self.lead.turns.size_bytes(),
             ahead_bytes: self.ledger.ahead_bytes(),
-            disk_full: self.disk_full,
             logic_failed: matches!(self.modules.active(), Some(Compiled::Failed(_))),
             logic_pending: matches!(self.modules.active(), Some(Compiled::Pending)),
             ready_module: self.modules.ready(),

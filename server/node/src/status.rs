@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use worldkeep_api::{LinkStatus, Role, Status, VoterStatus};
+use worldkeep_api::{LinkStatus, Status, VoterStatus};
 use worldkeep_cluster as cluster;
 use worldkeep_parts::ShardStatus;
 use worldkeep_writer::{CallCost, Stats, TimerErrors};
@@ -154,6 +154,7 @@ fn of_replica(replica: cluster::Status) -> Status {
         log_durable: replica.durable,
         log_released: replica.released,
         disk_low: replica.disk_low,
+        disks_full: replica.disks_full,
         damage_found: replica.counters.damage_found,
         damage_unrepaired: replica.counters.damage_found - replica.counters.damage_repaired,
         scrubbed_bytes: replica.counters.scrubbed_bytes,
@@ -189,7 +190,6 @@ fn add_writer(
         failed: each.failed,
     });
     status.timer_errors = errors.collect();
-    status.disks_full = writer.disk_full && status.role == Role::Primary;
     status.calls_committed = writer.committed;
     status.calls_rejected = writer.rejected;
     status.calls_failed = writer.failed;

@@ -512,6 +512,7 @@ impl Edge {
             lag: self.release.lag(cx),
             checkpoint: None,
             disk_low: false,
+            disks_full: beacon.disks_full,
             sync_gap: std::time::Duration::ZERO,
             commit_time: None,
             clock_error_micros: 0,

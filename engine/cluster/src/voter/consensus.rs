@@ -43,6 +43,8 @@ pub(super) struct Consensus {
     handed_over_in: Option<u64>,
     /// The commit in the last heartbeat, if that primary took no inputs.
     idle_commit: Option<Position>,
+    /// What the last heartbeat said, whether it was sent or received.
+    disks_full: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -68,6 +70,7 @@ impl Consensus {
             has_fresh_heartbeat: false,
             handed_over_in: None,
             idle_commit: None,
+            disks_full: false,
         }
     }
 
@@ -97,6 +100,11 @@ impl Consensus {
 
     pub fn contact(&self) -> Option<Contact> {
         self.contact
+    }
+
+    /// Whether the primary refuses every call, for lack of room on the disks.
+    pub fn disks_full(&self) -> bool {
+        self.disks_full
     }
 
     pub fn set_health(&mut self, health: Health) {
@@ -248,8 +256,10 @@ impl Consensus {
             Raft::Heartbeat {
                 commit,
                 takes_inputs,
+                disks_full,
                 challenge,
             } => {
+                self.disks_full = disks_full;
                 self.timer.heard_primary(cx, from, self.health.fit);
                 self.library.learn_commit(&store.log, commit.0);
                 self.idle_commit = (!takes_inputs).then_some(commit.0);
@@ -388,6 +398,9 @@ impl Consensus {
                 .post(cx, store, Outgoing::plain(to, term, message))
         };
         let is_heartbeat_due = primary.is_heartbeat_due(cx);
+        if is_heartbeat_due {
+            self.disks_full = store.disk_low || primary.standbys_are_full(cx);
+        }
         for seat in self.seat.others() {
             let next_index = self.library.next_index(seat);
             if is_heartbeat_due {
@@ -398,6 +411,7 @@ impl Consensus {
                     Raft::Heartbeat {
                         commit: Place(commit),
                         takes_inputs,
+                        disks_full: self.disks_full,
                         challenge: primary.standby(seat).challenge,
                     },
                 );

@@ -105,6 +105,7 @@ impl Voter {
             route: primary.map(|_| self.inputs.stamp()),
             lagging: self.is_poor_source(cx),
             is_uplink_full: !is_primary && self.inputs.is_full(),
+            disks_full: self.phase.consensus().is_some_and(|it| it.disks_full()),
             term: self.store.term(),
             primary,
             is_last_resort: is_primary && distance.is_none(),

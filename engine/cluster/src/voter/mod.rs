@@ -484,6 +484,7 @@ impl Voter {
             lag: self.release.lag(cx),
             checkpoint: self.checkpoints.position(),
             disk_low: self.store.disk_low,
+            disks_full: consensus.is_some_and(Consensus::disks_full),
             sync_gap: self.store.sync_gap(cx),
             commit_time: consensus.and(self.commit_times.own()),
             clock_error_micros: self.clocks.error_micros(cx.clock()),

@@ -69,7 +69,7 @@ fn writes_are_refused_before_the_disk_fills_and_a_full_one_loses_nothing() {
     eventually("every voter reports its disk", || (0..3).all(is_low));
     let lag = refused_at.elapsed();
     assert!(lag.as_secs() < 2, "each looks once a second, not {lag:?}");
-    let complaint = status_complaint(&cluster).unwrap();
+    let complaint = status_complaint(&cluster, [0, 1, 2]).unwrap();
     assert!(complaint.contains("disks are full"), "{complaint}");
     eventually("readiness, for reads", || admin.get_bytes("/ready").is_ok());
 
@@ -81,15 +81,47 @@ fn writes_are_refused_before_the_disk_fills_and_a_full_one_loses_nothing() {
 
     std::fs::remove_file(&ballast).unwrap();
     assert_eq!(pay("committed"), before + 1);
-    eventually("a good status", || status_complaint(&cluster).is_none());
+    eventually("a good status", || {
+        status_complaint(&cluster, [0, 1, 2]).is_none()
+    });
     (0..3).for_each(|node| cluster.restart(node).unwrap());
     cluster.wait_until_agreed().unwrap();
     assert_eq!(balance(&cluster), before + 1);
 }
 
-/// What `worldkeep status` says, if it fails.
-fn status_complaint(cluster: &LocalCluster) -> Option<String> {
-    let urls = [0, 1, 2].map(|node| cluster.admin(node).url().to_owned());
+#[test]
+fn the_status_of_any_one_node_shows_that_full_disks_refuse_calls() {
+    let Some(disk) = SmallDisk::mount() else {
+        return eprintln!("SKIPPED: this system lets no test mount a file system of its own");
+    };
+    let (root, options) = (disk.root.clone(), LocalOptions::for_tests().edges(1));
+    // The third voter keeps its room, and the edge has no disk.
+    let cluster = bank(options.configure(move |node, config| {
+        if node < 2 {
+            config.data = Some(root.join(format!("voter{node}")));
+        }
+    }));
+    let ballast = disk.root.join("ballast");
+    assert!(fill(&ballast, usize::MAX));
+    for node in 0..4 {
+        eventually("a complaint", || {
+            status_complaint(&cluster, [node]).is_some_and(|it| it.contains("disks are full"))
+        });
+        eventually("readiness", || {
+            cluster.admin(node).get_bytes("/ready").is_ok()
+        });
+    }
+    std::fs::remove_file(&ballast).unwrap();
+    for node in 0..4 {
+        eventually("a good status", || {
+            status_complaint(&cluster, [node]).is_none()
+        });
+    }
+}
+
+/// What `worldkeep status` says of these nodes, if it fails.
+fn status_complaint<const N: usize>(cluster: &LocalCluster, nodes: [usize; N]) -> Option<String> {
+    let urls = nodes.map(|node| cluster.admin(node).url().to_owned());
     let mut command = Command::new(worldkeep_admin::workspace_binary());
     command.args(["status", "--node", &urls.join(","), "--keys"]);
     let output = command.arg(cluster.keys()).output().unwrap();
