@@ -122,6 +122,7 @@ impl Turn<'_> {
                 self.live.install(watcher, self.deltas);
                 CacheRows {
                     offset,
+                    time: latest.time(),
                     ops,
                     shapes,
                 }
