@@ -8,13 +8,14 @@ use super::generate::{self, Select};
 use super::sqlite::Sqlite;
 use super::two_worlds::{PLAYER, is_only_guarded};
 use super::{Tally, seeds};
+use crate::cache::Cache;
 use crate::stage::{Stage, principal};
 use crate::tables::{self, encode};
 use fastrand::Rng;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
 use std::time::Duration;
-use worldkeep_protocol::{Query, QueryId};
+use worldkeep_protocol::QueryId;
 use worldkeep_schema::{Schema, TableDef, TableId, TableKind, Type, Value, Visibility};
 use worldkeep_views::Limits;
 
@@ -160,6 +161,14 @@ impl World {
         named.map(rows).collect()
     }
 
+    fn check(&self, cache: &Cache, select: &Select, what: &str) {
+        let schema = self.stage.world.schema();
+        let mut rows = self.sqlite.answer(schema, select, principal(PLAYER));
+        rows.retain(|_| schema.table(select.table).unwrap().kind == TableKind::Rows);
+        let expected = rows.into_iter().map(|(_, row)| (select.table, row));
+        assert_eq!(cache.rows(), expected.collect(), "{what}\n{schema:?}");
+    }
+
     /// Leaves `new` under the key of `row` in SQLite, and returns what was there.
     fn replace(
         &mut self,
@@ -260,7 +269,9 @@ fn play(seed: u64, tally: &mut Tally) {
         sqlite: Sqlite::new(&schema),
         writes: Vec::new(),
     });
-    let (mut standing, mut offsets) = (None::<Query>, Vec::new());
+    let (mut standing, mut offsets) = (None::<Select>, Vec::new());
+    // What the first world's player had of that query, by offset.
+    let mut caches = BTreeMap::new();
     let mut count = |what, happened| *tally.entry(what).or_default() += usize::from(happened);
     for turn in 0..40 {
         // A commit that opens or closes a key tries both sides of the rows that it writes under it.
@@ -279,19 +290,38 @@ fn play(seed: u64, tally: &mut Tally) {
         count("left behind", caught_up > 0);
         offsets.push(worlds[0].stage.world.offset());
         let is_evicted = !worlds[0].stage.evicted.is_empty();
-        if let Some(query) = standing.clone().filter(|_| is_evicted || rng.u8(..5) == 0) {
-            let (set, from) = ([(QueryId(0), query)], *rng.choice(&offsets).unwrap());
-            let replayed = in_both(worlds, &context("a resume"), |World { stage, .. }| {
+        if let Some(select) = standing.as_ref().filter(|_| !is_evicted)
+            && let Some(cache) = worlds[0].stage.caches.get(&PLAYER)
+        {
+            worlds[0].check(cache, select, &context("a cache"));
+            caches.insert(worlds[0].stage.world.offset(), cache.clone());
+        }
+        if let Some(select) = standing.as_ref().filter(|_| is_evicted || rng.u8(..5) == 0) {
+            let (set, from) = (
+                [(QueryId(0), select.query())],
+                *rng.choice(&offsets).unwrap(),
+            );
+            let replayed = in_both(worlds, &context("a resume"), |world| {
+                let stage = &mut world.stage;
                 stage.disconnect(PLAYER);
                 stage.pass(Duration::from_secs(6));
                 let resumed = stage.resume(PLAYER, &set, from);
                 stage.disconnect(PLAYER);
+                if let (Ok(Some(resumed)), Some(mut cache)) = (&resumed, caches.get(&from).cloned())
+                {
+                    resumed
+                        .transactions
+                        .iter()
+                        .for_each(|it| cache.apply(&it.ops));
+                    world.check(&cache, select, &context("a resumed cache"));
+                }
                 resumed.map(|it| it.map(|it| it.transactions.len()))
             });
             count("replays", matches!(replayed, Ok(Some(1..))));
         }
         if !worlds[0].stage.caches.contains_key(&PLAYER) || rng.u8(..4) == 0 {
-            let query = generate::select(&mut rng, &schema, |_| None).query();
+            let select = generate::select(&mut rng, &schema, |_| None);
+            let query = select.query();
             let asked = in_both(worlds, &context(&format!("asking {query:?}")), |it| {
                 it.stage.ask(PLAYER, query.clone())
             });
@@ -299,7 +329,9 @@ fn play(seed: u64, tally: &mut Tally) {
             let set = in_both(worlds, &context(&format!("setting {query:?}")), |it| {
                 it.stage.set(PLAYER, 0, query.clone())
             });
-            standing = set.is_ok().then_some(query).or(standing);
+            if set.is_ok() {
+                (standing, caches) = (Some(select), BTreeMap::new());
+            }
         }
     }
 }
