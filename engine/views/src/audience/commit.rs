@@ -14,7 +14,7 @@ use worldkeep_query::Catalog;
 use worldkeep_schema::TableId;
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 use worldkeep_search::{Budget, Snapshot, work};
-use worldkeep_state::Change;
+use worldkeep_state::{Change, World};
 use worldkeep_store::{CacheLine, SlotId};
 
 /// A commit may always move views for this much work for each row that it writes. So each avatar that
@@ -42,12 +42,12 @@ impl Eviction {
 impl Audience {
     /// False only if the change cannot matter to any viewer. On one of many edges, most do not.
     #[inline]
-    pub fn may_concern(&self, catalog: &Catalog, change: &Change) -> bool {
+    pub fn may_concern(&self, world: &World, catalog: &Catalog, change: &Change) -> bool {
         let (interest, table) = (
             self.topics.interest(change.table),
             catalog.table(change.table),
         );
-        let may_have = |&id: &GroupId| self.topics[id].may_have(table, change);
+        let may_have = |&id: &GroupId| self.topics[id].may_have(world, table, change);
         let is_followed = |id: &GroupId| self.topics[*id].is_followed_in(change) && may_have(id);
         !interest.linking.is_empty()
             || interest.is_crowded()

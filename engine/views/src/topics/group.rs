@@ -15,8 +15,8 @@ use smallvec::SmallVec;
 use std::hash::Hash;
 use std::sync::Arc;
 use worldkeep_query::{Catalog, Filter, Key, LinkTurn, Selection, Table};
-use worldkeep_schema::ColumnMask;
-use worldkeep_state::Change;
+use worldkeep_schema::{ColumnMask, Offset};
+use worldkeep_state::{Change, World};
 
 /// A join looks under each permit of a group while it has so few. With more it passes once over all
 /// the rows with the joined value, of which each hidden one takes a look-up.
@@ -267,9 +267,9 @@ impl Group {
         index.near((code, &search.filing, false), (far, partner), visit);
     }
 
-    /// False only if no topic has the row, before the change or after it.
+    /// False only if no topic has the row, before the latest commit's change or after it.
     #[inline]
-    pub fn may_have(&self, table: &Table, change: &Change) -> bool {
+    pub fn may_have(&self, world: &World, table: &Table, change: &Change) -> bool {
         let Search {
             gate,
             driver,
@@ -280,13 +280,25 @@ impl Group {
             self.index
                 .has(self.index.code_of_row((table, row), filing.equal))
         };
-        let may_have = |row| gate.passes_tests(table, row) && (driver.is_some() || has_key(row));
-        !gate.hints().is_empty()
-            || change.new.is_some_and(may_have)
+        let is_shown = |row, offset| {
+            let logs = gate
+                .hints()
+                .iter()
+                .filter_map(|it| world.hint_log(table.id(), it));
+            logs.filter(|it| it.reaches(offset))
+                .all(|it| it.showed(table, row, offset))
+        };
+        let may_have = |row, own_side, other_side| {
+            gate.passes_tests(table, row)
+                && (is_shown(row, own_side) || gate.lists_hints && is_shown(row, other_side))
+                && (driver.is_some() || has_key(row))
+        };
+        let (before, after) = (Offset(world.offset().0 - 1), world.offset());
+        change.new.is_some_and(|row| may_have(row, after, before))
             || (change.new.is_none()
                 || gate.flag.is_some()
                 || change.columns.intersects(filing.equal))
-                && change.old.is_some_and(may_have)
+                && change.old.is_some_and(|row| may_have(row, before, after))
     }
 
     /// Whether a change to one of its rows can matter to a group of anchors.

@@ -151,7 +151,7 @@ impl Views {
         let (catalog, mut rows, mut concerns) = (&self.past.catalog, 0, false);
         for change in changes_of(applied) {
             rows += 1;
-            concerns = concerns || self.audience.may_concern(catalog, &change);
+            concerns = concerns || self.audience.may_concern(world, catalog, &change);
         }
         self.audience.loads.begin_commit(world.time(), rows);
         if concerns {
