@@ -1,6 +1,6 @@
 # A padded move tells a hidden row's value
 
-**Still open.** Two attempts failed, and neither is in the code.
+**Mended** by [keeping searches off hidden rows](../searches-skip-hidden-rows.md). Two earlier attempts failed, and neither is in the code.
 
 **Found by** a model that tested [replays in slices](../replays-in-slices.md), and [left open](resume-still-reads-a-hidden-rows-value.md) then. A player pads a view with rows that it can see, until a move only just fits its commit.
 One sealed bid at or above the guessed price then leaves the view behind, every time. That shows in the transaction's delay, its order of rows, its lack of splices and its bill.
@@ -59,4 +59,5 @@ These were reasoned, not run.
 A commit's work must be bounded, and an ordinary move must be live. While a search can pass hidden rows that the player chooses, some one of them is the last that fits.
 So a mend has to keep searches from passing hidden rows at all, as an index for each rule and searched column would, or let a move stop and go on while its commit does.
 
-**Tests.** `a_hidden_row_does_not_decide_whether_a_padded_move_comes_late` and `a_hidden_row_does_not_decide_whether_the_move_after_a_padded_one_comes_late`, in the views' `hidden.rs`, are expected to fail.
+**Tests.** `a_hidden_row_does_not_decide_whether_a_padded_move_comes_late` and `a_hidden_row_does_not_decide_whether_the_move_after_a_padded_one_comes_late`, in the views' `hidden.rs`, pass.
+`hidden_values_change_no_work` tries the whole kind. The guessing was not repeated on real nodes.

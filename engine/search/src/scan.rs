@@ -70,8 +70,8 @@ impl<'a: 'f, 'f> Scan<'a, 'f> {
             return;
         }
         let present = self.rewritten.iter().filter(|it| *it.1).map(|it| *it.0);
-        // A hidden row's later values can look like its first, since its other changes were not met.
-        let shown = present.filter(|row| snapshot.permits(filter, row));
+        // A value that is not filed here can look like a row's first, since not all its changes were met.
+        let shown = present.filter(|row| is_it(row));
         self.restored = shown.filter(|row| self.sieve.passes(row, false)).collect();
     }
 
