@@ -60,9 +60,8 @@ impl SharedSearch {
         Some(row.1)
     }
 
-    pub fn into_rows(self) -> (Search, Vec<Box<[u8]>>) {
-        let rows = self.own.rows.into_iter().map(|(_, row)| row);
-        (self.own.search, rows.collect())
+    pub(crate) fn search(&self) -> &Search {
+        &self.own.search
     }
 
     /// As [`Recollection::step`].

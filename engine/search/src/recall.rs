@@ -3,10 +3,14 @@
 //! An attempt that comes to a long search is thrown away. The search is done in steps, and the next
 //! attempt is given its rows.
 
+use crate::sifting::{PackedRows, Sifting};
 use crate::{Budget, SharedSearch, Snapshot};
 use hashbrown::HashMap;
 use std::cell::{Cell, RefCell};
 use worldkeep_query::{AnchorRows, Order, Selection};
+use worldkeep_schema::ColumnMask;
+
+const ROWS_SIFTED_PER_STEP: usize = 32;
 
 /// All the rows that any of the selections has, or the first so many.
 #[derive(Clone, Eq, Hash, PartialEq)]
@@ -15,21 +19,24 @@ pub struct Search {
     pub first: Option<(Order, usize)>,
 }
 
+/// With the columns that are used, if one row for each set of their values is enough.
+type Wanted = (Search, Option<ColumnMask>);
+
 /// The long searches of one piece of work, all at one offset.
 #[derive(Default)]
 pub struct Recall {
-    found: HashMap<Search, Vec<Box<[u8]>>>,
-    under_way: Option<Box<SharedSearch>>,
+    found: HashMap<Wanted, PackedRows>,
+    under_way: Option<Box<(SharedSearch, Option<ColumnMask>, Sifting)>>,
     /// How much more the present attempt may search by itself.
     left: Cell<usize>,
     /// The first search that it went on without, which makes its outcome void.
-    wanted: RefCell<Option<Search>>,
+    wanted: RefCell<Option<Wanted>>,
 }
 
 impl Recall {
     /// Of the rows that the present search holds.
     pub fn bytes(&self) -> usize {
-        self.under_way.as_ref().map_or(0, |it| it.bytes())
+        self.under_way.as_ref().map_or(0, |it| it.0.bytes())
     }
 
     /// Makes an attempt, which may search for `work`, or takes a step of the search that the last one
@@ -40,16 +47,20 @@ impl Recall {
         work: usize,
         attempt: impl FnOnce(Snapshot) -> T,
     ) -> Option<T> {
-        let Some(search) = &mut self.under_way else {
+        let Some((search, used, sifting)) = self.under_way.as_deref_mut() else {
             self.left.set(work);
             let recall = Some(&*self);
             let result = attempt(Snapshot { recall, ..snapshot });
-            self.under_way = self.wanted.take().map(SharedSearch::new).map(Box::new);
+            let begin = |(search, used)| (SharedSearch::new(search), used, Sifting::default());
+            self.under_way = self.wanted.take().map(begin).map(Box::new);
             return self.under_way.is_none().then_some(result);
         };
-        let is_done = search.step(snapshot, work);
-        if let Some(done) = self.under_way.take_if(|_| is_done) {
-            self.found.extend([done.into_rows()]);
+        if search.step(snapshot, work)
+            && (0..ROWS_SIFTED_PER_STEP).any(|_| sifting.step(snapshot, search, *used))
+        {
+            let rows = std::mem::take(&mut sifting.rows);
+            self.found.insert((search.search().clone(), *used), rows);
+            self.under_way = None;
         }
         None
     }
@@ -64,6 +75,15 @@ impl<'a> Snapshot<'a, '_> {
         search: impl Fn() -> Search,
         read: impl FnOnce(Snapshot<'a, '_>, Option<&[&'a [u8]]>) -> T,
     ) -> Option<T> {
+        self.recall_or_read(|| (search(), None), read)
+    }
+
+    #[inline]
+    fn recall_or_read<T>(
+        self,
+        search: impl Fn() -> Wanted,
+        read: impl FnOnce(Snapshot<'a, '_>, Option<&[&'a [u8]]>) -> T,
+    ) -> Option<T> {
         let Some(recall) = self.recall else {
             return Some(read(self, None));
         };
@@ -73,8 +93,8 @@ impl<'a> Snapshot<'a, '_> {
         if !recall.found.is_empty()
             && let Some(rows) = recall.found.get(&search())
         {
+            let rows = Vec::from_iter(rows.iter());
             self.budget.spend(rows.len());
-            let rows = Vec::from_iter(rows.iter().map(|row| &**row));
             return Some(read(self, Some(&rows)));
         }
         let apart = Budget::new(recall.left.get());
@@ -87,16 +107,20 @@ impl<'a> Snapshot<'a, '_> {
         (!apart.is_exhausted()).then_some(result)
     }
 
-    /// The rows that a binding follows. There are none if a [`Recall`] has yet to find them.
+    /// The rows that a binding follows. A [`Recall`] gives only one for each set of `used` values, and
+    /// none while it has yet to find them.
     #[inline]
-    pub fn followed_rows(self, selections: &[Selection]) -> AnchorRows<'a> {
+    pub fn followed_rows(self, selections: &[Selection], used: ColumnMask) -> AnchorRows<'a> {
         let search = || Search {
             selections: selections.to_vec(),
             first: None,
         };
-        let rows = self.search(search, |snapshot, found| {
-            found.map_or_else(|| snapshot.rows_of(selections), AnchorRows::from_slice)
-        });
+        let rows = self.recall_or_read(
+            || (search(), Some(used)),
+            |snapshot, found| {
+                found.map_or_else(|| snapshot.rows_of(selections), AnchorRows::from_slice)
+            },
+        );
         rows.unwrap_or_default()
     }
 }

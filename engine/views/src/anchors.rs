@@ -94,10 +94,10 @@ impl<'a> Anchors<'a> for FollowedOnce<'a, '_> {
     fn read(
         &mut self,
         selections: AnchorSelections,
-        _: ColumnMask,
+        used: ColumnMask,
         meter: Meter,
     ) -> Result<AnchorRows<'a>, QueryError> {
-        let rows = self.snapshot.followed_rows(&selections);
+        let rows = self.snapshot.followed_rows(&selections, used);
         self.worst_case
             .add_followed(selections.len(), &rows, meter)?;
         self.snapshot.budget.check().map(|()| rows)

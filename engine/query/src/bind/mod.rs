@@ -28,6 +28,8 @@ use worldkeep_schema::{ColumnMask, Identity, TableId, Type, Value};
 pub const SELECTIONS_MAX: usize = 4096;
 /// Bounds the time and the memory of one binding. A step is about one value handled.
 const STEPS_MAX: usize = 100_000;
+/// Each set of values in the rows that a binding follows takes a step, so it refuses more.
+pub const FOLLOWED_VALUES_MAX: usize = STEPS_MAX;
 /// Keeping a row that is followed, and sorting it among the others.
 const STEPS_PER_ANCHOR_ROW: usize = 3;
 /// The values that it is followed for are copied to be sorted.
@@ -293,6 +295,12 @@ impl<'a, 'b, 'r> Binder<'a, 'b, 'r> {
             self.meter
         };
         let mut rows = self.anchors.read(selections, used, meter)?;
+        // A long search has sorted its rows in slices.
+        let values = rows.iter().map(|row| table.key_of(row, used));
+        let is_sifted = rows.len() < 2 || values.is_sorted_by(|a, b| a < b);
+        if is_sifted && rows.len() > FOLLOWED_VALUES_MAX {
+            self.spend(rows.len())?;
+        }
         if rows.len() > 1 {
             let copied = |row: &&[u8]| table.values(row, used).map(<[u8]>::len).sum::<usize>();
             let steps = rows
@@ -303,13 +311,17 @@ impl<'a, 'b, 'r> Binder<'a, 'b, 'r> {
                 Meter::Open => self.anchors.pay(steps)?,
                 meter => self.anchors.charge(steps, meter),
             }
+        }
+        if !is_sifted {
             rows.sort_by_cached_key(|row| (table.key_of(row, used), *row));
             // At an earlier offset, a row may be found both in the table and in the history.
             rows.dedup();
         }
         self.anchors
             .charge(rows.len() * STEPS_PER_ANCHOR_ROW, self.meter);
-        rows.dedup_by_key(|row| table.key_of(row, used));
+        if !is_sifted {
+            rows.dedup_by_key(|row| table.key_of(row, used));
+        }
         if let Some(followed) = &mut self.followed {
             rows.len().hash(followed);
             (rows.iter().flat_map(|row| table.values(row, used))).for_each(|v| followed.write(v));

@@ -234,7 +234,7 @@ impl<'a> Anchors<'a> for TopicFinder<'a, '_, '_> {
         used: ColumnMask,
         meter: Meter,
     ) -> Result<AnchorRows<'a>, QueryError> {
-        let rows = self.snapshot.followed_rows(&selections);
+        let rows = self.snapshot.followed_rows(&selections, used);
         self.worst_case
             .add_followed(selections.len(), &rows, meter)?;
         let (snapshot, is_open) = (self.snapshot, meter == Meter::Open);

@@ -59,6 +59,23 @@ fn long_values_are_copied_in_short_slices() {
 }
 
 #[test]
+fn very_many_followed_rows_are_sorted_in_short_slices() {
+    let mut stage = Stage::new(schema([numbers("item", "id zone score")]));
+    stage.fill("item", 120_000, |n| row![n, n % 8, n]);
+    let text = "SELECT * FROM item WHERE score IN (SELECT zone FROM item)";
+    assert_eq!(stage.ask(1, text).unwrap().len(), 8);
+    stage.set(1, 0, text).unwrap();
+    let longest = stage.longest_slice;
+    assert!(longest < SLICE_WORK_MAX, "{longest}");
+    // Only some of these values are kept, which must not pass for all.
+    let text = "SELECT a.* FROM item a JOIN item b ON b.score + 0 = 119999 WHERE a.id = 1";
+    assert_eq!(
+        stage.ask(1, text).err().map(|it| it.kind),
+        Some(QueryErrorKind::TooLarge)
+    );
+}
+
+#[test]
 fn dropping_a_limit_whose_join_has_become_costly_goes_in_slices() {
     let columns = [
         ("id", Type::U32),
