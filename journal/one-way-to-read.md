@@ -23,7 +23,7 @@ A viewer is either live or has a `Follower`, an audience of one at an offset of 
 bind what differs, gather the rows of the topics that differ, and go through both sides in the order of their keys. The live audience then *adopts* the follower's topics and
 rankings, and reads no row for that. A request is still tried at once for a millisecond first, by the code of a move, since gathering a row costs about ten times what copying it does.
 
-First tries go by each player's recent time on an injected stopwatch, and the thread never idles. Longer work waits in four lines, as before. Letting all of it go on side by side
+First tries go by each player's recent time on an injected stopwatch, and the thread never idles. Longer work waits in lines, [by the time that it has had](bugs/a-read-waits-for-far-longer-ones.md). Letting all of it go on side by side
 would hold every read's rows at once, and make each outlast the history.
 
 Commits count work rather than time. Reading a clock would cost as much as a try, and a thread that the kernel took away would blame a bystander. A player past 5% is *heavy*

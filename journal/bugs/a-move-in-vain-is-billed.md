@@ -30,4 +30,4 @@ So can one over a range of an ordered index, whose size is not known beforehand.
 
 **Cost.** One more index look-up for each moved topic that is not kept encoded. That was not timed.
 
-**Test.** `a_move_that_cannot_end_in_its_commit_is_neither_begun_nor_billed`, in the views' `accounts.rs`.
+**Test.** `a_move_that_cannot_end_in_its_commit_is_not_begun`, in the views' `accounts.rs`.

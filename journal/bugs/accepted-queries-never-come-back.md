@@ -14,4 +14,4 @@ not be long would spin.
 
 **Cost.** None measured. The trial's work is bounded as before.
 
-**Test.** `queries_that_overdraw_their_player_by_not_fitting_together_are_tried_apart`, in the sessions' `endings.rs`.
+**Test.** `long_queries_are_served_together`, in the sessions' `endings.rs`.

@@ -26,6 +26,6 @@ eight had the very same text. And running out closed all of a player's connectio
 **Costs.** Two identities that send one costly text can take half of the thread, and hold it for 200 ms; that took about ten before. A
 player can tell that another has a costly form of join, or a costly query without parameters that comes to the same rows.
 
-**Tests.** `an_administrator_or_a_topic_that_players_share_is_not_ended` is back as it was. Its inverse stays for a query with a parameter. New:
-`a_few_stay_in_a_busy_chat_however_they_give_their_numbers`, `only_the_query_that_overdraws_a_player_is_blamed` and
-`a_player_who_runs_out_loses_only_its_costly_query_and_only_for_a_while`, with the test after it.
+**Tests.** `an_administrator_or_a_topic_that_players_share_is_not_left_behind` is back as it was. Its inverse stays for a query with a parameter. New:
+`a_few_stay_in_a_busy_chat_however_they_give_their_numbers`, `only_the_query_that_cannot_keep_up_is_blamed` and
+`a_query_that_cannot_keep_up_is_suspended_alone_and_comes_back_after_the_load`, with the test after it.

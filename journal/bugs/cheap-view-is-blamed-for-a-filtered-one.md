@@ -19,4 +19,8 @@ for neither. That is from reading, and has no test of its own.
 
 **Cost.** A move sorts the topics that it changes, and looks each one up. That was not timed. A row that two of a player's queries bring counts for only one of them.
 
-**Tests.** `a_view_is_blamed_for_the_rows_that_it_reads_and_not_for_those_that_it_returns` and `a_query_is_not_blamed_beside_a_far_costlier_one_on_another_connection`, in the views' `accounts.rs`. The script suspends only the bosses, also with both views empty.
+**It came back** in another form with [the one way to read](../one-way-to-read.md), which deleted the test of two connections with the bills. A player has one job that catches up at a time,
+so a view that could not keep up froze a modest one on that player's other connection. A job now makes way, just after a commit, for one of its player's that has had less time.
+Making way after any slice would throw away the commit that it is reading.
+
+**Tests.** `a_view_is_blamed_for_the_rows_that_it_reads_and_not_for_those_that_it_returns`, in the views' `loads.rs`, and `a_view_keeps_up_beside_one_that_cannot_on_its_players_other_connection`, in the sessions' `long_reads.rs`.

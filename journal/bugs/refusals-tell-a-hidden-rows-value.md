@@ -15,7 +15,7 @@ attempt which was thrown away took the charge for planning with it, 772 rows in 
 differently in slices than at once, 116 rows in the first case, and a query may be in slices for what it follows. The test allows that for brief reads of a public table, and the manual lists it.
 A ranking with no feeds had a scout with no table, and panicked.
 
-**Tests.** `very_many_hidden_rows_change_no_answer_refusal_or_charge` compares two worlds at the real limits, in slices as a node reads. Each has 12,000 hidden rows under one key of its own, and the
+**Tests.** `very_many_hidden_rows_change_no_answer_or_refusal` compares two worlds at the real limits, in slices as a node reads. Each has 12,000 hidden rows under one key of its own, and the
 queries pass them up to 24 times, with repeated subqueries and long parameters. `hidden.rs` has this script's case, the refused subquery, the length of slices and the work in commits.
 Nine of these fail on the code before. Its two tests that were expected to fail now pass, though the one of a wide row now compares charges and not real work, which no longer decides anything.
 

@@ -15,4 +15,4 @@ Sorting live moves too was not built. It would add to every move, and the delay 
 [Two later attempts](a-padded-move-tells-a-hidden-value.md) failed.
 By reading, a view of over 48 MiB of whole rows can tell the two ways of a replay apart too, since only a comparison fails on it.
 
-**Test.** `a_commit_is_replayed_to_the_same_bytes_whether_it_is_followed_or_compared`, in the views' `resumes.rs`.
+**Test.** `a_commit_is_replayed_to_the_same_operations_whether_it_is_followed_or_compared`, in the views' `resumes.rs`.

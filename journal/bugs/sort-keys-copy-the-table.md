@@ -22,5 +22,7 @@ Each now stops at the limit, or pays by bytes.
 
 **Cost.** Sorting by, following or joining on values of 64 bytes or more uses up the limit sooner.
 
-**Tests.** `bounds.rs`: `long_values_that_are_copied_and_not_returned_count_toward_the_limit` and
-`no_long_value_is_copied_once_the_limit_is_reached`. The charge for a join's values has no test of its own.
+**It came back** when a limit of 48 MiB on keys replaced the one on work: the node went from 273 to 771 MiB. Each leaf's copy of its first key now counts toward that limit.
+
+**Tests.** `bounds.rs`: `long_values_that_are_copied_and_not_returned_count_toward_the_limit` and `long_values_are_copied_in_short_slices`.
+`gathered.rs`: `every_copy_of_a_long_key_is_counted`. The charge for a join's values has no test of its own.

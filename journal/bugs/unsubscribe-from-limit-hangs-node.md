@@ -15,4 +15,4 @@ search for partners. The other player's call commits at once. So the test gives 
 
 **Cost.** A drop or a move that would have taken longer than the limit now costs its client a snapshot.
 
-**Test.** `bounds.rs`: `dropping_a_limit_whose_join_has_become_costly_keeps_to_the_limit`, which took 612,993 rows of work before.
+**Test.** `bounds.rs`: `dropping_a_limit_whose_join_has_become_costly_goes_in_slices`, which took 612,993 rows of work before.

@@ -1,0 +1,18 @@
+# A read waited for the end of far longer ones
+
+Found by a model that tested [the one way to read](../one-way-to-read.md).
+
+**How it showed.** Four players each asked a join that passes 25,000 partners for each of 200,000 rows. A bystander's read of 0.4 s then had no answer after 12 s, when the trial ended.
+Beside 60 players whose views could not keep up, a player whose moves took 40 ms had outcomes after up to 9 s, and three snapshots.
+
+**Cause.** A node works on four jobs of a line at a time, and had one line for the first 100 ms and one for all the rest. That was enough while a limit on work ended most long reads.
+Without it, four jobs hold the second line for as long as the history lasts, and each job in the first costs all behind it 100 ms.
+
+**Fix.** A job now moves on to another line after 10 ms, 100 ms, 1 s and 10 s. The slow lines take turns, so that commits wait no longer than they did.
+Two other ways were only reasoned about. Sending a job to the back whenever its time has doubled makes a newcomer wait for as long as the others have run.
+Ordering a line by its players' recent time puts a walker behind every newcomer in a wave of logins.
+
+**Cost.** A job that moves on to a full line begins again, now up to four times. Up to 20 reads hold rows at once, where 8 did.
+A read still waits for others of its own length, and those of over 10 s for each other's end.
+
+**Tests.** In the sessions' `long_reads.rs`: `a_slow_read_does_not_wait_for_the_end_of_far_slower_ones` and `a_short_read_waits_little_for_a_crowd_of_slow_ones`.
