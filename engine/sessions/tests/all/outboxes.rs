@@ -343,17 +343,32 @@ fn the_snapshots_that_one_commit_forces_are_bounded_together() {
 
 #[test]
 fn a_backlog_of_records_is_applied_no_faster_than_the_shards_read() {
+    apply_backlog(NOTES, |id| (id, vec![7; 10_000]));
+}
+
+#[test]
+fn small_records_that_bring_large_rows_into_view_count_as_those_rows() {
+    let query = "SELECT n.* FROM note n JOIN note door ON n.text > door.text WHERE door.id = 0";
+    apply_backlog(query, |turn| (0, vec![turn as u8 % 2 * 9]));
+}
+
+fn apply_backlog(query: &str, note: impl Fn(u32) -> (u32, Vec<u8>)) {
     let mut rig = Rig::new(Config {
         release_bytes_max: 64 << 10,
         ..Config::default()
     });
-    let (author, _watcher) = (rig.join(hello(1, &[])), rig.join(hello(2, &[NOTES])));
+    let (author, _watcher) = (rig.join(hello(1, &[])), rig.join(hello(2, &[query])));
+    rig.request(author, rig.writing(100, vec![7; 10_000]));
+    rig.run_ms(3);
     rig.unapplied = Some(Vec::new());
-    (0..50).for_each(|id| rig.request(author, rig.writing(id, vec![7; 10_000])));
+    (0..50)
+        .map(note)
+        .for_each(|(id, text)| rig.request(author, rig.writing(id, text)));
     rig.run_ms(50);
     let records = rig.unapplied.take().unwrap();
-    let mut rest = &records[..];
+    let (mut rest, mut rounds) = (&records[..], 0);
     while !rest.is_empty() {
+        rounds += 1;
         let mut unread = Vec::new();
         while let bytes @ 1.. = rig.committed.apply_while_room(rest).unwrap().bytes {
             rest = &rest[bytes..];
@@ -365,4 +380,8 @@ fn a_backlog_of_records_is_applied_no_faster_than_the_shards_read() {
         assert!((1..=7).contains(&unread.len()), "each holds one note");
         assert!(closed - read >= unread.len() as u64 - 1);
     }
+    assert!(
+        rounds >= 3,
+        "250 kB or more were released in {rounds} rounds"
+    );
 }

@@ -44,7 +44,13 @@ impl Cache {
     /// Takes a frame, or a part of one.
     pub fn read_frame(&mut self, message: &[u8]) -> Result<Vec<Heard>> {
         let [kind @ (129 | 130), 0, part @ ..] = message else {
-            return self.read_items(message);
+            let heard = self.read_items(message)?;
+            let is_close = matches!(heard[..], [Heard::Message(Message::Close(_))]);
+            ensure!(
+                self.parts.is_empty() || is_close,
+                "{heard:?} between a frame's parts"
+            );
+            return Ok(heard);
         };
         self.parts.extend(part);
         if *kind == 129 {

@@ -64,7 +64,11 @@ pub fn messages(target: &Target) -> Result<()> {
         ("a length that is too short", vec![1, 2, 0]),
         (
             "a length that lies",
-            Writer::default().numbers(&[1, 1, 0, 0, 0, u64::MAX]).0,
+            outbound::sized(Writer::default().numbers(&[1, 1, 0, 0, 0, 0, u64::MAX])),
+        ),
+        (
+            "a message's length that lies",
+            Writer::default().numbers(&[u64::MAX, 2, 0]).0,
         ),
         ("a gap in the sequence", outbound::cancel(2, 0)),
         (
@@ -81,8 +85,11 @@ pub fn messages(target: &Target) -> Result<()> {
     let mut session = Session::open(target, "prober")?;
     let largest = outbound::call(1, 0, 0, &vec![0; MESSAGE_BYTES_MAX - 12]);
     assert_eq!(largest.len(), MESSAGE_BYTES_MAX);
+    session.send(outbound::sized(Writer::default().numbers(&[99, 1])));
     session.send(largest);
-    session.outcome().context("a message of the largest size")?;
+    session
+        .outcome()
+        .context("an unknown message, and one of the largest size")?;
     session.gets_closed_by(
         vec![0; MESSAGE_BYTES_MAX + 1],
         &format!("TooLarge: {MESSAGE_BYTES_MAX}"),
