@@ -118,6 +118,8 @@ pub struct Hello {
     /// Whether some of the Hello's queries have never been accepted. One that cannot be served then
     /// closes the connection, and is not suspended.
     pub has_new_queries: bool,
+    /// That of the last Welcome. A node of another build sends a snapshot, whatever the offset.
+    pub build: u64,
 }
 
 impl Hello {
@@ -135,6 +137,7 @@ impl Hello {
             settled: 0,
             suspended: Vec::new(),
             has_new_queries: false,
+            build: 0,
         }
     }
 }

@@ -71,6 +71,9 @@ pub struct Welcome {
     pub term: u64,
     /// The node's clock.
     pub time: Timestamp,
+    /// Stands for the node's program. Another build may give a query other rows, so once this
+    /// changes, the client must name no offset until it has had a snapshot.
+    pub build: u64,
 }
 
 #[derive(Clone, Debug, Codec, PartialEq)]

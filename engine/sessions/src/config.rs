@@ -38,6 +38,8 @@ pub struct Config {
     pub stopwatch: Option<fn() -> Duration>,
     /// For the node: releases that shards have not finished. Past it, committed state falls behind.
     pub release_bytes_max: usize,
+    /// For the node: stands for its program. It resumes only a cache that the same build filled.
+    pub build: u64,
 }
 
 impl Default for Config {
@@ -57,6 +59,7 @@ impl Default for Config {
             read_turn: Duration::from_micros(400),
             stopwatch: None,
             release_bytes_max: 64 * MIB,
+            build: 0,
         }
     }
 }

@@ -44,6 +44,22 @@ namespace Worldkeep.Tests
             }
         }
 
+        public static void AnotherBuildsWelcomeEndsResumingUntilASnapshotHasCome()
+        {
+            var node = new FakeNode { Build = 6 }.Live();
+            (byte, ulong) BuildAndOffsetOfNextHello()
+            {
+                node.Close(EndReason.Silent);
+                return (node.Link.Sent[0].Last(), node.Offset);
+            }
+            Check.Equal(((byte)6, 1ul), BuildAndOffsetOfNextHello());
+            node.Build = 7;
+            node.Welcome();
+            Check.Equal(((byte)7, 0ul), BuildAndOffsetOfNextHello());
+            node.Live();
+            Check.Equal(((byte)7, 1ul), BuildAndOffsetOfNextHello());
+        }
+
         public static void AnEarlierNodeStopsTheClientWithAdvice()
         {
             var node = new FakeNode();

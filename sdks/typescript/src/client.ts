@@ -105,6 +105,7 @@ export class Client {
       identity: null,
       schema: null,
       resumable: false,
+      nodeBuild: 0n,
     };
     this.pendingCallsMax = options.pendingCallsMax ?? 4096;
     this.dialer = new Dialer(options.nodes, options.preferredNode, options.retryDelayMaxMs ?? 2000);

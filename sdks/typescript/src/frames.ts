@@ -30,6 +30,8 @@ export interface State {
   schema: { readonly hash: bigint; readonly schema: wire.Schema } | null;
   /** Whether the cache holds exactly the results of the standing queries. */
   resumable: boolean;
+  /** That of the last Welcome. Another build may give the same queries other rows. */
+  nodeBuild: bigint;
 }
 
 export function report({ calls, events }: State, call: Finished): void {
@@ -216,6 +218,8 @@ export class FrameReader {
     state.calls.welcomed(welcome);
     state.calls.lookUpLeft(state.questions);
     state.history.enterTerm(welcome.term);
+    state.resumable &&= welcome.build === state.nodeBuild;
+    state.nodeBuild = welcome.build;
     state.clock.welcomed(welcome);
     state.identity = welcome.identity;
     if (state.token === this.tokenSent) state.token = welcome.token ?? state.token;

@@ -136,6 +136,7 @@ const hello = c.struct({
   settled: c.counter,
   suspended: c.list(c.u32),
   hasNewQueries: c.bool,
+  build: c.u64,
 });
 
 const clientVariants = c.variants({
@@ -236,6 +237,7 @@ const welcome = c.struct({
   marks: c.list(c.u64),
   term: c.u64,
   time: c.i64,
+  build: c.u64,
 });
 const block = c.struct({
   offset: c.counter,

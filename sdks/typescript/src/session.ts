@@ -243,6 +243,7 @@ export class Session {
       settled: calls.settled,
       suspended,
       hasNewQueries,
+      build: this.state.nodeBuild,
     };
     questions.askAgain();
     this.mayTimeCall = calls.length === 0;

@@ -90,6 +90,7 @@ export class Frame {
       marks: [],
       term: 7n,
       time: 0n,
+      build: 0n,
     };
     return this.message({ tag: "Welcome", value: { ...value, ...fields } });
   }

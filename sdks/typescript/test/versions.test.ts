@@ -94,3 +94,22 @@ test("a damaged greeting is read, or blamed on the node", async (context) => {
   }
   assert(broken > 50);
 });
+
+test("another build's Welcome ends resuming until a snapshot has come", async (context) => {
+  const node = new Scripted();
+  context.after(() => node.stop());
+  const greeting = (from: number, build: bigint) => new Frame(from).welcome(1n, { build });
+  let socket = await node.accept();
+  for (const [frame, ...expected] of [
+    [greeting(0, 6n).snapshot(10, []), 6n, 10],
+    [greeting(10, 7n), 7n, null],
+    [greeting(0, 7n).snapshot(10, []), 7n, 10],
+  ] as const) {
+    socket.receive(frame);
+    socket.dispatchEvent(new Event("close"));
+    socket = await node.accept();
+    const [hello] = socket.sent;
+    assert(hello?.tag === "Hello");
+    assert.deepEqual([hello.value.build, hello.value.resume?.offset], expected);
+  }
+});

@@ -7,6 +7,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
 use std::process::Command;
+use xxhash_rust::xxh3::Xxh3;
 
 /// Take it at the start, since an upgrade replaces the program's file while the node runs.
 pub struct Program {
@@ -56,12 +57,26 @@ impl Program {
     /// Runs the very code that this process does.
     pub(crate) fn twin(&self) -> Command {
         match &self.loader {
+            Some(loader) => loader.command(self.running_file()),
+            None => Command::new(self.running_file()),
+        }
+    }
+
+    /// A hash of the code that runs. A version or a commit would miss a patch or a newer library.
+    pub(crate) fn build(&self) -> io::Result<u64> {
+        let mut hasher = Xxh3::new();
+        io::copy(&mut File::open(self.running_file())?, &mut hasher)?;
+        Ok(hasher.digest())
+    }
+
+    fn running_file(&self) -> PathBuf {
+        match &self.loader {
             Some(loader) => {
                 let (process, file) = (std::process::id(), loader.program.as_raw_fd());
-                loader.command(format!("/proc/{process}/fd/{file}").into())
+                format!("/proc/{process}/fd/{file}").into()
             }
-            None if cfg!(target_os = "linux") => Command::new(RUNNING),
-            None => Command::new(&self.path),
+            None if cfg!(target_os = "linux") => RUNNING.into(),
+            None => self.path.clone(),
         }
     }
 }

@@ -24,7 +24,7 @@ use crate::sign_in::Doorkeeper;
 use crate::threads::sessions::{DATAGRAM_THREADS_MAX, Ports};
 use crate::threads::tunnels::Tunnels;
 use crate::threads::{self, Router, VoterAddresses};
-use crate::{NodeError, SuccessorCheck, http};
+use crate::{NodeError, Program, SuccessorCheck, http};
 
 /// What clients must leave, and the node's own files but for its session threads'.
 const OPEN_FILES_MIN: usize = FileUse::Client as usize + 64;
@@ -264,6 +264,13 @@ fn engine_config(config: &NodeConfig) -> worldkeep_parts::Config {
     let frames = config.clients.frames_per_second_max.unwrap_or(u64::MAX);
     engine.sessions.frames_per_second = frames.div_ceil(shards as u64);
     engine.sessions.stopwatch = engine.writer.stopwatch;
+    // A program may be run by a user who may not read it.
+    engine.sessions.build = (Program::this().and_then(|it| it.build())).unwrap_or_else(|error| {
+        tracing::warn!(
+            "clients from other nodes will get snapshots: cannot read this program: {error}"
+        );
+        u64::from_le_bytes(random_bytes())
+    });
     if let Some(hold) = config.clients.frame_hold_max_ms {
         engine.sessions.hold_max = std::time::Duration::from_millis(hold);
     }

@@ -37,5 +37,6 @@ mod sign_in;
 mod sockets;
 mod stopping;
 mod summaries;
+mod upgrades;
 mod url_options;
 mod world;

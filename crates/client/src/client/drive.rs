@@ -419,6 +419,7 @@ impl Client {
             schema_hash: rest.catalog.as_ref().map_or(0, |catalog| catalog.hash),
             queries: rest.queries.for_hello(rest.resumable),
             settled: rest.calls.settled(),
+            build: rest.node_build,
             ..Hello::new(rest.token.clone())
         };
         self.session.phase = Phase::Greeting;

@@ -126,6 +126,8 @@ impl Client {
         self.rest.calls.welcomed(&welcome)?;
         self.rest.calls.look_up_left(&mut self.rest.questions);
         self.enter_term(welcome.term);
+        self.rest.resumable &= welcome.build == self.rest.node_build;
+        self.rest.node_build = welcome.build;
         self.rest.clock.welcomed(now, &welcome);
         self.rest.identity = Some(welcome.identity);
         self.rest.renewal.start_afresh();

@@ -60,6 +60,8 @@ struct Rest {
     clock: server_clock::ServerClock,
     /// Whether the cache holds exactly the results of the standing queries.
     resumable: bool,
+    /// That of the last Welcome.
+    node_build: u64,
     /// The latest term that a node has named, and a save's offset. See [`Client::history_mark`].
     history: Option<HistoryMark>,
     identity: Option<Identity>,
@@ -112,6 +114,7 @@ impl Client {
             parts: Parts::default(),
             clock: Default::default(),
             resumable: false,
+            node_build: 0,
             history,
             identity: None,
             catalog: None,

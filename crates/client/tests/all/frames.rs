@@ -19,6 +19,7 @@ pub fn shape<R: Row>(table: u16) -> TableShape {
 
 pub fn welcome(stream: u64, next_sequence: u64, acknowledged: u64) -> ServerMessage {
     ServerMessage::Welcome(Welcome {
+        build: 0,
         features: Features::default(),
         world: WorldId([1; 16]),
         identity: Identity([2; 16]),

@@ -88,3 +88,23 @@ fn an_earlier_node_stops_the_client_with_advice() {
             .contains("upgrade the nodes")
     );
 }
+
+#[test]
+fn another_builds_welcome_ends_resuming_until_a_snapshot_has_come() {
+    let mut harness = Harness::live(config());
+    let ServerMessage::Welcome(mut later) = welcome(1, 1, 0) else {
+        unreachable!()
+    };
+    later.build = 7;
+    let greeting = |from| Frame::from(from).message(ServerMessage::Welcome(later.clone()));
+    let snapshot = greeting(0).block(10, true, &[heroes()], Frame::default());
+    for (frame, offset) in [(greeting(10), None), (snapshot, Some(10))] {
+        harness.cut();
+        harness.greet();
+        harness.receive(frame);
+        harness.cut();
+        let hello = harness.greet();
+        let named = hello.resume.unwrap().offset.map(|offset| offset.0);
+        assert_eq!((hello.build, named), (7, offset));
+    }
+}

@@ -37,13 +37,15 @@ impl Committed {
             suspended: &hello.suspended,
             may_suspend: !hello.has_new_queries,
             // Its queries came before its login, so they get the connect hook's events.
-            has: from.map_or(
-                Has::NoCache {
+            has: match from {
+                Some(from) if hello.build == self.config.build => Has::Cache(from),
+                // Another build may have given the same queries other rows.
+                Some(from) => Has::UnfitCache(from),
+                None => Has::NoCache {
                     since: before_login,
                     may_lack_events: hello.resume.is_some(),
                 },
-                Has::Cache,
-            ),
+            },
         };
         let may_watch = match hello.queries.is_empty() {
             true => Ok(()),
@@ -109,6 +111,7 @@ impl Committed {
             term,
             // The shard, which has the clock, puts that here.
             time: world.time(),
+            build: self.config.build,
         };
         let schema = match principal.admin {
             true => &schemas.admins,

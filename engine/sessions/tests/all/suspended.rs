@@ -194,17 +194,15 @@ fn the_commit_that_suspends_a_query_still_brings_the_others_their_events_once() 
     assert!(shouts_in_snapshots(&rig, other).is_empty());
 }
 
-#[test]
-fn a_resume_that_one_query_spoils_still_brings_the_others_their_events() {
+/// Its player hears one shout, misses three, of which the second writes `notes`, and comes back.
+fn resume_after_shouts(hello: Hello, notes: u32) -> (Rig, Peer) {
     let mut rig = shouting();
-    // It overflows once there is a tenth note.
-    let spoilt = "SELECT n.* FROM note n JOIN note me ON n.id > me.id * 1e308 WHERE me.id = 10";
-    let first = join(&mut rig, &[spoilt, SHOUTS]);
+    let first = rig.join(hello.clone());
     shout(&mut rig, 1, 0);
     rig.run_ms(100);
     let heard = rig.heard(first);
     rig.hang_up(first);
-    for (loudness, notes) in [(2, 0), (3, 11), (4, 0)] {
+    for (loudness, notes) in [(2, 0), (3, notes), (4, 0)] {
         shout(&mut rig, loudness, notes);
     }
     let resume = Some(Resume {
@@ -213,10 +211,26 @@ fn a_resume_that_one_query_spoils_still_brings_the_others_their_events() {
         acknowledged: 0,
         offset: Some(heard.offset),
     });
-    let peer = rig.join(Hello {
-        resume,
-        ..standing(1, &[spoilt, SHOUTS])
-    });
+    let peer = rig.join(Hello { resume, ..hello });
+    (rig, peer)
+}
+
+#[test]
+fn a_cache_from_another_build_is_replaced_without_losing_events() {
+    let hello = Hello {
+        build: 7,
+        ..standing(1, &[SHOUTS])
+    };
+    let (rig, peer) = resume_after_shouts(hello, 0);
+    assert_eq!(story(&rig, peer), ["snapshot"]);
+    assert_eq!(shouts_in_snapshots(&rig, peer), [2, 3, 4]);
+}
+
+#[test]
+fn a_resume_that_one_query_spoils_still_brings_the_others_their_events() {
+    // It overflows once there is a tenth note.
+    let spoilt = "SELECT n.* FROM note n JOIN note me ON n.id > me.id * 1e308 WHERE me.id = 10";
+    let (rig, peer) = resume_after_shouts(standing(1, &[spoilt, SHOUTS]), 11);
     assert_eq!(story(&rig, peer), ["without [0]", "snapshot"]);
     assert_eq!(shouts_in_snapshots(&rig, peer), [2, 3, 4]);
 }

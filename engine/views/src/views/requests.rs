@@ -32,6 +32,8 @@ pub struct Arrival<'h> {
 pub enum Has {
     /// Its queries' rows at this offset, which the world has reached.
     Cache(Offset),
+    /// Rows at this offset that need not be its queries'. Its snapshot brings the events since.
+    UnfitCache(Offset),
     /// No rows. It gets the events after this offset.
     NoCache {
         since: Offset,
@@ -109,7 +111,8 @@ impl Views {
     /// Its first update will be a resume, a snapshot or a refusal.
     pub fn add(&mut self, viewer: Viewer, arrival: &Arrival) -> Result<(), QueryError> {
         check_ids(arrival.queries.iter().map(|(id, _)| *id))?;
-        let (Has::Cache(from) | Has::NoCache { since: from, .. }) = arrival.has;
+        let (Has::Cache(from) | Has::UnfitCache(from) | Has::NoCache { since: from, .. }) =
+            arrival.has;
         let mut behind = Behind::new(Follower::new(viewer, arrival.principal, from));
         behind.follower.served = arrival.queries.iter().map(StandingQuery::new).collect();
         behind.follower.suspend(arrival.suspended);
@@ -120,6 +123,7 @@ impl Views {
             } => {
                 behind.lose_cache(EVENTS_WORK_MAX).may_lack_events = may_lack_events;
             }
+            Has::UnfitCache(_) => _ = behind.lose_cache(AWAY_EVENTS_WORK_MAX),
             _ if from < self.past.schema_since => _ = behind.lose_cache(AWAY_EVENTS_WORK_MAX),
             _ if self.resuming.len() >= RESUMING_MAX => {
                 _ = behind.lose_cache(self.limits.brief_work)

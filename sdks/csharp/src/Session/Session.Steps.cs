@@ -110,6 +110,8 @@ namespace Worldkeep
             Requests.Welcomed(welcome);
             Requests.LookUpLeft(Questions);
             EnterTerm(welcome.Term);
+            isResumable &= welcome.Build == nodeBuild;
+            nodeBuild = welcome.Build;
             ServerClock.Welcomed(Clock.Now, welcome.Time, (welcome.Features & Wire.ClockFeature) != 0);
             (Identity, hasAskedForToken) = (welcome.Identity, false);
             if (token == tokenSent) token = welcome.Token ?? token;

@@ -53,6 +53,8 @@ namespace Worldkeep
         private HistoryMark? history;
         /// <summary>Whether the cache holds exactly the results of the standing queries.</summary>
         private bool isResumable;
+        /// <summary>That of the last Welcome. Another build may give the same queries other rows.</summary>
+        private ulong nodeBuild;
         private double connectAt, heardAt, sentAt, linkPatience;
         private Uploads uploads;
         /// <summary>When a request or an acknowledgement was last sent.</summary>
@@ -213,6 +215,7 @@ namespace Worldkeep
             Requests.WriteResume(outgoing, isResumable ? Cache.Offset : (ulong?)null, token);
             Subscriptions.WriteHello(outgoing.Varint(Requests.Catalog?.Hash ?? 0), isResumable);
             Subscriptions.WriteHelloEnd(HistoryMark.Write(outgoing, History).Varint(Requests.Settled));
+            outgoing.Varint(nodeBuild);
             Questions.AskAgain();
             Send(outgoing.Length);
             acknowledgedAt = sentAt;

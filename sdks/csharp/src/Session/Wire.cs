@@ -53,7 +53,7 @@ namespace Worldkeep
     {
         /// <summary>A world's ID has the form of an identity.</summary>
         public readonly Identity World, Identity;
-        public readonly ulong Features, Stream, NextSequence, Acknowledged, Mark, Term;
+        public readonly ulong Features, Stream, NextSequence, Acknowledged, Mark, Term, Build;
         /// <summary>The node's clock, in microseconds.</summary>
         public readonly long Time;
         public readonly string Token;
@@ -65,7 +65,7 @@ namespace Worldkeep
             (Stream, NextSequence, Acknowledged) = (reader.Varint(), reader.Varint(), reader.Varint());
             Token = reader.Bool() ? reader.String() : null;
             (Mark, Marks, Term) = (reader.Varint(), reader.List(r => r.Varint()), reader.Varint());
-            Time = reader.Zigzag(ulong.MaxValue);
+            (Time, Build) = (reader.Zigzag(ulong.MaxValue), reader.Varint());
         }
     }
 

@@ -14,6 +14,7 @@ pub struct Welcome {
     pub acknowledged: u64,
     pub mark: u64,
     pub term: u64,
+    pub build: u64,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -128,12 +129,14 @@ fn welcome(input: &mut Reader) -> Result<Welcome> {
         acknowledged: input.number()?,
         mark: 0,
         term: 0,
+        build: 0,
     };
     input.option(Reader::text)?;
     welcome.mark = input.number()?;
     let _marks = input.list(Reader::number)?;
     welcome.term = input.number()?;
     let _time = input.number()?;
+    welcome.build = input.number()?;
     Ok(welcome)
 }
 

@@ -25,6 +25,7 @@ pub struct Hello {
     pub history: Option<[u64; 2]>,
     pub settled: u64,
     pub has_new_queries: bool,
+    pub build: u64,
 }
 
 fn kind(variant: u64) -> Writer {
@@ -56,6 +57,7 @@ impl Hello {
             history: None,
             settled: 0,
             has_new_queries: true,
+            build: 0,
         }
     }
 
@@ -78,7 +80,7 @@ impl Hello {
         with_queries(out.number(self.schema_hash), &self.queries)
             .number(self.history.is_some().into())
             .numbers(self.history.as_slice().as_flattened())
-            .numbers(&[self.settled, 0, self.has_new_queries.into()])
+            .numbers(&[self.settled, 0, self.has_new_queries.into(), self.build])
             .0
     }
 }

@@ -189,6 +189,8 @@ impl Player {
             history: self.welcome.as_ref().map(|welcome| [welcome.term, seen]),
             settled: self.settled,
             has_new_queries: false,
+            // All nodes run one program here.
+            build: self.welcome.as_ref().map_or(0, |welcome| welcome.build),
             // Half of the connections ask for short parts.
             features: self.history.closes.len() as u64 % 2,
             presence: true,
