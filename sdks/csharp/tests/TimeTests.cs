@@ -23,9 +23,11 @@ namespace Worldkeep.Tests
             var (clock, now) = (new ServerClock(), 10L);
             clock.Welcomed(now, 9_000_000, answersPings: true);
             Check.Equal(9_000_000, clock.Time(now).Value.Micros);
-            var exchanges = new[] { (9000, 10, 90, -40), (9000, 10, 10, 0), (9000, 200, 10, 0), (5000, 50, 10, 20) };
+            var exchanges = new[] { (9000, 10, 90, -40), (9000, 10, 10, 0), (9000, 200, 10, 0), (9000, 900, 10, 0), (5000, 50, 10, 20) };
             foreach (var (origin, up, down, error) in exchanges)
             {
+                // The slowest is the first of a new connection.
+                if (up == 900) clock.Welcomed(now, 0, answersPings: true);
                 Check.Equal(true, clock.Asks(now, hasCompany: true));
                 clock.Answered(now + up + down, 1000 * (origin + now + up));
                 now += up + down + 1000;

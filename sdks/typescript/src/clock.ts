@@ -17,8 +17,10 @@ interface Sample {
 export class ServerClock {
   /** What the node's clock showed when `performance.now()` was 0. */
   private origin: number | null = null;
-  /** This connection's, newest first. */
+  /** Newest first. They outlast a connection, since the next one's first may wait behind its backlog. */
   private samples: Sample[] = [];
+  /** On this connection. */
+  private answers = 0;
   private due = Infinity;
   private askedAt: number | null = null;
 
@@ -27,20 +29,20 @@ export class ServerClock {
   }
 
   get roundTrip(): number | null {
-    return this.samples[0]?.roundTrip ?? null;
+    return this.answers === 0 ? null : (this.samples[0]?.roundTrip ?? null);
   }
 
   welcomed({ time, features }: Welcome): void {
     // The Welcome took a while to come, so it is at least that late.
     this.origin = Math.max(this.origin ?? -Infinity, Number(time) / 1000 - performance.now());
     this.due = features & Feature.Clock ? 0 : Infinity;
-    this.samples = [];
+    this.answers = 0;
     this.askedAt = null;
   }
 
   /** Whether to send a `Ping` now. Only a connection's first is worth a packet of its own. */
   asks(hasCompany: boolean): boolean {
-    if (!(hasCompany || this.samples.length === 0) || performance.now() < this.due) return false;
+    if (!(hasCompany || this.answers === 0) || performance.now() < this.due) return false;
     this.askedAt = performance.now();
     this.due = Infinity;
     return true;
@@ -56,7 +58,7 @@ export class ServerClock {
       Math.abs(old.origin - origin) <= (old.roundTrip + roundTrip) / 2;
     this.samples = [{ origin, roundTrip }, ...this.samples.filter(agrees)].slice(0, SAMPLES_KEPT);
     this.origin = this.samples.reduce((a, b) => (b.roundTrip < a.roundTrip ? b : a)).origin;
-    this.due = now + (this.samples.length < EARLY_SAMPLES ? EARLY_PERIOD_MS : PERIOD_MS);
+    this.due = now + (++this.answers < EARLY_SAMPLES ? EARLY_PERIOD_MS : PERIOD_MS);
     this.askedAt = null;
   }
 }

@@ -23,7 +23,8 @@ test("the quickest exchange sets the clock until a later one rules it out", asyn
   context.mock.method(performance, "now", () => now);
   const node = new Scripted();
   context.after(() => node.stop());
-  const [socket, { client }] = [await node.accept(), node];
+  let socket = await node.accept();
+  const { client } = node;
   const nodeTime = (origin: number) => BigInt(1000 * (origin + now));
   const greeting = new Frame(0).welcome(1n, { features: Feature.Clock, time: nodeTime(2e12) });
   now += 10;
@@ -33,8 +34,15 @@ test("the quickest exchange sets the clock until a later one rules it out", asyn
     [2e12, 10, 90, -40],
     [2e12, 10, 10, 0],
     [2e12, 200, 10, 0],
+    [2e12, 900, 10, 0],
     [1e12, 50, 10, 20],
   ] as const) {
+    // The slowest is the first of a new connection.
+    if (up === 900) {
+      client.reconnect();
+      socket = await node.accept();
+      socket.receive(new Frame(10).welcome(1n, { features: Feature.Clock }).snapshot(10, []));
+    }
     await new Promise(setImmediate);
     assert.deepEqual(socket.sent.splice(0).pop(), { tag: "Ping" });
     now += up;

@@ -15,8 +15,10 @@ const PERIOD: Duration = Duration::from_secs(10);
 pub(super) struct ServerClock {
     /// What the node's clock showed at `Moment(0)`.
     origin: Option<Timestamp>,
-    /// This connection's, oldest first.
+    /// Oldest first. They outlast a connection, since the next one's first may wait behind its backlog.
     samples: VecDeque<Sample>,
+    /// On this connection.
+    answers: usize,
     /// `None` while a `Ping` is on its way, or if the node would not answer one.
     due: Option<Moment>,
     asked_at: Option<Moment>,
@@ -34,7 +36,7 @@ impl ServerClock {
     }
 
     pub fn round_trip(&self) -> Option<Duration> {
-        Some(self.samples.back()?.round_trip)
+        (self.answers > 0).then_some(self.samples.back()?.round_trip)
     }
 
     pub fn welcomed(&mut self, now: Moment, welcome: &Welcome) {
@@ -42,13 +44,14 @@ impl ServerClock {
             // The Welcome took a while to come, so it is at least that late.
             origin: self.origin.max(Some(welcome.time - now.since(Moment(0)))),
             due: welcome.features.has(Features::CLOCK).then_some(now),
+            samples: std::mem::take(&mut self.samples),
             ..ServerClock::default()
         };
     }
 
     /// Whether to send a `Ping` now. Only a connection's first is worth a packet of its own.
     pub fn asks(&mut self, now: Moment, has_company: bool) -> bool {
-        let may_ask = has_company || self.samples.is_empty();
+        let may_ask = has_company || self.answers == 0;
         let asks = self.due.take_if(|due| may_ask && *due <= now).is_some();
         if asks {
             self.asked_at = Some(now);
@@ -61,6 +64,7 @@ impl ServerClock {
             return;
         };
         let round_trip = now.since(asked_at);
+        self.answers += 1;
         let origin = time + round_trip / 2 - now.since(Moment(0));
         // If two cannot both be right, one of the clocks has jumped or drifted since the older.
         self.samples.retain(|old| {
@@ -74,7 +78,7 @@ impl ServerClock {
         let quickest = self.samples.iter().min_by_key(|sample| sample.round_trip);
         self.origin = quickest.map(|sample| sample.origin);
         self.due = Some(
-            now + if self.samples.len() < EARLY_SAMPLES {
+            now + if self.answers < EARLY_SAMPLES {
                 EARLY_PERIOD
             } else {
                 PERIOD

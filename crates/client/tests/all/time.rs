@@ -52,7 +52,7 @@ fn the_quickest_exchange_sets_the_clock_until_a_later_one_rules_it_out() {
     }
     harness.now = harness.now + 10 * MS;
     let greeting = Frame::from(0)
-        .message(message)
+        .message(message.clone())
         .message(schema(7, Type::U32));
     harness.receive(greeting.block(10, true, &[], Frame::default()));
     assert_eq!(error_ms(&harness, 1 << 50), -10);
@@ -61,8 +61,16 @@ fn the_quickest_exchange_sets_the_clock_until_a_later_one_rules_it_out() {
         (1 << 50, 10, 90, -40),
         (1 << 50, 10, 10, 0),
         (1 << 50, 200, 10, 0),
+        (1 << 50, 900, 10, 0),
         (1 << 49, 50, 10, 20),
     ] {
+        // The slowest is the first of a new connection.
+        if up_ms == 900 {
+            harness.cut();
+            harness.greet();
+            let greeting = Frame::from(10).message(message.clone());
+            harness.receive(greeting.block(10, true, &[], Frame::default()));
+        }
         assert_eq!(harness.sent().pop(), Some(ClientMessage::Ping));
         harness.now = harness.now + up_ms * MS;
         let pong = ServerMessage::Pong(node_time(&harness, origin));

@@ -12,14 +12,19 @@ namespace Worldkeep
         private const int EarlySamples = 4;
         private const double EarlyPeriod = 1000, Period = 10_000;
 
-        /// <summary>This connection's, newest first. Each origin is right to within half of its round trip.</summary>
+        /// <summary>
+        /// Newest first. Each origin is right to within half of its round trip.
+        /// They outlast a connection, since the next one's first may wait behind its backlog.
+        /// </summary>
         private readonly List<(double Origin, double RoundTrip)> samples = new();
         /// <summary>What the node's clock showed when <see cref="Clock.Now"/> was 0.</summary>
         private double? origin;
         private double? due, askedAt;
+        /// <summary>On this connection.</summary>
+        private int answers;
 
         public TimeSpan? RoundTrip =>
-            samples.Count == 0 ? null : TimeSpan.FromTicks((long)(samples[0].RoundTrip * TimeSpan.TicksPerMillisecond));
+            answers == 0 ? null : TimeSpan.FromTicks((long)(samples[0].RoundTrip * TimeSpan.TicksPerMillisecond));
 
         public Timestamp? Time(double now) => origin is double known ? new Timestamp((long)((known + now) * 1000)) : null;
 
@@ -28,13 +33,13 @@ namespace Worldkeep
             // The Welcome took a while to come, so it is at least that late.
             origin = Math.Max(origin ?? double.MinValue, micros / 1000.0 - now);
             (due, askedAt) = (answersPings ? now : null, null);
-            samples.Clear();
+            answers = 0;
         }
 
         /// <summary>Whether to send a `Ping` now. Only a connection's first is worth a packet of its own.</summary>
         public bool Asks(double now, bool hasCompany)
         {
-            bool asks = now >= due && (hasCompany || samples.Count == 0);
+            bool asks = now >= due && (hasCompany || answers == 0);
             if (asks) (due, askedAt) = (null, now);
             return asks;
         }
@@ -48,7 +53,7 @@ namespace Worldkeep
             samples.Insert(0, (measured, roundTrip));
             if (samples.Count > SamplesKept) samples.RemoveAt(SamplesKept);
             origin = samples.Aggregate((best, next) => next.RoundTrip < best.RoundTrip ? next : best).Origin;
-            (due, askedAt) = (now + (samples.Count < EarlySamples ? EarlyPeriod : Period), null);
+            (due, askedAt) = (now + (++answers < EarlySamples ? EarlyPeriod : Period), null);
         }
     }
 }
