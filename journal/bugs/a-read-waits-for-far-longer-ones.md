@@ -13,6 +13,6 @@ Two other ways were only reasoned about. Sending a job to the back whenever its 
 Ordering a line by its players' recent time puts a walker behind every newcomer in a wave of logins.
 
 **Cost.** A job that moves on to a full line begins again, now up to four times. Up to 20 reads hold rows at once, where 8 did.
-A read still waits for others of its own length, and those of over 10 s for each other's end.
+A read still waits for others of its own length, and those of over 10 s for each other's end. So the bystander now has its answer after 3.6 s, but the walker beside the 60 still waited up to 7 s.
 
 **Tests.** In the sessions' `long_reads.rs`: `a_slow_read_does_not_wait_for_the_end_of_far_slower_ones` and `a_short_read_waits_little_for_a_crowd_of_slow_ones`.
