@@ -33,4 +33,4 @@ A bare `await` still takes nothing, so a game that saves a `call`, has no `finis
 | Count a `save()` in the microtask that follows the promise | It misses a game that awaits through a helper, and loses the outcome of one that saves its next call before it records this one |
 | Report such outcomes by another event after a restart | A game that listens only for `finished` would lose them |
 
-**Tests.** "saves keep ... values that a ... had beside a stopped call". The case of `take` stands where that of a bare promise was expected to fail.
+**Tests.** "saves keep ... values that a ... had beside a stopped call". Its case of a bare promise is expected to fail, and so is "a reload does not report a call that a bare `await` has had".

@@ -26,4 +26,4 @@ No rule in a client can end either stall without a loss, since the world forgets
 outcomes past a later acknowledgement. That changes its records, its checkpoints and the Welcome, and was not built.
 
 **Tests.** The scenario `09-moves-need-no-acknowledgement`, and "unread outcomes without a label need no acknowledgement", which was expected to fail. Nine scenarios used the
-stall to keep a call unsent. Their 256 calls now have a label.
+stall to keep a call unsent. Their 256 calls now have a label. What is left is expected to fail, in "the unacknowledged outcome of a ... call holds no later call up".

@@ -424,10 +424,12 @@ test("values that no listener has had hold no call up, and saves keep only the l
 
 for (const [taker, kept] of [
   ["`Promise.all`", 2],
+  ["promise", 1],
   ["`take`", 1],
   ["listener", 0],
 ] as const) {
-  test(`saves keep ${kept} values that a ${taker} had beside a stopped call`, async (context) => {
+  const isOpen = taker === "promise";
+  test(`${isOpen ? "expected to fail: " : ""}saves keep ${kept} values that a ${taker} had beside a stopped call`, async (context) => {
     const { node, client, commit, saved } = await awaiting(context);
     if (taker === "listener") client.on("finished", () => {});
     const calls = [1, 2].map((amount) => client.call(pay, { amount }));
@@ -447,9 +449,25 @@ for (const [taker, kept] of [
     (await node.accept()).receive(frame);
     await new Promise(setImmediate);
     assert.equal(client.pendingCalls, 0);
-    assert.equal(saved(), kept);
+    const check = () => assert.equal(saved(), kept);
+    // An open bug: see journal/bugs/call-beside-a-stopped-one-is-reported-again.md.
+    if (isOpen) assert.throws(check, { actual: 2, expected: 1 });
+    else check();
   });
 }
+
+test("expected to fail: a reload does not report a call that a bare `await` has had", async (context) => {
+  const { client, commit } = await awaiting(context);
+  const value = client.call(pay, { amount: 1 });
+  client.save();
+  await commit(1);
+  await value;
+  client.acknowledge();
+  const { node, results } = start(context, client.save());
+  await connect(node, 2n, [1n]);
+  // The same open bug.
+  assert.throws(() => assert.deepEqual(results(), []), { actual: [[0, "committed"]] });
+});
 
 for (const label of [0, 1]) {
   test(`only an unread outcome with a label holds later calls up: ${label}`, async (context) => {
@@ -477,6 +495,24 @@ test("unread outcomes without a label need no acknowledgement", async (context) 
   client.send(pay, { amount: 1 });
   assert.deepEqual(await actions(socket), ["Call"]);
 });
+
+for (const kind of ["labelled", "saved"]) {
+  test(`expected to fail: the unacknowledged outcome of a ${kind} call holds no later call up`, async (context) => {
+    const { client, socket, commit } = await awaiting(context);
+    client.on("finished", () => {});
+    client.send(pay, { amount: 1 }, kind === "labelled" ? 7 : 0);
+    if (kind === "saved") client.save();
+    for (let sequence = 1; sequence <= 256; sequence++) {
+      await commit(sequence);
+      client.send(pay, { amount: 1 });
+    }
+    const sent = await actions(socket);
+    // An open bug: see journal/bugs/manuals-purchase-freezes-later-moves.md.
+    assert.throws(() => assert.deepEqual(sent, ["Call"]), { actual: [] });
+    client.acknowledge();
+    assert.deepEqual(await actions(socket), ["Call"]);
+  });
+}
 
 test("a call that was on its way at a save needs no acknowledgement", async (context) => {
   const { client, socket, commit } = await awaiting(context);
