@@ -2,15 +2,17 @@
 //! Real overload would set one at no certain moment. It can also hold up what the client sends.
 
 use anyhow::{Context, Result};
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::sync::{Arc, Mutex};
 use std::thread::spawn;
 use tungstenite::protocol::frame::coding::{Data, OpCode};
 use tungstenite::protocol::frame::{Frame, FrameSocket};
-use worldkeep_protocol::{Parts, ServerMessage, ops};
+use worldkeep_protocol::{ClientMessage, Parts, ServerMessage, ops};
 use worldkeep_schema::{Codec, Reader};
+
+const BINARY: OpCode = OpCode::Data(Data::Binary);
 
 #[derive(Clone, Default)]
 pub struct Limiter {
@@ -25,28 +27,32 @@ impl Limiter {
         ops::write_message(&mut news, &ServerMessage::CallLimit(limit));
     }
 
-    /// Stops the connection on which the client next sends, and keeps it open to the node. The
-    /// first message on the channel says that it has. It goes on once the second is taken.
+    /// Stops a connection at the client's next request, and keeps it open to the node. The first
+    /// message on the channel says that it has. It goes on once the second is taken.
+    ///
+    /// Other messages pass, since a client sends pings and acknowledgements when it likes.
     pub fn hold_up(&self) -> Receiver<()> {
         let (sender, receiver) = mpsc::sync_channel(0);
         *self.hold.lock().expect("no holder panics") = Some(sender);
         receiver
     }
 
-    fn carry_up(&self, from_client: &mut impl BufRead, node: &mut TcpStream) -> Result<()> {
-        loop {
-            let bytes = from_client.fill_buf()?;
-            if bytes.is_empty() {
-                return Ok(());
-            }
-            let hold = self.hold.lock().expect("no holder panics").take();
+    fn carry_up(&self, from_client: impl Read, node: impl Write) -> Result<()> {
+        let (mut from_client, mut node) = (FrameSocket::new(from_client), FrameSocket::new(node));
+        while let Some(frame) = from_client.read(None)? {
+            // A `FrameSocket` leaves the mask on what it reads, but applies it to what it sends.
+            let mask = frame.header().mask.unwrap_or_default();
+            let masked = frame.payload().iter().zip(mask.iter().cycle());
+            let payload: Vec<u8> = masked.map(|(byte, mask)| byte ^ mask).collect();
+            let is_request = frame.header().opcode == BINARY && has_request(&payload);
+            let hold = (self.hold.lock().expect("no holder panics")).take_if(|_| is_request);
             if let Some(hold) = hold {
                 hold.send(())?;
                 hold.send(())?;
             }
-            let sent = node.write(bytes)?;
-            from_client.consume(sent);
+            node.send(Frame::from_payload(frame.header().clone(), payload.into()))?;
         }
+        Ok(())
     }
 
     /// Returns the address that stands for `node`.
@@ -84,20 +90,25 @@ impl Limiter {
             (FrameSocket::new(from_node), FrameSocket::new(client));
         let mut parts = Parts::default();
         while let Some(mut frame) = from_node.read(None)? {
-            let binary = OpCode::Data(Data::Binary);
-            if frame.header().opcode == binary {
+            if frame.header().opcode == BINARY {
                 let Some(whole) = parts.join(frame.payload())? else {
                     continue;
                 };
                 let news = std::mem::take(&mut *self.news.lock().expect("no holder panics"));
                 let mut reader = Reader::new(&whole);
                 let offset = u64::decode(&mut reader)?.to_bytes();
-                frame = Frame::message([&offset, &news, reader.rest()].concat(), binary, true);
+                frame = Frame::message([&offset, &news, reader.rest()].concat(), BINARY, true);
             }
             to_client.send(frame)?;
         }
         Ok(())
     }
+}
+
+fn has_request(messages: &[u8]) -> bool {
+    let mut reader = Reader::new(messages);
+    std::iter::from_fn(|| ClientMessage::decode(&mut reader).ok())
+        .any(|message| matches!(message, ClientMessage::Request(_)))
 }
 
 fn read_head(input: &mut impl BufRead) -> Result<String> {
@@ -106,4 +117,37 @@ fn read_head(input: &mut impl BufRead) -> Result<String> {
         (input.read_line(&mut head)?.checked_sub(1)).context("the connection has closed")?;
     }
     Ok(head)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use worldkeep_protocol::{Action, Publish, Request};
+
+    fn masked_frame(messages: &[ClientMessage]) -> Vec<u8> {
+        let payload: Vec<u8> = messages.iter().flat_map(Codec::to_bytes).collect();
+        let mut frame = Frame::message(payload, BINARY, true);
+        frame.header_mut().mask = Some([1, 2, 3, 4]);
+        let mut bytes = Vec::new();
+        frame.format(&mut bytes).unwrap();
+        bytes
+    }
+
+    #[test]
+    fn a_hold_up_waits_for_a_request() {
+        let request = ClientMessage::Request(Request {
+            sequence: 1,
+            acknowledged: 0,
+            mark: None,
+            action: Action::Publish(Publish::new([])),
+        });
+        let others = masked_frame(&[ClientMessage::Ping, ClientMessage::Acknowledge(0)]);
+        let request = masked_frame(&[ClientMessage::Acknowledge(0), request]);
+        let (limiter, mut passed) = (Limiter::default(), Vec::new());
+        // With nobody to let it through, the connection ends where it is held up.
+        drop(limiter.hold_up());
+        let sent = others.as_slice().chain(request.as_slice());
+        limiter.carry_up(sent, &mut passed).unwrap_err();
+        assert_eq!(passed, others);
+    }
 }
