@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::thread::spawn;
 use tungstenite::protocol::frame::coding::{Data, OpCode};
 use tungstenite::protocol::frame::{Frame, FrameSocket};
-use worldkeep_protocol::{ClientMessage, Parts, ServerMessage, ops};
+use worldkeep_protocol::{Parts, ServerMessage, ops};
 use worldkeep_schema::{Codec, Reader};
 
 #[derive(Clone, Default)]
@@ -25,8 +25,8 @@ impl Limiter {
         ops::write_message(&mut news, &ServerMessage::CallLimit(limit));
     }
 
-    /// Stops the connection on which the client next sends a request, and keeps it open to the node.
-    /// The first message on the channel says that it has. It goes on once the second is taken.
+    /// Stops the connection on which the client next sends, and keeps it open to the node. The
+    /// first message on the channel says that it has. It goes on once the second is taken.
     pub fn hold_up(&self) -> Receiver<()> {
         let (sender, receiver) = mpsc::sync_channel(0);
         *self.hold.lock().expect("no holder panics") = Some(sender);
@@ -34,22 +34,19 @@ impl Limiter {
     }
 
     fn carry_up(&self, from_client: &mut impl BufRead, node: &mut TcpStream) -> Result<()> {
-        let (mut from_client, mut to_node) =
-            (FrameSocket::new(from_client), FrameSocket::new(node));
-        while let Some(frame) = from_client.read(None)? {
-            // Reading leaves the mask on, and sending puts it on.
-            let mask = frame.header().mask.unwrap_or_default();
-            let bytes = frame.payload().iter().zip(mask.iter().cycle());
-            let payload: Vec<u8> = bytes.map(|(byte, mask)| byte ^ mask).collect();
-            let hold =
-                (self.hold.lock().expect("no holder panics")).take_if(|_| has_request(&payload));
+        loop {
+            let bytes = from_client.fill_buf()?;
+            if bytes.is_empty() {
+                return Ok(());
+            }
+            let hold = self.hold.lock().expect("no holder panics").take();
             if let Some(hold) = hold {
                 hold.send(())?;
                 hold.send(())?;
             }
-            to_node.send(Frame::from_payload(frame.header().clone(), payload.into()))?;
+            let sent = node.write(bytes)?;
+            from_client.consume(sent);
         }
-        Ok(())
     }
 
     /// Returns the address that stands for `node`.
@@ -101,12 +98,6 @@ impl Limiter {
         }
         Ok(())
     }
-}
-
-fn has_request(payload: &[u8]) -> bool {
-    let mut reader = Reader::new(payload);
-    std::iter::from_fn(|| ClientMessage::decode(&mut reader).ok())
-        .any(|message| matches!(message, ClientMessage::Request(_)))
 }
 
 fn read_head(input: &mut impl BufRead) -> Result<String> {
