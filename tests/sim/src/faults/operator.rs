@@ -11,6 +11,10 @@ use crate::agenda::{Event, millis};
 use crate::machines::{Death, MachineEvent, VOTER_MACHINES, member};
 use crate::simulation::{Phase, Simulation};
 
+const LOOK_PERIOD: Duration = Duration::from_millis(150);
+/// Two voters listen for the third for a second, of which the operator's looks may miss some.
+const PAIR_WAIT_MIN: Duration = Duration::from_millis(750);
+
 pub(crate) struct Operator {
     /// The machines that should be the voters, a replacement that has not started yet included.
     pub voters: [usize; 3],
@@ -21,8 +25,8 @@ pub(crate) struct Operator {
     pub(super) twin_of: Option<usize>,
     pub(super) next_spare: usize,
     commands_given: u64,
-    /// After a rollback, a voter that did not serve has had another out.
-    has_seen_pair_start: bool,
+    /// Since a rollback, how long each machine has waited for an answer from a voter that it has out.
+    waits_for_absent: [Duration; VOTER_MACHINES],
 }
 
 #[derive(Clone, Copy)]
@@ -40,7 +44,7 @@ impl Operator {
             twin_of: None,
             next_spare: 3,
             commands_given: 0,
-            has_seen_pair_start: false,
+            waits_for_absent: [Duration::ZERO; VOTER_MACHINES],
         }
     }
 
@@ -105,7 +109,7 @@ impl Simulation {
 
     pub(super) fn operate(&mut self) {
         self.agenda
-            .after(millis(150), Event::Fault(FaultEvent::Operate));
+            .after(LOOK_PERIOD, Event::Fault(FaultEvent::Operate));
         if !self.operator.has_founded {
             self.operator.has_founded =
                 (0..3).all(|voter| self.status(voter).is_some_and(|status| status.serving));
@@ -124,12 +128,18 @@ impl Simulation {
     /// Two voters that start without the third heed an edge of the erased history. No other wait gets consent.
     fn consent_to_rollback(&mut self) {
         for voter in self.operator.voters {
-            let Some(status) = self.status(voter).filter(|status| !status.serving) else {
+            let Some(status) = self.status(voter) else {
                 continue;
             };
-            self.operator.has_seen_pair_start |= status.voters.iter().any(|it| it.is_out);
-            let has_heard = (status.waiting_for).is_some_and(|it| it.contains("knows of entries"));
-            if has_heard && self.operator.has_seen_pair_start {
+            let words = status.waiting_for.unwrap_or_default();
+            let waits = &mut self.operator.waits_for_absent;
+            let mut out = status.voters.iter().filter(|it| it.is_out);
+            if words.starts_with("an answer from")
+                && out.any(|it| words.contains(&it.member.id.to_string()))
+            {
+                waits[voter] += LOOK_PERIOD;
+            }
+            if words.contains("knows of entries") && waits.iter().any(|it| *it >= PAIR_WAIT_MIN) {
                 self.command(voter, Command::AcceptLoss);
             }
         }
