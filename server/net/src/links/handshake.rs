@@ -209,7 +209,8 @@ fn older_node(finding: &str) -> Error {
 fn explain_hang_up(error: Error) -> Error {
     match error.kind() {
         ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset => older_node(
-            "it hung up without a greeting, and its log may say why. If it runs a version before 0.2.0,",
+            "it hung up without a greeting; it may just have stopped, and its log may say why. Only if \
+             it runs a version before 0.2.0,",
         ),
         _ => error,
     }
