@@ -90,7 +90,8 @@ impl Hearsay {
 
     fn hear(&mut self, store: &Store, commits: Landmarks) {
         let commit = commits.last();
-        if self.note_if_erased(store, &commits) {
+        self.note_if_erased(store, &commits);
+        if commits.positions().any(|it| store.is_contradicted_by(it)) {
             self.foreign_term = commit.term;
             if commits.include(self.commits.last()) {
                 self.give_up();
@@ -115,16 +116,15 @@ impl Hearsay {
         }
     }
 
-    /// Returns whether this voter's commits have taken the place of some of these.
-    fn note_if_erased(&mut self, store: &Store, commits: &Landmarks) -> bool {
-        let last = commits.last().index;
-        let is_erased = commits.positions().any(|it| store.is_contradicted_by(it));
+    /// Goes by the landmarks, since the log may be pruned past these commits.
+    fn note_if_erased(&mut self, store: &Store, commits: &Landmarks) {
+        let (own, last) = (store.landmarks(), commits.last().index);
+        let is_erased = commits.positions().any(|it| own.contradict(it));
         if is_erased && self.erased.is_none_or(|known| known.last < last) {
-            let first = store.landmarks().shared_through(commits) + 1;
+            let first = own.shared_through(commits) + 1;
             let erased = self.erased.insert(ErasedEntries { first, last });
             tracing::error!("{erased}");
         }
-        is_erased
     }
 
     pub fn erased(&self) -> Option<ErasedEntries> {
@@ -252,7 +252,7 @@ impl Voter {
         hearsay.misses_a_disk &= !is_serving;
         let counts = |world| (is_serving || hearsay.misses_a_disk) && cx.world == Some(world);
         match hearsay.unproved.take_if(|(world, _)| counts(*world)) {
-            Some((_, commits)) if is_serving => _ = hearsay.note_if_erased(&self.store, &commits),
+            Some((_, commits)) if is_serving => hearsay.note_if_erased(&self.store, &commits),
             Some((_, commits)) => hearsay.hear(&self.store, commits),
             None => {}
         }

@@ -101,6 +101,13 @@ impl Landmarks {
         (self.positions()).any(|own| own.term == other.term && own.index >= other.index)
     }
 
+    /// Whether no log with these landmarks can hold a position.
+    pub fn contradict(&self, other: Position) -> bool {
+        let next = self.0.partition_point(|it| it.0 < other);
+        let mut neighbours = self.0[next.saturating_sub(1)..].iter().take(2);
+        neighbours.any(|own| are_at_odds(own.0, other))
+    }
+
     /// The index up to which the two logs are known to be the same.
     pub fn shared_through(&self, other: &Landmarks) -> u64 {
         let shared = |theirs: Position| {

@@ -1,6 +1,6 @@
 //! All three disks go back to a snapshot and a copy of the erased history turns up.
 
-use worldkeep_cluster::{ErasedEntries, Fatal, Role, Tuning};
+use worldkeep_cluster::{Command, ErasedEntries, Fatal, Role, Tuning};
 use worldkeep_log::MemoryDisk;
 
 use crate::harness::{Cluster, FIRST_EDGE, Referee, ms, tiny};
@@ -78,6 +78,40 @@ fn the_voters_tell_which_entries_an_edge_had_before_the_rollback() {
             last,
         });
         assert_eq!(VOTERS.map(|it| cluster.status(it).erased), [erased; 3]);
+    }
+}
+
+#[test]
+fn the_voters_tell_of_an_edges_erased_entries_though_they_have_pruned_past_them() {
+    for seed in 0..6 {
+        let mut cluster = Cluster::new(seed, tiny(), 1);
+        let kept = cluster.status(1).log_end.index;
+        let put_back = snapshot_all(&mut cluster);
+        pass_terms(&mut cluster, seed as usize % 2);
+        let last = cluster.status(FIRST_EDGE).log_end.index;
+
+        cluster.isolate(FIRST_EDGE);
+        cluster.machine(FIRST_EDGE).may_stop = true;
+        restart_voters(&mut cluster, put_back);
+        for _ in 0..6 {
+            cluster.round_trip(1);
+            restart_voters(&mut cluster, |_| {});
+        }
+        while cluster.status(1).durable <= last {
+            cluster.round_trip(1);
+        }
+        for voter in VOTERS {
+            cluster.round_trip(voter);
+            assert_eq!(cluster.command(voter, Command::Purge), Ok(()));
+            assert_eq!(cluster.status(voter).erased, None);
+        }
+        cluster.network.cuts.clear();
+        cluster.run(ms(2_000));
+        // The edge may leave its history before it has spoken to all three.
+        let told = Vec::from_iter(VOTERS.iter().filter_map(|it| cluster.status(*it).erased));
+        assert!(!told.is_empty(), "seed {seed}");
+        let covers = |it: &ErasedEntries| it.first <= kept + 1 && it.last == last;
+        assert!(told.iter().all(covers), "{told:?}");
     }
 }
 
