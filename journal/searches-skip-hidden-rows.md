@@ -48,6 +48,8 @@ The comparison with SQLite caught one wrong answer on the way: a followed row th
 
 ## What still shows
 
+Each has [a test that is expected to fail](bugs/a-guess-can-still-be-timed.md).
+
 - The 5 seconds. Without them, each client that falls behind while it changes zone would scan the zone that it left.
 - The commit that opens or closes a key tries both sides of the rows that it writes under it, because the topic is shared.
 - A join in a commit looks under each opened key only while a group has 16 at most. A look-up for each of 19,000 viewers would cost more than it hides.

@@ -106,11 +106,11 @@ impl Cursor {
         if let Rest::Unique = rest {
             self.rests.clear();
             let table = snapshot.catalog.table(self.filter.table);
-            let rows = snapshot
-                .scan_linked(&self.filter, links)
-                .into_iter()
-                .flatten();
-            return out.extend(rows.filter(|row| !written.has(table, row)));
+            snapshot.for_each_linked((&self.filter, links), known, |row| {
+                out.extend((!written.has(table, row)).then_some(row));
+                true
+            });
+            return;
         }
         let (mut sought, mut met) = (snapshot.seek_without_links(&self.filter), Vec::new());
         sought.has_passed_links = self.has_passed_links;

@@ -7,8 +7,10 @@ use crate::Snapshot;
 use crate::budget::work;
 use crate::route::{Route, Sought};
 use crate::scan::Scan;
+use crate::sieve::Known;
 use crate::stored::{Stored, write_sort_key};
 use smallvec::SmallVec;
+use std::mem::take;
 use worldkeep_query::{Filter, Link, LinkTurn, Order, Path, Selection, SortColumn, Table, Test};
 
 /// Fewer rows are not worth cutting down before the end.
@@ -101,8 +103,14 @@ impl<'a> Snapshot<'a, '_> {
         let (rows, bar) = (Vec::new(), None);
         let mut leaders = Leaders { count, rows, bar };
         for selection in selections.filter(|_| count > 0) {
+            let mut known = Known::default();
             self.for_each_part(selection, |filter| {
-                self.gather((filter, &selection.links), order, start, &mut leaders);
+                self.gather(
+                    (filter, &selection.links, &mut known),
+                    order,
+                    start,
+                    &mut leaders,
+                );
                 !self.budget.is_exhausted()
             });
         }
@@ -116,7 +124,7 @@ impl<'a> Snapshot<'a, '_> {
     /// Offers at least the first rows from `start` that pass `filter` and `links`.
     fn gather(
         self,
-        (filter, links): (&Filter, &[Link]),
+        (filter, links, known): (&Filter, &[Link], &mut Known),
         order: &Order,
         start: Start,
         leaders: &mut Leaders<'a>,
@@ -147,8 +155,15 @@ impl<'a> Snapshot<'a, '_> {
         };
         if let Some(walk) = self.best_walk(&sought, (order, count)) {
             let stored = walk.open(&sought, start_row);
-            let scan = Scan::new(self, (&sought, walk.route, stored), (filter, links));
-            return walk.offer_first((scan, table), count, offer);
+            let mut scan = Scan::new(
+                self,
+                (&sought, walk.route, stored),
+                (filter, links),
+                take(known),
+            );
+            walk.offer_first((&mut scan, table), count, offer);
+            *known = scan.into_known();
+            return;
         }
         let mut run = Vec::new();
         let mut offer_run = |run: &mut Vec<&'a [u8]>| {
@@ -162,13 +177,20 @@ impl<'a> Snapshot<'a, '_> {
             }
         };
         let route = sought.narrowest();
-        for row in Scan::new(self, (&sought, route, sought.open(route)), (filter, links)) {
+        let mut scan = Scan::new(
+            self,
+            (&sought, route, sought.open(route)),
+            (filter, links),
+            take(known),
+        );
+        for row in &mut scan {
             run.push(row);
             if run.len() == RUN_ROWS {
                 offer_run(&mut run);
             }
         }
         offer_run(&mut run);
+        *known = scan.into_known();
     }
 
     /// The index to walk for `count` rows, unless sorting all that another search finds is cheaper.
@@ -307,11 +329,11 @@ impl<'t> Walk<'t> {
     /// Offers rows in the index's order until `count` were wanted, and then those tied with the last.
     fn offer_first<'a>(
         &self,
-        (mut scan, table): (Scan<'a, '_>, &Table),
+        (scan, table): (&mut Scan<'a, '_>, &Table),
         count: usize,
         mut offer: impl FnMut(&'a [u8]) -> bool,
     ) {
-        for row in std::mem::take(&mut scan.restored) {
+        for row in take(&mut scan.restored) {
             offer(row);
         }
         let last = scan.by_ref().filter(|row| offer(row)).nth(count - 1);

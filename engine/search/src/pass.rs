@@ -57,7 +57,7 @@ impl Pass {
             cursor: None,
             walk: None,
             partners,
-            known: Known::new(),
+            known: Known::default(),
         }
     }
 
@@ -104,8 +104,8 @@ impl Pass {
             (&selection.links, &mut self.known, written),
             (count, &mut rows),
         );
-        if self.known.len() > KNOWN_MAX {
-            self.known.clear();
+        if self.known.values.len() > KNOWN_MAX {
+            self.known.values.clear();
         }
         let table = snapshot.catalog.table(selection.filter.table);
         if let (Some(walk), Some(&latest)) = (&mut self.walk, rows.last()) {
@@ -145,7 +145,7 @@ impl Pass {
         let mut rows = Vec::new();
         cursor.read(
             snapshot,
-            (&[], &mut Known::new(), written),
+            (&[], &mut Known::default(), written),
             (count, &mut rows),
         );
         self.waiting.extend(

@@ -3,7 +3,7 @@
 use crate::Snapshot;
 use crate::budget::{Budget, work};
 use crate::route::{Route, Sought};
-use crate::sieve::Sieve;
+use crate::sieve::{Known, Sieve};
 use crate::stored::Stored;
 use std::collections::BTreeMap;
 use worldkeep_query::{Filter, Link};
@@ -27,6 +27,7 @@ impl<'a: 'f, 'f> Scan<'a, 'f> {
         snapshot: Snapshot<'a, 'f>,
         (sought, route, stored): (&Sought<'a, 'f>, Route, Stored<'a>),
         also: (&'f Filter, &'f [Link]),
+        known: Known,
     ) -> Self {
         snapshot.budget.spend(work::LOOKUP);
         let mut scan = Scan {
@@ -37,6 +38,7 @@ impl<'a: 'f, 'f> Scan<'a, 'f> {
             restored: Vec::new(),
             budget: snapshot.budget,
         };
+        scan.sieve.known = known;
         if snapshot.offset < snapshot.world.offset() && !sought.table.holds_events() {
             scan.rewind(snapshot, sought);
         }
@@ -44,6 +46,11 @@ impl<'a: 'f, 'f> Scan<'a, 'f> {
             scan.add_unfiled(snapshot, sought);
         }
         scan
+    }
+
+    /// For the next scan with the same links.
+    pub fn into_known(self) -> Known {
+        self.sieve.known
     }
 
     /// A row's bytes include its key, so the oldest change that mentions them says it all.

@@ -5,15 +5,22 @@
 use crate::Snapshot;
 use crate::budget::work;
 use crate::route::{Route, Sought};
+use hashbrown::HashSet;
 use std::collections::BTreeMap;
 use worldkeep_query::{Filter, Key, Link, LinkTurn, Selection, Table};
 
 /// Longer values are not kept, since no budget counts their bytes.
 const KEPT_KEY_BYTES_MAX: usize = 256;
 
-/// Whether a link holds, by its position and the row's values. Rows with the same values have the
-/// same partners, so a search that had to pass over any is not repeated.
-pub(crate) type Known = BTreeMap<(usize, Key), bool>;
+/// What has been found out about the links of one selection at one offset, by their positions.
+#[derive(Default)]
+pub(crate) struct Known {
+    /// Whether a link holds for some values. Rows with the same values have the same partners, so a
+    /// search that had to pass over any is not repeated.
+    pub values: BTreeMap<(usize, Key), bool>,
+    /// As [`Snapshot::keys_with_partners`] gave them.
+    lists: BTreeMap<usize, Option<HashSet<Key>>>,
+}
 
 pub(crate) struct Sieve<'a, 'f> {
     snapshot: Snapshot<'a, 'f>,
@@ -47,7 +54,7 @@ impl<'a, 'f> Sieve<'a, 'f> {
             has_passed_links: sought.has_passed_links,
             has_rule_tests: guard.is_some_and(|it| !it.is_only_keys()),
             work_to_pass: usize::from(!route.is_some_and(|it| it.merit.unique)),
-            known: Known::new(),
+            known: Known::default(),
         }
     }
 
@@ -79,8 +86,15 @@ impl<'a, 'f> Sieve<'a, 'f> {
         let (table, budget) = (self.table, self.snapshot.budget);
         let values = || (at, table.key_of(row, link.columns().0));
         let least_work = |holds| work::LOOKUP + usize::from(holds != link.kind.negated);
-        if !self.known.is_empty()
-            && let Some(&holds) = self.known.get(&values())
+        if (link.filter.guard.as_ref()).is_some_and(|it| it.has_remainder())
+            && let Some(keys) = (self.known.lists.entry(at))
+                .or_insert_with(|| self.snapshot.keys_with_partners(table, link))
+        {
+            let holds = keys.contains(&values().1) != link.kind.negated;
+            return budget.spend(least_work(holds)) && holds;
+        }
+        if !self.known.values.is_empty()
+            && let Some(&holds) = self.known.values.get(&values())
         {
             return budget.spend(least_work(holds)) && holds;
         }
@@ -88,7 +102,9 @@ impl<'a, 'f> Sieve<'a, 'f> {
         let holds = self.snapshot.link_holds(link, (table, row));
         if budget.spent() - before > least_work(holds) {
             let values = Some(values()).filter(|(_, key)| key.len() <= KEPT_KEY_BYTES_MAX);
-            self.known.extend(values.map(|values| (values, holds)));
+            self.known
+                .values
+                .extend(values.map(|values| (values, holds)));
         }
         holds
     }

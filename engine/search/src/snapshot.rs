@@ -4,6 +4,7 @@ use crate::Recall;
 use crate::budget::Budget;
 use crate::history::History;
 use crate::scan::Scan;
+use crate::sieve::Known;
 use crate::stored::READ_AHEAD_ROWS;
 use smallvec::SmallVec;
 use worldkeep_query::{AnchorRows, Catalog, Filter, Link, LinkTurn, Selection, Table};
@@ -52,15 +53,18 @@ impl<'a, 'b> Snapshot<'a, 'b> {
         'a: 'f,
         'b: 'f,
     {
-        self.scan_linked(filter, &[]).into_iter().flatten()
+        self.scan_linked(filter, &[], &mut Known::default())
+            .into_iter()
+            .flatten()
     }
 
-    /// The rows of `filter` that pass `links`. `None` if those hide them all.
+    /// The rows of `filter` that pass `links`. `None` if those hide them all. It takes what is `known`.
     #[inline]
-    pub(crate) fn scan_linked<'f>(
+    fn scan_linked<'f>(
         self,
         filter: &'f Filter,
         links: &'f [Link],
+        known: &mut Known,
     ) -> Option<Scan<'a, 'f>>
     where
         'a: 'f,
@@ -72,14 +76,36 @@ impl<'a, 'b> Snapshot<'a, 'b> {
             self,
             (&sought, route, sought.open(route)),
             (filter, links),
+            std::mem::take(known),
         ))
+    }
+
+    /// Visits those rows until `visit` returns false, and returns whether it never did.
+    #[inline]
+    pub(crate) fn for_each_linked(
+        self,
+        (filter, links): (&Filter, &[Link]),
+        known: &mut Known,
+        visit: impl FnMut(&'a [u8]) -> bool,
+    ) -> bool {
+        self.scan_linked(filter, links, known)
+            .is_none_or(|mut scan| {
+                let has_ended = scan.all(visit);
+                *known = scan.into_known();
+                has_ended
+            })
     }
 
     /// Whether `filter` has a row with the key of `joined`, which [has its key](Filter::with_key_of).
     pub fn has_any(self, joined: &Filter, filter: &Filter) -> bool {
         let sought = self.seek_without_links(joined);
         let route = sought.narrowest();
-        let mut scan = Scan::new(self, (&sought, route, sought.open(route)), (filter, &[]));
+        let mut scan = Scan::new(
+            self,
+            (&sought, route, sought.open(route)),
+            (filter, &[]),
+            Known::default(),
+        );
         match joined.guard.is_none() || route.steered == ColumnMask::ALL {
             true => scan.next().is_some(),
             // Stopping at a row that the player picks would count the hidden ones before it.
@@ -131,8 +157,9 @@ impl<'a, 'b> Snapshot<'a, 'b> {
     /// Visits each row of `selection` once, until `visit` returns false.
     #[inline]
     pub fn for_each(self, selection: &Selection, mut visit: impl FnMut(&'a [u8]) -> bool) {
+        let mut known = Known::default();
         self.for_each_part(selection, |filter| {
-            (self.scan_linked(filter, &selection.links)).is_none_or(|mut it| it.all(&mut visit))
+            self.for_each_linked((filter, &selection.links), &mut known, &mut visit)
         });
     }
 

@@ -35,8 +35,8 @@ pub struct HintLog {
     refiled: u64,
     /// How many rows of the next are yet to be.
     rows_left: usize,
-    /// Until when the rows of each such value linger, and the number of its flip.
-    lingering: VecDeque<(Timestamp, u64, Key)>,
+    /// Until when the rows of each such value linger, and the number and offset of its flip.
+    lingering: VecDeque<(Timestamp, u64, Offset, Key)>,
 }
 
 #[derive(Debug)]
@@ -151,15 +151,17 @@ impl HintLog {
         self.has_work() || !self.lingering.is_empty()
     }
 
-    pub(super) fn lingers(&self, table: &Table, row: &[u8]) -> bool {
+    /// A row that was `written` after the flip has values that nobody may have seen, so it does not.
+    pub(super) fn lingers(&self, table: &Table, row: &[u8], written: Option<Offset>) -> bool {
         self.lingering
             .iter()
+            .filter(|(.., flipped, _)| written.is_none_or(|it| it <= *flipped))
             .any(|(.., value)| *value == table.key_of(row, self.columns))
     }
 
     /// Has the rows refiled that have lingered for long enough.
     pub(super) fn end_lingering(&mut self, now: Timestamp) {
-        while let Some((_, number, value)) = self.lingering.pop_front_if(|it| it.0 <= now) {
+        while let Some((_, number, _, value)) = self.lingering.pop_front_if(|it| it.0 <= now) {
             if let Some(position) = number.checked_sub(self.forgotten) {
                 self.flips[position as usize].kind = Kind::Hidden;
             }
@@ -217,8 +219,12 @@ impl HintLog {
                     false if rows < Some(LINGERING_ROWS_MIN) => Kind::Hidden,
                     false => {
                         let number = self.forgotten + self.flips.len() as u64;
-                        self.lingering
-                            .push_back((now + LINGERING_TIME, number, value.clone()));
+                        self.lingering.push_back((
+                            now + LINGERING_TIME,
+                            number,
+                            offset,
+                            value.clone(),
+                        ));
                         Kind::Lingering
                     }
                 };
@@ -247,8 +253,10 @@ impl HintLog {
         stored: &crate::Table,
         most: usize,
     ) -> Vec<SlotId> {
-        let value = &self.flips[(self.refiled - self.forgotten) as usize].value;
+        let Flip { value, kind, .. } = &self.flips[(self.refiled - self.forgotten) as usize];
         let (slots, left) = match table.hashed(self.columns, value) {
+            // They stay filed, and a pass would bring back those that have been written since.
+            _ if *kind == Kind::Lingering => (Vec::new(), 0),
             Some((Some(index), key)) => {
                 let mut rows = stored.lookup(index, &key);
                 rows.truncate(self.rows_left);

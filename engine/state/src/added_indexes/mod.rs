@@ -161,8 +161,7 @@ impl AddedIndexes {
             for row in applied.changes().filter(decides).filter_map(|it| it.new) {
                 let stored = store.table_mut(kept.id).expect("a table of the schema");
                 if let Some(slot) = stored.find(stored.layout().key(row, &mut Vec::new())) {
-                    // A filter that lists a hint's values is read once more, after the commit that flips one.
-                    kept.refile((table, stored), slot, !has_flips);
+                    kept.refile((table, stored), slot, Some(at.0));
                 }
             }
         }
@@ -208,14 +207,14 @@ impl Kept {
             let slots = log.next_slots(table, stored, most);
             slots
                 .iter()
-                .for_each(|&slot| self.refile((table, stored), slot, false));
+                .for_each(|&slot| self.refile((table, stored), slot, None));
             return slots.len();
         }
         let end = self.unvisited.unwrap_or(0);
         let start = end.saturating_sub(most.try_into().unwrap_or(u32::MAX));
         for slot in (start..end).map(SlotId) {
             if stored.row_if_any(slot).is_some() {
-                self.refile((table, stored), slot, false);
+                self.refile((table, stored), slot, None);
             }
         }
         self.unvisited = (start > 0).then_some(start);
@@ -226,18 +225,19 @@ impl Kept {
         (end - start) as usize
     }
 
-    /// A row that `was_written` has values that nobody may have seen, so it does not linger.
+    /// `written` is the commit that has just written the row. It still lingers if that commit hid it,
+    /// since a filter that lists a hint's values is read once more after the commit that flips one.
     fn refile(
         &self,
         (table, stored): (&worldkeep_query::Table, &mut Table),
         slot: SlotId,
-        was_written: bool,
+        written: Option<Offset>,
     ) {
         for path in table.added_paths() {
             let row = stored.row(slot);
             let is_shown = |hint: &Hint| {
                 let log = self.log(hint).expect("each has one");
-                log.shows_now(table, row) || !was_written && log.lingers(table, row)
+                log.shows_now(table, row) || log.lingers(table, row, written)
             };
             let passes =
                 |flag: &Flag| flag.passes_tests(table, row) && flag.hints.iter().all(is_shown);

@@ -20,3 +20,4 @@ mod subqueries;
 mod summaries;
 mod suspension;
 mod tables;
+mod timed_guesses;

@@ -79,6 +79,34 @@ fn under_a_remainder_only_a_revealed_column_steers() {
 }
 
 #[test]
+fn a_join_passes_a_table_with_a_remainder_only_a_few_times() {
+    let unit = numbers("unit", "id x kind").hashed("kind").rule(NEAR);
+    let mut stage = Stage::new(schema([unit, me(), numbers("kind", "id")]));
+    stage.put("me", row![identity(1), 0]);
+    stage.fill("kind", 1000, |n| row![n]);
+    stage.fill("unit", 4000, |n| row![n, n / 60, n % 1000]);
+    for (text, count) in [
+        ("SELECT k.* FROM kind k JOIN unit u ON u.kind = k.id", 600),
+        ("SELECT a.* FROM unit a JOIN unit b ON a.kind = b.kind", 600),
+        (
+            "SELECT * FROM kind WHERE id IN (SELECT kind FROM unit)",
+            600,
+        ),
+        (
+            "SELECT * FROM kind WHERE id NOT IN (SELECT kind FROM unit)",
+            400,
+        ),
+    ] {
+        for (text, count) in [(text, count), (&format!("{text} LIMIT 300"), 300)] {
+            let asked = stage.work(|it| assert_eq!(it.ask(1, text).unwrap().len(), count));
+            let set = stage.work(|it| it.set(1, 0, text).unwrap());
+            assert_eq!(stage.disconnect(1).rows().len(), count);
+            assert!(asked.max(set) < 20 * 4000, "{asked}, {set}: {text}");
+        }
+    }
+}
+
+#[test]
 fn a_small_joined_table_serves_as_a_list_of_keys() {
     for rule in [None, Some("price > 0")] {
         let auction = numbers("auction", "id kind price").hashed("kind");
@@ -231,6 +259,13 @@ fn reads_are_exact_while_permissions_change_and_rows_wait_to_be_refiled() {
                 shown.range(..(60, 0)).map(|it| it.0).collect(),
             ),
         };
+        let watcher = 2 + turn % 3;
+        if turn < 3 {
+            stage.set(watcher, 0, text).unwrap();
+        }
+        stage.settle(watcher, |_| {});
+        let cached = stage.caches[&watcher].rows().into_iter();
+        let mut cached = Vec::from_iter(cached.map(|it| u32::from_bytes(&it.1).unwrap()));
         let mut change = |stage: &mut Stage| {
             let (id, who, zone) = (rng.u32(..4000), author(&mut rng), rng.u32(..2000));
             match rng.u8(..8) {
@@ -249,11 +284,12 @@ fn reads_are_exact_while_permissions_change_and_rows_wait_to_be_refiled() {
         (0..5).for_each(|_| change(&mut stage));
         let mut reader = Reader::new(&rows.rows);
         let mut found = Vec::from_iter((0..rows.count).map(|_| u32::decode(&mut reader).unwrap()));
-        for ids in [&mut found, &mut expected] {
+        for ids in [&mut found, &mut cached, &mut expected] {
             ids.sort_unstable();
         }
         expected.dedup();
         assert_eq!(found, expected, "turn {turn}: {text}");
+        assert_eq!(cached, expected, "turn {turn}: the cache of {text}");
     }
     assert!(slices > 2000, "{slices}");
 }

@@ -32,9 +32,9 @@ pub struct Stage {
     /// Of the clients that are connected.
     pub caches: BTreeMap<u32, Cache>,
     queries: BTreeMap<u32, BTreeMap<QueryId, Query>>,
-    /// Those who did not get the latest commit, and were not behind before it.
     /// Whether rows that wait for the indexes that rules add are left waiting after a commit.
     pub delays_filing: bool,
+    /// Those who did not get the latest commit, and were not behind before it.
     pub evicted: Vec<(u32, Eviction)>,
     /// Those whom every commit leaves behind.
     trailing: BTreeSet<u32>,
