@@ -259,13 +259,6 @@ fn reads_are_exact_while_permissions_change_and_rows_wait_to_be_refiled() {
                 shown.range(..(60, 0)).map(|it| it.0).collect(),
             ),
         };
-        let watcher = 2 + turn % 3;
-        if turn < 3 {
-            stage.set(watcher, 0, text).unwrap();
-        }
-        stage.settle(watcher, |_| {});
-        let cached = stage.caches[&watcher].rows().into_iter();
-        let mut cached = Vec::from_iter(cached.map(|it| u32::from_bytes(&it.1).unwrap()));
         let mut change = |stage: &mut Stage| {
             let (id, who, zone) = (rng.u32(..4000), author(&mut rng), rng.u32(..2000));
             match rng.u8(..8) {
@@ -284,12 +277,54 @@ fn reads_are_exact_while_permissions_change_and_rows_wait_to_be_refiled() {
         (0..5).for_each(|_| change(&mut stage));
         let mut reader = Reader::new(&rows.rows);
         let mut found = Vec::from_iter((0..rows.count).map(|_| u32::decode(&mut reader).unwrap()));
-        for ids in [&mut found, &mut cached, &mut expected] {
+        for ids in [&mut found, &mut expected] {
             ids.sort_unstable();
         }
         expected.dedup();
         assert_eq!(found, expected, "turn {turn}: {text}");
-        assert_eq!(cached, expected, "turn {turn}: the cache of {text}");
     }
     assert!(slices > 2000, "{slices}");
+}
+
+#[test]
+fn caches_are_the_same_whether_or_not_rows_wait_to_be_refiled() {
+    let texts = [
+        "SELECT * FROM shout WHERE zone < 100",
+        "SELECT * FROM shout ORDER BY zone LIMIT 50",
+        "SELECT * FROM zone WHERE id IN (SELECT zone FROM shout)",
+        "SELECT s.* FROM shout s JOIN zone z ON z.id = s.zone",
+    ];
+    let [prompt, delayed] = [false, true].map(|delays_filing| {
+        let shout = numbers("shout", "id author zone").ordered("zone");
+        let banned = numbers("banned", "who").private();
+        let tables = [shout.rule(NOT_BANNED), banned, numbers("zone", "id")];
+        let (mut stage, mut rng) = (Stage::new(schema(tables)), Rng::with_seed(1));
+        // Only author 0 has enough rows to linger.
+        stage.fill("shout", 3000, |n| row![n, (n % 7).saturating_sub(3), n / 2]);
+        stage.fill("zone", 60, |id| row![id]);
+        stage.delays_filing = delays_filing;
+        (1..)
+            .zip(texts)
+            .for_each(|(client, text)| stage.set(client, 0, text).unwrap());
+        let (mut banned, mut caches, mut waits) = (BTreeSet::new(), Vec::new(), 0);
+        for _ in 0..300 {
+            let (id, who, zone) = (rng.u32(..200), rng.u32(..4), rng.u32(..120));
+            match rng.u8(..8) {
+                0 if banned.insert(who) => stage.put("banned", row![who]),
+                1 if banned.remove(&who) => stage.commit(|writes| writes.delete("banned", who)),
+                2 => stage.pass(Duration::from_secs(4)),
+                3 => _ = stage.world.file_rows(rng.usize(..2000)),
+                4 => stage.put("zone", row![zone]),
+                _ => stage.put("shout", row![id, who, zone]),
+            }
+            waits += usize::from(stage.world.file_rows(0));
+            for client in 1..=4 {
+                stage.settle(client, |_| {});
+                caches.push(stage.caches[&client].rows());
+            }
+        }
+        assert_eq!(waits > 150, delays_filing, "{waits}");
+        caches
+    });
+    assert_eq!(prompt.iter().zip(&delayed).position(|(a, b)| a != b), None);
 }
