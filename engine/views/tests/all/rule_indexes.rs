@@ -79,6 +79,34 @@ fn under_a_remainder_only_a_revealed_column_steers() {
 }
 
 #[test]
+fn a_join_passes_a_table_with_a_remainder_only_a_few_times() {
+    let unit = numbers("unit", "id x kind").hashed("kind").rule(NEAR);
+    let mut stage = Stage::new(schema([unit, me(), numbers("kind", "id")]));
+    stage.put("me", row![identity(1), 0]);
+    stage.fill("kind", 1000, |n| row![n]);
+    stage.fill("unit", 4000, |n| row![n, n / 60, n % 1000]);
+    for (text, count) in [
+        ("SELECT k.* FROM kind k JOIN unit u ON u.kind = k.id", 600),
+        ("SELECT a.* FROM unit a JOIN unit b ON a.kind = b.kind", 600),
+        (
+            "SELECT * FROM kind WHERE id IN (SELECT kind FROM unit)",
+            600,
+        ),
+        (
+            "SELECT * FROM kind WHERE id NOT IN (SELECT kind FROM unit)",
+            400,
+        ),
+    ] {
+        for (text, count) in [(text, count), (&format!("{text} LIMIT 300"), 300)] {
+            let asked = stage.work(|it| assert_eq!(it.ask(1, text).unwrap().len(), count));
+            let set = stage.work(|it| it.set(1, 0, text).unwrap());
+            assert_eq!(stage.disconnect(1).rows().len(), count);
+            assert!(asked.max(set) < 20 * 4000, "{asked}, {set}: {text}");
+        }
+    }
+}
+
+#[test]
 fn a_small_joined_table_serves_as_a_list_of_keys() {
     for rule in [None, Some("price > 0")] {
         let auction = numbers("auction", "id kind price").hashed("kind");
@@ -256,4 +284,47 @@ fn reads_are_exact_while_permissions_change_and_rows_wait_to_be_refiled() {
         assert_eq!(found, expected, "turn {turn}: {text}");
     }
     assert!(slices > 2000, "{slices}");
+}
+
+#[test]
+fn caches_are_the_same_whether_or_not_rows_wait_to_be_refiled() {
+    let texts = [
+        "SELECT * FROM shout WHERE zone < 100",
+        "SELECT * FROM shout ORDER BY zone LIMIT 50",
+        "SELECT * FROM zone WHERE id IN (SELECT zone FROM shout)",
+        "SELECT s.* FROM shout s JOIN zone z ON z.id = s.zone",
+    ];
+    let [prompt, delayed] = [false, true].map(|delays_filing| {
+        let shout = numbers("shout", "id author zone").ordered("zone");
+        let banned = numbers("banned", "who").private();
+        let tables = [shout.rule(NOT_BANNED), banned, numbers("zone", "id")];
+        let (mut stage, mut rng) = (Stage::new(schema(tables)), Rng::with_seed(1));
+        // Only author 0 has enough rows to linger.
+        stage.fill("shout", 3000, |n| row![n, (n % 7).saturating_sub(3), n / 2]);
+        stage.fill("zone", 60, |id| row![id]);
+        stage.delays_filing = delays_filing;
+        (1..)
+            .zip(texts)
+            .for_each(|(client, text)| stage.set(client, 0, text).unwrap());
+        let (mut banned, mut caches, mut waits) = (BTreeSet::new(), Vec::new(), 0);
+        for _ in 0..300 {
+            let (id, who, zone) = (rng.u32(..200), rng.u32(..4), rng.u32(..120));
+            match rng.u8(..8) {
+                0 if banned.insert(who) => stage.put("banned", row![who]),
+                1 if banned.remove(&who) => stage.commit(|writes| writes.delete("banned", who)),
+                2 => stage.pass(Duration::from_secs(4)),
+                3 => _ = stage.world.file_rows(rng.usize(..2000)),
+                4 => stage.put("zone", row![zone]),
+                _ => stage.put("shout", row![id, who, zone]),
+            }
+            waits += usize::from(stage.world.file_rows(0));
+            for client in 1..=4 {
+                stage.settle(client, |_| {});
+                caches.push(stage.caches[&client].rows());
+            }
+        }
+        assert_eq!(waits > 150, delays_filing, "{waits}");
+        caches
+    });
+    assert_eq!(prompt.iter().zip(&delayed).position(|(a, b)| a != b), None);
 }
