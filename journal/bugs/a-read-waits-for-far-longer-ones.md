@@ -15,4 +15,7 @@ Ordering a line by its players' recent time puts a walker behind every newcomer 
 **Cost.** A job that moves on to a full line begins again, now up to four times. Up to 20 reads hold rows at once, where 8 did.
 A read still waits for others of its own length, and those of over 10 s for each other's end. So the bystander now has its answer after 3.6 s, but the walker beside the 60 still waited up to 7 s.
 
+**Still open.** Each of the 60 starts in the first line again after every snapshot. Carrying a viewer's time across its snapshots was tried in one run on real nodes:
+the walker's outcomes took up to 5.8 s for the first 14 s, and then 90 to 410 ms. It failed a test of 11 s with such a crowd, and was not kept.
+
 **Tests.** In the sessions' `long_reads.rs`: `a_slow_read_does_not_wait_for_the_end_of_far_slower_ones` and `a_short_read_waits_little_for_a_crowd_of_slow_ones`.
