@@ -43,7 +43,6 @@ impl Committed {
                 Some(from) => Has::UnfitCache(from),
                 None => Has::NoCache {
                     since: before_login,
-                    may_lack_events: hello.resume.is_some(),
                 },
             },
         };

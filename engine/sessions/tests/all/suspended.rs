@@ -181,6 +181,22 @@ fn a_login_gets_the_events_of_its_connect_hook_and_all_since() {
     );
 }
 
+/// A client that has left its stream, as a twin does, greets like one that never had a cache.
+#[test]
+fn a_snapshot_on_a_new_stream_does_not_claim_to_have_all_events() {
+    let mut rig = shouting();
+    let first = rig.join(hello(1, &[SHOUTS]));
+    rig.hang_up(first);
+    shout(&mut rig, 7, 0);
+    let second = rig.join(hello(1, &[SHOUTS]));
+    assert!(shouts_in_snapshots(&rig, second).is_empty());
+    let claims = (rig.heard(second).messages.into_iter()).filter_map(|it| match it {
+        ServerMessage::Block(block, _) => Some(block.has_all_events),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(claims), [false]);
+}
+
 #[test]
 fn the_commit_that_suspends_a_query_still_brings_the_others_their_events_once() {
     let mut rig = shouting();

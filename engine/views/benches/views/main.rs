@@ -93,15 +93,8 @@ impl Bench {
     }
 
     fn subscribe(&mut self, slot: u32, set: Vec<(QueryId, Query)>) -> Duration {
-        let (since, may_lack_events) = (self.world.offset(), false);
-        let (slices, first) = self.connect(
-            slot,
-            &set,
-            Has::NoCache {
-                since,
-                may_lack_events,
-            },
-        );
+        let since = self.world.offset();
+        let (slices, first) = self.connect(slot, &set, Has::NoCache { since });
         assert!(matches!(first, Update::Snapshot { .. }));
         slices.iter().sum()
     }

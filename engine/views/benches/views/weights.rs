@@ -94,15 +94,8 @@ pub fn run() {
         };
         let queries = numbered(queries);
         time("subscribed", &mut |bench| {
-            let (since, may_lack_events) = (bench.world.offset(), false);
-            let (slices, _) = bench.connect(
-                0,
-                &queries,
-                Has::NoCache {
-                    since,
-                    may_lack_events,
-                },
-            );
+            let since = bench.world.offset();
+            let (slices, _) = bench.connect(0, &queries, Has::NoCache { since });
             let steps = bench.views.remove(viewer, &mut bench.deltas);
             bench.fan_out(&[steps]);
             slices

@@ -34,11 +34,8 @@ pub enum Has {
     Cache(Offset),
     /// Rows at this offset that need not be its queries'. Its snapshot brings the events since.
     UnfitCache(Offset),
-    /// No rows. It gets the events after this offset.
-    NoCache {
-        since: Offset,
-        may_lack_events: bool,
-    },
+    /// No rows. It gets the events after this offset, and may have missed earlier ones.
+    NoCache { since: Offset },
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -118,10 +115,8 @@ impl Views {
         behind.follower.suspend(arrival.suspended);
         behind.may_suspend = arrival.may_suspend;
         match arrival.has {
-            Has::NoCache {
-                may_lack_events, ..
-            } => {
-                behind.lose_cache(EVENTS_WORK_MAX).may_lack_events = may_lack_events;
+            Has::NoCache { .. } => {
+                behind.lose_cache(EVENTS_WORK_MAX).may_lack_events = true;
             }
             Has::UnfitCache(_) => _ = behind.lose_cache(AWAY_EVENTS_WORK_MAX),
             _ if from < self.past.schema_since => _ = behind.lose_cache(AWAY_EVENTS_WORK_MAX),

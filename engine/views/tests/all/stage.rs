@@ -280,19 +280,9 @@ impl Stage {
     }
 
     pub fn connect(&mut self, client: u32, queries: &[(QueryId, Query)]) -> Vec<Update> {
-        let (since, may_lack_events) = (self.world.offset(), false);
-        self.arrive(
-            client,
-            queries,
-            (
-                Has::NoCache {
-                    since,
-                    may_lack_events,
-                },
-                true,
-            ),
-        )
-        .unwrap();
+        let since = self.world.offset();
+        self.arrive(client, queries, (Has::NoCache { since }, true))
+            .unwrap();
         self.caches.insert(client, Cache::default());
         self.settle(client, |_| {})
     }
