@@ -34,4 +34,5 @@ and `damage_to_the_last_write_counts_as_a_loss`.
 
 What remains is left, since no node could know. With the note lost, a last group that rotted is byte for byte what a torn write can leave, and a torn write was never confirmed.
 Only a second sync before each confirmation would tell them apart. Taking each such group for damage would ask for consent after ordinary power cuts. One such disk loses
-nothing, since the commit is on another. If two do, a running voter or an edge is heeded as for [old disks](restarted-voters-ignore-an-edge.md), with the same exception.
+nothing, since the commit is on another. If two do, a running voter is heeded. If all three voters restart, no disk knows of a loss, so they serve
+unasked as [old disks](restarted-voters-ignore-an-edge.md) do. An edge that has the commit does know then, and the voters only report its word.
