@@ -1,6 +1,6 @@
 # A join to a table with a remainder is quadratic
 
-**Mended** for reads. **Found by** a model that tested [searches that skip hidden rows](../searches-skip-hidden-rows.md), with a game written for the release before.
+**Partly mended.** **Found by** a model that tested [searches that skip hidden rows](../searches-skip-hidden-rows.md), with a game written for the release before.
 
 20,000 units are visible by their distance from the viewer, and have an index on `zone`. `SELECT * FROM zone WHERE id IN (SELECT zone FROM unit)` over 1,100 zones
 took 0.01 s in that release, and 3 s now. `JOIN`, `NOT IN` and a join of the units to themselves took 2.4 to 2.7 s. With `REVEALING zone` they took 0.03 s.
@@ -9,6 +9,7 @@ took 0.01 s in that release, and 3 s now. `JOIN`, `NOT IN` and a join of the uni
 since each zone that they led to was then tried against the link again.
 
 **Mend.** If a search for one row's partners cannot be narrowed, one pass lists the values of all visible partners, and the rest of the read looks in that list.
+Those four queries now take 0.01 to 0.03 s.
 
 | Option | Why not |
 | --- | --- |
@@ -16,5 +17,7 @@ since each zone that they led to was then tried against the link again.
 | Skip the link from which the read started | It does nothing for `NOT IN`, a second link, or two tables that both have remainders. |
 
 **Left.** The list lasts for one read. A commit that writes either table still passes the rule's rows for each watcher's link that it tries, until the game reveals the column.
+And each of a query's keys is still a search of its own. A join to zones of 50 kinds passed the units 50 times, in 0.2 s against 0.03 s, and so does a list of 50 values.
+That needs the keys to become one test at binding. `a_list_of_keys_passes_a_table_with_a_remainder_only_a_few_times` is expected to fail.
 
 **Test.** `a_join_passes_a_table_with_a_remainder_only_a_few_times`, in the views' `rule_indexes.rs`.

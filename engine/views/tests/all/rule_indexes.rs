@@ -87,6 +87,7 @@ fn a_join_passes_a_table_with_a_remainder_only_a_few_times() {
     stage.fill("unit", 4000, |n| row![n, n / 60, n % 1000]);
     for (text, count) in [
         ("SELECT k.* FROM kind k JOIN unit u ON u.kind = k.id", 600),
+        ("SELECT u.* FROM unit u JOIN kind k ON u.kind = k.id", 600),
         ("SELECT a.* FROM unit a JOIN unit b ON a.kind = b.kind", 600),
         (
             "SELECT * FROM kind WHERE id IN (SELECT kind FROM unit)",
@@ -104,6 +105,20 @@ fn a_join_passes_a_table_with_a_remainder_only_a_few_times() {
             assert!(asked.max(set) < 20 * 4000, "{asked}, {set}: {text}");
         }
     }
+}
+
+/// A known issue. See `journal/bugs/join-under-a-remainder-is-quadratic.md`.
+#[test]
+#[should_panic(expected = "a pass for each key")]
+fn a_list_of_keys_passes_a_table_with_a_remainder_only_a_few_times() {
+    let unit = numbers("unit", "id x kind").hashed("kind").rule(NEAR);
+    let mut stage = Stage::new(schema([unit, me()]));
+    stage.put("me", row![identity(1), 0]);
+    stage.fill("unit", 4000, |n| row![n, n / 60, n % 1000]);
+    let kinds = Vec::from_iter((0..50).map(|n| n.to_string())).join(", ");
+    let query = Query::new(format!("SELECT * FROM unit WHERE kind IN ({kinds})"));
+    let work = stage.work(|it| assert_eq!(it.ask(1, query).unwrap().len(), 50));
+    assert!(work < 20 * 4000, "a pass for each key: {work}");
 }
 
 #[test]

@@ -345,3 +345,10 @@ fn hidden_values_change_no_work() {
         assert!(tally[what] > seeds(300).count() / 10, "too few {what}");
     }
 }
+
+/// A known issue. See `journal/bugs/a-guess-can-still-be-timed.md`.
+#[test]
+#[should_panic(expected = "seed 1366, turn 37: a resume")]
+fn hidden_writes_change_no_work_of_a_resumed_ranking() {
+    play(1366, &mut Tally::new());
+}
