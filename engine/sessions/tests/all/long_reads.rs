@@ -19,7 +19,7 @@ pub fn slow_machine() -> Config {
     }
 }
 
-fn blocks(rig: &Rig, peer: Peer) -> Vec<Block> {
+pub fn blocks(rig: &Rig, peer: Peer) -> Vec<Block> {
     let blocks = rig
         .heard(peer)
         .messages

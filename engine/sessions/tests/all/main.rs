@@ -16,6 +16,7 @@ mod outboxes;
 mod players;
 mod requests;
 mod rig;
+mod stalls;
 mod suspended;
 mod time;
 mod versions;

@@ -329,6 +329,7 @@ impl Rig {
                     let logic = NativeCompiler::new()
                         .with(&game::MODULE)
                         .with(&crate::long_reads::casino::MODULE)
+                        .with(&crate::stalls::forum::MODULE)
                         .with(&crate::endings::hidden_cards::MODULE)
                         .with(&armoury::first::MODULE)
                         .with(&armoury::shouting::MODULE)
