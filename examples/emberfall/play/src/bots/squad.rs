@@ -223,8 +223,8 @@ impl<'a> Squad<'a> {
                 pool, bots, scorer, ..
             } = &self.roster;
             let busy = |bot: &Bot| !bot.calls.is_empty() || !has_caught_up(bot, pool, played_until);
-            if self.now() > scorer.last_scored.max(timeline.end()) + QUIET && !bots.iter().any(busy)
-            {
+            let is_quiet = self.now() > scorer.last_scored.max(timeline.end()) + QUIET;
+            if is_quiet && !self.troubles.is_recovering() && !bots.iter().any(busy) {
                 break;
             }
         }

@@ -269,6 +269,11 @@ impl Troubles {
         }
     }
 
+    /// Whether a fault has struck, and some of its victims have yet to be seen live.
+    pub fn is_recovering(&self) -> bool {
+        (self.fault.as_ref()).is_some_and(|fault| fault.at.is_some() && !fault.victims.is_empty())
+    }
+
     /// Records how the latest fault went.
     pub fn finish(&mut self, scorer: &mut Scorer) {
         let Some(Fault {
