@@ -3,7 +3,7 @@
 use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
 use std::process::{Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde_json::json;
 use worldkeep_admin::LocalCluster;
@@ -12,7 +12,7 @@ use worldkeep_node::Followed;
 use crate::load::{Load, TILL};
 use crate::memory::hide_secrets;
 use crate::output::exit_code_when_unread;
-use crate::world::{SHOP, World, eventually, fails, options, program, succeeds};
+use crate::world::{PATIENCE, SHOP, World, eventually, fails, options, program, succeeds};
 
 fn backup(world: &World, file: &str) -> Command {
     let config = world.cluster.node_directory(0).join("node.toml");
@@ -405,23 +405,26 @@ fn a_follower_gives_up_if_each_checkpoint_is_deleted_before_it_has_arrived() {
     let config = worldkeep_config::NodeConfig::load(&file).unwrap();
     let mut follower = worldkeep_node::follow(&config).unwrap();
     follower.catch_up();
-    let mut images = 0;
-    let error = eventually("the follower to give up", || {
-        loop {
-            match follower.next(Duration::from_millis(50)) {
-                Ok(Some(Followed::Image(worldkeep_cluster::Restore::Begin { .. }))) => {
-                    images += 1;
-                    assert!(images <= 5);
-                    world.cluster.admin(0).call("buy", json!([TILL])).unwrap();
-                    world.cluster.wait_until_agreed().unwrap();
-                    world.run(&["purge"]);
-                }
-                Ok(Some(followed)) => assert!(matches!(followed, Followed::Image(_))),
-                Ok(None) => return None,
-                Err(error) => return Some(error.to_string()),
+    // Only the follower's time counts, since the purges alone can take a busy machine a minute.
+    let (mut images, mut followed_for) = (0, Duration::ZERO);
+    let error = loop {
+        assert!(followed_for < PATIENCE / 2, "the follower did not give up");
+        let start = Instant::now();
+        let next = follower.next(Duration::from_millis(50));
+        followed_for += start.elapsed();
+        match next {
+            Ok(Some(Followed::Image(worldkeep_cluster::Restore::Begin { .. }))) => {
+                images += 1;
+                assert!(images <= 5);
+                world.cluster.admin(0).call("buy", json!([TILL])).unwrap();
+                world.cluster.wait_until_agreed().unwrap();
+                world.run(&["purge"]);
             }
+            Ok(followed) => assert!(matches!(followed, None | Some(Followed::Image(_)))),
+            Err(error) => break error.to_string(),
         }
-    });
+    };
+    println!("The follower took {followed_for:?}.");
     assert!(error.contains("in a row broke off"), "{error}");
 }
 
