@@ -69,7 +69,8 @@ test("a visitor sells to a bot and buys from one", async () => {
 
   await eventually(async () => {
     if ((await gold(page)) < goldBefore + 30) return;
-    await page.getByRole("button", { name: "Accept" }).first().click();
+    // An offer that has ended keeps its place, disabled, while the pointer is on the list.
+    await page.getByRole("button", { name: "Accept", disabled: false }).first().click();
     assert.fail("no offer has been paid for yet");
   });
   await page
