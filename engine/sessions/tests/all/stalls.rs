@@ -109,6 +109,7 @@ fn milliseconds_to_outcome_beside(crowd: u32) -> u32 {
     };
     let mut rig = Rig::with_views(slow_machine(), views);
     let author = rig.join(hello(0, &[]));
+    (0..2).for_each(|id| rig.write(author, id, 1));
     // No two can share a search.
     let following = |player: u32, me: u32| {
         let join = "SELECT n.* FROM note n JOIN note me ON n.text > me.text";
@@ -119,7 +120,7 @@ fn milliseconds_to_outcome_beside(crowd: u32) -> u32 {
     };
     let walker = rig.join(following(1, 1));
     (2..2 + crowd).for_each(|player| _ = rig.join(following(player, 0)));
-    let (first, count) = (100, 4000);
+    let (first, count) = (100, 20_000);
     rig.request(
         author,
         calling(&rig, "fill", Fill { first, count }.to_bytes()),
@@ -130,7 +131,7 @@ fn milliseconds_to_outcome_beside(crowd: u32) -> u32 {
         rig.run_ms(49);
     };
     (0..20).for_each(|_| move_crowd(&mut rig));
-    rig.request(walker, rig.writing(1, vec![1]));
+    rig.request(walker, rig.writing(1, vec![1, 1]));
     let moves = (1..400).find(|_| {
         move_crowd(&mut rig);
         !rig.heard(walker).outcomes.is_empty()
