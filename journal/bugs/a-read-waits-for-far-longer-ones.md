@@ -15,7 +15,25 @@ Ordering a line by its players' recent time puts a walker behind every newcomer 
 **Cost.** A job that moves on to a full line begins again, now up to four times. Up to 20 reads hold rows at once, where 8 did.
 A read still waits for others of its own length, and those of over 10 s for each other's end. So the bystander now has its answer after 3.6 s, but the walker beside the 60 still waited up to 7 s.
 
-**Still open.** Each of the 60 starts in the first line again after every snapshot. Carrying a viewer's time across its snapshots was tried in one run on real nodes:
-the walker's outcomes took up to 5.8 s for the first 14 s, and then 90 to 410 ms. It failed a test of 11 s with such a crowd, and was not kept.
-
 **Tests.** In the sessions' `long_reads.rs`: `a_slow_read_does_not_wait_for_the_end_of_far_slower_ones` and `a_short_read_waits_little_for_a_crowd_of_slow_ones`.
+
+## Still open: a slow view waits for a crowd that never catches up
+
+**Cause.** A line serves its first four jobs until they end or move on, and a job that never catches up stays for all that the line allows, or until its 5 s are over.
+The walker's move of 20 ms needs the first two lines. Each of the 60 may take 100 ms there before it, which makes 6 s. By then the walker is given up on too, and waits for a snapshot behind theirs.
+It never gets better, since `line_up` starts every job at no time used, so each of the 60 is a newcomer again after its snapshot.
+
+**The trial.** 6e4525c4 carried a viewer's time across its snapshots, and e539ac41 took that out again. In one run on real nodes the walker's outcomes took up to 5.8 s for the first 14 s, and then 90 to 410 ms.
+It failed a test of 11 s with such a crowd. It mends only the repeats: a crowd that has just come has used no time yet.
+
+**Test.** `a_slow_view_gets_its_part_beside_a_crowd_that_never_catches_up`, in the sessions' `stalls.rs`, is expected to fail. It slows the machine down, and has only the crowd's first 5 s, in the first line.
+
+| One move's outcome | Alone | Beside 3 | Beside 12 |
+| --- | --- | --- | --- |
+| Today | 200 ms | 650 ms | 4,250 ms |
+| With the trial | 200 ms | 650 ms | 4,250 ms |
+| With 64 jobs under way in a line | 200 ms | 650 ms | 2,100 ms |
+
+**The mend to make.** It was not built. Send a job that is catching up to the back of its line after each commit that it finishes, if another waits. `go_on_with` already does that among one player's jobs,
+since little is lost there. That should give the walker an equal part, as the last row does, without more jobs holding rows. Then add the trial, so that a crowd which stays sinks to the slow lines,
+and test a run of 30 s. The cost to measure is in a storm of replays: with equal parts all may miss their 5 s, where now the first few catch up.
