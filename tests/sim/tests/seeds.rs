@@ -48,7 +48,8 @@ const MUST_HAPPEN: &[&str] = &[
 fn the_fixed_seeds_keep_every_promise() {
     let (mut tally, mut failures) = (Tally::default(), Vec::new());
     let threads = std::thread::available_parallelism().map_or(2, |cores| cores.get().min(8));
-    run_seeds(0..500, threads, |report| {
+    // The rarest event that must happen comes in about one seed of 200.
+    run_seeds(0..1500, threads, |report| {
         tally.merge(&report.tally);
         failures.extend(
             report
