@@ -57,3 +57,25 @@ longer than the history. The events pass 8 MiB or a second of work. Or a publish
 followed by a fresh snapshot. Keeping the connection loses no more than that would. Keeping every event would take unbounded memory, or sending rows in a shape that is gone.
 
 A client that was away across a publish now gets the events from before it too, if their tables stayed as they were.
+
+## Timed in turn with afed090d
+
+Three runs of each commit, on a machine of 32 cores with a noisy host. These compare whole versions, so they include the new search and protocol 2.
+
+In the abuse benchmark the machine waited 60, 327 and 148 s for its host under afed090d, and 2, 201 and 44 s under d636eef2. These are other players' calls, p99 in ms.
+
+| Kind, and connections | afed090d | d636eef2 |
+| --- | --- | --- |
+| None | 4.9, 2.6, 14.2 | 2.2, 7.5, 4.1 |
+| `followers`, 1 | 110, 590, 67 | 4.0, 14.6, 4.8 |
+| `followers`, 1,000 | 161, 1,003, 113 | 4.5, 20.9, 5.5 |
+| `rankings`, 1,000 | 34, 1,311, 18 | 4.9, 8.4, 8.6 |
+| `scans`, 1 | 2.7, 3.0, 7.1 | 2.6, 7.6, 11.2 |
+| `scans`, 1,000 | 5.6, 3.4, 8.5 | 4.0, 12.4, 11.9 |
+| `large-queries`, 1,000 | 8.7, 6.0, 12.1 | 10.8, 12.7, 12.0 |
+
+The last three may be worse, though the ranges overlap. Six other kinds were within the noise. The whole run's median CPU time rose by 29%.
+The kinds with a slow bystander, churn, logins, reconnects, calls and a client that does not read were not run.
+
+When all 40,000 players reconnect, p99 with nobody left out fell from 17 to 19 s to 11.5 to 13.4 s, at 34542aed. More of them got a snapshot in place of a resume:
+14,527, 16,594 and 15,469, against 14,482, 14,031 and 13,061. Neither that nor the remaining wait was traced.
