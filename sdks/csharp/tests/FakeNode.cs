@@ -133,10 +133,14 @@ namespace Worldkeep.Tests
         public string TakeRequests(List<ulong> acknowledged = null)
         {
             var requests = new List<string>();
-            foreach (var reader in Link.Sent.Select(message => new Reader(message)))
+            foreach (var messages in Link.Sent.Select(bytes => new Reader(bytes)))
             {
-                while (reader.Left > 0 && reader.Int() > 0 && (ClientMessage)reader.Int() is ClientMessage.Request)
+                while (messages.Left > 0)
                 {
+                    var reader = new Reader(messages.Bytes());
+                    // Only a Hello starts with 0, and it comes alone.
+                    if (reader.Left == 0) break;
+                    if ((ClientMessage)reader.Int() != ClientMessage.Request) continue;
                     var (sequence, through) = (reader.Varint(), reader.Varint());
                     if (reader.Bool()) reader.Varint();
                     var (action, id) = ((RequestAction)reader.Int(), reader.U32());
