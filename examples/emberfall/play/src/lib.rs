@@ -15,6 +15,7 @@ mod latency;
 pub mod local;
 pub mod machine;
 pub mod plan;
+mod queries;
 mod random;
 mod report;
 mod tally;
@@ -22,6 +23,7 @@ mod timeline;
 mod wire;
 pub mod workload;
 
+pub use queries::subscribe;
 pub use report::Report;
 pub use wire::{Loss, Script};
 

@@ -11,9 +11,7 @@ use emberfall_module::{Avatar, Item, Place, Stamp, Stride};
 use std::collections::VecDeque;
 use std::fmt::Display;
 use std::time::Duration;
-use worldkeep_client::{
-    Cause, Client, ClientId, Conditions, Event, Finished, Query, Reason, Update,
-};
+use worldkeep_client::{Cause, Client, ClientId, Conditions, Event, Finished, Reason, Update};
 use worldkeep_schema::{Codec, Outcome, Timestamp};
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -113,41 +111,7 @@ impl Bot {
         let mut config = briefing.config.clone().token(token);
         config.preferred_node = Some(self.id as usize % config.nodes.len());
         let mut client = Client::new(config);
-        for table in ["avatar", "monster", "node"] {
-            let text = format!(
-                "SELECT t.* FROM {table} t JOIN avatar me \
-                 ON t.cell_x BETWEEN me.cell_x - :radius AND me.cell_x + :radius \
-                 AND t.cell_y BETWEEN me.cell_y - :radius AND me.cell_y + :radius WHERE me.id = :me"
-            );
-            client.subscribe(
-                Query::new(text)
-                    .bind("radius", briefing.plan.realm.view_radius)
-                    .bind("me", self.id),
-            )?;
-        }
-        for text in [
-            "SELECT * FROM character WHERE id = :me",
-            "SELECT c.* FROM character c JOIN character me ON c.guild = me.guild WHERE me.id = :me",
-            "SELECT g.* FROM guild g JOIN character me ON g.id = me.guild WHERE me.id = :me",
-            "SELECT * FROM item WHERE owner = :me",
-            "SELECT * FROM offer WHERE seller = :me OR buyer = :me",
-        ] {
-            client.subscribe(Query::new(text).bind("me", self.id))?;
-        }
-        let markets = &briefing.plan.players[self.id as usize].markets;
-        let names: Vec<_> = (0..markets.len())
-            .map(|index| format!(":m{index}"))
-            .collect();
-        let query = Query::new(format!(
-            "SELECT * FROM market WHERE id IN ({})",
-            names.join(", ")
-        ));
-        client.subscribe(
-            names
-                .iter()
-                .zip(markets)
-                .fold(query, |query, (name, id)| query.bind(&name[1..], *id)),
-        )?;
+        crate::subscribe(&mut client, &briefing.plan, self.id)?;
         Ok(client)
     }
 
