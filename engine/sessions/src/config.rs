@@ -1,6 +1,7 @@
 //! The sizes and periods of sessions. Tests shrink them.
 
 use std::time::Duration;
+use worldkeep_metrics::Metrics;
 use worldkeep_schema::limits::OUTBOX_BYTES_MAX;
 
 const KIB: usize = 1 << 10;
@@ -40,6 +41,8 @@ pub struct Config {
     pub release_bytes_max: usize,
     /// For the node: stands for its program. It resumes only a cache that the same build filled.
     pub build: u64,
+    /// For the node: what all its parts record into.
+    pub metrics: Metrics,
 }
 
 impl Default for Config {
@@ -60,6 +63,7 @@ impl Default for Config {
             stopwatch: None,
             release_bytes_max: 64 * MIB,
             build: 0,
+            metrics: Metrics::default(),
         }
     }
 }

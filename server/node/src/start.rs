@@ -12,6 +12,7 @@ use worldkeep_auth::{TokenClock, WorldKeys, random_bytes};
 use worldkeep_cluster::{Member, VoterId};
 use worldkeep_config::{NodeConfig, NodeKind, Peers, Xdp};
 use worldkeep_log::RealDisk;
+use worldkeep_metrics::Metrics;
 use worldkeep_net::{FileUse, LinkSettings, Mailbox, XdpSender};
 use worldkeep_parts::{Authenticator, Parts, VoterParts};
 
@@ -313,12 +314,15 @@ fn start_engine(
         encryption: config.peers.tls,
         listener,
     };
-    Ok(spawn_parts(parts, voter, links, token_clock, udp, xdp)?)
+    let metrics = engine.sessions.metrics;
+    let router = spawn_parts(parts, voter, metrics, links, token_clock, udp, xdp)?;
+    Ok(router)
 }
 
 fn spawn_parts(
     parts: Parts,
     voter: Option<VoterParts<RealDisk>>,
+    metrics: Metrics,
     links: LinkSettings,
     token_clock: TokenClock,
     mut udp: Vec<UdpSocket>,
@@ -334,7 +338,7 @@ fn spawn_parts(
         .iter()
         .map(Mailbox::for_poll)
         .collect::<Result<_, _>>()?;
-    let router = Router::new(Mailbox::for_poll(&replica_poll)?, shard_mailboxes);
+    let router = Router::new(Mailbox::for_poll(&replica_poll)?, shard_mailboxes, metrics);
     if let Some(voter) = voter {
         let VoterAddresses {
             log,

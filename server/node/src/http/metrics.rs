@@ -1,11 +1,10 @@
-//! The status, in Prometheus's text format.
-
-use std::fmt::Write;
+//! What the node has recorded, and its status, for Prometheus.
 
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
-use worldkeep_api::{CallCost, Role, Status};
+use worldkeep_api::{Role, Status};
+use worldkeep_metrics::Scrape;
 
 use super::extract::Scraper;
 use super::{HttpError, Shared};
@@ -17,97 +16,61 @@ pub(super) async fn metrics(
     if !gateway.node.config.admin.public_metrics {
         scraper?;
     }
+    let status = gateway.node.status().await;
+    let mut scrape = gateway.node.router.metrics.scrape();
+    add_status(&mut scrape, &status);
     Ok((
-        [(header::CONTENT_TYPE, "text/plain; version=0.0.4")],
-        render(&gateway.node.status().await),
+        [(header::CONTENT_TYPE, Scrape::CONTENT_TYPE)],
+        scrape.text(),
     ))
 }
 
-fn render(status: &Status) -> String {
-    let mut text = String::new();
+fn add_status(scrape: &mut Scrape, status: &Status) {
     for (name, help, value) in plain_metrics(status) {
-        family(&mut text, name, help, [(String::new(), value)]);
+        scrape.add(name, help, value);
     }
-    let behind = status.voters.iter().filter_map(|voter| {
-        Some((
-            format!("{{voter=\"{}\"}}", voter.id),
-            status.log_end.saturating_sub(voter.synced?) as f64,
-        ))
-    });
-    family(
-        &mut text,
+    scrape.add_each(
         "voter_lag_entries",
         "On the primary: log entries that a voter has not synced.",
-        behind,
+        ["voter"],
+        status.voters.iter().filter_map(|voter| {
+            let entries = status.log_end.saturating_sub(voter.synced?);
+            Some(([voter.id.to_string()], entries as f64))
+        }),
     );
-    let links = (status.links.iter())
-        .map(|link| (format!("{{peer={:?}}}", link.peer), link.round_trip_seconds));
-    family(
-        &mut text,
+    scrape.add_each(
         "link_round_trip_seconds",
         "The shortest round trip to another node in the last 10 s.",
-        links,
+        ["peer"],
+        (status.links.iter()).map(|link| ([&link.peer], link.round_trip_seconds)),
     );
-    let tables = (status.largest_tables.iter())
-        .map(|table| (format!("{{table={:?}}}", table.name), table.bytes as f64));
-    family(
-        &mut text,
+    scrape.add_each(
         "table_bytes",
         "What each of the ten largest tables takes of a voter's memory.",
-        tables,
+        ["table"],
+        (status.largest_tables.iter()).map(|table| ([&table.name], table.bytes as f64)),
     );
-    let each_call = |value: fn(&CallCost) -> f64| {
-        let sample = move |call: &CallCost| (format!("{{call={:?}}}", call.name), value(call));
-        status.calls.iter().map(sample)
-    };
-    let counts = each_call(|call| call.count as f64);
-    family(
-        &mut text,
+    scrape.add_each(
         "calls_total",
         "Calls run by this node's writer.",
-        counts,
+        ["call"],
+        (status.calls.iter()).map(|call| ([&call.name], call.count as f64)),
     );
-    let seconds = each_call(|call| call.seconds);
-    family(
-        &mut text,
+    scrape.add_each(
         "call_seconds_total",
         "The writer's time in each call.",
-        seconds,
+        ["call"],
+        (status.calls.iter()).map(|call| ([&call.name], call.seconds)),
     );
-    let errors = status.timer_errors.iter().flat_map(|each| {
-        [("rejected", each.rejected), ("failed", each.failed)].map(|(outcome, count)| {
-            let labels = format!("{{call={:?},outcome={outcome:?}}}", each.name);
-            (labels, count as f64)
-        })
-    });
-    family(
-        &mut text,
+    scrape.add_each(
         "timer_errors_total",
         "Timers, jobs' steps and disconnect hooks that went wrong on this node's writer.",
-        errors,
+        ["call", "outcome"],
+        status.timer_errors.iter().flat_map(|each| {
+            [("rejected", each.rejected), ("failed", each.failed)]
+                .map(|(outcome, count)| ([each.name.as_str(), outcome], count as f64))
+        }),
     );
-    text
-}
-
-/// A name that ends in `_total` is a counter's.
-fn family(
-    text: &mut String,
-    name: &str,
-    help: &str,
-    samples: impl IntoIterator<Item = (String, f64)>,
-) {
-    let kind = if name.ends_with("_total") {
-        "counter"
-    } else {
-        "gauge"
-    };
-    _ = writeln!(
-        text,
-        "# HELP worldkeep_{name} {help}\n# TYPE worldkeep_{name} {kind}"
-    );
-    for (labels, value) in samples {
-        _ = writeln!(text, "worldkeep_{name}{labels} {value}");
-    }
 }
 
 #[rustfmt::skip]

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 use tokio::sync::oneshot;
 use worldkeep_cluster::{Command, CommandError, Event};
 use worldkeep_log::{Lane, RealDisk};
+use worldkeep_metrics::Metrics;
 use worldkeep_net::{Established, Links, Mailbox};
 use worldkeep_parts::{
     BackgroundPart, CommittedPart, CompilerPart, Link, LogPart, Mail, Part, Post, ReplicaPart,
@@ -29,6 +30,7 @@ pub(crate) struct Router {
     pub committed: Address<CommittedPart>,
     pub shards: Vec<Address<ShardPart, ToSessions>>,
     pub voter: VoterAddresses,
+    pub metrics: Metrics,
     pub module_log: ModuleLog,
     pub slack: Slack,
     /// One for each session thread.
@@ -50,6 +52,7 @@ impl Router {
     pub fn new(
         replica: Address<ReplicaPart, Established>,
         shards: Vec<Address<ShardPart, ToSessions>>,
+        metrics: Metrics,
     ) -> Arc<Self> {
         let voter = VoterAddresses {
             log: Mailbox::new(),
@@ -66,6 +69,7 @@ impl Router {
             links_on_datagrams: AtomicU64::default(),
             shards,
             voter,
+            metrics,
             module_log,
             next_token,
             replies,
