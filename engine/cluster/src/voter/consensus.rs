@@ -398,9 +398,7 @@ impl Consensus {
                 .post(cx, store, Outgoing::plain(to, term, message))
         };
         let is_heartbeat_due = primary.is_heartbeat_due(cx);
-        if is_heartbeat_due {
-            self.disks_full = store.disk_low || primary.standbys_are_full(cx);
-        }
+        self.disks_full = store.disk_low || primary.standbys_are_full(cx);
         for seat in self.seat.others() {
             let next_index = self.library.next_index(seat);
             if is_heartbeat_due {

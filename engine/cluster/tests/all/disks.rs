@@ -212,6 +212,21 @@ fn a_primary_with_a_full_disk_hands_over_and_full_disks_refuse_calls() {
 }
 
 #[test]
+fn a_primary_reports_full_disks_as_soon_as_it_refuses_calls() {
+    let mut cluster = Cluster::new(10, tiny(), 0);
+    let [primary, first, second] = cluster.roles();
+    fill(&mut cluster, first);
+    let disk = &cluster.machine(second).disk;
+    disk.set_capacity(Some(disk.used_bytes() + 30_000));
+    let refuses = (0..2_000).any(|_| {
+        cluster.run(ms(1));
+        cluster.process(primary).app.disk_full
+    });
+    assert!(refuses);
+    assert!(cluster.status(primary).disks_full);
+}
+
+#[test]
 fn a_primary_with_a_full_disk_hands_over_though_a_standby_is_behind() {
     let mut cluster = Cluster::new(11, tiny(), 0);
     let [primary, standby, behind] = cluster.roles();
