@@ -7,7 +7,8 @@ use crate::{Config, Mail, Part, Post, ToReplica, ToWriter};
 use worldkeep_cluster::{Event, Restore};
 use worldkeep_schema::{Clock, Moment, Timestamp};
 use worldkeep_state::World;
-use worldkeep_writer::{CallCost, Effect, Stats, TimerErrors, Writer};
+use worldkeep_views::Views;
+use worldkeep_writer::{CallCost, Effect, Stats, TimerErrors, Writer, WriterConfig};
 
 pub struct WriterPart {
     writer: Writer,
@@ -18,7 +19,10 @@ pub struct WriterPart {
 impl WriterPart {
     pub(crate) fn new(config: &Config) -> Self {
         WriterPart {
-            writer: Writer::new(config.writer.clone()),
+            writer: Writer::new(WriterConfig {
+                edit_of: Views::edit_of,
+                ..config.writer.clone()
+            }),
             restorer: Restorer::default(),
             world_clock: WorldClock::default(),
         }

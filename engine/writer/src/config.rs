@@ -2,6 +2,9 @@
 
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
+use worldkeep_protocol::{Edit, Query, QueryError, QueryErrorKind};
+use worldkeep_schema::Principal;
+use worldkeep_state::World;
 
 const MIB: usize = 1 << 20;
 
@@ -31,6 +34,8 @@ pub struct WriterConfig {
     pub streams_max: usize,
     /// A migration works on this many rows between calls, or at once if it has no more.
     pub migration_step_rows: u32,
+    /// Finds the rows that an administrator's `UPDATE` or `DELETE` changes.
+    pub edit_of: fn(&World, Principal, &Query) -> Result<Edit, QueryError>,
 }
 
 impl Default for WriterConfig {
@@ -47,6 +52,13 @@ impl Default for WriterConfig {
             retention: Duration::from_secs(3600),
             streams_max: 4_000_000,
             migration_step_rows: 256,
+            edit_of: |_, _, _| {
+                Err(QueryError {
+                    query: None,
+                    kind: QueryErrorKind::Unsupported,
+                    reason: "this writer runs no SQL".into(),
+                })
+            },
         }
     }
 }

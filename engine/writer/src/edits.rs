@@ -6,7 +6,6 @@ use crate::calls::{Sender, Ticket, check_size, request_cause};
 use worldkeep_protocol::{Edit, EditEffect, EditError, Query, RowEdit, TableShape};
 use worldkeep_schema::{Codec, Outcome, Refusal, RowLayout, TableId, TableKind};
 use worldkeep_state::{Transaction, TransactionError};
-use worldkeep_views::Views;
 
 type Problem = Box<dyn std::error::Error>;
 
@@ -45,7 +44,7 @@ impl Writer {
             return Err(Outcome::Refused(Refusal::Forbidden));
         }
         self.ledger.world.catch_up_indexes();
-        Views::edit_of(self.world(), sender.principal, statement)
+        (self.config.edit_of)(self.world(), sender.principal, statement)
             .map_err(|error| Outcome::Rejected(EditError::Statement(error).to_bytes()))
     }
 
