@@ -38,11 +38,11 @@ pub struct CommittedPart {
 }
 
 impl CommittedPart {
-    pub(crate) fn new(config: &Config) -> Self {
+    pub(crate) fn new(config: &Config, has_writer: bool) -> Self {
         let (sessions, views) = (config.sessions.clone(), config.views);
         CommittedPart {
             committed: Committed::new(sessions, views, config.cluster.boot),
-            restorer: Restorer::default(),
+            restorer: Restorer::new(has_writer),
             shards: config.shards,
             image: None,
             image_chunk_bytes: config.image_chunk_bytes,

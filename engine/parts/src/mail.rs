@@ -9,7 +9,7 @@ use worldkeep_cluster::{
 use worldkeep_log::{Job, Position};
 use worldkeep_logic::{CompileError, LogLine, Logic};
 use worldkeep_sessions::{Ask, Release};
-use worldkeep_state::Module;
+use worldkeep_state::{Module, World};
 
 /// Mail in the order in which it was posted. The driver drains it.
 pub type Post = Vec<Mail>;
@@ -58,7 +58,14 @@ pub enum ToReplica {
 }
 
 pub enum ToWriter {
-    Restore(Restore),
+    /// From the replica: an image begins, and the world is no longer needed.
+    Unload,
+    /// From the replica: its later mail goes on from the world that committed state loads next.
+    AwaitWorld,
+    /// From committed state: the world that it is loading, without its rows and streams.
+    Outline(Box<World>),
+    /// From committed state: a copy of the world that it has loaded.
+    LoadedWorld(Box<World>),
     Durable(DurableBatch),
     Mark(Mark),
     TakeChecksum(Position),

@@ -2,7 +2,7 @@
 
 use crate::copies::Copies;
 use crate::{Link, Mail, Part, Post, ToCommitted, ToReplica, ToShard, ToWriter};
-use worldkeep_cluster::{Effect, Event, Mark, Peer, Replica, Status, TimeBounds};
+use worldkeep_cluster::{Effect, Event, Mark, Peer, Replica, Restore, Status, TimeBounds};
 use worldkeep_schema::Codec;
 use worldkeep_schema::{Clock, Moment};
 use worldkeep_state::Input;
@@ -50,7 +50,7 @@ impl ReplicaPart {
         self.replica.has_primary()
     }
 
-    fn has_writer(&self) -> bool {
+    pub(crate) fn has_writer(&self) -> bool {
         matches!(self.id(), Peer::Voter(_))
     }
 
@@ -68,9 +68,13 @@ impl ReplicaPart {
             post.extend(self.has_writer().then_some(Mail::Writer(writer)));
         };
         let mail = match effect {
-            Effect::Restore(step) => {
-                return both(ToCommitted::Restore(step.clone()), ToWriter::Restore(step));
+            Effect::Restore(step @ Restore::Begin { .. }) => {
+                return both(ToCommitted::Restore(step), ToWriter::Unload);
             }
+            Effect::Restore(step @ Restore::End) => {
+                return both(ToCommitted::Restore(step), ToWriter::AwaitWorld);
+            }
+            Effect::Restore(chunk) => Mail::Committed(ToCommitted::Restore(chunk)),
             Effect::Durable(batch) => {
                 return both(
                     ToCommitted::Durable(batch.clone()),

@@ -1,70 +1,142 @@
-//! Builds a copy of the world from an image, for the writer and for committed state alike.
+//! Builds the world from an image. Committed state does so, and sends the writer a copy.
 
-use crate::{Mail, Post};
+use crate::{Mail, Post, ToWriter};
 use bytes::Bytes;
+use std::collections::VecDeque;
 use worldkeep_cluster::{DurableBatch, Restore};
 use worldkeep_schema::WorldId;
-use worldkeep_state::{ImageLoader, RecordError, World};
+use worldkeep_state::{ImageError, ImageLoader, RecordError, World};
 
 /// The image that a new world is founded from.
 pub fn empty_image() -> Vec<Bytes> {
     World::new().image().collect()
 }
 
-#[derive(Default)]
 pub(crate) struct Restorer {
+    has_writer: bool,
     loading: Option<(WorldId, ImageLoader)>,
     failed: bool,
 }
 
 impl Restorer {
+    pub fn new(has_writer: bool) -> Self {
+        Restorer {
+            has_writer,
+            loading: None,
+            failed: false,
+        }
+    }
+
     /// Returns the world at the last step.
     pub fn step(&mut self, step: Restore, post: &mut Post) -> Option<(WorldId, World)> {
-        let loaded = match step {
-            Restore::Begin { world } => {
-                self.loading = Some((world, ImageLoader::new()));
-                Ok(None)
-            }
-            Restore::Chunk(chunk) => {
-                let (_, loader) = self.loading.as_mut().expect("a chunk follows Begin");
-                loader.push(&chunk).map(|()| None)
-            }
-            Restore::End => {
-                let (id, loader) = self.loading.take().expect("End follows Begin");
-                loader.finish().map(|world| Some((id, world)))
-            }
-        };
-        loaded.unwrap_or_else(|error| {
-            self.fail(
-                &format!("the world's image cannot be loaded: {error}"),
-                post,
-            );
+        self.try_step(step, post).unwrap_or_else(|error| {
+            self.failed = true;
+            post.push(fatal(&format!(
+                "the world's image cannot be loaded: {error}"
+            )));
             None
         })
     }
 
-    pub fn fail_to_replay(&mut self, batch: &DurableBatch, error: &RecordError, post: &mut Post) {
-        let index = batch.position().index;
-        self.fail(
-            &format!("log entry {index} cannot be applied: {error}"),
-            post,
-        );
+    fn try_step(
+        &mut self,
+        step: Restore,
+        post: &mut Post,
+    ) -> Result<Option<(WorldId, World)>, ImageError> {
+        match step {
+            Restore::Begin { world } => self.loading = Some((world, ImageLoader::new())),
+            Restore::Chunk(chunk) => {
+                let (_, loader) = self.loading.as_mut().expect("a chunk follows Begin");
+                let is_awaited = self.has_writer && !loader.has_module();
+                loader.push(&chunk)?;
+                if is_awaited && let Some(outline) = loader.outline() {
+                    post.push(Mail::Writer(ToWriter::Outline(Box::new(outline))));
+                }
+            }
+            Restore::End => {
+                let (id, loader) = self.loading.take().expect("End follows Begin");
+                let world = loader.finish()?;
+                if self.has_writer {
+                    post.push(Mail::Writer(ToWriter::LoadedWorld(Box::new(world.clone()))));
+                }
+                return Ok(Some((id, world)));
+            }
+        }
+        Ok(None)
     }
 
-    pub fn is_loading(&self) -> bool {
-        self.loading.is_some()
+    pub fn fail_to_replay(&mut self, batch: &DurableBatch, error: &RecordError, post: &mut Post) {
+        self.failed = true;
+        post.push(failure_to_replay(batch, error));
     }
 
     /// Once true, the copy is unusable, and its part does nothing while the process ends.
     pub fn has_failed(&self) -> bool {
         self.failed
     }
+}
 
-    fn fail(&mut self, problem: &str, post: &mut Post) {
-        self.failed = true;
-        post.push(Mail::Fatal(format!(
-            "{problem}. If the other voters are healthy, start this node with an empty data \
-             directory and it will copy their state; otherwise restore from a backup"
-        )));
+/// Puts each loaded world in its place among the writer's other mail, which it may come before or after.
+#[derive(Default)]
+pub(crate) struct WriterInbox {
+    worlds: VecDeque<Box<World>>,
+    waiting: VecDeque<ToWriter>,
+}
+
+impl WriterInbox {
+    /// Returns the message if it need not wait. Otherwise see what is [next](Self::next).
+    #[inline]
+    pub fn admit(&mut self, message: ToWriter) -> Option<ToWriter> {
+        match message {
+            ToWriter::LoadedWorld(world) => self.worlds.push_back(world),
+            ToWriter::Outline(_) | ToWriter::Compiled { .. } => return Some(message),
+            ToWriter::AwaitWorld => self.waiting.push_back(message),
+            _ if self.waiting.is_empty() => return Some(message),
+            _ => self.waiting.push_back(message),
+        }
+        None
+    }
+
+    #[inline]
+    pub fn next(&mut self) -> Option<ToWriter> {
+        if let front @ ToWriter::AwaitWorld = self.waiting.front_mut()? {
+            *front = ToWriter::LoadedWorld(self.worlds.pop_front()?);
+        }
+        self.waiting.pop_front()
+    }
+}
+
+pub(crate) fn failure_to_replay(batch: &DurableBatch, error: &RecordError) -> Mail {
+    let index = batch.position().index;
+    fatal(&format!("log entry {index} cannot be applied: {error}"))
+}
+
+fn fatal(problem: &str) -> Mail {
+    Mail::Fatal(format!(
+        "{problem}. If the other voters are healthy, start this node with an empty data \
+         directory and it will copy their state; otherwise restore from a backup"
+    ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_writer_gets_a_world_at_the_same_place_whenever_it_arrives() {
+        for arrival in 0..=3 {
+            let mut mail = vec![ToWriter::Unload, ToWriter::AwaitWorld, ToWriter::Follow];
+            mail.insert(arrival, ToWriter::LoadedWorld(Box::default()));
+            let (mut inbox, mut taken) = (WriterInbox::default(), Vec::new());
+            for message in mail {
+                taken.extend(inbox.admit(message));
+                taken.extend(std::iter::from_fn(|| inbox.next()));
+            }
+            let is_in_order = matches!(
+                taken[..],
+                [ToWriter::Unload, ToWriter::LoadedWorld(_), ToWriter::Follow]
+            );
+            assert!(is_in_order, "after {arrival}");
+        }
     }
 }

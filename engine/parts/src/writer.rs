@@ -1,17 +1,22 @@
 //! The writer as a part.
 
 use crate::compiler::Compilation;
-use crate::restore::Restorer;
+use crate::restore::{WriterInbox, failure_to_replay};
 use crate::world_clock::WorldClock;
 use crate::{Config, Mail, Part, Post, ToReplica, ToWriter};
-use worldkeep_cluster::{Event, Restore};
+use worldkeep_cluster::Event;
 use worldkeep_schema::{Clock, Moment, Timestamp};
 use worldkeep_state::World;
 use worldkeep_writer::{CallCost, Effect, Stats, TimerErrors, Writer};
 
 pub struct WriterPart {
     writer: Writer,
-    restorer: Restorer,
+    inbox: WriterInbox,
+    /// A poll before the next world's module is known would drop the compiled one.
+    lacks_module: bool,
+    lacks_world: bool,
+    /// Once true, the copy is unusable, and this does nothing while the process ends.
+    has_failed: bool,
     world_clock: WorldClock,
 }
 
@@ -19,7 +24,10 @@ impl WriterPart {
     pub(crate) fn new(config: &Config) -> Self {
         WriterPart {
             writer: Writer::new(config.writer.clone()),
-            restorer: Restorer::default(),
+            inbox: WriterInbox::default(),
+            lacks_module: false,
+            lacks_world: false,
+            has_failed: false,
             world_clock: WorldClock::default(),
         }
     }
@@ -60,27 +68,30 @@ impl WriterPart {
     pub fn call_costs(&self) -> Vec<CallCost> {
         self.writer.call_costs()
     }
-}
 
-impl Part for WriterPart {
-    type Message = ToWriter;
-
-    fn handle(&mut self, clock: Clock, message: ToWriter, post: &mut Post) {
+    fn take(&mut self, clock: Clock, message: ToWriter, post: &mut Post) {
         let clock = self.with_world_time(clock.now);
         match message {
-            _ if self.restorer.has_failed() => {}
-            ToWriter::Restore(step) => {
-                // The old copy goes first, or a voter that catches up would hold one more.
-                if let Restore::Begin { .. } = step {
-                    self.writer.restore(World::new());
-                }
-                if let Some((_, world)) = self.restorer.step(step, post) {
-                    self.writer.restore(world);
-                }
+            _ if self.has_failed => {}
+            // The old copy goes first, or a voter that catches up would hold one more.
+            ToWriter::Unload => {
+                (self.lacks_module, self.lacks_world) = (true, true);
+                self.writer.restore(World::new());
+            }
+            // Its module is compiled while the rows are loaded.
+            ToWriter::Outline(world) if self.lacks_world => {
+                self.lacks_module = false;
+                self.writer.restore(*world);
+            }
+            ToWriter::Outline(_) | ToWriter::AwaitWorld => {}
+            ToWriter::LoadedWorld(world) => {
+                (self.lacks_module, self.lacks_world) = (false, false);
+                self.writer.restore(*world);
             }
             ToWriter::Durable(batch) => {
                 if let Err(error) = self.writer.durable(batch.records(), batch.term()) {
-                    self.restorer.fail_to_replay(&batch, &error, post);
+                    self.has_failed = true;
+                    post.push(failure_to_replay(&batch, &error));
                 }
                 self.writer.durable_at(clock.now, batch.position().index);
             }
@@ -107,10 +118,20 @@ impl Part for WriterPart {
             ToWriter::Compiled { module, logic } => self.writer.compiled(module.digest(), logic),
         }
     }
+}
+
+impl Part for WriterPart {
+    type Message = ToWriter;
+
+    fn handle(&mut self, clock: Clock, message: ToWriter, post: &mut Post) {
+        let mut admitted = self.inbox.admit(message);
+        while let Some(message) = admitted.take().or_else(|| self.inbox.next()) {
+            self.take(clock, message, post);
+        }
+    }
 
     fn poll(&mut self, clock: Clock, post: &mut Post) -> Option<Moment> {
-        // A poll without a world would drop the compiled module.
-        if self.restorer.has_failed() || self.restorer.is_loading() {
+        if self.has_failed || self.lacks_module {
             return None;
         }
         let clock = self.with_world_time(clock.now);

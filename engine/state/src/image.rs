@@ -3,23 +3,18 @@
 //! An image is exactly the world as it was at [`World::begin_image`], however many records are
 //! applied between its slices. Several may be open at once.
 
-use crate::streams::whole_checksum;
-use crate::terms::Terms;
-use crate::transaction::{check_row, load_row};
-use crate::world::Position;
-use crate::{Module, PIECE_BYTES_MAX, Stream, World};
+mod loading;
+
+pub use loading::{ImageChecker, ImageError, ImageLoader};
+
+use crate::{Module, PIECE_BYTES_MAX, World};
 use bytes::Bytes;
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
-use worldkeep_schema::{Codec, DecodeError, Reader, Schema, TableId, TableKind};
+use worldkeep_schema::{Codec, TableId};
 use worldkeep_store::{CaptureId, Table};
 
 /// Covers the records too. Each version only adds to the one before, so all are read alike.
 const FORMAT_VERSION: u32 = 2;
-const VERSIONS_READ: RangeInclusive<u32> = 1..=FORMAT_VERSION;
-
-/// How many rows are loaded together: about as many misses as a core can wait for.
-const PREFETCH_GROUP: usize = 16;
 
 const HEADER: u8 = 1;
 const PIECE: u8 = 2;
@@ -204,179 +199,4 @@ impl World {
         let id = self.begin_image();
         std::iter::from_fn(move || self.image_slice(id, PIECE_BYTES_MAX))
     }
-}
-
-#[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
-pub enum ImageError {
-    #[error("the image is in format {0}, and this program reads formats up to {FORMAT_VERSION}")]
-    Version(u32),
-    #[error("the image is malformed: {0}")]
-    Malformed(#[from] DecodeError),
-    #[error("the image is inconsistent: {0}")]
-    Inconsistent(String),
-    #[error("the image ends too soon")]
-    Incomplete,
-    #[error("the image's content does not match its checksum")]
-    Checksum,
-}
-
-fn inconsistent(problem: impl ToString) -> ImageError {
-    ImageError::Inconsistent(problem.to_string())
-}
-
-/// Builds a world from an image's chunks, in order. No bytes can make it panic.
-#[derive(Debug, Default)]
-pub struct ImageLoader {
-    world: Option<World>,
-    complete: bool,
-}
-
-impl ImageLoader {
-    pub fn new() -> Self {
-        ImageLoader::default()
-    }
-
-    /// After an error the loader must be thrown away.
-    pub fn push(&mut self, chunk: &[u8]) -> Result<(), ImageError> {
-        let mut reader = Reader::new(chunk);
-        match (reader.byte()?, &mut self.world) {
-            _ if self.complete => return Err(inconsistent("a chunk follows the last")),
-            (HEADER, None) => self.world = Some(load_header(&mut reader)?),
-            (_, None) => return Err(inconsistent("it does not start with a header")),
-            (PIECE, Some(world)) => world.staged.push(reader.take(reader.rest().len())?),
-            (MODULE, Some(world)) => world.module = Some(Module::new(world.staged.take_pieces())),
-            (STAGED_MODULE, Some(world)) => {
-                world.staged.module = Some(Module::new(world.staged.take_pieces()));
-            }
-            (TERMS, Some(world)) => world.terms = Terms::new(Codec::decode(&mut reader)?),
-            (DRAFT, Some(world)) => {
-                (world.add_draft(&Codec::decode(&mut reader)?)).map_err(inconsistent)?
-            }
-            (ROWS, Some(world)) => load_rows(world, &mut reader)?,
-            (STREAMS, Some(world)) => load_streams(world, &mut reader)?,
-            (END, Some(world)) if reader.varint()? == world.checksum() => self.complete = true,
-            (END, _) => return Err(ImageError::Checksum),
-            (other, _) => return Err(DecodeError::UnknownVariant(other.into()).into()),
-        }
-        Ok(reader.finish()?)
-    }
-
-    /// As [`World::memory_bytes`], of what has been loaded.
-    pub fn memory_bytes(&self) -> usize {
-        self.world.as_ref().map_or(0, World::memory_bytes)
-    }
-
-    /// Whether the last chunk has come, and the checksum has matched.
-    pub fn is_complete(&self) -> bool {
-        self.complete
-    }
-
-    pub fn finish(self) -> Result<World, ImageError> {
-        self.world
-            .filter(|_| self.complete)
-            .ok_or(ImageError::Incomplete)
-    }
-
-    pub fn load(chunks: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Result<World, ImageError> {
-        let mut loader = ImageLoader::new();
-        chunks
-            .into_iter()
-            .try_for_each(|chunk| loader.push(chunk.as_ref()))?;
-        loader.finish()
-    }
-}
-
-/// Compares an image with its checksum, as [`ImageLoader`] does, but keeps no row or stream.
-#[derive(Debug, Default)]
-pub struct ImageChecker {
-    loader: ImageLoader,
-    rows: u64,
-    streams: u64,
-}
-
-impl ImageChecker {
-    pub fn push(&mut self, chunk: &[u8]) -> Result<(), ImageError> {
-        let mut reader = Reader::new(chunk);
-        let world = self.loader.world.as_ref().filter(|_| !self.loader.complete);
-        match (reader.byte()?, world) {
-            (ROWS, Some(world)) => {
-                let id = TableId::decode(&mut reader)?;
-                let table = (world.store.table(id))
-                    .ok_or_else(|| inconsistent(format!("no table {id}")))?;
-                let mut rows = Vec::new();
-                while !reader.is_empty() {
-                    rows.push(reader.bytes()?);
-                }
-                self.rows = self.rows.wrapping_add(table.checksum_of(rows));
-            }
-            (STREAMS, Some(_)) => {
-                while !reader.is_empty() {
-                    let stream = Stream::read_captured(&mut reader)?;
-                    self.streams = self.streams.wrapping_add(whole_checksum(&stream));
-                }
-            }
-            (END, Some(world)) => {
-                if reader.varint()? != world.checksum_with(self.rows, self.streams) {
-                    return Err(ImageError::Checksum);
-                }
-                self.loader.complete = true;
-            }
-            _ => return self.loader.push(chunk),
-        }
-        Ok(reader.finish()?)
-    }
-
-    pub fn finish(&self) -> Result<(), ImageError> {
-        (self.loader.complete.then_some(())).ok_or(ImageError::Incomplete)
-    }
-}
-
-fn load_header(reader: &mut Reader<'_>) -> Result<World, ImageError> {
-    let version = u32::decode(reader)?;
-    if !VERSIONS_READ.contains(&version) {
-        return Err(ImageError::Version(version));
-    }
-    let (position, schema): (Position, Schema) = Codec::decode(reader)?;
-    schema.validate().map_err(inconsistent)?;
-    let mut world = World::with_schema(schema);
-    world.position = position;
-    Ok(world)
-}
-
-fn load_rows(world: &mut World, reader: &mut Reader<'_>) -> Result<(), ImageError> {
-    let id = TableId::decode(reader)?;
-    let table = world
-        .store
-        .table_mut(id)
-        .ok_or_else(|| inconsistent(format!("no table {id}")))?;
-    let key = &mut world.key;
-    while !reader.is_empty() {
-        let mut group = [&[][..]; PREFETCH_GROUP];
-        let mut count = 0;
-        while count < group.len() && !reader.is_empty() {
-            let row = reader.bytes()?;
-            check_row(table, TableKind::Rows, row).map_err(inconsistent)?;
-            table
-                .index_line(table.hash(table.layout().key(row, key)))
-                .prefetch();
-            group[count] = row;
-            count += 1;
-        }
-        group[..count]
-            .iter()
-            .try_for_each(|row| load_row(table, row, key))
-            .map_err(inconsistent)?;
-    }
-    Ok(())
-}
-
-fn load_streams(world: &mut World, reader: &mut Reader<'_>) -> Result<(), ImageError> {
-    while !reader.is_empty() {
-        let stream = Stream::read_captured(reader)?;
-        if world.stream(stream.session.stream).is_some() {
-            return Err(inconsistent("a stream appears twice"));
-        }
-        world.streams.insert(stream);
-    }
-    Ok(())
 }

@@ -5,7 +5,7 @@
 //! and a change costs at most one copy of one item.
 
 use crate::SlotId;
-use crate::slab::Paged;
+use crate::paged::Paged;
 
 /// Early items are kept in pieces of about this size, so that they can be handed out in slices.
 const PIECE_BYTES: usize = 16 << 10;

@@ -4,7 +4,9 @@
 //! Moving a row to another group reads up to seven cache lines, each found through the one before.
 //! So changes can be postponed and then made together, which lets their misses overlap.
 
-use crate::slab::Paged;
+mod bulk;
+
+use crate::paged::Paged;
 use crate::small_bytes::SmallBytes;
 use crate::{Burst, CacheLine, KeyHash, Slab, SlotId, SlotIndex};
 use smallvec::SmallVec;

@@ -2,6 +2,8 @@
 //!
 //! As NULL does in SQL, a `None` in a unique index's columns exempts its row from uniqueness.
 
+mod bulk;
+
 use crate::groups::{Groups, group_bytes};
 use crate::small_bytes::SmallBytes;
 use crate::{Slab, SlotId, SlotIndex};
@@ -62,49 +64,6 @@ impl Index {
     /// Whether it differs from `def` in nothing but its name.
     pub(crate) fn serves_as(&self, def: &IndexDef) -> bool {
         (&self.def.columns, self.def.kind, self.def.unique) == (&def.columns, def.kind, def.unique)
-    }
-
-    /// An index of all the table's rows, or `None` if it is unique and two of them clash.
-    pub(crate) fn build(def: IndexDef, table: Indexed<'_>) -> Option<Self> {
-        let (mut index, mut key) = (Index::new(def), Vec::new());
-        if index.def.kind == IndexKind::Ordered {
-            let tree = index.build_tree(table)?;
-            index.long_key_bytes = (tree.keys().map(|key| SmallBytes::heap_bytes(key.len()))).sum();
-            index.entries = Entries::Ordered(tree);
-            return Some(index);
-        }
-        for (slot, row) in table.rows.iter() {
-            if index.rivals(table, row, &mut key).next().is_some() {
-                return None;
-            }
-            index.insert(table, slot, &mut key);
-        }
-        Some(index)
-    }
-
-    /// Sorting first is quicker than a search for each row, and leaves the tree's nodes full.
-    fn build_tree(&self, table: Indexed<'_>) -> Option<BTreeMap<SmallBytes, SlotId>> {
-        let (mut entries, mut key) = (Vec::with_capacity(table.rows.len()), Vec::new());
-        for (slot, row) in table.rows.iter() {
-            self.write_key(table.layout, row, &mut key);
-            let indexed_bytes = key.len() as u32;
-            (table.layout).write_ordered(row, table.layout.key_columns(), &mut key);
-            entries.push((SmallBytes::new(&key), slot, indexed_bytes));
-        }
-        entries.sort_unstable_by(|(a, ..), (b, ..)| a.cmp(b));
-        let clash = |[(a, slot, indexed_bytes), (b, ..)]: &[(SmallBytes, SlotId, u32); 2]| {
-            b.starts_with(&a[..*indexed_bytes as usize])
-                && !table.layout.has_none(&table.rows[*slot], &self.def.columns)
-        };
-        if self.def.unique && entries.array_windows().any(clash) {
-            return None;
-        }
-        Some(
-            entries
-                .into_iter()
-                .map(|(key, slot, _)| (key, slot))
-                .collect(),
-        )
     }
 
     /// The rows that hold the unique values which `row` needs, itself included.

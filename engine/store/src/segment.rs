@@ -61,6 +61,17 @@ impl Segment {
         }
     }
 
+    /// The fewest buckets that this many entries do not crowd.
+    pub(crate) fn buckets_for(entries: usize) -> usize {
+        (entries * 4 / (3 * BUCKET_ENTRIES) + 1).next_power_of_two()
+    }
+
+    /// Searches are still short below this, but it has become crowded well before.
+    #[inline]
+    pub(crate) fn is_nearly_full(&self) -> bool {
+        self.used as usize >= self.buckets.len() * (BUCKET_ENTRIES - 1)
+    }
+
     pub(crate) fn bucket_count(&self) -> usize {
         self.buckets.len()
     }

@@ -1,11 +1,13 @@
 //! Numbered slots, kept in pages so that growing copies nothing. An item stays in its slot unless
 //! the slab's owner moves it, to give memory back.
 
-use crate::CacheLine;
 use crate::capture::{Capture, CaptureId, Captured};
+use crate::paged::{PAGE_LENGTH, Paged};
+use crate::{CacheLine, parallel};
 use std::ops::{Index, IndexMut};
 
-pub(crate) const PAGE_LENGTH: usize = 1 << 14;
+/// Enough for all cores to end at about the same time.
+const RUNS_MAX: usize = 128;
 /// A slab is sparse once it has this many vacant slots, and one more for every four items.
 const VACANT_SLOTS_MIN: usize = 1024;
 
@@ -13,78 +15,10 @@ const VACANT_SLOTS_MIN: usize = 1024;
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
 pub struct SlotId(pub u32);
 
-/// A vector that grows a page at a time.
-#[derive(Clone, Debug)]
-pub(crate) struct Paged<T> {
-    pages: Vec<Vec<T>>,
-    length: u32,
-}
-
-impl<T> Default for Paged<T> {
-    fn default() -> Self {
-        Paged {
-            pages: Vec::new(),
-            length: 0,
-        }
-    }
-}
-
-impl<T> Paged<T> {
-    #[inline]
-    pub(crate) fn len(&self) -> u32 {
-        self.length
-    }
-
-    #[inline]
-    pub(crate) fn get(&self, slot: SlotId) -> Option<&T> {
-        let page = self.pages.get(slot.0 as usize / PAGE_LENGTH)?;
-        page.get(slot.0 as usize % PAGE_LENGTH)
-    }
-
-    #[inline]
-    pub(crate) fn push(&mut self, item: T) -> SlotId {
-        let slot = SlotId(self.length);
-        self.length = slot.0.checked_add(1).expect("fewer than 2^32 slots");
-        let page = slot.0 as usize / PAGE_LENGTH;
-        if page == self.pages.len() {
-            // The first page starts small, since most tables stay small.
-            self.pages
-                .push(Vec::with_capacity(page.min(1) * PAGE_LENGTH));
-        }
-        self.pages[page].push(item);
-        slot
-    }
-
-    pub(crate) fn truncate(&mut self, length: u32) {
-        self.length = self.length.min(length);
-        let length = self.length as usize;
-        self.pages.truncate(length.div_ceil(PAGE_LENGTH));
-        if let Some(page) = self.pages.get_mut(length / PAGE_LENGTH) {
-            page.truncate(length % PAGE_LENGTH);
-        }
-    }
-}
-
-impl<T> Index<SlotId> for Paged<T> {
-    type Output = T;
-
-    #[inline]
-    fn index(&self, slot: SlotId) -> &T {
-        &self.pages[slot.0 as usize / PAGE_LENGTH][slot.0 as usize % PAGE_LENGTH]
-    }
-}
-
-impl<T> IndexMut<SlotId> for Paged<T> {
-    #[inline]
-    fn index_mut(&mut self, slot: SlotId) -> &mut T {
-        &mut self.pages[slot.0 as usize / PAGE_LENGTH][slot.0 as usize % PAGE_LENGTH]
-    }
-}
-
 /// Items in slots. A capture reads them as they were when it began, while they go on changing.
 ///
 /// Using a vacant slot panics, except through [`Slab::get`].
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub struct Slab<T> {
     slots: Paged<Option<T>>,
     /// It may also list slots that were cut off. The slab grows again only once those are gone.
@@ -101,6 +35,66 @@ impl<T> Default for Slab<T> {
             vacant_count: 0,
             captures: Vec::new(),
         }
+    }
+}
+
+impl<T: Clone + Send + Sync> Clone for Slab<T> {
+    fn clone(&self) -> Self {
+        Slab {
+            slots: self.slots.clone(),
+            vacant: self.vacant.clone(),
+            vacant_count: self.vacant_count,
+            captures: self.captures.clone(),
+        }
+    }
+}
+
+impl<T: Send + Sync> Slab<T> {
+    /// Puts the items of each run, which comes with their number, into new slots at the end.
+    /// `bytes` is what they hold outside those.
+    pub(crate) fn append(
+        &mut self,
+        runs: Vec<(usize, impl Iterator<Item = T> + Send)>,
+        bytes: usize,
+    ) {
+        assert!(self.vacant.is_empty() && self.captures.is_empty());
+        let count: usize = runs.iter().map(|(count, _)| count).sum();
+        let runs = (runs.into_iter()).map(|(count, items)| (count, items.map(Some)));
+        (self.slots).extend_runs(runs.collect(), count * size_of::<T>() + bytes);
+    }
+
+    /// Makes an entry for some items, and deals the entries out to `count` parts, which can then be
+    /// worked on side by side. `deal` gets a buffer, and returns the entry with its part's number.
+    /// A part comes in pieces, and is in the order of the slots.
+    pub(crate) fn deal<E: Send>(
+        &self,
+        count: usize,
+        deal: impl Fn(SlotId, &T, &mut Vec<u8>) -> Option<(usize, E)> + Sync,
+    ) -> Vec<Vec<Vec<E>>> {
+        let pages = (self.slots.len() as usize).div_ceil(PAGE_LENGTH);
+        let run_pages = pages.div_ceil(RUNS_MAX).max(1);
+        let even_share = (run_pages * PAGE_LENGTH).min(self.len()) / count;
+        let firsts = (0..pages).step_by(run_pages);
+        let runs = parallel::map(firsts, self.slots.size_bytes(), |first| {
+            let (mut pieces, mut buffer) = (Vec::<Vec<E>>::new(), Vec::new());
+            pieces.resize_with(count, Vec::new);
+            self.iter_pages(first, run_pages).for_each(|(slot, item)| {
+                if let Some((part, entry)) = deal(slot, item, &mut buffer) {
+                    let piece = &mut pieces[part];
+                    if piece.is_empty() {
+                        // Four standard deviations, if the parts go by a hash.
+                        piece.reserve_exact(even_share + 4 * even_share.isqrt());
+                    }
+                    piece.push(entry);
+                }
+            });
+            pieces
+        });
+        let mut parts = Vec::from_iter((0..count).map(|_| Vec::with_capacity(runs.len())));
+        for pieces in runs {
+            (parts.iter_mut().zip(pieces)).for_each(|(part, piece)| part.push(piece));
+        }
+        parts
     }
 }
 
@@ -132,8 +126,13 @@ impl<T> Slab<T> {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (SlotId, &T)> {
-        let slots = self.slots.pages.iter().flatten().zip(0..);
-        slots.filter_map(|(item, slot)| Some((SlotId(slot), item.as_ref()?)))
+        self.iter_pages(0, usize::MAX)
+    }
+
+    #[inline]
+    fn iter_pages(&self, first: usize, count: usize) -> impl Iterator<Item = (SlotId, &T)> {
+        let slots = (self.slots.iter_from_page(first)).take(count.saturating_mul(PAGE_LENGTH));
+        slots.filter_map(|(slot, item)| Some((slot, item.as_ref()?)))
     }
 
     #[inline]

@@ -8,6 +8,8 @@
 //! Its seed is random, so players cannot choose keys that collide. It cannot be iterated, so the
 //! seed shows in nothing but speed.
 
+mod bulk;
+
 use crate::segment::{Segment, VACANT};
 use crate::{CacheLine, SlotId};
 use foldhash::quality::RandomState;
@@ -18,7 +20,7 @@ const SEGMENT_BUCKETS_MAX: usize = 512;
 /// A segment that is still full at this depth holds equal keys, which no split would part.
 const DEPTH_MAX: u32 = 20;
 
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub struct SlotIndex {
     hasher: RandomState,
     /// A segment for each value of a hash's leading `depth` bits.

@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use std::ops::{Bound, RangeBounds};
 use worldkeep_schema::{
     Codec, ColumnMask, Field, IndexDef, IndexKind, Reader, TableDef, TableId, TableKind, Type,
-    Visibility,
+    Visibility, write_bytes,
 };
-use worldkeep_store::{CaptureId, SlotId, SlotIndex, Store, Table};
+use worldkeep_store::{CaptureId, LoadError, SlotId, SlotIndex, Store, Table, parallel};
 
 /// A name, the key, a group and a score. The key does not lead, and names make some rows long.
 type Row = (String, u32, u8, i32);
@@ -396,5 +396,89 @@ fn rows_with_none_in_a_unique_index_are_all_found_as_the_table_shrinks() {
         let key = name(id).to_bytes();
         assert!(table.lookup(BY_NAME, &key).all(|row| row.starts_with(&key)));
         assert_eq!(table.lookup(BY_NAME, &key).count(), count);
+    }
+}
+
+/// In chunks and rounds of any sizes.
+fn load(rng: &mut Rng, def: &TableDef, rows: &[Vec<u8>]) -> Result<Table, LoadError> {
+    parallel::allow_helpers(3, || {});
+    let (mut table, mut chunks) = (Table::new(def.clone()), vec![Vec::new()]);
+    for run in rows.chunks(rng.usize(1..=rows.len() / 3 + 1)) {
+        let chunk = chunks.push_mut(Vec::new());
+        run.iter().for_each(|row| write_bytes(chunk, row));
+    }
+    for round in chunks.chunks(rng.usize(1..9)) {
+        table.load_rows(round, 100)?;
+    }
+    table.index_keys()?;
+    table.fill_indexes(0..usize::MAX)?;
+    Ok(table)
+}
+
+#[test]
+fn a_table_that_is_loaded_and_copied_is_like_one_that_was_written() {
+    let mut def = def(1);
+    (def.indexes).push(index("pairs", &[2, 3], IndexKind::Hash, false));
+    for count in [0, 1, 6, 7, 3071, 3072, 16_384, 16_385, 98_000] {
+        let mut rng = Rng::with_seed(count.into());
+        let row = |id: u32| {
+            let (name, _, group, score) = random_row(&mut rng, 9999);
+            (id, (format!("{name} {id}"), id, group, score))
+        };
+        let mut model = Model::from_iter((0..count).map(row));
+        let rows = Vec::from_iter(model.values().map(Codec::to_bytes));
+        let (loaded, mut written) = (load(&mut rng, &def, &rows), Table::new(def.clone()));
+        let mut table = loaded.as_ref().unwrap().clone();
+        rows.iter().for_each(|row| _ = written.insert(row));
+        assert!(table.rows().eq(written.rows()));
+        assert_eq!(table.checksum(), written.checksum());
+        assert_eq!(table.size_bytes(), written.size_bytes());
+        for (index, key) in [
+            (BY_GROUP, &[253][..]),
+            (BY_GROUP_AND_SCORE, &[]),
+            (3, &[253, 4]),
+        ] {
+            assert!(table.lookup(index, key).eq(written.lookup(index, key)));
+        }
+        check_reads(&mut rng, count + 1, &table, &model);
+        (0..count).for_each(|_| write_at_random(&mut rng, 3 * count, &mut table, &mut model));
+        check_reads(&mut rng, count + 1, &table, &model);
+        // This panics on a row that any index lacks.
+        (model.keys()).for_each(|id| table.remove(table.find(&id.to_bytes()).unwrap()));
+        assert_eq!((table.size_bytes(), table.checksum()), (0, 0));
+    }
+}
+
+#[test]
+fn loading_finds_the_one_row_that_breaks_a_rule() {
+    let (mut rng, mut def) = (Rng::with_seed(1), def(1));
+    def.columns[0].ty = Type::Option(Box::new(Type::String));
+    let row = |name: Option<String>, id: u32| (name, id, 0u8, 0i32).to_bytes();
+    let named = |id: u32| row(id.is_multiple_of(2).then(|| id.to_string()), id);
+    let mut rows = Vec::from_iter((0..60_000).map(named));
+    for kind in [IndexKind::Hash, IndexKind::Ordered] {
+        def.indexes = vec![index("name", &[0], kind, true)];
+        let table = load(&mut rng, &def, &rows).unwrap();
+        assert_eq!(table.lookup(0, &[0]).count(), 30_000);
+        for (extra, error) in [
+            (row(None, 59_998), LoadError::DuplicateKey),
+            (
+                row(Some("8".into()), 1 << 20),
+                LoadError::NotUnique("name".into()),
+            ),
+            (
+                row(Some("x".repeat(94)), 1 << 20),
+                LoadError::RowTooLarge(101),
+            ),
+            (
+                vec![0],
+                LoadError::BadRow(def.layout().check(&[0]).unwrap_err()),
+            ),
+        ] {
+            let place = rng.usize(..rows.len());
+            rows.insert(place, extra);
+            assert_eq!(load(&mut rng, &def, &rows).err(), Some(error));
+            rows.remove(place);
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit};
@@ -11,6 +12,10 @@ use worldkeep_logic::WasmCompiler;
 /// The exit status after a panic, as for a panic of the main thread.
 const PANICKED: i32 = 101;
 const REPORT_TIME_MAX: Duration = Duration::from_secs(3);
+/// More would only wait for memory.
+const LOADING_THREADS_MAX: usize = 16;
+/// A limit on data or addresses counts what each thread reserves, so a low one affords none.
+const LIMIT_BYTES_PER_HELPER: u64 = 4 << 30;
 
 /// How a thread competes for a busy CPU. Where the process may not raise priorities, all are equal.
 #[derive(Clone, Copy)]
@@ -50,6 +55,19 @@ fn set_priority(priority: Priority) {
     if cfg!(target_os = "linux") {
         _ = rustix::process::nice(step);
     }
+}
+
+/// Lets the process load a world on many cores, without taking any from a node that is serving.
+pub fn allow_parallel_loading() {
+    static NICENESS: OnceLock<i32> = OnceLock::new();
+    NICENESS.get_or_init(|| rustix::process::getpriority_process(None).unwrap_or(0) + 5);
+    let affordable = least_memory_limit().map_or(u64::MAX, |limit| limit / LIMIT_BYTES_PER_HELPER);
+    let count = (cpu_count().min(LOADING_THREADS_MAX) - 1).min(affordable as usize);
+    worldkeep_state::parallel::allow_helpers(count, || {
+        if cfg!(target_os = "linux") {
+            _ = rustix::process::setpriority_process(None, *NICENESS.wait());
+        }
+    });
 }
 
 /// But for one that only [refuses a query](worldkeep_query::contain_panic).
@@ -153,10 +171,12 @@ pub(crate) fn cpu_time_of(directory: &Path) -> Option<Duration> {
     Some(Duration::from_secs(ticks?) / rustix::param::clock_ticks_per_second() as u32)
 }
 
+/// With that of the helpers that it has now, which inherit its name.
 pub(crate) fn cpu_time_of_thread(name: &str) -> Option<Duration> {
     let threads = std::fs::read_dir("/proc/self/task").ok()?.flatten();
     let has_name = |thread: &PathBuf| {
         std::fs::read_to_string(thread.join("comm")).is_ok_and(|it| it.trim_end() == name)
     };
-    cpu_time_of(&threads.map(|thread| thread.path()).find(has_name)?)
+    let named = threads.map(|thread| thread.path()).filter(has_name);
+    (named.filter_map(|thread| cpu_time_of(&thread))).reduce(|sum, time| sum + time)
 }

@@ -43,6 +43,18 @@ impl World {
         let mut added = Box::<AddedIndexes>::default();
         let (catalog, offset) = (Catalog::new(self.schema()), self.offset());
         added.arrange(catalog, &mut self.store, (&[], offset));
+        for kept in &mut added.tables {
+            let table = added.catalog.table(kept.id);
+            let stored = self
+                .store
+                .table_mut(kept.id)
+                .expect("a table of the schema");
+            for path in table.added_paths() {
+                let index = path.index.expect("not the primary key");
+                stored.pick_all(index, &|row| kept.picks((table, path), row, None));
+            }
+            kept.unvisited = None;
+        }
         self.added_indexes = Some(added);
         self.file_rows(usize::MAX);
     }
@@ -234,15 +246,22 @@ impl Kept {
         written: Option<Offset>,
     ) {
         for path in table.added_paths() {
-            let row = stored.row(slot);
-            let is_shown = |hint: &Hint| {
-                let log = self.log(hint).expect("each has one");
-                log.shows_now(table, row) || log.lingers(table, row, written)
-            };
-            let passes =
-                |flag: &Flag| flag.passes_tests(table, row) && flag.hints.iter().all(is_shown);
-            let is_picked = path.flag.as_deref().is_none_or(passes);
+            let is_picked = self.picks((table, path), stored.row(slot), written);
             stored.pick(path.index.expect("not the primary key"), slot, is_picked);
         }
+    }
+
+    fn picks(
+        &self,
+        (table, path): (&worldkeep_query::Table, &Path),
+        row: &[u8],
+        written: Option<Offset>,
+    ) -> bool {
+        let is_shown = |hint: &Hint| {
+            let log = self.log(hint).expect("each has one");
+            log.shows_now(table, row) || log.lingers(table, row, written)
+        };
+        let passes = |flag: &Flag| flag.passes_tests(table, row) && flag.hints.iter().all(is_shown);
+        path.flag.as_deref().is_none_or(passes)
     }
 }

@@ -6,6 +6,7 @@
 use super::Table;
 use crate::SlotId;
 use crate::index::{Index, Indexed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use worldkeep_schema::limits::FIRST_ADDED_INDEX;
 use worldkeep_schema::{ColumnMask, IndexDef};
 
@@ -77,6 +78,31 @@ impl Table {
                 &mut self.scratch,
             );
         }
+    }
+
+    /// Builds an added index anew, from all the rows that are picked, and completes it.
+    pub fn pick_all(&mut self, index: usize, is_picked: &(dyn Fn(&[u8]) -> bool + Sync)) {
+        let words = (0..self.slot_count())
+            .step_by(64)
+            .map(|_| AtomicU64::new(0));
+        let picked = Vec::from_iter(words);
+        self.rows.deal(1, |SlotId(slot), row, _| {
+            let word = &picked[slot as usize / 64];
+            // A page has whole words, and only one thread works on it.
+            let bit = u64::from(is_picked(row)) << (slot % 64);
+            word.store(word.load(Relaxed) | bit, Relaxed);
+            None::<(usize, ())>
+        });
+        let mut added = Added {
+            index: Index::new(self.index(index).def.clone()),
+            picked: picked.into_iter().map(AtomicU64::into_inner).collect(),
+            is_complete: true,
+        };
+        let built = Index::build(added.index.def.clone(), self.indexed(), &|slot| {
+            added.has(slot)
+        });
+        added.index = built.expect("it is not unique");
+        self.added[index - FIRST_ADDED_INDEX] = added;
     }
 
     /// Notes that an added index has all the rows that it should.

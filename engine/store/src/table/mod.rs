@@ -1,13 +1,15 @@
 //! One table: its rows, its primary key and its secondary indexes.
 
 mod added;
+mod loading;
 mod redefinition;
 
+pub use loading::LoadError;
 pub use redefinition::IndexProgress;
 
 use crate::groups::Passage;
 use crate::index::{Index, Indexed};
-use crate::slab::PAGE_LENGTH;
+use crate::paged::PAGE_LENGTH;
 use crate::small_bytes::SmallBytes;
 use crate::spare::Spare;
 use crate::{Burst, CacheLine, CaptureId, KeyHash, Rows, Slab, SlotId, SlotIndex};
@@ -145,11 +147,6 @@ impl Table {
     /// Depends on the table's id and rows, and not on their order.
     pub fn checksum(&self) -> u64 {
         self.weigh(self.row_sum)
-    }
-
-    /// What these rows would add to the checksum.
-    pub fn checksum_of<'a>(&self, rows: impl IntoIterator<Item = &'a [u8]>) -> u64 {
-        self.weigh(rows.into_iter().map(xxh3_64).fold(0, u64::wrapping_add))
     }
 
     fn weigh(&self, row_sum: u64) -> u64 {

@@ -115,7 +115,7 @@ impl Table {
 
     fn finish_index(&mut self, def: &IndexDef) -> Option<Index> {
         let Some(position) = self.spares.iter().position(|it| it.index.serves_as(def)) else {
-            return Index::build(def.clone(), self.indexed());
+            return Index::build(def.clone(), self.indexed(), &|_| true);
         };
         let mut spare = self.spares.swap_remove(position);
         spare.build(self.indexed(), u32::MAX, &mut Vec::new());

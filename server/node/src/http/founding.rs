@@ -85,30 +85,20 @@ async fn read_image(mut body: Body, held: Option<bool>) -> Result<Vec<Bytes>, Ht
 
 impl From<ImageError> for HttpError {
     fn from(error: ImageError) -> Self {
+        if let ImageError::TooLarge(_) = error {
+            let message = format!("{error}; give the voters more memory");
+            return HttpError::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message);
+        }
         let message = format!("the image does not load: {error}");
         HttpError::new(StatusCode::BAD_REQUEST, "bad_image", message)
     }
 }
 
-fn check_room(loader: &ImageLoader) -> Result<(), HttpError> {
-    let room = BUDGET.get().map_or(u64::MAX, |it| it.restore_bytes_max());
-    if loader.memory_bytes() as u64 > room {
-        let message = format!(
-            "the world takes more than the {} MiB that this voter has room for; give the voters more memory",
-            room >> 20
-        );
-        return Err(HttpError::new(
-            StatusCode::PAYLOAD_TOO_LARGE,
-            "too_large",
-            message,
-        ));
-    }
-    Ok(())
-}
-
 /// An image that does not load would stop all three voters at every start.
 fn checked_image(parts: impl Iterator<Item = Bytes>, held: bool) -> Result<Vec<Bytes>, HttpError> {
-    let (mut loader, mut unread, mut is_empty) = (ImageLoader::new(), Vec::new(), true);
+    let room = BUDGET.get().map_or(u64::MAX, |it| it.restore_bytes_max());
+    let mut loader = ImageLoader::within(room as usize);
+    let (mut unread, mut is_empty) = (Vec::new(), true);
     for part in parts {
         is_empty &= part.is_empty();
         unread.extend_from_slice(&part);
@@ -118,7 +108,6 @@ fn checked_image(parts: impl Iterator<Item = Bytes>, held: bool) -> Result<Vec<B
             loaded = unread.len() - reader.rest().len();
         }
         unread.drain(..loaded);
-        check_room(&loader)?;
     }
     let mut world = match (is_empty, unread.is_empty()) {
         (true, _) => ImageLoader::load(worldkeep_parts::empty_image())?,

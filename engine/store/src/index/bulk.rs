@@ -1,0 +1,117 @@
+//! Builds a whole secondary index at once, on many cores.
+
+use super::{Entries, Index, Indexed, TREE_ENTRY_BYTES};
+use crate::groups::Groups;
+use crate::small_bytes::SmallBytes;
+use crate::{SlotId, SlotIndex, parallel};
+use std::collections::BTreeMap;
+use worldkeep_schema::IndexDef;
+
+/// This many keys are sorted inside one core's cache.
+const PART_ROWS: usize = 1 << 14;
+const PARTS_MAX: usize = 512;
+/// The bounds between the parts come from a sample of this many rows for each.
+const SAMPLES_PER_PART: usize = 16;
+
+/// Says which slots' rows are to be in the index.
+type Has<'a> = &'a (dyn Fn(SlotId) -> bool + Sync);
+
+/// A sort key, its row, and how much of the key is the index's own columns.
+type Entry = (SmallBytes, SlotId, u32);
+
+impl Index {
+    /// `None` if it is unique and two of the rows clash.
+    pub(crate) fn build(def: IndexDef, table: Indexed<'_>, has: Has<'_>) -> Option<Self> {
+        let mut index = Index::new(def);
+        let write_key = |row: &[u8], key: &mut Vec<u8>| index.write_key(table.layout, row, key);
+        index.entries = match &index.entries {
+            Entries::Unique(seeded, _) => index.build_unique(seeded, table, has)?,
+            Entries::Grouped(_) => Entries::Grouped(Groups::build(table.rows, has, &write_key)),
+            Entries::Ordered(_) => {
+                let tree;
+                (tree, index.long_key_bytes) = index.build_tree(table, has)?;
+                Entries::Ordered(tree)
+            }
+        };
+        Some(index)
+    }
+
+    fn build_unique(
+        &self,
+        seeded: &SlotIndex,
+        table: Indexed<'_>,
+        has: Has<'_>,
+    ) -> Option<Entries> {
+        let Indexed { layout, rows } = table;
+        let has_none = |row: &[u8]| layout.has_none(row, &self.def.columns);
+        let write_key = |row: &[u8], key: &mut Vec<u8>| self.write_key(layout, row, key);
+        let hash = |slot, row: &SmallBytes, key: &mut Vec<u8>| {
+            (has(slot) && !has_none(row)).then(|| {
+                write_key(row, key);
+                seeded.hash(key)
+            })
+        };
+        let agree = |a, b| !layout.changed(&rows[a], &rows[b]).intersects(self.mask);
+        let slots = seeded.with_items(rows, hash, &agree)?;
+        let groups = Groups::build(rows, &|slot| has(slot) && has_none(&rows[slot]), &write_key);
+        Some(Entries::Unique(slots, Box::new(groups)))
+    }
+
+    /// Sorting first is quicker than a search for each row, and leaves the tree's nodes full. Also
+    /// returns what the long keys take.
+    fn build_tree(
+        &self,
+        table: Indexed<'_>,
+        has: Has<'_>,
+    ) -> Option<(BTreeMap<SmallBytes, SlotId>, usize)> {
+        let Indexed { layout, rows } = table;
+        let bounds = self.bounds_of_parts(table, has);
+        let parts = rows.deal(bounds.len() + 1, |slot, _, key| {
+            let entry = has(slot).then(|| self.entry(table, slot, key))?;
+            Some((bounds.partition_point(|bound| *bound < entry.0), entry))
+        });
+        let sorted = parallel::map(parts, rows.len() * TREE_ENTRY_BYTES, |pieces| {
+            let mut part = Vec::with_capacity(pieces.iter().map(Vec::len).sum());
+            pieces.into_iter().for_each(|piece| part.extend(piece));
+            part.sort_unstable_by(|(a, ..), (b, ..)| a.cmp(b));
+            let long_keys = part.iter().map(|it| SmallBytes::heap_bytes(it.0.len()));
+            (long_keys.sum::<usize>(), part)
+        });
+        let entries = || sorted.iter().flat_map(|(_, part)| part);
+        let clash = |((a, slot, indexed_bytes), (b, ..)): (&Entry, &Entry)| {
+            b.starts_with(&a[..*indexed_bytes as usize])
+                && !layout.has_none(&rows[*slot], &self.def.columns)
+        };
+        if self.def.unique && entries().zip(entries().skip(1)).any(clash) {
+            return None;
+        }
+        let mut all = Vec::with_capacity(sorted.iter().map(|(_, part)| part.len()).sum());
+        let mut long_key_bytes = 0;
+        for (bytes, part) in sorted {
+            long_key_bytes += bytes;
+            all.extend(part.into_iter().map(|(key, slot, _)| (key, slot)));
+        }
+        Some((BTreeMap::from_iter(all), long_key_bytes))
+    }
+
+    #[inline]
+    fn entry(&self, table: Indexed<'_>, slot: SlotId, key: &mut Vec<u8>) -> Entry {
+        let row = &table.rows[slot];
+        self.write_key(table.layout, row, key);
+        let indexed_bytes = key.len() as u32;
+        (table.layout).write_ordered(row, table.layout.key_columns(), key);
+        (SmallBytes::new(key), slot, indexed_bytes)
+    }
+
+    /// Keys that cut the index into parts of about equal size.
+    fn bounds_of_parts(&self, table: Indexed<'_>, has: Has<'_>) -> Vec<SmallBytes> {
+        let slot_count = table.rows.slot_count();
+        let stride = PART_ROWS.max(slot_count as usize / PARTS_MAX) / SAMPLES_PER_PART;
+        let (slots, mut key) = ((0..slot_count).step_by(stride | 1).map(SlotId), Vec::new());
+        let slots = slots.filter(|&slot| table.rows.get(slot).is_some() && has(slot));
+        let mut sample = Vec::from_iter(slots.map(|slot| self.entry(table, slot, &mut key).0));
+        sample.sort_unstable();
+        let bounds = sample.into_iter().step_by(SAMPLES_PER_PART);
+        bounds.skip(1).collect()
+    }
+}

@@ -1,0 +1,104 @@
+//! Fills an empty table from an image: first all its rows, and then each index in one go.
+
+use super::Table;
+use crate::index::Index;
+use crate::small_bytes::SmallBytes;
+use crate::{SlotId, parallel};
+use std::ops::Range;
+use worldkeep_schema::{DecodeError, Reader};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// The table must be thrown away after one.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub enum LoadError {
+    BadRow(DecodeError),
+    /// With its length.
+    RowTooLarge(usize),
+    DuplicateKey,
+    /// With the index's name.
+    NotUnique(String),
+}
+
+/// What some rows add to a table's totals.
+#[derive(Default)]
+struct Totals {
+    count: usize,
+    row_sum: u64,
+    row_bytes: usize,
+    long_row_bytes: usize,
+}
+
+impl Table {
+    /// Checks and appends rows as [`Table::read_capture`] gives them. They can be neither found nor
+    /// changed until [`Table::index_keys`] and [`Table::fill_indexes`] have been through them.
+    pub fn load_rows(&mut self, chunks: &[Vec<u8>], row_bytes_max: usize) -> Result<(), LoadError> {
+        let bytes = chunks.iter().map(Vec::len).sum();
+        let checked = parallel::map(chunks, bytes, |chunk| self.check_rows(chunk, row_bytes_max));
+        let mut runs = Vec::with_capacity(chunks.len());
+        for (chunk, totals) in chunks.iter().zip(checked) {
+            let (totals, mut reader) = (totals?, Reader::new(chunk));
+            self.row_sum = self.row_sum.wrapping_add(totals.row_sum);
+            self.row_bytes += totals.row_bytes;
+            self.long_row_bytes += totals.long_row_bytes;
+            let rows = std::iter::from_fn(move || reader.bytes().ok().map(SmallBytes::new));
+            runs.push((totals.count, rows));
+        }
+        self.rows.append(runs, bytes);
+        Ok(())
+    }
+
+    fn check_rows(&self, chunk: &[u8], row_bytes_max: usize) -> Result<Totals, LoadError> {
+        let (mut reader, mut totals) = (Reader::new(chunk), Totals::default());
+        while !reader.is_empty() {
+            let row = reader.bytes().map_err(LoadError::BadRow)?;
+            if row.len() > row_bytes_max {
+                return Err(LoadError::RowTooLarge(row.len()));
+            }
+            self.layout.check(row).map_err(LoadError::BadRow)?;
+            totals.count += 1;
+            totals.row_sum = totals.row_sum.wrapping_add(xxh3_64(row));
+            totals.row_bytes += row.len();
+            totals.long_row_bytes += SmallBytes::heap_bytes(row.len());
+        }
+        Ok(totals)
+    }
+
+    /// What the rows of such a chunk would add to the checksum. They may be any bytes.
+    pub fn checksum_of(&self, chunk: &[u8]) -> Result<u64, DecodeError> {
+        let (mut reader, mut row_sum) = (Reader::new(chunk), 0u64);
+        while !reader.is_empty() {
+            row_sum = row_sum.wrapping_add(xxh3_64(reader.bytes()?));
+        }
+        Ok(self.weigh(row_sum))
+    }
+
+    /// Files all rows under their primary keys.
+    pub fn index_keys(&mut self) -> Result<(), LoadError> {
+        let (layout, rows) = (&self.layout, &self.rows);
+        let hash = |_, row: &SmallBytes, key: &mut Vec<u8>| Some(self.hash(layout.key(row, key)));
+        let agree =
+            |a: SlotId, b: SlotId| !layout.changed(&rows[a], &rows[b]).intersects(self.key_mask);
+        let by_key = self.by_key.with_items(rows, hash, &agree);
+        self.by_key = by_key.ok_or(LoadError::DuplicateKey)?;
+        Ok(())
+    }
+
+    /// The secondary ones, with the extra ones but without the added ones.
+    pub fn index_count(&self) -> usize {
+        self.indexes.len()
+    }
+
+    /// Files all rows in those of its indexes that have these positions.
+    pub fn fill_indexes(&mut self, positions: Range<usize>) -> Result<(), LoadError> {
+        let positions = positions.start..positions.end.min(self.indexes.len());
+        let built = parallel::map(positions.clone(), self.index_bytes(), |position| {
+            let def = &self.indexes[position].def;
+            Index::build(def.clone(), self.indexed(), &|_| true)
+                .ok_or_else(|| LoadError::NotUnique(def.name.clone()))
+        });
+        for (position, index) in positions.zip(built) {
+            self.indexes[position] = index?;
+        }
+        Ok(())
+    }
+}
