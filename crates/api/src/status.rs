@@ -65,6 +65,8 @@ pub struct Status {
     pub restore_bytes_max: Option<u64>,
     /// Up to ten, the largest first.
     pub largest_tables: Vec<TableSize>,
+    /// Up to twenty, by what they have cost of late.
+    pub costliest_queries: Vec<QueryCost>,
     /// Calls, firings and logins that this voter's writer refused for want of memory.
     pub memory_refusals: u64,
     /// On the primary, the latest reason for one, until the world has room again.
@@ -111,6 +113,7 @@ pub struct Status {
 
     pub clients: u64,
     pub connections_refused: u64,
+    pub sign_ins_refused: u64,
     pub requests: u64,
     /// The clients whose frames go by datagram now.
     pub clients_on_datagrams: u64,
@@ -133,6 +136,7 @@ pub struct Status {
     pub calls_rejected: u64,
     pub calls_failed: u64,
     pub calls_refused: u64,
+    pub call_errors: Vec<CallErrors>,
     pub writer_busy_seconds: f64,
     pub writer_queued_bytes: u64,
     pub calls: Vec<CallCost>,
@@ -179,11 +183,35 @@ impl Role {
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
 pub struct TableSize {
     pub name: String,
+    #[serde(default)]
+    pub rows: u64,
     pub bytes: u64,
 }
 
-/// A voter, as the answering node knows it.
+/// What reading the rows of one kind of query has cost a node, since the schema last changed.
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub struct QueryCost {
+    /// Its text, with `?` for each value.
+    pub query: String,
+    pub reads: u64,
+    /// Estimated from the rows.
+    pub seconds: f64,
+}
+
+/// How often a call has been `rejected`, has `failed` or has been `refused`, for one reason.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub struct CallErrors {
+    /// Empty if the writer was not told which.
+    pub call: String,
+    pub outcome: String,
+    pub reason: String,
+    /// The latest in words. Unlike the reason, it may hold players' values.
+    pub example: String,
+    pub count: u64,
+}
+
+/// A voter, as the answering node knows it.
+#[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
 pub struct VoterStatus {
     pub id: u32,
     pub address: String,
@@ -192,6 +220,16 @@ pub struct VoterStatus {
     /// It has long been silent, and the answering voter can restart without it.
     #[serde(default)]
     pub is_out: bool,
+    /// On another voter: how long this one has not been heard, and a number for the run that it was in.
+    pub silent_seconds: Option<f64>,
+    pub boot: Option<u32>,
+}
+
+impl VoterStatus {
+    /// Voters that run are heard about every second.
+    pub fn is_silent(&self) -> bool {
+        self.silent_seconds >= Some(3.0)
+    }
 }
 
 /// A link to another node that is in use.

@@ -56,6 +56,27 @@ pub enum TokenError {
     ClocksDisagree,
 }
 
+impl TokenError {
+    /// Its name in metrics.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::Malformed => "malformed",
+            Self::UnknownIssuer => "unknown_issuer",
+            Self::NoGuests => "no_guests",
+            Self::BadSignature => "bad_signature",
+            Self::BadAlgorithm => "bad_algorithm",
+            Self::WrongAudience | Self::OtherAudience => "wrong_audience",
+            Self::Event => "event",
+            Self::Expired => "expired",
+            Self::NotYetValid => "not_yet_valid",
+            Self::Limited => "limited",
+            Self::RetiredKey => "retired_key",
+            Self::UnknownKey => "unknown_key",
+            Self::ClocksDisagree => "clocks_disagree",
+        }
+    }
+}
+
 impl From<jsonwebtoken::errors::Error> for TokenError {
     fn from(error: jsonwebtoken::errors::Error) -> Self {
         match error.kind() {

@@ -114,6 +114,8 @@ fn row(node: &Api, status: &Result<worldkeep_admin::Status, ApiError>) -> Vec<St
     }
     let out = status.voters.iter().filter(|voter| voter.is_out);
     notes.extend(out.map(|voter| format!("voter {} is out until it answers", voter.id)));
+    let silent = (status.voters.iter()).filter(|voter| voter.is_silent() && !voter.is_out);
+    notes.extend(silent.map(|voter| format!("voter {} is silent", voter.id)));
     if status.has_empty_seat() {
         notes.push("a seat is empty until `worldkeep replace-voter` fills it".into());
     }

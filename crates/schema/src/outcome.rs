@@ -60,6 +60,25 @@ pub struct OtherReason {
 }
 
 impl Refusal {
+    /// Its name in the HTTP API and in metrics.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Refusal::Overloaded | Refusal::PublishUnderWay => "overloaded",
+            Refusal::OverBudget => "over_budget",
+            Refusal::DiskFull => "disk_full",
+            Refusal::MemoryFull(_) => "memory_full",
+            Refusal::Cancelled => "cancelled",
+            Refusal::UnknownCall => "unknown_call",
+            Refusal::BadArguments(_) => "bad_arguments",
+            Refusal::TooLarge { .. } => "too_large",
+            Refusal::Forbidden => "forbidden",
+            Refusal::BadModule(_) => "bad_module",
+            Refusal::DryRun(_) => "dry_run",
+            Refusal::Other(reason) if reason.is_temporary => "unavailable",
+            Refusal::Other(_) => "bad_request",
+        }
+    }
+
     /// Whether the same call, under a new request ID, may succeed later.
     pub fn is_temporary(&self) -> bool {
         matches!(

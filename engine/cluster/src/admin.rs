@@ -147,6 +147,8 @@ pub struct VoterStatus {
     pub is_out: bool,
     /// It is out, or on its way out or back, and so cannot stand in for another.
     pub is_refused: bool,
+    /// On another voter: when this one was last heard, and in which of its runs.
+    pub heard: Option<(worldkeep_schema::Moment, u64)>,
 }
 
 /// Totals since the start.

@@ -20,6 +20,8 @@ const FAR_MIN: Duration = Duration::from_millis(10);
 pub(crate) struct Peers {
     links: BTreeMap<Peer, Link>,
     crowded_voter: Option<Duration>,
+    /// For operators: the time of each voter's last ping, and its boot.
+    pub pinged_by: BTreeMap<crate::VoterId, (Moment, u64)>,
 }
 
 struct Link {
@@ -94,6 +96,9 @@ pub(crate) fn hear(cx: &mut Context, from: Peer, received: &Received) -> bool {
     if let Some(link) = cx.peers.links.get_mut(&from) {
         link.heard_at = Some(cx.now);
         link.is_in_message &= received.message.lane() != Lane::Bulk;
+    }
+    if let (Peer::Voter(id), Message::Ping(question)) = (from, &received.message) {
+        cx.peers.pinged_by.insert(id, (cx.now, question.boot));
     }
     match received.message {
         Message::Ping(question) => cx.send(from, Message::Pong(question)),

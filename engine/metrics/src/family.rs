@@ -7,7 +7,7 @@ use prometheus::core::{Collector, MetricVec, MetricVecBuilder};
 use prometheus::{Counter, CounterVec, Histogram, HistogramOpts, HistogramVec};
 
 use crate::scrape::{VALID, options};
-use crate::{BUCKET_SECONDS, Scrape};
+use crate::{BUCKET_RATIOS, BUCKET_SECONDS, Scrape};
 
 /// Further sets of labels are counted together, with [`OTHER`] for each label.
 const SERIES_MAX: usize = 256;
@@ -50,6 +50,11 @@ impl Declared {
 
     pub fn histogram(&mut self, name: &str, help: &str) -> Histogram {
         self.histograms(name, help, []).with([])
+    }
+
+    pub fn ratios(&mut self, name: &str, help: &str) -> Histogram {
+        let options = HistogramOpts::from(options(name, help)).buckets(BUCKET_RATIOS.to_vec());
+        (self.family(HistogramVec::new(options, &[]).expect(VALID))).with([])
     }
 
     pub fn histograms<const N: usize>(

@@ -70,6 +70,10 @@ impl CommittedPart {
         self.committed.status()
     }
 
+    pub fn costliest_queries(&mut self) -> Vec<worldkeep_sessions::QueryCost> {
+        self.committed.costliest_queries()
+    }
+
     /// When the latest publish began to hold up this node's clients, after holding the writer.
     pub fn last_migration_began(&self) -> Option<Moment> {
         self.last_migration_began

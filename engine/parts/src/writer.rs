@@ -44,6 +44,10 @@ impl WriterPart {
         self.writer.timer_errors()
     }
 
+    pub fn call_errors(&self) -> Vec<worldkeep_writer::CallErrors> {
+        self.writer.call_errors()
+    }
+
     pub fn memory_refusals(&self) -> (u64, Option<String>) {
         let (count, latest) = self.writer.memory_refusals();
         (count, latest.map(ToString::to_string))

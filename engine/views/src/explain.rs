@@ -80,6 +80,7 @@ pub(crate) fn answer(
     let prepared = Arc::new(Prepared {
         text: text.into(),
         plan,
+        cost: Arc::default(),
     });
     let plan = &prepared.plan;
     let mut lines = Notes::of(snapshot, (plan, &query), viewer)?;

@@ -1,5 +1,6 @@
 //! Plans each text once, however many clients send it.
 
+use crate::query_costs::{QueryCosts, Tally};
 use hashbrown::HashMap;
 use std::sync::Arc;
 use worldkeep_protocol::QueryError;
@@ -12,6 +13,7 @@ const IDLE_BYTES_MAX: usize = 4 << 20;
 pub(crate) struct Prepared {
     pub text: Arc<str>,
     pub plan: Plan,
+    pub cost: Arc<Tally>,
 }
 
 #[derive(Default)]
@@ -20,6 +22,7 @@ pub(crate) struct Plans {
     by_text: [HashMap<Arc<str>, Arc<Prepared>>; 2],
     bytes_kept: usize,
     bytes_added: usize,
+    pub costs: QueryCosts,
 }
 
 impl Prepared {
@@ -36,6 +39,7 @@ impl Plans {
         budget: &Budget,
     ) -> Result<Arc<Prepared>, QueryError> {
         if let Some(known) = self.by_text[usize::from(admin)].get(text) {
+            known.cost.count_read();
             return Ok(known.clone());
         }
         budget.check()?;
@@ -45,7 +49,10 @@ impl Plans {
         let prepared = Arc::new(Prepared {
             plan: plan?,
             text: text.into(),
+            cost: self.costs.tally_of(catalog.outline(text)),
         });
+        prepared.cost.count_read();
+        prepared.cost.add(work);
         self.bytes_added += prepared.bytes();
         if self.bytes_added > IDLE_BYTES_MAX.max(self.bytes_kept) {
             self.drop_idle();
@@ -54,10 +61,16 @@ impl Plans {
         Ok(prepared)
     }
 
+    /// Adds to what operators are told of a query's cost.
+    pub fn count_work(&self, (text, admin): (&str, bool), work: usize) {
+        (self.by_text[usize::from(admin)].get(text)).inspect(|it| it.cost.add(work));
+    }
+
     fn drop_idle(&mut self) {
         for plans in &mut self.by_text {
             plans.retain(|_, prepared| Arc::strong_count(prepared) > 1);
         }
+        self.costs.drop_idle();
         let kept = self.by_text.iter().flat_map(HashMap::values);
         (self.bytes_kept, self.bytes_added) = (kept.map(|plan| plan.bytes()).sum(), 0);
     }

@@ -252,6 +252,7 @@ impl Writer {
         call: Option<CallId>,
         outcome: &Outcome,
     ) {
+        self.count_error(call, outcome);
         self.ledger.record(&request_cause(
             ticket,
             call,

@@ -69,10 +69,7 @@ impl Writer {
     fn error_in_words(&self, failure: &Failure, ty: &Type) -> String {
         let mut error = match failure {
             Failure::Failed(problem) | Failure::Host(problem) => problem.clone(),
-            Failure::Rejected => match Value::read(ty, &mut Reader::new(&self.reply)) {
-                Ok(Value::String(text)) => text,
-                value => (value.expect("the host checked it").to_json(ty)).to_string(),
-            },
+            Failure::Rejected => rejection_in_words(ty, &self.reply),
         };
         error.truncate(error.floor_char_boundary(LOG_LINE_BYTES_MAX));
         error
@@ -118,5 +115,13 @@ impl Writer {
 
     fn call_name(&self, call: CallId) -> String {
         (self.world().call(call)).map_or_else(|| format!("call {call}"), |call| call.name.clone())
+    }
+}
+
+pub(crate) fn rejection_in_words(ty: &Type, error: &[u8]) -> String {
+    match Value::read(ty, &mut Reader::new(error)) {
+        Ok(Value::String(text)) => text,
+        Ok(value) => value.to_json(ty).to_string(),
+        Err(_) => "an error of an earlier module".to_owned(),
     }
 }

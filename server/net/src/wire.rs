@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use std::net::{Shutdown, SocketAddr};
+use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use mio::net::TcpStream;
@@ -131,6 +132,27 @@ impl Wire {
         socket2::SockRef::from(&self.socket).set_tcp_thin_linear_timeouts(true)?;
         // Linux does that only after slow start, which BBR never leaves on a quiet connection.
         self.control_congestion("reno")
+    }
+
+    /// TCP's own estimate, and the share of its packets that it has had to repeat. Only Linux tells.
+    #[cfg(target_os = "linux")]
+    pub fn round_trip_and_loss(&self) -> Option<(Duration, f32)> {
+        use std::os::fd::AsRawFd;
+        let (socket, mut length) = (self.socket.as_raw_fd(), size_of::<libc::tcp_info>() as _);
+        // SAFETY: the struct has only integers, and the kernel writes no more than `length` of it.
+        let (result, info) = unsafe {
+            let mut info: libc::tcp_info = std::mem::zeroed();
+            let into = (&raw mut info).cast();
+            let result = libc::getsockopt(socket, libc::SOL_TCP, libc::TCP_INFO, into, &mut length);
+            (result, info)
+        };
+        let loss = info.tcpi_total_retrans as f32 / info.tcpi_data_segs_out.max(1) as f32;
+        (result == 0).then(|| (Duration::from_micros(info.tcpi_rtt.into()), loss.min(1.0)))
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    pub fn round_trip_and_loss(&self) -> Option<(Duration, f32)> {
+        None
     }
 
     /// This end's address, and the other's.

@@ -153,13 +153,20 @@ fn is_exhausted(held_bytes: u64, machine_bytes: u64) -> bool {
 
 /// The largest first.
 pub(crate) fn largest_tables(world: &World) -> Vec<TableSize> {
-    let mut tables = Vec::from_iter(world.store().tables().filter(|table| !table.is_empty()));
+    let tables = table_sizes(world).into_iter().filter(|it| it.rows > 0);
+    tables.take(TABLES_SHOWN_MAX).collect()
+}
+
+/// The largest comes first.
+pub(crate) fn table_sizes(world: &World) -> Vec<TableSize> {
+    let mut tables = Vec::from_iter(world.store().tables());
     tables.sort_by_key(|table| std::cmp::Reverse(memory_of(table)));
-    let sizes = tables.iter().take(TABLES_SHOWN_MAX).map(|table| TableSize {
+    let sizes = tables.iter().map(|table| TableSize {
         name: match drafted_table(table.def().id) {
             Some(_) => format!("{} (draft)", table.def().name),
             None => table.def().name.clone(),
         },
+        rows: table.len() as u64,
         bytes: memory_of(table) as u64,
     });
     sizes.collect()

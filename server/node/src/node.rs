@@ -13,6 +13,7 @@ use worldkeep_config::NodeConfig;
 use worldkeep_parts::ShardPart;
 
 use crate::admission::Admission;
+use crate::history::KeptHistory;
 use crate::http;
 use crate::sign_in::Doorkeeper;
 use crate::threads::sessions::Seat;
@@ -45,6 +46,7 @@ pub(crate) struct Node {
     pub seats: Vec<Seat>,
     pub started: Instant,
     pub boot: u32,
+    pub history: KeptHistory,
     pub restart: Notify,
     pub http_closing: http::Closing,
     draining: Mutex<bool>,
@@ -72,6 +74,7 @@ impl Node {
             seats,
             started: Instant::now(),
             boot: u32::from_le_bytes(worldkeep_auth::random_bytes()),
+            history: KeptHistory::default(),
             restart,
             http_closing: Default::default(),
             draining,
@@ -89,6 +92,7 @@ impl Node {
         let mut stop_signal =
             async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
         tokio::spawn(Arc::clone(&self).keep_reporting());
+        tokio::spawn(Arc::clone(&self).keep_history());
         tokio::spawn(Arc::clone(&self).finish_starting());
         tokio::spawn(Arc::clone(&self).keep_watch());
         tokio::spawn(Arc::clone(&self).keep_memory_limit_known());

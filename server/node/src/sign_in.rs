@@ -1,27 +1,35 @@
 //! Decides who is on a connection.
 
-use std::time::Duration;
+use std::collections::HashMap;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
 
 use worldkeep_auth::{
     Holder, Signer, TokenClock, TokenError, Verifier, WorldKeys, guest_subject, random_bytes,
 };
 use worldkeep_config::SignIn;
+use worldkeep_metrics::{Counter, Metrics};
 use worldkeep_parts::{Authenticator, SignedIn};
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Identity, Principal, Timestamp};
 
 /// A guest's token is the only way back to that guest's possessions.
 const GUEST_TOKEN_LIFETIME: Duration = Duration::from_secs(365 * 24 * 3600);
+/// For each reason, since anyone can send bad tokens.
+const WARNING_PERIOD: Duration = Duration::from_secs(60);
 
 pub(crate) struct Doorkeeper {
     verifier: Verifier,
     guests: Option<Signer>,
     probes: Signer,
     probe_subject: [u8; 8],
+    metrics: Metrics,
+    /// By reason: how many there were, and when the log may next tell of one.
+    refusals: Mutex<HashMap<&'static str, (Counter, Instant)>>,
 }
 
 impl Doorkeeper {
-    pub fn new(keys: &WorldKeys, config: &SignIn) -> Self {
+    pub fn new(keys: &WorldKeys, config: &SignIn, metrics: Metrics) -> Self {
         let verifier = Verifier::new(keys, config);
         let clock = verifier.clock();
         Self {
@@ -29,6 +37,8 @@ impl Doorkeeper {
             probes: Signer::for_probes(keys).with_clock(clock),
             probe_subject: random_bytes(),
             verifier,
+            metrics,
+            refusals: Mutex::default(),
         }
     }
 
@@ -37,12 +47,31 @@ impl Doorkeeper {
     }
 
     pub fn verify(&self, token: &str) -> Result<Principal, CloseReason> {
-        self.verifier.verify(token).map_err(close_reason)
+        self.verifier.verify(token).map_err(|it| self.refuse(it))
     }
 
     /// Also takes a limited token. The caller must enforce its scope.
     pub fn holder(&self, token: &str) -> Result<Holder, CloseReason> {
-        self.verifier.holder(token).map_err(close_reason)
+        self.verifier.holder(token).map_err(|it| self.refuse(it))
+    }
+
+    pub fn refused(&self) -> u64 {
+        let refusals = self.refusals.lock().expect("a panic ends the process");
+        refusals.values().map(|(count, _)| count.get() as u64).sum()
+    }
+
+    fn refuse(&self, error: TokenError) -> CloseReason {
+        let (reason, now) = (error.code(), Instant::now());
+        let mut refusals = self.refusals.lock().expect("a panic ends the process");
+        let first = || (self.metrics.sign_ins_refused_total.with([reason]), now);
+        let (count, next_warning) = refusals.entry(reason).or_insert_with(first);
+        count.inc();
+        if now >= *next_warning {
+            *next_warning = now + WARNING_PERIOD;
+            let so_far = count.get() as u64;
+            tracing::warn!(reason, so_far, "refused a sign-in: {error}");
+        }
+        close_reason(error)
     }
 
     /// Of one identity for as long as the node runs.
@@ -60,7 +89,7 @@ impl Doorkeeper {
     }
 
     pub fn admit_guest(&self) -> Result<SignedIn, CloseReason> {
-        let refusal = || CloseReason::Unauthenticated(TokenError::NoGuests.to_string());
+        let refusal = || self.refuse(TokenError::NoGuests);
         let signer = self.guests.as_ref().ok_or_else(refusal)?;
         let subject = guest_subject(self.clock());
         let principal = Principal {
@@ -122,7 +151,11 @@ mod tests {
             guests: true,
             ..SignIn::default()
         };
-        let doorkeeper = Doorkeeper::new(&WorldKeys::load(&path).unwrap(), &config);
+        let doorkeeper = Doorkeeper::new(
+            &WorldKeys::load(&path).unwrap(),
+            &config,
+            Metrics::default(),
+        );
         let token = (Signer::for_players(&path).unwrap()).sign("ann", GUEST_TOKEN_LIFETIME);
         assert!(doorkeeper.verify(&token).is_ok());
 

@@ -51,10 +51,12 @@ pub fn run(
     }
     let listener = listen("clients.listen", config.clients.listen)?;
     let admission = admission(&config)?;
-    let doorkeeper = Arc::new(Doorkeeper::new(&keys, &config.sign_in));
+    let engine = engine_config(&config);
+    let metrics = engine.sessions.metrics.clone();
+    let doorkeeper = Arc::new(Doorkeeper::new(&keys, &config.sign_in, metrics));
     let udp = listen_for_datagrams(&config, listener.local_addr()?);
     let takes_datagrams = !udp.is_empty();
-    let router = start_engine(&config, keys, doorkeeper.clone(), udp)?;
+    let router = start_engine(&config, engine, keys, doorkeeper.clone(), udp)?;
     tracing::info!(
         role = ?config.role,
         id = config.id,
@@ -280,13 +282,13 @@ fn engine_config(config: &NodeConfig) -> worldkeep_parts::Config {
 
 fn start_engine(
     config: &NodeConfig,
+    engine: worldkeep_parts::Config,
     keys: WorldKeys,
     doorkeeper: Arc<Doorkeeper>,
     udp: Vec<UdpSocket>,
 ) -> Result<Arc<Router>, NodeError> {
     let token_clock = doorkeeper.clock().clone();
     let doorkeeper: Arc<dyn Authenticator> = doorkeeper;
-    let engine = engine_config(config);
     let listener = peers_address(config)
         .map(|address| listen("peers.listen", address))
         .transpose()?;

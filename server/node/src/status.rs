@@ -1,8 +1,9 @@
 //! Gathers a node's status from its threads.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-use worldkeep_api::{LinkStatus, Status, VoterStatus};
+use worldkeep_api::{CallErrors, LinkStatus, QueryCost, Status, VoterStatus};
 use worldkeep_cluster as cluster;
 use worldkeep_parts::ShardStatus;
 use worldkeep_writer::{CallCost, Stats, TimerErrors};
@@ -41,6 +42,9 @@ impl Node {
                 (world.memory_bytes(), limit, largest_tables(world))
             })
         });
+        let queries = visit(&router.committed, |committed| committed.costliest_queries());
+        let call_errors =
+            (self.config.id).map(|_| visit(&router.voter.writer, |it| it.call_errors()));
         let module = visit(&router.committed, |committed| {
             Some(committed.world()?.module()?.digest())
         });
@@ -94,11 +98,12 @@ impl Node {
                 .sum(),
             links_on_datagrams: router.links_on_datagrams.load(Relaxed),
             connections_refused: self.admission.refused(),
+            sign_ins_refused: self.doorkeeper.refused(),
             cpu_seconds: process::cpu_time().as_secs_f64(),
             restore_bytes_max: crate::memory::BUDGET.get().map(|it| it.restore_bytes_max()),
             rss_bytes: process::resident_bytes(),
             // Asked last, so that its term is never older than the offset.
-            ..of_replica(self.replica_status().await)
+            ..of_replica(self.replica_status().await, self.started.elapsed())
         };
         // The replica is ahead of committed state, which may still be loading an image.
         status.serving &= committed.serving;
@@ -108,6 +113,10 @@ impl Node {
         if let Some((size, limit, tables)) = memory.await {
             (status.world_bytes, status.world_bytes_max) = (size as u64, limit as u64);
             status.largest_tables = tables;
+        }
+        status.costliest_queries = queries.await.into_iter().map(of_query).collect();
+        if let Some(errors) = call_errors {
+            status.call_errors = errors.await.into_iter().map(of_errors).collect();
         }
         if let Some(growth) = growth {
             (
@@ -125,14 +134,36 @@ impl Node {
     }
 }
 
-fn of_replica(replica: cluster::Status) -> Status {
+fn of_query(cost: worldkeep_sessions::QueryCost) -> QueryCost {
+    QueryCost {
+        query: cost.outline,
+        reads: cost.reads,
+        seconds: cost.time.as_secs_f64(),
+    }
+}
+
+fn of_errors(errors: worldkeep_writer::CallErrors) -> CallErrors {
+    CallErrors {
+        call: errors.call,
+        outcome: errors.outcome.to_owned(),
+        reason: errors.reason,
+        example: errors.example,
+        count: errors.count,
+    }
+}
+
+fn of_replica(replica: cluster::Status, uptime: Duration) -> Status {
+    let hears = |id| matches!(replica.id, cluster::Peer::Voter(own) if own != id);
+    let silence = |heard: Option<(_, _)>| heard.map_or(uptime, |(at, _)| clock::now().since(at));
     let voter = |voter: cluster::VoterStatus| VoterStatus {
         id: voter.member.id.0,
+        silent_seconds: hears(voter.member.id).then(|| silence(voter.heard).as_secs_f64()),
+        boot: voter.heard.map(|(_, boot)| boot as u32),
         address: voter.member.address,
         synced: voter.synced,
         is_out: voter.is_out,
     };
-    let link = |(peer, round_trip): &(cluster::Peer, std::time::Duration)| LinkStatus {
+    let link = |(peer, round_trip): &(cluster::Peer, Duration)| LinkStatus {
         peer: peer.to_string(),
         round_trip_seconds: round_trip.as_secs_f64(),
     };

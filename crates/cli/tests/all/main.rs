@@ -20,6 +20,7 @@ mod load;
 mod lost_answers;
 mod meddler;
 mod memory;
+mod metrics;
 mod narrow_links;
 mod operations;
 mod other_worlds;

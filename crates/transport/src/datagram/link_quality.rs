@@ -84,6 +84,10 @@ impl LinkQuality {
         self.round_trip
     }
 
+    pub fn round_trip_and_loss(&self) -> Option<(Duration, f32)> {
+        (self.round_trip_min != Duration::MAX).then_some((self.round_trip, self.loss))
+    }
+
     pub fn is_jammed(&self, round_trip: Duration) -> bool {
         round_trip.saturating_sub(self.round_trip_min) > JAM
     }

@@ -134,6 +134,11 @@ impl<A: Copy + Eq> Path<A> {
         self.quality.round_trip()
     }
 
+    /// With the share of recent datagrams that the peer has missed. `None` until one has been timed.
+    pub fn round_trip_and_loss(&self) -> Option<(Duration, f32)> {
+        self.quality.round_trip_and_loss()
+    }
+
     /// If a timed packet has been answered since the last call: when it left, and by how much its
     /// round trip was longer than the least.
     #[inline]

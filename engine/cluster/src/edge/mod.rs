@@ -523,6 +523,7 @@ impl Edge {
                     synced: None,
                     is_out: false,
                     is_refused: false,
+                    heard: None,
                 })
                 .collect(),
             source: self.upstream.main(),

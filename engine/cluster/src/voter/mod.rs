@@ -494,6 +494,7 @@ impl Voter {
                     member: member.clone(),
                     synced: synced(member.id),
                     is_out: out == Some(member.id),
+                    heard: cx.peers.pinged_by.get(&member.id).copied(),
                     is_refused: (self
                         .store
                         .roster()

@@ -1,6 +1,7 @@
 //! Resolves a parsed `SELECT` or a visibility rule against the schema.
 
 mod clauses;
+mod outline;
 mod predicate;
 mod scope;
 mod term;

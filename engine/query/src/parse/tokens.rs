@@ -142,7 +142,7 @@ pub fn possible_event_sources(text: &str) -> Vec<String> {
     names
 }
 
-fn tokens(text: &str) -> Result<Vec<TokenWithSpan>> {
+pub(super) fn tokens(text: &str) -> Result<Vec<TokenWithSpan>> {
     let all = Tokenizer::new(&Plain, text).tokenize_with_location();
     let mut kept: Vec<TokenWithSpan> = Vec::new();
     for mut next in all.map_err(|error| invalid(format!("syntax error: {error}")))? {

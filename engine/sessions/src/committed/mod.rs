@@ -35,7 +35,7 @@ use turns::Task;
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Moment, Offset, Timestamp, WorldId};
 use worldkeep_state::{Applied, Change, World};
-use worldkeep_views::{Viewer, Views};
+use worldkeep_views::{QueryCost, Viewer, Views};
 
 /// How soon to look again whether the shards have caught up.
 const BACKLOG_RECHECK: Duration = Duration::from_millis(1);
@@ -266,6 +266,10 @@ impl Committed {
             resumes: self.resumes,
             snapshots: self.snapshots,
         }
+    }
+
+    pub fn costliest_queries(&mut self) -> Vec<QueryCost> {
+        (self.loaded.as_mut()).map_or(Vec::new(), |it| it.views.costliest_queries(&it.world))
     }
 
     fn offset(&self) -> Offset {

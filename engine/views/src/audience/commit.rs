@@ -134,6 +134,7 @@ impl Audience {
         let watcher = &mut self.watchers[SlotId(id)];
         for &position in movers {
             watcher.subscriptions[position].move_work += work / movers.len();
+            (watcher.subscriptions[position].prepared.cost).add(work / movers.len());
         }
         watcher.player().inspect(|&it| self.loads.add_own(it, work));
     }

@@ -25,7 +25,7 @@ const DECODED_BYTES_PER_STEP: usize = 16;
 #[derive(Clone)]
 pub(crate) struct StandingQuery {
     pub id: QueryId,
-    text: Arc<str>,
+    pub text: Arc<str>,
     /// Encoded, which is their smallest form.
     parameters: SmallVec<[u8; 24]>,
 }

@@ -56,6 +56,22 @@ impl Read {
         slice: &mut Slice,
         bound: &mut Bound,
     ) -> Result<Option<Vec<u8>>, QueryError> {
+        let (id, before) = (self.present_query(), slice.latest.budget.spent());
+        let found = self.take_step(slice, bound);
+        let (watcher, work) = (&self.binding.watcher, slice.latest.budget.spent() - before);
+        let bound = watcher.subscriptions.iter().map(|it| &it.query);
+        let mut queries = self.binding.unbound.front().into_iter().chain(bound);
+        if let Some(query) = queries.find(|it| Some(it.id) == id) {
+            (slice.plans).count_work((&query.text, watcher.principal.admin), work);
+        }
+        found
+    }
+
+    fn take_step(
+        &mut self,
+        slice: &mut Slice,
+        bound: &mut Bound,
+    ) -> Result<Option<Vec<u8>>, QueryError> {
         let ([before, after], audience) = (self.offsets, &mut bound.audience);
         if let Some(id) = self.untried.pop() {
             let (snapshot, topic) = (slice.latest.at(before), &audience.topics[id]);

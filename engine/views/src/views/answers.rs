@@ -22,6 +22,7 @@ impl Views {
             .answer_within(world, (viewer, principal), query, &budget)
             .transpose();
         self.work += budget.spent();
+        (self.plans).count_work((&query.text, principal.admin), budget.spent());
         result.inspect(|_| self.rest_answer(viewer))
     }
 

@@ -285,6 +285,10 @@ impl Views {
         self.audience.commit_work()
     }
 
+    pub fn costliest_queries(&mut self, world: &World) -> Vec<crate::QueryCost> {
+        self.plans.costs.costliest(world.time())
+    }
+
     pub fn statistics(&self) -> Statistics {
         Statistics {
             viewers: self.audience.len() + self.behind.len(),

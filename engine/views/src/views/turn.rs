@@ -129,6 +129,11 @@ impl Turn<'_> {
             });
         self.live.topics.sweep();
         self.slice.latest.budget.spend(budget.spent());
+        for text in set.iter().map(|query| (&*query.text, principal.admin)) {
+            self.slice
+                .plans
+                .count_work(text, budget.spent() / set.len());
+        }
         (!budget.is_exhausted()).then_some(rows)
     }
 

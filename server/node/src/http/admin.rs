@@ -16,10 +16,32 @@ use super::extract::{Admin, Empty, JsonBody, Observer, Options, Segment};
 use super::requests::unknown_until_cancelled;
 use super::{Gateway, HttpError, Shared};
 use crate::clock;
+use crate::memory::table_sizes;
 use crate::threads::visit;
 
 pub(super) async fn status(State(gateway): Shared, _: Observer) -> Answer {
     Json::ok(gateway.node.status().await)
+}
+
+pub(super) async fn tables(State(gateway): Shared, _: Observer) -> Answer {
+    let sizes = visit(&gateway.node.router.committed, |it| {
+        it.world().map(table_sizes)
+    });
+    Json::ok(sizes.await.unwrap_or_default())
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct HistoryOptions {
+    seconds: Option<u32>,
+}
+
+pub(super) async fn history(
+    State(gateway): Shared,
+    _: Observer,
+    Options(options): Options<HistoryOptions>,
+) -> Answer {
+    Json::ok((gateway.node).history(options.seconds.map_or(f64::INFINITY, f64::from)))
 }
 
 #[derive(Default, Deserialize)]

@@ -256,24 +256,16 @@ fn decode(keys: [&'static str; 2], bytes: &[u8], ty: Option<&Type>) -> (&'static
 }
 
 pub(super) fn refusal_error(refusal: &Refusal) -> HttpError {
-    let (status, code) = match refusal {
-        Refusal::Overloaded | Refusal::PublishUnderWay => {
-            (StatusCode::SERVICE_UNAVAILABLE, "overloaded")
-        }
-        Refusal::OverBudget => (StatusCode::TOO_MANY_REQUESTS, "over_budget"),
-        Refusal::DiskFull => (StatusCode::SERVICE_UNAVAILABLE, "disk_full"),
-        Refusal::MemoryFull(_) => (StatusCode::SERVICE_UNAVAILABLE, "memory_full"),
-        Refusal::Cancelled => (StatusCode::CONFLICT, "cancelled"),
-        Refusal::UnknownCall => (StatusCode::NOT_FOUND, "unknown_call"),
-        Refusal::BadArguments(_) => (StatusCode::BAD_REQUEST, "bad_arguments"),
-        Refusal::TooLarge { .. } => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
-        Refusal::Forbidden => (StatusCode::FORBIDDEN, "forbidden"),
-        Refusal::BadModule(_) => (StatusCode::BAD_REQUEST, "bad_module"),
-        Refusal::DryRun(_) => (StatusCode::CONFLICT, "dry_run"),
-        Refusal::Other(it) if it.is_temporary => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
-        Refusal::Other(_) => (StatusCode::BAD_REQUEST, "bad_request"),
+    let status = match refusal {
+        Refusal::OverBudget => StatusCode::TOO_MANY_REQUESTS,
+        Refusal::Cancelled | Refusal::DryRun(_) => StatusCode::CONFLICT,
+        Refusal::UnknownCall => StatusCode::NOT_FOUND,
+        Refusal::TooLarge { .. } => StatusCode::PAYLOAD_TOO_LARGE,
+        Refusal::Forbidden => StatusCode::FORBIDDEN,
+        _ if refusal.is_temporary() => StatusCode::SERVICE_UNAVAILABLE,
+        _ => StatusCode::BAD_REQUEST,
     };
-    HttpError::new(status, code, refusal)
+    HttpError::new(status, refusal.code(), refusal)
 }
 
 #[cfg(test)]

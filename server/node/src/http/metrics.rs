@@ -51,6 +51,37 @@ fn add_status(scrape: &mut Scrape, status: &Status) {
         (status.largest_tables.iter()).map(|table| ([&table.name], table.bytes as f64)),
     );
     scrape.add_each(
+        "table_rows",
+        "The rows of each of those tables.",
+        ["table"],
+        (status.largest_tables.iter()).map(|table| ([&table.name], table.rows as f64)),
+    );
+    scrape.add_each(
+        "query_reads_total",
+        "How often each of the costliest queries was asked, subscribed to or read again.",
+        ["query"],
+        (status.costliest_queries.iter()).map(|it| ([&it.query], it.reads as f64)),
+    );
+    scrape.add_each(
+        "query_seconds_total",
+        "About what reading the rows of each of those queries took.",
+        ["query"],
+        (status.costliest_queries.iter()).map(|it| ([&it.query], it.seconds)),
+    );
+    scrape.add_each(
+        "voter_silent_seconds",
+        "On a voter: how long it has not heard each of the others.",
+        ["voter"],
+        (status.voters.iter()).filter_map(|it| Some(([it.id.to_string()], it.silent_seconds?))),
+    );
+    scrape.add_each(
+        "call_errors_total",
+        "Requests that this node's writer did not commit.",
+        ["call", "outcome", "reason"],
+        (status.call_errors.iter())
+            .map(|it| ([&it.call, &it.outcome, &it.reason], it.count as f64)),
+    );
+    scrape.add_each(
         "calls_total",
         "Calls run by this node's writer.",
         ["call"],

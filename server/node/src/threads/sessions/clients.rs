@@ -22,6 +22,7 @@ use worldkeep_transport::datagram::{DATAGRAM_BYTES_MAX, Path};
 
 use super::datagrams::{self, Datagrams, Output, Peer};
 use super::reading::Inbound;
+use super::survey::Survey;
 use super::{NewSocket, Seat, ToSessions};
 use crate::admission::Ticket;
 use crate::clock;
@@ -55,6 +56,7 @@ pub(super) struct Clients {
     lingering: HashMap<usize, Lingering>,
     lingering_bytes: usize,
     linger_check: Moment,
+    survey: Survey,
     /// The unfinished messages of all sockets.
     held_bytes: usize,
     scratch: Scratch,
@@ -96,6 +98,7 @@ impl Clients {
             lingering: HashMap::new(),
             lingering_bytes: 0,
             linger_check: Moment(0),
+            survey: Survey::default(),
             held_bytes: 0,
             scratch: Scratch::new(READ_BYTES),
             frame: Vec::new(),
@@ -108,6 +111,13 @@ impl Clients {
             ToSessions::Socket(socket) => self.adopt(clock, *socket, shard),
             ToSessions::Datagram(tunnel, mut queued) => {
                 self.take_datagram(clock, Peer::Tunnel(tunnel), &mut queued.datagram, shard);
+            }
+            ToSessions::Survey(metrics) => {
+                self.survey
+                    .record(&metrics, self.sockets.capacity(), |key| {
+                        let socket = self.sockets.get(key)?;
+                        Some((&socket.wire, socket.inbound.as_ref()?.path.as_deref()))
+                    });
             }
             ToSessions::Attach { number, frames } => {
                 let connection = self.connect(clock, End::InProcess(number), shard);

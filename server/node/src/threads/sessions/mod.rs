@@ -5,6 +5,7 @@
 mod clients;
 mod datagrams;
 mod reading;
+mod survey;
 mod timers;
 
 use std::io;
@@ -43,6 +44,8 @@ pub(crate) enum ToSessions {
     Detach {
         number: u64,
     },
+    /// Asks it to record how some of its clients' links fare.
+    Survey(worldkeep_metrics::Metrics),
 }
 
 /// A WebSocket whose handshake is done.

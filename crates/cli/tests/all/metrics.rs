@@ -1,0 +1,87 @@
+//! What an operator can see of players' calls, queries, links and sign-ins.
+
+use serde_json::{Value, json};
+
+use crate::world::{World, eventually, options};
+
+fn scrape(world: &World, node: usize) -> String {
+    String::from_utf8(world.cluster.admin(node).get_bytes("/metrics").unwrap()).unwrap()
+}
+
+/// Waits until the series has reached `least`, and returns its value.
+#[track_caller]
+pub fn metric(world: &World, node: usize, series: &str, least: f64) -> f64 {
+    eventually(series, || {
+        let text = scrape(world, node);
+        let (_, rest) = text.split_once(&format!("\nworldkeep_{series} "))?;
+        (rest.lines().next()?.parse().ok()).filter(|value| *value >= least)
+    })
+}
+
+#[test]
+fn errors_queries_and_refused_tokens_are_counted_without_what_players_wrote() {
+    let world = World::start(options());
+    let ann = world.player(0, "ann");
+    ann.call("buy", json!(["s3cret"])).unwrap();
+    ann.call("buy", json!([""])).unwrap_err();
+    ann.call("crash", json!([])).unwrap_err();
+    for text in [
+        "select * from till s3cret where s3cret.name in ('s3cret', 'b') and sales < 77 -- s3cret",
+        "SELECT * FROM till \"x\" WHERE x.name IN ('c') AND sales < :s3cret",
+    ] {
+        ann.query(text, json!({ "s3cret": 5 })).unwrap();
+    }
+    assert!(ann.with_token("s3cret").get::<Value>("/v1/schema").is_err());
+    assert!(world.connect(0, "s3cret").is_err());
+
+    // Any of them may have been the primary.
+    let all = String::from_iter((0..3).map(|node| scrape(&world, node)));
+    for line in [
+        r#"call_errors_total{call="buy",outcome="rejected",reason="error"} "#,
+        r#"call_errors_total{call="crash",outcome="failed",reason="panic"} "#,
+        r#"query_reads_total{query="SELECT * FROM till t1 WHERE t1.name IN (?) AND sales < ?"} 2"#,
+        r#"query_seconds_total{query="SELECT * FROM till t1 WHERE t1.name IN (?) AND sales < ?"} 0."#,
+    ] {
+        assert!(
+            all.contains(&format!("\nworldkeep_{line}")),
+            "{line}\n{all}"
+        );
+    }
+    metric(
+        &world,
+        0,
+        r#"sign_ins_refused_total{reason="malformed"}"#,
+        2.0,
+    );
+    assert!(!all.contains("s3cret") && !all.contains("name a till"));
+    let mut errors =
+        (0..3).flat_map(|node| world.cluster.admin(node).status().unwrap().call_errors);
+    assert!(errors.any(|it| it.example == "name a till"));
+    eventually("a warning", || {
+        world.cluster.log(0).find("refused a sign-in")
+    });
+}
+
+#[test]
+fn a_standby_knows_its_clients_links_and_which_voter_is_silent() {
+    let mut world = World::start(options());
+    let primary = world.cluster.primary().unwrap();
+    let (standby, frozen) = ((primary + 1) % 3, (primary + 2) % 3);
+    let _client = (world.connect(standby, &world.cluster.player_token("ann"))).unwrap();
+    metric(&world, standby, "client_round_trip_seconds_sum", 1e-6);
+    metric(&world, standby, "client_loss_ratio_count", 1.0);
+
+    let (id, api) = (frozen + 1, world.cluster.admin(standby));
+    let is_told = |text: String| {
+        eventually(&text, || {
+            let history: Value = api.get("/v1/admin/history").unwrap();
+            history["events"].to_string().find(&text)
+        })
+    };
+    world.cluster.pause(frozen);
+    is_told(format!("voter {id} fell silent"));
+    let silence = format!("voter_silent_seconds{{voter=\"{id}\"}}");
+    metric(&world, standby, &silence, 3.0);
+    world.cluster.resume(frozen);
+    is_told(format!("voter {id} answers again"));
+}

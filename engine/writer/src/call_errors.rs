@@ -1,0 +1,132 @@
+//! Counts the requests that did not commit, by call and reason.
+
+use crate::Writer;
+use crate::timer_errors::rejection_in_words;
+use std::collections::BTreeMap;
+use worldkeep_logic::limits::PAST_DEADLINE;
+use worldkeep_schema::{CallId, Codec, Outcome, Reader, Refusal, Type, Value};
+
+/// A game's texts may hold what players typed, so only so many of a call's are told apart.
+const TEXTS_MAX: usize = 8;
+const EXAMPLE_BYTES_MAX: usize = 300;
+
+/// How often one call has ended in one way on this writer.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct CallErrors {
+    /// Empty for a request that was no call of the module's, or that its own node refused.
+    pub call: String,
+    pub outcome: &'static str,
+    /// One of a few names, so it holds no player's values.
+    pub reason: String,
+    /// The latest of them in words, which may.
+    pub example: String,
+    pub count: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct ErrorCounts(BTreeMap<Option<CallId>, Vec<Count>>);
+
+struct Count {
+    reason: Reason,
+    latest: Outcome,
+    count: u64,
+}
+
+#[derive(Clone, Copy, Eq, PartialEq)]
+enum Reason {
+    Refused(&'static str),
+    Failed(&'static str),
+    Variant(u32),
+    /// Any other type of error.
+    Text,
+    FurtherTexts,
+}
+
+fn reason_for_failure(problem: &str) -> &'static str {
+    match problem {
+        _ if problem.starts_with(PAST_DEADLINE) => "deadline",
+        _ if problem.starts_with("panicked") => "panic",
+        _ => "limit",
+    }
+}
+
+impl Writer {
+    pub(crate) fn count_error(&mut self, call: Option<CallId>, outcome: &Outcome) {
+        // A client can name any id.
+        let call = call.and_then(|id| self.world().call(id));
+        let mut reason = match (outcome, call.map(|it| &it.error)) {
+            (Outcome::Refused(Refusal::DryRun(_)) | Outcome::Committed { .. }, _)
+            | (Outcome::Rejected(_), None) => return,
+            (Outcome::Refused(refusal), _) => Reason::Refused(refusal.code()),
+            (Outcome::Failed(problem), _) => Reason::Failed(reason_for_failure(problem)),
+            (Outcome::Rejected(error), Some(Type::Enum(_))) => {
+                u32::decode(&mut Reader::new(error)).map_or(Reason::Text, Reason::Variant)
+            }
+            (Outcome::Rejected(_), Some(_)) => Reason::Text,
+        };
+        let id = call.map(|it| it.id);
+        let counts = self.error_counts.0.entry(id).or_default();
+        let texts = counts.iter().filter(|it| it.reason == Reason::Text);
+        if reason == Reason::Text && texts.filter(|it| it.latest != *outcome).count() >= TEXTS_MAX {
+            reason = Reason::FurtherTexts;
+        }
+        let is_same = |it: &&mut Count| {
+            it.reason == reason && (reason != Reason::Text || it.latest == *outcome)
+        };
+        match counts.iter_mut().find(is_same) {
+            Some(known) if known.latest == *outcome => known.count += 1,
+            Some(known) => (known.latest, known.count) = (outcome.clone(), known.count + 1),
+            None => counts.push(Count {
+                reason,
+                latest: outcome.clone(),
+                count: 1,
+            }),
+        }
+    }
+
+    /// For the calls of the current module.
+    pub fn call_errors(&self) -> Vec<CallErrors> {
+        let mut all = Vec::new();
+        for (id, counts) in &self.error_counts.0 {
+            let (call, ty) = match id.map(|id| self.world().call(id)) {
+                Some(Some(call)) => (call.name.as_str(), &call.error),
+                Some(None) => continue,
+                None => ("", &Type::String),
+            };
+            all.extend(counts.iter().map(|it| it.in_words(call, ty)));
+        }
+        all
+    }
+}
+
+impl Count {
+    fn in_words(&self, call: &str, ty: &Type) -> CallErrors {
+        let (outcome, mut example, variant) = match &self.latest {
+            Outcome::Rejected(it) => ("rejected", rejection_in_words(ty, it), variant_of(ty, it)),
+            Outcome::Failed(problem) => ("failed", problem.clone(), None),
+            Outcome::Refused(refusal) => ("refused", refusal.to_string(), None),
+            Outcome::Committed { .. } => unreachable!("commits are not counted here"),
+        };
+        example.truncate(example.floor_char_boundary(EXAMPLE_BYTES_MAX));
+        if self.reason == Reason::FurtherTexts {
+            example += " (and others)";
+        }
+        CallErrors {
+            call: call.to_owned(),
+            outcome,
+            reason: match self.reason {
+                Reason::Refused(name) | Reason::Failed(name) => name.to_owned(),
+                _ => variant.unwrap_or("error".to_owned()),
+            },
+            example,
+            count: self.count,
+        }
+    }
+}
+
+fn variant_of(ty: &Type, error: &[u8]) -> Option<String> {
+    let value = Value::read(ty, &mut Reader::new(error)).ok()?;
+    let json = matches!(ty, Type::Enum(_)).then(|| value.to_json(ty))?;
+    let with_payload = || json.as_object()?.keys().next().cloned();
+    json.as_str().map(str::to_owned).or_else(with_payload)
+}

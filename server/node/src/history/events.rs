@@ -1,0 +1,137 @@
+//! Tells restarts, elections and publishes from one look at a node to the next.
+
+use std::collections::BTreeMap;
+use std::mem::replace;
+
+use worldkeep_api::{Event, EventKind, Status};
+use worldkeep_config::NodeConfig;
+use worldkeep_schema::Moment;
+
+/// When the node last applied a publish, if it has, and the digest of the world's module.
+type Published = Option<(Option<Moment>, [u8; 16])>;
+
+#[derive(Default)]
+pub(super) struct Witness {
+    name: String,
+    term: Option<u64>,
+    published: Published,
+    has_served: bool,
+    serving: bool,
+    draining: bool,
+    voters: BTreeMap<u32, Voter>,
+}
+
+#[derive(Default)]
+struct Voter {
+    boot: Option<u32>,
+    is_silent: bool,
+}
+
+impl Witness {
+    pub fn new(config: &NodeConfig) -> Self {
+        let host = config.clients.names.first().cloned();
+        let host = host.unwrap_or(config.clients.listen.to_string());
+        Witness {
+            name: (config.id).map_or(format!("edge {host}"), |id| format!("voter {id}")),
+            ..Witness::default()
+        }
+    }
+
+    pub fn start(&self) -> Event {
+        Event {
+            at: 0.0,
+            kind: EventKind::Start,
+            text: format!("{} started", self.name),
+        }
+    }
+
+    pub fn see(&mut self, status: &Status, published: Published) -> Vec<Event> {
+        let (mut events, at, name) = (Vec::new(), status.uptime_seconds, &self.name);
+        let mut tell = |kind, text| events.push(Event { at, kind, text });
+        for voter in status.voters.iter().filter(|it| Some(it.id) != status.id) {
+            let (id, known) = (voter.id, self.voters.entry(voter.id).or_default());
+            let is_silent = voter.is_silent();
+            let was_silent = replace(&mut known.is_silent, is_silent);
+            let old_boot = voter.boot.and_then(|boot| known.boot.replace(boot));
+            if old_boot.is_some() && old_boot != voter.boot {
+                tell(EventKind::Start, format!("voter {id} started"));
+            } else if is_silent && !was_silent {
+                tell(EventKind::Trouble, format!("voter {id} fell silent"));
+            } else if was_silent && !is_silent {
+                tell(EventKind::Recovery, format!("voter {id} answers again"));
+            }
+        }
+        // What a node finds as it starts has happened at some earlier time, unless it took part.
+        if let Some(primary) = status.primary
+            && self.term.replace(status.term) != Some(status.term)
+            && (self.has_served || status.id == Some(primary))
+        {
+            let text = format!("voter {primary} became the primary in term {}", status.term);
+            tell(EventKind::Election, text);
+        }
+        if let Some((applied_at, digest)) = published {
+            let (known_at, known) = self.published.replace((applied_at, digest)).unzip();
+            if self.has_served && (known != Some(digest) || known_at.flatten() < applied_at) {
+                let text = format!("module {} was published", hex::encode(&digest[..4]));
+                tell(EventKind::Publish, text);
+            }
+        }
+        match (replace(&mut self.serving, status.serving), status.serving) {
+            (true, false) => tell(EventKind::Trouble, format!("{name} stopped serving")),
+            (false, true) if self.has_served => {
+                tell(EventKind::Recovery, format!("{name} serves again"));
+            }
+            _ => {}
+        }
+        match (
+            replace(&mut self.draining, status.draining),
+            status.draining,
+        ) {
+            (false, true) => tell(EventKind::Drain, format!("{name} began to drain")),
+            (true, false) => tell(EventKind::Drain, format!("{name} takes clients again")),
+            _ => {}
+        }
+        self.has_served |= status.serving;
+        events
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use worldkeep_api::VoterStatus;
+
+    #[test]
+    fn a_standby_tells_each_change_once_and_nothing_that_it_only_found() {
+        let mut witness = Witness::new(&NodeConfig::voter(1, "", ""));
+        let mut see = |(term, primary), (boot, silent), published_at| {
+            let status = Status {
+                id: Some(1),
+                serving: true,
+                term,
+                primary: Some(primary),
+                voters: vec![VoterStatus {
+                    id: 2,
+                    boot,
+                    silent_seconds: Some(silent),
+                    ..VoterStatus::default()
+                }],
+                ..Status::default()
+            };
+            let events = witness.see(&status, Some((Some(Moment(published_at)), [0xab; 16])));
+            Vec::from_iter(events.into_iter().map(|it| it.text)).join("; ")
+        };
+        assert_eq!(see((4, 2), (Some(7), 0.0), 1), "");
+        assert_eq!(
+            see((5, 3), (Some(7), 3.0), 1),
+            "voter 2 fell silent; voter 3 became the primary in term 5"
+        );
+        assert_eq!(see((5, 3), (None, 20.0), 1), "");
+        assert_eq!(see((5, 3), (Some(8), 0.0), 1), "voter 2 started");
+        assert_eq!(
+            see((5, 3), (Some(8), 0.0), 2),
+            "module abababab was published"
+        );
+        assert_eq!(see((5, 3), (Some(8), 0.0), 2), "");
+    }
+}
