@@ -8,6 +8,7 @@
 //! why every local package is compiled from nothing. What comes from a registry or git is kept.
 
 use serde::Deserialize;
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::env;
 use std::ffi::OsString;
@@ -16,6 +17,7 @@ use std::io::{self, BufRead, BufReader, IsTerminal, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::SystemTime;
+use xxhash_rust::xxh3::xxh3_64;
 
 const TARGET: &str = "wasm32-unknown-unknown";
 const PROFILE: &str = "worldkeep";
@@ -132,6 +134,8 @@ fn without_outputs(files: impl Iterator<Item = PathBuf>, messages: &[Message]) -
 pub(crate) struct Cargo<'a> {
     directory: &'a Path,
     rustc: OsString,
+    /// Known once it has been locked.
+    target_directory: RefCell<PathBuf>,
 }
 
 impl<'a> Cargo<'a> {
@@ -140,7 +144,11 @@ impl<'a> Cargo<'a> {
             return Err(BuildError::NotACrate(directory.into()));
         }
         let rustc = wasm_compiler(directory)?;
-        Ok(Cargo { directory, rustc })
+        Ok(Cargo {
+            directory,
+            rustc,
+            target_directory: RefCell::default(),
+        })
     }
 
     /// Returns a lock to hold during the build. Cleaning also brings `Cargo.lock` up to date.
@@ -170,6 +178,7 @@ impl<'a> Cargo<'a> {
             true => "--message-format=json-diagnostic-rendered-ansi",
             false => "--message-format=json",
         };
+        let link_map = self.link_map()?;
         let mut build = self.for_module("rustc");
         build
             .args(["--lib", "--crate-type", "cdylib"])
@@ -179,6 +188,7 @@ impl<'a> Cargo<'a> {
             .args([
                 "--",
                 &format!("-Clink-arg=-zstack-size={LOCALS_STACK_BYTES}"),
+                &format!("-Clink-arg=--Map={}", link_map.display()),
             ]);
         let messages = self.follow(&mut build, findings)?;
         // Cargo reports a crate after its dependencies, so the last WebAssembly file is the module.
@@ -191,7 +201,20 @@ impl<'a> Cargo<'a> {
         let rule = rule.trim_end().replace("\\ ", "\0");
         let listed = (rule.split(' ').skip(1)).map(|path| PathBuf::from(path.replace('\0', " ")));
         findings.inputs = without_outputs(listed, &messages);
-        fs::read(module).map_err(file_error(module))
+        let mut bytes = fs::read(module).map_err(file_error(module))?;
+        let link_map = fs::read_to_string(link_map).unwrap_or_default();
+        crate::statics::mark_if_none(&mut bytes, &link_map);
+        Ok(bytes)
+    }
+
+    /// Each crate has its own, which lasts through builds that have nothing to link.
+    fn link_map(&self) -> Result<PathBuf, BuildError> {
+        let own = (self.directory.canonicalize()).map_err(file_error(self.directory))?;
+        let name = format!(
+            ".worldkeep-{:016x}.map",
+            xxh3_64(own.as_os_str().as_encoded_bytes())
+        );
+        Ok(self.target_directory.borrow().join(name))
     }
 
     /// Reads the messages as they come, to see when scripts end.
@@ -253,6 +276,7 @@ impl<'a> Cargo<'a> {
         let Metadata { target_directory } =
             serde_json::from_str(&metadata).map_err(|error| BuildError::Cargo(error.into()))?;
         let path = target_directory.join(LOCK_FILE);
+        self.target_directory.replace(target_directory.clone());
         let lock = || {
             fs::create_dir_all(&target_directory)?;
             let file = File::create(&path)?;

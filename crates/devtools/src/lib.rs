@@ -4,6 +4,7 @@ mod build;
 mod dev;
 mod new;
 mod sdk;
+mod statics;
 mod test_game;
 mod watched;
 

@@ -12,6 +12,7 @@ struct Listing {
     tables: Vec<Path>,
     calls: Vec<Path>,
     conversions: Vec<Path>,
+    derived: Vec<Path>,
     hooks: Vec<(Tokens, Path)>,
 }
 
@@ -29,13 +30,14 @@ impl Parse for Listing {
                 "tables" => listing.tables = paths(input)?,
                 "calls" => listing.calls = paths(input)?,
                 "conversions" => listing.conversions = paths(input)?,
+                "derived" => listing.derived = paths(input)?,
                 "init" => listing.hooks.push((quote!(Init), input.parse()?)),
                 "migrate" => listing.hooks.push((quote!(Migrate), input.parse()?)),
                 "connect" => listing.hooks.push((quote!(Connect), input.parse()?)),
                 "disconnect" => listing.hooks.push((quote!(Disconnect), input.parse()?)),
                 _ => {
-                    let message = "expected `tables`, `calls`, `conversions`, `init`, `migrate`, \
-                                   `connect` or `disconnect`";
+                    let message = "expected `tables`, `calls`, `conversions`, `derived`, `init`, \
+                                   `migrate`, `connect` or `disconnect`";
                     return Err(Error::new_spanned(key, message));
                 }
             }
@@ -59,9 +61,11 @@ pub fn expand(input: Tokens) -> syn::Result<Tokens> {
         tables,
         calls,
         conversions,
+        derived,
         hooks,
     } = syn::parse2(input)?;
-    let listed = (0u32..).zip(&tables).chain((0..).zip(&calls)).map(|(position, path)| {
+    let numbered = [&tables, &calls, &derived].map(|list| (0u32..).zip(list));
+    let listed = numbered.into_iter().flatten().map(|(position, path)| {
         quote!(impl ::worldkeep_module::declare::Listed for #path { const POSITION: u32 = #position; })
     });
     let hooks = hooks
@@ -84,6 +88,7 @@ pub fn expand(input: Tokens) -> syn::Result<Tokens> {
             calls: &[#(::worldkeep_module::declare::CallDeclaration::of::<#calls>()),*],
             hooks: &[#(#hooks),*],
             conversions: &[#(#conversions),*],
+            derived: &[#(|cx| drop(cx.derived::<#derived>())),*],
         };
 
         #[cfg(target_arch = "wasm32")]

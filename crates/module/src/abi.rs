@@ -31,6 +31,8 @@ pub enum Entry {
     Hook(Hook),
     /// Takes an old row, and replies with the new one.
     Convert(u32),
+    /// No input. Brings one kind of derived data up to date.
+    Derive(u32),
 }
 
 #[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]
@@ -151,6 +153,11 @@ ops! {
     Find,
     /// A place in a job's index, as in [`StepEnd`]. The next row's place, that row and 1; or 0.
     NextRow,
+    /// Nothing. Eight bytes that differ whenever the table's rows do.
+    Checksum,
+    /// The name of some derived data, whose position stands for the table. If this returns, the module
+    /// is to build it. Otherwise the call starts again after an [`Entry::Derive`].
+    Build,
 }
 
 /// The table and index that a request is about, where it has one.
@@ -267,4 +274,6 @@ pub mod names {
     /// `(input_length) -> address << 32 | length` of the reply.
     pub const ENTER: &str = "worldkeep_v1_enter";
     pub const MEMORY: &str = "memory";
+    /// A custom section, which says that no call leaves anything of the game's in the module's memory.
+    pub const NO_STATICS: &str = "worldkeep_no_statics";
 }

@@ -1,6 +1,7 @@
 //! A call's handle on its transaction: who, when, chance, and the link to the host.
 
 use crate::abi::{Firing, Header, Level, Op, REPLY_OK, REPLY_TAGGED, Subject};
+use crate::derived::Built;
 use std::cell::{Cell, RefCell};
 use std::fmt;
 use std::io::Write;
@@ -44,6 +45,8 @@ pub(crate) struct Buffers {
     input: Vec<u8>,
     output: Vec<u8>,
     tag: Vec<u8>,
+    /// By position.
+    derived: Vec<Option<Built>>,
 }
 
 impl Buffers {
@@ -89,6 +92,19 @@ impl<'a> Context<'a> {
     #[inline]
     pub(crate) fn ask(&self, op: Op, subject: Subject, input: &impl Codec) -> bool {
         self.request(op, subject, |out| input.encode(out), |count, _| count > 0)
+    }
+
+    pub(crate) fn with_built<R>(
+        &self,
+        position: u32,
+        work: impl FnOnce(&mut Option<Built>) -> R,
+    ) -> R {
+        let (derived, position) = (
+            &mut self.link.borrow_mut().buffers.derived,
+            position as usize,
+        );
+        derived.resize(derived.len().max(position + 1), None);
+        work(&mut derived[position])
     }
 
     /// Who made the call, or who is connecting, disconnecting or publishing.

@@ -16,15 +16,17 @@ pub struct Module {
     pub calls: &'static [CallDeclaration],
     pub hooks: &'static [(Hook, HookFunction)],
     pub conversions: &'static [ConversionDeclaration],
+    /// Each brings one kind of derived data up to date.
+    pub derived: &'static [fn(&Context)],
 }
 
 pub type HookFunction = fn(&Context) -> Result<()>;
 
-/// A table or call that `module!` lists.
+/// A table, a call or derived data that `module!` lists.
 #[diagnostic::on_unimplemented(
     message = "`{Self}` is not part of the module",
     label = "not listed",
-    note = "add it to `tables` or `calls` in `module! {{ ... }}`"
+    note = "add it to `tables`, `calls` or `derived` in `module! {{ ... }}`"
 )]
 pub trait Listed {
     const POSITION: u32;

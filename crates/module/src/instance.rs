@@ -42,6 +42,10 @@ impl Instance {
             Entry::Convert(position) => {
                 (module.conversions[position as usize].run)(input.rest(), reply);
             }
+            Entry::Derive(position) => {
+                let cx = Context::new(Header::default(), host, &mut self.buffers);
+                module.derived[position as usize](&cx);
+            }
             Entry::Describe => write_reply(Result::<_>::Ok(module.describe()), reply),
         }
         reply

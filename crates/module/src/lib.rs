@@ -25,6 +25,7 @@ pub mod abi;
 mod context;
 #[doc(hidden)]
 pub mod declare;
+mod derived;
 #[cfg(target_arch = "wasm32")]
 #[doc(hidden)]
 pub mod guest;
@@ -40,6 +41,7 @@ mod timers;
 pub use abi::{Conflict, Firing, Level, TimerId};
 pub use context::Context;
 pub use declare::{Event, Handler, Module, Table};
+pub use derived::{Derived, Tables};
 pub use index::{Hashed, Index, Ordered, Repeating, Rows, Scan, Unique};
 pub use instance::Instance;
 pub use messages::panic_text;
@@ -53,7 +55,7 @@ pub type Result<T, E = String> = std::result::Result<T, E>;
 /// Everything that a module usually needs.
 pub mod prelude {
     pub use crate::schema::{Identity, Timestamp};
-    pub use crate::{Conflict, Context, Missed, Repeat, Result, TimerId};
+    pub use crate::{Conflict, Context, Derived, Missed, Repeat, Result, Tables, TimerId};
     pub use crate::{call, data, event, job, module, table};
     pub use crate::{debug, ensure, error, info, reject, warn};
     pub use std::time::Duration;

@@ -8,6 +8,8 @@
 mod node;
 mod player;
 mod stage;
+#[cfg(feature = "wasm")]
+mod wasm;
 mod world;
 
 pub use player::{CallError, TestPlayer};

@@ -7,7 +7,7 @@ use crate::Options;
 use std::sync::Arc;
 use std::time::Duration;
 use worldkeep_client::CloseReason;
-use worldkeep_logic::{Compiler, LogLine, NativeCompiler};
+use worldkeep_logic::{CompileError, Compiler, LogLine, Logic, NativeCompiler};
 use worldkeep_schema::{Clock, Codec, Identity, Moment, Principal, Timestamp, WorldId};
 use worldkeep_sessions::{
     Authenticator, Committed, CommittedOutput, Config, Shard, ShardOutput, SignedIn, Sockets,
@@ -122,7 +122,7 @@ impl Node {
                         .expect("the writer's batch replays");
                 }
                 Effect::Compile(module) => {
-                    let logic = self.compiler.compile(module.bytes());
+                    let logic = self.compile(module.bytes());
                     self.writer.compiled(module.digest(), logic);
                 }
                 Effect::Log(line) => {
@@ -133,6 +133,14 @@ impl Node {
             }
         }
         busy
+    }
+
+    fn compile(&self, module: &[u8]) -> Result<Box<dyn Logic>, CompileError> {
+        #[cfg(feature = "wasm")]
+        if module.starts_with(b"\0asm") {
+            return crate::wasm::COMPILER.compile(module);
+        }
+        self.compiler.compile(module)
     }
 
     /// When the game's clock must next stop. The writer's own wake-ups include its sweeps of

@@ -68,13 +68,18 @@ impl TestWorld {
 
     #[track_caller]
     pub fn with_options(module: &'static Module, options: Options) -> TestWorld {
+        TestWorld::found(options, |world| world.link(module))
+    }
+
+    #[track_caller]
+    pub(crate) fn found(options: Options, module: impl FnOnce(&TestWorld) -> Vec<u8>) -> TestWorld {
         let mut stage = Stage::new(options);
         assert_eq!(stage.add_seat(ADMIN_TOKEN), ADMIN_SEAT);
         let world = TestWorld {
             stage: RefCell::new(stage),
             timer_failures_seen: Cell::default(),
         };
-        if let Err(problem) = world.publish(module) {
+        if let Err(problem) = world.request_publish(module(&world), Vec::new(), false) {
             panic!("the module was not published: {problem}");
         }
         world
@@ -166,28 +171,33 @@ impl TestWorld {
 
     /// Replaces the module and migrates the data. Returns the report, or why it was refused.
     pub fn publish(&self, module: &'static Module) -> Result<String, String> {
-        self.request_publish(module, Vec::new(), false)
+        self.request_publish(self.link(module), Vec::new(), false)
     }
 
     /// Consents to whatever the plan destroys or reveals.
     pub fn publish_allowing_data_loss(&self, module: &'static Module) -> Result<String, String> {
         let consent = consent::requested_in(&self.plan(module)?);
-        self.request_publish(module, consent.unwrap_or_default(), false)
+        self.request_publish(self.link(module), consent.unwrap_or_default(), false)
     }
 
     /// The steps that publishing `module` would take. Nothing changes.
     pub fn plan(&self, module: &'static Module) -> Result<String, String> {
-        self.request_publish(module, Vec::new(), true)
+        self.request_publish(self.link(module), Vec::new(), true)
+    }
+
+    /// Returns the bytes that publish `module`.
+    fn link(&self, module: &'static Module) -> Vec<u8> {
+        self.stage.borrow_mut().node.compiler.add(module)
     }
 
     fn request_publish(
         &self,
-        module: &'static Module,
+        module: Vec<u8>,
         consent: Vec<String>,
         dry_run: bool,
     ) -> Result<String, String> {
         let publish = Publish {
-            module: self.stage.borrow_mut().node.compiler.add(module),
+            module,
             allow_data_loss: false,
             dry_run,
         };

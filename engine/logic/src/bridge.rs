@@ -1,6 +1,7 @@
 //! Serves a module's requests from a transaction. Every part of a request is checked.
 
 use crate::chained_step::{ShortenedStep, with_whole_place};
+use crate::derivations::{Derivations, Kind};
 use crate::limits::Limits;
 use crate::log::{Log, line_text};
 use crate::walk::Walk;
@@ -24,6 +25,8 @@ pub(crate) enum Fault {
     #[cfg_attr(not(feature = "wasm"), expect(dead_code))]
     #[error("the node has no memory left for the module: {0}")]
     Host(String),
+    #[error("the call needs derived data first")]
+    Restart,
 }
 
 impl Fault {
@@ -32,7 +35,7 @@ impl Fault {
         match self {
             Fault::Panic(text) if !admin => text.split(": ").next().unwrap_or_default().into(),
             Fault::Panic(text) | Fault::Other(text) => text,
-            Fault::Host(_) => self.to_string(),
+            Fault::Host(_) | Fault::Restart => self.to_string(),
         }
     }
 }
@@ -100,6 +103,7 @@ pub(crate) struct Bridge<'a, 'w> {
     transaction: Option<&'a mut Transaction<'w>>,
     binding: &'a Binding,
     log: &'a mut Log,
+    derivations: &'a mut Derivations,
     pub limits: &'a Limits,
     pub first_scan: Option<Subject>,
     /// Whether the entry is a [chained step](crate::chained_step).
@@ -116,12 +120,14 @@ impl<'a, 'w> Bridge<'a, 'w> {
         transaction: Option<&'a mut Transaction<'w>>,
         binding: &'a Binding,
         log: &'a mut Log,
+        derivations: &'a mut Derivations,
         limits: &'a Limits,
     ) -> Self {
         Bridge {
             transaction,
             binding,
             log,
+            derivations,
             limits,
             first_scan: None,
             is_chained_step: false,
@@ -238,6 +244,18 @@ impl<'a, 'w> Bridge<'a, 'w> {
                 let mut line = Reader::new(input);
                 self.log.write(Level::decode(&mut line)?, line.rest());
                 Ok(0)
+            }
+            Op::Checksum => answer(
+                self.derivations.note_source(tx.table(id()?)?).to_le_bytes(),
+                output,
+            ),
+            Op::Build => {
+                let (position, name) = (subject.table, line_text(input));
+                answer(
+                    self.derivations
+                        .ask_to_build(Kind { position, name }, tx.world())?,
+                    output,
+                )
             }
             Op::Panic => unreachable!("it was answered above"),
         }

@@ -2,6 +2,7 @@
 
 use crate::bridge::{Binding, Bridge, Fault};
 use crate::chained_step::is_chained;
+use crate::derivations::{Derivations, Kind};
 use crate::limits::{self, Limits};
 use crate::log::Log;
 use crate::{CompileError, Context, Description, Entry, Failure, Hook, LogLine, Logic};
@@ -13,20 +14,17 @@ use worldkeep_state::Transaction;
 
 /// Runs a module's code.
 pub(crate) trait Runtime: Send + 'static {
-    /// Returns the module's reply, unchecked. After a fault, the next entry finds a new instance.
+    /// Returns the module's reply, unchecked. A fault undoes as [`Runtime::undo`] does.
     fn enter(&mut self, input: &[u8], bridge: &mut Bridge<'_, '_>) -> Result<&[u8], Fault>;
 
     /// As [`Logic::reset`].
     fn reset(&mut self);
 
-    /// As [`Logic::retire`].
-    fn retire(&mut self);
+    /// Makes final what entries have written to statics so far.
+    fn keep(&mut self);
 
-    /// As [`Logic::use_retired`].
-    fn use_retired(&mut self, is_used: bool) -> bool;
-
-    /// As [`Logic::set_apart`].
-    fn set_apart(&mut self, apart: bool);
+    /// Undoes what has not been made final.
+    fn undo(&mut self);
 }
 
 pub(crate) struct Hosted<R> {
@@ -39,13 +37,22 @@ pub(crate) struct Hosted<R> {
     first_scan: Option<Subject>,
     host_has_failed: bool,
     migration_limits: Limits,
+    is_apart: bool,
+    derivations: Derivations,
     log: Log,
     input: Vec<u8>,
 }
 
 pub(crate) fn load(mut runtime: impl Runtime) -> Result<Box<dyn Logic>, CompileError> {
     let (binding, mut log) = (Binding::default(), Log::default());
-    let mut bridge = Bridge::new(None, &binding, &mut log, &limits::DESCRIPTION);
+    let mut derivations = Derivations::default();
+    let mut bridge = Bridge::new(
+        None,
+        &binding,
+        &mut log,
+        &mut derivations,
+        &limits::DESCRIPTION,
+    );
     let reply = runtime.enter(&abi::Entry::Describe.to_bytes(), &mut bridge);
     let description = reply
         .map_err(|fault| match fault {
@@ -63,6 +70,8 @@ pub(crate) fn load(mut runtime: impl Runtime) -> Result<Box<dyn Logic>, CompileE
         first_scan: None,
         host_has_failed: false,
         migration_limits: limits::MIGRATION,
+        is_apart: false,
+        derivations,
         log,
         input: Vec::new(),
     }))
@@ -77,6 +86,46 @@ fn read_description(reply: &[u8]) -> Result<Description, String> {
     }
     description.schema.validate().map_err(|error| error.0)?;
     Ok(description)
+}
+
+impl<R: Runtime> Hosted<R> {
+    #[cold]
+    fn derive(&mut self, kind: &Kind, transaction: &mut Transaction<'_>) -> Result<(), Fault> {
+        self.derivations.begin_build(kind);
+        let mut bridge = Bridge::new(
+            Some(transaction),
+            &self.binding,
+            &mut self.log,
+            &mut self.derivations,
+            &limits::DERIVING,
+        );
+        let input = abi::Entry::Derive(kind.position).to_bytes();
+        let built = self.runtime.enter(&input, &mut bridge).map(drop);
+        self.runtime.keep();
+        self.log.end_entry(|| &kind.name);
+        self.derivations.end_build(kind, built)
+    }
+
+    #[cold]
+    fn failure(&mut self, fault: Fault, context: &Context) -> Failure {
+        if let Fault::Restart = fault {
+            self.log.forget_entry();
+            return Failure::Restart;
+        }
+        self.log.write_failure(&fault.to_string());
+        if let Fault::Host(_) = fault {
+            self.host_has_failed = true;
+            return Failure::Host(fault.to_string());
+        }
+        // Only administrators can read why a timer failed.
+        Failure::Failed(fault.told_to(context.admin || context.timer.is_some()))
+    }
+
+    #[inline]
+    fn begin_call(&mut self) {
+        self.runtime.keep();
+        self.derivations.begin_call();
+    }
 }
 
 impl<R: Runtime> Logic for Hosted<R> {
@@ -108,19 +157,11 @@ impl<R: Runtime> Logic for Hosted<R> {
 
     fn reset(&mut self) {
         self.runtime.reset();
+        self.derivations = Derivations::default();
     }
 
-    fn retire(&mut self) {
-        self.runtime.retire();
-    }
-
-    fn release(&mut self) {
-        self.runtime.reset();
-        self.runtime.retire();
-    }
-
-    fn use_retired(&mut self, is_used: bool) -> bool {
-        self.runtime.use_retired(is_used)
+    fn take_back(&mut self) {
+        self.runtime.undo();
     }
 
     fn invoke(
@@ -148,17 +189,27 @@ impl<R: Runtime> Logic for Hosted<R> {
         append(&mut self.input, arguments);
         reply.clear();
 
+        if !self.is_apart {
+            self.begin_call();
+        }
+        let derived = match self.derivations.wanted.take() {
+            Some(kind) => self.derive(&kind, transaction),
+            None => Ok(()),
+        };
+        let publishes = matches!(entry, abi::Entry::Hook(Hook::Init | Hook::Migrate));
+        self.derivations.builds_freely = publishes;
         let mut bridge = Bridge::new(
             Some(transaction),
             &self.binding,
             &mut self.log,
-            match entry {
-                abi::Entry::Hook(Hook::Init | Hook::Migrate) => &self.migration_limits,
-                _ => &limits::CALL,
+            &mut self.derivations,
+            match publishes {
+                true => &self.migration_limits,
+                false => &limits::CALL,
             },
         );
         bridge.is_chained_step = chained_job.is_some();
-        let answer = self.runtime.enter(&self.input, &mut bridge);
+        let answer = derived.and_then(|()| self.runtime.enter(&self.input, &mut bridge));
         self.first_scan = bridge.first_scan;
         let shortened_step = bridge.shortened_step;
         let mut accepted =
@@ -166,18 +217,10 @@ impl<R: Runtime> Logic for Hosted<R> {
         if let (Some(job), Some(step), Ok(Ok(()))) = (chained_job, shortened_step, &accepted) {
             accepted = (step.schedule_next((job, arguments), context.now, transaction)).map(Ok);
         }
-        let result = accepted.unwrap_or_else(|fault| {
-            // A result that is too large is found only after the module has returned.
-            self.runtime.reset();
-            self.log.write_failure(&fault.to_string());
-            self.host_has_failed |= matches!(fault, Fault::Host(_));
-            // Only administrators can read why a timer failed.
-            let is_trusted = context.admin || context.timer.is_some();
-            Err(match fault {
-                Fault::Host(_) => Failure::Host(fault.to_string()),
-                _ => Failure::Failed(fault.told_to(is_trusted)),
-            })
-        });
+        let result = accepted.unwrap_or_else(|fault| Err(self.failure(fault, context)));
+        if result.is_err() {
+            self.runtime.undo();
+        }
         self.log.end_entry(|| name_of(&self.description, entry));
         result
     }
@@ -187,7 +230,14 @@ impl<R: Runtime> Logic for Hosted<R> {
         self.input.clear();
         entry.encode(&mut self.input);
         self.input.extend_from_slice(row);
-        let mut bridge = Bridge::new(None, &self.binding, &mut self.log, &self.migration_limits);
+        self.runtime.keep();
+        let mut bridge = Bridge::new(
+            None,
+            &self.binding,
+            &mut self.log,
+            &mut self.derivations,
+            &self.migration_limits,
+        );
         let answer = self.runtime.enter(&self.input, &mut bridge);
         if let Err(fault @ Fault::Host(_)) = &answer {
             self.host_has_failed = true;
@@ -204,7 +254,11 @@ impl<R: Runtime> Logic for Hosted<R> {
     }
 
     fn set_apart(&mut self, apart: bool) {
-        self.runtime.set_apart(apart);
+        self.is_apart = apart;
+        match apart {
+            true => self.begin_call(),
+            false => self.runtime.undo(),
+        }
     }
 
     fn take_log(&mut self) -> Vec<LogLine> {
@@ -221,6 +275,7 @@ fn name_of(description: &Description, entry: abi::Entry) -> &str {
         abi::Entry::Hook(Hook::Connect) => "connect",
         abi::Entry::Hook(Hook::Disconnect) => "disconnect",
         abi::Entry::Describe => "describe",
+        abi::Entry::Derive(_) => "derive",
     }
 }
 

@@ -36,6 +36,13 @@ pub fn for_migration(room_bytes: usize) -> Limits {
     }
 }
 
+/// For building derived data. All calls wait meanwhile.
+pub const DERIVING: Limits = Limits {
+    time: Duration::from_secs(5),
+    scan_bytes: 16 << 20,
+    ..CALL
+};
+
 /// For starting a module and reading its description.
 pub const DESCRIPTION: Limits = Limits {
     time: Duration::from_secs(1),

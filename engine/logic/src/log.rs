@@ -33,6 +33,11 @@ impl Log {
         self.pending.push((Level::Error, text.into()));
     }
 
+    /// The entry will run again, and write its lines again.
+    pub fn forget_entry(&mut self) {
+        self.pending.clear();
+    }
+
     #[inline]
     pub fn end_entry<'a>(&mut self, source: impl Fn() -> &'a str) {
         if self.pending.is_empty() {

@@ -86,13 +86,9 @@ impl Runtime for Native {
     /// A native module's statics are the process's own.
     fn reset(&mut self) {}
 
-    fn retire(&mut self) {}
+    fn keep(&mut self) {}
 
-    fn use_retired(&mut self, _: bool) -> bool {
-        false
-    }
-
-    fn set_apart(&mut self, _: bool) {}
+    fn undo(&mut self) {}
 
     fn enter(&mut self, input: &[u8], bridge: &mut Bridge<'_, '_>) -> Result<&[u8], Fault> {
         IN_MODULE.set(true);

@@ -187,11 +187,7 @@ impl Writer {
     #[inline]
     fn run_call(&mut self, ticket: Ticket, call: &CallInput<'_>, sender: Sender) {
         let context = self.context(sender.principal);
-        let (entry, now) = (Entry::Call(call.call), self.ledger.now);
-        let trial = (entry, &context, call.arguments);
-        if let Err(refusal) = self.try_on_retired(trial, Some(sender), |it| it.watch_growth()) {
-            return self.refuse(ticket, Some(call.call), refusal);
-        }
+        let entry = Entry::Call(call.call);
         let Some(logic) = self.modules.logic() else {
             // This primary could not compile the module, and will hand over to one that can.
             return self.refuse(ticket, Some(call.call), Refusal::Overloaded);
@@ -206,9 +202,9 @@ impl Writer {
             &mut transaction,
             &mut self.reply,
         );
-        if let Err(refusal) = (self.memory).admit_run(&transaction, &ran, &self.reply, Some(sender))
-        {
-            (self.memory.trials).take_back(entry, transaction, logic, now);
+        if let Err(refusal) = (self.memory).admit_run(&transaction, &ran, &self.reply, sender) {
+            drop(transaction);
+            logic.take_back();
             return self.refuse(ticket, Some(call.call), refusal);
         }
         let outcome = match ran {
@@ -230,6 +226,10 @@ impl Writer {
             Err(Failure::Rejected) => {
                 self.stats.rejected += 1;
                 Outcome::Rejected(self.reply.clone())
+            }
+            Err(Failure::Restart) => {
+                drop(transaction);
+                return self.run_call(ticket, call, sender);
             }
             Err(Failure::Host(_)) => unreachable!("it was not admitted"),
             Err(Failure::Failed(problem)) => {

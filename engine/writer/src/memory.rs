@@ -7,7 +7,6 @@
 use crate::Writer;
 use crate::admission::FEW_STREAMS;
 use crate::calls::{Sender, Ticket};
-use crate::trials::Trials;
 use std::collections::BTreeMap;
 use worldkeep_logic::Failure;
 use worldkeep_schema::{CallId, Principal, Refusal};
@@ -34,7 +33,6 @@ enum Level {
 
 #[derive(Default)]
 pub(crate) struct Memory {
-    pub(crate) trials: Trials,
     level: Level,
     large_bytes: usize,
     /// The world is short of room, and its streams are large.
@@ -96,24 +94,23 @@ impl Memory {
         }
     }
 
-    /// For an entry that has run. A call has a sender, whose stream is to keep the reply.
+    /// For a call that has run. Its sender's stream is to keep the reply.
     #[inline]
     pub(crate) fn admit_run(
         &mut self,
         transaction: &Transaction<'_>,
         ran: &Result<(), Failure>,
         reply: &[u8],
-        sender: Option<Sender>,
+        sender: Sender,
     ) -> Result<(), Refusal> {
         let reply_bytes = match ran {
             Ok(()) => self.admit(transaction).map(|()| reply.len())?,
             Err(Failure::Rejected) => reply.len(),
             Err(Failure::Failed(problem)) => problem.len(),
             Err(Failure::Host(_)) => return Err(self.refuse_for_host()),
+            Err(Failure::Restart) => return Ok(()),
         };
-        sender.map_or(Ok(()), |sender| {
-            self.admit_reply(transaction.world(), sender, reply_bytes)
-        })
+        self.admit_reply(transaction.world(), sender, reply_bytes)
     }
 
     /// For an entry that the machine denied memory. It may pass later, or on another voter.

@@ -73,7 +73,7 @@ impl Modules {
             .drain(..self.entries.len().saturating_sub(KEPT_MAX));
         for (digest, compiled) in &mut self.entries {
             if let (false, Compiled::Ready(logic)) = (is_wanted(*digest), compiled) {
-                logic.release();
+                logic.reset();
             }
         }
         // It may have passed this voter's limits on new modules, and not those of the primary.

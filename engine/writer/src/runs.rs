@@ -157,7 +157,7 @@ impl Writer {
         }
         let next = match failure {
             Failure::Rejected => run.timer.next_tick(run.started),
-            Failure::Failed(_) | Failure::Host(_) => self.pause_after_failure(&run.timer),
+            _ => self.pause_after_failure(&run.timer),
         };
         // A failure is kept for good, and the last step may have deleted its rows.
         self.leave_erased_row(&mut run);

@@ -69,6 +69,7 @@ impl Writer {
     fn error_in_words(&self, failure: &Failure, ty: &Type) -> String {
         let mut error = match failure {
             Failure::Failed(problem) | Failure::Host(problem) => problem.clone(),
+            Failure::Restart => unreachable!("the call has run again"),
             Failure::Rejected => match Value::read(ty, &mut Reader::new(&self.reply)) {
                 Ok(Value::String(text)) => text,
                 value => (value.expect("the host checked it").to_json(ty)).to_string(),
@@ -82,7 +83,7 @@ impl Writer {
         let errors = &mut self.tallies.of(name).errors;
         match failure {
             // The host has logged it.
-            Failure::Failed(_) | Failure::Host(_) => {
+            Failure::Failed(_) | Failure::Host(_) | Failure::Restart => {
                 errors.failed += 1;
                 self.stats.failed += 1;
             }

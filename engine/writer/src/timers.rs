@@ -213,43 +213,32 @@ impl Writer {
         let is_short = self.memory.is_short();
         let job_timer_bytes = (is_short && logic.is_job(timer.call))
             .then(|| self.ledger.begin().0.memory_of_timer(timer));
-        let begin = |transaction: &mut Transaction<'_>, timer: &mut Timer| {
-            // A run is larger than the timer that it was, and must not pay for more than that would.
-            if is_short && job_timer_bytes.is_none() && transaction.world().run(timer.id).is_some()
-            {
-                let restored = transaction
-                    .cancel(timer.id)
-                    .and_then(|_| transaction.put_timer(timer));
-                restored.expect("one timer fits in a transaction");
-            }
-            match job_timer_bytes {
-                Some(bytes) => transaction.watch_growth_of_step(timer.id, bytes),
-                None if is_short => transaction.watch_growth(),
-                None => {}
-            }
-            prepare(transaction, timer).expect("one timer fits in a transaction");
-        };
-        let (entry, now) = (Entry::Call(timer.call), self.ledger.now);
-        let trial = (entry, &context, &timer.arguments[..]);
-        (self.try_on_retired(trial, None, |it| begin(it, &mut timer.clone())))
-            .map_err(Undone::Refused)?;
-        let logic = self.modules.logic().expect("timers wait for logic");
         let (mut transaction, batch) = self.ledger.begin();
-        begin(&mut transaction, timer);
-        logic
-            .invoke(
-                entry,
-                &context,
-                &timer.arguments,
-                &mut transaction,
-                &mut self.reply,
-            )
-            .map_err(|failure| match failure {
-                Failure::Host(_) => Undone::Refused(self.memory.refuse_for_host()),
-                failure => Undone::Failure(failure),
-            })?;
+        // A run is larger than the timer that it was, and must not pay for more than that would.
+        if is_short && job_timer_bytes.is_none() && transaction.world().run(timer.id).is_some() {
+            let restored =
+                (transaction.cancel(timer.id)).and_then(|_| transaction.put_timer(timer));
+            restored.expect("one timer fits in a transaction");
+        }
+        match job_timer_bytes {
+            Some(bytes) => transaction.watch_growth_of_step(timer.id, bytes),
+            None if is_short => transaction.watch_growth(),
+            None => {}
+        }
+        let entry = Entry::Call(timer.call);
+        prepare(&mut transaction, timer).expect("one timer fits in a transaction");
+        let reply = &mut self.reply;
+        match logic.invoke(entry, &context, &timer.arguments, &mut transaction, reply) {
+            Ok(()) => {}
+            Err(Failure::Restart) => {
+                drop(transaction);
+                return self.call_for(timer, prepare);
+            }
+            Err(Failure::Host(_)) => return Err(Undone::Refused(self.memory.refuse_for_host())),
+            Err(failure) => return Err(Undone::Failure(failure)),
+        }
         if let Err(refusal) = self.memory.admit(&transaction) {
-            (self.memory.trials).take_back(entry, transaction, logic, now);
+            logic.take_back();
             return Err(Undone::Refused(refusal));
         }
         transaction.commit(&Cause::Timer(timer.call), batch);

@@ -1,3 +1,4 @@
+mod derived;
 mod game;
 mod jobs;
 mod players;

@@ -3,6 +3,7 @@
 use crate::{install, native, report};
 use std::time::{Duration, Instant};
 use worldkeep_logic::{Compiler, Context, Entry, Logic, WasmCompiler};
+use worldkeep_module::abi::names::NO_STATICS;
 use worldkeep_schema::{Call, Timestamp};
 use worldkeep_state::{Cause, Undo, World};
 
@@ -62,7 +63,7 @@ impl Host {
 }
 
 /// The hosts take turns, so that a busy machine slows both. Reports each one's median.
-fn compare<C: Call>(hosts: &mut [Host; 2], name: &str, calls: &[C]) {
+fn compare<C: Call>(hosts: &mut [Host; 3], name: &str, calls: &[C]) {
     let rounds = [(); ROUNDS].map(|()| hosts.each_mut().map(|host| host.time(calls)));
     for (position, host) in hosts.iter().enumerate() {
         let mut times = rounds.map(|round| round[position]);
@@ -75,13 +76,24 @@ fn compare<C: Call>(hosts: &mut [Host; 2], name: &str, calls: &[C]) {
 pub fn run() {
     let module =
         worldkeep_devtools::build_module(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/probe"));
-    let wasm = WasmCompiler::new()
-        .unwrap()
-        .compile(&module.unwrap())
-        .unwrap();
+    let (module, compiler) = (module.unwrap(), WasmCompiler::new().unwrap());
+    // The probe has statics. With this section it runs as a game that has none.
+    let length = NO_STATICS.len() as u8;
+    let plain = [&module, &[0, length + 1, length][..], NO_STATICS.as_bytes()].concat();
+    let compile = |name, module: &[u8]| {
+        let started = Instant::now();
+        let logic = compiler.compile(module).unwrap();
+        report(
+            &format!("compile/{name}"),
+            started.elapsed().as_secs_f64() * 1e3,
+            "ms",
+        );
+        Host::new(name, logic)
+    };
     let hosts = &mut [
         Host::new("native", native(&probe::MODULE)),
-        Host::new("wasm", wasm),
+        compile("wasm", &plain),
+        compile("wasm_with_statics", &module),
     ];
 
     compare(hosts, "empty", &vec![probe::CountCalls {}; 200_000]);
@@ -92,7 +104,16 @@ pub fn run() {
         to: account(),
         amount: 1,
     });
-    compare(hosts, "pay", &Vec::from_iter(payments));
+    let mut payments = Vec::from_iter(payments);
+    compare(hosts, "pay", &payments);
+    (payments.iter_mut()).for_each(|payment| payment.amount = u64::MAX);
+    compare(hosts, "rejected", &payments);
+    let read = probe::ReadDerived {
+        which: 0,
+        scores: Vec::new(),
+        ending: probe::Ending::Commit,
+    };
+    compare(hosts, "derived_data_and_a_log_line", &vec![read; 50_000]);
     compare(
         hosts,
         "panic",

@@ -147,6 +147,7 @@ impl Plan {
             ran.map_err(|failure| match failure {
                 Failure::Failed(text) => format!("the {name} hook failed: {text}"),
                 Failure::Host(text) => format!("the {name} hook could not run: {text}"),
+                Failure::Restart => unreachable!("these hooks build their own derived data"),
                 Failure::Rejected => {
                     let error = String::from_bytes(&reply).expect("a hook's error was checked");
                     format!("the {name} hook said no: {error}")

@@ -35,6 +35,7 @@ fn enter<T>(world: &mut World, entry: impl FnOnce(&mut Bridge<'_, '_>) -> T) -> 
         Some(&mut transaction),
         &binding,
         &mut log,
+        &mut Default::default(),
         &limits::CALL,
     ));
     transaction.commit(&cause, &mut Vec::new());

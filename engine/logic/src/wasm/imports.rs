@@ -1,5 +1,6 @@
 //! The two functions that a module imports. Every address that it passes is checked.
 
+use super::journal::{self, Journal};
 use super::meter::Meter;
 use crate::bridge::{Bridge, Fault};
 use std::ptr::NonNull;
@@ -11,6 +12,7 @@ use worldkeep_schema::short;
 pub(super) struct Guest {
     pub meter: Meter,
     pub memory: Option<Memory>,
+    pub journal: Option<Box<Journal>>,
     /// Set between `begin` and `end`. A store's data must be `'static`, hence the pointer.
     bridge: Option<NonNull<Bridge<'static, 'static>>>,
     output: Vec<u8>,
@@ -24,6 +26,7 @@ impl Guest {
         Guest {
             meter,
             memory: None,
+            journal: None,
             bridge: None,
             output: Vec::new(),
         }
@@ -62,22 +65,54 @@ fn request(
     output: u32,
     output_capacity: u32,
 ) -> wasmtime::Result<u64> {
+    let Some(op) = Op::from_code(op) else {
+        return serve_journal(caller, op, table, index);
+    };
     let (memory, guest) = split(&mut caller)?;
-    let op = Op::from_code(op).ok_or_else(|| Fault::Other(format!("there is no request {op}")))?;
     // SAFETY: the pointer is set only while `Wasm::run` holds the bridge's exclusive borrow and
     // does not use it. No request runs the module, so there is no second reference.
     let bridge = unsafe { guest.bridge.ok_or_else(too_early)?.as_mut() };
     let input = slice(memory, input, input_length)?;
     let count = bridge.serve(op, Subject { table, index }, input, &mut guest.output)?;
-    if !guest.output.is_empty() && guest.output.len() <= output_capacity as usize {
-        copy_in(memory, output, &guest.output)?;
+    let length = guest.output.len();
+    if length > 0 && length <= output_capacity as usize {
+        match guest.journal {
+            Some(_) => take_output(caller, output)?,
+            None => copy_in(memory, output, &guest.output)?,
+        }
     }
-    Ok(u64::from(count) << 32 | guest.output.len() as u64)
+    Ok(u64::from(count) << 32 | length as u64)
 }
 
+#[inline(never)]
 fn take_output(mut caller: Caller<'_, Guest>, output: u32) -> wasmtime::Result<()> {
+    let length = caller.data().output.len();
+    journal::with(&mut caller, |it, store| {
+        it.save(store, output as usize, length)
+    });
     let (memory, guest) = split(&mut caller)?;
     Ok(copy_in(memory, output, &guest.output)?)
+}
+
+#[inline(never)]
+fn serve_journal(
+    caller: Caller<'_, Guest>,
+    op: u32,
+    first: u32,
+    second: u32,
+) -> wasmtime::Result<u64> {
+    let served = match op {
+        // A module that is starting has no journal yet, and nothing to undo.
+        journal::SAVE => {
+            journal::with(caller, |it, store| {
+                it.save(store, first as usize, second as usize)
+            });
+            Some(Ok(0))
+        }
+        journal::GROW => journal::with(caller, |it, store| it.grow(store, first)),
+        _ => None,
+    };
+    served.unwrap_or_else(|| Err(Fault::Other(format!("there is no request {op}")).into()))
 }
 
 #[inline]

@@ -78,7 +78,8 @@ impl ResourceLimiter for Meter {
             ))
             .into());
         }
-        self.memory_bytes = desired;
+        // The journal's marks are a second, small memory.
+        self.memory_bytes = self.memory_bytes.max(desired);
         Ok(true)
     }
 

@@ -1,10 +1,13 @@
 //! Runs modules in wasmtime.
 //!
-//! A trap, a panic, a passed deadline or a passed memory limit ends the entry, and the instance is
-//! thrown away, since its heap and stack may be in any state.
+//! An entry that does not commit is undone through the [journal]. A module without statics has none,
+//! and needs none after a rejection. After a trap its heap and stack may be in any state, so its
+//! instance is thrown away.
 
 mod imports;
+mod journal;
 mod meter;
+mod rewrite;
 mod ticker;
 
 use crate::bridge::{Bridge, Fault};
@@ -12,6 +15,7 @@ use crate::hosted::{self, Runtime};
 use crate::limits::{self, Limits};
 use crate::{CompileError, Compiler, Logic};
 use imports::Guest;
+use journal::Journal;
 use meter::Meter;
 use rustix::process::{Resource, getrlimit};
 use ticker::Ticker;
@@ -66,7 +70,6 @@ impl WasmCompiler {
             .native_unwind_info(false)
             // Spares each indirect call a check.
             .table_lazy_init(false)
-            .wasm_multi_memory(false)
             .wasm_memory64(false);
         // An instance would reserve over 4 GiB of addresses, which spares the code its bounds checks.
         if spares_addresses {
@@ -88,7 +91,8 @@ impl WasmCompiler {
         if !module.starts_with(b"\0asm") {
             return Err(CompileError::Module("it is not a WebAssembly file".into()));
         }
-        (self.linker.engine().precompile_module(module))
+        (rewrite::with_journal(module))
+            .and_then(|module| self.linker.engine().precompile_module(&module))
             .map_err(|error| refuse("it is not valid WebAssembly", error))
     }
 
@@ -117,8 +121,6 @@ impl WasmCompiler {
             linked,
             ticker: self.ticker.clone(),
             instance: None,
-            set_aside: None,
-            retired: None,
         })
     }
 }
@@ -139,8 +141,6 @@ struct Wasm {
     linked: InstancePre<Guest>,
     ticker: Ticker,
     instance: Option<Instance>,
-    set_aside: Option<Instance>,
-    retired: Option<Instance>,
 }
 
 impl Runtime for Wasm {
@@ -148,28 +148,23 @@ impl Runtime for Wasm {
         self.instance = None;
     }
 
-    fn retire(&mut self) {
-        self.retired = self.instance.take();
-    }
-
-    fn use_retired(&mut self, is_used: bool) -> bool {
-        let swaps = !is_used || self.retired.is_some();
-        if swaps {
-            std::mem::swap(&mut self.instance, &mut self.retired);
+    #[inline]
+    fn keep(&mut self) {
+        if let Some(instance) = &mut self.instance {
+            journal::with(&mut instance.store, Journal::keep);
         }
-        swaps
     }
 
-    fn set_apart(&mut self, apart: bool) {
-        match apart {
-            true => self.set_aside = self.instance.take(),
-            false => self.instance = self.set_aside.take(),
+    #[inline]
+    fn undo(&mut self) {
+        if let Some(instance) = &mut self.instance {
+            journal::with(&mut instance.store, Journal::undo);
         }
     }
 
     fn enter(&mut self, input: &[u8], bridge: &mut Bridge<'_, '_>) -> Result<&[u8], Fault> {
         let reply = self.run(input, bridge).map_err(|error| {
-            self.instance = None;
+            (self.instance).take_if(|it| journal::with(&mut it.store, Journal::undo).is_none());
             fault_from(error)
         })?;
         let instance = self.instance.as_ref().expect("it has just run");
@@ -219,6 +214,7 @@ impl Instance {
         let memory = (instance.get_memory(&mut store, names::MEMORY))
             .ok_or_else(|| Fault::Other("the module exports no memory".into()))?;
         store.data_mut().memory = Some(memory);
+        store.data_mut().journal = Journal::of(&instance, memory, &mut store);
         Ok(Instance {
             reserve: instance.get_typed_func(&mut store, names::RESERVE)?,
             enter: instance.get_typed_func(&mut store, names::ENTER)?,
@@ -232,10 +228,12 @@ impl Instance {
     #[inline]
     fn run(&mut self, input: &[u8]) -> wasmtime::Result<u64> {
         if input.len() > self.input_capacity {
-            self.input_capacity = input.len().next_power_of_two().max(INPUT_BYTES_FIRST);
-            self.input_address =
-                (self.reserve).call(&mut self.store, self.input_capacity as u32)?;
+            let capacity = input.len().next_power_of_two().max(INPUT_BYTES_FIRST);
+            self.input_address = self.reserve.call(&mut self.store, capacity as u32)?;
+            self.input_capacity = capacity;
+            journal::with(&mut self.store, Journal::keep);
         }
+        // No entry reads another's input, so this needs no undoing.
         imports::copy_in(
             self.memory.data_mut(&mut self.store),
             self.input_address,

@@ -1,4 +1,5 @@
 mod conversions;
+mod derived;
 mod hostile;
 mod migrations;
 mod random_releases;
@@ -6,3 +7,4 @@ mod renames;
 mod rig;
 mod sandbox;
 mod sdk;
+mod statics;

@@ -137,7 +137,10 @@ impl Rig {
         }
         self.world.catch_up_indexes();
         self.replay(&batch);
-        (result, reply)
+        match result {
+            Err(Failure::Restart) => self.invoke(entry, arguments),
+            _ => (result, reply),
+        }
     }
 
     /// The outer error is a failure, the inner one a rejection.
@@ -146,6 +149,7 @@ impl Rig {
             (Ok(()), value) => Ok(Ok(Codec::from_bytes(&value).unwrap())),
             (Err(Failure::Rejected), error) => Ok(Err(Codec::from_bytes(&error).unwrap())),
             (Err(Failure::Failed(text) | Failure::Host(text)), _) => Err(text),
+            (Err(Failure::Restart), _) => unreachable!(),
         }
     }
 

@@ -17,13 +17,14 @@ fn a_call_has_as_much_stack_as_a_test() {
 }
 
 #[test]
-fn each_misdeed_fails_its_call_and_resets_the_instance() {
+fn each_misdeed_fails_its_call_and_leaves_statics_as_they_were() {
     on_a_writers_stack(try_each_misdeed);
 }
 
 fn try_each_misdeed() {
     let mut rig = Rig::new(wasm_probe());
     rig.context.admin = true;
+    let mut counts = 1..;
     for (misdeed, expected) in [
         (Misdeed::Panic, "the secret is 9"),
         (Misdeed::WriteTooMuch, "limit"),
@@ -37,9 +38,8 @@ fn try_each_misdeed() {
         (Misdeed::Abort, "aborted"),
         (Misdeed::Overflow, "subtract with overflow"),
     ] {
-        assert_eq!(rig.call(CountCalls {}), Ok(1));
-        assert_eq!(rig.call(CountCalls {}), Ok(2));
         assert_mentions(&rig.attempt(Misbehave { misdeed }).unwrap_err(), expected);
+        assert_eq!(rig.call(CountCalls {}).ok(), counts.next());
     }
 }
 
@@ -70,17 +70,4 @@ fn a_module_that_is_published_again_has_new_statics() {
     let used = std::mem::replace(&mut rig.logic, wasm_probe());
     rig.publish(used).unwrap();
     assert_eq!(rig.call(CountCalls {}), Ok(1));
-}
-
-#[test]
-fn a_retired_instance_keeps_its_statics_to_itself() {
-    let mut rig = Rig::new(wasm_probe());
-    assert!(!rig.logic.use_retired(true));
-    (1..4).for_each(|calls| assert_eq!(rig.call(CountCalls {}), Ok(calls)));
-    rig.logic.retire();
-    assert_eq!(rig.call(CountCalls {}), Ok(1));
-    assert!(rig.logic.use_retired(true));
-    assert_eq!(rig.call(CountCalls {}), Ok(4));
-    rig.logic.use_retired(false);
-    assert_eq!(rig.call(CountCalls {}), Ok(2));
 }

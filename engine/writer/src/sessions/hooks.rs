@@ -14,7 +14,7 @@ use crate::modules::Compiled;
 use worldkeep_logic::{Entry, Failure, Hook};
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::Codec;
-use worldkeep_state::{Cause, Session, Status, Transaction};
+use worldkeep_state::{Cause, Session, Status};
 
 const TIMERS_WAIT: &str = "timers are overdue, and wait for room on the voters' disks";
 
@@ -106,18 +106,7 @@ impl Writer {
     fn run_hook(&mut self, hook: Hook, session: Session, when: When) {
         self.stats.hooks_run += 1;
         let context = self.context(owner_of(&session));
-        let (entry, now) = (Entry::Hook(hook), self.ledger.now);
-        let log_in = |transaction: &mut Transaction<'_>| {
-            transaction.assume_online(session.owner, true);
-            transaction.watch_growth();
-        };
-        if hook == Hook::Connect
-            && !session.admin
-            && let Err(refusal) = self.try_on_retired((entry, &context, &[]), None, log_in)
-        {
-            let refused = Cause::OpenRefused(session.attachment, over_limit(refusal));
-            return self.ledger.record(&refused);
-        }
+        let entry = Entry::Hook(hook);
         let logic = self.modules.logic().expect("logic that has the hook");
         let (mut transaction, batch) = self.ledger.begin();
         transaction.assume_online(session.owner, hook == Hook::Connect);
@@ -129,7 +118,8 @@ impl Writer {
                     && when != When::Now
                     && self.memory.admit_logout(&transaction).is_err() =>
             {
-                (self.memory.trials).take_back(entry, transaction, logic, now);
+                drop(transaction);
+                logic.take_back();
                 return self.linger(session);
             }
             // An administrator must be able to get in.
@@ -138,7 +128,8 @@ impl Writer {
                     && !session.admin
                     && let Err(refusal) = self.memory.admit(&transaction) =>
             {
-                (self.memory.trials).take_back(entry, transaction, logic, now);
+                drop(transaction);
+                logic.take_back();
                 let refused = Cause::OpenRefused(session.attachment, over_limit(refusal));
                 return self.ledger.record(&refused);
             }
@@ -147,6 +138,10 @@ impl Writer {
         };
         drop(transaction);
         match (hook, &failure) {
+            (_, Failure::Restart) => {
+                self.stats.hooks_run -= 1;
+                self.run_hook(hook, session, when);
+            }
             (Hook::Connect, _) | (_, Failure::Host(_)) => self.deny(&session, failure),
             _ => {
                 self.report_disconnect_error(&failure);
@@ -170,9 +165,8 @@ impl Writer {
             let left = logic.invoke(entry, &context, &[], &mut transaction, &mut self.reply);
             if let Err(failure) = left {
                 drop(transaction);
-                if let Failure::Host(_) = failure {
-                    logic.set_apart(false);
-                    return self.deny(&session, failure);
+                if let Failure::Host(_) | Failure::Restart = failure {
+                    return self.end_check(session, Err(failure), timers_wait);
                 }
                 transaction = self.ledger.begin().0;
             }
@@ -182,6 +176,11 @@ impl Writer {
         let entry = Entry::Hook(Hook::Connect);
         let verdict = logic.invoke(entry, &context, &[], &mut transaction, &mut self.reply);
         drop(transaction);
+        self.end_check(session, verdict, timers_wait);
+    }
+
+    fn end_check(&mut self, session: Session, verdict: Result<(), Failure>, timers_wait: bool) {
+        let logic = self.modules.logic().expect("logic that has the hook");
         logic.set_apart(false);
         match verdict {
             Ok(()) => {
@@ -189,6 +188,7 @@ impl Writer {
                 logic.take_log();
                 self.ledger.record(&Cause::Session(session));
             }
+            Err(Failure::Restart) => self.check_and_open(session, timers_wait),
             // One of them may lift the ban, and a client takes a denial for final.
             Err(_) if timers_wait => self.put_off_hook(session, TIMERS_WAIT),
             Err(failure) => self.deny(&session, failure),
@@ -201,6 +201,7 @@ impl Writer {
                 String::from_bytes(&self.reply).expect("a hook's error was checked")
             }
             Failure::Failed(problem) => problem,
+            Failure::Restart => unreachable!("the hook has run again"),
             // A client takes a denial for final, and the game has said nothing.
             Failure::Host(problem) => {
                 self.memory.refuse_for_host();

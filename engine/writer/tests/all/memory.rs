@@ -1,5 +1,5 @@
 use crate::rig::{ADMIN, Client, Rig, identity, millis, publish};
-use crate::statics::{ENTRIES, RETIRED};
+use crate::statics::LAST_ENTRY_STANDS;
 use worldkeep_protocol::{Action, CloseReason, Edit, EditEffect, RowEdit, TableShape};
 use worldkeep_schema::{Codec, Outcome, Refusal};
 use worldkeep_state::Input;
@@ -319,36 +319,17 @@ fn outcomes_that_nobody_acknowledges_count_too() {
 fn whatever_is_refused_for_memory_leaves_nothing_in_statics() {
     let (mut rig, mut player) = limited_to(LIMIT);
     let next = fill(&mut rig, &mut player);
-    assert_eq!(ENTRIES.get(), 0, "after a call");
+    assert!(!LAST_ENTRY_STANDS.get(), "after a call");
     rig.ask(&mut player, rig.call("put_soon", (next, 10_000u32)));
     let quiet = rig.open(2, false);
-    assert_ne!(ENTRIES.get(), 0);
+    assert!(LAST_ENTRY_STANDS.get());
     rig.run_for(millis(20), millis(10));
-    assert_eq!(ENTRIES.get(), 0, "after a timer");
+    assert!(!LAST_ENTRY_STANDS.get(), "after a timer");
     set_limit(&mut rig, 1, LIMIT / 2, &[]);
     assert!(rig.reopen(2, true, &quiet).is_err());
-    assert_eq!(ENTRIES.get(), 0, "after a login");
+    assert!(!LAST_ENTRY_STANDS.get(), "after a login");
     rig.send_and_settle(&player.detach(true));
-    assert_eq!(ENTRIES.get(), 0, "after a logout");
-}
-
-#[test]
-fn many_refusals_cost_few_instances_and_hold_up_no_call_that_fits() {
-    let (mut rig, mut player) = limited_to(LIMIT);
-    RETIRED.set(Some(0));
-    let next = fill(&mut rig, &mut player);
-    for id in next..next + 100 {
-        assert!(!is_committed(&put(&mut rig, &mut player, id, 10_000)));
-    }
-    assert_eq!((RETIRED.get(), ENTRIES.get()), (Some(1), 0));
-    assert!(is_committed(&put(&mut rig, &mut player, 0, 10_000)));
-    assert_eq!(ENTRIES.get(), 1);
-    for id in next..next + 100 {
-        rig.ask(&mut player, rig.call("put_soon", (id, 10_000u32)));
-    }
-    rig.run_seconds(5);
-    assert!(rig.primary.memory_refusals().0 > 400);
-    assert!(RETIRED.get() < Some(8), "{:?}", RETIRED.get());
+    assert!(!LAST_ENTRY_STANDS.get(), "after a logout");
 }
 
 #[test]

@@ -8,35 +8,22 @@ use worldkeep_schema::{CallId, Schema};
 use worldkeep_state::Transaction;
 
 thread_local! {
-    /// The entries since the last reset.
-    pub static ENTRIES: Cell<u32> = const { Cell::new(0) };
-    /// How many instances were retired. They are kept for trials only once this is set.
-    pub static RETIRED: Cell<Option<u32>> = const { Cell::new(None) };
+    /// Whether what the last entry wrote to statics would still be there.
+    pub static LAST_ENTRY_STANDS: Cell<bool> = const { Cell::new(false) };
     /// Whether the machine has no memory for any entry.
     pub static HOST_FAILS: Cell<bool> = const { Cell::new(false) };
     static HOST_FAILED: Cell<bool> = const { Cell::new(false) };
-    static ENTRIES_OF_OTHER: Cell<u32> = const { Cell::new(0) };
 }
 
 pub struct Counting(pub Box<dyn Logic>);
 
 impl Logic for Counting {
     fn reset(&mut self) {
-        ENTRIES.set(0);
         self.0.reset();
     }
 
-    fn retire(&mut self) {
-        RETIRED.set(RETIRED.get().map(|count| count + 1));
-        self.reset();
-    }
-
-    fn use_retired(&mut self, _: bool) -> bool {
-        let has_one = RETIRED.get() > Some(0);
-        if has_one {
-            ENTRIES.set(ENTRIES_OF_OTHER.replace(ENTRIES.get()));
-        }
-        has_one
+    fn take_back(&mut self) {
+        LAST_ENTRY_STANDS.set(false);
     }
 
     fn invoke(
@@ -51,7 +38,7 @@ impl Logic for Counting {
             HOST_FAILED.set(true);
             return Err(Failure::Host("no memory".into()));
         }
-        ENTRIES.set(ENTRIES.get() + 1);
+        LAST_ENTRY_STANDS.set(true);
         self.0.invoke(entry, context, arguments, transaction, reply)
     }
 
