@@ -38,11 +38,11 @@ pub struct CommittedPart {
 }
 
 impl CommittedPart {
-    pub(crate) fn new(config: &Config) -> Self {
+    pub(crate) fn new(config: &Config, has_writer: bool) -> Self {
         let (sessions, views) = (config.sessions.clone(), config.views);
         CommittedPart {
             committed: Committed::new(sessions, views, config.cluster.boot),
-            restorer: Restorer::default(),
+            restorer: Restorer::new(has_writer),
             shards: config.shards,
             image: None,
             image_chunk_bytes: config.image_chunk_bytes,
@@ -68,6 +68,10 @@ impl CommittedPart {
 
     pub fn status(&self) -> CommittedStatus {
         self.committed.status()
+    }
+
+    pub fn costliest_queries(&mut self) -> Vec<worldkeep_sessions::QueryCost> {
+        self.committed.costliest_queries()
     }
 
     /// When the latest publish began to hold up this node's clients, after holding the writer.
