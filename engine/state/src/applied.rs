@@ -90,7 +90,7 @@ impl Applied {
 
     #[inline]
     pub(crate) fn clear(&mut self) {
-        if self.published.take().is_some() {
+        if self.published.is_some() {
             // A migration may have left the buffers very large.
             *self = Applied::default();
         }

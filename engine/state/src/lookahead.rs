@@ -1,175 +1,175 @@
-//! Reads ahead of replay, and fetches what the coming records will touch.
+//! Reads a group of operations ahead of replay, finds their rows, and fetches what they will touch.
+//! A group may span many records, or be a part of one.
 //!
-//! Nothing here changes the world or decides anything, so it gives up quietly on bytes that it
-//! cannot read, and leaves them for replay to refuse.
+//! Nothing here changes the world or decides anything: replay checks each slot against its key. So
+//! it gives up quietly on bytes that it cannot read, and leaves them for replay to refuse.
 
+use crate::prefetch::Group;
 use crate::record::op;
 use crate::{Cause, Prefetcher, World};
 use worldkeep_schema::{ColumnMask, Reader, TableId};
-use worldkeep_store::{Refiling, SlotId, Table};
-
-/// Replaying this many records takes longer than a cache miss.
-const RECORDS_PER_STEP: usize = 8;
-/// A row's place in the index, the row, and then the lines of its other indexes.
-const STEPS: usize = 2 + Refiling::DEPTH as usize;
-/// Of a longer record, only the start is fetched.
-const OPERATIONS_MAX: usize = 64;
+use worldkeep_store::{Refilings, SlotId};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Lookahead {
-    /// How many records have been scanned and not applied.
+    /// How many records have been scanned, at least in part, and not begun.
     records_ahead: usize,
-    records_until_step: usize,
-    /// Where the scan goes on. It is at the batch's end once it has given up.
-    unscanned: FromEnd,
-    prefetcher: Prefetcher<Effect>,
-    /// Rows that change a secondary index, and that have been asked for.
-    moving: Vec<(TableId, SlotId, Effect)>,
-    refilings: Vec<(TableId, Refiling)>,
+    /// For each insert, update and delete that has been scanned and not applied. The next is last.
+    slots: Vec<SlotId>,
     row: Vec<u8>,
     key: Vec<u8>,
 }
 
-/// A place in a batch, counted from its end because the reader's start moves.
-#[derive(Clone, Copy, Debug, Default)]
-struct FromEnd(usize);
-
-impl FromEnd {
-    #[inline]
-    fn of(reader: &Reader<'_>) -> Self {
-        FromEnd(reader.rest().len())
-    }
-
-    #[inline]
-    fn reader(self, batch: &[u8]) -> Option<Reader<'_>> {
-        Some(Reader::new(&batch[batch.len().checked_sub(self.0)?..]))
-    }
-}
-
-/// What an operation does to its row's secondary indexes.
-#[derive(Clone, Copy, Debug)]
-enum Effect {
-    Nothing,
-    Delete,
-    Patch(FromEnd),
-}
-
 impl Lookahead {
-    /// Called before each record, with the batch from that record on.
+    /// Takes the batch from that record on.
     #[inline]
     pub(crate) fn before_record(&mut self, world: &World, batch: &[u8]) {
         if self.records_ahead == 0 {
-            self.unscanned = FromEnd(batch.len());
-            (0..STEPS).for_each(|_| self.step(world, batch));
-        } else if self.records_until_step == 0 {
-            self.step(world, batch);
+            self.look(world, batch, false);
         }
         self.records_ahead = self.records_ahead.saturating_sub(1);
-        self.records_until_step -= 1;
     }
 
-    fn step(&mut self, world: &World, batch: &[u8]) {
-        self.records_until_step = RECORDS_PER_STEP;
-        while let Some((id, slot, effect)) = self.moving.pop() {
-            self.foresee(world.store.table(id), slot, effect, batch);
-        }
-        self.prefetcher.advance(
-            world,
-            |_, _| {},
-            |id, slot, effect| match effect {
-                Effect::Nothing => {}
-                _ => self.moving.push((id, slot, effect)),
-            },
-        );
-        let mut reader = self.unscanned.reader(batch).unwrap_or(Reader::new(&[]));
-        while self.records_ahead < (STEPS + 1) * RECORDS_PER_STEP && !reader.is_empty() {
-            self.records_ahead += 1;
-            if self.scan_record(world, &mut reader).is_none() {
-                reader = Reader::new(&[]);
-            }
-        }
-        self.unscanned = FromEnd::of(&reader);
-        let burst = &mut self.prefetcher.burst;
-        self.refilings.retain_mut(|(id, refiling)| {
-            (world.store.table(*id)).is_some_and(|table| table.want_refiling(refiling, burst))
-        });
-        burst.fetch();
-    }
-
+    /// Takes the batch from an operation on a row on, and returns the row's likely slot.
     #[inline]
-    fn foresee(
-        &mut self,
-        table: Option<&Table>,
-        slot: SlotId,
-        effect: Effect,
-        batch: &[u8],
-    ) -> Option<()> {
-        let table = table?;
-        let (row, changed) = match effect {
-            Effect::Patch(patch) => {
-                let (old, mut patch) = (table.row_if_any(slot)?, patch.reader(batch)?);
-                self.row.clear();
-                let changed = table.layout().apply_patch(old, &mut patch, &mut self.row);
-                (Some(&self.row[..]), changed.ok()?)
-            }
-            _ => (None, ColumnMask::ALL),
+    pub(crate) fn before_change(&mut self, world: &World, batch: &[u8]) -> SlotId {
+        if self.slots.is_empty() {
+            self.look(world, batch, true);
+        }
+        self.slots.pop().unwrap_or(SlotId::NONE)
+    }
+
+    #[inline(never)]
+    fn look(&mut self, world: &World, batch: &[u8], is_in_record: bool) {
+        let mut scan = Scan {
+            world,
+            prefetcher: Prefetcher::new(world),
+            records: 0,
+            refiled: Group::new(),
+            key: &mut self.key,
         };
-        table.foresee(Some(slot), row, changed, &mut self.key, |refiling| {
-            self.refilings.push((table.def().id, refiling));
-        });
+        scan.read(Reader::new(batch), is_in_record);
+        self.records_ahead = scan.records;
+        let Scan {
+            prefetcher,
+            refiled,
+            key,
+            ..
+        } = &mut scan;
+        prefetcher.fetch_places(|_, _| {});
+        prefetcher.fetch_slots(|_, _| {});
+        self.slots.clear();
+        self.slots
+            .extend(prefetcher.rows().iter().rev().map(|&(_, slot)| slot));
+        prefetcher.fetch_contents(|_, _| {});
+
+        let mut refilings = Refilings::default();
+        for &(position, change) in refiled.iter() {
+            let (table, slot) = prefetcher.rows()[position];
+            let (slot, row, changed) = match change {
+                Refiled::Insert(row) => (None, Some(row), ColumnMask::ALL),
+                Refiled::Delete => (Some(slot), None, ColumnMask::ALL),
+                Refiled::Update(patch) => {
+                    let Some(old) = table.row_if_any(slot) else {
+                        continue;
+                    };
+                    self.row.clear();
+                    let changed =
+                        table
+                            .layout()
+                            .apply_patch(old, &mut Reader::new(patch), &mut self.row);
+                    (
+                        Some(slot),
+                        Some(&self.row[..]),
+                        changed.expect("the scan has read it"),
+                    )
+                }
+            };
+            table.foresee(slot, row, changed, key, &mut refilings);
+        }
+        refilings.fetch();
+    }
+}
+
+struct Scan<'a> {
+    world: &'a World,
+    prefetcher: Prefetcher<'a>,
+    records: usize,
+    /// The changes that concern a secondary index, by their position among the prefetcher's keys.
+    refiled: Group<(usize, Refiled<'a>)>,
+    key: &'a mut Vec<u8>,
+}
+
+#[derive(Clone, Copy)]
+enum Refiled<'a> {
+    Insert(&'a [u8]),
+    Update(&'a [u8]),
+    Delete,
+}
+
+impl<'a> Scan<'a> {
+    #[inline]
+    fn read(&mut self, mut batch: Reader<'a>, mut is_in_record: bool) -> Option<()> {
+        while !self.prefetcher.is_full() {
+            if !is_in_record {
+                self.read_cause(&mut batch)?;
+            }
+            let (kind, argument) = op::read(&mut batch).ok()?;
+            is_in_record = kind != op::END;
+            match kind {
+                op::END => {}
+                op::TAG => _ = batch.take(argument.into()).ok()?,
+                _ => self.read_operation(kind, TableId(argument), &mut batch)?,
+            }
+        }
         Some(())
     }
 
-    #[inline]
-    fn scan_record(&mut self, world: &World, batch: &mut Reader<'_>) -> Option<()> {
-        match Cause::read(&world.terms, batch).ok()?.0 {
-            Cause::Request { request, .. } => self.prefetcher.want_stream(world, request.stream),
-            Cause::Acknowledge(stream, _) => self.prefetcher.want_stream(world, stream),
-            Cause::Publish { .. } => return None,
-            _ => {}
-        }
-        for _ in 0..OPERATIONS_MAX {
-            let (kind, argument) = op::read(batch).ok()?;
-            match kind {
-                op::END => return Some(()),
-                op::TAG => _ = batch.take(argument.into()).ok()?,
-                _ => self.scan_operation(kind, world.store.table(TableId(argument))?, batch)?,
-            }
-        }
-        None
+    #[inline(always)]
+    fn read_cause(&mut self, batch: &mut Reader<'_>) -> Option<()> {
+        let terms = &self.world.terms;
+        let stream_of = |cause: Cause<'_>| match cause {
+            Cause::Request { request, .. } => Some(request.stream),
+            Cause::Acknowledge(stream, _) => Some(stream),
+            _ => None,
+        };
+        let stream = match Cause::is_short_request(batch.rest()) {
+            true => stream_of(Cause::read_short_request(terms, batch).ok()?.0),
+            false => stream_of(Cause::read(terms, batch).ok()?.0),
+        };
+        stream.inspect(|&stream| self.prefetcher.want_stream(stream));
+        self.records += 1;
+        Some(())
     }
 
-    #[inline]
-    fn scan_operation(&mut self, kind: u64, table: &Table, batch: &mut Reader<'_>) -> Option<()> {
+    #[inline(always)]
+    fn read_operation(&mut self, kind: u64, id: TableId, batch: &mut Reader<'a>) -> Option<()> {
+        let table = self.world.store.table(id)?;
         let layout = table.layout();
-        if kind == op::EVENT || kind == op::INSERT {
-            let row = layout.read_row(batch).ok()?;
-            if kind == op::INSERT {
-                let hash = table.hash(layout.key(row, &mut self.key));
-                self.prefetcher.burst.add(table.index_line(hash));
-                table.foresee(
-                    None,
-                    Some(row),
-                    ColumnMask::ALL,
-                    &mut self.key,
-                    |refiling| {
-                        self.refilings.push((table.def().id, refiling));
-                    },
-                );
+        let (key, change, changed) = match kind {
+            op::UPDATE => {
+                let (key, patch) = (layout.read_key(batch).ok()?, batch.rest());
+                (key, Refiled::Update(patch), layout.skip_patch(batch).ok()?)
             }
-            return Some(());
-        }
-        let key = layout.read_key(batch).ok()?;
-        let (effect, changed) = match kind {
-            op::UPDATE => (
-                Effect::Patch(FromEnd::of(batch)),
-                layout.skip_patch(batch).ok()?,
+            op::DELETE => (
+                layout.read_key(batch).ok()?,
+                Refiled::Delete,
+                ColumnMask::ALL,
             ),
-            _ => (Effect::Delete, ColumnMask::ALL),
+            op::INSERT => {
+                let row = layout.read_row(batch).ok()?;
+                (
+                    layout.key(row, self.key),
+                    Refiled::Insert(row),
+                    ColumnMask::ALL,
+                )
+            }
+            _ => return layout.read_row(batch).ok().map(drop),
         };
-        let refiles = changed.intersects(table.indexed_mask());
-        let effect = if refiles { effect } else { Effect::Nothing };
-        self.prefetcher.want_row(table, key, effect);
+        if changed.intersects(table.indexed_mask()) {
+            self.refiled.push((self.prefetcher.key_count(), change));
+        }
+        self.prefetcher.want_key(table, key);
         Some(())
     }
 }

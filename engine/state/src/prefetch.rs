@@ -1,84 +1,110 @@
-//! Fetches streams and rows some time before they are used, so that the thread works while its
-//! cache misses are served.
+//! Fetches a group of streams and rows before they are used, so that their cache misses overlap.
 //!
 //! One line tells where the next is: an index names a slot, and a stream points to its outcomes.
-//! So what is wanted goes one line deeper at each [`Prefetcher::advance`], and the caller does
-//! other work in between. Nothing here changes the world, and no wish is wrong.
+//! So there are three passes, each of which goes one line deeper for the whole group. Nothing here
+//! changes the world, and no wish is wrong.
 
 use crate::{Stream, World};
-use worldkeep_schema::{StreamId, TableId};
+use smallvec::SmallVec;
+use worldkeep_schema::StreamId;
 use worldkeep_store::{Burst, KeyHash, SlotId, Table};
 
-/// `T` is what its user remembers about a row.
-#[derive(Clone, Debug)]
-pub struct Prefetcher<T> {
-    /// Those whose place in the index was asked for last.
-    streams: Vec<KeyHash>,
-    rows: Vec<(TableId, KeyHash, T)>,
-    /// Those that were themselves asked for last.
-    stream_slots: Vec<SlotId>,
-    /// Every method only adds to this. Its user adds more, and fetches it after each step.
+pub struct Prefetcher<'w> {
+    world: &'w World,
+    streams: Group<StreamId>,
+    keys: Group<(&'w Table, KeyHash)>,
+    rows: Group<(&'w Table, SlotId)>,
+    /// Its user may add lines, which are fetched with those of the next pass.
     pub burst: Burst,
 }
 
-impl<T> Default for Prefetcher<T> {
-    fn default() -> Self {
+pub(crate) type Group<T> = SmallVec<[T; Prefetcher::GROUP]>;
+
+impl<'w> Prefetcher<'w> {
+    /// A pass over this many streams or rows takes longer than a miss, and their lines stay cached.
+    pub const GROUP: usize = 64;
+
+    #[inline]
+    pub fn new(world: &'w World) -> Self {
         Prefetcher {
-            streams: Vec::new(),
-            rows: Vec::new(),
-            stream_slots: Vec::new(),
+            world,
+            streams: Group::new(),
+            keys: Group::new(),
+            rows: Group::new(),
             burst: Burst::default(),
         }
     }
-}
 
-impl<T> Prefetcher<T> {
-    /// It takes two advances.
     #[inline]
-    pub fn want_stream(&mut self, world: &World, id: StreamId) {
-        let (hash, line) = world.streams.index_line(id);
-        self.burst.add(line);
-        self.streams.push(hash);
+    pub fn is_full(&self) -> bool {
+        self.streams.len().max(self.keys.len()) >= Self::GROUP
     }
 
-    /// It takes one advance.
     #[inline]
-    pub fn want_row(&mut self, table: &Table, key: &[u8], note: T) {
-        let hash = table.hash(key);
-        self.burst.add(table.index_line(hash));
-        self.rows.push((table.def().id, hash, note));
+    pub fn want_stream(&mut self, id: StreamId) {
+        self.streams.push(id);
     }
 
-    /// Shows the streams that have come, and where the rows that it now asks for most likely are.
     #[inline]
-    pub fn advance(
-        &mut self,
-        world: &World,
-        mut visit_stream: impl FnMut(&Stream, &mut Burst),
-        mut visit_row: impl FnMut(TableId, SlotId, T),
-    ) {
-        let streams = &world.streams;
-        for slot in self.stream_slots.drain(..) {
-            if let Some(stream) = streams.slab.get(slot) {
+    pub fn want_key(&mut self, table: &'w Table, key: &[u8]) {
+        self.keys.push((table, table.hash(key)));
+    }
+
+    /// The first pass: the lines that name the slots.
+    #[inline]
+    pub fn fetch_places(&mut self, mut visit: impl FnMut(StreamId, &mut Burst)) {
+        for &id in &self.streams {
+            self.burst.add(self.world.streams.likely_slot_line(id));
+            visit(id, &mut self.burst);
+        }
+        for &(table, hash) in &self.keys {
+            self.burst.add(table.index_line(hash));
+        }
+        self.burst.fetch();
+    }
+
+    /// The second pass: the slots.
+    #[inline]
+    pub fn fetch_slots(&mut self, mut visit: impl FnMut(StreamId, &mut Burst)) {
+        let streams = &self.world.streams;
+        for &id in &self.streams {
+            let line = streams.slab.line(streams.likely_slot(id));
+            self.burst.add(line);
+            self.burst.add(line.next());
+            visit(id, &mut self.burst);
+        }
+        self.rows.extend(self.keys.iter().map(|&(table, hash)| {
+            let slot = table.likely_slot(hash).unwrap_or(SlotId::NONE);
+            self.burst.add(table.row_line(slot));
+            (table, slot)
+        }));
+        self.burst.fetch();
+    }
+
+    /// The third pass: what the slots point to.
+    #[inline]
+    pub fn fetch_contents(&mut self, mut visit: impl FnMut(&Stream, &mut Burst)) {
+        let streams = &self.world.streams;
+        for &id in &self.streams {
+            if let Some(stream) = streams.slab.get(streams.likely_slot(id)) {
                 self.burst.add(stream.outcomes_line());
-                visit_stream(stream, &mut self.burst);
+                visit(stream, &mut self.burst);
             }
         }
-        for hash in self.streams.drain(..) {
-            if let Some(slot) = streams.likely_slot(hash) {
-                let line = streams.slab.line(slot);
-                self.burst.add(line);
-                self.burst.add(line.next());
-                self.stream_slots.push(slot);
-            }
+        for &(table, slot) in &self.rows {
+            table.want_long_row(slot, &mut self.burst);
         }
-        for (id, hash, note) in self.rows.drain(..) {
-            if let Some(table) = world.store.table(id)
-                && let Some(slot) = table.likely_slot(hash)
-            {
-                self.burst.add(table.row_line(slot));
-                visit_row(id, slot, note);
-            }
-        }
+        self.burst.fetch();
+    }
+
+    /// After the second pass: where each key's row most likely is.
+    #[inline]
+    pub(crate) fn rows(&self) -> &[(&'w Table, SlotId)] {
+        &self.rows
+    }
+
+    #[inline]
+    pub(crate) fn key_count(&self) -> usize {
+        self.keys.len()
     }
 }

@@ -154,25 +154,40 @@ impl<'a> Cause<'a> {
         }
     }
 
-    /// Also returns whether the record takes an offset.
-    #[inline]
-    pub(crate) fn read(
+    /// Nearly every record is one, so those who read many take it apart from the other causes.
+    #[inline(always)]
+    pub(crate) fn is_short_request(record: &[u8]) -> bool {
+        (record.first()).is_some_and(|header| header & SHORT_REQUEST != 0)
+    }
+
+    #[inline(always)]
+    pub(crate) fn read_short_request(
         terms: &Terms,
         reader: &mut Reader<'a>,
     ) -> Result<(Self, bool), DecodeError> {
         let header = reader.byte()?;
+        let (mut request, acknowledged, outcome) = read_ending(reader)?;
+        let stream = terms.lengthen((header % SHORT_REQUEST).into(), request.stream.0);
+        request.stream = stream.ok_or(DecodeError::BadInteger)?;
+        let cause = Cause::Request {
+            request,
+            acknowledged,
+            call: None,
+            outcome,
+        };
+        Ok((cause, header & TAKES_OFFSET != 0))
+    }
+
+    /// Also returns whether the record takes an offset.
+    pub(crate) fn read(
+        terms: &Terms,
+        reader: &mut Reader<'a>,
+    ) -> Result<(Self, bool), DecodeError> {
+        if Self::is_short_request(reader.rest()) {
+            return Self::read_short_request(terms, reader);
+        }
+        let header = reader.byte()?;
         let cause = match header & !TAKES_OFFSET {
-            kind @ SHORT_REQUEST.. => {
-                let (mut request, acknowledged, outcome) = read_ending(reader)?;
-                let stream = terms.lengthen((kind - SHORT_REQUEST).into(), request.stream.0);
-                request.stream = stream.ok_or(DecodeError::BadInteger)?;
-                Cause::Request {
-                    request,
-                    acknowledged,
-                    call: None,
-                    outcome,
-                }
-            }
             TIME => Cause::Time(Codec::decode(reader)?),
             REQUEST => {
                 let call = Codec::decode(reader)?;
@@ -220,9 +235,12 @@ fn write_ending(request: RequestId, acknowledged: u64, outcome: &[u8], out: &mut
     write_bytes(out, outcome);
 }
 
-#[inline]
+#[inline(always)]
 fn read_ending<'a>(reader: &mut Reader<'a>) -> Result<(RequestId, u64, &'a [u8]), DecodeError> {
-    let request = RequestId::decode(reader)?;
+    let request = RequestId {
+        stream: StreamId(reader.varint()?),
+        sequence: reader.varint()?,
+    };
     let acknowledged = request.sequence.checked_sub(reader.varint()?);
     Ok((
         request,
@@ -244,7 +262,7 @@ pub(crate) mod op {
     pub(crate) const TAG: u64 = 5;
 
     /// The kind, and what is above it.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn read(reader: &mut Reader<'_>) -> Result<(u64, u16), DecodeError> {
         let header = reader.varint()?;
         let argument = u16::try_from(header >> KIND_BITS).or(Err(DecodeError::BadInteger))?;

@@ -10,11 +10,10 @@ use crate::system::{RUNS, is_system};
 use crate::{Applied, Cause, Receipt, RecordError, Status, World};
 use worldkeep_schema::short::append;
 use worldkeep_schema::{ColumnMask, DecodeError, Outcome, Reader, TableId, TableKind};
-use worldkeep_store::{SlotId, Table};
+use worldkeep_store::{SlotId, Store, Table};
 
 impl World {
     /// Applies the record at the front of `batch`, and describes it in `applied`.
-    #[inline]
     pub fn apply_next(
         &mut self,
         batch: &mut Reader<'_>,
@@ -22,7 +21,33 @@ impl World {
     ) -> Result<(), RecordError> {
         applied.clear();
         applied.lookahead.before_record(self, batch.rest());
-        let (cause, takes_offset) = Cause::read(&self.terms, batch)?;
+        // Each arm gets its own copy of the code, and the first has none for other causes.
+        match Cause::is_short_request(batch.rest()) {
+            true => self.apply_record(
+                Cause::read_short_request(&self.terms, batch)?,
+                batch,
+                applied,
+            ),
+            false => self.apply_other_record(batch, applied),
+        }
+    }
+
+    #[inline(never)]
+    fn apply_other_record(
+        &mut self,
+        batch: &mut Reader<'_>,
+        applied: &mut Applied,
+    ) -> Result<(), RecordError> {
+        self.apply_record(Cause::read(&self.terms, batch)?, batch, applied)
+    }
+
+    #[inline(always)]
+    fn apply_record(
+        &mut self,
+        (cause, takes_offset): (Cause<'_>, bool),
+        batch: &mut Reader<'_>,
+        applied: &mut Applied,
+    ) -> Result<(), RecordError> {
         if takes_offset {
             applied.offset = Some(self.offset().next());
         }
@@ -64,7 +89,7 @@ impl World {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn describe_cause(&self, cause: &Cause<'_>, applied: &mut Applied) -> Result<(), RecordError> {
         if let Cause::Request { call, .. } = *cause {
             applied.call = call;
@@ -123,37 +148,33 @@ impl World {
         applied: &mut Applied,
     ) -> Result<(), RecordError> {
         loop {
+            let operation = reader.rest();
             let (kind, argument) = op::read(reader)?;
             match kind {
                 op::END => return Ok(()),
                 op::TAG => applied.set_tag(reader.take(argument.into())?),
-                kind => self.apply_operation(kind, TableId(argument), reader, applied)?,
+                op::EVENT => {
+                    let id = TableId(argument);
+                    let table = table_to_change(&mut self.store, id, TableKind::Events, applied)?;
+                    applied.push_event(id, table.layout().read_row(reader)?);
+                }
+                kind => {
+                    let likely = applied.lookahead.before_change(self, operation);
+                    self.apply_change(kind, (TableId(argument), likely), reader, applied)?;
+                }
             }
         }
     }
 
-    #[inline]
-    fn apply_operation(
+    #[inline(always)]
+    fn apply_change(
         &mut self,
         kind: u64,
-        id: TableId,
+        (id, likely): (TableId, SlotId),
         reader: &mut Reader<'_>,
         applied: &mut Applied,
     ) -> Result<(), RecordError> {
-        let wanted = if kind == op::EVENT {
-            TableKind::Events
-        } else {
-            TableKind::Rows
-        };
-        let table = self
-            .store
-            .table_mut(id)
-            .filter(|table| table.def().kind == wanted);
-        let table =
-            table.ok_or_else(|| mismatch(format!("there is no table {id} of this kind")))?;
-        if applied.offset.is_none() && !is_system(id) {
-            return Err(mismatch("it changes a row and takes no offset"));
-        }
+        let table = table_to_change(&mut self.store, id, TableKind::Rows, applied)?;
         let old_start = applied.bytes.len();
         let (mut new_start, mut columns) = (old_start, ColumnMask::ALL);
         match kind {
@@ -166,25 +187,20 @@ impl World {
                 append(&mut applied.bytes, row);
             }
             op::UPDATE => {
-                let slot = keep_old_row(table, reader, applied)?;
+                let (slot, old) = keep_old_row(table, likely, reader, applied)?;
                 new_start = applied.bytes.len();
-                columns =
-                    table
-                        .layout()
-                        .apply_patch(table.row(slot), reader, &mut applied.bytes)?;
+                columns = table
+                    .layout()
+                    .apply_patch(old, reader, &mut applied.bytes)?;
                 if columns.intersects(table.key_mask()) {
                     return Err(mismatch(format!("it changes a key of table {id}")));
                 }
                 table.replace(slot, &applied.bytes[new_start..], columns);
             }
             op::DELETE => {
-                let slot = keep_old_row(table, reader, applied)?;
+                let (slot, _) = keep_old_row(table, likely, reader, applied)?;
                 new_start = applied.bytes.len();
                 table.remove(slot);
-            }
-            op::EVENT => {
-                applied.push_event(id, table.layout().read_row(reader)?);
-                return Ok(());
             }
             other => return Err(DecodeError::UnknownVariant(other).into()),
         }
@@ -203,15 +219,32 @@ impl World {
     }
 }
 
-#[inline]
-fn keep_old_row(
-    table: &Table,
+#[inline(always)]
+fn table_to_change<'a>(
+    store: &'a mut Store,
+    id: TableId,
+    kind: TableKind,
+    applied: &Applied,
+) -> Result<&'a mut Table, RecordError> {
+    let table = store.table_mut(id).filter(|table| table.def().kind == kind);
+    let table = table.ok_or_else(|| mismatch(format!("there is no table {id} of this kind")))?;
+    if applied.offset.is_none() && !is_system(id) {
+        return Err(mismatch("it changes a row and takes no offset"));
+    }
+    Ok(table)
+}
+
+#[inline(always)]
+fn keep_old_row<'a>(
+    table: &'a Table,
+    likely: SlotId,
     reader: &mut Reader<'_>,
     applied: &mut Applied,
-) -> Result<SlotId, RecordError> {
+) -> Result<(SlotId, &'a [u8]), RecordError> {
     let key = table.layout().read_key(reader)?;
-    let (slot, row) = (table.find_row(key, table.hash(key)))
+    let found = table.row_with_key(likely, key).map(|row| (likely, row));
+    let (slot, row) = (found.or_else(|| table.find_row(key, table.hash(key))))
         .ok_or_else(|| mismatch(format!("a row of `{}` is missing", table.def().name)))?;
     append(&mut applied.bytes, row);
-    Ok(slot)
+    Ok((slot, row))
 }

@@ -4,16 +4,19 @@ use crate::stream::{IDLE_BYTES, KEPT_ROOM_FACTOR};
 use crate::{Attachment, Session, Stream, World};
 use std::collections::BTreeSet;
 use worldkeep_schema::{Codec, Identity, StreamId};
-use worldkeep_store::{CacheLine, KeyHash, Slab, SlotId, SlotIndex};
+use worldkeep_store::{CacheLine, Slab, SlotId, SlotIndex};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A stream and its holder, their entries in the four indexes, and the least room for outcomes.
 pub(crate) const STREAM_BYTES: usize = 224 + IDLE_BYTES;
+const LIKELY_SLOTS_MAX: usize = 1 << 20;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Streams {
     pub(crate) slab: Slab<Stream>,
     by_id: SlotIndex,
+    /// By the low bits of an id. Ids are issued one after another, so few streams in use share those.
+    likely_slots: Vec<SlotId>,
     by_attachment: SlotIndex,
     by_owner: BTreeSet<(Identity, StreamId)>,
     holders: Slab<Holder>,
@@ -37,23 +40,60 @@ impl Streams {
         self.checksum
     }
 
-    #[inline]
-    pub(crate) fn find(&self, id: StreamId) -> Option<SlotId> {
-        self.by_id.find(&id.0.to_le_bytes(), |slot| {
-            self.slab[slot].session.stream == id
-        })
+    #[inline(always)]
+    pub(crate) fn find(&self, id: StreamId) -> Option<(SlotId, &Stream)> {
+        let slot = self.likely_slot(id);
+        match self.slab.get(slot) {
+            Some(stream) if stream.session.stream == id => Some((slot, stream)),
+            _ => self.search(id),
+        }
+    }
+
+    #[cold]
+    fn search(&self, id: StreamId) -> Option<(SlotId, &Stream)> {
+        let is_it = |slot| self.slab[slot].session.stream == id;
+        let slot = self.by_id.find(&id.0.to_le_bytes(), is_it)?;
+        Some((slot, &self.slab[slot]))
+    }
+
+    /// As [`Streams::find`], for a stream that is in use and will soon be looked for again.
+    #[inline(always)]
+    pub(crate) fn find_and_remember(&mut self, id: StreamId) -> Option<SlotId> {
+        let (slot, _) = self.find(id)?;
+        if slot != self.likely_slot(id) {
+            self.remember(id, slot);
+        }
+        Some(slot)
+    }
+
+    #[cold]
+    fn remember(&mut self, id: StreamId, slot: SlotId) {
+        let wanted = (2 * self.slab.len())
+            .next_power_of_two()
+            .min(LIKELY_SLOTS_MAX);
+        if !(wanted..=2 * wanted).contains(&self.likely_slots.len()) {
+            let likely = (0..wanted as u64).map(|id| self.likely_slot(StreamId(id)));
+            self.likely_slots = likely.collect();
+        }
+        let position = self.likely_position(id);
+        self.likely_slots[position] = slot;
     }
 
     #[inline]
-    pub(crate) fn index_line(&self, id: StreamId) -> (KeyHash, CacheLine) {
-        let hash = self.by_id.hash(&id.0.to_le_bytes());
-        (hash, self.by_id.line(hash))
+    fn likely_position(&self, id: StreamId) -> usize {
+        id.0 as usize & self.likely_slots.len().wrapping_sub(1)
     }
 
-    /// It reads only the index.
     #[inline]
-    pub(crate) fn likely_slot(&self, hash: KeyHash) -> Option<SlotId> {
-        self.by_id.find_hashed(hash, |_| true)
+    pub(crate) fn likely_slot_line(&self, id: StreamId) -> CacheLine {
+        let slot = self.likely_slots.get(self.likely_position(id));
+        slot.map(CacheLine::of).unwrap_or_default()
+    }
+
+    #[inline]
+    pub(crate) fn likely_slot(&self, id: StreamId) -> SlotId {
+        let slot = self.likely_slots.get(self.likely_position(id));
+        slot.copied().unwrap_or(SlotId::NONE)
     }
 
     pub(crate) fn attached_as(&self, attachment: Attachment) -> Option<&Stream> {
@@ -102,6 +142,7 @@ impl Streams {
         self.checksum = self.checksum.wrapping_add(whole_checksum(&stream));
         self.kept_bytes += stream.kept_bytes();
         let slot = self.slab.insert(stream);
+        self.remember(session.stream, slot);
         self.by_id.insert(&session.stream.0.to_le_bytes(), slot);
         self.by_attachment
             .insert(&attachment_key(session.attachment), slot);
@@ -110,7 +151,7 @@ impl Streams {
     }
 
     pub(crate) fn remove(&mut self, id: StreamId) -> Option<Stream> {
-        let slot = self.find(id)?;
+        let (slot, _) = self.find(id)?;
         let stream = self.slab.remove(slot);
         self.checksum = self.checksum.wrapping_sub(whole_checksum(&stream));
         self.kept_bytes -= stream.kept_bytes();

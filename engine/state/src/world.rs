@@ -189,7 +189,7 @@ impl World {
 
     #[inline]
     pub fn stream(&self, id: StreamId) -> Option<&Stream> {
-        self.streams.find(id).map(|slot| &self.streams.slab[slot])
+        self.streams.find(id).map(|(_, stream)| stream)
     }
 
     /// The stream whose latest attachment is this one.
@@ -268,7 +268,7 @@ impl World {
     }
 
     /// Shared by the primary, which passes its undo, and by replay.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn apply_cause(
         &mut self,
         cause: &Cause<'_>,
@@ -361,8 +361,10 @@ impl World {
     }
 
     #[inline]
-    pub(crate) fn stream_slot(&self, id: StreamId) -> Result<SlotId, RecordError> {
-        self.streams.find(id).ok_or_else(|| no_stream(id))
+    pub(crate) fn stream_slot(&mut self, id: StreamId) -> Result<SlotId, RecordError> {
+        self.streams
+            .find_and_remember(id)
+            .ok_or_else(|| no_stream(id))
     }
 }
 
@@ -400,6 +402,7 @@ fn bad_arguments(call: &CallDef, arguments: &[u8], error: DecodeError) -> Refusa
     })
 }
 
+#[cold]
 fn no_stream(id: StreamId) -> RecordError {
     mismatch(format!("there is no stream {id}"))
 }

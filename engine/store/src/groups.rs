@@ -49,9 +49,31 @@ pub(crate) enum Passage {
     OutOf(SlotId),
 }
 
-impl Passage {
-    /// How many lines deep [`Groups::want`] goes.
-    pub(crate) const DEPTH: u8 = 4;
+/// Coming changes to such indexes.
+#[derive(Default)]
+pub struct Refilings<'a>(pub(crate) SmallVec<[(&'a Groups, Passage); 128]>);
+
+impl Refilings<'_> {
+    /// Fetches the memory that they will touch.
+    pub fn fetch(&self) {
+        fetch(self.0.iter().copied());
+    }
+}
+
+/// Goes one line deeper in each pass, and reads those before it. Any passage is harmless.
+#[inline]
+fn fetch<'a>(passages: impl Iterator<Item = (&'a Groups, Passage)> + Clone) {
+    let mut burst = Burst::default();
+    for depth in 0..4 {
+        for (groups, passage) in passages.clone() {
+            let line = match passage {
+                Passage::Into(hash) => groups.line_into(hash, depth),
+                Passage::OutOf(slot) => groups.line_out_of(slot, depth, &mut burst),
+            };
+            line.inspect(|&line| burst.add(line));
+        }
+        burst.fetch();
+    }
 }
 
 impl Groups {
@@ -166,14 +188,8 @@ impl Groups {
         if self.postponed.is_empty() {
             return;
         }
-        let mut burst = Burst::default();
         let mut postponed = std::mem::take(&mut self.postponed);
-        for depth in 0..Passage::DEPTH {
-            for change in &postponed {
-                self.want(change.passage(), depth, &mut burst);
-            }
-            burst.fetch();
-        }
+        fetch(postponed.iter().map(|change| (&*self, change.passage())));
         for change in postponed.drain(..) {
             match change {
                 Change::Insert(slot, hash, key) => self.insert_hashed(&key, hash, slot),
@@ -181,16 +197,6 @@ impl Groups {
             }
         }
         self.postponed = postponed;
-    }
-
-    /// Adds the lines at this depth, and reads those before them. Any passage is harmless.
-    #[inline]
-    pub(crate) fn want(&self, passage: Passage, depth: u8, burst: &mut Burst) {
-        let line = match passage {
-            Passage::Into(hash) => self.line_into(hash, depth),
-            Passage::OutOf(slot) => self.line_out_of(slot, depth, burst),
-        };
-        line.inspect(|&line| burst.add(line));
     }
 
     #[inline]

@@ -15,6 +15,11 @@ const VACANT_SLOTS_MIN: usize = 1024;
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
 pub struct SlotId(pub u32);
 
+impl SlotId {
+    /// No slab has it.
+    pub const NONE: SlotId = SlotId(u32::MAX);
+}
+
 /// Items in slots. A capture reads them as they were when it began, while they go on changing.
 ///
 /// Using a vacant slot panics, except through [`Slab::get`].

@@ -37,8 +37,8 @@ impl Intake {
     }
 
     #[inline]
-    pub(crate) fn get(&self, position: usize) -> Option<&[u8]> {
-        self.pieces.get(position).map(|waiting| &waiting.inputs[..])
+    pub(crate) fn pieces(&self) -> impl Iterator<Item = &[u8]> {
+        self.pieces.iter().map(|waiting| &waiting.inputs[..])
     }
 
     /// The load clock when the oldest came.

@@ -262,12 +262,10 @@ impl Writer {
         reading: Reading,
         mut take: impl FnMut(&mut Self, &mut Reader<'_>, Duration) -> Result<(), DecodeError>,
     ) -> usize {
-        self.lead.foresight.begin_slice();
         let uses_accounts = self.charges_each_call() || !self.lead.turns.players().is_empty();
         let (mut count, mut has_room) = (0, count_max > 0);
         while has_room && let Some(Waiting { inputs, since }) = self.lead.intake.pop() {
             let mut reader = Reader::new(&inputs);
-            self.lead.foresight.begin_piece();
             while has_room && !reader.is_empty() {
                 let coming = Coming {
                     rest_of_piece: reader.rest(),

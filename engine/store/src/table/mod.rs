@@ -7,7 +7,7 @@ mod redefinition;
 pub use loading::LoadError;
 pub use redefinition::IndexProgress;
 
-use crate::groups::Passage;
+use crate::groups::{Passage, Refilings};
 use crate::index::{Index, Indexed};
 use crate::paged::PAGE_LENGTH;
 use crate::small_bytes::SmallBytes;
@@ -19,6 +19,9 @@ use worldkeep_schema::{
     ColumnMask, DecodeError, IndexDef, IndexKind, Reader, RowLayout, TableDef, write_bytes,
 };
 use xxhash_rust::xxh3::xxh3_64;
+
+/// The processor follows a longer one by itself.
+const PREFETCHED_ROW_BYTES_MAX: usize = 256;
 
 /// Keys and values to look for may be any bytes; those that are not valid find nothing. Rows to
 /// write must pass [`RowLayout::check`]. An index is named by its position in the definition.
@@ -43,19 +46,6 @@ pub struct Table {
     /// The rows that are too long to lie in their slots.
     long_row_bytes: usize,
     scratch: Vec<u8>,
-}
-
-/// A coming change to a secondary index, whose memory is being fetched a line at a time.
-#[derive(Clone, Copy, Debug)]
-pub struct Refiling {
-    index: u8,
-    depth: u8,
-    passage: Passage,
-}
-
-impl Refiling {
-    /// How many lines there are, each found through the one before.
-    pub const DEPTH: u8 = Passage::DEPTH;
 }
 
 fn columns_of<'a>(indexes: impl Iterator<Item = &'a IndexDef>) -> ColumnMask {
@@ -198,43 +188,38 @@ impl Table {
         self.rows.line(slot)
     }
 
-    /// Shows what the hash indexes must do to take out the row in `slot` and put in `row`.
+    /// A long row lies outside its slot, which this reads.
     #[inline]
-    pub fn foresee(
-        &self,
+    pub fn want_long_row(&self, slot: SlotId, burst: &mut Burst) {
+        if self.long_row_bytes > 0
+            && let Some(row) = self.row_if_any(slot)
+        {
+            burst.add_whole(&row[..row.len().min(PREFETCHED_ROW_BYTES_MAX)]);
+        }
+    }
+
+    /// Adds what the hash indexes must do to take out the row in `slot` and put in `row`.
+    #[inline]
+    pub fn foresee<'a>(
+        &'a self,
         slot: Option<SlotId>,
         row: Option<&[u8]>,
         changed: ColumnMask,
         key: &mut Vec<u8>,
-        mut visit: impl FnMut(Refiling),
+        refilings: &mut Refilings<'a>,
     ) {
-        for (index, position) in self.indexes.iter().zip(0..=u8::MAX) {
+        for index in &self.indexes {
             let Some(groups) = index.groups().filter(|_| index.mask.intersects(changed)) else {
                 continue;
             };
-            let into = row.map(|row| {
+            if let Some(slot) = slot {
+                refilings.0.push((groups, Passage::OutOf(slot)));
+            }
+            if let Some(row) = row {
                 index.write_key(&self.layout, row, key);
-                Passage::Into(groups.hash(key))
-            });
-            for passage in slot.map(Passage::OutOf).into_iter().chain(into) {
-                visit(Refiling {
-                    index: position,
-                    depth: 0,
-                    passage,
-                });
+                refilings.0.push((groups, Passage::Into(groups.hash(key))));
             }
         }
-    }
-
-    /// Adds the next lines, and returns whether more will follow from them.
-    #[inline]
-    pub fn want_refiling(&self, refiling: &mut Refiling, burst: &mut Burst) -> bool {
-        let index = self.indexes.get(usize::from(refiling.index));
-        if let Some(groups) = index.and_then(Index::groups) {
-            groups.want(refiling.passage, refiling.depth, burst);
-        }
-        refiling.depth += 1;
-        refiling.depth < Refiling::DEPTH
     }
 
     #[inline]
@@ -245,6 +230,13 @@ impl Table {
     #[inline]
     pub fn row_if_any(&self, slot: SlotId) -> Option<&[u8]> {
         self.rows.get(slot).map(|row| &row[..])
+    }
+
+    /// Tries a slot in which the key's row may be. Any slot is harmless.
+    #[inline(always)]
+    pub fn row_with_key(&self, slot: SlotId, key: &[u8]) -> Option<&[u8]> {
+        let row = &self.rows.get(slot)?[..];
+        self.layout.has_key(row, key).then_some(row)
     }
 
     /// Every row, in an order that may differ between replicas.

@@ -47,13 +47,18 @@ impl KeyArguments {
     }
 
     #[inline]
-    pub(super) fn want_rows(&self, world: &World, call: &CallInput<'_>, out: &mut Prefetcher<()>) {
+    pub(super) fn want_rows<'w>(
+        &self,
+        world: &'w World,
+        call: &CallInput<'_>,
+        out: &mut Prefetcher<'w>,
+    ) {
         let habit = self.0.get(call.call.0 as usize);
         if let Some(Habit { keys, .. }) = habit.filter(|habit| !habit.keys.is_empty()) {
             for_each_value(world, call, |path, value| {
                 let tables = keys.iter().filter(|key| key.0 == path);
                 for table in tables.filter_map(|key| world.table(key.1)) {
-                    out.want_row(table, value, ());
+                    out.want_key(table, value);
                 }
             });
         }

@@ -1,4 +1,4 @@
-//! Reads ahead in the queue, and fetches what the coming calls are likely to touch.
+//! Reads a group of calls ahead in the queue, and fetches what they are likely to touch.
 //!
 //! Which rows a call reads is up to the game, so the writer guesses: those that the same stream's
 //! latest calls read, and those that the call's arguments name. A wrong guess costs a few
@@ -15,28 +15,17 @@ use trails::Trails;
 use worldkeep_schema::Reader;
 use worldkeep_state::{CacheLine, CallInput, Hints, Prefetcher, Transaction, World};
 
-/// Running this many calls takes longer than a cache miss.
-const CALLS_PER_STEP: usize = 8;
-/// A stream's place in the index, the stream, and then what it leads to.
-const STEPS: usize = 3;
+/// Other threads wrote the inputs, so about a group's worth of them is fetched too.
+const INPUT_BYTES_AHEAD: usize = 32 * Prefetcher::GROUP;
 
 #[derive(Default)]
 pub(crate) struct Foresight {
     trails: Trails,
     key_arguments: KeyArguments,
-    prefetcher: Prefetcher<()>,
     /// How many inputs have been scanned and not run.
     inputs_ahead: usize,
-    inputs_until_step: usize,
-    /// `None` once the scan has met anything but a call. It starts again behind that.
-    unscanned: Option<Place>,
-}
-
-#[derive(Clone, Copy)]
-struct Place {
-    /// 0 is the piece that is being run, and 1 the first in the queue.
-    piece: usize,
-    bytes_left: usize,
+    /// What they were scanned for.
+    will_run: bool,
 }
 
 /// The inputs that have not run.
@@ -51,57 +40,18 @@ pub(crate) struct Coming<'a> {
 }
 
 impl<'a> Coming<'a> {
-    #[inline]
-    fn piece(self, piece: usize) -> Option<&'a [u8]> {
-        match piece {
-            0 => Some(self.rest_of_piece),
-            _ => self.intake.get(piece - 1),
-        }
-    }
-
-    /// Moves `place` past the next input. `None` at the end, or if that is no call.
-    #[inline]
-    fn next_call(self, place: &mut Place) -> Option<CallInput<'a>> {
-        if place.bytes_left == 0 {
-            place.piece += 1;
-            place.bytes_left = self.piece(place.piece)?.len();
-            if let Some(line) = self.piece(place.piece + 1).map(CacheLine::of) {
-                line.prefetch();
-                line.next().prefetch();
-            }
-        }
-        let piece = self.piece(place.piece)?;
-        let mut reader = Reader::new(&piece[piece.len().checked_sub(place.bytes_left)?..]);
-        let call = CallInput::read(&mut reader).ok()?;
-        place.bytes_left = reader.rest().len();
-        call
+    fn pieces(self) -> impl Iterator<Item = &'a [u8]> {
+        std::iter::once(self.rest_of_piece).chain(self.intake.pieces())
     }
 }
 
 impl Foresight {
-    pub(crate) fn begin_slice(&mut self) {
-        self.inputs_ahead = 0;
-    }
-
-    pub(crate) fn begin_piece(&mut self) {
-        if let Some(place) = &mut self.unscanned {
-            place.piece = place.piece.saturating_sub(1);
-        }
-    }
-
     #[inline]
     pub(crate) fn before_input(&mut self, coming: Coming<'_>, world: &World) {
-        if self.inputs_ahead == 0 {
-            self.unscanned = Some(Place {
-                piece: 0,
-                bytes_left: coming.rest_of_piece.len(),
-            });
-            (0..STEPS).for_each(|_| self.step(coming, world));
-        } else if self.inputs_until_step == 0 {
-            self.step(coming, world);
+        if self.inputs_ahead == 0 || self.will_run != coming.will_run {
+            self.look(coming, world);
         }
         self.inputs_ahead = self.inputs_ahead.saturating_sub(1);
-        self.inputs_until_step -= 1;
     }
 
     #[inline]
@@ -118,34 +68,54 @@ impl Foresight {
         });
     }
 
-    fn step(&mut self, coming: Coming<'_>, world: &World) {
-        self.inputs_until_step = CALLS_PER_STEP;
-        self.prefetcher.advance(
-            world,
-            |stream, burst| {
-                if coming.will_run {
-                    self.trails.want_rows(stream.session().stream, world, burst);
-                }
-                if let Some(lines) = coming.accounts {
-                    lines.want_account(Payer::Player(stream.owner()), burst);
-                }
-            },
-            |_, _, ()| {},
-        );
-        while self.inputs_ahead < (STEPS + 1) * CALLS_PER_STEP
-            && let Some(place) = &mut self.unscanned
-        {
-            let Some(call) = coming.next_call(place) else {
-                self.unscanned = None;
+    /// A group ends before anything but a call.
+    #[inline(never)]
+    fn look(&mut self, coming: Coming<'_>, world: &World) {
+        (self.inputs_ahead, self.will_run) = (0, coming.will_run);
+        let (mut prefetcher, mut bytes_left) = (Prefetcher::new(world), INPUT_BYTES_AHEAD);
+        for piece in coming.pieces() {
+            prefetcher
+                .burst
+                .add_whole(&piece[..piece.len().min(bytes_left)]);
+            bytes_left = bytes_left.saturating_sub(piece.len());
+            if bytes_left == 0 {
                 break;
-            };
-            self.inputs_ahead += 1;
-            self.prefetcher.want_stream(world, call.stream);
-            if coming.will_run {
-                self.trails.want(call.stream, &mut self.prefetcher.burst);
-                (self.key_arguments).want_rows(world, &call, &mut self.prefetcher);
             }
         }
-        self.prefetcher.burst.fetch();
+        prefetcher.burst.fetch();
+        'scan: for mut piece in coming.pieces().map(Reader::new) {
+            while !piece.is_empty() {
+                let Ok(Some(call)) = CallInput::read(&mut piece) else {
+                    break 'scan;
+                };
+                self.inputs_ahead += 1;
+                prefetcher.want_stream(call.stream);
+                if coming.will_run {
+                    (self.key_arguments).want_rows(world, &call, &mut prefetcher);
+                }
+                if prefetcher.is_full() {
+                    break 'scan;
+                }
+            }
+        }
+        let trails = coming.will_run.then_some(&self.trails);
+        prefetcher.fetch_places(|stream, burst| {
+            burst.add(trails.map_or(CacheLine::default(), |it| it.line(stream)))
+        });
+        prefetcher.fetch_slots(|stream, burst| {
+            if let Some(trails) = trails {
+                (trails.rows(stream, world))
+                    .for_each(|(table, slot)| burst.add(table.row_line(slot)));
+            }
+        });
+        prefetcher.fetch_contents(|stream, burst| {
+            if let Some(trails) = trails {
+                (trails.rows(stream.session().stream, world))
+                    .for_each(|(table, slot)| table.want_long_row(slot, burst));
+            }
+            if let Some(lines) = coming.accounts {
+                lines.want_account(Payer::Player(stream.owner()), burst);
+            }
+        });
     }
 }

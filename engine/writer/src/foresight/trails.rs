@@ -2,7 +2,7 @@
 //! ones, such as the player's own.
 
 use worldkeep_schema::{StreamId, TableId};
-use worldkeep_state::{Burst, CacheLine, Found, Hints, RowPlace, World};
+use worldkeep_state::{CacheLine, Found, Hints, RowPlace, SlotId, Table, World};
 
 const PAGE_TRAILS: usize = 1 << 11;
 /// 32 MiB in all. With more streams in use than fit, some overwrite each other's.
@@ -72,18 +72,18 @@ impl Trails {
     }
 
     #[inline]
-    pub(super) fn want(&self, stream: StreamId, burst: &mut Burst) {
-        (self.get(stream)).inspect(|&trail| burst.add(CacheLine::of(trail)));
+    pub(super) fn line(&self, stream: StreamId) -> CacheLine {
+        self.get(stream).map(CacheLine::of).unwrap_or_default()
     }
 
-    /// Reads the trail, so it comes some time after [`Trails::want`].
     #[inline]
-    pub(super) fn want_rows(&self, stream: StreamId, world: &World, burst: &mut Burst) {
-        for RowPlace { table, slot } in self.hints(stream) {
-            if let Some(table) = world.store().table(table) {
-                burst.add(table.row_line(slot));
-            }
-        }
+    pub(super) fn rows<'w>(
+        &self,
+        stream: StreamId,
+        world: &'w World,
+    ) -> impl Iterator<Item = (&'w Table, SlotId)> {
+        let places = self.get(stream).map_or(&[][..], |Trail(hints)| hints);
+        (places.iter()).map_while(|place| Some((world.store().table(place.table)?, place.slot)))
     }
 
     #[inline]
