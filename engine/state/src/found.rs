@@ -5,6 +5,10 @@ use worldkeep_schema::TableId;
 use worldkeep_store::{KeyHash, SlotId, Table};
 
 const READS_NOTED_MAX: usize = 8;
+/// Tables whose ids differ by this share a cursor. It is prime, since the engine's ids are round.
+const CURSORS: usize = 31;
+/// A sweep may pass over a few slots, which are vacant or whose rows it leaves alone.
+const STRIDE_MAX: u32 = 4;
 
 /// Where a row once was.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -31,13 +35,48 @@ pub struct Found {
     pub(crate) hints: Hints,
     /// A bit for each hint that a read has used.
     hints_used: u8,
-    reads: Vec<(RowPlace, KeyHash)>,
+    reads: Vec<RowPlace>,
+    /// They outlive the transaction, since a sweep may go on in the next.
+    cursors: [Cursor; CURSORS],
+}
+
+/// The row of a table that was found last.
+#[derive(Clone, Copy, Debug, Default)]
+struct Cursor {
+    slot: SlotId,
+    /// Whether it lay just behind the one before it.
+    is_sweeping: bool,
+}
+
+impl Cursor {
+    #[inline(always)]
+    fn sweep_to<'a>(&mut self, table: &'a Table, key: &[u8]) -> Option<&'a [u8]> {
+        if !self.is_sweeping {
+            return None;
+        }
+        (1..STRIDE_MAX + 1)
+            .find_map(|stride| self.move_to(SlotId(self.slot.0.wrapping_add(stride)), table, key))
+    }
+
+    #[inline(always)]
+    fn move_to<'a>(&mut self, slot: SlotId, table: &'a Table, key: &[u8]) -> Option<&'a [u8]> {
+        table.row_with_key(slot, key).inspect(|_| self.slot = slot)
+    }
+
+    #[inline(always)]
+    fn search<'a>(&mut self, table: &'a Table, key: &[u8], hash: KeyHash) -> Option<&'a [u8]> {
+        self.is_sweeping = false;
+        let (slot, row) = table.find_row(key, hash)?;
+        let is_sweeping = (1..=STRIDE_MAX).contains(&slot.0.wrapping_sub(self.slot.0));
+        *self = Cursor { slot, is_sweeping };
+        Some(row)
+    }
 }
 
 impl Found {
     /// The first few rows that were read and had no hint.
     #[inline]
-    pub fn unhinted_reads(&self) -> &[(RowPlace, KeyHash)] {
+    pub fn unhinted_reads(&self) -> &[RowPlace] {
         &self.reads
     }
 
@@ -55,47 +94,52 @@ impl Found {
         self.reads.clear();
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn read<'a>(&mut self, table: &'a Table, key: &[u8]) -> Option<&'a [u8]> {
+        let id = table.def().id;
+        let cursor = &mut self.cursors[usize::from(id.0) % CURSORS];
         for (bit, hint) in self.hints.iter().enumerate() {
-            if let Some(row) = hint.row(table, key) {
+            if hint.table == id
+                && let Some(row) = cursor.move_to(hint.slot, table, key)
+            {
                 self.hints_used |= 1 << bit;
                 return Some(row);
             }
         }
-        let hash = table.hash(key);
-        let (slot, row) = table.find_row(key, hash)?;
+        let row = match cursor.sweep_to(table, key) {
+            Some(row) => row,
+            None => cursor.search(table, key, table.hash(key))?,
+        };
         if self.reads.len() < READS_NOTED_MAX {
-            let table = table.def().id;
-            self.reads.push((RowPlace { table, slot }, hash));
+            self.reads.push(RowPlace {
+                table: id,
+                slot: cursor.slot,
+            });
         }
         Some(row)
     }
 
-    /// A row that is written has mostly been read before.
-    #[inline]
-    pub(crate) fn to_write<'a>(&self, table: &'a Table, key: &[u8]) -> Option<(SlotId, &'a [u8])> {
-        for (place, _) in &self.reads {
-            if let Some(row) = place.row(table, key) {
-                return Some((place.slot, row));
-            }
-        }
-        for place in &self.hints {
-            if let Some(row) = place.row(table, key) {
-                return Some((place.slot, row));
-            }
-        }
-        table.find_row(key, table.hash(key))
-    }
-}
-
-impl RowPlace {
+    /// A row that is written is mostly the one of its table that was read last.
     #[inline(always)]
-    fn row<'a>(self, table: &'a Table, key: &[u8]) -> Option<&'a [u8]> {
-        if self.table != table.def().id {
-            return None;
+    pub(crate) fn for_write<'a>(
+        &mut self,
+        table: &'a Table,
+        key: &[u8],
+    ) -> Option<(SlotId, &'a [u8])> {
+        let slot = self.cursors[usize::from(table.def().id.0) % CURSORS].slot;
+        match table.row_with_key(slot, key) {
+            Some(row) => Some((slot, row)),
+            None => self.other_for_write(table, key),
         }
-        let row = table.row_if_any(self.slot)?;
-        table.layout().has_key(row, key).then_some(row)
+    }
+
+    fn other_for_write<'a>(&mut self, table: &'a Table, key: &[u8]) -> Option<(SlotId, &'a [u8])> {
+        let id = table.def().id;
+        let cursor = &mut self.cursors[usize::from(id.0) % CURSORS];
+        let mut hints = self.hints.iter().filter(|hint| hint.table == id);
+        let row = (hints.find_map(|hint| cursor.move_to(hint.slot, table, key)))
+            .or_else(|| cursor.sweep_to(table, key))
+            .or_else(|| cursor.search(table, key, table.hash(key)))?;
+        Some((cursor.slot, row))
     }
 }

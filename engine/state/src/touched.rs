@@ -3,12 +3,12 @@
 use crate::memory::Sizes;
 use crate::record::{op, write_op};
 use crate::{Ending, Found, TransactionError, Undo, memory_of_indexes, memory_to_write};
-use hashbrown::HashTable;
+use hashbrown::{DefaultHashBuilder, HashTable};
+use std::hash::{BuildHasher, Hasher};
 use std::ops::Range;
 use worldkeep_schema::short::{append, same};
 use worldkeep_schema::{ColumnMask, DecodeError, TableId, write_varint};
 use worldkeep_store::{Store, Table};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Up to this many keys are searched one by one, which beats a hash table.
 const LINEAR_KEYS_MAX: usize = 16;
@@ -23,6 +23,7 @@ pub(crate) struct Pending {
     touched: Vec<Touched>,
     /// Positions in `touched`, once it is too long to search.
     by_key: HashTable<u32>,
+    hasher: DefaultHashBuilder,
     keys: Vec<u8>,
     /// An operation for each write. They are the net changes unless `is_tangled`.
     operations: Vec<u8>,
@@ -136,7 +137,7 @@ impl Pending {
         if self.touched.len() > LINEAR_KEYS_MAX {
             let hash_at = |&position: &u32| {
                 let Touched { table, key, .. } = &self.touched[position as usize];
-                hash(*table, &self.keys[key.clone()])
+                hash(&self.hasher, *table, &self.keys[key.clone()])
             };
             for position in self.by_key.len() as u32..self.touched.len() as u32 {
                 self.by_key
@@ -152,9 +153,11 @@ impl Pending {
         if self.by_key.is_empty() {
             return self.touched.iter().position(is_it);
         }
-        let found = self.by_key.find(hash(table, key), |&position| {
-            is_it(&self.touched[position as usize])
-        });
+        let found = self
+            .by_key
+            .find(hash(&self.hasher, table, key), |&position| {
+                is_it(&self.touched[position as usize])
+            });
         found.map(|&position| position as usize)
     }
 
@@ -227,8 +230,12 @@ impl Pending {
     }
 }
 
-fn hash(table: TableId, key: &[u8]) -> u64 {
-    xxh3_64_with_seed(key, table.0.into())
+#[inline(always)]
+fn hash(hasher: &DefaultHashBuilder, table: TableId, key: &[u8]) -> u64 {
+    let mut hasher = hasher.build_hasher();
+    hasher.write(key);
+    hasher.write_u16(table.0);
+    hasher.finish()
 }
 
 /// Checks `after`, and returns the columns that change. It writes nothing if none do.

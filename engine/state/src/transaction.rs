@@ -239,7 +239,7 @@ impl Transaction<'_> {
         pending.sizes.before_write(table);
         let key = table.layout().checked_key(row, key);
         let key = key.map_err(|error| bad_row(table, error))?;
-        let (slot, old) = pending.found.to_write(table, key).unzip();
+        let (slot, old) = pending.found.for_write(table, key).unzip();
         let changed = pending.draft(table, key, old, Some(row));
         let changed = changed.map_err(|error| bad_row(table, error))?;
         match (old, exists) {
@@ -268,7 +268,7 @@ impl Transaction<'_> {
         } = &mut *self.world;
         let table = table_to_write(store, id, postponed);
         pending.sizes.before_write(table);
-        let Some((slot, old)) = pending.found.to_write(table, key) else {
+        let Some((slot, old)) = pending.found.for_write(table, key) else {
             return Ok(false);
         };
         let old = Some(old);

@@ -47,7 +47,7 @@ impl Trails {
         found: &Found,
         is_named: impl Fn(TableId) -> bool,
     ) {
-        let reads = found.unhinted_reads().iter().map(|&(place, _)| place);
+        let reads = found.unhinted_reads().iter().copied();
         let mut new = reads.filter(|place| !is_named(place.table)).peekable();
         if new.peek().is_some() {
             self.set(
