@@ -5,7 +5,7 @@
 //!
 //! Methods that take a `row` expect one that [`RowLayout::check`] accepts, and panic otherwise.
 
-use crate::short::{append, common_length, same};
+use crate::short::{append, copy, same};
 use crate::{DecodeError, Field, Reader, Type};
 
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -19,6 +19,8 @@ pub struct RowLayout {
 #[derive(Clone, Debug, Eq, PartialEq)]
 struct Column {
     width: Width,
+    /// A first byte below this is a whole value.
+    one_byte_below: u16,
     ty: Type,
 }
 
@@ -161,6 +163,13 @@ impl RowLayout {
     pub fn new(columns: &[Field], key: &[u16]) -> Self {
         let columns = columns.iter().map(|field| Column {
             ty: field.ty.clone(),
+            one_byte_below: match field.ty {
+                Type::U8 | Type::I8 => 0x100,
+                ref ty if ty.is_integer() => 0x80,
+                Type::Bool => 2,
+                Type::Option(_) => 1,
+                _ => 0,
+            },
             width: match field.ty {
                 Type::U8 | Type::I8 => Width::Fixed(1),
                 Type::F32 => Width::Fixed(4),
@@ -348,27 +357,46 @@ impl RowLayout {
         out: &mut Vec<u8>,
     ) -> Result<ColumnMask, DecodeError> {
         let (mask_at, mut changed) = (out.len(), 0);
-        (0..self.mask_bytes()).for_each(|_| out.push(0));
+        out.push(0);
+        out.resize(mask_at + self.mask_bytes(), 0);
         let (mut old, mut new) = (old, new);
-        // From the last change on, the rows have this many bytes in common.
-        let (mut common, mut end) = (common_length(old, new), 0);
-        for (position, column) in self.columns.iter().enumerate() {
-            if common == old.len() {
+        // Whether the rest of the rows is known to differ, or not worth a look.
+        let mut rest_differs = true;
+        for (columns, byte) in self.columns.chunks(8).zip(0..) {
+            let mut bits = 0;
+            for (column, bit) in columns.iter().zip(0..) {
+                if let ([was, old_rest @ ..], [is, new_rest @ ..]) = (old, new)
+                    && u16::from(was | is) < column.one_byte_below
+                {
+                    out.push(*is);
+                    out.truncate(out.len() - usize::from(was == is));
+                    bits |= u8::from(was != is) << bit;
+                    (old, new, rest_differs) = (old_rest, new_rest, rest_differs & (was == is));
+                    continue;
+                }
+                if !std::mem::replace(&mut rest_differs, true) && same(old, new) {
+                    (old, new) = (&[], &[]);
+                    break;
+                }
+                let was = column.split_off(&mut old);
+                new = match new.split_at_checked(was.len()) {
+                    Some((is, rest)) if same(was, is) => rest,
+                    _ => {
+                        let mut reader = Reader::new(new);
+                        column.skip(&mut reader)?;
+                        append(out, reader.read_since(new));
+                        (bits, rest_differs) = (bits | 1 << bit, false);
+                        reader.rest()
+                    }
+                };
+            }
+            out[mask_at + byte] = bits;
+            changed |= u128::from(bits) << (8 * byte);
+            if old.is_empty() {
                 break;
             }
-            let start = end;
-            end = column.end(old, start);
-            if end > common {
-                let mut reader = Reader::new(&new[start..]);
-                column.skip(&mut reader)?;
-                append(out, reader.read_since(&new[start..]));
-                out[mask_at + position / 8] |= 1 << (position % 8);
-                changed |= 1 << position;
-                (old, new) = (&old[end..], reader.rest());
-                (common, end) = (common_length(old, new), 0);
-            }
         }
-        Reader::new(&new[common..]).finish()?;
+        Reader::new(new).finish()?;
         Ok(ColumnMask(changed))
     }
 
@@ -407,7 +435,9 @@ impl RowLayout {
         out: &mut Vec<u8>,
     ) -> Result<ColumnMask, DecodeError> {
         let mask = self.read_mask(patch)?;
-        let (mut left, mut end) = (mask.0, 0);
+        // Most values keep their length, so they are written over a copy of the old row.
+        let (mut left, mut end, mut copy_at) = (mask.0, 0, out.len());
+        append(out, old);
         for column in &self.columns {
             if left == 0 {
                 break;
@@ -415,15 +445,23 @@ impl RowLayout {
             let start = end;
             end = column.end(old, start);
             if left & 1 == 1 {
-                let value = patch.rest();
+                let rest = patch.rest();
                 column.skip(patch)?;
-                append(out, &old[..start]);
-                append(out, patch.read_since(value));
-                (old, end) = (&old[end..], 0);
+                match patch.read_since(rest) {
+                    &[value] if end == start + 1 => out[copy_at + start] = value,
+                    value if end == start + value.len() => {
+                        copy(&mut out[copy_at + start..copy_at + end], value)
+                    }
+                    value => {
+                        out.truncate(copy_at + start);
+                        out.extend_from_slice(value);
+                        (old, end, copy_at) = (&old[end..], 0, out.len());
+                        out.extend_from_slice(old);
+                    }
+                }
             }
             left >>= 1;
         }
-        append(out, old);
         Ok(mask)
     }
 
