@@ -19,6 +19,9 @@ pub struct Stats {
     /// Calls, timers and hooks that the machine denied memory.
     pub host_failures: u64,
     pub busy: Duration,
+    /// How long it was held back until records were synced, and until the nodes had applied them.
+    pub held_for_disks: Duration,
+    pub held_for_nodes: Duration,
     pub queued_bytes: usize,
     pub ahead_bytes: usize,
     /// The world's module did not compile here, so no call, hook or timer can run.

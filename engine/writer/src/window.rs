@@ -11,6 +11,9 @@ use worldkeep_schema::Moment;
 
 /// How much queue is allowed, beyond twice the time that the way takes when it is empty.
 const QUEUE_TIME: Duration = Duration::from_millis(50);
+/// The most that the way has carried counts for between one and two of these. Nodes that stand still
+/// for a moment are no slower for it, and a busy writer could not make up for waiting on them.
+const PEAK_PERIOD: Duration = Duration::from_secs(1);
 const BYTES_MIN: u64 = 16 << 10;
 /// So little is no queue to speak of.
 const ALONE_BYTES: u64 = 4 << 10;
@@ -45,6 +48,7 @@ pub(crate) struct Window {
     /// The recent moves of `applied`.
     steps: VecDeque<Step>,
     stepped_at: Moment,
+    peak: Peak,
     /// When the current [`HALF_TIME`] ends, and the position at its start.
     half: (Moment, u64),
     /// From writing to hearing that it is applied, with no queue on the way.
@@ -57,8 +61,33 @@ pub(crate) struct Window {
     round_trip: Duration,
     was_late: bool,
     has_queue: bool,
+    waits_for_disks: bool,
     /// Adds [`WIDENED_BYTES`].
     pub(crate) is_widened: bool,
+}
+
+/// The greatest of some figures in this [`PEAK_PERIOD`] and in the last.
+#[derive(Default)]
+struct Peak {
+    current: u64,
+    previous: u64,
+    period_end: Moment,
+    ignored_until: Moment,
+}
+
+impl Peak {
+    fn including(&mut self, now: Moment, figure: u64) -> u64 {
+        if now >= self.period_end {
+            let is_recent = now < self.period_end + PEAK_PERIOD;
+            self.previous = std::mem::take(&mut self.current) * u64::from(is_recent);
+            self.period_end = now + PEAK_PERIOD;
+        }
+        if now < self.ignored_until {
+            (self.current, self.previous) = (0, 0);
+        }
+        self.current = self.current.max(figure);
+        self.current.max(self.previous)
+    }
 }
 
 /// While the way seems to have grown longer.
@@ -200,6 +229,12 @@ impl Window {
         self.has_queue
     }
 
+    /// Whether the disks had more of what was on the way than the nodes, since this was last asked.
+    pub(crate) fn has_waited_for_disks(&mut self) -> bool {
+        let is_so = self.written - self.durable >= self.durable - self.applied;
+        std::mem::replace(&mut self.waits_for_disks, is_so)
+    }
+
     /// A step that began earlier counts in part. Otherwise one long sync would allow the next.
     fn applied_since(&mut self, start: Moment) -> u64 {
         while (self.steps.pop_front_if(|step| step.time.end <= start)).is_some() {}
@@ -213,6 +248,17 @@ impl Window {
     pub(crate) fn is_full(&mut self, now: Moment, is_crowded: bool) -> bool {
         let delay = self.delay.unwrap_or_default().max(self.round_trip);
         let lately = self.applied_since(now - (QUEUE_TIME + 2 * delay));
+        // Disks that have grown slower must run empty, so that the way's delay is measured anew.
+        let is_unsynced = |it: &Slice| it.end > self.durable && now.since(it.at) > STANDSTILL;
+        if self.on_the_way.front().is_some_and(is_unsynced) {
+            self.peak.ignored_until = now + PEAK_PERIOD;
+        }
+        let peak = self.peak.including(now, lately);
+        static K: std::sync::LazyLock<u8> =
+        let (peak, lately) = match *K {
+            1 => (lately, lately),
+            2 => (peak, peak),
+            _ => (peak, lately),
         if self.on_the_way.is_empty() {
             return false;
         }
@@ -224,7 +270,7 @@ impl Window {
         } else {
             BYTES_MIN
         };
-        let size = lately.max(least) + u64::from(self.is_widened) * WIDENED_BYTES;
+        let size = peak.max(least) + u64::from(self.is_widened) * WIDENED_BYTES;
         self.written - self.applied > size + burst
             || (is_crowded && now < self.half.0 && self.written - self.half.1 > size / 2)
     }

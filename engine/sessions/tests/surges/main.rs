@@ -504,6 +504,26 @@ fn a_backlog_of_cheap_calls_clears_on_a_writer_that_is_nine_tenths_busy() {
     assert!(p99 <= Duration::from_millis(10), "{p99:?}");
 }
 
+#[test]
+fn nodes_that_often_stand_still_get_nobody_refused_by_a_writer_that_is_nine_tenths_busy() {
+    let refusals = [50, 100, 150].map(|millis| {
+        let mut surge = Surge {
+            crowd: Crowd::Large,
+            seconds: 5,
+            times: 1.5,
+            text_bytes: USUAL_BYTES,
+            call_micros: 10,
+            reading: Duration::from_micros(10),
+            stutter: Duration::from_millis(millis),
+            ..Surge::default()
+        };
+        surge.speeds[2].per_commit = Duration::from_micros(15);
+        let seconds = surge.play(&mut Rng::with_seed(millis));
+        seconds.iter().map(|second| second.refused).sum::<usize>()
+    });
+    assert_eq!(refusals, [0; 3]);
+}
+
 /// Their records are so small that refusing every call would take most of the feed.
 fn surge_that_ignores_limits(narrow: Narrow) -> Surge {
     let random = &mut Rng::with_seed(2);
