@@ -8,6 +8,7 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 
 use mio::{Events, Poll, Token, Waker};
+use rustix::event::{PollFd, PollFlags};
 
 /// The token of the event that announces mail to a thread that waits on sockets.
 pub const WAKE_TOKEN: Token = Token(usize::MAX);
@@ -90,6 +91,33 @@ impl<M> Mailbox<M> {
         timeout: Option<Duration>,
         mail: &mut Vec<M>,
     ) {
+        self.wait_in(timeout, mail, |timeout| poll.poll(events, timeout));
+    }
+
+    /// The same without the rounding, for one more system call.
+    pub fn wait_exactly_with_sockets(
+        &self,
+        poll: &mut Poll,
+        events: &mut Events,
+        timeout: Duration,
+        mail: &mut Vec<M>,
+    ) {
+        events.clear();
+        self.wait_in(Some(timeout), mail, |timeout| {
+            if let Some(timeout) = timeout.filter(|timeout| !timeout.is_zero()) {
+                let sockets = PollFd::new(poll.registry(), PollFlags::IN);
+                rustix::event::poll(&mut [sockets], timeout.try_into().ok().as_ref())?;
+            }
+            poll.poll(events, Some(Duration::ZERO))
+        });
+    }
+
+    fn wait_in(
+        &self,
+        timeout: Option<Duration>,
+        mail: &mut Vec<M>,
+        sleep: impl FnOnce(Option<Duration>) -> io::Result<()>,
+    ) {
         let mut state = self.lock();
         let timeout = if state.queue.is_empty() {
             timeout
@@ -98,7 +126,7 @@ impl<M> Mailbox<M> {
         };
         state.asleep = timeout != Some(Duration::ZERO);
         drop(state);
-        if let Err(error) = poll.poll(events, timeout) {
+        if let Err(error) = sleep(timeout) {
             assert!(
                 error.kind() == io::ErrorKind::Interrupted,
                 "cannot wait for sockets: {error}"

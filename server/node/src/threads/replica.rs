@@ -46,7 +46,7 @@ pub(crate) fn spawn(
             let links_wait = links.flush(Instant::now());
             (router.links_on_datagrams).store(links.on_datagrams() as u64, Relaxed);
             let timeout = wake.map_or(links_wait, |wake| links_wait.min(clock::until(wake)));
-            mailbox.wait_with_sockets(&mut poll, &mut ready, Some(timeout), &mut letters);
+            mailbox.wait_exactly_with_sockets(&mut poll, &mut ready, timeout, &mut letters);
 
             let (clock, now) = (clock::read(), Instant::now());
             for letter in letters.drain(..) {
