@@ -10,6 +10,10 @@ pub const VOTERS: usize = 3;
 
 const MIB: usize = 1 << 20;
 
+/// Calls that follow others to a peer more closely than this share a message. Each one
+/// costs a packet and wakes a thread or two, which is then worth more than the wait.
+pub(crate) const MESSAGE_GAP_MIN: Duration = Duration::from_micros(250);
+
 /// Names a voter. The operator chooses it, and gives a replacement machine a higher one.
 #[derive(Clone, Copy, Debug, Codec, Eq, Hash, Ord, PartialEq, PartialOrd)]
 pub struct VoterId(pub u32);
@@ -79,13 +83,14 @@ pub struct Tuning {
     /// How many edges a voter feeds before it sends newcomers down the tree. Each level of the
     /// tree adds two hops to every call, so the first is wide.
     pub voter_fanout: usize,
-    /// The same for an edge, whose packets are mostly needed for its clients.
+    /// The same for an edge. Newcomers go to the smallest branch, so no edge feeds many until all
+    /// do. A relay that stalls holds up all below it, so a thousand edges fit in two levels.
     pub fanout: usize,
     /// How many feed messages a node sends in a second, to all its edges together. Second copies
-    /// may take as many again.
+    /// may take as many again, and those edges may send as many with their calls.
     pub feed_messages_per_second: u32,
-    /// The longest that an edge keeps inputs, to pass them upward with others.
-    pub input_interval: Duration,
+    /// The longest that a node keeps word of its progress, to pass it upward with calls.
+    pub report_interval: Duration,
 }
 
 impl Default for Tuning {
@@ -105,9 +110,9 @@ impl Default for Tuning {
             checkpoint_log_bytes: 64 * MIB as u64,
             terms_kept_max: 1 << 20,
             voter_fanout: 32,
-            fanout: 6,
-            feed_messages_per_second: 8_000,
-            input_interval: Duration::from_millis(4),
+            fanout: 16,
+            feed_messages_per_second: 16_000,
+            report_interval: Duration::from_millis(4),
         }
     }
 }

@@ -1,8 +1,8 @@
 //! Inputs on their way to the primary, joined so that each hop costs few packets.
 //!
-//! An edge with two sources numbers its bundles and sends each by both. The primary keeps the first.
+//! An edge numbers its bundles and sends each by two ways. The primary keeps the first.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,9 +10,10 @@ use worldkeep_schema::Moment;
 use worldkeep_schema::limits::LARGE_REQUEST_BYTES_MIN;
 
 use crate::context::Context;
+use crate::first_copies::FirstCopies;
 use crate::parts::{Incoming, Outgoing};
-use crate::wire::{Label, Part, Report};
-use crate::{EdgeId, Effect, Peer};
+use crate::wire::{Label, Part};
+use crate::{Effect, Peer};
 
 const PART_BYTES_MIN: usize = 8 << 10;
 
@@ -33,8 +34,7 @@ pub(crate) struct Inputs {
     bundles_sent: u64,
     /// All that has come to this node as the primary, second copies included.
     arrived_bytes: u64,
-    /// On the primary: the number of the last bundle taken from each edge, and when.
-    taken: BTreeMap<EdgeId, (u64, Moment)>,
+    first_copies: FirstCopies,
     /// Names the present way to the primary, for the edges below this node.
     stamp: u64,
 }
@@ -88,12 +88,7 @@ impl Inputs {
         }
     }
 
-    pub fn push_from_edge(&mut self, edge: EdgeId, report: &Report, inputs: Bytes) {
-        let label = Label {
-            edge,
-            number: report.inputs_number,
-            is_copy: !report.is_main,
-        };
+    pub fn push_from_edge(&mut self, label: Label, inputs: Bytes) {
         if !(label.is_copy && self.is_full) {
             self.push_joined(Some(label), inputs);
         }
@@ -128,29 +123,11 @@ impl Inputs {
         self.expire_parts(cx);
         while let Some(Piece { label, inputs, .. }) = self.waiting.pop_front() {
             self.arrived_bytes += inputs.len() as u64;
-            if label.is_none_or(|label| self.is_first(cx, label)) {
-                cx.emit(Effect::Inputs(inputs));
+            match label {
+                Some(label) => self.first_copies.take(cx, label, inputs),
+                None => cx.emit(Effect::Inputs(inputs)),
             }
         }
-    }
-
-    /// Only the main way may skip a bundle. If that loses one, the edge hears of a new route and
-    /// its sessions send again, but the second way may begin or break without that.
-    fn is_first(&mut self, cx: &Context, label: Label) -> bool {
-        let last = self.taken.get(&label.edge).map(|(number, _)| *number);
-        let is_first = match label.is_copy {
-            true => last.is_some_and(|last| label.number.checked_sub(last) == Some(1)),
-            false => last < Some(label.number),
-        };
-        if is_first
-            && self
-                .taken
-                .insert(label.edge, (label.number, cx.now))
-                .is_none()
-        {
-            (self.taken).retain(|_, (_, at)| cx.is_recent(Some(*at), cx.tuning.lag_max));
-        }
-        is_first
     }
 
     /// Drops what has nowhere to go. Sessions send it again when the route changes.

@@ -11,8 +11,10 @@ use worldkeep_schema::Moment;
 
 use crate::context::Context;
 use crate::feed::SecondCopy;
+use crate::inputs::Bundle;
 use crate::throughput::Throughput;
-use crate::{Peer, peers};
+use crate::wire::{Calls, Message};
+use crate::{EdgeId, Peer, peers};
 
 #[derive(Default)]
 pub(crate) struct Uplink {
@@ -43,14 +45,22 @@ fn least_queue(cx: &Context) -> Duration {
     2 * cx.tuning.heartbeat
 }
 
+pub(crate) fn send_receipt(cx: &mut Context, edge: EdgeId, calls: Calls) {
+    if let Some(total) = calls.wants_receipt {
+        cx.send(edge, Message::Receipt(total));
+    }
+}
+
 impl Uplink {
     pub fn room(&self, cx: &Context) -> usize {
         let window = self.window.max(least_window(cx)).max(1);
         window.saturating_sub(self.sent - self.arrived) as usize
     }
 
-    pub fn takes_copy(&self, cx: &Context) -> bool {
-        self.second_copy.is_allowed(cx) && self.room(cx) > 0
+    pub fn takes_copy(&self, cx: &Context, bundle: &Bundle) -> bool {
+        self.second_copy.is_allowed(cx)
+            && self.room(cx) > 0
+            && bundle.bytes() <= cx.tuning.entry_bytes_max
     }
 
     /// Whether calls are `held` here, and arrive, but late. That is not so of a link that has stopped,
@@ -64,6 +74,15 @@ impl Uplink {
 
     pub fn count(&mut self, bytes: usize) {
         self.sent += bytes as u64;
+    }
+
+    /// Counts an edge's bundle, which may be empty, and returns what is to go with it.
+    pub fn take(&mut self, cx: &Context, bundle: &Bundle) -> Calls {
+        self.count(bundle.bytes());
+        Calls {
+            number: bundle.number,
+            wants_receipt: self.ask(cx),
+        }
     }
 
     /// The total for which to ask a receipt now, if any. While there is no room there always is one,

@@ -97,10 +97,10 @@ impl Reporter {
         std::mem::take(&mut self.waiting)
     }
 
-    /// Takes what waits, if a packet is leaving anyway or it has waited as long as a call may.
+    /// Takes what waits, if a packet is leaving anyway or it has waited long enough.
     pub fn take_due(&mut self, cx: &mut Context, is_packet_leaving: bool) -> Vec<Progress> {
         let is_due = !self.waiting.is_empty()
-            && (is_packet_leaving || cx.is_due(self.waiting_since + cx.tuning.input_interval));
+            && (is_packet_leaving || cx.is_due(self.waiting_since + cx.tuning.report_interval));
         if is_due { self.take() } else { Vec::new() }
     }
 }

@@ -120,7 +120,7 @@ pub(crate) enum Message {
     AskChecksums(Vec<Place>),
     /// Those of them that it has.
     Checksums(Vec<(Place, u64)>),
-    /// Answers [`Report::wants_receipt`].
+    /// Answers [`Calls::wants_receipt`].
     Receipt(u64),
 
     AskConsent {
@@ -139,6 +139,11 @@ pub(crate) enum Message {
         name: u64,
         offset: u64,
     },
+
+    /// Payload: a copy of inputs, from an edge straight to the primary.
+    Calls(Calls),
+    /// The landmarks of an edge's log, whose history the sender cannot tell. Another voter may.
+    EdgesLog(Landmarks),
 }
 
 #[derive(Clone, Copy, Debug, Codec)]
@@ -421,8 +426,17 @@ impl Beacon {
 pub(crate) struct Label {
     pub edge: EdgeId,
     pub number: u64,
-    /// It came by the edge's second source.
+    /// It did not come by the edge's main source.
     pub is_copy: bool,
+}
+
+/// Goes with an edge's inputs.
+#[derive(Clone, Copy, Debug, Default, Codec)]
+pub(crate) struct Calls {
+    /// Counts the edge's bundles, if the payload is one.
+    pub number: u64,
+    /// The bytes of inputs sent on this link so far, if the receiver is to say that this has come.
+    pub wants_receipt: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Codec)]
@@ -430,10 +444,7 @@ pub(crate) struct Report {
     /// Whether the receiver is the edge's main source, and if not, whether it should send entries.
     pub is_main: bool,
     pub wants_copy: bool,
-    /// Counts the edge's bundles, if the payload is one.
-    pub inputs_number: u64,
-    /// The bytes of inputs sent on this link so far, if the receiver is to say that this has come.
-    pub wants_receipt: Option<u64>,
+    pub calls: Calls,
     /// The last index that came on this link, and the last that the edge has from any source.
     pub arrived: u64,
     pub end: u64,
@@ -491,6 +502,7 @@ impl Message {
             | Message::Copied(_)
             | Message::Landmarks(..)
             | Message::Inputs(_)
+            | Message::Calls(_)
             | Message::Part(_)
             | Message::Chunk { .. }
             | Message::Feed { .. }

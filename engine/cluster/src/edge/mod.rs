@@ -1,6 +1,7 @@
 //! An edge: no vote and no disk. It loads a voter's checkpoint, then follows durable entries by
 //! index from whichever node feeds it, and feeds other edges in turn.
 
+mod direct;
 mod history;
 mod past;
 mod report;
@@ -21,6 +22,7 @@ use crate::inputs::Inputs;
 use crate::log::{Log, weight};
 use crate::release::Release;
 use crate::roster::{Contacts, Roster};
+use crate::uplink::send_receipt;
 use crate::uptake::Reporter;
 use crate::voter::Clocks;
 use crate::voter::Landmarks;
@@ -28,6 +30,7 @@ use crate::wire::{self, Beacon, Manifest, Message, Offer, Received};
 use crate::{
     CommandError, Config, EdgeId, Effect, Event, Fatal, Peer, Role, Status, VoterId, VoterStatus,
 };
+use direct::Direct;
 use history::{Match, compare};
 use past::PastSearch;
 use survey::Survey;
@@ -40,6 +43,7 @@ pub(crate) struct Edge {
     /// When a voter of this edge's world last spoke.
     voter_heard_at: Moment,
     upstream: Upstream,
+    direct: Direct,
     bootstrap: Option<Bootstrap>,
     /// Whether it is to skip as little of the world's history as it can.
     wants_past: bool,
@@ -56,8 +60,6 @@ pub(crate) struct Edge {
     inputs: Inputs,
     reporter: Reporter,
     clocks: Clocks,
-    /// Whether the main source has sent something since inputs last went up.
-    is_fed: bool,
     /// The term in which a commit index was last heard.
     sighted_term: u64,
 }
@@ -79,6 +81,7 @@ impl Edge {
             contacts,
             voter_heard_at: cx.now,
             upstream: Upstream::new(id, relay_address),
+            direct: Direct::default(),
             bootstrap: None,
             wants_past: false,
             past_search: None,
@@ -91,7 +94,6 @@ impl Edge {
             inputs: Inputs::default(),
             reporter: Reporter::default(),
             clocks: Clocks::default(),
-            is_fed: false,
             sighted_term: 0,
         }
     }
@@ -221,8 +223,9 @@ impl Edge {
             }
             (_, Message::Receipt(total)) => {
                 let round_trip = cx.peers.round_trip(from).unwrap_or_default();
-                if let Some(source) = self.upstream.source(from) {
-                    source.uplink.receipt(cx, total, round_trip);
+                let to_source = self.upstream.source(from).map(|source| &mut source.uplink);
+                if let Some(uplink) = to_source.or(self.direct.uplink_to(from)) {
+                    uplink.receipt(cx, total, round_trip);
                 }
             }
             (_, Message::PartsMissing { name, offset }) => {
@@ -238,6 +241,7 @@ impl Edge {
                 },
             ) => self.feed.follow(cx, edge, after, is_main, relay_address),
             (Peer::Edge(edge), Message::Report(report)) => {
+                send_receipt(cx, edge, report.calls);
                 self.feed.report(cx, edge, report);
                 self.inputs.push_joined(None, payload);
             }
@@ -374,7 +378,6 @@ impl Edge {
         if !self.upstream.accept(cx, from, beacon, last, bytes) {
             return Ok(());
         }
-        self.is_fed |= self.upstream.main() == Some(from);
         self.release.accompanied(cx, alone_millis);
         if let Some(tip) = tip {
             // What was heard in another term may have been erased since, and will never come.

@@ -1,10 +1,8 @@
 //! What an edge sends to its sources: calls, acknowledgements and progress.
 
-use std::time::Duration;
-
 use super::Edge;
 use crate::context::Context;
-use crate::inputs::Due;
+use crate::inputs::{Bundle, Due};
 use crate::parts;
 use crate::uptake::send_progress;
 use crate::wire::Report;
@@ -35,17 +33,10 @@ impl Edge {
             // The source has yet to show that it has this edge's history.
             self.inputs.discard();
         }
-        // Answering the feed keeps a source's incoming messages as few as its outgoing ones, and
-        // lets each carry TCP's acknowledgement of the other.
         let source = self.upstream.source(main).expect("it is the main one");
         let arrived_by_main = source.arrived();
-        let interval = match self.is_fed {
-            true => Duration::ZERO,
-            false => source.input_interval(cx),
-        };
-        let room = source.uplink.room(cx);
+        let (interval, room) = (source.call_interval(), source.uplink.room(cx));
         let Due { bundles, mut parts } = self.inputs.take_due(cx, main, interval, room);
-        self.is_fed &= bundles.is_empty() && parts.is_empty();
         let progress = self.reporter.take_due(cx, !bundles.is_empty());
         let report = Report {
             end,
@@ -57,21 +48,22 @@ impl Edge {
             wants_copy: self.reporter.has_clients() || self.feed.children() > 0,
             ..Report::default()
         };
-        let released_bytes = self.release.emitted_bytes();
+        self.direct
+            .set_primary(self.upstream.primary_beyond_sources());
+        self.direct.ask_if_full(cx);
+        let go_direct = |bundle| report.wants_copy && self.direct.send_copy(cx, bundle);
+        let went_direct = Vec::from_iter(bundles.iter().map(go_direct));
+        let (released_bytes, no_calls) = (self.release.emitted_bytes(), &Bundle::default());
         for source in self.upstream.sources() {
             let is_main = source.peer == main;
             let report = Report { is_main, ..report };
             // The second source too must first show that it has this edge's history.
             let takes_calls = is_main || (report.wants_copy && source.beacon.is_some());
             let mut has_reported = false;
-            for bundle in &bundles {
-                let takes_copy = takes_calls && source.uplink.takes_copy(cx);
-                if is_main || (takes_copy && bundle.bytes() <= cx.tuning.entry_bytes_max) {
-                    let report = Report {
-                        inputs_number: bundle.number,
-                        ..report
-                    };
-                    source.report(cx, report, released_bytes, &bundle.pieces);
+            for (bundle, went_direct) in bundles.iter().zip(&went_direct) {
+                if is_main || (takes_calls && !went_direct && source.uplink.takes_copy(cx, bundle))
+                {
+                    source.report(cx, report, released_bytes, bundle);
                     has_reported = true;
                 }
             }
@@ -79,7 +71,7 @@ impl Edge {
                 for part in parts.drain(..) {
                     source.uplink.count(part.1.len());
                     parts::send(cx, main, part);
-                    source.report(cx, report, released_bytes, &[]);
+                    source.report(cx, report, released_bytes, no_calls);
                     has_reported = true;
                 }
             }
@@ -87,8 +79,10 @@ impl Edge {
             if has_progress {
                 send_progress(cx, source.peer, progress.clone());
             }
-            if !has_reported && (has_progress || source.is_owed_report(cx, released_bytes)) {
-                source.report(cx, report, released_bytes, &[]);
+            let has_news =
+                has_progress || (takes_calls && !bundles.is_empty() && source.lacks_news(cx));
+            if !has_reported && (has_news || source.is_owed_report(cx, released_bytes)) {
+                source.report(cx, report, released_bytes, no_calls);
             }
         }
     }

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use worldkeep_schema::Moment;
 
 use crate::Peer;
+use crate::config::MESSAGE_GAP_MIN;
 use crate::context::Context;
+use crate::inputs::Bundle;
 use crate::uplink::Uplink;
 use crate::wire::{Beacon, Message, Payload, Report};
 
@@ -14,6 +15,7 @@ use crate::wire::{Beacon, Message, Payload, Report};
 pub(super) const DISTANCE_MARGIN: Duration = Duration::from_millis(4);
 /// The primary has better things to do, so it counts as this much further away.
 const PRIMARY_TOLL: Duration = Duration::from_millis(10);
+const CALL_INTERVAL_MAX: Duration = Duration::from_millis(4);
 
 pub(super) struct Source {
     pub peer: Peer,
@@ -34,7 +36,8 @@ pub(super) struct Source {
     arrived_bytes: usize,
     /// The gate's total of bytes at the last report.
     released_bytes: u64,
-    next_report: Moment,
+    /// `None` if the next is due at once.
+    reported_at: Option<Moment>,
 }
 
 /// What it costs to be fed by `peer`, whose own round trip to the primary is `onward`.
@@ -66,7 +69,7 @@ impl Source {
             arrived_at: cx.now,
             arrived_bytes: 0,
             released_bytes: 0,
-            next_report: cx.now,
+            reported_at: Some(cx.now),
         }
     }
 
@@ -107,12 +110,15 @@ impl Source {
         self.arrived_bytes += bytes;
     }
 
-    /// How long calls wait for a message of its feed to answer. Slow disks make those rare, and it
-    /// can take in as many messages as it may send.
-    pub fn input_interval(&self, cx: &Context) -> Duration {
+    /// The least time between two messages of calls. The voters can take in as many as they may send.
+    pub fn call_interval(&self) -> Duration {
         let round = self.beacon.as_ref().map_or(0, |beacon| beacon.round_micros);
-        let longest = cx.tuning.input_interval;
-        (Duration::from_micros(round.into()) * 5 / 4).clamp(longest / 8, longest)
+        Duration::from_micros(round.into()).clamp(MESSAGE_GAP_MIN, CALL_INTERVAL_MAX)
+    }
+
+    /// Whether it has had no report for long enough to think that the main source is late.
+    pub fn lacks_news(&self, cx: &Context) -> bool {
+        !cx.is_recent(self.reported_at, cx.tuning.report_interval)
     }
 
     pub fn arrived(&self) -> u64 {
@@ -187,7 +193,7 @@ impl Source {
     }
 
     pub fn report_at_once(&mut self) {
-        self.next_report = Moment::default();
+        self.reported_at = None;
     }
 
     /// Whether a report must go, though there is nothing for it to ride with.
@@ -195,7 +201,7 @@ impl Source {
         self.has_gap_to_report
             || self.arrived_bytes >= cx.tuning.entry_bytes_max / 4
             || released_bytes - self.released_bytes >= cx.tuning.window_bytes as u64 / 4
-            || cx.now >= self.next_report
+            || !cx.is_recent(self.reported_at, 2 * cx.tuning.heartbeat)
     }
 
     /// Adds to `report` what is about this link.
@@ -204,18 +210,21 @@ impl Source {
         cx: &mut Context,
         report: Report,
         released_bytes: u64,
-        inputs: &[Bytes],
+        bundle: &Bundle,
     ) {
-        self.uplink.count(inputs.iter().map(Bytes::len).sum());
         let report = Report {
             arrived: self.arrived,
-            wants_receipt: self.uplink.ask(cx),
+            calls: self.uplink.take(cx, bundle),
             held_micros: (cx.now.since(self.arrived_at).as_micros().try_into()).unwrap_or(u32::MAX),
             has_gap: std::mem::take(&mut self.has_gap_to_report),
             ..report
         };
-        cx.send_with(self.peer, Message::Report(report), Payload::Joined(inputs));
+        cx.send_with(
+            self.peer,
+            Message::Report(report),
+            Payload::Joined(&bundle.pieces),
+        );
         (self.released_bytes, self.arrived_bytes) = (released_bytes, 0);
-        self.next_report = cx.now + 2 * cx.tuning.heartbeat;
+        self.reported_at = Some(cx.now);
     }
 }

@@ -75,6 +75,13 @@ impl Upstream {
         self.second.as_ref().map(|source| source.peer)
     }
 
+    /// Below a relay there is none: a relay joins calls with its own, so a copy could not be told.
+    pub fn primary_beyond_sources(&self) -> Option<Peer> {
+        let main = self.main.as_ref().filter(|main| main.is_voter())?;
+        let primary = Peer::from(main.beacon.as_ref()?.primary?);
+        (main.peer != primary && self.second() != Some(primary)).then_some(primary)
+    }
+
     /// The main one first.
     pub fn sources(&mut self) -> impl Iterator<Item = &mut Source> {
         self.main.iter_mut().chain(&mut self.second)

@@ -127,9 +127,6 @@ impl Feed {
     }
 
     pub fn report(&mut self, cx: &mut Context, edge: EdgeId, report: Report) {
-        if let Some(total) = report.wants_receipt {
-            cx.send(edge, Message::Receipt(total));
-        }
         if let Some(child) = self.children.get_mut(&edge) {
             child.sent = match report.has_gap {
                 true => report.end,

@@ -1,15 +1,17 @@
 //! A voter's part in the tree of edges: the feed goes down, and calls and progress come up.
 
+use bytes::Bytes;
 use worldkeep_schema::Moment;
 
 use super::consensus::{Consensus, Contact};
 use super::{Phase, Voter};
+use crate::config::MESSAGE_GAP_MIN;
 use crate::context::Context;
 use crate::inputs::Due;
 use crate::roster::{Roster, Seat};
-use crate::uplink::Uplink;
+use crate::uplink::{Uplink, send_receipt};
 use crate::uptake::{Tally, send_progress};
-use crate::wire::{Beacon, Extent, Message, Offer, Payload, Place, Received};
+use crate::wire::{Beacon, Calls, Extent, Label, Message, Offer, Payload, Place, Received};
 use crate::{EdgeId, Peer, VoterId, parts};
 
 impl Voter {
@@ -41,9 +43,8 @@ impl Voter {
     }
 
     fn send_to_primary(&mut self, cx: &mut Context, primary: Peer) {
-        // Two standbys can afford more packets than hundreds of edges.
-        let (interval, room) = (cx.tuning.input_interval / 16, self.uplink.room(cx));
-        let Due { bundles, parts } = self.inputs.take_due(cx, primary, interval, room);
+        let room = self.uplink.room(cx);
+        let Due { bundles, parts } = self.inputs.take_due(cx, primary, MESSAGE_GAP_MIN, room);
         let is_sending = !(bundles.is_empty() && parts.is_empty());
         for bundle in bundles {
             self.uplink.count(bundle.bytes());
@@ -154,8 +155,9 @@ impl Voter {
             }
             Message::Report(report) => {
                 self.feed.report(cx, edge, report);
-                self.inputs.push_from_edge(edge, &report, received.payload);
+                self.take_calls(cx, edge, report.calls, !report.is_main, received.payload);
             }
+            Message::Calls(calls) => self.take_calls(cx, edge, calls, true, received.payload),
             Message::Part(part) => {
                 (self.inputs).push_part(cx, edge.into(), part, &received.payload)
             }
@@ -166,6 +168,26 @@ impl Voter {
             }
             _ => cx.counters.messages_refused += 1,
         }
+    }
+
+    fn take_calls(
+        &mut self,
+        cx: &mut Context,
+        edge: EdgeId,
+        calls: Calls,
+        is_copy: bool,
+        inputs: Bytes,
+    ) {
+        send_receipt(cx, edge, calls);
+        let number = calls.number;
+        (self.inputs).push_from_edge(
+            Label {
+                edge,
+                number,
+                is_copy,
+            },
+            inputs,
+        );
     }
 
     fn tell_extent(&self, cx: &mut Context, edge: EdgeId, nonce: u64) {

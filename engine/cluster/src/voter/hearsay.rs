@@ -17,14 +17,14 @@
 use std::collections::BTreeSet;
 
 use worldkeep_log::Position;
-use worldkeep_schema::{Codec, WorldId};
+use worldkeep_schema::{Codec, Moment, WorldId};
 
 use super::landmarks::{Landmarks, are_at_odds};
 use super::store::Store;
 use super::{Phase, Voter};
 use crate::context::Context;
 use crate::incarnation::Incarnations;
-use crate::wire::{Answer, Place, Raft};
+use crate::wire::{Answer, Message, Place, Raft};
 use crate::{ErasedEntries, Role, VOTERS, VoterId};
 
 /// An operator's consent to going on from the best log.
@@ -81,6 +81,7 @@ pub(super) struct Hearsay {
     erased: Option<ErasedEntries>,
     /// The longest log of an edge that has passed through none of those terms.
     unproved: Option<(WorldId, Landmarks)>,
+    next_word_of_unproved: Moment,
 }
 
 impl Hearsay {
@@ -142,6 +143,11 @@ impl Hearsay {
         if self.commits.last() > waiver.kept.0 {
             self.give_up();
         }
+    }
+
+    fn has_seen_term_of(&self, store: &Store, commits: &Landmarks) -> bool {
+        let terms = self.terms.range(store.committed().term..);
+        (commits.positions()).any(|it| terms.clone().any(|term| *term == it.term))
     }
 
     fn note_lost_data(&mut self, lost_through: Position) {
@@ -229,13 +235,32 @@ impl Voter {
             return;
         };
         let hearsay = &mut self.hearsay;
-        let terms = hearsay.terms.range(self.store.committed().term..);
         let is_shorter =
             |(its, known): &(WorldId, Landmarks)| *its != world || known.last() < commits.last();
-        if (commits.positions()).any(|it| terms.clone().any(|term| *term == it.term)) {
+        if hearsay.has_seen_term_of(&self.store, &commits) {
             hearsay.hear(&self.store, commits);
         } else if hearsay.unproved.as_ref().is_none_or(is_shorter) {
             hearsay.unproved = Some((world, commits));
+        }
+    }
+
+    /// A voter that has run all along can tell what one that restarted cannot. The edge itself may
+    /// not reach it before the election.
+    fn pass_on_unproved_edge(&mut self, cx: &mut Context) {
+        if let Some((world, commits)) = &self.hearsay.unproved
+            && cx.world == Some(*world)
+            && commits.last() > self.store.log.end()
+            && cx.tick(&mut self.hearsay.next_word_of_unproved, cx.tuning.heartbeat)
+        {
+            for other in (self.contacts.members().iter()).filter(|it| it.id != self.store.id()) {
+                cx.send(other.id, Message::EdgesLog(commits.clone()));
+            }
+        }
+    }
+
+    pub(super) fn hear_of_unproved_edge(&mut self, commits: &Landmarks) {
+        if self.hearsay.has_seen_term_of(&self.store, commits) {
+            self.hearsay.hear(&self.store, commits.clone());
         }
     }
 
@@ -277,6 +302,7 @@ impl Voter {
             terms.retain(|term| *term >= committed.term);
         }
         self.heed_unproved_edge(cx);
+        self.pass_on_unproved_edge(cx);
         let Some(commit) = self.hearsay.missing(&self.store) else {
             return;
         };

@@ -94,6 +94,7 @@ impl Voter {
         // These count before the seats are claimed, which a voter that is gone can hold up.
         match message {
             Message::Claim(claim) => self.hear_claim(cx, from, stamp, claim),
+            Message::EdgesLog(ref commits) => self.hear_of_unproved_edge(commits),
             Message::AskConsent { nonce, change } => self.give_consent(cx, from, nonce, change),
             Message::Consent { nonce, objection } => self.hear_consent(cx, from, nonce, objection),
             Message::Answer(Answer {

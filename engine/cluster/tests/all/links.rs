@@ -271,6 +271,32 @@ fn a_standby_that_pauses_is_not_felt_and_no_call_runs_twice() {
     assert!(*longest < ms(12), "{longest:?}");
 }
 
+/// A link takes 2.15 ms, and a sync 0.2.
+#[test]
+fn a_call_crosses_three_links_and_one_more_while_its_edge_cannot_reach_the_primary() {
+    let mut cluster = Cluster::new(17, Tuning::default(), 0);
+    cluster.network.delay = ms(2);
+    for voter in VOTERS {
+        cluster.machine(voter).disk_latency = Duration::from_micros(200);
+    }
+    add_edges(&mut cluster, &edge_names(1));
+    for (is_cut, links) in [(false, 3), (true, 4), (false, 3)] {
+        cluster.network.bulk_cuts = is_cut
+            .then_some((FIRST_EDGE, cluster.roles()[0]))
+            .into_iter()
+            .collect();
+        cluster.submit_repeats(FIRST_EDGE, 100_000);
+        play(&mut cluster, 50, ms(500));
+        cluster.latencies.clear();
+        play(&mut cluster, 50, ms(500));
+        let p99 = p99(&mut cluster);
+        assert!(
+            (ms(2 * links)..ms(2 * links + 2)).contains(&p99),
+            "{links} links: {p99:?}"
+        );
+    }
+}
+
 /// Each sync takes from 2.5 to 7.5 ms.
 #[test]
 fn calls_do_not_wait_at_an_edge_for_a_feed_that_slow_disks_make_rare() {

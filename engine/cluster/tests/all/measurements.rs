@@ -183,3 +183,32 @@ fn commit_latency_on_slow_hops() {
         println!("\nround trip at a {label}, 2 ms hops: p50 {median:.1} ms, p99 {p99:.1} ms");
     }
 }
+
+#[test]
+#[ignore = "prints a table"]
+fn latency_through_edges() {
+    println!("\n20 edges, links of 0.9 ms and syncs of 1 ms, so at least 3.7 ms");
+    for calls_per_second in [1_000, 60_000] {
+        let mut cluster = Cluster::new(1, Tuning::default(), 20);
+        cluster.network.delay = Duration::from_micros(750);
+        let edges = cluster.edges();
+        give_clients(&mut cluster, &edges);
+        cluster.run(ms(6_000));
+        cluster.latencies.clear();
+        let counters = |cluster: &Cluster| cluster.status(cluster.roles()[0]).counters;
+        let before = counters(&cluster);
+        for _ in 0..calls_per_second {
+            let edge = *cluster.rng.choice(&edges).unwrap();
+            cluster.submit(edge, PADDING);
+            cluster.run(Duration::from_secs(1) / calls_per_second);
+        }
+        cluster.latencies.sort();
+        let [median, p99] = [0.5, 0.99].map(|share| percentile(&cluster.latencies, share));
+        let sent = counters(&cluster).messages_sent - before.messages_sent;
+        let received = counters(&cluster).messages_received - before.messages_received;
+        println!(
+            "{calls_per_second} calls a second: p50 {median:.2} ms, p99 {p99:.2} ms; \
+             the primary sends {sent} messages and gets {received}"
+        );
+    }
+}
