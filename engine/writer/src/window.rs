@@ -254,11 +254,6 @@ impl Window {
             self.peak.ignored_until = now + PEAK_PERIOD;
         }
         let peak = self.peak.including(now, lately);
-        static K: std::sync::LazyLock<u8> =
-        let (peak, lately) = match *K {
-            1 => (lately, lately),
-            2 => (peak, peak),
-            _ => (peak, lately),
         if self.on_the_way.is_empty() {
             return false;
         }
