@@ -403,6 +403,30 @@ fn a_way_that_grows_longer_gets_nobody_refused_while_there_is_room() {
     assert_eq!(refusals, [0; 5]);
 }
 
+fn assert_slower_disks_get_nobody_refused(sync: Duration) {
+    let refusals = |first_sync| {
+        let mut surge = Surge {
+            seconds: 4,
+            times: 1.0,
+            text_bytes: 300,
+            call_micros: 3,
+            later_sync_and_distance: Some([sync, Duration::ZERO]),
+            ..Surge::default()
+        };
+        surge.speeds[0].per_round = first_sync;
+        let seconds = surge.play(&mut Rng::with_seed(1));
+        seconds.iter().map(|second| second.refused).sum::<usize>()
+    };
+    assert_eq!(refusals(sync), 0, "there is no room");
+    let refused = refusals(Duration::ZERO);
+    assert_eq!(refused, 0, "slower disks get calls refused");
+}
+
+#[test]
+fn disks_that_grow_slower_get_nobody_refused_while_there_is_room() {
+    assert_slower_disks_get_nobody_refused(Duration::from_millis(120));
+}
+
 #[test]
 fn refusals_end_while_disks_that_have_grown_slower_stay_so() {
     for millis in [120, 200, 400] {

@@ -56,22 +56,6 @@ fn a_full_feed_that_grows_longer_stays_in_use() {
 
 #[test]
 #[should_panic(expected = "slower disks get calls refused")]
-fn disks_that_grow_slower_get_nobody_refused_while_there_is_room() {
-    let sync = Duration::from_millis(120);
-    let refusals = |first_sync| {
-        let mut surge = Surge {
-            seconds: 4,
-            times: 1.0,
-            text_bytes: 300,
-            call_micros: 3,
-            later_sync_and_distance: Some([sync, Duration::ZERO]),
-            ..Surge::default()
-        };
-        surge.speeds[0].per_round = first_sync;
-        let seconds = surge.play(&mut Rng::with_seed(1));
-        seconds.iter().map(|second| second.refused).sum::<usize>()
-    };
-    assert_eq!(refusals(sync), 0, "there is no room");
-    let refused = refusals(Duration::ZERO);
-    assert_eq!(refused, 0, "slower disks get calls refused");
+fn disks_that_grow_much_slower_get_nobody_refused_while_there_is_room() {
+    assert_slower_disks_get_nobody_refused(Duration::from_millis(400));
 }
