@@ -134,12 +134,29 @@ pub struct Status {
     pub calls_failed: u64,
     pub calls_refused: u64,
     pub writer_busy_seconds: f64,
+    /// How long it was held back until the disks had synced, and until the nodes had applied.
+    pub writer_held_for_disks_seconds: f64,
+    pub writer_held_for_nodes_seconds: f64,
     pub writer_queued_bytes: u64,
     pub calls: Vec<CallCost>,
 
     /// User and system time of the whole process.
     pub cpu_seconds: f64,
     pub rss_bytes: u64,
+    /// Time on a CPU, by the thread's name.
+    pub thread_busy_seconds: std::collections::BTreeMap<String, f64>,
+    /// One in a thousand of this node's clients' calls, the quickest first.
+    pub traced_calls: Vec<TracedCalls>,
+}
+
+/// Calls that took about equally long, from their arrival until their watchers' frames had left.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub struct TracedCalls {
+    /// Each took longer than this.
+    pub over_seconds: f64,
+    pub count: u64,
+    /// What each step on their way took them in all.
+    pub hop_seconds: Vec<(String, f64)>,
 }
 
 impl Status {

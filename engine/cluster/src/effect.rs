@@ -21,7 +21,7 @@ use bytes::Bytes;
 use worldkeep_log::{Done, Job, Position};
 use worldkeep_schema::{Moment, Timestamp, WorldId};
 
-use crate::{Command, CommandError, Peer, VoterId};
+use crate::{CallTrip, Command, CommandError, Peer, VoterId};
 
 /// Something that happened to a replica.
 #[derive(Clone, Debug)]
@@ -55,6 +55,13 @@ pub enum Event {
     /// lost; [`Effect::RouteChanged`] follows most losses. Later ones may overtake them if they have
     /// [`LARGE_REQUEST_BYTES_MIN`](worldkeep_schema::limits::LARGE_REQUEST_BYTES_MIN).
     Inputs(Bytes),
+    /// The last inputs held a call that is traced under this number.
+    TraceBegins(u64),
+    /// That call is in the entry with this index. An [`Effect::Traced`] follows, unless a fault intervenes.
+    TraceEnds {
+        trace: u64,
+        index: u64,
+    },
     /// Answers one [`Effect::PullImage`]; `None` when the image has no more chunks.
     ImageChunk {
         image: ImageId,
@@ -143,6 +150,7 @@ pub enum Effect {
     /// For the writer of every voter. `None` while no other voter's clock can be read. The first
     /// `Lead` comes after the first bounds.
     Time(Option<TimeBounds>),
+    Traced(CallTrip),
 
     Reply {
         token: u64,

@@ -145,6 +145,10 @@ impl Inputs {
         }
     }
 
+    pub fn has_waiting(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
     pub fn is_full(&self) -> bool {
         self.is_full
     }

@@ -18,6 +18,7 @@ use worldkeep_schema::{Codec, DecodeError, Reader, Timestamp, WorldId, write_byt
 
 use crate::incarnation::{Incarnation, Stamp};
 use crate::roster::Roster;
+use crate::trace::Trace;
 use crate::voter::{Landmarks, Standing, Testimony, Word};
 use crate::{EdgeId, Lane, VoterId};
 
@@ -144,6 +145,7 @@ pub(crate) enum Message {
     Calls(Calls),
     /// The landmarks of an edge's log, whose history the sender cannot tell. Another voter may.
     EdgesLog(Landmarks),
+    Trace(Trace),
 }
 
 #[derive(Clone, Copy, Debug, Codec)]
@@ -503,6 +505,7 @@ impl Message {
             | Message::Landmarks(..)
             | Message::Inputs(_)
             | Message::Calls(_)
+            | Message::Trace(_)
             | Message::Part(_)
             | Message::Chunk { .. }
             | Message::Feed { .. }

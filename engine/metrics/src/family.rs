@@ -87,14 +87,12 @@ mod tests {
 
     #[test]
     fn labels_past_the_limit_are_counted_together_and_the_earlier_ones_go_on() {
-        let metrics = Metrics::default();
+        let mut declared = Declared::default();
+        let counters = declared.counters("waits_total", "Waits.", ["reason"]);
         for number in (0..SERIES_MAX + 7).chain([0]) {
-            (metrics
-                .writer_held_seconds_total
-                .with([&number.to_string()]))
-            .inc();
+            counters.with([&number.to_string()]).inc();
         }
-        let text = metrics.scrape().text();
+        let text = declared.scrape().text();
         assert_eq!(text.matches("{reason=").count(), SERIES_MAX + 1);
         assert!(text.contains("{reason=\"other\"} 7\n") && text.contains("{reason=\"0\"} 2\n"));
     }

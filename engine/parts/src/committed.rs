@@ -1,7 +1,7 @@
 //! Committed state as a part. Only a [`DurableBatch`](worldkeep_cluster::DurableBatch) reaches it.
 
 use crate::restore::Restorer;
-use crate::{Config, Mail, Part, Post, ToCommitted, ToReplica, ToShard};
+use crate::{Config, Mail, Part, Post, ToCommitted, ToReplica, ToShard, TraceNote};
 use std::collections::VecDeque;
 use std::time::Duration;
 use worldkeep_cluster::{DurableBatch, Event, ImageId, Mark, Restore};
@@ -146,6 +146,8 @@ impl CommittedPart {
                     return None;
                 }
                 self.applied_bytes = 0;
+                let (index, offset) = (batch.position().index, self.world().map(World::offset));
+                post.extend(offset.map(|offset| Mail::Trace(TraceNote::Applied { index, offset })));
             }
             ToCommitted::Mark(mark) => self.turns_mark = Some(mark),
             ToCommitted::TakeImage(image) => {

@@ -30,8 +30,20 @@ pub enum Mail {
     },
     /// Something that the game's logic logged, or a panic of its.
     ModuleLog(LogLine),
+    /// For a driver that puts traces together. Others may drop it.
+    Trace(TraceNote),
     /// The process must end, with this message.
     Fatal(String),
+}
+
+pub enum TraceNote {
+    /// The log is applied up to this entry and this commit. It is posted with their release.
+    Applied {
+        index: u64,
+        offset: worldkeep_schema::Offset,
+    },
+    Delivered(worldkeep_sessions::TracedCall),
+    Trip(worldkeep_cluster::CallTrip),
 }
 
 /// See `worldkeep_cluster::Effect` for what links must do.

@@ -1,7 +1,7 @@
 //! Addresses a replica's effects to the parts that perform them.
 
 use crate::copies::Copies;
-use crate::{Link, Mail, Part, Post, ToCommitted, ToReplica, ToShard, ToWriter};
+use crate::{Link, Mail, Part, Post, ToCommitted, ToReplica, ToShard, ToWriter, TraceNote};
 use worldkeep_cluster::{Effect, Event, Mark, Peer, Replica, Status, TimeBounds};
 use worldkeep_schema::Codec;
 use worldkeep_schema::{Clock, Moment};
@@ -121,6 +121,7 @@ impl ReplicaPart {
                 );
                 Mail::Committed(ToCommitted::RouteChanged)
             }
+            Effect::Traced(trip) => Mail::Trace(TraceNote::Trip(trip)),
             Effect::Reply { token, result } => Mail::Reply { token, result },
             Effect::Fatal(fatal) => Mail::Fatal(fatal.to_string()),
         };

@@ -3,11 +3,11 @@
 //! Its driver also owns the sockets. In each turn it reports what they did through `sessions`,
 //! handles the mail, calls `sessions.flush`, and polls last.
 
-use crate::{Config, Mail, Part, Post, ToCommitted, ToShard};
+use crate::{Config, Mail, Part, Post, ToCommitted, ToShard, TraceNote};
 use std::sync::Arc;
 use worldkeep_cluster::Event;
 use worldkeep_schema::{Clock, Moment};
-use worldkeep_sessions::{Authenticator, Shard, ShardOutput};
+use worldkeep_sessions::{Authenticator, Shard, ShardOutput, TraceStep};
 
 pub struct ShardPart {
     pub sessions: Shard,
@@ -37,6 +37,10 @@ impl Part for ShardPart {
         let wake = self.sessions.poll(clock.now, &mut output);
         let inputs = output.inputs.into_iter();
         post.extend(inputs.map(|inputs| Event::Inputs(inputs).into()));
+        post.extend(output.traces.into_iter().map(|step| match step {
+            TraceStep::Begins(trace) => Event::TraceBegins(trace).into(),
+            TraceStep::Ends(call) => Mail::Trace(TraceNote::Delivered(call)),
+        }));
         if !output.asks.is_empty() {
             post.push(Mail::Committed(ToCommitted::Asks(output.asks)));
         }

@@ -1,5 +1,6 @@
 //! What a node asks of the operating system for its process as a whole.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -154,9 +155,22 @@ pub(crate) fn cpu_time_of(directory: &Path) -> Option<Duration> {
 }
 
 pub(crate) fn cpu_time_of_thread(name: &str) -> Option<Duration> {
-    let threads = std::fs::read_dir("/proc/self/task").ok()?.flatten();
-    let has_name = |thread: &PathBuf| {
-        std::fs::read_to_string(thread.join("comm")).is_ok_and(|it| it.trim_end() == name)
-    };
-    cpu_time_of(&threads.map(|thread| thread.path()).find(has_name)?)
+    cpu_time_of_threads().remove(name)
+}
+
+/// Threads of one name count together. There are none where there is no `/proc`.
+pub(crate) fn cpu_time_of_threads() -> BTreeMap<String, Duration> {
+    let mut times = BTreeMap::<_, Duration>::new();
+    for thread in std::fs::read_dir("/proc/self/task")
+        .into_iter()
+        .flatten()
+        .flatten()
+    {
+        if let Ok(name) = std::fs::read_to_string(thread.path().join("comm"))
+            && let Some(time) = cpu_time_of(&thread.path())
+        {
+            *times.entry(name.trim_end().to_owned()).or_default() += time;
+        }
+    }
+    times
 }

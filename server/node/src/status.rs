@@ -97,9 +97,13 @@ impl Node {
             cpu_seconds: process::cpu_time().as_secs_f64(),
             restore_bytes_max: crate::memory::BUDGET.get().map(|it| it.restore_bytes_max()),
             rss_bytes: process::resident_bytes(),
+            thread_busy_seconds: (process::cpu_time_of_threads().into_iter())
+                .map(|(name, time)| (name, time.as_secs_f64()))
+                .collect(),
             // Asked last, so that its term is never older than the offset.
             ..of_replica(self.replica_status().await)
         };
+        status.traced_calls = router.traces().status();
         // The replica is ahead of committed state, which may still be loading an image.
         status.serving &= committed.serving;
         for shard in shards {
@@ -196,6 +200,8 @@ fn add_writer(
     status.calls_failed = writer.failed;
     status.calls_refused = writer.refused;
     status.writer_busy_seconds = writer.busy.as_secs_f64();
+    status.writer_held_for_disks_seconds = writer.held_for_disks.as_secs_f64();
+    status.writer_held_for_nodes_seconds = writer.held_for_nodes.as_secs_f64();
     status.writer_queued_bytes = writer.queued_bytes as u64;
 }
 

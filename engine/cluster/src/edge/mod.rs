@@ -147,6 +147,8 @@ impl Edge {
             }
             Event::Message { .. }
             | Event::Arriving(_)
+            | Event::TraceBegins(_)
+            | Event::TraceEnds { .. }
             | Event::Misdialled(_)
             | Event::Disk(_)
             | Event::Freed(_)

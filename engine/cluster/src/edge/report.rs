@@ -4,10 +4,23 @@ use super::Edge;
 use crate::context::Context;
 use crate::inputs::{Bundle, Due};
 use crate::parts;
+use crate::trace::Station;
 use crate::uptake::send_progress;
 use crate::wire::Report;
 
 impl Edge {
+    pub fn station(&self) -> Station {
+        Station {
+            id: self.id.into(),
+            logged: self.log.end().index,
+            durable: self.log.end().index,
+            fed: self.feed.fed(),
+            has_unsent_calls: self.inputs.has_waiting(),
+            next: self.upstream.main(),
+            direct: self.upstream.primary_beyond_sources(),
+        }
+    }
+
     /// Tells the sessions while calls have to wait, here or at an edge above. Returns whether they do.
     pub(super) fn watch_uplink(&mut self, cx: &mut Context) -> bool {
         let main = (self.upstream.main()).and_then(|main| self.upstream.source(main));

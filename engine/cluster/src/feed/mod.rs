@@ -30,6 +30,8 @@ pub(crate) struct Feed {
     next_round: Moment,
     /// The time from the last round to that one.
     round: Duration,
+    /// How far the last round went.
+    fed: u64,
     next_review: Moment,
     /// The longest wait on a link in the last second or so, and when it was seen.
     queue: (Duration, Moment),
@@ -75,6 +77,10 @@ impl Feed {
             true => queue.min(cx.tuning.patience() / 2),
             false => Duration::ZERO,
         }
+    }
+
+    pub fn fed(&self) -> u64 {
+        self.fed
     }
 
     pub fn children(&self) -> usize {
@@ -213,7 +219,7 @@ impl Feed {
             let (own, copies) = (self.children(), self.second_copies(cx));
             let turns = own.max((own + copies).div_ceil(2));
             self.round = Duration::from_secs(turns as u64) / cx.tuning.feed_messages_per_second;
-            self.next_round = cx.now + self.round;
+            (self.next_round, self.fed) = (cx.now + self.round, durable);
         }
         let mut parcel = None;
         self.children.retain(|edge, child| {

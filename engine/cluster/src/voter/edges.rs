@@ -9,6 +9,7 @@ use crate::config::MESSAGE_GAP_MIN;
 use crate::context::Context;
 use crate::inputs::Due;
 use crate::roster::{Roster, Seat};
+use crate::trace::Station;
 use crate::uplink::{Uplink, send_receipt};
 use crate::uptake::{Tally, send_progress};
 use crate::wire::{Beacon, Calls, Extent, Label, Message, Offer, Payload, Place, Received};
@@ -39,6 +40,18 @@ impl Voter {
             self.inputs.deliver(cx);
         } else {
             self.send_to_primary(cx, primary.into());
+        }
+    }
+
+    pub fn station(&self, cx: &Context) -> Station {
+        Station {
+            id: self.store.id().into(),
+            logged: self.store.log.end().index,
+            durable: self.durable(),
+            fed: self.feed.fed(),
+            has_unsent_calls: self.inputs.has_waiting(),
+            next: self.primary_id(cx).map(Peer::from),
+            direct: None,
         }
     }
 

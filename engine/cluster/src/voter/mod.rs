@@ -247,7 +247,11 @@ impl Voter {
             Event::Freed(bytes) => self.checkpoints.freed(bytes),
             Event::Lease(lease) => self.reporter.set_lease(lease),
             Event::Command { token, command } => self.command(cx, token, command),
-            Event::LinkUp(Peer::Edge(_)) | Event::Message { .. } | Event::Arriving(_) => {}
+            Event::LinkUp(Peer::Edge(_))
+            | Event::Message { .. }
+            | Event::Arriving(_)
+            | Event::TraceBegins(_)
+            | Event::TraceEnds { .. } => {}
         }
     }
 

@@ -1,6 +1,6 @@
 //! Edges, and the tree that feeds them. All times are simulated.
 
-use worldkeep_cluster::{Peer, Tuning};
+use worldkeep_cluster::{Event, Peer, Tuning};
 
 use crate::harness::{Cluster, FIRST_EDGE, Name, ms, tiny};
 
@@ -243,4 +243,48 @@ fn a_late_request_does_not_make_a_source_repeat_its_whole_log() {
     cluster.replay(&requests, source);
     let took = cluster.round_trip(FIRST_EDGE);
     assert!(took < ms(300), "{took:?}");
+}
+
+/// A link takes 10 ms, the writer 30, and a sync from 2 to 6.
+#[test]
+fn a_trace_tells_the_writer_the_disks_and_the_links_apart_from_any_node() {
+    let mut cluster = Cluster::new(19, tiny(), 6);
+    cluster.run(ms(4_000));
+    cluster.network.delay = ms(10);
+    (1..=3).for_each(|voter| cluster.machine(voter).disk_latency = ms(4));
+    let primary = cluster.roles()[0];
+    let mut link_counts = Vec::new();
+    for (trace, node) in (0..).zip(cluster.up()) {
+        cluster.run(ms(1_000));
+        let (up, down) = match node {
+            FIRST_EDGE.. => (
+                depth(&cluster, node) as u64,
+                depth(&cluster, node) as u64 + 1,
+            ),
+            _ => (u64::from(node != primary), u64::from(node != primary)),
+        };
+        cluster.machine(primary).app_stalled_until = cluster.now + ms(10 * up + 30);
+        cluster.submit(node, 10);
+        cluster.inject(node, Event::TraceBegins(trace));
+        cluster.run(ms(150));
+        let index = cluster.status(node).released;
+        cluster.inject(node, Event::TraceEnds { trace, index });
+        cluster.run(ms(100));
+
+        let trip = cluster.process(node).traced.take().unwrap();
+        let sync = ms(20) * u32::from(node == primary) + ms(2);
+        let links = trip.durable_at.since(trip.sent_at) - trip.writer - trip.sync - trip.feed;
+        assert_eq!(trip.trace, trace);
+        assert!((ms(29)..ms(32)).contains(&trip.writer), "{node}: {trip:?}");
+        assert!(
+            (sync..sync + ms(5)).contains(&trip.sync),
+            "{node}: {trip:?}"
+        );
+        assert!(
+            links.abs_diff(ms(10 * (up + down))) < ms(2),
+            "{node}: {trip:?}"
+        );
+        link_counts.push(up + down);
+    }
+    assert!([0, 2, 3, 5].iter().all(|it| link_counts.contains(it)));
 }

@@ -145,6 +145,11 @@ impl Shard {
                     self.memory_limit,
                 )?;
                 self.status.requests += 1;
+                // A publish may take minutes, and no player waits for it.
+                if !matches!(request.action, worldkeep_protocol::Action::Publish(_)) {
+                    self.traces
+                        .arrived(now, self.number, slot, request.sequence);
+                }
                 let worth = (session.requests).accept(now, request, &mut self.uplink)?;
                 held_for_reads = session.requests.parked_bytes().min(bytes);
                 let frame = &mut self.frames[slot as usize];

@@ -14,10 +14,12 @@ mod requests;
 mod sealed;
 mod shared;
 mod sweep;
+mod trace;
 mod usual_rate;
 mod write;
 
 pub use shared::SharedFrame;
+pub use trace::{TraceStep, TracedCall};
 
 use crate::Config;
 use crate::event_tables::EventTables;
@@ -35,6 +37,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 use sweep::Sweep;
+use trace::Traces;
 use worldkeep_protocol::{
     ADMIN_MESSAGE_BYTES_MAX, CloseReason, MESSAGE_BYTES_MAX, ServerMessage, ops,
 };
@@ -92,6 +95,7 @@ pub struct ShardOutput {
     /// For the writer, in order.
     pub inputs: Vec<Bytes>,
     pub asks: Vec<Ask>,
+    pub traces: Vec<TraceStep>,
 }
 
 /// Counts are totals since the start.
@@ -135,6 +139,7 @@ pub struct Shard {
     pacer: Pacer,
     sweep: Sweep,
     uplink: Uplink,
+    traces: Traces,
     asks: Vec<Ask>,
     /// Every live connection has been given all that touches it up to here.
     offset: Offset,
@@ -219,6 +224,7 @@ impl Shard {
             pacer: Pacer::new(&config),
             sweep: Sweep::default(),
             uplink: Uplink::default(),
+            traces: Traces::default(),
             asks: Vec::new(),
             offset: Offset(0),
             clock: Clock::default(),
@@ -312,6 +318,7 @@ impl Shard {
         let sweep_at = self.sweep(now);
         self.uplink.take_inputs(&mut output.inputs);
         output.asks.append(&mut self.asks);
+        self.advance_traces(now, &mut output.traces);
         let has_work = !self.closing.is_empty()
             || !self.thinned.is_empty()
             || !self.long_writes.is_empty()

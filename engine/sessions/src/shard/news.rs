@@ -182,6 +182,7 @@ impl Shard {
     ) {
         if let Phase::Live(session) = &mut self.connections[slot as usize].phase {
             session.requests.settle(now, sequence, &mut self.uplink);
+            self.traces.committed(now, slot, sequence, head.offset);
             ops::write_committed(self.frames[slot as usize].transaction(head), value);
             session.tell_limit(&mut self.frames[slot as usize]);
             // Not at once, since a publish's new schema belongs in the same frame.
@@ -194,6 +195,9 @@ impl Shard {
     }
 
     fn hear(&mut self, now: Moment, slot: u32, news: &News) {
+        if let News::Outcome { sequence, .. } = news {
+            self.traces.ended_otherwise(slot, *sequence);
+        }
         match news {
             News::Left => {
                 self.connections[slot as usize].is_viewer = false;

@@ -18,6 +18,7 @@ pub mod plan;
 mod random;
 mod report;
 mod tally;
+pub mod time_spent;
 mod timeline;
 mod wire;
 pub mod workload;

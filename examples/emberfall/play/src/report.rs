@@ -5,6 +5,7 @@ use crate::clock::milliseconds;
 use crate::conduct::{Fault, Played, Usage};
 use crate::latency::{NEVER_MS, Summary};
 use crate::tally::{Class, Counts, Tally};
+use crate::time_spent::TimeReport;
 use crate::wire::Machine;
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -84,6 +85,7 @@ pub struct PhaseReport {
     pub send_lag_ms: Summary,
     pub read_lag_ms: Summary,
     pub nodes: Vec<NodeReport>,
+    pub inside: TimeReport,
 }
 
 #[derive(Debug, Serialize)]
@@ -191,7 +193,7 @@ impl PhaseReport {
                 Class::ALL.map(|class| (class.name(), tally.latencies(class, healthy).summary())),
             )
         });
-        let usage = || played.nodes.iter().map(|(_, usage)| usage[index]);
+        let usage = || played.nodes.iter().map(|(_, usage)| &usage[index]);
         let node = |(role, usage): &(Role, Vec<Usage>)| {
             let Usage {
                 cores, rss_bytes, ..
@@ -238,6 +240,7 @@ impl PhaseReport {
             send_lag_ms: tally.send_lag.summary(),
             read_lag_ms: tally.read_lag.summary(),
             nodes: played.nodes.iter().map(node).collect(),
+            inside: TimeReport::new(usage().map(|node| &node.time_spent)),
         }
     }
 }
@@ -342,7 +345,7 @@ impl fmt::Display for PhaseReport {
                 "  {class:<8}{count:>12}{p50:>10}{p99:>10}{p999:>10}{max:>10}"
             )?;
         }
-        Ok(())
+        self.inside.fmt(f)
     }
 }
 

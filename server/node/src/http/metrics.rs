@@ -39,6 +39,21 @@ fn add_status(scrape: &mut Scrape, status: &Status) {
         }),
     );
     scrape.add_each(
+        "thread_busy_seconds_total",
+        "Each thread's time on a CPU.",
+        ["thread"],
+        (status.thread_busy_seconds.iter()).map(|(name, seconds)| ([name], *seconds)),
+    );
+    scrape.add_each(
+        "writer_held_seconds_total",
+        "Time for which the writer waited for the disks to sync or the nodes to apply.",
+        ["reason"],
+        [
+            (["disks"], status.writer_held_for_disks_seconds),
+            (["nodes"], status.writer_held_for_nodes_seconds),
+        ],
+    );
+    scrape.add_each(
         "link_round_trip_seconds",
         "The shortest round trip to another node in the last 10 s.",
         ["peer"],

@@ -4,6 +4,7 @@ pub(crate) mod replica;
 mod router;
 pub(crate) mod sessions;
 mod slack;
+mod traces;
 pub(crate) mod tunnels;
 
 use std::convert::Infallible;

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use tokio::sync::oneshot;
 use worldkeep_cluster::{Command, CommandError, Event};
@@ -18,9 +18,10 @@ use worldkeep_state::Input;
 
 use super::sessions::{DatagramCounts, ToSessions};
 use super::slack::Slack;
+use super::traces::Traces;
 use super::{Address, Letter};
 use crate::module_log::ModuleLog;
-use crate::process;
+use crate::{clock, process};
 
 type Reply = oneshot::Sender<Result<(), CommandError>>;
 
@@ -36,6 +37,7 @@ pub(crate) struct Router {
     /// One for each session thread.
     pub datagram_counts: Vec<Arc<DatagramCounts>>,
     pub links_on_datagrams: AtomicU64,
+    traces: Mutex<Traces>,
     next_token: AtomicU64,
     replies: Mutex<HashMap<u64, Reply>>,
 }
@@ -71,6 +73,7 @@ impl Router {
             voter,
             metrics,
             module_log,
+            traces: Mutex::default(),
             next_token,
             replies,
         })
@@ -98,6 +101,10 @@ impl Router {
     pub fn send_to_writer(&self, input: &Input) {
         let event = Event::Inputs(input.to_bytes().into());
         self.replica.send(Letter::Mail(ToReplica::Event(event)));
+    }
+
+    pub fn traces(&self) -> MutexGuard<'_, Traces> {
+        self.traces.lock().expect("a panic ends the process")
     }
 
     fn reply(&self, token: u64, result: Result<(), CommandError>) {
@@ -178,6 +185,13 @@ impl Courier {
                 ),
                 Mail::Reply { token, result } => self.router.reply(token, result),
                 Mail::ModuleLog(line) => self.router.module_log.push(line),
+                Mail::Trace(note) => {
+                    let question =
+                        self.router
+                            .traces()
+                            .note(clock::now(), note, &self.router.metrics);
+                    self.replica.messages.extend(question.map(ToReplica::Event));
+                }
                 Mail::Fatal(message) => process::fail(&message),
             }
         }

@@ -123,7 +123,7 @@ impl Simulation {
             Mail::Link(link) => self.use_link(machine, link),
             Mail::Fatal(message) => self.exit(machine, &message)?,
             Mail::Reply { result, .. } => self.replied(result),
-            Mail::ModuleLog(_) => {}
+            Mail::ModuleLog(_) | Mail::Trace(_) => {}
             mail => self.post_to(machine, mail),
         }
         Ok(())

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use worldkeep_cluster::{Effect, Event, Peer, Replica, Role, TimeBounds, Uptake};
+use worldkeep_cluster::{CallTrip, Effect, Event, Peer, Replica, Role, TimeBounds, Uptake};
 use worldkeep_log::{Background, Job, Lane, Log, MemoryDisk, Output, Position};
 use worldkeep_schema::{Clock, Codec, Moment, Timestamp};
 
@@ -33,6 +33,7 @@ pub struct Process {
     /// The last input of a large request that has not come back yet, and all its bytes.
     pub large: Option<(u64, bytes::Bytes)>,
     pub uptake: Option<Uptake>,
+    pub traced: Option<CallTrip>,
     wake: Option<Moment>,
     /// For each lane: the jobs that wait, and whether its worker is busy.
     lanes: [(Vec<Job>, bool); 2],
@@ -63,6 +64,7 @@ impl Process {
             uplink_full_count: 0,
             large: None,
             uptake: None,
+            traced: None,
             wake: None,
             lanes: Default::default(),
             unsynced: VecDeque::new(),
@@ -168,6 +170,7 @@ impl Cluster {
             }
             Effect::DropImage(_) => {}
             Effect::Time(bounds) => process.time_bounds = bounds,
+            Effect::Traced(trip) => process.traced = Some(trip),
             Effect::Applied(uptake) => process.uptake = Some(uptake),
             Effect::TakeChecksum(position) => {
                 let checksum =

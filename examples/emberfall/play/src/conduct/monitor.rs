@@ -2,6 +2,7 @@
 
 use crate::audit::Position;
 use crate::clock::RunClock;
+use crate::time_spent::TimeSpent;
 use crate::timeline::Timeline;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -12,7 +13,7 @@ const SAMPLE_PERIOD: Duration = Duration::from_secs(1);
 const AGREEMENT_PATIENCE: Duration = Duration::from_secs(60);
 
 /// What one node used in one phase.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Usage {
     pub cores: f64,
     pub rss_bytes: u64,
@@ -20,6 +21,7 @@ pub struct Usage {
     pub frames: u64,
     /// By how much the term rose.
     pub elections: u64,
+    pub time_spent: TimeSpent,
 }
 
 /// Samples one node until the run ends. A node that does not answer adds nothing.
@@ -49,6 +51,7 @@ pub fn watch(
                 Status::default()
             };
             usage.cores += (now.cpu_seconds - base.cpu_seconds) / end.since(start).as_secs_f64();
+            usage.time_spent.add(&base, &now, end.since(start));
             usage.frames += now.frames_sent.saturating_sub(base.frames_sent);
             usage.elections += now.term.saturating_sub(highest_term.unwrap_or(now.term));
             highest_term = highest_term.max(Some(now.term));
