@@ -57,5 +57,5 @@ fn a_full_feed_that_grows_longer_stays_in_use() {
 #[test]
 #[should_panic(expected = "slower disks get calls refused")]
 fn disks_that_grow_much_slower_get_nobody_refused_while_there_is_room() {
-    assert_slower_disks_get_nobody_refused(Duration::from_millis(400));
+    assert_slower_disks_get_nobody_refused(Duration::from_millis(200));
 }
