@@ -19,6 +19,7 @@ mod queries;
 mod random;
 mod report;
 mod tally;
+pub mod time_spent;
 mod timeline;
 mod wire;
 pub mod workload;
