@@ -223,7 +223,7 @@ impl RowLayout {
     }
 
     /// Reads and checks one key.
-    #[inline]
+    #[inline(always)]
     pub fn read_key<'a>(&self, reader: &mut Reader<'a>) -> Result<&'a [u8], DecodeError> {
         let start = reader.rest();
         for &column in &self.key {

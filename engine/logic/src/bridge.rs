@@ -147,6 +147,27 @@ impl<'a, 'w> Bridge<'a, 'w> {
         output: &mut Vec<u8>,
     ) -> Result<u32, Fault> {
         output.clear();
+        let id = || listed(&self.binding.tables, subject.table, "table");
+        match (op, &mut self.transaction) {
+            (Op::Get, Some(tx)) => {
+                let row = tx.get(id()?, input)?;
+                append(output, row.unwrap_or_default());
+                Ok(row.is_some().into())
+            }
+            (Op::Update, Some(tx)) => written(tx.update(id()?, input), output),
+            _ => self.serve_other(op, subject, input, output),
+        }
+    }
+
+    /// Apart, so that the commonest requests need no large frame.
+    #[inline(never)]
+    fn serve_other(
+        &mut self,
+        op: Op,
+        subject: Subject,
+        input: &[u8],
+        output: &mut Vec<u8>,
+    ) -> Result<u32, Fault> {
         let (binding, scan_bytes) = (self.binding, self.limits.scan_bytes);
         let id = || listed(&binding.tables, subject.table, "table");
         let index = subject.index as usize;
@@ -160,13 +181,7 @@ impl<'a, 'w> Bridge<'a, 'w> {
             (_, Some(transaction)) => &mut **transaction,
         };
         match op {
-            Op::Get => {
-                let row = tx.get(id()?, input)?;
-                append(output, row.unwrap_or_default());
-                Ok(row.is_some().into())
-            }
             Op::Insert => written(tx.insert(id()?, input), output),
-            Op::Update => written(tx.update(id()?, input), output),
             Op::Upsert => written(tx.upsert(id()?, input), output),
             Op::Delete => Ok(tx.delete(id()?, input)?.into()),
             Op::Count => answer(tx.table(id()?)?.len() as u64, output),
@@ -257,7 +272,7 @@ impl<'a, 'w> Bridge<'a, 'w> {
                     output,
                 )
             }
-            Op::Panic => unreachable!("it was answered above"),
+            Op::Get | Op::Update | Op::Panic => unreachable!("it was answered above"),
         }
     }
 }

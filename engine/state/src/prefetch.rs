@@ -73,11 +73,11 @@ impl<'w> Prefetcher<'w> {
             self.burst.add(line.next());
             visit(id, &mut self.burst);
         }
-        self.rows.extend(self.keys.iter().map(|&(table, hash)| {
+        for &(table, hash) in &self.keys {
             let slot = table.likely_slot(hash).unwrap_or(SlotId::NONE);
             self.burst.add(table.row_line(slot));
-            (table, slot)
-        }));
+            self.rows.push((table, slot));
+        }
         self.burst.fetch();
     }
 

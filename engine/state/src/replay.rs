@@ -242,9 +242,11 @@ fn keep_old_row<'a>(
     applied: &mut Applied,
 ) -> Result<(SlotId, &'a [u8]), RecordError> {
     let key = table.layout().read_key(reader)?;
-    let found = table.row_with_key(likely, key).map(|row| (likely, row));
-    let (slot, row) = (found.or_else(|| table.find_row(key, table.hash(key))))
-        .ok_or_else(|| mismatch(format!("a row of `{}` is missing", table.def().name)))?;
+    let (slot, row) = match table.row_with_key(likely, key) {
+        Some(row) => (likely, row),
+        None => (table.find_row(key, table.hash(key)))
+            .ok_or_else(|| mismatch(format!("a row of `{}` is missing", table.def().name)))?,
+    };
     append(&mut applied.bytes, row);
     Ok((slot, row))
 }
