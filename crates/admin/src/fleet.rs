@@ -71,6 +71,14 @@ impl FleetError {
 pub type Progress<'a> = &'a mut dyn FnMut(&str);
 
 impl Fleet {
+    /// Opens the console of `host` on all the nodes, with its token. That travels after the `#`,
+    /// which a browser sends to no server.
+    pub fn console_link(&self, host: &Api) -> String {
+        let nodes = String::from_iter(self.nodes.iter().map(|it| format!("&node={}", it.url())));
+        let token = host.token().unwrap_or_default();
+        format!("{}/console#token={token}{nodes}", host.url())
+    }
+
     /// Asks all nodes at once.
     pub fn statuses(&self) -> Vec<Result<Status, ApiError>> {
         self.ask_all(Api::status)

@@ -139,7 +139,6 @@ fn row(node: &Api, status: &Result<worldkeep_admin::Status, ApiError>) -> Vec<St
     row
 }
 
-/// The token travels after the `#`, which a browser sends to no server.
 pub fn console(target: &Target) -> Result<()> {
     let fleet = target.fleet()?;
     let node = match fleet.voter() {
@@ -147,17 +146,8 @@ pub fn console(target: &Target) -> Result<()> {
         Err(FleetError::Api(error @ ApiError::Refused { status: 421, .. })) => bail!(error),
         voter => voter.unwrap_or(&fleet.nodes[0]),
     };
-    let nodes: String = fleet
-        .nodes
-        .iter()
-        .map(|node| format!("&node={}", node.url()))
-        .collect();
     progress("This link holds an administrator's token. Do not share it.");
-    show!(
-        "{}/console#token={}{nodes}",
-        node.url(),
-        node.token().unwrap_or_default()
-    );
+    show!("{}", fleet.console_link(node));
     Ok(())
 }
 

@@ -55,7 +55,11 @@ impl Writer {
         // A client can name any id.
         let call = call.and_then(|id| self.world().call(id));
         let mut reason = match (outcome, call.map(|it| &it.error)) {
-            (Outcome::Refused(Refusal::DryRun(_)) | Outcome::Committed { .. }, _)
+            (
+                Outcome::Refused(Refusal::DryRun(_) | Refusal::Cancelled)
+                | Outcome::Committed { .. },
+                _,
+            )
             | (Outcome::Rejected(_), None) => return,
             (Outcome::Refused(refusal), _) => Reason::Refused(refusal.code()),
             (Outcome::Failed(problem), _) => Reason::Failed(reason_for_failure(problem)),

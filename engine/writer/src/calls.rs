@@ -242,7 +242,8 @@ impl Writer {
     }
 
     pub(crate) fn refuse(&mut self, ticket: Ticket, call: Option<CallId>, refusal: Refusal) {
-        self.stats.refused += 1;
+        // A node probes the writer by cancelling a request, and no player is turned away by that.
+        self.stats.refused += u64::from(refusal != Refusal::Cancelled);
         self.end_without_offset(ticket, call, &Outcome::Refused(refusal));
     }
 

@@ -34,6 +34,8 @@ fn errors_queries_and_refused_tokens_are_counted_without_what_players_wrote() {
     assert!(ann.with_token("s3cret").get::<Value>("/v1/schema").is_err());
     assert!(world.connect(0, "s3cret").is_err());
 
+    eventually("a probe", || ann.get::<Value>("/ready").ok());
+
     // Any of them may have been the primary.
     let all = String::from_iter((0..3).map(|node| scrape(&world, node)));
     for line in [
@@ -53,7 +55,9 @@ fn errors_queries_and_refused_tokens_are_counted_without_what_players_wrote() {
         r#"sign_ins_refused_total{reason="malformed"}"#,
         2.0,
     );
-    assert!(!all.contains("s3cret") && !all.contains("name a till"));
+    for absent in ["s3cret", "name a till", "cancelled"] {
+        assert!(!all.contains(absent), "{absent}\n{all}");
+    }
     let mut errors =
         (0..3).flat_map(|node| world.cluster.admin(node).status().unwrap().call_errors);
     assert!(errors.any(|it| it.example == "name a till"));

@@ -67,16 +67,26 @@ export class Game {
 
   /** Lasts through a reload, as the pass does. */
   pick(hero: number): void {
-    sessionStorage.setItem(`picked by ${this.me}`, `${hero}`);
+    if (hero === this.me) this.unpick();
+    else sessionStorage.setItem(`picked by ${this.me}`, `${hero}`);
   }
 
-  /** Of the heroes in view: the one who was picked, or else `kept`, or else the nearest. */
+  /** Forgets the hero who was chosen, so that the nearest is named again. */
+  unpick(): void {
+    sessionStorage.removeItem(`picked by ${this.me}`);
+    this.partner = undefined;
+  }
+
+  isInView(hero: number): boolean {
+    return this.rows(tables.avatar).get(hero) !== undefined;
+  }
+
+  /** The hero who was picked, or else `kept`, or else the nearest. Nobody stands in for one who left. */
   findPartner(kept?: number): number | undefined {
     const others = [...this.rows(tables.avatar)].filter(({ id }) => id !== this.me);
     const picked = sessionStorage.getItem(`picked by ${this.me}`);
-    const chosen =
-      others.find(({ id }) => `${id}` === picked) ?? others.find(({ id }) => id === kept);
-    return (chosen ?? (this.position && nearest(others, this.position)))?.id;
+    if (picked !== null) return Number(picked);
+    return kept ?? (this.position && nearest(others, this.position))?.id;
   }
 
   /** Only guildmates' names are visible. */
@@ -134,6 +144,10 @@ export class Game {
   async propose(good: Good, quantity: number, price: number) {
     const [buyer, [stack, ...rest]] = [this.partner, this.stacksOf(good)];
     if (buyer === undefined) return this.tell("Nobody is near enough to trade with.");
+    if (!this.isInView(buyer)) {
+      this.unpick();
+      return this.tell(this.tagOf(buyer), " has walked away, so nothing was offered.");
+    }
     if (!stack || this.quantityOf(good) < quantity)
       return this.tell(`You cannot spare that much ${good.name}.`);
     // An offer comes out of one stack.

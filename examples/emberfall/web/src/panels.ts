@@ -36,6 +36,10 @@ export function showPanels(game: Game): void {
   form
     .querySelector("select")
     ?.append(...GOODS.map(({ name }, kind) => new Option(name, `${kind}`)));
+  form.querySelector("button")?.addEventListener("click", (event) => {
+    const isSecondClick = event.detail > 1;
+    if (isSecondClick) event.preventDefault();
+  });
   onSubmit(form, (fields) => {
     const field = (name: string) => Number(fields.get(name));
     return game.propose(goodOf(field("good")), field("quantity"), field("price"));
@@ -84,9 +88,10 @@ function showPartner(game: Game): void {
   // A player who is at the form has read the heading, so a passer-by does not take it over.
   const isAtForm = document.querySelector("#trade:hover, #trade :is(input, select):focus");
   game.partner = game.findPartner(isAtForm ? game.partner : undefined);
-  const heading =
-    game.partner === undefined ? ["nobody near"] : ["with ", game.tagOf(game.partner)];
-  setText(byId("partner"), ...heading);
+  const [heading, { partner }] = [byId("partner"), game];
+  if (partner === undefined) setText(heading, "nobody near");
+  else if (game.isInView(partner)) setText(heading, "with ", game.tagOf(partner));
+  else setText(heading, game.tagOf(partner), " has left");
 }
 
 function showSurroundings(game: Game): void {

@@ -125,3 +125,78 @@ test("a name inside a value leaves the rest of the value in order", async () => 
     assert.equal(await page.locator("#rows td").evaluate(asDrawn), '["\u05d0",10,20,"\u05d1"]');
   });
 });
+
+test("a bad token of any kind leads back to the form, where a good one signs in", async () => {
+  const page = await open(world().consoleLink.replace(/#.*/, ""));
+  const signIn = async (token: string) => {
+    await page.locator("#token").fill(token);
+    await page.getByRole("button", { name: "Sign in" }).click();
+  };
+  const refusals = [
+    ["garbage", /not a well-formed/],
+    ["eyJhbGci…", /no token/],
+    [await worldkeep("token", "ann"), /administrator/],
+    ["x".repeat(100_000), /no token/],
+  ] as const;
+  for (const [token, refusal] of refusals) {
+    await signIn(token);
+    await page.getByRole("alert").getByText(refusal).waitFor();
+  }
+  await page.reload();
+  await signIn(await worldkeep("token", "ann", "--read"));
+  await page.locator("#tables").getByText("market", { exact: true }).waitFor();
+});
+
+test("selected text stays selected while the rest of its table changes", async () => {
+  const page = await open(world().consoleLink);
+  const total = (call: string) =>
+    page.locator(`#calls tr:has(td:text-is("${call}")) td:nth-child(3)`);
+  await total("deal").selectText();
+  const selection = () => page.evaluate(() => `${getSelection()}`);
+  const [selected, other] = [await selection(), await total("propose").textContent()];
+  assert.match(selected, /\d/);
+  await eventually(async () => assert.notEqual(await total("propose").textContent(), other));
+  assert.equal(await selection(), selected);
+});
+
+test("a page that has just opened plots the past, and shows errors and queries", async () => {
+  await worldkeep("call", "accept", '{"bits":0}', "0", "null").catch(() => {});
+  const page = await open(world().consoleLink);
+  const points = async (plot: string) =>
+    (await page.locator(`#${plot} .line.first`).getAttribute("d"))?.match(/[ML]/g)?.length ?? 0;
+  await eventually(async () => assert.ok((await points("commits")) >= 4));
+  await page.locator("#errors tr", { hasText: "accept" }).getByText("rejected").first().waitFor();
+  await page.locator("#queries").getByText("FROM avatar").first().waitFor();
+
+  // Only a page's first request for the history is answered.
+  await page.route("**/v1/admin/history?seconds=*", (route) => route.abort());
+  await page.getByLabel("Time shown").selectOption("Last 5 minutes");
+  await page.reload();
+  await eventually(async () => assert.ok((await points("commits")) >= 3));
+  assert.match((await page.locator("#delay .time").first().textContent()) ?? "", /^\d\d:\d\d$/);
+});
+
+test("the module's log stays text", async () => {
+  const [page, text] = [await open("about:blank"), "<img src=x onerror=alert(1)>"];
+  await standIn(page, "/v1/admin/logs?after=0", () => [{ time: 1, level: "", source: text, text }]);
+  await page.goto(world().consoleLink);
+  await page.locator("#log").getByText(text).first().waitFor();
+  assert.equal(await page.locator("img").count(), 0);
+});
+
+test("signed in to one standby, it shows that another voter is frozen", async () => {
+  const [, standby, frozen] = await world().nodes();
+  assert.ok(standby && frozen);
+  const fields = new URL(world().consoleLink).hash.replace(/&.*/, "");
+  const page = await open(`${standby.url.replace(/^ws/, "http")}/console${fields}`);
+  await page.locator("#verdict.well").waitFor();
+  process.kill(frozen.pid, "SIGSTOP");
+  try {
+    await page.locator("#verdict.trouble", { hasText: /voter \d is (silent|out)/ }).waitFor();
+    await page.locator("#nodes").getByText("silent for").first().waitFor();
+    await page.locator("#timeline").getByText("fell silent").first().waitFor();
+  } finally {
+    process.kill(frozen.pid, "SIGCONT");
+  }
+  await page.locator("#verdict.well").waitFor();
+});

@@ -133,6 +133,36 @@ test("a picked hero stays picked through a reload", async () => {
   });
 });
 
+test("no offer goes to another hero when the chosen one is out of view", async () => {
+  const page = await visit("Fay");
+  const { character } = await passOf(page);
+  // The village is too small to walk out of, and a hero who is out of view has no row either.
+  await page.evaluate((me) => sessionStorage.setItem(`picked by ${me}`, "9999"), character);
+  await page.locator("#partner").getByText("has left").waitFor();
+  const news = await recordRows(page, "#news");
+  await press(page, "Offer");
+  await news("Hero 9999 has walked away, so nothing was offered.");
+  await page.locator("#partner").getByText("with").waitFor();
+});
+
+test("a double click makes one offer, and the highest price shows whole", async () => {
+  const page = await visit("Gil");
+  const price = page.getByLabel("Price");
+  await price.fill("9999");
+  await price.hover();
+  assert.ok(await price.evaluate((field) => field.scrollWidth <= field.clientWidth));
+
+  const offers = await page.locator("#trade").evaluateHandle((form) => {
+    const offers: Event[] = [];
+    form.addEventListener("submit", (event) => offers.push(event));
+    return offers;
+  });
+  const row = await recordRows(page, "#offers");
+  await page.getByRole("button", { name: "Offer" }).dblclick();
+  await row("9999 gold");
+  assert.equal(await offers.evaluate(({ length }) => length), 1);
+});
+
 const UNRULY_NAMES = {
   "an override of direction": "Eve\u202e",
   "the end of an isolate, then an override": "Eve\u2069\u202e",

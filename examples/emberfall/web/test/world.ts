@@ -31,9 +31,12 @@ export async function startWorld(...options: string[]) {
     // A world that failed leaves its logs here.
     if ((await readdir(directory)).length === 0) await rmdir(directory);
   };
+  const links: string[] = [];
   for await (const line of createInterface(child.stdout)) {
-    const address = /http:\S+/.exec(line)?.[0];
-    if (address) return { address, directory, stop, nodes: () => servingNodes(address) };
+    links.push(...(/http:\S+/.exec(line) ?? []));
+    const [address, consoleLink] = links;
+    if (address && consoleLink)
+      return { address, consoleLink, directory, stop, nodes: () => servingNodes(address) };
   }
   throw new Error(`${program} printed no address, and ended with ${await ended}`);
 }

@@ -8,22 +8,28 @@ use axum::routing::get;
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src *; \
                       base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
-const FILES: [(&str, &str, &str); 3] = [
-    (
-        "/console",
-        "text/html; charset=utf-8",
-        include_str!("../../console/index.html"),
-    ),
-    (
-        "/console/console.js",
-        "text/javascript; charset=utf-8",
-        include_str!("../../console/console.js"),
-    ),
-    (
-        "/console/console.css",
-        "text/css; charset=utf-8",
-        include_str!("../../console/console.css"),
-    ),
+macro_rules! asset {
+    ($name:literal, $kind:literal) => {
+        asset!($name, $kind, concat!("/console/", $name))
+    };
+    ($name:literal, $kind:literal, $path:expr) => {
+        (
+            $path,
+            concat!("text/", $kind, "; charset=utf-8"),
+            include_str!(concat!("../../console/", $name)),
+        )
+    };
+}
+
+const FILES: [(&str, &str, &str); 8] = [
+    asset!("index.html", "html", "/console"),
+    asset!("console.css", "css"),
+    asset!("console.js", "javascript"),
+    asset!("health.js", "javascript"),
+    asset!("node.js", "javascript"),
+    asset!("panels.js", "javascript"),
+    asset!("plots.js", "javascript"),
+    asset!("text.js", "javascript"),
 ];
 
 pub(super) fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {

@@ -93,6 +93,7 @@ impl Host {
             }
             if !is_announced && self.primary().is_some() {
                 println!("Play at http://{}/ (Ctrl-C ends the world)", self.address);
+                println!("Watch the nodes at {}", self.console_link());
                 is_announced = true;
             }
             if let Some(request) = server.recv_timeout(TURN)? {
@@ -101,6 +102,12 @@ impl Host {
         }
         eprintln!("The workload has ended.");
         Ok(())
+    }
+
+    fn console_link(&self) -> String {
+        let cluster = &self.servers.cluster;
+        let nodes = Vec::from_iter((0..cluster.node_count()).map(|node| cluster.admin(node)));
+        worldkeep_admin::Fleet { nodes }.console_link(&cluster.admin(0))
     }
 
     fn revive(&mut self) -> Result<()> {

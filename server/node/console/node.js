@@ -1,0 +1,75 @@
+// One node, and what it has told this page. Times are in seconds, by the browser's clock.
+
+const TIMEOUT_MS = 2500;
+/** For what is asked of a node that has just answered. The first history is long. */
+const LONG_TIMEOUT_MS = 15000;
+const HISTORY_SECONDS = 3600;
+/** Covers the time for which a request is under way. */
+const OVERLAP_SECONDS = 20;
+export const LOG_LINES_KEPT = 200;
+
+export const now = () => Date.now() / 1000;
+
+export class Node {
+  samples = [];
+  events = [];
+  log = [];
+  #token;
+  /** The last reading of its history: the boot, our time, and the uptimes of the last sample and event. */
+  #read;
+
+  constructor(url, token) {
+    this.url = url;
+    this.#token = token;
+  }
+
+  async ask(path, body, timeout = LONG_TIMEOUT_MS) {
+    const response = await fetch(this.url + path, {
+      method: body ? "POST" : "GET",
+      body: body && JSON.stringify(body),
+      headers: { authorization: `Bearer ${this.#token}` },
+      signal: AbortSignal.timeout(timeout),
+    });
+    const answer = await response.json();
+    if (!response.ok) throw Object.assign(new Error(answer.message), { refusal: answer.code });
+    return answer;
+  }
+
+  askBriefly(path, body) {
+    return this.ask(path, body, TIMEOUT_MS);
+  }
+
+  async refresh() {
+    const [status, ready] = await Promise.allSettled([this.askBriefly("/v1/admin/status"), this.askBriefly("/ready")]);
+    // Rates need two samples of one process. Without them they are unknown, which is not 0.
+    this.before = status.value && this.status?.boot === status.value.boot && this.status.serving ? this.status : undefined;
+    Object.assign(this, { status: status.value, error: status.reason, unready: ready.reason });
+    if (this.status) await Promise.allSettled([this.#readHistory(), this.status.id && this.#readLog()]);
+  }
+
+  /** How fast the total that `read` finds in a status rises. */
+  rate(read) {
+    const { status, before } = this;
+    return before && (read(status) - read(before)) / (status.uptime_seconds - before.uptime_seconds);
+  }
+
+  async #readHistory() {
+    const options = this.#read ? `?seconds=${Math.ceil(Math.abs(now() - this.#read.time)) + OVERLAP_SECONDS}` : "";
+    const history = await this.ask(`/v1/admin/history${options}`);
+    const isSameRun = this.#read?.boot === history.boot;
+    this.#read = { boot: history.boot, time: now(), last: isSameRun ? this.#read.last : { samples: -1, events: -1 } };
+    const { time, last } = this.#read;
+    for (const list of ["samples", "events"]) {
+      for (const item of history[list].filter(({ at }) => at > last[list])) {
+        this[list].push({ ...item, time: time - (history.now - item.at), witness: `${history.boot}` });
+        last[list] = item.at;
+      }
+    }
+    this.samples = this.samples.filter((sample) => sample.time > time - HISTORY_SECONDS);
+  }
+
+  async #readLog() {
+    const lines = await this.ask(`/v1/admin/logs?after=${this.log.at(-1)?.time ?? 0}`);
+    this.log = [...this.log, ...lines].slice(-LOG_LINES_KEPT);
+  }
+}

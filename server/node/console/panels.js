@@ -1,0 +1,104 @@
+// The tables under the plots.
+
+import { answering, newestOf, primaryOf } from "./health.js";
+import { LOG_LINES_KEPT } from "./node.js";
+import { bytes, clockTime, count, duration, element, percent, showTable, showText } from "./text.js";
+
+const EVENTS_KEPT = 200;
+/** Nodes notice one event at slightly different times. */
+const SAME_EVENT_SECONDS = 10;
+const QUERIES_SHOWN = 20;
+const NO_PRIMARY = "only the primary knows, and this page does not reach it";
+
+const numbers = (...headings) => headings.map((heading) => [heading, "number"]);
+const day = (seconds) => new Date(seconds * 1000).toLocaleDateString("en-GB", { day: "numeric", month: "short" });
+const when = (seconds) => `${day(seconds)} ${clockTime(seconds)}`;
+
+/** Moves the nodes' new events into the timeline, which is newest first, and has each only once. */
+export function mergeEvents(timeline, nodes) {
+  for (const { at, time, kind, text, witness } of nodes.flatMap((node) => node.events.splice(0))) {
+    const alike = timeline.filter((known) => known.text === text);
+    if (alike.some(({ seenAt }) => seenAt[witness] === at)) continue;
+    const same = alike.find((known) => !(witness in known.seenAt) && Math.abs(known.time - time) < SAME_EVENT_SECONDS);
+    if (same) Object.assign(same, { time: Math.min(same.time, time) }).seenAt[witness] = at;
+    else timeline.push({ key: `${witness} ${at} ${text}`, time, kind, text, seenAt: { [witness]: at } });
+  }
+  timeline.sort((a, b) => b.time - a.time).splice(EVENTS_KEPT);
+}
+
+export function showPanels(nodes, timeline) {
+  const events = timeline.map(({ key, time, kind, text }) => ({ key, cells: [when(time), text], tone: kind }));
+  showTable("timeline", [["Time"], ["Event", "prose"]], events, "No node has told of any.");
+  showErrors(nodes);
+  showCalls(primaryOf(nodes));
+  showQueries(nodes);
+  showLog(nodes);
+}
+
+/** Joins the entries of a list in the nodes' statuses by `keyOf`. Each gets the `sum` and the `rate` of a field. */
+function addUp(nodes, list, keyOf) {
+  const groups = new Map();
+  for (const node of answering(nodes)) {
+    const earlier = new Map(node.before?.[list].map((entry) => [keyOf(entry), entry]));
+    for (const entry of node.status[list]) {
+      const key = keyOf(entry);
+      const rate = (field) => node.rate((status) => (status === node.status ? entry : (earlier.get(key) ?? entry))[field]);
+      groups.set(key, [...(groups.get(key) ?? []), { entry, rate }]);
+    }
+  }
+  return [...groups].map(([key, parts]) => ({
+    ...parts[0].entry,
+    key,
+    sum: (field) => parts.reduce((sum, { entry }) => sum + entry[field], 0),
+    rate: (field) => parts.reduce((sum, { rate }) => sum + Math.max(0, rate(field) ?? 0), 0),
+  }));
+}
+
+const largestFirst = (field) => (a, b) => b.sum(field) - a.sum(field);
+const shareOfThread = (seconds) => percent(Math.round(seconds * 1000) / 1000);
+
+function showErrors(nodes) {
+  const keyOf = ({ call, outcome, reason, example }) => JSON.stringify([call, outcome, reason, reason === "error" && example]);
+  // A game says no all day, so what is the operator's business comes first.
+  const errors = addUp(nodes, "call_errors", keyOf)
+    .sort(largestFirst("count"))
+    .sort((a, b) => (a.outcome === "rejected") - (b.outcome === "rejected"));
+  const row = ({ key, call, outcome, example, sum, rate }) => ({
+    key,
+    cells: [call || "(any)", outcome, example, count(rate("count"), 1), count(sum("count"))],
+    tone: outcome !== "rejected" && "trouble",
+  });
+  showText(element("errors-note"), primaryOf(nodes) ? "since the voters started" : NO_PRIMARY);
+  showTable("errors", [["Call"], ["Outcome"], ["Reason", "prose"], ...numbers("A second", "In all")], errors.map(row), "None is known.");
+}
+
+function showCalls(primary) {
+  const calls = addUp(primary ? [primary] : [], "calls", (call) => call.name).sort(largestFirst("seconds"));
+  const row = (call) => ({
+    cells: [call.name, count(call.rate("count")), count(call.count), duration(call.seconds / call.count), shareOfThread(call.rate("seconds"))],
+  });
+  showText(element("calls-note"), primary ? "since the primary started" : NO_PRIMARY);
+  showTable("calls", [["Call"], ...numbers("A second", "In all", "Mean", "Of the writer")], calls.map(row), "None is known.");
+}
+
+function showQueries(nodes) {
+  const queries = addUp(nodes, "costliest_queries", ({ query }) => query).sort(largestFirst("seconds"));
+  const row = ({ query, sum, rate }) => ({ cells: [query, count(sum("reads")), duration(sum("seconds")), shareOfThread(rate("seconds"))] });
+  showTable("queries", [["Text", "prose code"], ...numbers("Reads", "In all", "Of a core")], queries.slice(0, QUERIES_SHOWN).map(row), "None has been asked.");
+}
+
+function showLog(nodes) {
+  const lines = nodes.flatMap((node) => node.log).sort((a, b) => b.time - a.time);
+  const row = ({ time, level, source, text }) => ({ key: time, cells: [when(time / 1e6), level, source, text], tone: level === "error" && "trouble" });
+  showTable("log", [["Time"], ["Level"], ["From"], ["Text", "prose"]], lines.slice(0, LOG_LINES_KEPT).map(row), "It has logged nothing on these nodes.");
+}
+
+export async function showTables(nodes) {
+  const node = newestOf(nodes);
+  const tables = await node?.askBriefly("/v1/admin/tables").catch(() => undefined);
+  if (!tables) return;
+  const { world_bytes, world_bytes_max } = node.status;
+  const row = (table) => ({ cells: [table.name, count(table.rows), bytes(table.bytes)] });
+  showText(element("tables-note"), `the world takes ${bytes(world_bytes)} of ${bytes(world_bytes_max)}`);
+  showTable("tables", [["Table"], ...numbers("Rows", "Memory")], tables.map(row), "No module has been published.");
+}
