@@ -16,8 +16,8 @@ async function worldkeep(...args: string[]): Promise<string> {
   const { directory, nodes } = world();
   const [run = ""] = await readdir(directory);
   const urls = (await nodes()).map(({ url }) => url.replace(/^ws/, "http"));
-  const target = ["--keys", join(directory, run, "keys"), "--node", urls.join(",")];
-  const { stdout } = await promisify(execFile)(programPath("worldkeep"), [...args, ...target]);
+  const env = { WORLDKEEP_KEYS: join(directory, run, "keys"), WORLDKEEP_NODES: urls.join(",") };
+  const { stdout } = await promisify(execFile)(programPath("worldkeep"), args, { env });
   return stdout.trim();
 }
 
