@@ -19,7 +19,10 @@ pub fn expand_call(options: Tokens, item: Tokens) -> syn::Result<Tokens> {
             "admin" if access.is_none() => access = Some(quote!(Admin)),
             "timer" if access.is_none() => access = Some(quote!(Timer)),
             "was" => hints.was = Some(meta.value()?.parse()?),
-            _ => return Err(meta.error("expected `admin` or `timer`, or `was = \"old_name\"`")),
+            "deadline_ms" | "writes_mib" => hints.limits.push(limit(&meta)?),
+            _ => return Err(meta.error(
+                "expected `admin` or `timer`, `deadline_ms`, `writes_mib`, or `was = \"old_name\"`",
+            )),
         }
         Ok(())
     });
@@ -34,12 +37,8 @@ pub fn expand_call(options: Tokens, item: Tokens) -> syn::Result<Tokens> {
 }
 
 pub fn expand_job(options: Tokens, item: Tokens) -> syn::Result<Tokens> {
-    let (Job { index, rows, then }, was) = job_options.parse2(options)?;
-    let mut hints = Hints {
-        was,
-        job: Some(index.clone()),
-        ..Hints::default()
-    };
+    let (Job { index, rows, then }, mut hints) = job_options.parse2(options)?;
+    hints.job = Some(index.clone());
     let mut function = syn::parse2(item)?;
     hints.take_from(&mut function, 2)?;
     let call = Call::new(
@@ -83,19 +82,31 @@ struct Job {
     then: Option<Path>,
 }
 
-/// Also returns the name that the job had.
-fn job_options(input: ParseStream<'_>) -> syn::Result<(Job, Option<LitStr>)> {
+/// `deadline_ms = 200` becomes the handler's constant `DEADLINE_MS`.
+fn limit(meta: &syn::meta::ParseNestedMeta<'_>) -> syn::Result<Tokens> {
+    let name = meta.path.require_ident()?;
+    let name = format_ident!("{}", name.to_string().to_uppercase(), span = name.span());
+    let value: Expr = meta.value()?.parse()?;
+    Ok(quote!(const #name: ::core::option::Option<u32> = ::core::option::Option::Some(#value);))
+}
+
+fn job_options(input: ParseStream<'_>) -> syn::Result<(Job, Hints)> {
     let usage =
         |error: Error| Error::new(error.span(), "expected `#[job(Table::INDEX, rows = 200)]`");
     let index = input.parse().map_err(usage)?;
     input.parse::<Token![,]>().map_err(usage)?;
-    let (span, mut rows, mut then, mut was) = (input.span(), 0, None, None);
+    let (span, mut rows, mut then, mut hints) = (input.span(), 0, None, Hints::default());
     let parser = syn::meta::parser(|meta| {
         match meta.path.require_ident()?.to_string().as_str() {
             "rows" => rows = meta.value()?.parse::<LitInt>()?.base10_parse()?,
             "then" => then = Some(meta.value()?.parse()?),
-            "was" => was = Some(meta.value()?.parse()?),
-            _ => return Err(meta.error("expected `rows`, `then` or `was`")),
+            "was" => hints.was = Some(meta.value()?.parse()?),
+            "deadline_ms" | "writes_mib" => hints.limits.push(limit(&meta)?),
+            _ => {
+                return Err(
+                    meta.error("expected `rows`, `then`, `deadline_ms`, `writes_mib` or `was`")
+                );
+            }
         }
         Ok(())
     });
@@ -103,7 +114,7 @@ fn job_options(input: ParseStream<'_>) -> syn::Result<(Job, Option<LitStr>)> {
     if rows == 0 {
         return Err(Error::new(span, "expected `rows`, with a number above 0"));
     }
-    Ok((Job { index, rows, then }, was))
+    Ok((Job { index, rows, then }, hints))
 }
 
 /// What a publish needs to know in order to keep the call's timers.
@@ -113,6 +124,7 @@ struct Hints {
     renamed: Vec<Tokens>,
     defaults: Vec<Tokens>,
     job: Option<Expr>,
+    limits: Vec<Tokens>,
 }
 
 impl Hints {
@@ -140,6 +152,7 @@ impl Hints {
             renamed,
             defaults,
             job,
+            ..
         } = self;
         if was.is_none() && renamed.is_empty() && defaults.is_empty() && job.is_none() {
             return None;
@@ -205,7 +218,7 @@ impl<'a> Call<'a> {
             names,
             types,
         } = self;
-        let name = function.sig.ident.unraw().to_string();
+        let (name, limits) = (function.sig.ident.unraw().to_string(), &hints.limits);
         let doc = format!("The arguments of the call `{name}`.");
         let hints = hints.expand(&name);
         let derives = crate::data_derives(&[]);
@@ -236,6 +249,7 @@ impl<'a> Call<'a> {
             impl ::worldkeep_module::Handler for #arguments {
                 const ACCESS: ::worldkeep_module::schema::Access = ::worldkeep_module::schema::Access::#access;
                 #hints
+                #(#limits)*
 
                 #[inline]
                 fn run(self, cx: &::worldkeep_module::Context) -> ::core::result::Result<Self::Value, Self::Error> {

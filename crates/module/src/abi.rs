@@ -5,7 +5,8 @@
 //! but the copying. Tables, indexes, calls and conversions are named by their position in the
 //! [`Description`].
 
-use worldkeep_schema::{Codec, Field, Identity, Repeat, Schema, Timestamp, Typed};
+use worldkeep_schema::limits::{DECLARED_DEADLINE_MS_MAX, DECLARED_WRITES_MIB_MAX};
+use worldkeep_schema::{Access, Codec, Field, Identity, Repeat, Schema, Timestamp, Typed};
 
 /// The host, as a module sees it.
 pub trait Host {
@@ -211,6 +212,13 @@ pub struct Description {
 }
 
 impl Description {
+    pub fn call_limits(&self) -> impl Iterator<Item = &CallLimits> {
+        self.hints.iter().filter_map(|hint| match hint {
+            Hint::Limits(limits) => Some(limits),
+            _ => None,
+        })
+    }
+
     pub fn call_hints(&self) -> impl Iterator<Item = &CallHints> {
         self.hints.iter().filter_map(|hint| match hint {
             Hint::Call(hints) => Some(hints),
@@ -219,7 +227,7 @@ impl Description {
     }
 }
 
-/// Tells a migration what a comparison of two schemas cannot.
+/// Tells the host what a schema does not.
 #[derive(Clone, Debug, Codec, Eq, PartialEq)]
 pub enum Hint {
     TableWas {
@@ -237,6 +245,36 @@ pub enum Hint {
         value: Vec<u8>,
     },
     Call(CallHints),
+    Limits(CallLimits),
+}
+
+/// What a timer or an administrator's call declares in place of the usual limits.
+#[derive(Clone, Debug, Codec, Eq, PartialEq)]
+pub struct CallLimits {
+    pub call: String,
+    pub deadline_ms: Option<u32>,
+    pub writes_mib: Option<u32>,
+}
+
+impl CallLimits {
+    pub const fn check(
+        access: Access,
+        deadline_ms: Option<u32>,
+        writes_mib: Option<u32>,
+    ) -> Result<(), &'static str> {
+        match (access, deadline_ms, writes_mib) {
+            (_, None, None) => Ok(()),
+            (Access::Anyone, ..) => {
+                Err("only a `timer` or an `admin` call can declare `deadline_ms` or `writes_mib`")
+            }
+            (
+                _,
+                None | Some(1..=DECLARED_DEADLINE_MS_MAX),
+                None | Some(1..=DECLARED_WRITES_MIB_MAX),
+            ) => Ok(()),
+            _ => Err("`deadline_ms` goes from 1 to 1000, and `writes_mib` from 1 to 8"),
+        }
+    }
 }
 
 /// What lets one call's timers and passes outlive a change to it.

@@ -1,7 +1,7 @@
 //! What the macros expand to. Declarations are constants rather than code, which keeps a module
 //! with hundreds of tables quick to compile.
 
-use crate::abi::{self, CallHints, Description, Hint, Hook, REPLY_ERROR, REPLY_OK};
+use crate::abi::{self, CallHints, CallLimits, Description, Hint, Hook, REPLY_ERROR, REPLY_OK};
 use crate::{Context, Result};
 use worldkeep_schema::{
     Access, Call, CallDef, CallId, Codec, Field, IndexDef, IndexKind, Row, TableDef, TableId,
@@ -50,6 +50,8 @@ pub trait Event: Declared {}
 pub trait Handler: Call + Listed {
     const ACCESS: Access;
     const HINTS: Option<fn() -> CallHints> = None;
+    const DEADLINE_MS: Option<u32> = None;
+    const WRITES_MIB: Option<u32> = None;
 
     fn run(self, cx: &Context) -> Result<Self::Value, Self::Error>;
 }
@@ -115,6 +117,8 @@ pub struct CallDeclaration {
     name: &'static str,
     access: Access,
     hints: Option<fn() -> CallHints>,
+    deadline_ms: Option<u32>,
+    writes_mib: Option<u32>,
     arguments: fn() -> Type,
     value: fn() -> Type,
     error: fn() -> Type,
@@ -138,6 +142,8 @@ impl Module {
         description.schema.calls = calls.map(|(id, call)| call.define(CallId(id))).collect();
         let hints = self.calls.iter().filter_map(|call| call.hints);
         (description.hints).extend(hints.map(|hints| Hint::Call(hints())));
+        let limits = self.calls.iter().filter_map(CallDeclaration::limits);
+        description.hints.extend(limits.map(Hint::Limits));
         description.hooks = self.hooks.iter().map(|&(hook, _)| hook).collect();
         description.conversions = self.conversions.iter().map(|c| (c.describe)()).collect();
         description
@@ -193,15 +199,28 @@ impl TableDeclaration {
 
 impl CallDeclaration {
     pub const fn of<C: Handler>() -> Self {
+        if let Err(problem) = CallLimits::check(C::ACCESS, C::DEADLINE_MS, C::WRITES_MIB) {
+            panic!("{}", problem);
+        }
         CallDeclaration {
             name: C::NAME,
             access: C::ACCESS,
             hints: C::HINTS,
+            deadline_ms: C::DEADLINE_MS,
+            writes_mib: C::WRITES_MIB,
             arguments: C::ty,
             value: C::Value::ty,
             error: C::Error::ty,
             run: run_call::<C>,
         }
+    }
+
+    fn limits(&self) -> Option<CallLimits> {
+        self.deadline_ms.or(self.writes_mib).map(|_| CallLimits {
+            call: self.name.into(),
+            deadline_ms: self.deadline_ms,
+            writes_mib: self.writes_mib,
+        })
     }
 
     fn define(&self, id: CallId) -> CallDef {

@@ -1,7 +1,7 @@
 //! An administrator's change to the rows of one table, which runs no logic.
 
 use crate::{QueryError, TableShape};
-use worldkeep_schema::limits::TRANSACTION_BYTES_MAX;
+use worldkeep_schema::limits::{TRANSACTION_BYTES_MAX, whole_rows_bytes_max};
 use worldkeep_schema::{Codec, Reader, Type, Value};
 
 /// One transaction. It commits with `by` as its value, or is rejected with an [`EditError`].
@@ -45,8 +45,9 @@ pub enum EditError {
     #[error("{0}")]
     Statement(QueryError),
     #[error(
-        "the edit writes more than the limit of {TRANSACTION_BYTES_MAX} bytes; \
-         a row that is updated or deleted counts whole"
+        "the edit writes more than the limit of {TRANSACTION_BYTES_MAX} bytes, \
+         or changes rows that have over {} bytes in all",
+        whole_rows_bytes_max(TRANSACTION_BYTES_MAX)
     )]
     TooLarge,
 }

@@ -8,8 +8,22 @@ pub const INDEXES_MAX: usize = 16;
 pub const TABLE_IDS_MAX: usize = 4096;
 pub const NAME_BYTES_MAX: usize = 64;
 pub const ROW_BYTES_MAX: usize = 64 << 10;
-/// All rows and events that one transaction writes. A quarter of an outbox.
+/// The changes and events of one transaction, as the log holds them. A quarter of an outbox.
 pub const TRANSACTION_BYTES_MAX: usize = 256 << 10;
+/// The most that a call may declare instead. Half of what may wait for a client in a burst.
+pub const DECLARED_WRITES_MIB_MAX: u32 = 8;
+/// The longest deadline that a call may declare.
+pub const DECLARED_DEADLINE_MS_MAX: u32 = 1000;
+
+/// The limit on the rows that a transaction changes, counted whole, given that on its changes. Every
+/// node keeps such rows for a while, before and after.
+pub const fn whole_rows_bytes_max(changes_bytes_max: usize) -> usize {
+    match changes_bytes_max.saturating_mul(4) {
+        ..0x40_0000 => 4 << 20,
+        bytes => bytes,
+    }
+}
+
 pub const ARGUMENT_BYTES_MAX: usize = 64 << 10;
 /// A call's value or error.
 pub const RESULT_BYTES_MAX: usize = 16 << 10;

@@ -47,6 +47,10 @@ impl Derivations {
         }
     }
 
+    pub fn builds_for_call(&self) -> u32 {
+        self.built_for_call.len() as u32
+    }
+
     /// Returns the table's checksum.
     pub fn note_source(&mut self, table: &Table) -> u64 {
         let source = (table.def().id, table.checksum());

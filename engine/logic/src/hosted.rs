@@ -3,9 +3,10 @@
 use crate::bridge::{Binding, Bridge, Fault};
 use crate::chained_step::is_chained;
 use crate::derivations::{Derivations, Kind};
-use crate::limits::{self, Limits};
+use crate::limits::{self, Limits, ModuleLimits};
 use crate::log::Log;
 use crate::{CompileError, Context, Description, Entry, Failure, Hook, LogLine, Logic};
+use std::time::Duration;
 use worldkeep_module::abi::{self, REPLY_ERROR, REPLY_OK, REPLY_TAGGED, Subject};
 use worldkeep_schema::limits::RESULT_BYTES_MAX;
 use worldkeep_schema::short::append;
@@ -36,7 +37,9 @@ pub(crate) struct Hosted<R> {
     chained_jobs: Vec<CallId>,
     first_scan: Option<Subject>,
     host_has_failed: bool,
+    limits: ModuleLimits,
     migration_limits: Limits,
+    last_deadline: Duration,
     is_apart: bool,
     derivations: Derivations,
     log: Log,
@@ -61,8 +64,11 @@ pub(crate) fn load(mut runtime: impl Runtime) -> Result<Box<dyn Logic>, CompileE
         })
         .and_then(|reply| read_description(reply).map_err(CompileError::Module));
     runtime.reset();
+    let description = description?;
     Ok(Box::new(Hosted {
-        description: description?,
+        limits: ModuleLimits::of(&description).map_err(CompileError::Module)?,
+        last_deadline: limits::CALL.time,
+        description,
         runtime,
         binding,
         jobs: Vec::new(),
@@ -97,7 +103,7 @@ impl<R: Runtime> Hosted<R> {
             &self.binding,
             &mut self.log,
             &mut self.derivations,
-            &limits::DERIVING,
+            &self.limits.deriving,
         );
         let input = abi::Entry::Derive(kind.position).to_bytes();
         let built = self.runtime.enter(&input, &mut bridge).map(drop);
@@ -160,6 +166,10 @@ impl<R: Runtime> Logic for Hosted<R> {
         self.derivations = Derivations::default();
     }
 
+    fn time_allowed(&self) -> Duration {
+        self.last_deadline + self.limits.deriving.time * self.derivations.builds_for_call()
+    }
+
     fn take_back(&mut self) {
         self.runtime.undo();
     }
@@ -198,15 +208,22 @@ impl<R: Runtime> Logic for Hosted<R> {
         };
         let publishes = matches!(entry, abi::Entry::Hook(Hook::Init | Hook::Migrate));
         self.derivations.builds_freely = publishes;
+        let limits = match entry {
+            abi::Entry::Call(position) => {
+                let (limits, writes) = &self.limits.calls[position as usize];
+                writes.inspect(|&bytes| transaction.allow_bytes(bytes));
+                limits
+            }
+            _ if publishes => &self.migration_limits,
+            _ => &self.limits.hooks,
+        };
+        self.last_deadline = limits.time;
         let mut bridge = Bridge::new(
             Some(transaction),
             &self.binding,
             &mut self.log,
             &mut self.derivations,
-            match publishes {
-                true => &self.migration_limits,
-                false => &limits::CALL,
-            },
+            limits,
         );
         bridge.is_chained_step = chained_job.is_some();
         let answer = derived.and_then(|()| self.runtime.enter(&self.input, &mut bridge));

@@ -1,6 +1,8 @@
 //! What one entry into a module may use.
 
 use std::time::Duration;
+use worldkeep_module::abi::{CallLimits, Description};
+use worldkeep_schema::limits::whole_rows_bytes_max;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub struct Limits {
@@ -37,11 +39,59 @@ pub fn for_migration(room_bytes: usize) -> Limits {
 }
 
 /// For building derived data. All calls wait meanwhile.
-pub const DERIVING: Limits = Limits {
+const DERIVING: Limits = Limits {
     time: Duration::from_secs(5),
     scan_bytes: 16 << 20,
     ..CALL
 };
+
+/// In place of that of [`CALL`], for all entries of a module in which any call declares its writes.
+const LARGE_MEMORY_BYTES: usize = 256 << 20;
+
+/// The limits of one module's entries.
+pub(crate) struct ModuleLimits {
+    /// By position, each with the bytes that it may write if it has declared them.
+    pub calls: Vec<(Limits, Option<usize>)>,
+    pub hooks: Limits,
+    pub deriving: Limits,
+}
+
+impl ModuleLimits {
+    pub fn of(description: &Description) -> Result<Self, String> {
+        let (mut usual, definitions) = (CALL, &description.schema.calls);
+        if description.call_limits().any(|it| it.writes_mib.is_some()) {
+            usual.memory_bytes = LARGE_MEMORY_BYTES;
+        }
+        let mut calls = vec![(usual, None); definitions.len()];
+        for &CallLimits {
+            ref call,
+            deadline_ms,
+            writes_mib,
+        } in description.call_limits()
+        {
+            let position = definitions.iter().position(|it| it.name == *call);
+            let position = position.ok_or_else(|| format!("there is no call `{call}` to limit"))?;
+            CallLimits::check(definitions[position].access, deadline_ms, writes_mib)
+                .map_err(|problem| format!("call `{call}`: {problem}"))?;
+            let writes = writes_mib.map(|mib| (mib as usize) << 20);
+            let limits = Limits {
+                time: deadline_ms.map_or(usual.time, |it| Duration::from_millis(it.into())),
+                scan_bytes: writes.map_or(usual.scan_bytes, whole_rows_bytes_max),
+                ..usual
+            };
+            calls[position] = (limits, writes);
+        }
+        let memory_bytes = usual.memory_bytes;
+        Ok(ModuleLimits {
+            calls,
+            hooks: usual,
+            deriving: Limits {
+                memory_bytes,
+                ..DERIVING
+            },
+        })
+    }
+}
 
 /// For starting a module and reading its description.
 pub const DESCRIPTION: Limits = Limits {

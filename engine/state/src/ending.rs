@@ -3,7 +3,6 @@
 
 use crate::{Transaction, TransactionError, World};
 use worldkeep_schema::Identity;
-use worldkeep_schema::limits::TRANSACTION_BYTES_MAX;
 
 /// Each may run a disconnect hook before any other call has its turn.
 pub const ENDINGS_MAX: usize = 256;
@@ -19,8 +18,8 @@ pub struct Ending {
 impl Transaction<'_> {
     pub fn end_sessions(&mut self, player: Identity, reason: &str) -> Result<(), TransactionError> {
         let pending = &mut self.world.pending;
-        // Only a publish may write more. Its record ends a batch, so nothing can follow it there.
-        if pending.size_bytes_max > TRANSACTION_BYTES_MAX {
+        // Only a publish has no limit. Its record ends a batch, so nothing can follow it there.
+        if pending.size_bytes_max == usize::MAX {
             return Err(TransactionError::EndingInPublish);
         }
         if pending.endings.len() == ENDINGS_MAX {

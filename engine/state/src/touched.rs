@@ -5,6 +5,7 @@ use crate::record::{op, write_op};
 use crate::{Ending, Found, TransactionError, Undo, memory_of_indexes, memory_to_write};
 use hashbrown::HashTable;
 use std::ops::Range;
+use worldkeep_schema::limits::whole_rows_bytes_max;
 use worldkeep_schema::short::{append, same};
 use worldkeep_schema::{ColumnMask, DecodeError, TableId, write_varint};
 use worldkeep_store::{Store, Table};
@@ -15,7 +16,7 @@ const LINEAR_KEYS_MAX: usize = 16;
 /// What a change or an event counts for besides its row.
 const OVERHEAD_BYTES: usize = 4;
 /// Room for more keys than this is given back after a transaction.
-const KEPT_KEYS_MAX: usize = 1 << 16;
+const KEPT_KEYS_MAX: usize = 1 << 17;
 
 /// Lives in the world between transactions only so that its buffers are reused.
 #[derive(Debug, Default)]
@@ -38,7 +39,10 @@ pub(crate) struct Pending {
     pub(crate) endings: Vec<Ending>,
     /// Those of earlier transactions.
     pub(crate) committed_endings: Vec<Ending>,
-    size_bytes: usize,
+    /// Where the last draft begins in `operations`.
+    draft_start: usize,
+    size: Size,
+    /// Of [`Size::changed`].
     pub(crate) size_bytes_max: usize,
     /// For a migration, whose size is bounded by memory alone: how much it may take.
     pub(crate) room_bytes: Option<usize>,
@@ -54,14 +58,39 @@ struct Touched {
     key: Range<usize>,
     /// The row as the transaction found it, in the undo's bytes.
     before: Option<Range<usize>>,
-    /// The longest that the row has been.
-    size_bytes: usize,
+    /// The most that it has been.
+    size: Size,
+}
+
+/// In bytes.
+#[derive(Clone, Copy, Debug, Default)]
+struct Size {
+    /// As in the log, where an update has only its key and the columns that differ.
+    changed: usize,
+    whole: usize,
+}
+
+impl Size {
+    #[inline]
+    fn of(operation_bytes: usize, row_bytes: usize) -> Size {
+        let whole = OVERHEAD_BYTES + row_bytes;
+        let changed = operation_bytes.min(whole);
+        Size { changed, whole }
+    }
+
+    #[inline]
+    fn combine(self, other: Size, combine: fn(usize, usize) -> usize) -> Size {
+        Size {
+            changed: combine(self.changed, other.changed),
+            whole: combine(self.whole, other.whole),
+        }
+    }
 }
 
 impl Pending {
     #[inline]
     pub(crate) fn renew_limits(&mut self) {
-        self.size_bytes = 0;
+        self.size = Size::default();
         self.endings.clear();
     }
 
@@ -83,7 +112,7 @@ impl Pending {
         self.sizes.is_watching = false;
         (self.room_bytes, self.index_growth) = (None, (0, 0));
         self.endings.clear();
-        (self.size_bytes, self.size_bytes_max) = (0, size_bytes_max);
+        (self.size, self.size_bytes_max) = (Size::default(), size_bytes_max);
     }
 
     /// Checks the row that is to replace `current`, and returns the columns in which they differ.
@@ -100,29 +129,38 @@ impl Pending {
         if self.is_tangled {
             self.operations.clear();
         }
+        self.draft_start = self.operations.len();
         write_operation(table, key, current, new, &mut self.operations)
     }
 
-    /// Follows [`Pending::draft`], before the row at `key`, now `current`, becomes one of
-    /// `new_bytes`.
+    /// Follows [`Pending::draft`], before the row at `key`, now `current`, becomes `new`.
     #[inline]
     pub(crate) fn touch(
         &mut self,
-        table: TableId,
+        table: &Table,
         key: &[u8],
         current: Option<&[u8]>,
-        new_bytes: usize,
+        new: Option<&[u8]>,
         undo: &mut Undo,
     ) -> Result<(), TransactionError> {
-        let size_bytes = OVERHEAD_BYTES + new_bytes.max(current.map_or(0, <[u8]>::len));
-        if let Some(position) = self.find(table, key) {
+        let row_bytes = (new.map_or(0, <[u8]>::len)).max(current.map_or(0, <[u8]>::len));
+        if let Some(position) = self.find(table.def().id, key) {
             self.is_tangled = true;
-            let growth = size_bytes.saturating_sub(self.touched[position].size_bytes);
+            let Touched { before, size, .. } = &self.touched[position];
+            let (before, size) = (before.clone().map(|row| &undo.bytes[row]), *size);
+            self.operations.clear();
+            write_operation(table, key, before, new, &mut self.operations).expect("a checked row");
+            let growth =
+                Size::of(self.operations.len(), row_bytes).combine(size, usize::saturating_sub);
             self.grow(growth)?;
-            self.touched[position].size_bytes += growth;
+            self.touched[position].size = size.combine(growth, usize::wrapping_add);
             return Ok(());
         }
-        self.grow(size_bytes)?;
+        let (table, size) = (
+            table.def().id,
+            Size::of(self.operations.len() - self.draft_start, row_bytes),
+        );
+        self.grow(size)?;
         self.is_drafting = false;
         let before = undo.keep_row(table, key, current);
         append(&mut self.keys, key);
@@ -131,7 +169,7 @@ impl Pending {
             table,
             key,
             before,
-            size_bytes,
+            size,
         });
         if self.touched.len() > LINEAR_KEYS_MAX {
             let hash_at = |&position: &u32| {
@@ -163,7 +201,7 @@ impl Pending {
         table: TableId,
         row: &[u8],
     ) -> Result<(), TransactionError> {
-        self.grow(OVERHEAD_BYTES + row.len())?;
+        self.grow(Size::of(usize::MAX, row.len()))?;
         write_op(op::EVENT, table, &mut self.events);
         self.events.extend_from_slice(row);
         Ok(())
@@ -183,14 +221,20 @@ impl Pending {
     }
 
     #[inline]
-    fn grow(&mut self, bytes: usize) -> Result<(), TransactionError> {
-        if bytes > self.size_bytes_max - self.size_bytes {
-            return Err(TransactionError::TooLarge {
-                limit: self.size_bytes_max,
-            });
+    fn grow(&mut self, growth: Size) -> Result<(), TransactionError> {
+        let (size, limit) = (
+            self.size.combine(growth, usize::wrapping_add),
+            self.size_bytes_max,
+        );
+        if size.changed > limit {
+            return Err(TransactionError::TooLarge { limit });
+        }
+        if size.whole > limit && size.whole > whole_rows_bytes_max(limit) {
+            let limit = whole_rows_bytes_max(limit);
+            return Err(TransactionError::TooManyWholeRows { limit });
         }
         if let Some(room) = self.room_bytes
-            && memory_to_write(self.touched.len(), self.size_bytes + bytes)
+            && memory_to_write(self.touched.len(), size.whole)
                 + memory_of_indexes(self.index_growth.1)
                 > room
         {
@@ -198,7 +242,7 @@ impl Pending {
                 room_mib: room >> 20,
             });
         }
-        self.size_bytes += bytes;
+        self.size = size;
         Ok(())
     }
 

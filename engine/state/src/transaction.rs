@@ -13,6 +13,8 @@ use worldkeep_schema::short::append;
 use worldkeep_schema::{ColumnMask, DecodeError, Identity, Offset, Refusal, TableId, TableKind};
 use worldkeep_store::{Store, Table};
 
+const MORE: &str = "a timer or an administrator's call can declare more with `writes_mib`";
+
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
 pub enum TransactionError {
     #[error("table `{table}` already has a row with this key")]
@@ -29,11 +31,12 @@ pub enum TransactionError {
     BadRow { table: String, error: DecodeError },
     #[error("a row of `{table}` has {bytes} bytes, over the limit of {ROW_BYTES_MAX}")]
     RowTooLarge { table: String, bytes: usize },
-    #[error(
-        "the transaction writes more than the limit of {limit} bytes; \
-         a row that is updated or deleted counts whole"
-    )]
+    #[error("the transaction writes more than the limit of {limit} bytes; {MORE}")]
     TooLarge { limit: usize },
+    #[error(
+        "the transaction changes rows that, counted whole, pass the limit of {limit} bytes; {MORE}"
+    )]
+    TooManyWholeRows { limit: usize },
     #[error("it writes more than fits in the {room_mib} MiB of memory that the voters have left")]
     NoMemory { room_mib: usize },
     #[error("a tag has at most {TAG_BYTES_MAX} bytes")]
@@ -175,6 +178,11 @@ impl Transaction<'_> {
         self.presence = Some((identity, online));
     }
 
+    /// Replaces [`TRANSACTION_BYTES_MAX`] for this transaction.
+    pub fn allow_bytes(&mut self, bytes: usize) {
+        self.world.pending.size_bytes_max = bytes;
+    }
+
     /// Lets what follows write as much as a transaction of its own. This one must not be committed then.
     pub fn renew_limits(&mut self) {
         self.world.pending.renew_limits();
@@ -250,7 +258,7 @@ impl Transaction<'_> {
             _ => {}
         }
         check_unique(table, row, changed, &mut pending.index_key)?;
-        pending.touch(id, key, old, row.len(), self.undo)?;
+        pending.touch(table, key, old, Some(row), self.undo)?;
         pending.write(table, |table| match slot {
             Some(slot) => table.replace(slot, row, changed),
             None => _ = table.insert(row),
@@ -275,7 +283,7 @@ impl Transaction<'_> {
         pending
             .draft(table, key, old, None)
             .expect("no row to check");
-        pending.touch(id, key, old, 0, self.undo)?;
+        pending.touch(table, key, old, None, self.undo)?;
         pending.write(table, |table| table.remove(slot));
         Ok(true)
     }

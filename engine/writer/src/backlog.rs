@@ -73,6 +73,9 @@ impl Writer {
             Backlog::Cleared if outage.is_none() => return false,
             Backlog::Cleared | Backlog::Uncounted => {
                 self.lead.round = Round::at(&self.ledger.world, &self.lead.rests, self.ledger.time);
+                if outage == Some(Outage::WaitForLog) {
+                    self.leave_large_ticks_out_of_round();
+                }
             }
             // Beginning anew at once would get nowhere if counting took as long as an outage.
             Backlog::Firing(firing) => {
@@ -85,7 +88,7 @@ impl Writer {
             let Some(timer) = self.lead.round.next(&self.ledger.world) else {
                 break;
             };
-            let call = timer.call;
+            let (call, id) = (timer.call, timer.id);
             if let Backlog::Firing(firing) = &mut self.lead.backlog
                 && let Some(progress) = &mut firing.progress
             {
@@ -93,7 +96,9 @@ impl Writer {
             }
             self.fire(timer);
             // Not on the load clock, so that this wait gets no call refused.
-            self.costs.add(call, self.stopwatch.lap());
+            let took = self.stopwatch.lap();
+            self.costs.add(call, took);
+            self.end_tick(id, took);
             if self.stopwatch.elapsed() >= SLICE {
                 break;
             }

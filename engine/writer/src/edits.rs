@@ -158,7 +158,7 @@ fn error_at(position: usize, problem: Problem) -> EditError {
         Err(other)
             if matches!(
                 other.downcast_ref(),
-                Some(TransactionError::TooLarge { .. })
+                Some(TransactionError::TooLarge { .. } | TransactionError::TooManyWholeRows { .. })
             ) =>
         {
             EditError::TooLarge

@@ -14,8 +14,8 @@ use worldkeep_state::{Tick, World};
 pub(crate) struct Rests {
     /// When each rest ends.
     ends: BTreeMap<Tick, Timestamp>,
-    /// The same, in the order in which they began.
-    queue: VecDeque<(Timestamp, Tick)>,
+    /// The same, in the order in which they end.
+    queue: BTreeSet<(Timestamp, Tick)>,
     /// Every other timer that is due by `listed_until`, among ticks that have gone since.
     others: BTreeSet<Tick>,
     listed_until: Option<Timestamp>,
@@ -24,9 +24,11 @@ pub(crate) struct Rests {
 }
 
 impl Rests {
+    /// It shortens no rest that has begun.
     pub(crate) fn begin(&mut self, tick: Tick, end: Timestamp) {
+        let end = self.ends.get(&tick).map_or(end, |&begun| begun.max(end));
         self.ends.insert(tick, end);
-        self.queue.push_back((end, tick));
+        self.queue.insert((end, tick));
     }
 
     pub(crate) fn holds_back(&self, tick: Tick, now: Timestamp) -> bool {
@@ -35,16 +37,15 @@ impl Rests {
 
     /// The first rest's end, and its timer's id. It lasts until that timer has fired.
     pub(crate) fn first(&mut self, world: &World) -> Option<(Timestamp, u64)> {
-        while let Some(&(end, tick)) = self.queue.front() {
+        while let Some(&(end, tick)) = self.queue.first() {
             if self.ends.get(&tick) == Some(&end) {
                 if world.awaits(tick) {
                     return Some((end, tick.id));
                 }
                 self.ends.remove(&tick);
             }
-            self.queue.pop_front();
+            self.queue.pop_first();
         }
-        self.queue.shrink_to_fit();
         None
     }
 

@@ -6,7 +6,7 @@
 mod waiters;
 
 use crate::calls::{Sender, Ticket, request_cause};
-use crate::timers::{FAILURE_PAUSE, SLEEP_MAX, SLICE_TIMERS_MAX, Undone};
+use crate::timers::{MEMORY_PAUSE, SLEEP_MAX, SLICE_TIMERS_MAX, Undone};
 use crate::{SLICE, Writer};
 use std::time::Duration;
 use waiters::Waiters;
@@ -69,7 +69,7 @@ impl Writer {
         if now < allowed_at {
             return;
         }
-        let mut steps = 0;
+        let (mut steps, mut allowed) = (0, limits::CALL.time);
         while steps < SLICE_TIMERS_MAX
             && self.stopwatch.elapsed() < SLICE / 2
             && let Some(run) =
@@ -80,9 +80,10 @@ impl Writer {
             // Steps go on whatever the shares say, so a kind that paid for them could be starved.
             let work = self.measure_work();
             self.costs.add(call, work.took);
+            allowed = allowed.max(self.time_allowed());
             steps += 1;
         }
-        let took = self.end_turn().min(limits::CALL.time);
+        let took = self.end_turn().min(allowed);
         if steps > 0 {
             let runs = &mut self.lead.runs;
             runs.steps.spend(now, took.max(runs.node_cost));
@@ -123,7 +124,7 @@ impl Writer {
             Failure::Rejected if !is_job => self.record_timers(call, |it| it.end_run(&mut run)),
             // A tick that has waited for memory is used up as any other.
             _ if !is_job && run.timer.repeat.is_some() => {
-                let next = self.pause_after_failure(&run.timer);
+                let next = self.pause_after_failure(&run.timer, &failure);
                 self.record_timers(call, |change| {
                     change.cancel(run.timer.id)?;
                     change.move_timer(&mut run.timer, next)
@@ -140,16 +141,16 @@ impl Writer {
         (self.lead.runs.waiters).add(run.timer.id, &self.ledger.world);
         // The words take memory too.
         let error = Some(error).filter(|_| !self.has_too_many_runs());
-        (run.at, run.error) = (self.ledger.time + FAILURE_PAUSE, error);
+        (run.at, run.error) = (self.ledger.time + MEMORY_PAUSE, error);
         self.record_timers(call, |change| change.put_run(&run));
     }
 
     pub(crate) fn retry_or_keep(&mut self, mut run: Run, failure: &Failure, error: String) {
-        let (now, call) = (self.ledger.time, run.timer.call);
+        let (now, call, allowed) = (self.ledger.time, run.timer.call, self.time_allowed());
         let retries = &mut self.lead.runs.retries;
         let delay = (RETRY_DELAYS.get(run.attempts as usize))
             .filter(|_| failure.missed_deadline())
-            .filter(|_| retries.try_spend(self.ledger.now, limits::CALL.time));
+            .filter(|_| retries.try_spend(self.ledger.now, allowed));
         run.at = now + delay.copied().unwrap_or_default();
         (run.attempts, run.error) = (run.attempts + 1, Some(error));
         if delay.is_some() {
@@ -157,7 +158,7 @@ impl Writer {
         }
         let next = match failure {
             Failure::Rejected => run.timer.next_tick(run.started),
-            _ => self.pause_after_failure(&run.timer),
+            _ => self.pause_after_failure(&run.timer, failure),
         };
         // A failure is kept for good, and the last step may have deleted its rows.
         self.leave_erased_row(&mut run);

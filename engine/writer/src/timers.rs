@@ -2,7 +2,7 @@
 //! however the primary changes.
 //!
 //! A tick whose call is rejected or fails is used up all the same. After a failure, a repeating
-//! timer pauses for [`FAILURE_PAUSE`], and any other is left to [`runs`](crate::runs), as is a
+//! timer may [pause](crate::failing_ticks), and any other is left to [`runs`](crate::runs), as is a
 //! job's pass.
 
 use crate::Writer;
@@ -14,13 +14,16 @@ use worldkeep_logic::{Entry, Failure, Firing, TimerId};
 use worldkeep_schema::{CallId, Identity, Moment, Principal, Refusal, Timestamp};
 use worldkeep_state::{Cause, Run, Tick, Timer, Transaction, TransactionError, World};
 
-pub(crate) const FAILURE_PAUSE: Duration = Duration::from_secs(1);
+/// How long work that found no memory waits for its next try.
+pub(crate) const MEMORY_PAUSE: Duration = Duration::from_secs(1);
 pub(crate) const SLICE_TIMERS_MAX: usize = 128;
 /// World time may jump while the writer sleeps.
 pub(crate) const SLEEP_MAX: Duration = Duration::from_millis(500);
 /// A timer that is catching up from further behind than this takes turns with the others. In the
 /// order of due times it would keep them all as late as it is.
 const CATCH_UP_IN_ORDER_MAX: Duration = Duration::from_secs(1);
+/// A timer stands back if its next tick is due this soon after a failure's pause.
+const STANDING_BACK: Duration = Duration::from_secs(1);
 const NOBODY: Principal = Principal {
     identity: Identity([0; 16]),
     admin: false,
@@ -81,10 +84,11 @@ impl Writer {
             let Some((timer, has_rested)) = self.next_timer() else {
                 return;
             };
-            let call = timer.call;
+            let Timer { call, id, .. } = timer;
             self.fire(timer);
             let work = self.count_work(Kind::Timers);
             self.costs.add(call, work.took);
+            self.end_tick(id, work.took);
             // Without a stopwatch the two simply go in turn.
             let took = work.took.max(Duration::from_micros(1));
             let owed = &mut self.lead.rests.owed_to_others;
@@ -154,23 +158,36 @@ impl Writer {
         let error = self.report_timer_error(timer.call, &failure);
         let next = match failure {
             Failure::Rejected => next,
-            _ if timer.repeat.is_some() => self.pause_after_failure(&timer),
+            _ if timer.repeat.is_some() => self.pause_after_failure(&timer, &failure),
             _ => return self.retry_or_keep(Run::new(timer, now), &failure, error),
         };
         self.record_timers(timer.call, |change| change.move_timer(&mut timer, next));
     }
 
     /// Returns the tick at which a timer that repeats goes on.
-    pub(crate) fn pause_after_failure(&mut self, timer: &Timer) -> Option<Timestamp> {
-        let end = self.ledger.time + FAILURE_PAUSE;
-        if !timer.catches_up() {
-            return timer.tick_after(end);
-        }
-        let (due, id) = (timer.tick_after(timer.due)?, timer.id);
-        if due < end {
-            self.lead.rests.begin(Tick { due, id }, end);
-        }
-        Some(due)
+    pub(crate) fn pause_after_failure(
+        &mut self,
+        timer: &Timer,
+        failure: &Failure,
+    ) -> Option<Timestamp> {
+        let held = self.time_allowed() * failure.missed_deadline().into();
+        let (&Timer { due, id, .. }, now) = (timer, self.ledger.time);
+        let go_on = |pause| {
+            let end = now + pause;
+            let due = timer.next_tick(end)?;
+            // Even a rest that delays nothing makes it stand back for the timers that have not failed.
+            if due < end + STANDING_BACK {
+                self.lead.rests.begin(Tick { due, id }, end.max(due));
+            }
+            Some(Tick { due, id })
+        };
+        let failed = (Tick { due, id }, held);
+        Some(
+            self.lead
+                .failing_ticks
+                .fail(failed, &self.ledger.world, go_on)?
+                .due,
+        )
     }
 
     /// A firing that found no memory waits as a run, which keeps its due time. A run is larger than
@@ -188,7 +205,7 @@ impl Writer {
     }
 
     fn move_on(&mut self, mut timer: Timer, refusal: &Refusal) {
-        let later = self.ledger.time + FAILURE_PAUSE;
+        let later = self.ledger.time + MEMORY_PAUSE;
         self.log_for_call(timer.call, format!("put off: {refusal}"));
         if timer.catches_up() {
             let Timer { due, id, .. } = timer;

@@ -110,6 +110,10 @@ impl Turns {
         self.lines.iter().map(Lines::size_bytes).sum()
     }
 
+    pub(crate) fn charge_kind(&mut self, kind: Kind, cost: Duration) {
+        self.shares.charge(kind, cost);
+    }
+
     pub(crate) fn forgive_kinds(&mut self) {
         self.shares.forgive();
     }
@@ -437,6 +441,7 @@ impl Writer {
     #[inline]
     pub(crate) fn charge_by_weight(&mut self, payer: Payer, weight: u8) -> Work {
         let work = self.count_work(payer.kind());
+        self.charge_if_long(payer.kind(), work.took);
         let is_exact = self.charges_each_call();
         let turns = &mut self.lead.turns;
         let cost = if is_exact {

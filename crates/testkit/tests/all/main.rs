@@ -1,6 +1,7 @@
 mod derived;
 mod game;
 mod jobs;
+mod large_ticks;
 mod players;
 mod publishing;
 mod scans;

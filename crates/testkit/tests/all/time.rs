@@ -69,7 +69,7 @@ fn missed_ticks_are_skipped_or_caught_up_without_drift() {
 }
 
 #[test]
-fn the_clock_moves_on_while_a_timer_rests_after_a_failed_tick() {
+fn the_ticks_after_a_failed_one_run_on_time() {
     let world = TestWorld::new(&MODULE);
     let (period, catch_up) = (Duration::from_millis(100), true);
     world.admin().call(Wind { period, catch_up }).unwrap();
@@ -77,7 +77,10 @@ fn the_clock_moves_on_while_a_timer_rests_after_a_failed_tick() {
     let millis =
         |time: worldkeep_schema::Timestamp| time.since(Options::default().start).as_millis();
     let ran = Vec::from_iter(world.rows::<Strike>().iter().map(|it| millis(it.ran)));
-    assert_eq!(ran, [&[100, 200][..], &[1300; 9]].concat());
+    assert_eq!(
+        ran,
+        [100, 200, 400, 500, 600, 700, 800, 900, 1000, 1100, 1200]
+    );
     assert!(world.take_log()[0].text.contains("the bell sticks"));
 }
 

@@ -3,7 +3,7 @@
 use crate::rig::{Rig, WASM, assert_mentions};
 use probe::CountCalls;
 use worldkeep_logic::{CompileError, Compiler, Description, Logic};
-use worldkeep_module::abi::{Op, REPLY_TAGGED};
+use worldkeep_module::abi::{CallLimits, Hint, Op, REPLY_TAGGED};
 use worldkeep_schema::Codec;
 
 const INPUT: u32 = 1 << 15;
@@ -190,4 +190,23 @@ fn random_requests_never_panic_the_host() {
         served += u32::from(format!("{failure:?}").contains("aborted"));
     }
     assert!(served > 500, "only {served} requests were well formed");
+}
+
+#[test]
+fn limits_beyond_the_ceiling_or_for_a_players_call_are_refused() {
+    for (call, deadline_ms, writes_mib, expected) in [
+        ("disband", Some(1001), None, "from 1 to 1000"),
+        ("disband", None, Some(9), "from 1 to 8"),
+        ("disband", Some(0), Some(1), "from 1 to 1000"),
+        ("pay", Some(30), None, "only a `timer` or an `admin`"),
+        ("nothing", Some(30), None, "no call `nothing`"),
+    ] {
+        let (mut description, call) = (probe::MODULE.describe(), call.into());
+        description.hints.push(Hint::Limits(CallLimits {
+            call,
+            deadline_ms,
+            writes_mib,
+        }));
+        assert_mentions(&refusal(forge(&description, "unreachable", "")), expected);
+    }
 }

@@ -71,3 +71,17 @@ fn a_module_that_is_published_again_has_new_statics() {
     rig.publish(used).unwrap();
     assert_eq!(rig.call(CountCalls {}), Ok(1));
 }
+
+#[test]
+fn a_declared_deadline_holds_for_its_call_alone() {
+    let mut rig = Rig::new(wasm_probe());
+    assert_mentions(
+        &rig.attempt(probe::LoopLonger {}).unwrap_err(),
+        "deadline of 60ms",
+    );
+    let misdeed = Misdeed::Loop;
+    assert_mentions(
+        &rig.attempt(Misbehave { misdeed }).unwrap_err(),
+        "deadline of 20ms",
+    );
+}

@@ -13,5 +13,6 @@ mod rig;
 mod runs;
 mod sessions;
 mod statics;
+mod ticks;
 mod timers;
 mod waiters;

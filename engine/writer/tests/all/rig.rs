@@ -167,6 +167,7 @@ impl Rig {
             .with(&first::MODULE)
             .with(&second::MODULE)
             .with(&third::MODULE)
+            .with(&crate::ticks::game::MODULE)
             .with(&crate::waiters::game::MODULE)
             .with(&crate::memory::game::MODULE)
             .with(&crate::memory::chores::MODULE);

@@ -376,13 +376,13 @@ fn a_pass_visits_each_row_once_across_failovers_and_a_missed_deadline() {
 
 #[test]
 fn a_failed_tick_costs_a_timer_that_catches_up_no_other_tick() {
-    for misses in 1..=3 {
+    for misses in 1..=7 {
         let mut game = Game::missing_deadlines(misses);
         game.remind("rent", 100, Some(100));
         game.rig.pass(Duration::from_secs(60));
         game.rig.fail_over(0);
         game.rig.run_for(millis(500), millis(10));
-        assert!(game.rig.notes().is_empty());
+        assert_eq!(game.rig.notes().is_empty(), misses >= 5);
         game.rig.fail_over(0);
         game.rig.run_seconds(10);
         // Each tick before the timer's due time has either committed or failed.
@@ -403,11 +403,11 @@ fn a_failed_pass_costs_a_job_that_catches_up_no_other_pass() {
     game.call("drill", millis(100));
     let start = game.rig.committed.time();
     game.rig.run_for(millis(2500), millis(10));
-    // One pass has failed in each second, and none was passed over.
+    // After the first four, one pass has failed in each second, and none was passed over.
     let mut dues = Vec::from_iter(game.rig.committed.failures().map(|run| run.timer.due));
     dues.retain(|&due| due > start);
     dues.sort();
-    assert_eq!(dues.len(), 3);
+    assert_eq!(dues.len(), 4 + 2);
     let has_no_gap = dues.windows(2).all(|two| two[1] == two[0] + millis(100));
     assert!(has_no_gap, "ticks were lost");
 }
@@ -475,7 +475,7 @@ fn any_number_of_failing_timers_leave_time_to_others_and_to_calls_and_catch_up_o
 fn while_a_timer_rests_others_that_are_set_in_the_past_fire_at_once() {
     let mut game = Game::new();
     game.remind("panic", 0, Some(10));
-    game.rig.run_for(millis(100), millis(10));
+    game.rig.run_for(millis(400), millis(10));
     game.remind("now", 0, None);
     assert_eq!(game.rig.notes(), ["now"]);
 
@@ -483,20 +483,21 @@ fn while_a_timer_rests_others_that_are_set_in_the_past_fire_at_once() {
     game.begin("3", 10, Some(1));
     game.rig.run_for(millis(300), millis(1));
     assert!(game.rig.notes().len() > 30);
-    assert_eq!(game.errors(), [("say".into(), 0, 1)]);
+    assert_eq!(game.errors(), [("say".into(), 0, 5)]);
 }
 
 #[test]
 fn a_timer_that_rests_stays_out_of_a_backlog_and_can_be_cancelled() {
     let mut game = Game::new();
     (0..2).for_each(|_| game.remind("panic", 0, Some(10)));
+    game.rig.run_for(millis(400), millis(10));
     game.rig.primary.set_refusing(true);
     game.rig.run_for(millis(100), millis(10));
     game.rig.primary.set_refusing(false);
     game.commit(Action::Timer(TimerCommand::Cancel(1)));
-    assert_eq!(game.errors(), [("say".into(), 0, 2)]);
+    assert_eq!(game.errors(), [("say".into(), 0, 10)]);
     game.rig.run_seconds(1);
-    assert_eq!(game.errors(), [("say".into(), 0, 3)]);
+    assert_eq!(game.errors(), [("say".into(), 0, 11)]);
 }
 
 #[test]

@@ -22,6 +22,10 @@ impl Logic for Counting {
         self.0.reset();
     }
 
+    fn time_allowed(&self) -> std::time::Duration {
+        self.0.time_allowed()
+    }
+
     fn take_back(&mut self) {
         LAST_ENTRY_STANDS.set(false);
     }

@@ -57,7 +57,7 @@ fn a_repeating_timer_can_cancel_itself() {
 fn a_timer_that_fails_does_not_spin_and_takes_no_offset() {
     for (text, period, firings) in [
         ("panic", None, 1),
-        ("panic", Some(1), 3),
+        ("panic", Some(1), 4 + 3),
         ("reject", Some(100), 30),
     ] {
         let mut rig = with_timer(text, period, true);

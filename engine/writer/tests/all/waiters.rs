@@ -219,9 +219,10 @@ fn a_tick_that_has_waited_for_memory_and_panics_is_used_up_as_any_other() {
     game.run_seconds(1);
     let world = &game.rig.committed;
     assert_eq!((world.failure_count(), world.run_count()), (0, 0));
+    // Its next ticks fail too, until it has to rest for a second.
     assert_eq!(
         world.timer(waited.id).unwrap().due,
-        waited.due + millis(100)
+        waited.due + 5 * millis(100)
     );
-    assert_eq!(game.rig.primary.timer_errors()[0].failed, 1);
+    assert_eq!(game.rig.primary.timer_errors()[0].failed, 5);
 }

@@ -1,0 +1,132 @@
+//! Ticks that are long, or that fail. All times are simulated.
+
+use crate::rig::{ADMIN, Client, Rig, millis, publish};
+use std::time::Duration;
+use worldkeep_protocol::Action;
+use worldkeep_schema::Outcome;
+use worldkeep_writer::WriterConfig;
+
+pub mod game {
+    use crate::rig::spend;
+    use worldkeep_module::prelude::*;
+
+    #[table]
+    pub struct Note {
+        #[key]
+        pub id: u64,
+        pub text: String,
+    }
+
+    #[call]
+    pub fn work(_: &Context, time: Duration) {
+        spend(time);
+    }
+
+    /// Fails if its number, among the ticks of 100 ms, has its bit set in `failing`.
+    #[call(admin, deadline_ms = 1000)]
+    pub fn tick(cx: &Context, time: Duration, failing: u64) {
+        spend(time);
+        let id = cx.timer().map_or(0, |timer| timer.due.0 as u64 / 100_000);
+        assert!(failing >> (id % 64) & 1 == 0, "as asked");
+        let text = id.to_string();
+        cx.upsert(&Note { id, text });
+    }
+
+    #[call]
+    pub fn start(cx: &Context, time: Duration, failing: u64, catches_up: bool) {
+        let period = Duration::from_millis(100);
+        let missed = if catches_up {
+            Missed::CatchUp
+        } else {
+            Missed::Skip
+        };
+        cx.schedule(
+            cx.now() + period,
+            Some(Repeat { period, missed }),
+            &Tick { time, failing },
+        );
+    }
+
+    module! { tables: [Note], calls: [Work, Tick, Start] }
+}
+
+fn new_game() -> (Rig, Client) {
+    let mut rig = Rig::without_module(WriterConfig::default());
+    let mut admin = rig.open(ADMIN, false);
+    rig.ask(&mut admin, Action::Publish(publish(&game::MODULE)));
+    (rig, admin)
+}
+
+#[test]
+fn a_timer_that_fails_now_and_then_loses_only_those_ticks() {
+    for catches_up in [false, true] {
+        let (mut rig, mut admin) = new_game();
+        let failing = 0b0111_0101_0101_0101_0110_0000_0100_u64;
+        let start = rig.call("start", (Duration::ZERO, failing, catches_up));
+        rig.ask(&mut admin, start);
+        for tick in 1..30 {
+            rig.run_for(millis(100), millis(10));
+            assert_eq!(
+                rig.notes().contains(&tick.to_string()),
+                failing >> tick & 1 == 0
+            );
+        }
+    }
+}
+
+#[test]
+fn a_timer_that_always_fails_soon_runs_only_once_a_second() {
+    let (mut rig, mut admin) = new_game();
+    let start = rig.call("start", (Duration::ZERO, u64::MAX, false));
+    rig.ask(&mut admin, start);
+    rig.run_for(millis(11_000), millis(10));
+    assert_eq!(rig.primary.stats().timers_fired, 4 + 10);
+}
+
+/// The share of 10 s that players get, who always have calls waiting.
+fn share_of_players(rig: &mut Rig) -> f64 {
+    let mut player = rig.open(1, false);
+    let (end, mut waiting, mut committed) = (rig.clock.now + millis(10_000), Vec::new(), 0);
+    while rig.clock.now < end {
+        while waiting.len() < 20 {
+            waiting.push(rig.start(&mut player, rig.call("work", millis(1))));
+        }
+        rig.pass(Duration::from_micros(1));
+        rig.poll();
+        waiting.retain(|request| match rig.outcomes.remove(request) {
+            Some(outcome) => {
+                assert!(matches!(outcome, Outcome::Committed { .. }), "{outcome:?}");
+                committed += 1;
+                false
+            }
+            None => true,
+        });
+    }
+    f64::from(committed) / 10_000.0
+}
+
+#[test]
+fn a_tick_that_takes_longer_than_its_period_leaves_players_half_of_the_time() {
+    // With its commit, the second takes as long as an outage.
+    for time in [300, 1100] {
+        let (mut rig, mut admin) = new_game();
+        let start = rig.call("start", (millis(time), 0u64, false));
+        rig.ask(&mut admin, start);
+        let share = share_of_players(&mut rig);
+        assert!((0.4..0.6).contains(&share), "{time} ms: {share}");
+    }
+}
+
+#[test]
+fn an_administrators_long_calls_keep_to_their_share() {
+    let (mut rig, mut admin) = new_game();
+    let mut player = rig.open(2, false);
+    let long = rig.call("tick", (millis(500), 0u64));
+    (0..3).for_each(|_| _ = rig.start(&mut admin, long.clone()));
+    let work = rig.call("work", millis(1));
+    let requests = [(); 150].map(|()| rig.start(&mut player, work.clone()));
+    while !rig.outcomes.contains_key(&requests[149]) {
+        rig.poll();
+    }
+    assert!(rig.clock.now.0 < 1_000_000, "{:?}", rig.clock.now);
+}
