@@ -4,7 +4,7 @@ const TIMEOUT_MS = 2500;
 /** For what is asked of a node that has just answered. The first history is long. */
 const LONG_TIMEOUT_MS = 15000;
 const HISTORY_SECONDS = 3600;
-/** Covers the time for which a request is under way. */
+/** Covers the time for which a request is under way, and events that are noticed late. */
 const OVERLAP_SECONDS = 20;
 export const LOG_LINES_KEPT = 200;
 
@@ -15,8 +15,8 @@ export class Node {
   events = [];
   log = [];
   #token;
-  /** The last reading of its history: the boot, our time, and the uptimes of the last sample and event. */
-  #read;
+  /** When its history was last read. */
+  #readAt;
 
   constructor(url, token) {
     this.url = url;
@@ -54,17 +54,13 @@ export class Node {
   }
 
   async #readHistory() {
-    const options = this.#read ? `?seconds=${Math.ceil(Math.abs(now() - this.#read.time)) + OVERLAP_SECONDS}` : "";
+    const options = this.#readAt ? `?seconds=${Math.ceil(Math.abs(now() - this.#readAt)) + OVERLAP_SECONDS}` : "";
     const history = await this.ask(`/v1/admin/history${options}`);
-    const isSameRun = this.#read?.boot === history.boot;
-    this.#read = { boot: history.boot, time: now(), last: isSameRun ? this.#read.last : { samples: -1, events: -1 } };
-    const { time, last } = this.#read;
-    for (const list of ["samples", "events"]) {
-      for (const item of history[list].filter(({ at }) => at > last[list])) {
-        this[list].push({ ...item, time: time - (history.now - item.at), witness: `${history.boot}` });
-        last[list] = item.at;
-      }
-    }
+    const [time, last] = [now(), this.samples.at(-1)];
+    const dated = (item) => ({ ...item, time: time - (history.now - item.at), boot: history.boot });
+    this.#readAt = time;
+    this.events.push(...history.events.map(dated));
+    this.samples.push(...history.samples.filter(({ at }) => last?.boot !== history.boot || at > last.at).map(dated));
     this.samples = this.samples.filter((sample) => sample.time > time - HISTORY_SECONDS);
   }
 

@@ -16,12 +16,12 @@ const when = (seconds) => `${day(seconds)} ${clockTime(seconds)}`;
 
 /** Moves the nodes' new events into the timeline, which is newest first, and has each only once. */
 export function mergeEvents(timeline, nodes) {
-  for (const { at, time, kind, text, witness } of nodes.flatMap((node) => node.events.splice(0))) {
+  for (const { at, time, kind, text, boot } of nodes.flatMap((node) => node.events.splice(0))) {
     const alike = timeline.filter((known) => known.text === text);
-    if (alike.some(({ seenAt }) => seenAt[witness] === at)) continue;
-    const same = alike.find((known) => !(witness in known.seenAt) && Math.abs(known.time - time) < SAME_EVENT_SECONDS);
-    if (same) Object.assign(same, { time: Math.min(same.time, time) }).seenAt[witness] = at;
-    else timeline.push({ key: `${witness} ${at} ${text}`, time, kind, text, seenAt: { [witness]: at } });
+    if (alike.some(({ seenAt }) => seenAt[boot] === at)) continue;
+    const same = alike.find((known) => !(boot in known.seenAt) && Math.abs(known.time - time) < SAME_EVENT_SECONDS);
+    if (same) Object.assign(same, { time: Math.min(same.time, time) }).seenAt[boot] = at;
+    else timeline.push({ key: `${boot} ${at} ${text}`, time, kind, text, seenAt: { [boot]: at } });
   }
   timeline.sort((a, b) => b.time - a.time).splice(EVENTS_KEPT);
 }

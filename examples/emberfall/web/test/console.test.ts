@@ -160,11 +160,12 @@ test("selected text stays selected while the rest of its table changes", async (
 });
 
 test("a page that has just opened plots the past, and shows errors and queries", async () => {
-  await worldkeep("call", "accept", '{"bits":0}', "0", "null").catch(() => {});
+  await assert.rejects(worldkeep("call", "accept", '[{"bits":0}, 0, null]'), /rejected/);
   const page = await open(world().consoleLink);
   const points = async (plot: string) =>
     (await page.locator(`#${plot} .line.first`).getAttribute("d"))?.match(/[ML]/g)?.length ?? 0;
   await eventually(async () => assert.ok((await points("commits")) >= 4));
+  await eventually(async () => assert.ok((await points("delay")) >= 1));
   await page.locator("#errors tr", { hasText: "accept" }).getByText("rejected").first().waitFor();
   await page.locator("#queries").getByText("FROM avatar").first().waitFor();
 

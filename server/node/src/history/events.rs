@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::mem::replace;
 
-use worldkeep_api::{Event, EventKind, Status};
+use worldkeep_api::{Event, EventKind, Status, VoterStatus};
 use worldkeep_config::NodeConfig;
 use worldkeep_schema::Moment;
 
@@ -24,7 +24,31 @@ pub(super) struct Witness {
 #[derive(Default)]
 struct Voter {
     boot: Option<u32>,
-    is_silent: bool,
+    /// In a row. The first may only show that this node has stood still.
+    silent_looks: u32,
+}
+
+impl Voter {
+    fn see(&mut self, now: f64, voter: &VoterStatus) -> Option<Event> {
+        let looks = if voter.is_silent() {
+            self.silent_looks + 1
+        } else {
+            0
+        };
+        let old_boot = voter.boot.and_then(|boot| self.boot.replace(boot));
+        let (at, kind, what) = match (replace(&mut self.silent_looks, looks), looks) {
+            _ if old_boot.is_some() && old_boot != voter.boot => (now, EventKind::Start, "started"),
+            (_, 2) => (
+                now - voter.silent_seconds?,
+                EventKind::Trouble,
+                "fell silent",
+            ),
+            (2.., 0) => (now, EventKind::Recovery, "answers again"),
+            _ => return None,
+        };
+        let text = format!("voter {} {what}", voter.id);
+        Some(Event { at, kind, text })
+    }
 }
 
 impl Witness {
@@ -47,20 +71,10 @@ impl Witness {
 
     pub fn see(&mut self, status: &Status, published: Published) -> Vec<Event> {
         let (mut events, at, name) = (Vec::new(), status.uptime_seconds, &self.name);
-        let mut tell = |kind, text| events.push(Event { at, kind, text });
         for voter in status.voters.iter().filter(|it| Some(it.id) != status.id) {
-            let (id, known) = (voter.id, self.voters.entry(voter.id).or_default());
-            let is_silent = voter.is_silent();
-            let was_silent = replace(&mut known.is_silent, is_silent);
-            let old_boot = voter.boot.and_then(|boot| known.boot.replace(boot));
-            if old_boot.is_some() && old_boot != voter.boot {
-                tell(EventKind::Start, format!("voter {id} started"));
-            } else if is_silent && !was_silent {
-                tell(EventKind::Trouble, format!("voter {id} fell silent"));
-            } else if was_silent && !is_silent {
-                tell(EventKind::Recovery, format!("voter {id} answers again"));
-            }
+            events.extend(self.voters.entry(voter.id).or_default().see(at, voter));
         }
+        let mut tell = |kind, text| events.push(Event { at, kind, text });
         // What a node finds as it starts has happened at some earlier time, unless it took part.
         if let Some(primary) = status.primary
             && self.term.replace(status.term) != Some(status.term)
@@ -99,7 +113,6 @@ impl Witness {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use worldkeep_api::VoterStatus;
 
     #[test]
     fn a_standby_tells_each_change_once_and_nothing_that_it_only_found() {
@@ -124,9 +137,9 @@ mod tests {
         assert_eq!(see((4, 2), (Some(7), 0.0), 1), "");
         assert_eq!(
             see((5, 3), (Some(7), 3.0), 1),
-            "voter 2 fell silent; voter 3 became the primary in term 5"
+            "voter 3 became the primary in term 5"
         );
-        assert_eq!(see((5, 3), (None, 20.0), 1), "");
+        assert_eq!(see((5, 3), (None, 4.0), 1), "voter 2 fell silent");
         assert_eq!(see((5, 3), (Some(8), 0.0), 1), "voter 2 started");
         assert_eq!(
             see((5, 3), (Some(8), 0.0), 2),
