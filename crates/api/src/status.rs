@@ -114,6 +114,8 @@ pub struct Status {
     pub clients: u64,
     pub connections_refused: u64,
     pub sign_ins_refused: u64,
+    /// The time left to the certificate that `clients.certificate` names. Negative once it has expired.
+    pub certificate_expiry_seconds: Option<f64>,
     pub requests: u64,
     /// The clients whose frames go by datagram now.
     pub clients_on_datagrams: u64,

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use ring::hmac;
 use ring::rand::SystemRandom;
 
+use crate::authority::pem_blocks;
 use crate::player_keys::PlayerKeys;
 use crate::tls;
 
@@ -15,7 +16,7 @@ use crate::tls;
 pub const AUTHORITY_CERTIFICATE_FILE: &str = "ca.pem";
 pub(crate) const PLAYER_KEY_FILE: &str = "player.key";
 pub(crate) const ADMIN_KEY_FILE: &str = "admin.key";
-const AUTHORITY_KEY_FILE: &str = "ca.key";
+pub(crate) const AUTHORITY_KEY_FILE: &str = "ca.key";
 const SECRET_CHARACTERS_MIN: usize = 32;
 
 /// All that a node needs to prove that it belongs to a world, and to check tokens.
@@ -110,16 +111,18 @@ impl WorldKeys {
 
     /// Shows a peer that this node holds the world's keys. `claim` must include the peer's challenge.
     pub fn prove_membership(&self, claim: &[u8]) -> Vec<u8> {
-        hmac::sign(&self.membership_key(), claim).as_ref().to_vec()
+        let key = self.membership_keys().next();
+        key.map_or(Vec::new(), |key| hmac::sign(&key, claim).as_ref().to_vec())
     }
 
     /// Checks a peer's answer to our challenge.
     pub fn is_member(&self, claim: &[u8], proof: &[u8]) -> bool {
-        hmac::verify(&self.membership_key(), claim, proof).is_ok()
+        (self.membership_keys()).any(|key| hmac::verify(&key, claim, proof).is_ok())
     }
 
-    fn membership_key(&self) -> hmac::Key {
-        hmac::Key::new(hmac::HMAC_SHA256, self.authority_key.trim().as_bytes())
+    fn membership_keys(&self) -> impl Iterator<Item = hmac::Key> {
+        let keys = pem_blocks(&self.authority_key).into_iter();
+        keys.map(|key| hmac::Key::new(hmac::HMAC_SHA256, key.as_bytes()))
     }
 }
 

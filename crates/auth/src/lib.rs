@@ -16,6 +16,7 @@
 //! # Ok::<(), worldkeep_auth::KeyError>(())
 //! ```
 
+mod authority;
 mod clock;
 mod crypto;
 mod key_set;
@@ -26,6 +27,7 @@ pub mod tls;
 mod token;
 mod verifier;
 
+pub use authority::AuthorityStep;
 pub use clock::TokenClock;
 pub use keys::{AUTHORITY_CERTIFICATE_FILE, KeyError, WorldKeys, random_bytes};
 pub use token::{Scope, Signer, admin_identity, guest_subject, identity_of, player_identity};

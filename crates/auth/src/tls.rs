@@ -3,9 +3,9 @@
 //! Founding makes a certificate authority. Each node issues its own certificates from it when it
 //! starts, so there is nothing to renew or to hand out when a node is added.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
@@ -24,6 +24,7 @@ use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use worldkeep_config::Clients;
 
+use crate::authority::pem_blocks;
 use crate::keys::read_text;
 use crate::{AUTHORITY_CERTIFICATE_FILE, KeyError, WorldKeys};
 
@@ -77,8 +78,9 @@ impl PeerTls {
         let bad_authority =
             |problem: String| KeyError::malformed(AUTHORITY_CERTIFICATE_FILE, problem);
         let mut roots = RootCertStore::empty();
-        let root = CertificateDer::from_pem_slice(keys.authority_certificate.as_bytes());
-        roots.add(root.map_err(|error| bad_authority(error.to_string()))?)?;
+        for root in CertificateDer::pem_slice_iter(keys.authority_certificate.as_bytes()) {
+            roots.add(root.map_err(|error| bad_authority(error.to_string()))?)?;
+        }
         let roots = Arc::new(roots);
         let verifier =
             WebPkiClientVerifier::builder_with_provider(Arc::clone(&roots), provider()).build();
@@ -108,59 +110,93 @@ impl PeerTls {
 }
 
 /// What a node presents to clients: the configured certificate, or one from the world's authority.
-pub fn for_clients(keys: &WorldKeys, clients: &Clients) -> Result<Arc<ServerConfig>, KeyError> {
-    let (chain, key) = match (&clients.certificate, &clients.private_key) {
-        (Some(certificate), Some(key)) => read_credentials(certificate, key)?,
-        _ => {
-            let local = [
-                "localhost".to_owned(),
-                "127.0.0.1".to_owned(),
-                clients.listen.ip().to_string(),
-            ];
-            // A certificate's names have no final dot, and clients take theirs off before they compare.
-            let names = clients
-                .names
-                .iter()
-                .map(|name| name.trim_end_matches('.').to_owned());
-            let names = names.chain(local).collect();
-            issue(keys, names, vec![ExtendedKeyUsagePurpose::ServerAuth])?
-        }
-    };
-    let mut config = ServerConfig::builder_with_provider(provider())
-        .with_safe_default_protocol_versions()?
-        .with_no_client_auth()
-        .with_single_cert(chain, key)?;
-    // A client that reconnects usually lands on another node, where a ticket is of no use.
-    config.send_tls13_tickets = 0;
-    // A browser sees nothing of a record until it is whole, and 16 KiB take 2 s at 64 kbit/s. The
-    // figure includes a header of 5 bytes.
-    config.max_fragment_size = Some((4 << 10) + 5);
-    Ok(Arc::new(config))
+pub struct ClientTls {
+    pub config: Arc<ServerConfig>,
+    /// When the first of a configured chain's certificates does.
+    pub expires_at: Option<SystemTime>,
+    /// A configured chain, with its file.
+    configured: Option<(PathBuf, Vec<CertificateDer<'static>>)>,
 }
 
-/// Fails if a certificate of the chain in `file` has expired, or is not valid yet.
-pub fn check_dates(file: &Path) -> Result<(), KeyError> {
-    let algorithms = provider().signature_verification_algorithms.all;
-    for (number, member) in (1..).zip(read_certificates(file)?) {
-        // Only clients know whom they trust. The dates are judged before an issuer is looked for.
-        let verdict = ParsedCertificate::try_from(&member).and_then(|parsed| {
-            verify_server_cert_signed_by_trust_anchor(
-                &parsed,
-                &RootCertStore::empty(),
-                &[],
-                UnixTime::now(),
-                algorithms,
-            )
-        });
-        let problem = match verdict {
-            Err(InvalidCertificate(Expired | ExpiredContext { .. })) => "has expired",
-            Err(InvalidCertificate(NotValidYet | NotValidYetContext { .. })) => "is not valid yet",
-            _ => continue,
+impl ClientTls {
+    pub fn new(keys: &WorldKeys, clients: &Clients) -> Result<Self, KeyError> {
+        let (chain, key) = match (&clients.certificate, &clients.private_key) {
+            (Some(certificate), Some(key)) => read_credentials(certificate, key)?,
+            _ => {
+                let local = [
+                    "localhost".to_owned(),
+                    "127.0.0.1".to_owned(),
+                    clients.listen.ip().to_string(),
+                ];
+                // A certificate's names have no final dot, and clients take theirs off before they compare.
+                let names = clients
+                    .names
+                    .iter()
+                    .map(|name| name.trim_end_matches('.').to_owned());
+                let names = names.chain(local).collect();
+                issue(keys, names, vec![ExtendedKeyUsagePurpose::ServerAuth])?
+            }
         };
-        let problem = format!("its certificate {number} {problem}, by this machine's clock");
-        return Err(KeyError::malformed(file, problem));
+        let configured = (clients.certificate.clone()).map(|file| (file, chain.clone()));
+        let expiries = (configured.iter().flat_map(|it| &it.1)).filter_map(|member| {
+            match judge(member, UnixTime::since_unix_epoch(Duration::MAX)) {
+                Err(InvalidCertificate(ExpiredContext { not_after, .. })) => {
+                    Some(not_after.as_secs())
+                }
+                _ => None,
+            }
+        });
+        let expires_at =
+            (expiries.min()).map(|it| SystemTime::UNIX_EPOCH + Duration::from_secs(it));
+        let mut config = ServerConfig::builder_with_provider(provider())
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth()
+            .with_single_cert(chain, key)?;
+        // A client that reconnects usually lands on another node, where a ticket is of no use.
+        config.send_tls13_tickets = 0;
+        // A browser sees nothing of a record until it is whole, and 16 KiB take 2 s at 64 kbit/s. The
+        // figure includes a header of 5 bytes.
+        config.max_fragment_size = Some((4 << 10) + 5);
+        Ok(Self {
+            config: Arc::new(config),
+            expires_at,
+            configured,
+        })
     }
-    Ok(())
+
+    pub fn has_chain_of(&self, other: &Self) -> bool {
+        self.configured == other.configured
+    }
+
+    /// Fails if a certificate of a configured chain has expired, or is not valid yet.
+    pub fn check_dates(&self) -> Result<(), KeyError> {
+        let Some((file, chain)) = &self.configured else {
+            return Ok(());
+        };
+        for (number, member) in (1..).zip(chain) {
+            let problem = match judge(member, UnixTime::now()) {
+                Err(InvalidCertificate(Expired | ExpiredContext { .. })) => "has expired",
+                Err(InvalidCertificate(NotValidYet | NotValidYetContext { .. })) => {
+                    "is not valid yet"
+                }
+                _ => continue,
+            };
+            let problem = format!("its certificate {number} {problem}, by this machine's clock");
+            return Err(KeyError::malformed(file, problem));
+        }
+        Ok(())
+    }
+}
+
+/// Always fails, since only clients know whom they trust. But the dates are judged first.
+fn judge(certificate: &CertificateDer, time: UnixTime) -> Result<(), rustls::Error> {
+    verify_server_cert_signed_by_trust_anchor(
+        &ParsedCertificate::try_from(certificate)?,
+        &RootCertStore::empty(),
+        &[],
+        time,
+        provider().signature_verification_algorithms.all,
+    )
 }
 
 fn read_credentials(certificate: &Path, key: &Path) -> Result<Credentials, KeyError> {
@@ -240,7 +276,7 @@ fn issue(
     names: Vec<String>,
     purposes: Vec<ExtendedKeyUsagePurpose>,
 ) -> Result<Credentials, KeyError> {
-    let authority_key = KeyPair::from_pem(&keys.authority_key)
+    let authority_key = KeyPair::from_pem(pem_blocks(&keys.authority_key).first().unwrap_or(&""))
         .map_err(|error| KeyError::malformed("ca.key", error))?;
     let mut params = CertificateParams::new(names)?;
     params.distinguished_name = common_name("Worldkeep node");
@@ -273,7 +309,7 @@ mod tests {
             ..Clients::default()
         };
         let mut node =
-            rustls::ServerConnection::new(for_clients(&keys, &clients).unwrap()).unwrap();
+            rustls::ServerConnection::new(ClientTls::new(&keys, &clients).unwrap().config).unwrap();
         let (dial, name) = (
             PeerTls::new(&keys).unwrap().dial,
             "voter.test.".try_into().unwrap(),

@@ -9,6 +9,7 @@ macro_rules! show {
 
 mod accept_loss;
 mod allocator;
+mod authority;
 mod backup;
 mod balancer;
 mod call;
@@ -100,7 +101,7 @@ enum Command {
     Init(init::Init),
     /// Run one node
     Node(node::Node),
-    /// Found an empty world on three running voters that hold none
+    /// Found an empty world on three running voters, unless they hold one
     Found(Target),
     /// Copy a running world into a file or a pipe
     Backup(backup::Backup),
@@ -116,6 +117,8 @@ enum Command {
     HandOver(operate::HandOver),
     /// Restart all nodes one by one, with no call failing
     RollingRestart(operate::RollingRestart),
+    /// Replace the world's certificate authority, in three steps
+    Authority(authority::Authority),
     /// Give the seat of a voter that is gone for good to a new one
     ReplaceVoter(operate::ReplaceVoter),
     /// Let two voters go on without the third, at a risk
@@ -171,6 +174,7 @@ fn main() -> ExitCode {
         Command::Drain(command) => command.run(),
         Command::HandOver(command) => command.run(),
         Command::RollingRestart(command) => command.run(),
+        Command::Authority(command) => command.run(),
         Command::ReplaceVoter(command) => command.run(),
         Command::AcceptLoss(command) => command.run(),
         Command::RemoveVoter(command) => command.run(),

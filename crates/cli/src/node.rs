@@ -5,12 +5,12 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use tracing::Level;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
-use worldkeep_config::{Log, LogFormat, NodeConfig};
+use worldkeep_config::{Log, LogFormat, NodeConfig, Variables};
 use worldkeep_node::{Exit, Program};
 
 use crate::log_output::LOG_OUTPUT;
@@ -23,8 +23,8 @@ const HELD_PORTS: &str = "WORLDKEEP_HELD_PORTS";
 
 #[derive(Args)]
 pub struct Node {
-    /// The node's TOML file
-    file: PathBuf,
+    /// The node's TOML file. Variables such as WORLDKEEP__CLIENTS__LISTEN override its keys, or replace it
+    file: Option<PathBuf>,
     /// Only check the file, and the keys, certificate, data directory and addresses that it names
     #[arg(long)]
     check: bool,
@@ -37,18 +37,23 @@ pub struct Node {
 
 impl Node {
     pub fn run(self) -> Result<()> {
-        let config = load_config(&self.file)?;
+        let variables = Variables::among(std::env::vars_os());
+        ensure!(
+            self.file.is_some() || !variables.is_empty(),
+            "name the node's file, or set its keys by variables such as WORLDKEEP__ROLE"
+        );
+        let config = NodeConfig::load_with(self.file.as_deref(), &variables);
+        let config = config.with_context(|| self.source())?;
         if self.check {
             let held = std::env::var(HELD_PORTS).ok();
             let may_be_held = |port: u16| {
                 (held.as_ref()).is_none_or(|held| held.split(',').any(|it| it.parse() == Ok(port)))
             };
-            worldkeep_node::check_files(&config, may_be_held)
-                .with_context(|| self.file.display().to_string())?;
+            worldkeep_node::check_files(&config, may_be_held).with_context(|| self.source())?;
             if config.id.is_some() {
                 worldkeep_node::check_compiler().context("a voter could not run its compiler")?;
             }
-            show!("{} is valid", self.file.display());
+            show!("{} is valid", self.source());
             return Ok(());
         }
         start_logging(&config.log)?;
@@ -72,6 +77,10 @@ impl Node {
         std::process::exit(1)
     }
 
+    fn source(&self) -> String {
+        (self.file.as_ref()).map_or("the environment".to_owned(), |it| it.display().to_string())
+    }
+
     fn serve(&self, config: NodeConfig) -> Result<()> {
         if self.until_stdin_closes {
             std::thread::Builder::new()
@@ -92,7 +101,7 @@ impl Node {
             crate::COMMIT,
             Box::new(move || check_successor(&successor, &ports)),
         );
-        match exit.with_context(|| self.file.display().to_string())? {
+        match exit.with_context(|| self.source())? {
             Exit::Stop => Ok(()),
             Exit::Restart => {
                 LOG_OUTPUT.flush();
@@ -161,7 +170,8 @@ fn keep_returning_memory() -> io::Result<()> {
 }
 
 pub fn load_config(file: &Path) -> Result<NodeConfig> {
-    NodeConfig::load(file).with_context(|| file.display().to_string())
+    NodeConfig::load_with(Some(file), &Variables::among(std::env::vars_os()))
+        .with_context(|| file.display().to_string())
 }
 
 pub fn start_logging(log: &Log) -> io::Result<()> {

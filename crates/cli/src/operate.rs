@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use clap::Args;
 use serde_json::json;
-use worldkeep_admin::FleetError;
+use worldkeep_admin::{ApiError, FleetError};
 
 use crate::balancer;
 use crate::outcome::{self, SEE_STATUS, show_done};
@@ -13,7 +13,13 @@ use crate::target::Target;
 use crate::terminal::progress;
 
 pub fn found(target: &Target) -> Result<()> {
-    let status = outcome::of_fleet(target.fleet()?.found(Default::default(), &mut progress))?;
+    let status = match target.fleet()?.found(Default::default(), &mut progress) {
+        // A deployment runs this at every start.
+        Err(FleetError::Api(ApiError::Refused { code, .. })) if code == "already_founded" => {
+            return show_done("the voters already hold a world, so nothing was changed");
+        }
+        result => outcome::of_fleet(result)?,
+    };
     show_done(format_args!(
         "founded world {}",
         status.world.unwrap_or_default()

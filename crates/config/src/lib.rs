@@ -5,6 +5,7 @@
 
 mod check;
 mod sections;
+mod variables;
 
 use std::fs::File;
 use std::io::Write;
@@ -16,6 +17,8 @@ pub use check::{is_host_and_port, is_trustworthy_url};
 pub use sections::{
     Admin, Clients, Encryption, Log, LogFormat, Mac, Oidc, Peer, Peers, SignIn, Xdp,
 };
+
+pub use variables::Variables;
 
 /// Everything that one node needs to know to start.
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
@@ -90,16 +93,31 @@ impl NodeConfig {
 
     /// Reads and checks a file. Relative paths in it start from the file's own directory.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        let mut config = Self::parse(&std::fs::read_to_string(path)?)?;
-        config.resolve_paths(path.parent().unwrap_or(Path::new("")));
+        Self::load_with(Some(path), &Variables::default())
+    }
+
+    /// The same, with variables that override the file's keys, or stand in its place.
+    pub fn load_with(path: Option<&Path>, variables: &Variables) -> Result<Self, ConfigError> {
+        let text = path.map(std::fs::read_to_string).transpose()?;
+        let mut config = Self::parse_with(&text.unwrap_or_default(), variables)?;
+        config.resolve_paths(path.and_then(Path::parent).unwrap_or(Path::new("")));
         Ok(config)
     }
 
     /// Parses and checks the text of a file, leaving its paths as written.
     pub fn parse(text: &str) -> Result<Self, ConfigError> {
-        let document = toml::Deserializer::parse(text.trim_start_matches('\u{feff}'))
+        Self::parse_with(text, &Variables::default())
+    }
+
+    fn parse_with(text: &str, variables: &Variables) -> Result<Self, ConfigError> {
+        let mut settings = toml::from_str(text.trim_start_matches('\u{feff}'))
             .map_err(|error| ConfigError::Syntax(error.to_string()))?;
-        let config: Self = serde_path_to_error::deserialize(document).map_err(|error| {
+        let config = (variables.apply(&mut settings)).and_then(|()| Self::from_settings(settings));
+        config.map_err(|error| variables.blame(error))
+    }
+
+    fn from_settings(settings: toml::Table) -> Result<Self, ConfigError> {
+        let config: Self = serde_path_to_error::deserialize(settings).map_err(|error| {
             let problem = error.inner().message().to_owned();
             match error.path().to_string() {
                 // A missing top-level key has no path, but the message names it.

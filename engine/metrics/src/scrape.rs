@@ -1,7 +1,7 @@
 //! A node's figures at one instant.
 
 use prometheus::core::Collector;
-use prometheus::proto::MetricFamily;
+use prometheus::proto::{MetricFamily, MetricType};
 use prometheus::{CounterVec, GaugeVec, Opts, TextEncoder};
 
 pub(crate) const VALID: &str = "a metric has a valid name, valid labels and some help";
@@ -37,9 +37,15 @@ impl Scrape {
         }
     }
 
-    /// Every metric, even if it has no sample now.
-    pub fn names(&self) -> impl Iterator<Item = &str> {
-        self.0.iter().map(MetricFamily::name)
+    /// Every name that a query may use, even if it has no sample now.
+    pub fn names(&self) -> impl Iterator<Item = String> {
+        self.0.iter().flat_map(|family| {
+            let endings: &[&str] = match family.get_field_type() {
+                MetricType::HISTOGRAM => &["_bucket", "_sum", "_count"],
+                _ => &[""],
+            };
+            endings.iter().map(|it| format!("{}{it}", family.name()))
+        })
     }
 
     /// In Prometheus's text format.

@@ -13,6 +13,7 @@ use worldkeep_config::NodeConfig;
 use worldkeep_parts::ShardPart;
 
 use crate::admission::Admission;
+use crate::certificate::Certificate;
 use crate::history::KeptHistory;
 use crate::http;
 use crate::sign_in::Doorkeeper;
@@ -42,6 +43,7 @@ pub(crate) struct Node {
     pub router: Arc<Router>,
     pub doorkeeper: Arc<Doorkeeper>,
     pub admission: Arc<Admission>,
+    pub certificate: Option<Certificate>,
     /// One for each session thread.
     pub seats: Vec<Seat>,
     pub started: Instant,
@@ -62,6 +64,7 @@ impl Node {
         router: Arc<Router>,
         doorkeeper: Arc<Doorkeeper>,
         admission: Arc<Admission>,
+        certificate: Option<Certificate>,
     ) -> Arc<Self> {
         let seats = router.shards.iter().map(|_| Seat::default()).collect();
         let (restart, draining, leaving) = Default::default();
@@ -71,6 +74,7 @@ impl Node {
             router,
             doorkeeper,
             admission,
+            certificate,
             seats,
             started: Instant::now(),
             boot: u32::from_le_bytes(worldkeep_auth::random_bytes()),
@@ -89,6 +93,8 @@ impl Node {
             signal(SignalKind::terminate())?,
             signal(SignalKind::interrupt())?,
         );
+        // Tools send this after renewing a certificate, which the node finds by itself.
+        let _ignored = signal(SignalKind::hangup())?;
         let mut stop_signal =
             async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
         tokio::spawn(Arc::clone(&self).keep_reporting());

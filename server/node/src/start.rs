@@ -6,8 +6,7 @@ use std::sync::Arc;
 
 use mio::Poll;
 use mio::net::UdpSocket;
-use tokio_rustls::TlsAcceptor;
-use worldkeep_auth::tls::PeerTls;
+use worldkeep_auth::tls::{ClientTls, PeerTls};
 use worldkeep_auth::{TokenClock, WorldKeys, random_bytes};
 use worldkeep_cluster::{Member, VoterId};
 use worldkeep_config::{NodeConfig, NodeKind, Peers, Xdp};
@@ -17,6 +16,7 @@ use worldkeep_net::{FileUse, LinkSettings, Mailbox, XdpSender};
 use worldkeep_parts::{Authenticator, Parts, VoterParts};
 
 use crate::admission::Admission;
+use crate::certificate::Certificate;
 use crate::compiler::ConfinedCompiler;
 use crate::memory::{self, BUDGET, Budget};
 use crate::node::{Exit, Node};
@@ -44,11 +44,8 @@ pub fn run(
     process::end_on_any_panic();
     let watch = std::thread::Builder::new().name("memory-use".to_owned());
     watch.spawn(|| memory::keep_watching_use())?;
-    let (keys, tls) = credentials(&config)?;
-    // A voter that crashed must come back all the same, or it could stop the world.
-    if let Err(error) = check_certificate_dates(&config) {
-        tracing::error!("clients will refuse this node: {error}");
-    }
+    let keys = load_keys(&config)?;
+    let certificate = Certificate::watch(&keys, &config.clients)?;
     let listener = listen("clients.listen", config.clients.listen)?;
     let admission = admission(&config)?;
     let engine = engine_config(&config);
@@ -61,14 +58,14 @@ pub fn run(
         role = ?config.role,
         id = config.id,
         clients = %listener.local_addr()?,
-        tls = tls.is_some(),
+        tls = certificate.is_some(),
         datagrams = takes_datagrams,
         threads = router.shards.len(),
         version = env!("CARGO_PKG_VERSION"),
         commit,
         "started"
     );
-    let node = Node::new(config, commit, router, doorkeeper, admission);
+    let node = Node::new(config, commit, router, doorkeeper, admission, certificate);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads((process::cpu_count() / 2).clamp(1, HTTP_THREADS_MAX))
         .max_blocking_threads(HTTP_THREADS_MAX)
@@ -79,7 +76,6 @@ pub fn run(
         tokio::spawn(http::serve(
             Arc::clone(&node),
             tokio::net::TcpListener::from_std(listener)?,
-            tls,
             check_successor,
         ));
         node.run().await
@@ -95,8 +91,11 @@ pub fn check_files(
     config: &NodeConfig,
     may_be_held: impl Fn(u16) -> bool,
 ) -> Result<(), NodeError> {
-    credentials(config)?;
-    check_certificate_dates(config)?;
+    let keys = load_keys(config)?;
+    if config.clients.encrypted() {
+        let tls = ClientTls::new(&keys, &config.clients);
+        (tls.and_then(|it| it.check_dates())).map_err(NodeError::Certificate)?;
+    }
     admission(config)?;
     // Binding cannot show this while the running node holds the port.
     if let Some(address) = peers_address(config).filter(|it| overlap(*it, config.clients.listen)) {
@@ -148,24 +147,10 @@ fn peers_address(config: &NodeConfig) -> Option<SocketAddr> {
     (config.peers.listen).or((config.role == NodeKind::Voter).then_some(Peers::DEFAULT_LISTEN))
 }
 
-fn credentials(config: &NodeConfig) -> Result<(WorldKeys, Option<TlsAcceptor>), NodeError> {
+fn load_keys(config: &NodeConfig) -> Result<WorldKeys, NodeError> {
     let keys = WorldKeys::load(&config.keys).map_err(NodeError::Keys)?;
     PeerTls::new(&keys).map_err(NodeError::Keys)?;
-    let tls = config
-        .clients
-        .encrypted()
-        .then(|| worldkeep_auth::tls::for_clients(&keys, &config.clients));
-    let tls = tls.transpose().map_err(NodeError::Certificate)?;
-    Ok((keys, tls.map(TlsAcceptor::from)))
-}
-
-fn check_certificate_dates(config: &NodeConfig) -> Result<(), NodeError> {
-    match &config.clients.certificate {
-        Some(file) if config.clients.encrypted() => {
-            worldkeep_auth::tls::check_dates(file).map_err(NodeError::Certificate)
-        }
-        _ => Ok(()),
-    }
+    Ok(keys)
 }
 
 pub(crate) fn cluster_config(config: &NodeConfig) -> worldkeep_cluster::Config {

@@ -98,6 +98,7 @@ impl Node {
                 .sum(),
             links_on_datagrams: router.links_on_datagrams.load(Relaxed),
             connections_refused: self.admission.refused(),
+            certificate_expiry_seconds: self.certificate.as_ref().and_then(|it| it.seconds_left()),
             sign_ins_refused: self.doorkeeper.refused(),
             cpu_seconds: process::cpu_time().as_secs_f64(),
             restore_bytes_max: crate::memory::BUDGET.get().map(|it| it.restore_bytes_max()),

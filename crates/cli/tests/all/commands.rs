@@ -91,7 +91,10 @@ fn commands_name_what_is_wrong_and_keep_players_text_harmless() {
         &mut world.command(&["status", "--keys", "nowhere"]),
         "nowhere/admin.key",
     );
-    fails(&mut world.command(&["found"]), "already hold a world");
+    let id = || world.cluster.admin(0).status().unwrap().world;
+    let founded = id();
+    assert!(world.run(&["found"]).contains("already hold a world"));
+    assert_eq!(id(), founded);
     let plan = world.run(&[
         "explain",
         "SELECT * FROM till WHERE sales = 1",

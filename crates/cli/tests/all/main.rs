@@ -2,6 +2,7 @@
 
 mod backups;
 mod bans;
+mod certificates;
 mod changes;
 mod commands;
 mod consent;

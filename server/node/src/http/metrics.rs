@@ -29,6 +29,12 @@ fn add_status(scrape: &mut Scrape, status: &Status) {
     for (name, help, value) in plain_metrics(status) {
         scrape.add(name, help, value);
     }
+    scrape.add_each::<&str, 0>(
+        "certificate_expiry_seconds",
+        "The time left to the configured certificate that clients are shown.",
+        [],
+        status.certificate_expiry_seconds.map(|left| ([], left)),
+    );
     scrape.add_each(
         "voter_lag_entries",
         "On the primary: log entries that a voter has not synced.",
@@ -181,4 +187,31 @@ fn plain_metrics(status: &Status) -> Vec<(&'static str, &'static str, f64)> {
         ("resident_bytes", "Resident memory of the process.", status.rss_bytes as f64),
         ("uptime_seconds", "Time since the node started.", status.uptime_seconds),
     ]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_alerts_the_dashboard_and_the_manual_name_only_metrics_that_exist() {
+        let mut scrape = worldkeep_metrics::Metrics::default().scrape();
+        add_status(&mut scrape, &Status::default());
+        let series = Vec::from_iter(scrape.names());
+        let root = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+        for file in [
+            "deploy/monitoring/alerts.yml",
+            "deploy/monitoring/alerts.test.yml",
+            "deploy/monitoring/dashboard.json",
+            "docs/monitoring.md",
+        ] {
+            let text = std::fs::read_to_string(root.join(file)).unwrap();
+            let words = text.split(|it: char| !it.is_ascii_alphanumeric() && it != '_');
+            let names = Vec::from_iter(words.filter(|it| it.starts_with("worldkeep_")));
+            assert!(!names.is_empty(), "{file}");
+            for name in names {
+                assert!(series.iter().any(|it| it == name), "{file}: {name}");
+            }
+        }
+    }
 }

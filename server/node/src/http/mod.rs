@@ -81,12 +81,7 @@ struct Gateway {
 
 type Shared = axum::extract::State<Arc<Gateway>>;
 
-pub(crate) async fn serve(
-    node: Arc<Node>,
-    listener: TcpListener,
-    tls: Option<TlsAcceptor>,
-    check_successor: SuccessorCheck,
-) {
+pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener, check_successor: SuccessorCheck) {
     let gateway = Arc::new(Gateway {
         pool: Pool::new(&node),
         probe: Probe::default(),
@@ -112,7 +107,7 @@ pub(crate) async fn serve(
             tokio::spawn(serve_connection(
                 socket,
                 Arc::new(ticket),
-                tls.clone(),
+                gateway.node.certificate.as_ref().map(|it| it.acceptor()),
                 routes.clone(),
                 room.clone(),
                 gateway.node.http_closing.clone(),

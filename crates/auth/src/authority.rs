@@ -1,0 +1,120 @@
+//! Replaces a world's authority while its nodes run.
+//!
+//! `ca.key` and `ca.pem` may each hold two. A node signs with the first key and accepts all, so nodes
+//! that are one step apart still know each other.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use crate::keys::AUTHORITY_KEY_FILE;
+use crate::tls::{self, PeerTls};
+use crate::{AUTHORITY_CERTIFICATE_FILE, KeyError, WorldKeys};
+
+/// In this order. Every node must have been restarted with one step's files before the next.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum AuthorityStep {
+    /// Makes a new authority, which nodes accept beside the old.
+    Add,
+    /// Has them sign with the new one.
+    Switch,
+    /// Drops the old one.
+    Finish,
+}
+
+/// Each with whatever text came before it.
+pub(crate) fn pem_blocks(text: &str) -> Vec<&str> {
+    let (mut blocks, mut start, mut end) = (Vec::new(), 0, 0);
+    for line in text.split_inclusive('\n') {
+        end += line.len();
+        if line.contains("-----END") {
+            blocks.push(text[std::mem::replace(&mut start, end)..end].trim());
+        }
+    }
+    blocks
+}
+
+impl AuthorityStep {
+    /// Rewrites the files in `directory`. Taking a step again changes nothing.
+    pub fn take(self, directory: &Path) -> Result<(), KeyError> {
+        let all = WorldKeys::load(directory)?;
+        PeerTls::new(&all)?;
+        let keys = pem_blocks(&all.authority_key);
+        let newest = *(pem_blocks(&all.authority_certificate).last()).expect("one was just used");
+        let with_newest_alone = WorldKeys {
+            authority_certificate: newest.to_owned(),
+            ..all.clone()
+        };
+        let has_switched = PeerTls::new(&with_newest_alone).is_ok();
+        let write = |name, blocks: &[&str]| replace(&directory.join(name), &blocks.join("\n"));
+        let too_soon = |step| {
+            Err(KeyError::malformed(
+                directory,
+                format!("`{step}` comes first"),
+            ))
+        };
+        // The certificates are written first, so that a step which breaks off can be taken again.
+        match (self, &keys[..], has_switched) {
+            (Self::Add, &[old], _) => {
+                let (key, certificate) = tls::new_authority()?;
+                write(
+                    AUTHORITY_CERTIFICATE_FILE,
+                    &[&all.authority_certificate, &certificate],
+                )?;
+                write(AUTHORITY_KEY_FILE, &[old, key.trim()])
+            }
+            (Self::Switch, [_], _) => too_soon("add"),
+            (Self::Switch, &[old, .., new], false) => write(AUTHORITY_KEY_FILE, &[new, old]),
+            (Self::Finish, [_, _, ..], false) => too_soon("switch"),
+            (Self::Finish, &[new, _, ..], true) => {
+                write(AUTHORITY_CERTIFICATE_FILE, &[newest])?;
+                write(AUTHORITY_KEY_FILE, &[new])
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+fn replace(path: &Path, text: &str) -> Result<(), KeyError> {
+    let (draft, mut options) = (path.with_extension("draft"), File::options());
+    let written = (options.write(true).create(true).truncate(true).mode(0o600))
+        .open(&draft)
+        .and_then(|mut file| {
+            writeln!(file, "{}", text.trim())?;
+            file.sync_all()?;
+            fs::rename(&draft, path)?;
+            File::open(path.with_file_name("."))?.sync_all()
+        });
+    written.map_err(|cause| KeyError::Io {
+        path: path.to_owned(),
+        cause,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::AuthorityStep::{Add, Finish, Switch};
+    use super::*;
+
+    #[test]
+    fn nodes_one_step_apart_know_each_other_and_the_old_key_ends_up_shut_out() {
+        let directory = tempfile::tempdir().unwrap();
+        let directory = directory.path().join("keys");
+        let knows = |a: &WorldKeys, b: &WorldKeys| a.is_member(b"c", &b.prove_membership(b"c"));
+        let first = WorldKeys::create(&directory).unwrap();
+        let mut last = first.clone();
+        for (step, too_soon) in [(Add, Some(Switch)), (Switch, Some(Finish)), (Finish, None)] {
+            assert!(too_soon.is_none_or(|it| it.take(&directory).is_err()));
+            let [next, again] = [(); 2].map(|()| {
+                step.take(&directory).unwrap();
+                WorldKeys::load(&directory).unwrap()
+            });
+            assert_eq!(next.authority_key, again.authority_key);
+            assert!(knows(&last, &next) && knows(&next, &last));
+            last = next;
+        }
+        assert!(!knows(&last, &first));
+        assert!(!(last.authority_certificate).contains(&first.authority_certificate));
+    }
+}

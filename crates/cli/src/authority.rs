@@ -1,0 +1,43 @@
+//! `worldkeep authority`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::{Args, ValueEnum};
+use worldkeep_auth::AuthorityStep;
+
+use crate::target::DEFAULT_KEYS;
+
+#[derive(Args)]
+pub struct Authority {
+    step: Step,
+    /// The directory of the world's keys
+    #[arg(long, value_name = "DIR", env = "WORLDKEEP_KEYS", default_value = DEFAULT_KEYS)]
+    keys: PathBuf,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Step {
+    /// First make a new authority, which nodes accept beside the old
+    Add,
+    /// Then have them sign with the new one
+    Switch,
+    /// At last drop the old one
+    Finish,
+}
+
+impl Authority {
+    pub fn run(self) -> Result<()> {
+        let (step, then) = match self.step {
+            Step::Add => (
+                AuthorityStep::Add,
+                "Give the new ca.pem to the clients that use it, and go on with `switch`.",
+            ),
+            Step::Switch => (AuthorityStep::Switch, "Then go on with `finish`."),
+            Step::Finish => (AuthorityStep::Finish, "The old authority is then shut out."),
+        };
+        step.take(&self.keys)?;
+        show!("Copy ca.key and ca.pem to every node, and run `worldkeep rolling-restart`. {then}");
+        Ok(())
+    }
+}
