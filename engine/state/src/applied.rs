@@ -28,7 +28,7 @@ pub struct Applied {
 /// What a publish did to the tables. Its `changes` come on top of this, under the new schema.
 #[derive(Clone, Debug, Default, Eq, PartialEq)]
 pub struct Published {
-    /// Tables whose rows were all replaced. These rows are not listed as changes.
+    /// Tables whose rows were all replaced, or gained columns. These rows are not listed as changes.
     pub rewritten: Vec<TableId>,
     /// For some of those, the columns that have the same names and values as before.
     pub kept_columns: Vec<(TableId, Vec<String>)>,

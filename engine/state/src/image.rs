@@ -25,6 +25,7 @@ const STREAMS: u8 = 6;
 const END: u8 = 7;
 const TERMS: u8 = 16;
 const DRAFT: u8 = 20;
+const FILLS: u8 = 21;
 
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
 pub struct ImageId(u64);
@@ -115,6 +116,9 @@ impl World {
         ready.extend(self.terms.to_bytes().map(|terms| (TERMS, terms.into())));
         let drafts = self.draft_definitions();
         ready.extend(drafts.iter().map(|def| (DRAFT, def.to_bytes().into())));
+        let fills = self.store.tables().map(|it| (it.def().id, it.fills()));
+        let fills = fills.filter(|(_, fills)| !fills.is_empty());
+        ready.extend(fills.map(|fills| (FILLS, fills.to_bytes().into())));
         for (kind, module) in [(MODULE, &self.module), (STAGED_MODULE, &self.staged.module)] {
             let Some(bytes) = module.as_ref().map(Module::bytes) else {
                 continue;

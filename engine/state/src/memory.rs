@@ -10,7 +10,7 @@ use crate::timers::stored;
 use crate::{Cause, Stream, Timer, Transaction, World};
 use std::collections::BTreeMap;
 use worldkeep_schema::{CallId, Codec, TableId};
-use worldkeep_store::Table;
+use worldkeep_store::{Fill, Table};
 
 /// The world is nearly full when less than one part in this many of its limit is left.
 const RESERVE_SHARE: usize = 8;
@@ -37,6 +37,12 @@ const LIMIT_KEY: &[u8] = b"\x01\x06memory";
 /// About what a table takes of a voter's memory.
 pub fn memory_of(table: &Table) -> usize {
     on_a_voter(table.size_bytes(), table.row_bytes()) + table.added_bytes()
+}
+
+/// What these added columns take besides.
+pub fn memory_of_fills(table: &Table, fills: &[Fill]) -> usize {
+    let extra = Fill::bytes_of(fills);
+    on_a_voter(table.growth_bytes(extra), table.len() * extra)
 }
 
 /// What indexes of this size in one copy of the world take of a voter's memory.

@@ -10,18 +10,19 @@ use crate::record::mismatch;
 use crate::transaction::{check_row, load_row};
 use crate::undo::Step;
 use crate::{
-    Applied, Cause, Published, RecordError, RuleIndexes, Transaction, Undo, World,
+    Applied, Cause, Published, RecordError, RuleIndexes, Transaction, Undo, World, memory_of_fills,
     memory_of_indexes, room_after,
 };
 use bytes::Bytes;
 use hashbrown::HashMap;
+use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
 use worldkeep_schema::{
     CallDef, CallId, Codec, Field, Reader, RowLayout, Schema, TableDef, TableId, TableKind, Type,
     write_bytes,
 };
-use worldkeep_store::Table;
+use worldkeep_store::{AddedColumns, Fill, Table};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
 /// How much of a module or a migration one record or one chunk of an image carries.
@@ -129,12 +130,16 @@ fn flattened(fields: &[Field]) -> Vec<Field> {
 
 /// Stands where a rewritten table's id would, ahead of what [`Migration::keep_columns`] says.
 const KEPT_COLUMNS: TableId = TableId(u16::MAX);
+/// Likewise for [`Migration::add_columns`].
+const ADDED_COLUMNS: TableId = TableId(u16::MAX - 1);
 
 /// A change of schema, in its logged form.
 #[derive(Debug)]
 pub struct Migration {
     bytes: Vec<u8>,
     rows: usize,
+    /// What the added columns take of a voter's memory.
+    fill_bytes: usize,
 }
 
 impl Migration {
@@ -143,12 +148,20 @@ impl Migration {
         Migration {
             bytes: schema.to_bytes(),
             rows: 0,
+            fill_bytes: 0,
         }
     }
 
     /// Replaces all rows of a table with the `count` that [`Migration::push_row`] gives next.
     pub fn rewrite(&mut self, table: TableId, count: usize) {
         (Some(table), count as u64).encode(&mut self.bytes);
+    }
+
+    /// Gives all rows of a table these values for its new columns. The others must keep their order
+    /// and their bytes. To readers of the log, the table is rewritten.
+    pub fn add_columns(&mut self, table: &Table, fills: Vec<Fill>) {
+        self.fill_bytes += memory_of_fills(table, &fills);
+        (Some(ADDED_COLUMNS), (table.def().id, fills)).encode(&mut self.bytes);
     }
 
     /// Says which columns of a table that is rewritten keep their names and their values.
@@ -169,6 +182,15 @@ pub(crate) struct Replaced {
     tables: Vec<Table>,
     /// The tables whose drafts took their place.
     drafted: Vec<TableId>,
+    added_columns: Vec<AddedColumns>,
+}
+
+/// What a migration says after its schema.
+#[derive(Default)]
+struct TableChanges {
+    built: Vec<Table>,
+    kept_columns: Vec<(TableId, Vec<String>)>,
+    fills: BTreeMap<TableId, Vec<Fill>>,
 }
 
 impl World {
@@ -187,7 +209,8 @@ impl World {
         None::<TableId>.encode(&mut bytes);
         let module = self.staged.module.as_ref();
         let room = self.room_for_publish(module.map_or(0, |it| it.bytes().len()))?;
-        let room = room.saturating_sub(memory_to_write(migration.rows, bytes.len()));
+        let room = room
+            .saturating_sub(memory_to_write(migration.rows, bytes.len()) + migration.fill_bytes);
         let mut transaction = self.begin(undo);
         transaction.world.pending.size_bytes_max = usize::MAX;
         let installed = transaction
@@ -245,8 +268,11 @@ impl World {
     ) -> Result<Published, RecordError> {
         let schema = Schema::decode(reader)?;
         schema.validate().map_err(mismatch)?;
-        let mut kept_columns = Vec::new();
-        let built = build_tables(&schema, reader, &mut kept_columns)?;
+        let TableChanges {
+            built,
+            kept_columns,
+            fills,
+        } = read_table_changes(&schema, reader)?;
         let old = self.schema().clone();
         let mut rewritten: Vec<TableId> = built.iter().map(|table| table.def().id).collect();
         let mut drafted = Vec::new();
@@ -265,6 +291,14 @@ impl World {
         // Replicas keep their tables in different orders.
         drafted.sort_unstable();
         rewritten.extend(&drafted);
+        for (&id, fills) in &fills {
+            let defs = schema.table(id).zip(old.table(id));
+            if rewritten.contains(&id) || !defs.is_some_and(|(new, old)| adds_only(new, old, fills))
+            {
+                return Err(mismatch(format!("table {id} cannot gain these columns")));
+            }
+            rewritten.push(id);
+        }
         let mut dropped = Vec::new();
         for def in old.tables.iter().filter(|def| !rewritten.contains(&def.id)) {
             match schema.table(def.id) {
@@ -279,6 +313,12 @@ impl World {
             .chain(&dropped)
             .filter_map(|&id| self.take_table(id, steps.is_some()))
             .collect();
+        let added_columns = (fills.into_iter())
+            .map(|(id, fills)| {
+                self.store
+                    .add_columns(schema.table(id).expect("it was checked"), fills)
+            })
+            .collect();
         let catalog = mem::replace(&mut self.catalog, Catalog::new(schema));
         drafted
             .iter()
@@ -288,6 +328,7 @@ impl World {
                 catalog,
                 tables,
                 drafted,
+                added_columns,
             })));
         }
         built.into_iter().for_each(|table| self.store.add(table));
@@ -329,6 +370,10 @@ impl World {
             .tables
             .into_iter()
             .for_each(|table| self.store.add(table));
+        for added in replaced.added_columns {
+            let table = self.store.table_mut(added.table());
+            table.expect("a table to undo").undo_added_columns(added);
+        }
         assert_eq!(self.define_tables(), None, "the old schema held before");
     }
 
@@ -360,15 +405,23 @@ impl World {
     }
 }
 
-fn build_tables(
+fn read_table_changes(
     schema: &Schema,
     reader: &mut Reader<'_>,
-    kept_columns: &mut Vec<(TableId, Vec<String>)>,
-) -> Result<Vec<Table>, RecordError> {
-    let (mut built, mut scratch) = (Vec::<Table>::new(), Vec::new());
+) -> Result<TableChanges, RecordError> {
+    let (mut changes, mut scratch) = (TableChanges::default(), Vec::new());
+    let TableChanges {
+        built,
+        kept_columns,
+        fills,
+    } = &mut changes;
     while let Some(id) = Option::<TableId>::decode(reader)? {
         if id == KEPT_COLUMNS {
             kept_columns.push(Codec::decode(reader)?);
+            continue;
+        }
+        if id == ADDED_COLUMNS {
+            fills.extend([<(TableId, Vec<Fill>)>::decode(reader)?]);
             continue;
         }
         let def = schema
@@ -387,7 +440,17 @@ fn build_tables(
         }
         built.push(table);
     }
-    Ok(built)
+    Ok(changes)
+}
+
+/// Whether rows stored under `old` are valid under `new` once they have these fills.
+fn adds_only(new: &TableDef, old: &TableDef, fills: &[Fill]) -> bool {
+    let bare = TableDef {
+        indexes: Vec::new(),
+        ..new.clone()
+    };
+    old.kind == TableKind::Rows
+        && Fill::remove_all(fills, &bare).is_some_and(|it| keeps_bytes(&it, old))
 }
 
 /// Whether rows stored under `old` are valid under `new` as they are, with the same keys.

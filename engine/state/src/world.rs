@@ -290,6 +290,7 @@ impl World {
             }
             Cause::Time(time) => {
                 self.position.time = time;
+                self.store.fill_some_rows();
                 return Ok(());
             }
             Cause::Timer(_) | Cause::OpenRefused(..) => return Ok(()),

@@ -5,7 +5,8 @@
 //! and a change costs at most one copy of one item.
 
 use crate::SlotId;
-use crate::paged::Paged;
+use crate::slots::{Revision, Slots};
+use std::sync::Arc;
 
 /// Early items are kept in pieces of about this size, so that they can be handed out in slices.
 const PIECE_BYTES: usize = 16 << 10;
@@ -28,7 +29,29 @@ pub(crate) struct Capture<T> {
     /// One bit for each slot that has changed since the start.
     changed: Vec<u64>,
     early: Vec<Vec<u8>>,
+    form: Form<T>,
+}
+
+/// Applies a revision, or reverts it.
+type Direction<T> = fn(&dyn Revision<T>, &T) -> T;
+
+/// How an item that has not changed is written as it was, though all were revised since.
+#[derive(Clone, Debug)]
+struct Form<T> {
+    /// The last comes first.
+    conversions: Vec<(Arc<dyn Revision<T>>, Direction<T>)>,
     write: fn(&T, &mut Vec<u8>),
+}
+
+impl<T> Form<T> {
+    #[inline]
+    fn write(&self, item: &T, out: &mut Vec<u8>) {
+        let mut converted = None;
+        for (revision, direction) in self.conversions.iter().rev() {
+            converted = Some(direction(&**revision, converted.as_ref().unwrap_or(item)));
+        }
+        (self.write)(converted.as_ref().unwrap_or(item), out);
+    }
 }
 
 impl<T> Capture<T> {
@@ -42,8 +65,20 @@ impl<T> Capture<T> {
             end,
             changed: vec![0; end.div_ceil(64) as usize],
             early: Vec::new(),
-            write: T::write_captured,
+            form: Form {
+                conversions: Vec::new(),
+                write: T::write_captured,
+            },
         }
+    }
+
+    /// All items have been revised, and this gives them the form that they had.
+    pub(crate) fn convert_first(
+        &mut self,
+        revision: Arc<dyn Revision<T>>,
+        direction: Direction<T>,
+    ) {
+        self.form.conversions.push((revision, direction));
     }
 
     /// Must be called before a slot changes.
@@ -60,16 +95,11 @@ impl<T> Capture<T> {
         {
             self.early.push(Vec::new());
         }
-        (self.write)(item, self.early.last_mut().expect("a piece was just added"));
+        (self.form).write(item, self.early.last_mut().expect("a piece was just added"));
     }
 
     /// Returns whether anything is left.
-    pub(crate) fn read(
-        &mut self,
-        slots: &Paged<Option<T>>,
-        bytes_max: usize,
-        out: &mut Vec<u8>,
-    ) -> bool {
+    pub(crate) fn read(&mut self, slots: &Slots<T>, bytes_max: usize, out: &mut Vec<u8>) -> bool {
         let bytes_max = bytes_max.max(1);
         let full = out.len().saturating_add(bytes_max);
         while out.len() < full
@@ -82,9 +112,9 @@ impl<T> Capture<T> {
         let stop = self.end.min(self.cursor.saturating_add(steps_max));
         while out.len() < full && self.cursor < stop {
             let slot = SlotId(self.cursor);
-            let item = slots.get(slot).and_then(Option::as_ref);
+            let item = slots.get(slot);
             if let Some(item) = item.filter(|_| !self.has_changed(slot)) {
-                (self.write)(item, out);
+                self.form.write(item, out);
             }
             self.cursor += 1;
         }

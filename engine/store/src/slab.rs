@@ -2,9 +2,11 @@
 //! the slab's owner moves it, to give memory back.
 
 use crate::capture::{Capture, CaptureId, Captured};
-use crate::paged::{PAGE_LENGTH, Paged};
+use crate::paged::PAGE_LENGTH;
+use crate::slots::{Revision, Slots};
 use crate::{CacheLine, parallel};
 use std::ops::{Index, IndexMut};
+use std::sync::Arc;
 
 /// Enough for all cores to end at about the same time.
 const RUNS_MAX: usize = 128;
@@ -20,7 +22,7 @@ pub struct SlotId(pub u32);
 /// Using a vacant slot panics, except through [`Slab::get`].
 #[derive(Debug)]
 pub struct Slab<T> {
-    slots: Paged<Option<T>>,
+    slots: Slots<T>,
     /// It may also list slots that were cut off. The slab grows again only once those are gone.
     vacant: Vec<SlotId>,
     vacant_count: usize,
@@ -30,7 +32,7 @@ pub struct Slab<T> {
 impl<T> Default for Slab<T> {
     fn default() -> Self {
         Slab {
-            slots: Paged::default(),
+            slots: Slots::default(),
             vacant: Vec::new(),
             vacant_count: 0,
             captures: Vec::new(),
@@ -59,8 +61,7 @@ impl<T: Send + Sync> Slab<T> {
     ) {
         assert!(self.vacant.is_empty() && self.captures.is_empty());
         let count: usize = runs.iter().map(|(count, _)| count).sum();
-        let runs = (runs.into_iter()).map(|(count, items)| (count, items.map(Some)));
-        (self.slots).extend_runs(runs.collect(), count * size_of::<T>() + bytes);
+        (self.slots).extend_runs(runs, count * size_of::<T>() + bytes);
     }
 
     /// Makes an entry for some items, and deals the entries out to `count` parts, which can then be
@@ -116,13 +117,13 @@ impl<T> Slab<T> {
 
     #[inline]
     pub fn get(&self, slot: SlotId) -> Option<&T> {
-        self.slots.get(slot)?.as_ref()
+        self.slots.get(slot)
     }
 
     /// Where the slot is, found without reading it. A slot that does not exist is nowhere.
     #[inline]
     pub fn line(&self, slot: SlotId) -> CacheLine {
-        self.slots.get(slot).map(CacheLine::of).unwrap_or_default()
+        self.slots.line(slot)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (SlotId, &T)> {
@@ -132,12 +133,14 @@ impl<T> Slab<T> {
     #[inline]
     fn iter_pages(&self, first: usize, count: usize) -> impl Iterator<Item = (SlotId, &T)> {
         let slots = (self.slots.iter_from_page(first)).take(count.saturating_mul(PAGE_LENGTH));
-        slots.filter_map(|(slot, item)| Some((slot, item.as_ref()?)))
+        slots.filter_map(|(slot, item)| Some((slot, item?)))
     }
 
     #[inline]
     pub fn insert(&mut self, item: T) -> SlotId {
-        let slot = self.take_vacant().unwrap_or_else(|| self.slots.push(None));
+        let slot = self
+            .take_vacant()
+            .unwrap_or_else(|| self.slots.push_vacant());
         *self.change(slot) = Some(item);
         slot
     }
@@ -189,11 +192,30 @@ impl<T> Slab<T> {
 
     #[inline(always)]
     fn change(&mut self, slot: SlotId) -> &mut Option<T> {
-        let item = &mut self.slots[slot];
+        let item = self.slots.get_mut(slot);
         if !self.captures.is_empty() {
             preserve(&mut self.captures, slot, item.as_ref());
         }
         item
+    }
+
+    /// Changes every item, though not for the captures that are open.
+    pub(crate) fn revise(&mut self, revision: Arc<dyn Revision<T>>) {
+        (self.captures.iter_mut())
+            .for_each(|it| it.convert_first(revision.clone(), |it, item| it.revert(item)));
+        self.slots.revise(revision);
+    }
+
+    /// Takes back the last revision, once every item is as that left it.
+    pub(crate) fn revert(&mut self, revision: Arc<dyn Revision<T>>) {
+        (self.captures.iter_mut())
+            .for_each(|it| it.convert_first(revision.clone(), |it, item| it.apply(item)));
+        self.slots.revert(&*revision);
+    }
+
+    /// As [`Slots::sweep`].
+    pub(crate) fn sweep(&mut self, go_on: impl FnMut(Option<&T>) -> bool) -> bool {
+        self.slots.sweep(go_on)
     }
 
     pub fn begin_capture(&mut self, id: CaptureId)
@@ -229,7 +251,7 @@ impl<T> Index<SlotId> for Slab<T> {
 
     #[inline]
     fn index(&self, slot: SlotId) -> &T {
-        self.slots[slot].as_ref().expect("an occupied slot")
+        self.slots.get(slot).expect("an occupied slot")
     }
 }
 

@@ -6,7 +6,7 @@ use std::cmp::Ordering;
 use std::ops::Deref;
 use worldkeep_schema::{short, write_bytes};
 
-const INLINE_BYTES_MAX: usize = 30;
+pub(crate) const INLINE_BYTES_MAX: usize = 30;
 
 #[derive(Clone, Debug)]
 pub(crate) enum SmallBytes {

@@ -2,7 +2,7 @@
 
 use super::Plan;
 use worldkeep_schema::TableDef;
-use worldkeep_state::{SlotId, Table, World, memory_of, room_after};
+use worldkeep_state::{SlotId, Table, World, memory_of, memory_of_fills, room_after};
 
 /// A sample is this many runs of as many neighbours, since neighbours often share an index's keys.
 const SAMPLE_RUNS: u32 = 32;
@@ -13,7 +13,8 @@ pub(super) fn check(world: &World, plan: &Plan) -> Result<(), String> {
         if let Some(table) = world.table(new.id).filter(|table| !table.is_empty())
             && world.draft(new.id).is_none()
         {
-            needed += memory_for(table, &plan.rule_indexes.declared_in(new), plan);
+            needed += memory_for(table, &plan.as_prepared(new), plan);
+            needed += memory_of_fills(table, plan.fills_of(new));
             needed += plan.rule_indexes.added_growth(table, new);
             plan.check_room(needed, || format!("changing `{}`", new.name))?;
         }

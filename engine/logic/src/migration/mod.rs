@@ -6,6 +6,7 @@
 //! Tables, columns, fields and variants are matched by name, never by position. No automatic
 //! conversion rounds or truncates: a value that does not fit fails the migration.
 
+mod added_columns;
 mod calls;
 mod chained_jobs;
 mod conversions;
@@ -31,7 +32,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tables::Rewrite;
 use worldkeep_schema::{Codec, Schema, TableId};
 use worldkeep_state::{
-    Migration, RuleIndexes, Run, Table, Transaction, Undo, World, memory_of_indexes,
+    Fill, Migration, RuleIndexes, Run, Table, Transaction, Undo, World, memory_of_indexes,
     memory_to_write,
 };
 
@@ -52,8 +53,10 @@ pub struct Plan {
     /// In the module's order.
     pub schema: Schema,
     pub steps: Vec<Step>,
-    /// The other tables keep their rows byte for byte, whatever else about them changes.
     rewrites: BTreeMap<TableId, Rewrite>,
+    /// With the columns that keep their names. The tables that are in neither map keep their rows
+    /// byte for byte, whatever else about them changes.
+    added_columns: BTreeMap<TableId, (Vec<Fill>, Vec<String>)>,
     calls_numbered: u64,
     tables_numbered: u64,
     /// The conversions and renames of the new module, and of the running one, which an earlier
@@ -86,6 +89,7 @@ pub fn plan(
         schema: module.schema.clone(),
         steps: Vec::new(),
         rewrites: BTreeMap::new(),
+        added_columns: BTreeMap::new(),
         calls_numbered: world.counter(CALLS_NUMBERED),
         tables_numbered,
         to_remember: BTreeSet::from_iter(conversions::facts(running, world.schema())),
@@ -101,6 +105,7 @@ pub fn plan(
     calls::plan(world, running, module, &mut plan)?;
     plan.rule_indexes = RuleIndexes::of(&plan.schema);
     visibility::note_searches(world.schema(), &mut plan);
+    added_columns::plan(world, &mut plan);
     memory::check(world, &plan)?;
     Ok(plan)
 }
@@ -167,6 +172,11 @@ impl Plan {
         {
             assert!(world.table(id).is_some_and(|table| table.is_empty()));
             migration.rewrite(id, 0);
+        }
+        for (&id, (fills, kept)) in &self.added_columns {
+            let table = world.table(id).expect("the plan was made for this world");
+            migration.keep_columns(id, kept.clone());
+            migration.add_columns(table, fills.clone());
         }
         for (&id, rewrite) in &self.rewrites {
             let new = self.schema.table(id).expect("a table that stays");

@@ -52,10 +52,11 @@ impl Preparation {
                 continue;
             };
             let is_rewritten = plan.rewrites.contains_key(&new.id);
-            let wanted = plan.rule_indexes.declared_in(new).indexes;
+            let wanted = plan.as_prepared(new);
             // A rule may compare floats, whose index no record can name.
-            let added = (wanted.iter())
-                .filter(|it| table.index_progress(it).is_none() && check_index(new, it).is_ok());
+            let added = (wanted.indexes.iter()).filter(|it| {
+                table.index_progress(it).is_none() && check_index(&wanted, it).is_ok()
+            });
             if !is_rewritten && added.clone().next().is_none() {
                 continue;
             }

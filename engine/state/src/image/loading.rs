@@ -4,7 +4,7 @@
 //! So a fault in a chunk of rows may show only at a later chunk.
 
 use super::{
-    DRAFT, END, FORMAT_VERSION, HEADER, MODULE, PIECE, ROWS, STAGED_MODULE, STREAMS, TERMS,
+    DRAFT, END, FILLS, FORMAT_VERSION, HEADER, MODULE, PIECE, ROWS, STAGED_MODULE, STREAMS, TERMS,
 };
 use crate::streams::whole_checksum;
 use crate::system::is_system;
@@ -147,6 +147,15 @@ impl ImageLoader {
             (DRAFT, Some(world)) => {
                 (world.add_draft(&Codec::decode(&mut reader)?)).map_err(inconsistent)?
             }
+            (FILLS, Some(world)) => {
+                let (id, fills) = Codec::decode(&mut reader)?;
+                let table = world.store.table_mut(id).filter(|_| !is_system(id));
+                if !table.is_some_and(|table| table.load_fills(fills)) {
+                    return Err(inconsistent(format!(
+                        "table {id} has no such added columns"
+                    )));
+                }
+            }
             (ROWS, Some(world)) => {
                 if self.gathered.add(world, &mut reader)? {
                     self.gathered.load_into(world)?;
@@ -258,7 +267,8 @@ impl ImageChecker {
             }
             (END, Some(world)) => {
                 self.loader.gathered.add_to(&mut self.rows, world)?;
-                if reader.varint()? != world.checksum_with(self.rows, self.streams) {
+                let store = self.rows.wrapping_add(world.store.checksum());
+                if reader.varint()? != world.checksum_with(store, self.streams) {
                     return Err(ImageError::Checksum);
                 }
                 self.loader.complete = true;

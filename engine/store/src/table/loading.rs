@@ -1,12 +1,12 @@
 //! Fills an empty table from an image: first all its rows, and then each index in one go.
 
 use super::Table;
+use super::lengths::Lengths;
 use crate::index::Index;
 use crate::small_bytes::SmallBytes;
 use crate::{SlotId, parallel};
 use std::ops::Range;
 use worldkeep_schema::{DecodeError, Reader};
-use xxhash_rust::xxh3::xxh3_64;
 
 /// The table must be thrown away after one.
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -24,8 +24,7 @@ pub enum LoadError {
 struct Totals {
     count: usize,
     row_sum: u64,
-    row_bytes: usize,
-    long_row_bytes: usize,
+    lengths: Lengths,
 }
 
 impl Table {
@@ -38,8 +37,7 @@ impl Table {
         for (chunk, totals) in chunks.iter().zip(checked) {
             let (totals, mut reader) = (totals?, Reader::new(chunk));
             self.row_sum = self.row_sum.wrapping_add(totals.row_sum);
-            self.row_bytes += totals.row_bytes;
-            self.long_row_bytes += totals.long_row_bytes;
+            self.lengths.add_all(&totals.lengths);
             let rows = std::iter::from_fn(move || reader.bytes().ok().map(SmallBytes::new));
             runs.push((totals.count, rows));
         }
@@ -56,9 +54,10 @@ impl Table {
             }
             self.layout.check(row).map_err(LoadError::BadRow)?;
             totals.count += 1;
-            totals.row_sum = totals.row_sum.wrapping_add(xxh3_64(row));
-            totals.row_bytes += row.len();
-            totals.long_row_bytes += SmallBytes::heap_bytes(row.len());
+            totals.row_sum = totals
+                .row_sum
+                .wrapping_add(self.fills.hash(&self.layout, row));
+            totals.lengths.add(row.len());
         }
         Ok(totals)
     }
@@ -67,7 +66,12 @@ impl Table {
     pub fn checksum_of(&self, chunk: &[u8]) -> Result<u64, DecodeError> {
         let (mut reader, mut row_sum) = (Reader::new(chunk), 0u64);
         while !reader.is_empty() {
-            row_sum = row_sum.wrapping_add(xxh3_64(reader.bytes()?));
+            let row = reader.bytes()?;
+            // Only then does the hash look at the columns.
+            if !self.fills.is_empty() {
+                self.layout.check(row)?;
+            }
+            row_sum = row_sum.wrapping_add(self.fills.hash(&self.layout, row));
         }
         Ok(self.weigh(row_sum))
     }

@@ -1,9 +1,12 @@
 //! One table: its rows, its primary key and its secondary indexes.
 
 mod added;
+mod fills;
+mod lengths;
 mod loading;
 mod redefinition;
 
+pub use fills::{AddedColumns, Fill};
 pub use loading::LoadError;
 pub use redefinition::IndexProgress;
 
@@ -14,6 +17,8 @@ use crate::small_bytes::SmallBytes;
 use crate::spare::Spare;
 use crate::{Burst, CacheLine, CaptureId, KeyHash, Rows, Slab, SlotId, SlotIndex};
 use added::Added;
+use fills::Fills;
+use lengths::Lengths;
 use std::ops::Bound;
 use worldkeep_schema::{
     ColumnMask, DecodeError, IndexDef, IndexKind, Reader, RowLayout, TableDef, write_bytes,
@@ -37,11 +42,10 @@ pub struct Table {
     added_bytes_per_row: usize,
     /// Each preceded by its length.
     written_keys: Option<Vec<u8>>,
-    /// The sum of the rows' hashes.
+    /// The sum of the hashes of the rows and the fills.
     row_sum: u64,
-    row_bytes: usize,
-    /// The rows that are too long to lie in their slots.
-    long_row_bytes: usize,
+    fills: Fills,
+    lengths: Lengths,
     scratch: Vec<u8>,
 }
 
@@ -77,8 +81,8 @@ impl Table {
             added_bytes_per_row: 0,
             written_keys: None,
             row_sum: 0,
-            row_bytes: 0,
-            long_row_bytes: 0,
+            fills: Fills::default(),
+            lengths: Lengths::default(),
             scratch: Vec::new(),
             def,
         }
@@ -119,7 +123,7 @@ impl Table {
     /// with none being built, it depends only on the rows and the definition.
     pub fn size_bytes(&self) -> usize {
         let slot_bytes = size_of::<SmallBytes>() + SlotIndex::ENTRY_BYTES;
-        self.len() * slot_bytes + self.long_row_bytes + self.index_bytes()
+        self.len() * slot_bytes + self.lengths.heap_bytes + self.index_bytes()
     }
 
     /// The part of that which is secondary indexes.
@@ -136,7 +140,7 @@ impl Table {
 
     /// The rows alone, as they are encoded.
     pub fn row_bytes(&self) -> usize {
-        self.row_bytes
+        self.lengths.bytes
     }
 
     /// How many slots a scan visits: a quarter more than there are rows at most, and about 1,000.
@@ -322,9 +326,10 @@ impl Table {
     pub fn insert(&mut self, row: &[u8]) -> SlotId {
         let slot = self.rows.insert(SmallBytes::new(row));
         self.note_write(row);
-        self.row_sum = self.row_sum.wrapping_add(xxh3_64(row));
-        self.row_bytes += row.len();
-        self.long_row_bytes += SmallBytes::heap_bytes(row.len());
+        self.row_sum = self
+            .row_sum
+            .wrapping_add(self.fills.hash(&self.layout, row));
+        self.lengths.add(row.len());
         self.by_key
             .insert(self.layout.key(row, &mut self.scratch), slot);
         self.file(slot, ColumnMask::ALL);
@@ -343,12 +348,11 @@ impl Table {
         let stored = &mut self.rows[slot];
         self.row_sum = self
             .row_sum
-            .wrapping_sub(xxh3_64(stored))
-            .wrapping_add(xxh3_64(row));
+            .wrapping_sub(self.fills.hash(&self.layout, stored))
+            .wrapping_add(self.fills.hash(&self.layout, row));
         if stored.len() != row.len() {
-            self.row_bytes = self.row_bytes + row.len() - stored.len();
-            self.long_row_bytes += SmallBytes::heap_bytes(row.len());
-            self.long_row_bytes -= SmallBytes::heap_bytes(stored.len());
+            self.lengths.remove(stored.len());
+            self.lengths.add(row.len());
         }
         stored.set(row);
         self.update_added(slot, changed, Index::insert);
@@ -364,11 +368,12 @@ impl Table {
         self.unpick(slot);
         let row = self.rows.remove(slot);
         self.note_write(&row);
-        self.row_sum = self.row_sum.wrapping_sub(xxh3_64(&row));
+        self.row_sum = self
+            .row_sum
+            .wrapping_sub(self.fills.hash(&self.layout, &row));
         self.by_key
             .remove(self.layout.key(&row, &mut self.scratch), slot);
-        self.row_bytes -= row.len();
-        self.long_row_bytes -= SmallBytes::heap_bytes(row.len());
+        self.lengths.remove(row.len());
         while self.rows.is_sparse() {
             self.shorten();
         }
