@@ -14,7 +14,7 @@ use worldkeep_schema::{Codec, TableId};
 use worldkeep_store::{CaptureId, Table};
 
 /// Covers the records too. Each version only adds to the one before, so all are read alike.
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 
 const HEADER: u8 = 1;
 const PIECE: u8 = 2;

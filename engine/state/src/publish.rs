@@ -310,6 +310,7 @@ impl World {
         let schema_changed = schema != *old;
         let tables = rewritten
             .iter()
+            .filter(|id| !fills.contains_key(id))
             .chain(&dropped)
             .filter_map(|&id| self.take_table(id, steps.is_some()))
             .collect();

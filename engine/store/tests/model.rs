@@ -7,7 +7,7 @@ use worldkeep_schema::{
     Codec, ColumnMask, Field, IndexDef, IndexKind, Reader, TableDef, TableId, TableKind, Type,
     Visibility, write_bytes,
 };
-use worldkeep_store::{CaptureId, LoadError, SlotId, SlotIndex, Store, Table, parallel};
+use worldkeep_store::{CaptureId, Fill, LoadError, SlotId, SlotIndex, Store, Table, parallel};
 
 /// A name, the key, a group and a score. The key does not lead, and names make some rows long.
 type Row = (String, u32, u8, i32);
@@ -481,4 +481,32 @@ fn loading_finds_the_one_row_that_breaks_a_rule() {
             rows.remove(place);
         }
     }
+}
+
+#[test]
+fn rows_get_an_added_column_once_while_they_move_and_many_threads_read() {
+    let (mut table, mut wider) = (Table::new(def(1)), def(1));
+    let row = |id: u32| (id.to_string().repeat(5), id, 0u8, 0i32).to_bytes();
+    (0..20_000).for_each(|id| _ = table.insert(&row(id)));
+    wider.columns.push(Field::new("level", Type::U8));
+    table.add_columns(
+        &wider,
+        vec![Fill {
+            column: 4,
+            value: vec![7],
+        }],
+    );
+    assert_eq!(table.redefine(wider), None);
+    (0..8000u32).for_each(|id| table.remove(table.find(&id.to_bytes()).unwrap()));
+    let filled = |id| [row(id), vec![7]].concat();
+    (20_000..30_000).for_each(|id| _ = table.insert(&filled(id)));
+    let check = |table: &Table| {
+        assert!((8000..30_000u32).all(|id| table.get(&id.to_bytes()).unwrap() == filled(id)));
+    };
+    std::thread::scope(|scope| {
+        (0..3).for_each(|_| _ = scope.spawn(|| check(&table)));
+        let mut copy = table.clone();
+        while copy.fill_rows(1000) {}
+        check(&copy);
+    });
 }

@@ -1,3 +1,4 @@
+mod added_columns;
 mod format;
 mod history;
 mod inputs;

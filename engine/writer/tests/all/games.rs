@@ -130,7 +130,7 @@ pub mod first {
     }
 }
 
-/// Adds a column, which rewrites the table.
+/// Adds an indexed column, which rewrites the table.
 pub mod second {
     use worldkeep_module::prelude::*;
 
@@ -140,6 +140,7 @@ pub mod second {
         pub id: u64,
         pub text: String,
         #[default(7)]
+        #[index]
         pub stars: u8,
     }
 

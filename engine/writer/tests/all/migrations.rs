@@ -46,7 +46,7 @@ game!(plain, { #[key] pub id: u32, #[index] pub owner: u32, pub kind: u32 }, {},
 game!(indexed, { #[key] pub id: u32, #[index] pub owner: u32, #[unique(ordered)] pub kind: u32 }, {}, {}, {});
 game!(
     wider,
-    { #[key] pub id: u32, #[index] pub owner: u32, #[unique] pub kind: u32, #[default(7)] pub stars: u8 },
+    { #[key] pub id: u32, pub owner: u32, #[unique] pub kind: u32, #[default(7)] #[index] pub stars: u8 },
     { stars: 1 }, {}, {}
 );
 game!(
@@ -84,7 +84,7 @@ macro_rules! ruled_game {
 
 ruled_game!(ruled, {}, {});
 ruled_game!(ruled_again, {}, { #[default(0)] pub stars: u8 });
-ruled_game!(ruled_wider, { #[default(7)] pub stars: u8 }, { pub stars: u8 });
+ruled_game!(ruled_wider, { #[default(7)] #[index] pub stars: u8 }, { pub stars: u8 });
 
 /// Converts the plain game's table, and has a rule that needs a new index on it.
 mod ruled_converted {
@@ -119,7 +119,9 @@ mod ruled_converted {
     module! { tables: [Item, Kind], calls: [], conversions: [negate] }
 }
 
-pub static MODULES: [&Module; 9] = [
+pub static MODULES: [&Module; 11] = [
+    &starred::MODULE,
+    &titled::MODULE,
     &ruled_converted::MODULE,
     &ruled::MODULE,
     &ruled_again::MODULE,
@@ -292,10 +294,10 @@ fn a_long_migration_logs_nobody_out_and_its_report_counts_the_nodes_too() {
 fn kinds(world: &World) -> BTreeMap<u32, u32> {
     let table = world.table(world.schema().tables[0].id).unwrap();
     let rows = table.rows().map(|row| {
-        let (id, owner, kind): (u32, u32, u32) = Codec::decode(&mut Reader::new(row)).unwrap();
+        let (id, _, kind): (u32, u32, u32) = Codec::decode(&mut Reader::new(row)).unwrap();
         for (position, index) in table.def().indexes.iter().enumerate() {
-            let value = [id, owner, kind][usize::from(index.columns[0])].to_bytes();
-            assert!(table.lookup(position, &value).any(|found| found == row));
+            let value = table.layout().column(row, index.columns[0].into());
+            assert!(table.lookup(position, value).any(|found| found == row));
         }
         (id, kind)
     });
@@ -452,4 +454,54 @@ fn a_draft_that_is_given_up_keeps_no_row_that_was_erased() {
     rig.settle();
     assert!(matches!(rig.outcomes[&request], Outcome::Committed { .. }));
     assert_eq!(rig.committed.row_count(), ROWS as usize - 1);
+}
+
+game!(
+    starred,
+    { #[default(7)] pub stars: u8, #[key] pub id: u32, #[index] pub owner: u32, pub kind: u32 },
+    { stars: 1 }, {}, {}
+);
+game!(
+    titled,
+    { #[default(9)] pub stars: u8, #[key] pub id: u32, pub title: Option<String>, #[index] pub owner: u32, #[unique] pub kind: u32 },
+    { stars: 1, title: None }, {}, {}
+);
+
+#[test]
+fn columns_are_added_with_no_pass_over_the_rows_and_no_room_for_a_copy() {
+    let (mut rig, mut admin) = filled();
+    let (size, logged) = (rig.committed.memory_bytes(), rig.log.len());
+    let (id, before) = (rig.committed.schema().tables[0].id, kinds(&rig.committed));
+    set_limit(&mut rig, 1, size * 3 / 2, &[]);
+    let request = rig.start(&mut admin, Action::Publish(publish(&starred::MODULE)));
+    while !rig.outcomes.contains_key(&request) {
+        rig.poll();
+        assert_eq!(rig.primary.publish_progress(), None);
+    }
+    assert!(matches!(rig.outcomes[&request], Outcome::Committed { .. }));
+
+    // This changes a default, and has an index built ahead, on a column that is about to move.
+    let request = prepare_half(&mut rig, &mut admin, &titled::MODULE);
+    rig.settle();
+    assert!(matches!(rig.outcomes[&request], Outcome::Committed { .. }));
+    assert!(rig.log.len() - logged < ROWS as usize);
+    for world in [rig.primary.world(), rig.standby.world(), &rig.committed] {
+        for (&item, &kind) in &before {
+            let expected = (7u8, item, None::<String>, (item / 30, kind)).to_bytes();
+            assert!(
+                world
+                    .table(id)
+                    .unwrap()
+                    .lookup(1, &kind.to_bytes())
+                    .eq([expected])
+            );
+        }
+    }
+
+    set_limit(&mut rig, 1, size * 4, &[]);
+    let mut back = publish(&plain::MODULE);
+    back.consent = vec!["item.stars".into(), "item.title".into()];
+    let back = rig.ask(&mut admin, Action::Publish(back));
+    assert!(matches!(back, Outcome::Committed { .. }), "{back:?}");
+    assert!(kinds(&rig.committed) == before);
 }

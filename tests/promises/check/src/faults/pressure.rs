@@ -80,7 +80,7 @@ fn has_levels(stage: &Stage) -> Result<bool> {
     Ok(list(&answer["columns"])?.iter().any(|name| name == "level"))
 }
 
-/// Publishes the other version of the module, which rewrites the large rows.
+/// Publishes the other version of the module, which adds a column to the large rows or drops it.
 fn migrate(stage: &mut Stage, interrupt: fn(&mut Stage) -> Result<()>) -> Result<()> {
     let (target, wanted) = (stage.cluster.target.clone(), !has_levels(stage)?);
     let module = if wanted { "next.wasm" } else { "first.wasm" };
