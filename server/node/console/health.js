@@ -9,7 +9,7 @@ const CERTIFICATE_WARNING_SECONDS = 14 * 86400;
 
 const COLUMNS = [
   ["Node"],
-  ["State", "prose"],
+  ["State"],
   ["Role"],
   ...["Clients", "Commits behind", "Frames/s", "Cores", "Memory", "Up for"].map((heading) => [heading, "number"]),
   ["Version"],
