@@ -62,6 +62,11 @@ impl CommittedPart {
         self.committed.world()
     }
 
+    /// The caller may take images of it, and must change nothing else.
+    pub fn world_for_images(&mut self) -> Option<&mut World> {
+        self.committed.world_mut()
+    }
+
     pub fn changes_at(&self, offset: Offset) -> Option<impl Iterator<Item = Change<'_>>> {
         self.committed.changes_at(offset)
     }

@@ -10,11 +10,14 @@ use sqlparser::ast::Ident;
 use sqlparser::tokenizer::Token;
 use std::collections::BTreeMap;
 use worldkeep_protocol::{Rows, TableShape};
-use worldkeep_schema::{Codec, Field, Reader, Schema, Type};
+use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
+use worldkeep_schema::{Codec, Field, Offset, Reader, RowLayout, Schema, Type};
 
 const GROUPS_MAX: usize = 100_000;
 /// Of all groups together, so that many columns cannot multiply the memory or the time.
 const CELLS_MAX: usize = 1_000_000;
+/// Of the values in those cells. No answer to a plain query makes as many.
+const KEPT_BYTES_MAX: usize = 4 * SNAPSHOT_BYTES_MAX;
 const OUTPUTS_MAX: usize = 32;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -32,7 +35,7 @@ const FUNCTIONS: [(&str, Function); 4] = [
     ("max", Function::Max),
 ];
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Summary {
     /// From the table's name to the end of the condition.
     source: String,
@@ -44,7 +47,7 @@ pub struct Summary {
     limit: usize,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Output {
     name: String,
     /// `None` for a column that is grouped by.
@@ -53,14 +56,14 @@ struct Output {
     column: Option<Column>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Column {
     text: String,
     name: Ident,
 }
 
 /// An output's value so far, and for one that is chosen from the rows, its encoding there.
-type Cell<'r> = (Scalar, &'r [u8]);
+type Cell = (Scalar, Box<[u8]>);
 
 /// What `COUNT(*)` counts in each row. An event may have no column at all.
 const ROW_MARK: (&Type, &[u8]) = (&Type::Bool, &[1]);
@@ -155,14 +158,14 @@ impl Output {
         Ok(Type::Option(Box::new(present)))
     }
 
-    fn start(&self) -> Cell<'static> {
+    fn start(&self) -> Cell {
         match self.function {
-            Some(Function::Count) => (Scalar::Integer(0), &[]),
-            _ => (Scalar::Null, &[]),
+            Some(Function::Count) => (Scalar::Integer(0), Box::default()),
+            _ => (Scalar::Null, Box::default()),
         }
     }
 
-    fn add<'r>(&self, cell: &mut Cell<'r>, (ty, bytes): (&Type, &'r [u8])) -> Result<()> {
+    fn add(&self, cell: &mut Cell, (ty, bytes): (&Type, &[u8])) -> Result<()> {
         let value = Scalar::read(ty, bytes);
         match (self.function, &mut cell.0, value) {
             (_, _, Scalar::Null) => {}
@@ -174,7 +177,12 @@ impl Output {
             }
             (Some(Function::Min), least, value) if !least.is_null() && value >= *least => {}
             (Some(Function::Max), most, value) if value <= *most => {}
-            (_, _, value) => *cell = (value, &bytes[usize::from(matches!(ty, Type::Option(_)))..]),
+            (_, _, value) => {
+                *cell = (
+                    value,
+                    bytes[usize::from(matches!(ty, Type::Option(_)))..].into(),
+                )
+            }
         }
         Ok(())
     }
@@ -315,7 +323,19 @@ impl Summary {
     }
 
     pub fn fold(&self, rows: &Rows) -> Result<Rows> {
-        let (shape, layout) = (&rows.shape, rows.shape.layout());
+        let (mut fold, mut reader) = (self.begin_fold(&rows.shape)?, Reader::new(&rows.rows));
+        for _ in 0..rows.count {
+            fold.add(
+                fold.layout
+                    .read_row(&mut reader)
+                    .expect("a query's own rows"),
+            )?;
+        }
+        fold.finish(rows.offset)
+    }
+
+    pub(crate) fn begin_fold(&self, shape: &TableShape) -> Result<Fold> {
+        let layout = shape.layout();
         let mut grouped = Vec::new();
         for column in &self.groups {
             let position = column.position(shape)?;
@@ -340,49 +360,91 @@ impl Summary {
             inputs.push(input);
         }
 
-        let start = || Vec::from_iter(self.outputs.iter().map(Output::start));
-        let groups_max = GROUPS_MAX.min(CELLS_MAX / (inputs.len() + grouped.len()));
-        let mut groups = BTreeMap::from_iter(grouped.is_empty().then(|| (Vec::new(), start())));
-        let (mut reader, mut values) = (Reader::new(&rows.rows), Vec::new());
-        for _ in 0..rows.count {
-            values.clear();
-            values.extend(layout.split(layout.read_row(&mut reader).expect("a query's own rows")));
-            let value = |column: usize| (layout.column_type(column), values[column]);
-            let key = grouped.iter().map(|&column| value(column));
-            let key = Vec::from_iter(key.map(|(ty, bytes)| Scalar::read(ty, bytes)));
-            let cells = groups.entry(key).or_insert_with(start);
-            for ((output, cell), &input) in self.outputs.iter().zip(cells).zip(&inputs) {
-                output.add(cell, input.map_or(ROW_MARK, value))?;
-            }
-            if groups.len() > groups_max {
-                return Err(too_large(format!(
-                    "the summary has over {groups_max} groups"
-                )));
-            }
-        }
-
-        let mut groups = Vec::from_iter(groups.into_values());
-        groups.sort_by(|left, right| {
-            let orderings = self.order.iter().map(|&(output, descends)| match descends {
-                true => right[output].0.cmp(&left[output].0),
-                false => left[output].0.cmp(&right[output].0),
-            });
-            orderings.fold(std::cmp::Ordering::Equal, std::cmp::Ordering::then)
-        });
-        groups.truncate(self.limit);
-        let mut bytes = Vec::new();
-        for cells in &groups {
-            for ((output, cell), column) in self.outputs.iter().zip(cells).zip(&columns) {
-                output.write(cell, &column.ty, &mut bytes)?;
-            }
-        }
-        Ok(Rows {
-            offset: rows.offset,
+        let cells = self.outputs.iter().map(Output::start);
+        Ok(Fold {
+            summary: self.clone(),
+            layout,
+            groups: BTreeMap::from_iter(grouped.is_empty().then(|| (Vec::new(), cells.collect()))),
+            groups_max: GROUPS_MAX.min(CELLS_MAX / (inputs.len() + grouped.len())),
+            kept_bytes: 0,
+            grouped,
+            inputs,
             shape: TableShape {
                 columns,
                 key: Vec::new(),
                 ..shape.clone()
             },
+        })
+    }
+}
+
+/// A summary of the rows so far.
+pub(crate) struct Fold {
+    summary: Summary,
+    layout: RowLayout,
+    /// The columns that are grouped by, and the one that each output reads.
+    grouped: Vec<usize>,
+    inputs: Vec<Option<usize>>,
+    groups: BTreeMap<Vec<Scalar>, Vec<Cell>>,
+    groups_max: usize,
+    kept_bytes: usize,
+    /// The result's.
+    shape: TableShape,
+}
+
+impl Fold {
+    pub(crate) fn add(&mut self, row: &[u8]) -> Result<()> {
+        let (layout, outputs) = (&self.layout, &self.summary.outputs);
+        let value = |column: usize| (layout.column_type(column), layout.column(row, column));
+        let values = self.grouped.iter().map(|&column| value(column));
+        let key = Vec::from_iter(values.clone().map(|(ty, bytes)| Scalar::read(ty, bytes)));
+        let cells = self.groups.entry(key).or_insert_with(|| {
+            self.kept_bytes += values.map(|(_, bytes)| bytes.len()).sum::<usize>();
+            outputs.iter().map(Output::start).collect()
+        });
+        for ((output, cell), &input) in outputs.iter().zip(cells).zip(&self.inputs) {
+            self.kept_bytes -= cell.1.len();
+            output.add(cell, input.map_or(ROW_MARK, value))?;
+            self.kept_bytes += cell.1.len();
+        }
+        if self.groups.len() > self.groups_max {
+            return Err(too_large(format!(
+                "the summary has over {} groups",
+                self.groups_max
+            )));
+        }
+        if self.kept_bytes > KEPT_BYTES_MAX {
+            return Err(too_large(format!(
+                "the summary's groups have over {KEPT_BYTES_MAX} bytes"
+            )));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn finish(self, offset: Offset) -> Result<Rows> {
+        let (summary, mut groups) = (self.summary, Vec::from_iter(self.groups.into_values()));
+        groups.sort_by(|left, right| {
+            let orderings = summary
+                .order
+                .iter()
+                .map(|&(output, descends)| match descends {
+                    true => right[output].0.cmp(&left[output].0),
+                    false => left[output].0.cmp(&right[output].0),
+                });
+            orderings.fold(std::cmp::Ordering::Equal, std::cmp::Ordering::then)
+        });
+        groups.truncate(summary.limit);
+        let mut bytes = Vec::new();
+        for cells in &groups {
+            for ((output, cell), column) in
+                summary.outputs.iter().zip(cells).zip(&self.shape.columns)
+            {
+                output.write(cell, &column.ty, &mut bytes)?;
+            }
+        }
+        Ok(Rows {
+            offset,
+            shape: self.shape,
             count: groups.len() as u64,
             rows: bytes,
         })

@@ -10,8 +10,10 @@ pub use loading::{ImageChecker, ImageError, ImageLoader};
 use crate::{Module, PIECE_BYTES_MAX, World};
 use bytes::Bytes;
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 use worldkeep_schema::{Codec, TableId};
-use worldkeep_store::{CaptureId, Table};
+use worldkeep_store::{CaptureId, Store, Table};
 
 /// Covers the records too. Each version only adds to the one before, so all are read alike.
 const FORMAT_VERSION: u32 = 3;
@@ -32,7 +34,6 @@ pub struct ImageId(u64);
 
 #[derive(Debug, Default)]
 pub(crate) struct Images {
-    begun: u64,
     open: Vec<Image>,
 }
 
@@ -51,11 +52,23 @@ struct Image {
 #[derive(Debug)]
 enum Source {
     Store(TableId),
-    /// A migration has taken it out of the world.
-    Kept(Box<Table>),
+    /// A migration has taken it out of the world, and the images that were open share it.
+    Kept(Arc<Mutex<Table>>),
 }
 
 impl Image {
+    /// Appends more of the current table.
+    fn read_rows(&mut self, store: &mut Store, bytes_max: usize, out: &mut Vec<u8>) {
+        let mut read = |table: &mut Table| table.read_capture(self.id.capture(), bytes_max, out);
+        let has_more = match &self.tables.last().expect("a table is left").1 {
+            Source::Store(id) => read(store.table_mut(*id).expect("removed tables are rescued")),
+            Source::Kept(table) => read(&mut table.lock().expect("no reader panics")),
+        };
+        if !has_more {
+            self.tables.pop();
+        }
+    }
+
     fn position_of(&self, table: TableId) -> Option<usize> {
         (self.tables.iter())
             .position(|(_, source)| matches!(source, Source::Store(id) if *id == table))
@@ -63,6 +76,12 @@ impl Image {
 }
 
 impl ImageId {
+    /// No other world has it either, so it cannot pass for an image of one that was loaded since.
+    pub fn unused() -> Self {
+        static NEXT: AtomicU64 = AtomicU64::new(0);
+        ImageId(NEXT.fetch_add(1, Ordering::Relaxed))
+    }
+
     fn capture(self) -> CaptureId {
         CaptureId(self.0)
     }
@@ -73,14 +92,19 @@ impl Images {
         self.open.iter().map(|image| image.id)
     }
 
-    /// Reads all that open images still need of a table that a migration is removing. If one
-    /// `may_keep` the table, it does so instead, and the table is not returned.
+    /// Reads all that open images still need of a table that a migration is removing. If they
+    /// `may_keep` the table, they do so instead, and the table is not returned.
     pub(crate) fn rescue(&mut self, mut table: Table, may_keep: bool) -> Option<Table> {
         let id = table.def().id;
         let readers =
             (self.open.iter_mut()).filter_map(|image| Some((image.position_of(id)?, image)));
-        let mut readers = Vec::from_iter(readers);
-        let keeper = readers.pop_if(|_| may_keep);
+        if may_keep {
+            let kept = Arc::new(Mutex::new(table));
+            readers.for_each(|(position, image)| {
+                image.tables[position].1 = Source::Kept(kept.clone())
+            });
+            return None;
+        }
         for (position, image) in readers {
             let (named, mut more) = (image.tables.remove(position).0, true);
             while more {
@@ -89,11 +113,7 @@ impl Images {
                 image.ready.push_back((ROWS, content.into()));
             }
         }
-        let Some((position, image)) = keeper else {
-            return Some(table);
-        };
-        image.tables[position].1 = Source::Kept(Box::new(table));
-        None
+        Some(table)
     }
 
     pub(crate) fn follow_table(&mut self, from: TableId, to: TableId) {
@@ -108,8 +128,7 @@ impl Images {
 impl World {
     /// Takes no pass over the rows. The image must be read to its end or cancelled.
     pub fn begin_image(&mut self) -> ImageId {
-        self.images.begun += 1;
-        let id = ImageId(self.images.begun);
+        let id = ImageId::unused();
         let mut header = (FORMAT_VERSION, self.position).to_bytes();
         self.schema().encode(&mut header);
         let mut ready = VecDeque::from([(HEADER, header.into())]);
@@ -160,18 +179,9 @@ impl World {
         let mut chunk = Vec::new();
         if let Some((kind, content)) = image.ready.pop_front() {
             chunk = [&[kind], &content[..]].concat();
-        } else if let Some((named, source)) = image.tables.last_mut() {
+        } else if let Some((named, _)) = image.tables.last() {
             (ROWS, *named).encode(&mut chunk);
-            let table = match source {
-                Source::Store(id) => self
-                    .store
-                    .table_mut(*id)
-                    .expect("removed tables are rescued"),
-                Source::Kept(table) => table,
-            };
-            if !table.read_capture(id.capture(), bytes_max, &mut chunk) {
-                image.tables.pop();
-            }
+            image.read_rows(&mut self.store, bytes_max, &mut chunk);
         } else if image.streams_left {
             chunk.push(STREAMS);
             image.streams_left =
@@ -183,6 +193,30 @@ impl World {
             self.cancel_image(id);
         }
         Some(chunk.into())
+    }
+
+    /// Begins an image of nothing but one table's rows, for [`World::table_image_slice`].
+    pub fn begin_table_image(&mut self, id: ImageId, table: TableId) {
+        (self.store.table_mut(table).expect("one of its tables")).begin_capture(id.capture());
+        self.images.open.push(Image {
+            id,
+            ready: VecDeque::new(),
+            tables: vec![(table, Source::Store(table))],
+            streams_left: false,
+            checksum: 0,
+        });
+    }
+
+    /// More rows, each behind its length, and whether others may follow. `None` if it is not open.
+    pub fn table_image_slice(&mut self, id: ImageId, bytes_max: usize) -> Option<(Vec<u8>, bool)> {
+        let image = self.images.open.iter_mut().find(|image| image.id == id)?;
+        let mut rows = Vec::new();
+        image.read_rows(&mut self.store, bytes_max, &mut rows);
+        let has_more = !image.tables.is_empty();
+        if !has_more {
+            self.cancel_image(id);
+        }
+        Some((rows, has_more))
     }
 
     /// Whether [`World::image_slice`] has another chunk to give.

@@ -8,8 +8,9 @@ use fastrand::Rng;
 use rusqlite::types::Value as Sql;
 use rusqlite::{Connection, params_from_iter};
 use worldkeep_protocol::{Query, QueryError};
-use worldkeep_query::Summary;
+use worldkeep_query::{Summary, TableScan};
 use worldkeep_schema::{Reader, Type, Value};
+use worldkeep_state::ImageId;
 
 const COLUMNS: [&str; 6] = ["id", "gold", "debt", "luck", "name", "lit"];
 
@@ -35,6 +36,20 @@ fn summarize(stage: &mut Stage, client: u32, text: &str) -> Result<Vec<Vec<Sql>>
     let query = Query::new(summary.rows_query(stage.world.schema()));
     let rows = stage.rows(client, &query)?;
     let rows = summary.fold(&rows)?;
+    let scan = TableScan::plan(
+        &summary,
+        stage.world.schema(),
+        &query.parameters,
+        identity(client),
+    );
+    if let Some(mut scan) = scan.filter(|_| client == ADMIN) {
+        let image = ImageId::unused();
+        stage.world.begin_table_image(image, scan.table());
+        while let Some((slice, _)) = stage.world.table_image_slice(image, 100) {
+            scan.add(&slice).unwrap();
+        }
+        assert_eq!(scan.finish(rows.offset).unwrap().rows, rows.rows, "{text}");
+    }
     let mut reader = Reader::new(&rows.rows);
     let mut read = |ty| to_sql(&Value::read(ty, &mut reader).unwrap());
     let row = |_| {

@@ -25,6 +25,7 @@ mod queries;
 mod requests;
 mod restart;
 mod round_trip;
+mod scans;
 mod session;
 mod timers;
 mod unread_body;

@@ -19,10 +19,12 @@ use super::extract::{Caller, Empty, JSON_BYTES_MAX, JsonBody, Options, Viewer};
 use super::freshness::READ_AGE_MAX;
 use super::large_answers::Text;
 use super::lease::Lease;
-use super::{Gateway, HttpError, Shared};
+use super::{Gateway, HttpError, Shared, scans};
 
 /// Larger results are turned into JSON off the threads that answer handshakes.
 const INLINE_BYTES_MAX: usize = 4 << 10;
+/// An administrator's summary that no index has answered by then goes through the whole table.
+const SCAN_AFTER: Duration = Duration::from_millis(200);
 const ANSWER_BYTES_MAX: usize = 64 << 20;
 
 #[derive(Deserialize)]
@@ -32,6 +34,12 @@ pub(super) struct QueryBody {
     parameters: Option<Map<String, JsonValue>>,
     #[serde(default)]
     min_offset: u64,
+}
+
+struct Found {
+    rows: Rows,
+    /// Whether they are a summary's result, and not its input.
+    is_folded: bool,
 }
 
 pub(super) async fn query(
@@ -48,10 +56,11 @@ pub(super) async fn query(
     };
     let mut rows = read(&gateway, &caller, asked, age).await?;
     // A refusal has no offset, and may be due to older rows or an older schema.
-    if rows.as_ref().map_or(0, |rows| rows.offset.0) < body.min_offset {
+    if rows.as_ref().map_or(0, |it| it.rows.offset.0) < body.min_offset {
         rows = read(&gateway, &caller, asked, Duration::ZERO).await?;
     }
-    let rows = rows?;
+    let Found { rows, is_folded } = rows?;
+    let summary = summary.filter(|_| !is_folded);
     if rows.offset.0 < body.min_offset {
         let message = format!(
             "the world is at offset {}, and has no offset {}",
@@ -100,9 +109,41 @@ pub(super) fn bind(
 async fn read(
     gateway: &Gateway,
     caller: &Caller,
+    asked @ (query, summary): (&Query, Option<&Summary>),
+    age: Duration,
+) -> Result<Result<Found, HttpError>, HttpError> {
+    let mut plain = Box::pin(read_plain(gateway, caller, asked, age));
+    let Some(summary) = summary.filter(|_| caller.principal.admin) else {
+        return plain.await;
+    };
+    let early = match tokio::time::timeout(SCAN_AFTER, &mut plain).await {
+        Ok(Ok(Err(refusal))) if refusal.body["code"] == "query_too_large" => Some(refusal),
+        Ok(result) => return result,
+        Err(_) => None,
+    };
+    let planned = scans::plan(&gateway.node, (query, summary), caller.principal.identity);
+    match (planned.await?, early) {
+        (None, Some(refusal)) => Ok(Err(refusal)),
+        (None, None) => plain.await,
+        (Some(scan), _) => {
+            drop(plain);
+            let session = session_to_read(gateway, caller, age).await?;
+            gateway.pool.put(caller, None, session);
+            let rows = scan.run(&gateway.node).await?;
+            Ok(Ok(Found {
+                rows,
+                is_folded: true,
+            }))
+        }
+    }
+}
+
+async fn read_plain(
+    gateway: &Gateway,
+    caller: &Caller,
     (query, summary): (&Query, Option<&Summary>),
     age: Duration,
-) -> Result<Result<Rows, HttpError>, HttpError> {
+) -> Result<Result<Found, HttpError>, HttpError> {
     let mut session = session_to_read(gateway, caller, age).await?;
     let for_schema = |schema: &Schema| Query {
         text: summary.map_or_else(|| query.text.clone(), |it| it.rows_query(schema)),
@@ -117,7 +158,10 @@ async fn read(
         }
     };
     gateway.pool.put(caller, None, session);
-    Ok(rows)
+    Ok(rows.map(|rows| Found {
+        rows,
+        is_folded: false,
+    }))
 }
 
 /// What it reads follows every commit that is older than `age`.

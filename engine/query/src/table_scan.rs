@@ -1,0 +1,93 @@
+//! An administrator's summary of a whole table, which keeps no row and so has no limit on them.
+
+use crate::error::{Result, unsupported};
+use crate::summary::Fold;
+use crate::{
+    AnchorRows, AnchorSelections, Anchors, Catalog, Filter, HiddenSearch, Meter, Summary, Table,
+};
+use std::sync::Arc;
+use worldkeep_protocol::Rows;
+use worldkeep_schema::{ColumnMask, Identity, Offset, Reader, Schema, TableId, Value};
+
+pub struct TableScan {
+    table: Arc<Table>,
+    /// A row must pass one. They are in sets that fix the same columns, each in the order of its keys.
+    filters: Vec<Vec<Filter>>,
+    fold: Fold,
+}
+
+/// For a condition that must follow from the parameters alone.
+struct NoRows;
+
+impl<'r> Anchors<'r> for NoRows {
+    fn read(&mut self, _: AnchorSelections, _: ColumnMask, _: Meter) -> Result<AnchorRows<'r>> {
+        Err(unsupported("the condition reads other rows"))
+    }
+
+    fn charge(&mut self, _: usize, _: Meter) {}
+
+    fn prepay(&mut self, _: &HiddenSearch) -> Result<()> {
+        Ok(())
+    }
+
+    fn pay(&mut self, _: usize) -> Result<()> {
+        Ok(())
+    }
+}
+
+impl TableScan {
+    /// `None` unless the summary is valid, and its condition needs only the row itself.
+    pub fn plan(
+        summary: &Summary,
+        schema: &Schema,
+        parameters: &[(impl AsRef<str>, Value)],
+        administrator: Identity,
+    ) -> Option<TableScan> {
+        let catalog = Catalog::new(schema);
+        let plan = catalog.plan(&summary.rows_query(schema), true).ok()?;
+        let bound = plan
+            .bind(&catalog, parameters, administrator, &mut NoRows)
+            .ok()?;
+        let filters =
+            (bound.selections.into_iter()).map(|it| it.links.is_empty().then_some(it.filter));
+        let mut filters = filters.collect::<Option<Vec<Filter>>>()?;
+        filters.sort_by(|a, b| (a.equal.0, &a.key[..]).cmp(&(b.equal.0, &b.key[..])));
+        let table = catalog.shared_table(plan.table());
+        Some(TableScan {
+            filters: filters
+                .chunk_by(|a, b| a.equal == b.equal)
+                .map(Vec::from)
+                .collect(),
+            fold: summary.begin_fold(&table.shape(table.all_columns())).ok()?,
+            table,
+        })
+    }
+
+    pub fn table(&self) -> TableId {
+        self.table.id()
+    }
+
+    /// Takes more of the table's rows, each behind its length.
+    pub fn add(&mut self, rows: &[u8]) -> Result<()> {
+        let mut reader = Reader::new(rows);
+        while let Ok(row) = reader.bytes() {
+            if self.filters.iter().any(|set| self.passes_any(set, row)) {
+                self.fold.add(row)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn passes_any(&self, set: &[Filter], row: &[u8]) -> bool {
+        if let [only] = set {
+            return only.matches(&self.table, row);
+        }
+        let key = self.table.key_of(row, set[0].equal);
+        let from_key = &set[set.partition_point(|it| it.key[..] < key[..])..];
+        (from_key.iter().take_while(|it| it.key == key)).any(|it| it.matches(&self.table, row))
+    }
+
+    pub fn finish(self, offset: Offset) -> Result<Rows> {
+        self.fold.finish(offset)
+    }
+}
