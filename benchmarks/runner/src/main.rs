@@ -5,6 +5,7 @@
 mod abuse;
 mod features;
 mod figures;
+mod size;
 mod transfers;
 mod world;
 
@@ -17,6 +18,10 @@ fn main() -> Result<()> {
         match name.as_str() {
             "transfers" => transfers::throughput()?,
             "sdks" => transfers::through_each_sdk()?,
+            "size" => size::run(size::MILLIONS)?,
+            name if let Some(millions) = name.strip_prefix("size/") => {
+                size::run(millions.parse()?)?
+            }
             "features" => wanted_features.extend(features::names()),
             name if features::names().any(|known| known == name) => wanted_features.push(name),
             "abuse" => wanted_abuses.extend(abuse::names()),

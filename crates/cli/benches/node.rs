@@ -1,9 +1,8 @@
-//! `cargo bench -p worldkeep [-- http|clients|backup]` prints one JSON line for each figure.
+//! `cargo bench -p worldkeep [-- http|clients]` prints one JSON line for each figure.
 //!
 //! Every figure is of real processes on this machine, with real syncs.
 
 use std::path::Path;
-use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
@@ -16,15 +15,13 @@ const PHASE: Duration = Duration::from_secs(5);
 const EDGE: usize = 3;
 const CLIENTS: usize = 10_000;
 const CLIENT_THREADS: usize = 4;
-const BACKUP_ROWS: u64 = 3_000_000;
-const ROWS_PER_CALL: u64 = 2_000;
 
 fn main() {
     let wanted: Vec<_> = std::env::args()
         .skip(1)
         .filter(|name| !name.starts_with('-'))
         .collect();
-    let all: [(&str, fn()); 3] = [("http", http), ("clients", clients), ("backup", backup)];
+    let all: [(&str, fn()); 2] = [("http", http), ("clients", clients)];
     for (name, run) in all {
         if wanted.is_empty() || wanted.iter().any(|wanted| wanted == name) {
             run();
@@ -246,55 +243,4 @@ fn clients() {
         );
         report(&format!("{name}_cpu_per_frame"), cores / frames * 1e6, "us");
     }
-}
-
-fn run(arguments: &[&str]) {
-    assert!(
-        Command::new(PROGRAM)
-            .args(arguments)
-            .stdout(Stdio::null())
-            .status()
-            .unwrap()
-            .success()
-    );
-}
-
-fn backup() {
-    let source = start(LocalOptions::new(PROGRAM).threads(1));
-    for first in (0..BACKUP_ROWS).step_by(ROWS_PER_CALL as usize) {
-        let hide = || {
-            source
-                .admin(0)
-                .call(
-                    "hide",
-                    json!([first, ROWS_PER_CALL, "twenty bytes of text"]),
-                )
-                .unwrap()
-        };
-        // On a busy machine a call this large may pass its deadline.
-        assert!((0..10).any(|_| hide()["outcome"] == "committed"));
-    }
-    let directory = tempfile::tempdir().unwrap();
-    let (file, config) = (
-        directory.path().join("world.backup"),
-        source.node_directory(0).join("node.toml"),
-    );
-    let (file, start) = (file.to_str().unwrap(), Instant::now());
-    run(&["backup", file, "--config", config.to_str().unwrap()]);
-    report("backup_3m_rows", start.elapsed().as_secs_f64(), "s");
-    drop(source);
-
-    let mut target =
-        LocalCluster::start(LocalOptions::new(PROGRAM).threads(1).unfounded()).unwrap();
-    let start = Instant::now();
-    run(&[
-        "restore",
-        file,
-        "--node",
-        target.admin(0).url(),
-        "--keys",
-        target.keys().to_str().unwrap(),
-    ]);
-    assert_eq!(target.wait_until_agreed().unwrap().rows, BACKUP_ROWS);
-    report("restore_3m_rows", start.elapsed().as_secs_f64(), "s");
 }
