@@ -30,9 +30,7 @@ struct Link<'a> {
 }
 
 impl Link<'_> {
-    // Here and in `tables`, `inline(never)` keeps one copy of the code for each table rather than
-    // for each use. A large module builds and publishes in proportion to its size.
-    #[inline(never)]
+    #[inline(always)]
     fn send(&mut self, op: Op, subject: Subject) -> u32 {
         let Buffers { input, output, .. } = self.buffers;
         self.host.request(op, subject, input, output)
@@ -89,7 +87,7 @@ impl<'a> Context<'a> {
     }
 
     /// Makes a request whose answer is yes or no.
-    #[inline]
+    #[inline(never)]
     pub(crate) fn ask(&self, op: Op, subject: Subject, input: &impl Codec) -> bool {
         self.request(op, subject, |out| input.encode(out), |count, _| count > 0)
     }

@@ -24,7 +24,7 @@ pub struct Imports;
 
 impl Imports {
     /// As [`Host::request`](crate::abi::Host::request).
-    #[inline]
+    #[inline(always)]
     pub(crate) fn request(
         &mut self,
         op: Op,
@@ -47,13 +47,23 @@ impl Imports {
             );
             let length = answer as u32 as usize;
             if length > output.capacity() {
-                output.reserve(length);
-                take_output(output.as_mut_ptr());
+                take_long_output(output, length);
             }
             output.set_len(length);
             (answer >> 32) as u32
         }
     }
+}
+
+/// # Safety
+///
+/// `length` must be that of the host's output.
+#[cold]
+#[inline(never)]
+unsafe fn take_long_output(output: &mut Vec<u8>, length: usize) {
+    output.reserve(length);
+    // SAFETY: there is room for it now.
+    unsafe { take_output(output.as_mut_ptr()) }
 }
 
 thread_local! {

@@ -28,15 +28,18 @@ impl Instance {
         let mut input = Reader::new(input);
         reply.clear();
         match Entry::decode(&mut input).expect("the host names an entry") {
-            Entry::Call(position) => {
-                let cx = Context::new(header(&mut input), host, &mut self.buffers);
-                (module.calls[position as usize].run)(&cx, input.rest(), reply);
-                self.buffers.add_tag(reply);
-            }
-            Entry::Hook(wanted) => {
-                let cx = Context::new(header(&mut input), host, &mut self.buffers);
-                let hook = module.hooks.iter().find(|&&(hook, _)| hook == wanted);
-                write_reply(hook.map_or(Ok(()), |(_, run)| run(&cx)), reply);
+            entry @ (Entry::Call(_) | Entry::Hook(_)) => {
+                let header = Header::decode(&mut input).expect("the host sends a header");
+                let cx = Context::new(header, host, &mut self.buffers);
+                if let Entry::Call(position) = entry {
+                    (module.calls[position as usize].run)(&cx, input.rest(), reply);
+                } else {
+                    let hook = module
+                        .hooks
+                        .iter()
+                        .find(|&&(hook, _)| Entry::Hook(hook) == entry);
+                    write_reply(hook.map_or(Ok(()), |(_, run)| run(&cx)), reply);
+                }
                 self.buffers.add_tag(reply);
             }
             Entry::Convert(position) => {
@@ -50,9 +53,4 @@ impl Instance {
         }
         reply
     }
-}
-
-#[inline(always)]
-fn header(input: &mut Reader<'_>) -> Header {
-    Header::decode(input).expect("the host sends a header")
 }

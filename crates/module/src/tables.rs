@@ -19,6 +19,8 @@ impl Context<'_> {
         self.request_row(Op::Get, subject::<T>(), key)
     }
 
+    // `inline(never)` keeps one copy of the code for each table rather than for each use. A large
+    // module builds and publishes in proportion to its size.
     #[inline(never)]
     pub(crate) fn request_row<T: Table>(
         &self,

@@ -62,11 +62,18 @@ pub(crate) fn read_list<'a, T>(
     })
 }
 
-#[inline]
+#[inline(always)]
 pub fn write_varint(out: &mut Vec<u8>, value: u64) {
     match value {
         ..0x80 => out.push(value as u8),
-        0x80..0x4000 => out.extend_from_slice(&[value as u8 | 0x80, (value >> 7) as u8]),
+        _ => write_wide_varint(out, value),
+    }
+}
+
+#[inline]
+fn write_wide_varint(out: &mut Vec<u8>, value: u64) {
+    match value {
+        ..0x4000 => out.extend_from_slice(&[value as u8 | 0x80, (value >> 7) as u8]),
         0x4000..0x20_0000 => out.extend_from_slice(&[
             value as u8 | 0x80,
             (value >> 7) as u8 | 0x80,

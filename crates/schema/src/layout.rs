@@ -5,8 +5,12 @@
 //!
 //! Methods that take a `row` expect one that [`RowLayout::check`] accepts, and panic otherwise.
 
-use crate::short::{append, copy, same};
+use crate::short::{append, common_length, copy, same};
 use crate::{DecodeError, Field, Reader, Type};
+
+const SHORT_ROW_BYTES_MAX: usize = 56;
+/// Room for such a row and its mask.
+const SHORT_PATCH_BYTES: usize = 64;
 
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub struct RowLayout {
@@ -14,6 +18,8 @@ pub struct RowLayout {
     key: Vec<u16>,
     /// Whether the key's columns come first, which makes a key a prefix of its row.
     key_leads: bool,
+    /// That of the first column if it is the whole key, as it mostly is.
+    key_width: Width,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -21,7 +27,8 @@ struct Column {
     width: Width,
     /// A first byte below this is a whole value.
     one_byte_below: u16,
-    ty: Type,
+    /// Boxed, so that the columns of a row lie in few cache lines.
+    ty: Box<Type>,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -143,26 +150,54 @@ impl Column {
     /// As [`Type::skip`], without a call for the commonest types.
     #[inline(always)]
     fn skip(&self, reader: &mut Reader<'_>) -> Result<(), DecodeError> {
+        if (reader.rest().first()).is_some_and(|&first| u16::from(first) < self.one_byte_below) {
+            return reader.byte().map(drop);
+        }
         match self.width {
-            Width::Varint(bits) => match reader.varint()? >> (bits - 1) {
-                0 | 1 => Ok(()),
-                _ => Err(DecodeError::BadInteger),
-            },
+            Width::Varint(bits) => skip_varint(reader, bits),
             Width::Fixed(length) => reader.take(length.into()).map(drop),
-            Width::Bool | Width::Compound => self.ty.skip(reader),
+            Width::Bool | Width::Compound => {
+                reader.take(self.checked_length(reader.rest())?).map(drop)
+            }
         }
     }
 
-    fn compound_length(&self, rest: &[u8]) -> usize {
-        let value = Reader::new(rest).span(|reader| self.ty.skip(reader));
-        value.expect("a valid row").len()
+    #[inline(always)]
+    fn has_as_value(&self, bytes: &[u8]) -> bool {
+        let mut reader = Reader::new(bytes);
+        self.skip(&mut reader).is_ok() && reader.is_empty()
     }
+
+    /// It takes no reader, so that its caller's can stay in registers.
+    #[inline(never)]
+    fn checked_length(&self, rest: &[u8]) -> Result<usize, DecodeError> {
+        Ok(Reader::new(rest).span(|reader| self.ty.skip(reader))?.len())
+    }
+
+    fn compound_length(&self, rest: &[u8]) -> usize {
+        self.checked_length(rest).expect("a valid row")
+    }
+}
+
+#[inline(always)]
+fn skip_varint(reader: &mut Reader<'_>, bits: u8) -> Result<(), DecodeError> {
+    let length = match *reader.rest() {
+        [0..0x80, ..] => 1,
+        [_, 1..0x80, ..] => 2,
+        [_, 0x80..=0xff, 1..0x80, ..] if bits > 16 => 3,
+        _ => {
+            return (reader.varint()? >> (bits - 1) <= 1)
+                .then_some(())
+                .ok_or(DecodeError::BadInteger);
+        }
+    };
+    reader.take(length).map(drop)
 }
 
 impl RowLayout {
     pub fn new(columns: &[Field], key: &[u16]) -> Self {
         let columns = columns.iter().map(|field| Column {
-            ty: field.ty.clone(),
+            ty: Box::new(field.ty.clone()),
             one_byte_below: match field.ty {
                 Type::U8 | Type::I8 => 0x100,
                 ref ty if ty.is_integer() => 0x80,
@@ -182,8 +217,13 @@ impl RowLayout {
                 _ => Width::Compound,
             },
         });
+        let columns = Vec::from_iter(columns);
         RowLayout {
-            columns: columns.collect(),
+            key_width: columns
+                .first()
+                .filter(|_| key == [0])
+                .map_or(Width::Compound, |it| it.width),
+            columns,
             key: key.to_vec(),
             key_leads: key.iter().copied().eq(0..key.len() as u16),
         }
@@ -226,10 +266,18 @@ impl RowLayout {
     #[inline(always)]
     pub fn read_key<'a>(&self, reader: &mut Reader<'a>) -> Result<&'a [u8], DecodeError> {
         let start = reader.rest();
-        for &column in &self.key {
-            self.columns[usize::from(column)].skip(reader)?;
+        match self.key_width {
+            Width::Varint(bits) => skip_varint(reader, bits).map(|()| reader.read_since(start)),
+            _ => reader.take(self.checked_key_length(start)?),
         }
-        Ok(reader.read_since(start))
+    }
+
+    fn checked_key_length(&self, bytes: &[u8]) -> Result<usize, DecodeError> {
+        let mut reader = Reader::new(bytes);
+        for &column in &self.key {
+            self.columns[usize::from(column)].skip(&mut reader)?;
+        }
+        Ok(reader.read_since(bytes).len())
     }
 
     /// Each column's encoded value, in order.
@@ -277,6 +325,19 @@ impl RowLayout {
     /// As [`RowLayout::has_values`], for the key's columns.
     #[inline(always)]
     pub fn has_key(&self, row: &[u8], key: &[u8]) -> bool {
+        // No value is the start of another.
+        let is_one_value = match (self.key_width, key) {
+            (
+                Width::Varint(_),
+                [0..0x80] | [0x80..=0xff, 0..0x80] | [0x80..=0xff, 0x80..=0xff, 0..0x80],
+            ) => true,
+            (Width::Fixed(length), _) => key.len() == usize::from(length),
+            _ => return self.has_any_key(row, key),
+        };
+        is_one_value && matches!(row.get(..key.len()), Some(start) if same(start, key))
+    }
+
+    fn has_any_key(&self, row: &[u8], key: &[u8]) -> bool {
         match self.key_leads {
             true => same(&row[..self.leading_length(row, self.key.len())], key),
             false => self.has_values(row, &self.key, key),
@@ -300,7 +361,7 @@ impl RowLayout {
     }
 
     /// The row's key. It is copied into `scratch` only if the key's columns do not come first.
-    #[inline]
+    #[inline(always)]
     pub fn key<'a>(&self, row: &'a [u8], scratch: &'a mut Vec<u8>) -> &'a [u8] {
         if self.key_leads {
             return &row[..self.leading_length(row, self.key.len())];
@@ -311,7 +372,7 @@ impl RowLayout {
     }
 
     /// As [`RowLayout::key`], where `row` may be any bytes. They may still not be a row.
-    #[inline]
+    #[inline(always)]
     pub fn checked_key<'a>(
         &self,
         row: &'a [u8],
@@ -349,54 +410,89 @@ impl RowLayout {
 
     /// As [`RowLayout::write_patch`], where `new` may be any bytes. A column that starts with its
     /// old value is that value, so only the others need checking.
-    #[inline]
+    #[inline(always)]
     pub fn check_and_write_patch(
         &self,
         old: &[u8],
         new: &[u8],
         out: &mut Vec<u8>,
     ) -> Result<ColumnMask, DecodeError> {
-        let (mask_at, mut changed) = (out.len(), 0);
-        out.push(0);
-        out.resize(mask_at + self.mask_bytes(), 0);
-        let (mut old, mut new) = (old, new);
-        // Whether the rest of the rows is known to differ, or not worth a look.
-        let mut rest_differs = true;
-        for (columns, byte) in self.columns.chunks(8).zip(0..) {
-            let mut bits = 0;
-            for (column, bit) in columns.iter().zip(0..) {
-                if let ([was, old_rest @ ..], [is, new_rest @ ..]) = (old, new)
-                    && u16::from(was | is) < column.one_byte_below
-                {
-                    out.push(*is);
-                    out.truncate(out.len() - usize::from(was == is));
-                    bits |= u8::from(was != is) << bit;
-                    (old, new, rest_differs) = (old_rest, new_rest, rest_differs & (was == is));
-                    continue;
-                }
-                if !std::mem::replace(&mut rest_differs, true) && same(old, new) {
-                    (old, new) = (&[], &[]);
-                    break;
-                }
-                let was = column.split_off(&mut old);
-                new = match new.split_at_checked(was.len()) {
-                    Some((is, rest)) if same(was, is) => rest,
-                    _ => {
-                        let mut reader = Reader::new(new);
-                        column.skip(&mut reader)?;
-                        append(out, reader.read_since(new));
-                        (bits, rest_differs) = (bits | 1 << bit, false);
-                        reader.rest()
+        match self.write_short_patch(old, new, out) {
+            Some(changed) => Ok(ColumnMask(changed.into())),
+            None => self.write_any_patch(old, new, out),
+        }
+    }
+
+    /// For short rows in which each value keeps its length. Otherwise, or if `new` is no row, it
+    /// writes nothing.
+    #[inline]
+    fn write_short_patch(&self, old: &[u8], new: &[u8], out: &mut Vec<u8>) -> Option<u64> {
+        if old.len() != new.len() || old.len().max(self.columns.len()) > SHORT_ROW_BYTES_MAX {
+            return None;
+        }
+        let (mask_at, mask_bytes) = (out.len(), self.mask_bytes());
+        out.extend_from_slice(&[0; SHORT_PATCH_BYTES]);
+        let patch: &mut [u8; SHORT_PATCH_BYTES] = out.last_chunk_mut()?;
+        let (mut start, mut length, mut changed, mut bit) = (0, mask_bytes, 0_u64, 1);
+        for column in &self.columns {
+            if start < old.len() && u16::from(old[start] | new[start]) < column.one_byte_below {
+                let differs = old[start] != new[start];
+                patch[length % SHORT_PATCH_BYTES] = new[start];
+                length += usize::from(differs);
+                changed |= if differs { bit } else { 0 };
+                start += 1;
+            } else {
+                let end = column.end(old, start);
+                let value = &new[start..end];
+                if !same(&old[start..end], value) {
+                    if !column.has_as_value(value) {
+                        out.truncate(mask_at);
+                        return None;
                     }
-                };
+                    copy(&mut patch[length..length + value.len()], value);
+                    length += value.len();
+                    changed |= bit;
+                }
+                start = end;
             }
-            out[mask_at + byte] = bits;
-            changed |= u128::from(bits) << (8 * byte);
-            if old.is_empty() {
+            bit <<= 1;
+        }
+        match mask_bytes {
+            1 => patch[0] = changed as u8,
+            _ => patch[..mask_bytes].copy_from_slice(&changed.to_le_bytes()[..mask_bytes]),
+        }
+        out.truncate(mask_at + length);
+        Some(changed)
+    }
+
+    fn write_any_patch(
+        &self,
+        old: &[u8],
+        new: &[u8],
+        out: &mut Vec<u8>,
+    ) -> Result<ColumnMask, DecodeError> {
+        let (mask_at, mut changed) = (out.len(), 0);
+        (0..self.mask_bytes()).for_each(|_| out.push(0));
+        let (mut old, mut new) = (old, new);
+        // From the last change on, the rows have this many bytes in common.
+        let (mut common, mut end) = (common_length(old, new), 0);
+        for (position, column) in self.columns.iter().enumerate() {
+            if common == old.len() {
                 break;
             }
+            let start = end;
+            end = column.end(old, start);
+            if end > common {
+                let mut reader = Reader::new(&new[start..]);
+                column.skip(&mut reader)?;
+                append(out, reader.read_since(&new[start..]));
+                out[mask_at + position / 8] |= 1 << (position % 8);
+                changed |= 1 << position;
+                (old, new) = (&old[end..], reader.rest());
+                (common, end) = (common_length(old, new), 0);
+            }
         }
-        Reader::new(new).finish()?;
+        Reader::new(&new[common..]).finish()?;
         Ok(ColumnMask(changed))
     }
 

@@ -180,9 +180,18 @@ impl<'a> Reader<'a> {
 
 /// A number whose first byte is not its last, and the bytes after it.
 fn long_varint(bytes: &[u8]) -> Result<(u64, &[u8]), DecodeError> {
-    if let Some(word) = bytes.first_chunk().map(|&word| u64::from_le_bytes(word)) {
+    // Near the end of the input, two halves that overlap make the word.
+    let half = |half: &[u8; 4]| u64::from(u32::from_le_bytes(*half));
+    let word = match (
+        bytes.first_chunk(),
+        bytes.first_chunk().zip(bytes.last_chunk()),
+    ) {
+        (Some(&word), _) => Some(u64::from_le_bytes(word)),
+        (_, halves) => halves.map(|(low, high)| half(low) | half(high) << (8 * (bytes.len() - 4))),
+    };
+    if let Some(word) = word {
         let last = (!word & 0x8080_8080_8080_8080).trailing_zeros() as usize / 8;
-        if last < 8 && bytes[last] != 0 {
+        if last < 8 && bytes.get(last).is_some_and(|&byte| byte != 0) {
             let sevens = word & 0x7f7f_7f7f_7f7f_7f7f >> (8 * (7 - last));
             let pairs = sevens & 0x007f_007f_007f_007f | sevens >> 1 & 0x3f80_3f80_3f80_3f80;
             let fours = pairs & 0x0000_3fff_0000_3fff | pairs >> 2 & 0x0fff_c000_0fff_c000;

@@ -160,7 +160,8 @@ impl<'a> CallInput<'a> {
         if reader.byte()? != REQUEST_VARIANT {
             return Ok(None);
         }
-        let (stream, epoch, sequence, acknowledged) = Codec::decode(reader)?;
+        let (stream, epoch) = (StreamId(reader.varint()?), reader.varint()?);
+        let (sequence, acknowledged) = (reader.varint()?, reader.varint()?);
         let (mark, weight) = (reader.varint()?, reader.byte()?);
         if reader.byte()? != CALL_VARIANT {
             return Ok(None);

@@ -3,14 +3,14 @@
 use worldkeep_protocol::Origin;
 use worldkeep_schema::{CallId, Codec, DecodeError, Outcome, Reader, write_varint};
 
-#[inline]
+#[inline(always)]
 pub fn write_kept(outcome: &Outcome, origin: Origin, out: &mut Vec<u8>) {
     outcome.encode(out);
     write_varint(out, origin.call.map_or(0, |call| u64::from(call.0) + 1));
     write_varint(out, origin.mark);
 }
 
-#[inline]
+#[inline(always)]
 pub(crate) fn read_kept(bytes: &[u8]) -> Result<(Outcome, Origin), DecodeError> {
     let mut reader = Reader::new(bytes);
     let outcome = Outcome::decode(&mut reader)?;

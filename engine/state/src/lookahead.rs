@@ -8,7 +8,7 @@ use crate::prefetch::Group;
 use crate::record::op;
 use crate::{Cause, Prefetcher, World};
 use worldkeep_schema::{ColumnMask, Reader, TableId};
-use worldkeep_store::{Refilings, SlotId};
+use worldkeep_store::{Refilings, SlotId, Table};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Lookahead {
@@ -56,16 +56,14 @@ impl Lookahead {
             key,
             ..
         } = &mut scan;
-        prefetcher.fetch_places(|_, _| {});
-        prefetcher.fetch_slots(|_, _| {});
+        prefetcher.fetch_places();
         self.slots.clear();
-        self.slots
-            .extend(prefetcher.rows().iter().rev().map(|&(_, slot)| slot));
-        prefetcher.fetch_contents(|_, _| {});
+        prefetcher.fetch_slots(|slot| self.slots.push(slot));
+        prefetcher.fetch_contents(|_| {});
 
         let mut refilings = Refilings::default();
-        for &(position, change) in refiled.iter() {
-            let (table, slot) = prefetcher.rows()[position];
+        for &(table, position, change) in refiled.iter() {
+            let slot = self.slots[position];
             let (slot, row, changed) = match change {
                 Refiled::Insert(row) => (None, Some(row), ColumnMask::ALL),
                 Refiled::Delete => (Some(slot), None, ColumnMask::ALL),
@@ -88,6 +86,7 @@ impl Lookahead {
             table.foresee(slot, row, changed, key, &mut refilings);
         }
         refilings.fetch();
+        self.slots.reverse();
     }
 }
 
@@ -96,7 +95,7 @@ struct Scan<'a> {
     prefetcher: Prefetcher<'a>,
     records: usize,
     /// The changes that concern a secondary index, by their position among the prefetcher's keys.
-    refiled: Group<(usize, Refiled<'a>)>,
+    refiled: Group<(&'a Table, usize, Refiled<'a>)>,
     key: &'a mut Vec<u8>,
 }
 
@@ -167,7 +166,8 @@ impl<'a> Scan<'a> {
             _ => return layout.read_row(batch).ok().map(drop),
         };
         if changed.intersects(table.indexed_mask()) {
-            self.refiled.push((self.prefetcher.key_count(), change));
+            self.refiled
+                .push((table, self.prefetcher.key_count(), change));
         }
         self.prefetcher.want_key(table, key);
         Some(())

@@ -7,15 +7,14 @@
 use crate::{Stream, World};
 use smallvec::SmallVec;
 use worldkeep_schema::StreamId;
-use worldkeep_store::{Burst, KeyHash, SlotId, Table};
+use worldkeep_store::{KeyHash, SlotId, Table};
 
 pub struct Prefetcher<'w> {
     world: &'w World,
     streams: Group<StreamId>,
     keys: Group<(&'w Table, KeyHash)>,
-    rows: Group<(&'w Table, SlotId)>,
-    /// Its user may add lines, which are fetched with those of the next pass.
-    pub burst: Burst,
+    /// The rows that may lie outside their slots.
+    long_rows: Group<(&'w Table, SlotId)>,
 }
 
 pub(crate) type Group<T> = SmallVec<[T; Prefetcher::GROUP]>;
@@ -30,8 +29,7 @@ impl<'w> Prefetcher<'w> {
             world,
             streams: Group::new(),
             keys: Group::new(),
-            rows: Group::new(),
-            burst: Burst::default(),
+            long_rows: Group::new(),
         }
     }
 
@@ -52,59 +50,62 @@ impl<'w> Prefetcher<'w> {
 
     /// The first pass: the lines that name the slots.
     #[inline]
-    pub fn fetch_places(&mut self, mut visit: impl FnMut(StreamId, &mut Burst)) {
+    pub fn fetch_places(&self) {
         for &id in &self.streams {
-            self.burst.add(self.world.streams.likely_slot_line(id));
-            visit(id, &mut self.burst);
+            self.world.streams.likely_slot_line(id).prefetch();
         }
         for &(table, hash) in &self.keys {
-            self.burst.add(table.index_line(hash));
+            table.index_line(hash).prefetch();
         }
-        self.burst.fetch();
     }
 
-    /// The second pass: the slots.
+    /// The second pass: the slots. It shows where each key's row most likely is.
     #[inline]
-    pub fn fetch_slots(&mut self, mut visit: impl FnMut(StreamId, &mut Burst)) {
+    pub fn fetch_slots(&mut self, mut visit: impl FnMut(SlotId)) {
         let streams = &self.world.streams;
         for &id in &self.streams {
             let line = streams.slab.line(streams.likely_slot(id));
-            self.burst.add(line);
-            self.burst.add(line.next());
-            visit(id, &mut self.burst);
+            line.prefetch();
+            line.next().prefetch();
         }
         for &(table, hash) in &self.keys {
             let slot = table.likely_slot(hash).unwrap_or(SlotId::NONE);
-            self.burst.add(table.row_line(slot));
-            self.rows.push((table, slot));
+            fetch_row(table, slot, &mut self.long_rows);
+            visit(slot);
         }
-        self.burst.fetch();
+    }
+
+    /// Adds to the second pass a row whose slot is known.
+    #[inline]
+    pub fn fetch_row(&mut self, table: &'w Table, slot: SlotId) {
+        fetch_row(table, slot, &mut self.long_rows);
     }
 
     /// The third pass: what the slots point to.
     #[inline]
-    pub fn fetch_contents(&mut self, mut visit: impl FnMut(&Stream, &mut Burst)) {
+    pub fn fetch_contents(&self, mut visit: impl FnMut(&Stream)) {
         let streams = &self.world.streams;
         for &id in &self.streams {
             if let Some(stream) = streams.slab.get(streams.likely_slot(id)) {
-                self.burst.add(stream.outcomes_line());
-                visit(stream, &mut self.burst);
+                stream.outcomes_line().prefetch();
+                visit(stream);
             }
         }
-        for &(table, slot) in &self.rows {
-            table.want_long_row(slot, &mut self.burst);
+        for &(table, slot) in &self.long_rows {
+            table.prefetch_long_row(slot);
         }
-        self.burst.fetch();
-    }
-
-    /// After the second pass: where each key's row most likely is.
-    #[inline]
-    pub(crate) fn rows(&self) -> &[(&'w Table, SlotId)] {
-        &self.rows
     }
 
     #[inline]
     pub(crate) fn key_count(&self) -> usize {
         self.keys.len()
+    }
+}
+
+#[inline(always)]
+fn fetch_row<'w>(table: &'w Table, slot: SlotId, long_rows: &mut Group<(&'w Table, SlotId)>) {
+    table.row_line(slot).prefetch();
+    if table.has_long_rows() {
+        long_rows.push((table, slot));
     }
 }

@@ -91,7 +91,7 @@ const SHORT_REQUEST: u8 = 0x40;
 const TAKES_OFFSET: u8 = 0x80;
 
 impl<'a> Cause<'a> {
-    #[inline]
+    #[inline(always)]
     pub(crate) fn write(&self, terms: &Terms, takes_offset: bool, out: &mut Vec<u8>) {
         let start = out.len();
         match self {
@@ -229,9 +229,11 @@ impl<'a> Cause<'a> {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn write_ending(request: RequestId, acknowledged: u64, outcome: &[u8], out: &mut Vec<u8>) {
-    (request, request.sequence - acknowledged).encode(out);
+    write_varint(out, request.stream.0);
+    write_varint(out, request.sequence);
+    write_varint(out, request.sequence - acknowledged);
     write_bytes(out, outcome);
 }
 

@@ -217,7 +217,7 @@ impl Stream {
     }
 
     /// Drops the outcomes up to `sequence`, first showing them to `keep` for undo.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn acknowledge(&mut self, sequence: u64, keep: impl FnOnce(&[u8])) {
         let mut reader = Reader::new(&self.kept[self.start..]);
         while self.acknowledged < sequence {
@@ -232,7 +232,10 @@ impl Stream {
         keep(&self.kept[self.start..end]);
         self.start = end;
         if left <= end {
-            self.kept.drain(..end);
+            if left > 0 {
+                self.kept.copy_within(end.., 0);
+            }
+            self.kept.truncate(left);
             self.start = 0;
         }
         self.give_back_room();

@@ -256,7 +256,9 @@ impl Pending {
             true => self.write_net_changes(store, undo, out),
             false => append(out, &self.operations),
         }
-        append(out, &self.events);
+        if !self.events.is_empty() {
+            out.extend_from_slice(&self.events);
+        }
         if !self.tag.is_empty() {
             write_varint(out, (self.tag.len() as u64) << op::KIND_BITS | op::TAG);
             append(out, &self.tag);

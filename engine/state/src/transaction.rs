@@ -195,7 +195,7 @@ impl Transaction<'_> {
     }
 
     /// Keeps the changes, takes the next offset, and appends the record to `out`.
-    #[inline]
+    #[inline(always)]
     pub fn commit(mut self, cause: &Cause<'_>, out: &mut Vec<u8>) {
         self.finish(cause, true, out);
         self.world.position.offset = self.offset();
@@ -207,7 +207,7 @@ impl Transaction<'_> {
         self.finish(cause, false, out);
     }
 
-    #[inline]
+    #[inline(always)]
     fn finish(&mut self, cause: &Cause<'_>, takes_offset: bool, out: &mut Vec<u8>) {
         cause.write(&self.world.terms, takes_offset, out);
         self.keep_changes(out);

@@ -8,7 +8,7 @@ mod bulk;
 
 use crate::paged::Paged;
 use crate::small_bytes::SmallBytes;
-use crate::{Burst, CacheLine, KeyHash, Slab, SlotId, SlotIndex};
+use crate::{CacheLine, KeyHash, Slab, SlotId, SlotIndex};
 use smallvec::SmallVec;
 use worldkeep_schema::short::same;
 
@@ -63,16 +63,20 @@ impl Refilings<'_> {
 /// Goes one line deeper in each pass, and reads those before it. Any passage is harmless.
 #[inline]
 fn fetch<'a>(passages: impl Iterator<Item = (&'a Groups, Passage)> + Clone) {
-    let mut burst = Burst::default();
-    for depth in 0..4 {
-        for (groups, passage) in passages.clone() {
-            let line = match passage {
-                Passage::Into(hash) => groups.line_into(hash, depth),
-                Passage::OutOf(slot) => groups.line_out_of(slot, depth, &mut burst),
-            };
-            line.inspect(|&line| burst.add(line));
-        }
-        burst.fetch();
+    fetch_at::<0>(passages.clone());
+    fetch_at::<1>(passages.clone());
+    fetch_at::<2>(passages.clone());
+    fetch_at::<3>(passages);
+}
+
+#[inline]
+fn fetch_at<'a, const DEPTH: u8>(passages: impl Iterator<Item = (&'a Groups, Passage)>) {
+    for (groups, passage) in passages {
+        let line = match passage {
+            Passage::Into(hash) => groups.line_into(hash, DEPTH),
+            Passage::OutOf(slot) => groups.line_out_of(slot, DEPTH),
+        };
+        line.inspect(|line| line.prefetch());
     }
 }
 
@@ -199,7 +203,7 @@ impl Groups {
         self.postponed = postponed;
     }
 
-    #[inline]
+    #[inline(always)]
     fn line_into(&self, hash: KeyHash, depth: u8) -> Option<CacheLine> {
         let group = || self.by_key.find_hashed(hash, |_| true);
         match depth {
@@ -210,15 +214,15 @@ impl Groups {
         }
     }
 
-    #[inline]
-    fn line_out_of(&self, slot: SlotId, depth: u8, burst: &mut Burst) -> Option<CacheLine> {
+    #[inline(always)]
+    fn line_out_of(&self, slot: SlotId, depth: u8) -> Option<CacheLine> {
         let place = self.places.get(slot)?;
         let members = || Some(&self.groups.get(place.0)?.members);
         match depth {
             0 => Some(CacheLine::of(place)),
             1 => Some(self.groups.line(place.0)),
             2 => {
-                burst.add(CacheLine::of(members()?.last()?));
+                CacheLine::of(members()?.last()?).prefetch();
                 members()?.get(place.1 as usize).map(CacheLine::of)
             }
             _ => self.places.get(*members()?.last()?).map(CacheLine::of),

@@ -128,7 +128,7 @@ impl Index {
                 table
                     .layout
                     .write_ordered(row, table.layout.key_columns(), key);
-                tree.remove(&key[..]).expect("an indexed row");
+                tree.remove(&SmallBytes::new(key)).expect("an indexed row");
                 self.long_key_bytes -= SmallBytes::heap_bytes(key.len());
             }
         }

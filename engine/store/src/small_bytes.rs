@@ -78,7 +78,13 @@ impl Borrow<[u8]> for SmallBytes {
 impl Ord for SmallBytes {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
-        self[..].cmp(&other[..])
+        // The first word mostly decides, and spares a call to `memcmp`.
+        match self.first_chunk().zip(other.first_chunk()) {
+            Some((&left, &right)) if left != right => {
+                u64::from_be_bytes(left).cmp(&u64::from_be_bytes(right))
+            }
+            _ => self[..].cmp(&other[..]),
+        }
     }
 }
 

@@ -294,7 +294,7 @@ fn payer_of(sender: Principal, stream: StreamId) -> Payer {
     }
 }
 
-#[inline]
+#[inline(always)]
 pub(crate) fn request_cause<'a>(
     ticket: Ticket,
     call: Option<CallId>,

@@ -12,7 +12,6 @@ use hashbrown::HashMap;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use worldkeep_schema::Moment;
-use worldkeep_state::Burst;
 
 /// While the writer has room, every account fills by one part in this many of the time.
 const SHARE_WITH_ROOM: u32 = 10;
@@ -256,7 +255,7 @@ impl Lines {
     }
 
     #[inline]
-    pub(crate) fn want_account(&self, sender: Payer, burst: &mut Burst) {
-        self.accounts.want(sender.number(), burst);
+    pub(crate) fn prefetch_account(&self, sender: Payer) {
+        self.accounts.prefetch(sender.number());
     }
 }

@@ -15,7 +15,7 @@ use crate::index::{Index, Indexed};
 use crate::paged::PAGE_LENGTH;
 use crate::small_bytes::SmallBytes;
 use crate::spare::Spare;
-use crate::{Burst, CacheLine, CaptureId, KeyHash, Rows, Slab, SlotId, SlotIndex};
+use crate::{CacheLine, CaptureId, KeyHash, Rows, Slab, SlotId, SlotIndex};
 use added::Added;
 use fills::Fills;
 use lengths::Lengths;
@@ -24,9 +24,6 @@ use worldkeep_schema::{
     ColumnMask, DecodeError, IndexDef, IndexKind, Reader, RowLayout, TableDef, write_bytes,
 };
 use xxhash_rust::xxh3::xxh3_64;
-
-/// The processor follows a longer one by itself.
-const PREFETCHED_ROW_BYTES_MAX: usize = 256;
 
 /// Keys and values to look for may be any bytes; those that are not valid find nothing. Rows to
 /// write must pass [`RowLayout::check`]. An index is named by its position in the definition.
@@ -194,12 +191,19 @@ impl Table {
 
     /// A long row lies outside its slot, which this reads.
     #[inline]
-    pub fn want_long_row(&self, slot: SlotId, burst: &mut Burst) {
-        if self.lengths.heap_bytes > 0
+    pub fn prefetch_long_row(&self, slot: SlotId) {
+        if self.has_long_rows()
             && let Some(row) = self.row_if_any(slot)
         {
-            burst.add_whole(&row[..row.len().min(PREFETCHED_ROW_BYTES_MAX)]);
+            // The processor follows a longer row by itself.
+            CacheLine::of(row).prefetch();
+            CacheLine::of(row).next().prefetch();
         }
+    }
+
+    #[inline]
+    pub fn has_long_rows(&self) -> bool {
+        self.lengths.heap_bytes > 0
     }
 
     /// Adds what the hash indexes must do to take out the row in `slot` and put in `row`.
@@ -329,14 +333,30 @@ impl Table {
     }
 
     /// `changed` must hold every indexed column in which the rows differ. The key stays the same.
-    #[inline]
+    #[inline(always)]
     pub fn replace(&mut self, slot: SlotId, row: &[u8], changed: ColumnMask) {
-        let refiles = changed.intersects(self.indexed_mask) || !self.spares.is_empty();
-        self.note_write(row);
-        if refiles {
-            self.unfile(slot, changed);
+        let mut added = self.added.iter();
+        let is_plain = !changed.intersects(self.indexed_mask)
+            && self.spares.is_empty()
+            && self.written_keys.is_none()
+            && !added.any(|it| it.index.mask.intersects(changed));
+        match is_plain {
+            true => self.overwrite(slot, row),
+            false => self.replace_and_refile(slot, row, changed),
         }
+    }
+
+    fn replace_and_refile(&mut self, slot: SlotId, row: &[u8], changed: ColumnMask) {
+        self.note_write(row);
+        self.unfile(slot, changed);
         self.update_added(slot, changed, Index::remove);
+        self.overwrite(slot, row);
+        self.update_added(slot, changed, Index::insert);
+        self.file(slot, changed);
+    }
+
+    #[inline]
+    fn overwrite(&mut self, slot: SlotId, row: &[u8]) {
         let stored = &mut self.rows[slot];
         self.row_sum = self
             .row_sum
@@ -347,10 +367,6 @@ impl Table {
             self.lengths.add(row.len());
         }
         stored.set(row);
-        self.update_added(slot, changed, Index::insert);
-        if refiles {
-            self.file(slot, changed);
-        }
     }
 
     /// Other rows may move to lower slots.

@@ -11,12 +11,13 @@ use crate::intake::Intake;
 use crate::lines::Lines;
 use crate::turns::Payer;
 use arguments::KeyArguments;
+use smallvec::SmallVec;
 use trails::Trails;
 use worldkeep_schema::Reader;
 use worldkeep_state::{CacheLine, CallInput, Hints, Prefetcher, Transaction, World};
 
 /// Other threads wrote the inputs, so about a group's worth of them is fetched too.
-const INPUT_BYTES_AHEAD: usize = 32 * Prefetcher::GROUP;
+const INPUT_LINES_AHEAD: usize = Prefetcher::GROUP / 2;
 
 #[derive(Default)]
 pub(crate) struct Foresight {
@@ -56,7 +57,7 @@ impl Foresight {
 
     #[inline]
     pub(crate) fn hints(&self, call: &CallInput<'_>) -> Hints {
-        self.trails.hints(call.stream)
+        self.trails.get(call.stream).copied().unwrap_or_default()
     }
 
     /// Takes a call that has just succeeded.
@@ -72,17 +73,10 @@ impl Foresight {
     #[inline(never)]
     fn look(&mut self, coming: Coming<'_>, world: &World) {
         (self.inputs_ahead, self.will_run) = (0, coming.will_run);
-        let (mut prefetcher, mut bytes_left) = (Prefetcher::new(world), INPUT_BYTES_AHEAD);
-        for piece in coming.pieces() {
-            prefetcher
-                .burst
-                .add_whole(&piece[..piece.len().min(bytes_left)]);
-            bytes_left = bytes_left.saturating_sub(piece.len());
-            if bytes_left == 0 {
-                break;
-            }
-        }
-        prefetcher.burst.fetch();
+        let lines = coming.pieces().flat_map(|piece| piece.chunks(64));
+        (lines.take(INPUT_LINES_AHEAD)).for_each(|line| CacheLine::of(line).prefetch());
+        let mut prefetcher = Prefetcher::new(world);
+        let mut trails = SmallVec::<[&Hints; Prefetcher::GROUP]>::new();
         'scan: for mut piece in coming.pieces().map(Reader::new) {
             while !piece.is_empty() {
                 let Ok(Some(call)) = CallInput::read(&mut piece) else {
@@ -91,6 +85,10 @@ impl Foresight {
                 self.inputs_ahead += 1;
                 prefetcher.want_stream(call.stream);
                 if coming.will_run {
+                    if let Some(trail) = self.trails.get(call.stream) {
+                        CacheLine::of(trail).prefetch();
+                        trails.push(trail);
+                    }
                     (self.key_arguments).want_rows(world, &call, &mut prefetcher);
                 }
                 if prefetcher.is_full() {
@@ -98,23 +96,19 @@ impl Foresight {
                 }
             }
         }
-        let trails = coming.will_run.then_some(&self.trails);
-        prefetcher.fetch_places(|stream, burst| {
-            burst.add(trails.map_or(CacheLine::default(), |it| it.line(stream)))
-        });
-        prefetcher.fetch_slots(|stream, burst| {
-            if let Some(trails) = trails {
-                (trails.rows(stream, world))
-                    .for_each(|(table, slot)| burst.add(table.row_line(slot)));
+        prefetcher.fetch_places();
+        for trail in &trails {
+            for place in *trail {
+                let Some(table) = world.store().table(place.table) else {
+                    break;
+                };
+                prefetcher.fetch_row(table, place.slot);
             }
-        });
-        prefetcher.fetch_contents(|stream, burst| {
-            if let Some(trails) = trails {
-                (trails.rows(stream.session().stream, world))
-                    .for_each(|(table, slot)| table.want_long_row(slot, burst));
-            }
+        }
+        prefetcher.fetch_slots(|_| {});
+        prefetcher.fetch_contents(|stream| {
             if let Some(lines) = coming.accounts {
-                lines.want_account(Payer::Player(stream.owner()), burst);
+                lines.prefetch_account(Payer::Player(stream.owner()));
             }
         });
     }

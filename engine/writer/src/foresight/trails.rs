@@ -2,7 +2,7 @@
 //! ones, such as the player's own.
 
 use worldkeep_schema::{StreamId, TableId};
-use worldkeep_state::{CacheLine, Found, Hints, RowPlace, SlotId, Table, World};
+use worldkeep_state::{Found, Hints, RowPlace};
 
 const PAGE_TRAILS: usize = 1 << 11;
 /// 32 MiB in all. With more streams in use than fit, some overwrite each other's.
@@ -34,8 +34,9 @@ fn new_page() -> Box<[Trail; PAGE_TRAILS]> {
 
 impl Trails {
     #[inline]
-    pub(super) fn hints(&self, stream: StreamId) -> Hints {
-        self.get(stream).copied().unwrap_or_default().0
+    pub(super) fn get(&self, stream: StreamId) -> Option<&Hints> {
+        let (page, position) = place_of(stream);
+        Some(&self.0[page].as_ref()?[position].0)
     }
 
     /// Adds the rows that a call read, unless its arguments name rows of their table. Older rows
@@ -69,26 +70,5 @@ impl Trails {
                 count += 1;
             }
         }
-    }
-
-    #[inline]
-    pub(super) fn line(&self, stream: StreamId) -> CacheLine {
-        self.get(stream).map(CacheLine::of).unwrap_or_default()
-    }
-
-    #[inline]
-    pub(super) fn rows<'w>(
-        &self,
-        stream: StreamId,
-        world: &'w World,
-    ) -> impl Iterator<Item = (&'w Table, SlotId)> {
-        let places = self.get(stream).map_or(&[][..], |Trail(hints)| hints);
-        (places.iter()).map_while(|place| Some((world.store().table(place.table)?, place.slot)))
-    }
-
-    #[inline]
-    fn get(&self, stream: StreamId) -> Option<&Trail> {
-        let (page, position) = place_of(stream);
-        Some(&self.0[page].as_ref()?[position])
     }
 }

@@ -9,7 +9,7 @@ use hashbrown::DefaultHashBuilder;
 use std::hash::BuildHasher;
 use std::time::Duration;
 use worldkeep_schema::{Allowance, Moment};
-use worldkeep_state::{Burst, CacheLine};
+use worldkeep_state::CacheLine;
 
 const KEPT_MIN: usize = 128;
 
@@ -71,10 +71,10 @@ impl Accounts {
 
     /// A search seldom goes further than these two lines.
     #[inline]
-    pub(super) fn want(&self, sender: u128, burst: &mut Burst) {
+    pub(super) fn prefetch(&self, sender: u128) {
         let line = CacheLine::of(&self.places[self.start(sender)]);
-        burst.add(line);
-        burst.add(line.next());
+        line.prefetch();
+        line.next().prefetch();
     }
 
     /// It rises with the hash, so a rebuild writes in order.
