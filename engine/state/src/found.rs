@@ -35,7 +35,7 @@ pub struct Found {
     pub(crate) hints: Hints,
     /// A bit for each hint that a read has used.
     hints_used: u8,
-    reads: Vec<RowPlace>,
+    reads: Vec<(RowPlace, KeyHash)>,
     /// They outlive the transaction, since a sweep may go on in the next.
     cursors: [Cursor; CURSORS],
 }
@@ -76,7 +76,7 @@ impl Cursor {
 impl Found {
     /// The first few rows that were read and had no hint.
     #[inline]
-    pub fn unhinted_reads(&self) -> &[RowPlace] {
+    pub fn unhinted_reads(&self) -> &[(RowPlace, KeyHash)] {
         &self.reads
     }
 
@@ -106,15 +106,19 @@ impl Found {
                 return Some(row);
             }
         }
+        let hash = table.hash(key);
         let row = match cursor.sweep_to(table, key) {
             Some(row) => row,
-            None => cursor.search(table, key, table.hash(key))?,
+            None => cursor.search(table, key, hash)?,
         };
         if self.reads.len() < READS_NOTED_MAX {
-            self.reads.push(RowPlace {
-                table: id,
-                slot: cursor.slot,
-            });
+            self.reads.push((
+                RowPlace {
+                    table: id,
+                    slot: cursor.slot,
+                },
+                hash,
+            ));
         }
         Some(row)
     }

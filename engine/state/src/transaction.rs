@@ -261,7 +261,10 @@ impl Transaction<'_> {
         pending.touch(table, key, old, Some(row), self.undo)?;
         pending.write(table, |table| match slot {
             Some(slot) => table.replace(slot, row, changed),
-            None => _ = table.insert(row),
+            None => {
+                table.insert(row);
+                table.prefetch_next_key(key);
+            }
         });
         Ok(())
     }

@@ -21,7 +21,7 @@ use fills::Fills;
 use lengths::Lengths;
 use std::ops::Bound;
 use worldkeep_schema::{
-    ColumnMask, DecodeError, IndexDef, IndexKind, Reader, RowLayout, TableDef, write_bytes,
+    Codec, ColumnMask, DecodeError, IndexDef, IndexKind, Reader, RowLayout, TableDef, write_bytes,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -176,6 +176,15 @@ impl Table {
     #[inline]
     pub fn index_line(&self, hash: KeyHash) -> CacheLine {
         self.by_key.line(hash)
+    }
+
+    /// New rows mostly take their keys from a counter, so the next insert can be foreseen.
+    pub fn prefetch_next_key(&mut self, key: &[u8]) {
+        if let Ok(number) = u64::from_bytes(key) {
+            self.scratch.clear();
+            number.wrapping_add(1).encode(&mut self.scratch);
+            self.index_line(self.hash(&self.scratch)).prefetch();
+        }
     }
 
     /// The first row whose key has this hash. It reads only the index.

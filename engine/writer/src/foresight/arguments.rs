@@ -78,10 +78,10 @@ impl Habit {
         self.runs_until_lesson = RUNS_PER_LESSON;
         for_each_value(world, call, |path, _| self.keys.retain(|key| key.0 != path));
         for_each_value(world, call, |path, value| {
-            for read in transaction.found().unhinted_reads() {
+            for &(read, hash) in transaction.found().unhinted_reads() {
                 let (key, table) = ((path, read.table), world.table(read.table));
-                let is_named =
-                    table.is_some_and(|table| table.row_with_key(read.slot, value).is_some());
+                // By the hash, since the call may have deleted the row.
+                let is_named = table.is_some_and(|table| table.hash(value) == hash);
                 if is_named && self.keys.len() < KEYS_MAX && !self.keys.contains(&key) {
                     self.keys.push(key);
                 }

@@ -48,7 +48,7 @@ impl Trails {
         found: &Found,
         is_named: impl Fn(TableId) -> bool,
     ) {
-        let reads = found.unhinted_reads().iter().copied();
+        let reads = found.unhinted_reads().iter().map(|&(place, _)| place);
         let mut new = reads.filter(|place| !is_named(place.table)).peekable();
         if new.peek().is_some() {
             self.set(
