@@ -14,16 +14,21 @@ const BUFFER_BYTES: usize = 4 << 20;
 /// their connection ID. Whatever else comes goes to any.
 pub fn listen_for_datagrams(address: SocketAddr, count: usize) -> io::Result<Vec<UdpSocket>> {
     let bind = |_| {
-        let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
-        socket.set_reuse_port(true)?;
-        socket.set_nonblocking(true)?;
-        socket.set_recv_buffer_size(BUFFER_BYTES)?;
-        socket.set_send_buffer_size(BUFFER_BYTES)?;
-        socket.bind(&address.into())?;
+        let socket = bind_shared(address, BUFFER_BYTES)?;
         choose_by_first_bytes(&socket, count as u32)?;
         Ok(UdpSocket::from_std(socket.into()))
     };
     (0..2 * count).map(bind).collect()
+}
+
+pub(crate) fn bind_shared(address: SocketAddr, receive_bytes: usize) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+    socket.set_reuse_port(true)?;
+    socket.set_nonblocking(true)?;
+    socket.set_recv_buffer_size(receive_bytes)?;
+    socket.set_send_buffer_size(BUFFER_BYTES)?;
+    socket.bind(&address.into())?;
+    Ok(socket)
 }
 
 #[cfg(target_os = "linux")]

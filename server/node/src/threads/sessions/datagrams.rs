@@ -9,7 +9,7 @@ use bytes::Buf;
 use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
 use worldkeep_auth::random_bytes;
-use worldkeep_net::{Scratch, Wire, XdpSender, websocket};
+use worldkeep_net::{Scratch, UdpSender, Wire, XdpSender, websocket};
 use worldkeep_schema::{Codec, Moment};
 use worldkeep_transport::datagram::{Carriers, DATAGRAM_BYTES_MAX, KEYS_MARK, Keys, Path, PathId};
 
@@ -54,6 +54,7 @@ pub(crate) struct Ports {
 pub(super) struct Datagrams {
     counts: Arc<DatagramCounts>,
     ports: Ports,
+    sender: UdpSender,
     thread: u8,
     pub is_readable: bool,
     /// Whether the packet budget has room for copies that leave alone.
@@ -85,6 +86,7 @@ impl Datagrams {
         registry.register(&mut ports.socket, TOKEN, Interest::READABLE)?;
         Ok(Self {
             counts,
+            sender: UdpSender::open(ports.socket.local_addr()?)?,
             ports,
             thread: thread as u8,
             is_readable: false,
@@ -150,6 +152,7 @@ impl Datagrams {
 
     /// Sends the datagrams that wait for others to join them.
     pub fn flush(&mut self) {
+        self.sender.flush();
         self.ports.xdp.iter_mut().for_each(XdpSender::flush);
     }
 
@@ -227,8 +230,7 @@ impl Carriers<Peer> for Output<'_> {
         let (datagram, ports) = (&self.datagrams.outgoing, &mut self.datagrams.ports);
         match (to, &mut ports.xdp) {
             (Peer::Udp(SocketAddr::V4(address)), Some(xdp)) => xdp.send(datagram, address),
-            // A datagram that the kernel refuses is one more that is lost.
-            (Peer::Udp(address), _) => _ = ports.socket.send_to(datagram, address),
+            (Peer::Udp(address), _) => self.datagrams.sender.send(datagram, address),
             (Peer::Tunnel(tunnel), _) => ports.tunnels.send(tunnel, datagram),
         }
     }
