@@ -282,7 +282,7 @@ fn a_clean_link_costs_one_packet_a_frame_and_few_acknowledgements() {
         "{}",
         node.datagrams_sent
     );
-    assert!(client.datagrams_sent < 1000, "{}", client.datagrams_sent);
+    assert!(client.datagrams_sent < 600, "{}", client.datagrams_sent);
     assert!(node.reliable_sent < 10);
     assert_eq!(rig.wait_at(CLIENT, 1000), GOOD.delay_ms);
 }
@@ -368,6 +368,46 @@ fn the_websocket_takes_over_while_datagrams_fail_in_either_direction() {
         assert_eq!(rig.uses_datagrams(), [true; 2]);
         rig.assert_all_arrives();
         assert!(rig.wait_at(CLIENT, 1000).max(rig.wait_at(NODE, 1000)) < 900);
+    }
+}
+
+#[test]
+fn a_near_client_sends_little_but_each_call_twice() {
+    let mut rig = Rig::new(
+        Link {
+            delay_ms: 1,
+            ..GOOD
+        },
+        1,
+    );
+    rig.play(100);
+    // No frame answers a call here, so one in two is sent a third time.
+    let (packets, calls) = (rig.ends[CLIENT].datagrams_sent, rig.ends[CLIENT].sent.len());
+    assert!(packets < calls * 5 / 2 + 70, "{packets} for {calls}");
+}
+
+#[test]
+fn a_link_that_was_long_clean_is_given_up_as_soon_as_any() {
+    for seed in 0..20 {
+        let mut rig = Rig::new(GOOD, seed);
+        rig.play_ms(20_000 + 50 * seed);
+        rig.link.loss = [[1.0, 1.0], [0.0, 1.0]][seed as usize % 2];
+        rig.play(2);
+        rig.assert_all_arrives();
+        assert!(rig.wait_at(CLIENT, 1000) < 700, "seed {seed}");
+    }
+}
+
+#[test]
+fn the_last_frame_before_a_pause_is_repaired_without_waiting_for_the_next() {
+    for seed in 0..20 {
+        let mut rig = Rig::new(GOOD, seed);
+        rig.play_ms(20_000 + 50 * seed);
+        rig.link.loss = [0.0, 1.0];
+        rig.send(NODE, 20);
+        rig.link = GOOD;
+        rig.assert_all_arrives();
+        assert!(rig.wait_at(CLIENT, 1000) < 260, "seed {seed}");
     }
 }
 

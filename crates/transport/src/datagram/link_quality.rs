@@ -56,6 +56,7 @@ pub(crate) struct LinkQuality {
     /// The number of the last packet to have copies, and how many.
     copied_until: u64,
     copies: u8,
+    has_lost: bool,
 }
 
 impl LinkQuality {
@@ -77,6 +78,7 @@ impl LinkQuality {
             packets_sent: 0,
             copied_until: COPIED_AT_FIRST,
             copies: 1,
+            has_lost: false,
         }
     }
 
@@ -106,6 +108,14 @@ impl LinkQuality {
     #[inline]
     pub fn is_pausing(&self) -> bool {
         self.is_pausing
+    }
+
+    /// Whether it has lost or queued packets of late.
+    #[inline]
+    pub fn is_troubled(&self, packets_sent: u64) -> bool {
+        self.has_lost && packets_sent < self.copied_until
+            || self.queued_since.is_some()
+            || self.is_pausing
     }
 
     #[inline]
@@ -185,7 +195,7 @@ impl LinkQuality {
         self.loss =
             (self.loss * (1.0 - sent as f32 / span).max(0.0) + f32::from(lost) / span).min(1.0);
         if lost > 0 {
-            self.copied_until = packets_sent + COPIED_AFTER_LOSS;
+            (self.copied_until, self.has_lost) = (packets_sent + COPIED_AFTER_LOSS, true);
         }
         // A piece that loses every copy holds up all behind it for a round trip.
         let (loss, held_up) = (

@@ -157,6 +157,10 @@ impl Outgoing {
         self.flights.front().map(|flight| flight.sent_at)
     }
 
+    pub fn newest_flight(&self) -> Option<Moment> {
+        self.flights.back().map(|flight| flight.sent_at)
+    }
+
     /// Where to cut what the datagrams under way hold, between messages, so that only a piece with a
     /// single message has more than `bytes_max`.
     pub fn cuts(&self, bytes_max: u64) -> Vec<u64> {

@@ -68,6 +68,10 @@ struct Sending {
     held_up_at: Moment,
     /// When it was last asked for an acknowledgement.
     asked_at: Moment,
+    /// When the last one came.
+    answered_at: Moment,
+    /// Whether it has told of a gap or of silence, and of no progress since.
+    is_missing_pieces: bool,
     /// The gaps that it has reported and that are still to be filled.
     gaps: Vec<Range<u64>>,
     /// Gaps before this position were filled at that time.
@@ -78,12 +82,21 @@ struct Sending {
 struct Acks {
     /// When one must leave, if there is news.
     due: Option<Moment>,
+    /// When one leaves if no further piece comes.
+    pause_at: Option<Moment>,
     sent_at: Moment,
     position: u64,
     /// Since when the stream has had a gap.
     gap_since: Option<Moment>,
     /// The timed packet to answer: the low bits of its number, and when it came.
     timed: Option<(u16, Moment)>,
+}
+
+impl Acks {
+    #[inline]
+    fn next(&self) -> Option<Moment> {
+        (self.due).map(|due| self.pause_at.map_or(due, |pause| pause.min(due)))
+    }
 }
 
 impl<A: Copy + Eq> Path<A> {

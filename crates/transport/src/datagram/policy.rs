@@ -6,9 +6,11 @@ pub(crate) const fn millis(count: u64) -> Duration {
     Duration::from_millis(count)
 }
 
-/// Acknowledgements that have no packet to ride in are this far apart.
+/// The last piece before a pause is acknowledged within this time, and on a troubled link any piece.
 pub(crate) const ACK_PERIOD: Duration = millis(200);
-/// How long the first after a quiet spell waits for such a packet.
+/// What counts as a pause. The rest of the period is for a client that polls once in a frame.
+pub(crate) const PAUSE: Duration = millis(150);
+/// How long the first acknowledgement after a quiet spell waits for a packet to ride in.
 pub(crate) const ACK_WAIT: Duration = millis(25);
 
 pub(crate) const COPIES_MAX: u8 = 3;
@@ -24,6 +26,8 @@ pub(crate) struct Policy {
     pub copy_delays: [&'static [Duration]; COPIES_MAX as usize],
     /// Whether all copies are sent, as planned, even though no loss has been seen.
     pub always_copies: bool,
+    /// While pieces keep coming, acknowledgements that have no packet to ride in are this far apart.
+    pub ack_period: Duration,
 }
 
 pub(crate) const TO_CLIENT: Policy = Policy {
@@ -35,6 +39,7 @@ pub(crate) const TO_CLIENT: Policy = Policy {
         &[millis(12), millis(30), millis(60)],
     ],
     always_copies: false,
+    ack_period: millis(1000),
 };
 
 /// A player calls too seldom for loss to be measured first, and a lost call is late for everyone
@@ -45,4 +50,5 @@ pub(crate) const TO_NODE: Policy = Policy {
     message_bytes_max: 4 << 10,
     copy_delays: [&[], &[], &[millis(0), millis(12), millis(60)]],
     always_copies: true,
+    ack_period: ACK_PERIOD,
 };

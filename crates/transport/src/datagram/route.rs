@@ -44,10 +44,12 @@ impl Prober {
         self.due
     }
 
-    pub fn probed(&mut self, now: Moment) {
+    /// Returns whether it is the first since the last answer.
+    pub fn probed(&mut self, now: Moment) -> bool {
         self.only_probe = (self.gap == PROBE_GAP_FIRST).then_some(now);
         self.due = now + self.gap;
         self.gap = (2 * self.gap).min(PROBE_GAP_MAX);
+        self.only_probe.is_some()
     }
 
     /// Returns the round trip, if it can be told.

@@ -57,6 +57,8 @@ namespace Worldkeep
         /// <summary>Gaps before this position were filled at that time.</summary>
         private (long Until, double At) repaired;
         private (double Due, double SentAt, long Position, double GapSince) acks = (Never, 0, 0, Never);
+        /// <summary>When an acknowledgement leaves if no further piece comes.</summary>
+        private double pauseAt = Never;
         /// <summary>The timed packet to answer.</summary>
         private (ushort Number, double At)? timed;
         /// <summary>`OnlyAt` is set if just one has left since the last answer, and so can be timed.</summary>
@@ -82,7 +84,7 @@ namespace Worldkeep
         /// <summary>When `Poll` has more to do. It may be in the past.</summary>
         public double NextWake => response != null || mustRelaunch || (UsesDatagrams && gaps.Count > 0) ? 0 : Math.Min(
             Math.Min(Math.Min(probes.Due, acks.Due), Math.Max(outgoing.NextCopyDue, copiesAfter)),
-            Math.Min(Math.Min(QuestionDue, FailureDue), CheckDue));
+            Math.Min(Math.Min(QuestionDue, FailureDue), Math.Min(CheckDue, pauseAt)));
 
         /// <summary>Whether some bytes that only the WebSocket has are not known to have arrived.</summary>
         private bool AwaitsWebSocket => outgoing.Acknowledged < outgoing.KeptFrom;
@@ -114,7 +116,7 @@ namespace Worldkeep
                 outgoing.Push(message, count);
                 Launch(now, start);
                 if (isBusy) copiesAfter = now + BusyGap;
-                if (now - lastReliableAt > ReliableIdleMax) ResendReliably(now, 0, 0);
+                if (now - lastReliableAt > ReliableIdleMax) ResendReliably(now, outgoing.KeptFrom, outgoing.End);
                 return;
             }
             if (isSmall && !fits && outgoing.OldestFlight < Never) reliableUntil = now + ReliableAfterFullWindow;
@@ -152,7 +154,8 @@ namespace Worldkeep
                 askedAt = now;
                 SendPiece(now, Math.Max(outgoing.KeptFrom, outgoing.End - PieceBytesMax), outgoing.End, Parts.WantsAck);
             }
-            if (acks.Due > now) return;
+            if (Math.Min(acks.Due, pauseAt) > now) return;
+            pauseAt = Never;
             if (now - heardAt < AcksEndAfter) SendPacket(StartPacket(now, 0));
             else (acks.Due, acks.Position) = (Never, incoming.Position);
         }
@@ -222,10 +225,11 @@ namespace Worldkeep
             var (positionBefore, islandsBefore) = (incoming.Position, incoming.Islands.Count);
             incoming.Take(position, piece);
             acks.GapSince = incoming.Islands.Count > 0 ? Math.Min(acks.GapSince, now) : Never;
+            if (incoming.Position > positionBefore) pauseAt = now + Pause;
             bool hasMuch = incoming.Position - acks.Position >= WindowToClient / 4;
             if (incoming.Islands.Count > islandsBefore || hasMuch) acks.Due = Math.Min(acks.Due, now);
             else if (incoming.Position > positionBefore)
-                acks.Due = Math.Min(acks.Due, Math.Max(acks.SentAt + AckPeriod, now + AckWait));
+                acks.Due = Math.Min(acks.Due, Math.Max(acks.SentAt + ClientAckPeriod, now + AckWait));
         }
 
         private void TendRoute(double now)
@@ -241,6 +245,8 @@ namespace Worldkeep
             {
                 probes = (now + probes.Gap, Math.Min(2 * probes.Gap, ProbeGapMax),
                     probes.Gap == ProbeGapFirst ? now : (double?)null);
+                // An empty piece tells the node of the silence before it misses an acknowledgement.
+                if (probes.OnlyAt != null && heardAt > -Never) ResendReliably(now, 0, 0);
                 // Its size proves that full packets pass.
                 for (StartPacket(now, Parts.Probe); packet.Length < DatagramBytesMax - Cipher.TagBytes;) packet.Byte(0);
                 SendPacket(packet);
@@ -330,7 +336,7 @@ namespace Worldkeep
                 packet.Count(at == 0 ? 0 : islands[at - 1].End - position).Count(islands[at].Start - position);
             if (hasTiming) packet.Count(timed.Value.Number).Count((long)(now - timed.Value.At));
             timed = null;
-            (acks.SentAt, acks.Position) = (now, position);
+            (acks.SentAt, acks.Position, pauseAt) = (now, position, Never);
             acks.Due = gapCount == 0 ? Never : now + (now - acks.GapSince < GapAgeMax ? AckWait : AckPeriod);
             return packet;
         }

@@ -17,8 +17,12 @@ namespace Worldkeep
         /// <summary>Messages that are closer together take each other's copies along.</summary>
         public const double BusyGap = 5;
 
-        /// <summary>Acknowledgements that have no packet to ride in are this far apart.</summary>
+        /// <summary>A node acknowledges within this time.</summary>
         public const double AckPeriod = 200;
+        /// <summary>A client does so when no piece has come for this long.</summary>
+        public const double Pause = 150;
+        /// <summary>Until then, its acknowledgements that have no packet to ride in are this far apart.</summary>
+        public const double ClientAckPeriod = 1000;
         /// <summary>How long the first after a quiet spell waits for such a packet.</summary>
         public const double AckWait = 25;
         /// <summary>A gap is reported every `AckWait`, until it is this old.</summary>

@@ -60,6 +60,8 @@ export class Path {
   /** Gaps before this position were filled at that time. */
   private repaired = { until: 0, at: 0 };
   private readonly acks = { due: Infinity, sentAt: 0, position: 0, gapSince: Infinity };
+  /** When an acknowledgement leaves if no further piece comes. */
+  private pauseAt = Infinity;
   /** The timed packet to answer. */
   private timed: { number: number; at: number } | null = null;
   /** `onlyAt` is set if just one has left since the last answer, and so can be timed. */
@@ -92,7 +94,7 @@ export class Path {
       return 0;
     const copy = Math.max(this.outgoing.nextCopyDue, this.copiesAfter);
     const { probes, acks, questionDue, failureDue, checkDue } = this;
-    return Math.min(probes.due, copy, acks.due, questionDue, failureDue, checkDue);
+    return Math.min(probes.due, copy, acks.due, this.pauseAt, questionDue, failureDue, checkDue);
   }
 
   /** There is a new carrier for datagrams, so the probes start over. */
@@ -115,7 +117,7 @@ export class Path {
     if (this.usesDatagrams && isSmall && fits && now >= this.reliableUntil) {
       this.launch(now, outgoing.push(bytes));
       if (isBusy) this.copiesAfter = now + policy.BUSY_GAP;
-      if (now - this.lastReliableAt > policy.RELIABLE_IDLE_MAX) this.resendReliably(now, [0, 0]);
+      if (now - this.lastReliableAt > policy.RELIABLE_IDLE_MAX) this.resendReliably(now, this.kept);
       return;
     }
     if (isSmall && !fits && outgoing.oldestFlight < Infinity) {
@@ -155,7 +157,8 @@ export class Path {
       const [start, end] = this.kept;
       this.sendPiece(now, [Math.max(start, end - policy.PIECE_BYTES_MAX), end], true);
     }
-    if (this.acks.due > now) return;
+    if (Math.min(this.acks.due, this.pauseAt) > now) return;
+    this.pauseAt = Infinity;
     if (now - this.heardAt < policy.ACKS_END_AFTER) this.sendPacket(now, {});
     else [this.acks.due, this.acks.position] = [Infinity, this.incoming.position];
   }
@@ -248,11 +251,12 @@ export class Path {
     const messages = incoming.take(piece);
     const { position, islands } = incoming;
     acks.gapSince = islands.length > 0 ? Math.min(acks.gapSince, now) : Infinity;
+    if (position > positionBefore) this.pauseAt = now + policy.PAUSE;
     const hasMuch = position - acks.position >= policy.TO_CLIENT.windowBytes / 4;
     if (islands.length > islandsBefore || hasMuch) {
       acks.due = Math.min(acks.due, now);
     } else if (position > positionBefore) {
-      const due = Math.max(acks.sentAt + policy.ACK_PERIOD, now + policy.ACK_WAIT);
+      const due = Math.max(acks.sentAt + policy.CLIENT_ACK_PERIOD, now + policy.ACK_WAIT);
       acks.due = Math.min(acks.due, due);
     }
     return messages;
@@ -268,6 +272,8 @@ export class Path {
       probes.onlyAt = probes.gap === policy.PROBE_GAP_FIRST ? now : null;
       probes.due = now + probes.gap;
       probes.gap = Math.min(2 * probes.gap, policy.PROBE_GAP_MAX);
+      // An empty piece tells the node of the silence before it misses an acknowledgement.
+      if (probes.onlyAt !== null && this.heardAt > -Infinity) this.resendReliably(now, [0, 0]);
       this.sendPacket(now, { isProbe: true });
     }
   }
@@ -341,7 +347,7 @@ export class Path {
     if (timed && now - timed.at <= 0xffff)
       packet.timing = [timed.number, Math.floor(now - timed.at)];
     this.timed = null;
-    [acks.sentAt, acks.position] = [now, position];
+    [acks.sentAt, acks.position, this.pauseAt] = [now, position, Infinity];
     const period = now - acks.gapSince < policy.GAP_AGE_MAX ? policy.ACK_WAIT : policy.ACK_PERIOD;
     acks.due = gaps.length > 0 ? now + period : Infinity;
     const bytesMin = packet.isProbe ? policy.DATAGRAM_BYTES_MAX : 0;

@@ -15,8 +15,12 @@ export const COPY_DELAYS = [0, 12, 60];
 /** Messages that are closer together take each other's copies along. */
 export const BUSY_GAP = 5;
 
-/** Acknowledgements that have no packet to ride in are this far apart. */
+/** A node acknowledges within this time. */
 export const ACK_PERIOD = 200;
+/** A client does so when no piece has come for this long. */
+export const PAUSE = 150;
+/** Until then, its acknowledgements that have no packet to ride in are this far apart. */
+export const CLIENT_ACK_PERIOD = 1000;
 /** How long the first after a quiet spell waits for such a packet. */
 export const ACK_WAIT = 25;
 /** A gap is reported every `ACK_WAIT`, until it is this old. */

@@ -4,7 +4,7 @@ use super::{End, Path, header_bytes};
 use crate::datagram::DATAGRAM_BYTES_MAX;
 use crate::datagram::incoming::Violation;
 use crate::datagram::packet::{Ack, Packet, read_piece};
-use crate::datagram::policy::{ACK_PERIOD, ACK_WAIT};
+use crate::datagram::policy::{ACK_WAIT, PAUSE};
 use worldkeep_schema::{Moment, Reader};
 
 impl<A: Copy + Eq> Path<A> {
@@ -20,6 +20,7 @@ impl<A: Copy + Eq> Path<A> {
             return Err(Violation::Gap);
         }
         self.heard_websocket();
+        self.sending.is_missing_pieces |= piece.1.is_empty();
         self.take_piece(now, piece, deliver)
     }
 
@@ -117,6 +118,7 @@ impl<A: Copy + Eq> Path<A> {
         if ack.position > self.outgoing.end() {
             return Err(Violation::FalseAck);
         }
+        let has_advanced = ack.position > self.outgoing.acknowledged();
         self.outgoing.acknowledge(ack.position);
         self.note_answer();
         if !is_newest {
@@ -128,8 +130,12 @@ impl<A: Copy + Eq> Path<A> {
         if ack.position < kept.start {
             self.sending.held_up_at = now;
         }
-        self.sending.gaps.clear();
-        self.sending.gaps.extend(ack.gaps());
+        let sending = &mut self.sending;
+        sending.gaps.clear();
+        sending.gaps.extend(ack.gaps());
+        sending.answered_at = now;
+        sending.is_missing_pieces =
+            !sending.gaps.is_empty() || sending.is_missing_pieces && !has_advanced;
         Ok(())
     }
 
@@ -144,12 +150,15 @@ impl<A: Copy + Eq> Path<A> {
         let before = (self.incoming.position(), self.incoming.islands());
         self.incoming.take(piece, policy, deliver)?;
         let (position, islands) = (self.incoming.position(), self.incoming.islands());
+        if position > before.0 && self.is_client() {
+            self.acks.pause_at = Some(now + PAUSE);
+        }
         let acks = &mut self.acks;
         acks.gap_since = (islands > 0).then(|| acks.gap_since.unwrap_or(now));
         let due = if islands > before.1 || position - acks.position >= policy.window_bytes / 4 {
             now
         } else if position > before.0 {
-            (acks.sent_at + ACK_PERIOD).max(now + ACK_WAIT)
+            (acks.sent_at + policy.ack_period).max(now + ACK_WAIT)
         } else {
             return Ok(());
         };

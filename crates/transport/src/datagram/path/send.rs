@@ -48,7 +48,12 @@ impl<A: Copy + Eq> Path<A> {
                     self.sending.copies_after = now + BUSY_GAP;
                 }
                 if now.since(self.sending.last_reliable_at) > RELIABLE_IDLE_MAX {
-                    self.send_piece_reliably(now, 0..0, carriers);
+                    // From a client, an empty piece would say that it hears no datagrams.
+                    let range = match self.is_client() {
+                        true => self.outgoing.kept(),
+                        false => 0..0,
+                    };
+                    self.send_piece_reliably(now, range, carriers);
                 }
             }
             _ => {
@@ -106,10 +111,13 @@ impl<A: Copy + Eq> Path<A> {
                 self.send_piece(now, tail, true, to, carriers);
             }
         }
-        if self.acks.due.is_some_and(|due| due <= now) {
+        if self.acks.next().is_some_and(|due| due <= now) {
             match self.ack_address(now) {
                 Some(to) => self.send_packet(now, Packet::default(), None, to, carriers),
-                None => (self.acks.due, self.acks.position) = (None, self.incoming.position()),
+                None => {
+                    (self.acks.due, self.acks.pause_at) = (None, None);
+                    self.acks.position = self.incoming.position();
+                }
             }
         }
     }
@@ -135,7 +143,7 @@ impl<A: Copy + Eq> Path<A> {
         [
             probe,
             copy,
-            self.acks.due,
+            self.acks.next(),
             self.question_due(),
             self.failure_due(),
             self.check_due(),
@@ -169,7 +177,10 @@ impl<A: Copy + Eq> Path<A> {
                         );
                     }
                 } else if is_probe {
-                    prober.probed(now);
+                    // The node would not miss an acknowledgement for a while yet.
+                    if prober.probed(now) && prober.heard_at.is_some() {
+                        self.send_piece_reliably(now, 0..0, carriers);
+                    }
                     self.send_packet(
                         now,
                         Packet {
@@ -216,7 +227,13 @@ impl<A: Copy + Eq> Path<A> {
     /// Since when an acknowledgement has been owed.
     #[inline]
     fn unanswered_since(&self) -> Option<Moment> {
-        Some(self.outgoing.oldest_flight()?.max(self.sending.held_up_at) + ACK_PERIOD)
+        let period = match self.sending.is_missing_pieces {
+            true => ACK_PERIOD,
+            false => self.policies().0.ack_period,
+        };
+        let oldest = self.outgoing.oldest_flight()?.max(self.sending.held_up_at);
+        let newest = self.outgoing.newest_flight()?.max(oldest);
+        Some((oldest + period).min(newest + ACK_PERIOD))
     }
 
     /// When to send the stream's end again and ask what has come.
@@ -270,8 +287,21 @@ impl<A: Copy + Eq> Path<A> {
             let with_copies = self
                 .outgoing
                 .launch(now, piece, (policy, copies), PIECE_BYTES_MAX);
-            self.send_piece(now, with_copies, false, to, carriers);
+            let wants_ack = self.asks_early(now);
+            self.send_piece(now, with_copies, wants_ack, to, carriers);
         }
+    }
+
+    /// A node follows a link that loses or queues more closely than its client would tell unasked.
+    #[inline]
+    fn asks_early(&mut self, now: Moment) -> bool {
+        let asks = !self.is_client()
+            && self.quality.is_troubled(self.sealer.packets_sealed())
+            && now.since(self.sending.asked_at.max(self.sending.answered_at)) >= ACK_PERIOD;
+        if asks {
+            self.sending.asked_at = now;
+        }
+        asks
     }
 
     /// Fills the gaps that the peer has reported, but each at most once in a round trip.
@@ -393,7 +423,7 @@ impl<A: Copy + Eq> Path<A> {
             let held_ms = |since| u16::try_from(now.since(since).as_millis()).ok();
             packet.timing =
                 (acks.timed.take()).and_then(|(number, since)| Some((number, held_ms(since)?)));
-            (acks.sent_at, acks.position) = (now, position);
+            (acks.sent_at, acks.position, acks.pause_at) = (now, position, None);
             acks.due = acks
                 .gap_since
                 .map(|since| match now.since(since) < GAP_AGE_MAX {
