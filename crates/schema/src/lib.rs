@@ -8,6 +8,7 @@ extern crate self as worldkeep_schema;
 
 mod allowance;
 mod attributes;
+mod cache_line;
 mod codec;
 mod definition;
 mod ids;
@@ -29,6 +30,8 @@ mod widening;
 pub use allowance::Allowance;
 #[doc(hidden)]
 pub use attributes::Attributes;
+#[doc(hidden)]
+pub use cache_line::{Burst, CacheLine};
 pub use codec::{Codec, write_bytes, write_varint};
 pub use definition::{
     Access, CallDef, IndexDef, IndexKind, Schema, TableDef, TableKind, Visibility,

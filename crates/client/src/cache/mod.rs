@@ -23,6 +23,10 @@ use worldkeep_protocol::TableShape;
 use worldkeep_protocol::ops::{self, Item};
 use worldkeep_schema::{Codec, Offset, Reader, Row, TableId, limits};
 
+/// A table is worth fetching ahead if one frame in this many changes it.
+const HEAT_OF_CHANGE: u8 = 4;
+const HEAT_MAX: u8 = 16;
+
 #[derive(Default)]
 pub struct Cache {
     /// Sorted by id.
@@ -32,6 +36,8 @@ pub struct Cache {
 
 struct Entry {
     id: TableId,
+    /// Rises with each change, and falls each time that the rows are fetched ahead.
+    heat: u8,
     store: Box<dyn AnyStore>,
 }
 
@@ -64,6 +70,23 @@ impl Cache {
         self.tables.iter().map(|entry| entry.store.len()).sum()
     }
 
+    /// Step 0 names the list of tables, 1 the tables that change often, and 2 their rows.
+    #[cfg(feature = "net")]
+    #[inline]
+    pub(crate) fn prefetch(&mut self, step: usize, burst: &mut worldkeep_schema::Burst) {
+        if step == 0 {
+            return burst.add_whole(&self.tables[..]);
+        }
+        for entry in self.tables.iter_mut().filter(|entry| entry.heat > 0) {
+            if step == 1 {
+                burst.add_whole(&*entry.store);
+            } else {
+                entry.heat -= 1;
+                entry.store.prefetch_rows(burst);
+            }
+        }
+    }
+
     fn stores(&self) -> impl Iterator<Item = &dyn Any> {
         self.tables.iter().map(|entry| &*entry.store as &dyn Any)
     }
@@ -91,7 +114,8 @@ impl Cache {
         let Ok(at) = self.tables.binary_search_by_key(&table, |entry| entry.id) else {
             return Err(Reason::Protocol(format!("table {table} has no shape")));
         };
-        let store = &mut self.tables[at].store;
+        let Entry { heat, store, .. } = &mut self.tables[at];
+        *heat = HEAT_MAX.min(*heat + HEAT_OF_CHANGE);
         catch_unwind(AssertUnwindSafe(|| store.apply(operation, body, changes)))
             .unwrap_or_else(|panic| Err(panicked(store.encoded_shape(), &*panic)))?;
         Ok(true)
@@ -126,7 +150,7 @@ impl Cache {
             if reset || !self.tables.iter().any(|entry| entry.has_shape(shape)) {
                 check_shape(shape)?;
                 let (id, store) = (shape.table, types.bind(shape)?);
-                fresh.push(Entry { id, store });
+                fresh.push(Entry { id, heat: 0, store });
             }
         }
         let fresh_ids: Vec<_> = fresh.iter().map(|entry| entry.id).collect();

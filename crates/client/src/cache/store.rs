@@ -10,7 +10,10 @@ use std::any::Any;
 use std::collections::HashMap;
 use std::hash::{BuildHasher, Hash};
 use worldkeep_protocol::TableShape;
-use worldkeep_schema::{Codec, Reader};
+use worldkeep_schema::{Burst, CacheLine, Codec, Reader};
+
+/// Of a larger table, too little of what is fetched ahead would be used.
+const PREFETCHED_BYTES_MAX: usize = 1600;
 
 /// Turns the bytes of one shape into rows.
 pub(super) trait Binding: 'static {
@@ -59,6 +62,8 @@ pub(super) trait AnyStore: Any + Send {
     fn name(&self) -> &str;
     fn len(&self) -> usize;
     fn encoded_shape(&self) -> &[u8];
+    #[cfg_attr(not(feature = "net"), expect(dead_code))]
+    fn prefetch_rows(&self, burst: &mut Burst);
     /// On an error the rows are as they were.
     fn apply(
         &mut self,
@@ -76,6 +81,8 @@ pub(super) struct Store<B: Binding> {
     pub rows: HashTable<B::Row>,
     pub binding: B,
     list_hint: usize,
+    /// Where the hash table's rows end and its control bytes start. It is only ever a hint.
+    middle: usize,
     /// Only ever compared, and a tenth of the size of a decoded shape.
     encoded_shape: Box<[u8]>,
     /// `None` if the rows are exact.
@@ -95,6 +102,7 @@ impl<B: Binding> Store<B> {
             encodings: (!binding.is_exact()).then(|| Box::new(Encodings::new(shape))),
             binding,
             list_hint: 0,
+            middle: 0,
             encoded_shape: shape.to_bytes().into(),
         }
     }
@@ -126,7 +134,11 @@ impl<B: Binding> Store<B> {
             .rows
             .entry(hash(&key), matches, |row| hash(&B::key(row)))
         {
-            Entry::Vacant(vacant) => _ = vacant.insert(row),
+            Entry::Vacant(vacant) => {
+                let entry = vacant.insert(row);
+                let after = (entry.bucket_index() + 1) * size_of::<B::Row>();
+                self.middle = std::ptr::from_ref(entry.get()).addr() + after;
+            }
             Entry::Occupied(_) => return false,
         }
         true
@@ -199,6 +211,20 @@ impl<B: Binding<Row: Send> + Send> AnyStore for Store<B> {
 
     fn encoded_shape(&self) -> &[u8] {
         &self.encoded_shape
+    }
+
+    fn prefetch_rows(&self, burst: &mut Burst) {
+        let if_few = |bytes| {
+            if bytes <= PREFETCHED_BYTES_MAX {
+                bytes
+            } else {
+                0
+            }
+        };
+        let buckets = self.rows.num_buckets();
+        let row_bytes = if_few(buckets * size_of::<B::Row>());
+        let start = CacheLine::at(self.middle.saturating_sub(row_bytes));
+        burst.add_span(start, row_bytes + if_few(buckets));
     }
 
     fn apply(

@@ -9,6 +9,8 @@ mod frame;
 mod link_patience;
 mod message;
 mod panics;
+#[cfg(feature = "net")]
+mod prefetch;
 mod server_clock;
 mod uploads;
 

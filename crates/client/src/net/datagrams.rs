@@ -210,6 +210,7 @@ impl Datagrams {
 impl Udp {
     fn send(&mut self, datagram: &[u8]) {
         self.traffic.count_datagram(datagram.len(), &self.node);
+        self.traffic.packets_sent += 1;
         // A datagram that the kernel refuses is one more that is lost.
         _ = self.socket.send_to(datagram, self.node);
     }

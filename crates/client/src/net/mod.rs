@@ -7,6 +7,7 @@ mod link;
 mod pool;
 mod slot;
 mod socket;
+mod timers;
 mod tls;
 mod traffic;
 mod websocket;

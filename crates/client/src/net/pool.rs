@@ -6,20 +6,21 @@
 use super::endpoint::{Endpoint, Resolver};
 use super::slot::{Setup, Shared, Slot};
 use super::socket::UDP_TOKEN;
+use super::timers::Timers;
 use super::{Conditions, SocketOptions, Traffic};
 use crate::{Changes, Client, Error, Event};
 use mio::{Events, Poll, Token};
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 use worldkeep_protocol::CLIENT_SILENCE_MAX;
-use worldkeep_schema::{Moment, Timestamp};
+use worldkeep_schema::{Burst, Moment, Timestamp};
 
 const INPUT_BYTES: usize = 64 << 10;
 /// Few enough that `poll` returns within about a millisecond under load.
 const EVENTS_PER_POLL: usize = 128;
+const PREFETCHED_CLIENTS: usize = 16;
 const LOOK_UP_RECHECK: Duration = Duration::from_millis(2);
 const WAKER: Token = Token(usize::MAX);
 
@@ -46,9 +47,7 @@ pub struct Pool {
     free: Vec<usize>,
     /// Slots with work that no socket event will announce.
     queue: Vec<usize>,
-    /// An entry is not removed when a deadline moves later, which it does with every frame. It
-    /// fires early instead, and is then set again.
-    timers: BinaryHeap<Reverse<(Moment, usize)>>,
+    timers: Timers,
     started: Instant,
     /// The time for which the machine was suspended, which `Instant` leaves out on some systems.
     slept: Duration,
@@ -80,7 +79,7 @@ impl Pool {
             slots: Vec::new(),
             free: Vec::new(),
             queue: Vec::new(),
-            timers: BinaryHeap::new(),
+            timers: Timers::default(),
             started,
             slept: Duration::ZERO,
             wall: SystemTime::now(),
@@ -107,7 +106,7 @@ impl Pool {
             socket: None,
             reading: true,
             queued: false,
-            timer: None,
+            is_due: false,
             backlog: None,
             setup: Box::new(Setup {
                 options,
@@ -138,6 +137,7 @@ impl Pool {
         slot.socket
             .iter()
             .for_each(|socket| self.shared.past_traffic += socket.traffic());
+        self.timers.set(id.0, None);
         self.free.push(id.0);
     }
 
@@ -234,9 +234,9 @@ impl Pool {
             handled = true;
             handler(id, client, event);
         });
-        let timeout = match self.timers.peek() {
+        let timeout = match self.timers.next() {
             _ if handled || !self.queue.is_empty() => Duration::ZERO,
-            Some(Reverse((due, _))) => timeout.min(due.since(self.shared.now)),
+            Some(due) => timeout.min(due.since(self.shared.now)),
             None => timeout,
         };
         self.wait(timeout)?;
@@ -271,7 +271,13 @@ impl Pool {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
             _ => self.read_clock(),
         }
-        // Visiting every slot first lets the processor fetch them side by side.
+        let places = self.events.iter().map(|event| event.token().0 & !UDP_TOKEN);
+        let (slots, mut burst) = (places.filter_map(|at| self.slots.get(at)), Burst::default());
+        slots.clone().for_each(|slot| burst.add_whole(slot));
+        burst.fetch();
+        let sockets = slots.flatten().flat_map(|slot| &slot.socket);
+        sockets.for_each(|socket| socket.prefetch(&mut burst));
+        burst.fetch();
         for event in &self.events {
             let at = event.token().0 & !UDP_TOKEN;
             if let Some(Some(slot)) = self.slots.get_mut(at)
@@ -308,22 +314,32 @@ impl Pool {
     }
 
     fn fire_timers(&mut self) {
-        while let Some(&Reverse((due, at))) = self.timers.peek()
-            && due <= self.shared.now
-        {
-            self.timers.pop();
-            if let Some(slot) = &mut self.slots[at]
-                && slot.timer == Some(due)
-            {
-                slot.timer = None;
-                self.touch(ClientId(at));
+        while let Some(at) = self.timers.take_due(self.shared.now) {
+            self.touch(ClientId(at)).is_due = true;
+        }
+    }
+
+    /// The kernel's work pushes a client out of the cache between two of its frames. Each step
+    /// needs the last one's memory, so each is taken for all these clients before the next.
+    fn prefetch(&mut self, positions: Range<usize>) {
+        let (batch, mut burst) = (&self.queue[positions], Burst::default());
+        for step in 0..Client::PREFETCH_STEPS {
+            for &at in batch {
+                let Some(slot) = &mut self.slots[at] else {
+                    continue;
+                };
+                slot.client.prefetch(step, &mut burst);
             }
+            burst.fetch();
         }
     }
 
     fn serve_queue(&mut self, handler: &mut impl FnMut(ClientId, &mut Client, Event<'_>)) {
         let round = self.queue.len();
         for position in 0..round {
+            if position % PREFETCHED_CLIENTS == 0 && round > 1 {
+                self.prefetch(position..round.min(position + PREFETCHED_CLIENTS));
+            }
             let at = self.queue[position];
             self.serve(at, handler);
             if let Some(panic) = (self.slots[at].as_mut()).and_then(|slot| slot.client.take_panic())
@@ -365,11 +381,7 @@ impl Pool {
             None => (slot.setup.unresolved).map(|_| self.shared.now + LOOK_UP_RECHECK),
         };
         let wakes = [slot.client.next_wake(), arrival, own];
-        let wake = wakes.into_iter().flatten().min();
-        if let Some(wake) = wake.filter(|&wake| slot.timer.is_none_or(|timer| wake < timer)) {
-            slot.timer = Some(wake);
-            self.timers.push(Reverse((wake, at)));
-        }
+        self.timers.set(at, wakes.into_iter().flatten().min());
     }
 
     fn read_clock(&mut self) {

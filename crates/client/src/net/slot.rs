@@ -47,8 +47,8 @@ pub(super) struct Slot {
     pub reading: bool,
     /// Whether it is in the pool's list of slots to serve.
     pub queued: bool,
-    /// Its earliest entry among the pool's timers.
-    pub timer: Option<Moment>,
+    /// Whether its timer has put it in that list.
+    pub is_due: bool,
     pub backlog: Option<Box<Backlog>>,
     pub setup: Box<Setup>,
 }
@@ -99,7 +99,7 @@ impl Slot {
             self.fail(error, shared, handler);
         }
         // A client that makes no calls learns the round trip only so. Its timer is soon enough.
-        if self.timer.is_none()
+        if std::mem::take(&mut self.is_due)
             && let Some(round_trip) = self.socket.as_ref().and_then(|socket| socket.round_trip())
         {
             self.client.measured_round_trip(round_trip);

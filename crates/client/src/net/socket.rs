@@ -9,7 +9,7 @@ use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use socket2::{Domain, SockRef, Type};
 use tungstenite::protocol::frame::coding::{Control, Data, OpCode};
-use worldkeep_schema::Moment;
+use worldkeep_schema::{Burst, Moment};
 
 use super::datagrams::{Datagrams, Turn};
 use super::endpoint::Endpoint;
@@ -125,6 +125,13 @@ impl Socket {
 
     pub fn set_receive_buffer(&self, bytes: usize) -> io::Result<()> {
         SockRef::from(&self.tcp).set_recv_buffer_size(bytes)
+    }
+
+    #[inline]
+    pub fn prefetch(&self, burst: &mut Burst) {
+        if let Some(datagrams) = self.datagrams.as_deref() {
+            burst.add_whole(datagrams);
+        }
     }
 
     pub fn traffic(&self) -> Traffic {

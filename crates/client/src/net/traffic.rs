@@ -13,12 +13,15 @@ const UDP_HEADER_BYTES: u64 = 8;
 pub struct Traffic {
     pub bytes: u64,
     pub packets: u64,
+    /// The part of `packets` that went to the nodes.
+    pub packets_sent: u64,
 }
 
 impl AddAssign for Traffic {
     fn add_assign(&mut self, other: Self) {
         self.bytes += other.bytes;
         self.packets += other.packets;
+        self.packets_sent += other.packets_sent;
     }
 }
 
@@ -68,6 +71,7 @@ impl Traffic {
         Traffic {
             bytes: wide(BYTES_RECEIVED) + wide(BYTES_SENT) + packets * header_bytes,
             packets,
+            packets_sent: info[SEGMENTS_OUT].into(),
         }
     }
 

@@ -77,6 +77,7 @@ pub struct PhaseReport {
     pub bytes_per_player_s: f64,
     pub wire_bytes_per_player_s: f64,
     pub packets_per_player_s: f64,
+    pub packets_sent_per_player_s: f64,
     pub bytes_per_delivery: f64,
     pub latency_ms: BTreeMap<&'static str, Summary>,
     pub unhealthy_latency_ms: BTreeMap<&'static str, Summary>,
@@ -227,6 +228,7 @@ impl PhaseReport {
             bytes_per_player_s: counts.payload_bytes as f64 / player_seconds.max(1e-3),
             wire_bytes_per_player_s: counts.wire_bytes as f64 / player_seconds.max(1e-3),
             packets_per_player_s: counts.packets as f64 / player_seconds.max(1e-3),
+            packets_sent_per_player_s: counts.packets_sent as f64 / player_seconds.max(1e-3),
             bytes_per_delivery: counts.payload_bytes as f64 / counts.deliveries.max(1) as f64,
             latency_ms,
             unhealthy_latency_ms,
@@ -309,10 +311,11 @@ impl fmt::Display for PhaseReport {
         )?;
         writeln!(
             f,
-            "  {} players on datagrams; {:.0} bytes and {:.1} packets a second on each player's wire",
+            "  {} players on datagrams; {:.0} bytes and {:.1} packets a second on each player's wire, {:.1} of them from the player",
             self.counts.players_on_datagrams,
             self.wire_bytes_per_player_s,
-            self.packets_per_player_s
+            self.packets_per_player_s,
+            self.packets_sent_per_player_s
         )?;
         writeln!(
             f,

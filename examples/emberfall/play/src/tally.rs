@@ -86,6 +86,7 @@ pub struct Counts {
     pub payload_bytes: u64,
     pub wire_bytes: u64,
     pub packets: u64,
+    pub packets_sent: u64,
     /// At the phase's end.
     pub players_on_datagrams: u64,
 }
@@ -113,6 +114,7 @@ impl Counts {
         self.payload_bytes += other.payload_bytes;
         self.wire_bytes += other.wire_bytes;
         self.packets += other.packets;
+        self.packets_sent += other.packets_sent;
         self.players_on_datagrams += other.players_on_datagrams;
     }
 }

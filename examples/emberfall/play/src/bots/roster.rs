@@ -11,11 +11,14 @@ use std::net::Ipv4Addr;
 use std::ops::Range;
 use std::time::Duration;
 use worldkeep_client::{Change, Event, Pool, Update};
-use worldkeep_schema::Timestamp;
+use worldkeep_schema::{Burst, Timestamp};
 
 /// The system rounds a poll's timeout up to a millisecond, so shorter waits are naps.
 const NAP_MAX: Duration = Duration::from_micros(150);
 const BUSY_FOR: Duration = Duration::from_millis(2);
+/// A large squad lets frames gather, since many are cheaper to read than one. The wait is scored.
+const ROUND_PER_BOT: Duration = Duration::from_nanos(200);
+const ROUND_MAX: Duration = Duration::from_micros(500);
 /// One offer in this many is left to expire.
 const OFFERS_PER_EXPIRY: u64 = 10;
 const SLOW_RECEIVE_BUFFER_BYTES: usize = 4096;
@@ -75,6 +78,7 @@ impl Roster {
     pub fn serve(&mut self, wait: Duration, briefing: &Briefing) -> Result<bool> {
         let (scorer, clock) = (&mut self.scorer, &briefing.clock);
         let (mut served, mut woke) = (None, None);
+        let (began, mut burst) = (scorer.now, Burst::default());
         // On loopback the sender pays for waking a reader, which no server does for a real player.
         // So while frames come thick and fast, the bots nap between rounds instead of waiting.
         let whole_milliseconds = match scorer.now.since(self.heard_at) < BUSY_FOR {
@@ -82,13 +86,15 @@ impl Roster {
             false => Duration::from_millis(wait.as_millis() as u64),
         };
         self.pool.poll(whole_milliseconds, |id, client, event| {
+            let index = self.bot_of[id.0] as usize;
+            let bot = &mut self.bots[index];
             // One reading serves all the transactions of a frame, which are decoded in microseconds.
             if served.replace(id) != Some(id) {
                 scorer.now = clock.now();
                 woke.get_or_insert(scorer.now);
+                burst.add_whole(bot);
+                burst.fetch();
             }
-            let index = self.bot_of[id.0] as usize;
-            let bot = &mut self.bots[index];
             bot.handle(client, &event, scorer, briefing);
             match event {
                 Event::Disconnected { .. } | Event::Stopped(_) => self.disconnected.push(index),
@@ -98,8 +104,10 @@ impl Roster {
                 _ => {}
             }
         })?;
-        if woke.is_none() && whole_milliseconds.is_zero() {
-            std::thread::sleep(wait.min(NAP_MAX));
+        if whole_milliseconds.is_zero() && !wait.is_zero() {
+            let round = (ROUND_PER_BOT * self.bots.len() as u32).min(ROUND_MAX);
+            let rest = (began + round).since(clock.now());
+            std::thread::sleep(woke.map_or(wait.min(NAP_MAX).max(rest), |_| rest));
         }
         let now = clock.now();
         scorer.now = now;

@@ -188,6 +188,7 @@ impl<'a> Squad<'a> {
         counts.payload_bytes = bytes - bytes_before;
         counts.wire_bytes = wire.bytes - wire_before.bytes;
         counts.packets = wire.packets - wire_before.packets;
+        counts.packets_sent = wire.packets_sent - wire_before.packets_sent;
         counts.players_on_datagrams = datagram_users;
         Ok(())
     }

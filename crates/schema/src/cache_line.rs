@@ -84,7 +84,11 @@ impl Burst {
     /// Adds every line in which a part of `item` lies.
     #[inline]
     pub fn add_whole<T: ?Sized>(&mut self, item: &T) {
-        let (start, bytes) = (CacheLine::of(item).0, size_of_val(item));
+        self.add_span(CacheLine::of(item), size_of_val(item));
+    }
+
+    #[inline]
+    pub fn add_span(&mut self, CacheLine(start): CacheLine, bytes: usize) {
         if bytes > 0 {
             let lines = start / LINE_BYTES..(start + bytes).div_ceil(LINE_BYTES);
             lines.for_each(|line| self.add(CacheLine(line * LINE_BYTES)));

@@ -1,0 +1,17 @@
+//! Names the memory that a frame is likely to touch, for a pool that serves many clients in turn.
+
+use super::Client;
+use worldkeep_schema::Burst;
+
+impl Client {
+    pub(crate) const PREFETCH_STEPS: usize = 3;
+
+    /// Each step reads only the client itself, and what the steps before it named.
+    #[inline]
+    pub(crate) fn prefetch(&mut self, step: usize, burst: &mut Burst) {
+        if step == 0 {
+            burst.add_whole(&self.rest.parts);
+        }
+        self.cache.prefetch(step, burst);
+    }
+}
