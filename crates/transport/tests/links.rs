@@ -392,9 +392,9 @@ fn a_link_that_was_long_clean_is_given_up_as_soon_as_any() {
         let mut rig = Rig::new(GOOD, seed);
         rig.play_ms(20_000 + 50 * seed);
         rig.link.loss = [[1.0, 1.0], [0.0, 1.0]][seed as usize % 2];
-        rig.play(2);
+        rig.play_ms(690);
+        assert!(!rig.uses_datagrams()[NODE], "seed {seed}");
         rig.assert_all_arrives();
-        assert!(rig.wait_at(CLIENT, 1000) < 700, "seed {seed}");
     }
 }
 
