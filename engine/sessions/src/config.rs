@@ -10,7 +10,9 @@ const MIB: usize = 1 << 20;
 /// Figures are for one shard unless they say otherwise.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// The packet budget. Below it frames leave at once; above it they wait and grow.
+    /// So many frames leave at once. More wait for a few milliseconds, and grow.
+    pub frames_at_once_per_second: u64,
+    /// The packet budget. Above it frames wait for as long as it takes.
     pub frames_per_second: u64,
     /// No frame waits longer than this for the budget.
     pub hold_max: Duration,
@@ -48,6 +50,7 @@ pub struct Config {
 impl Default for Config {
     fn default() -> Self {
         Config {
+            frames_at_once_per_second: 100_000,
             frames_per_second: 100_000,
             hold_max: Duration::from_millis(35),
             outbox_bytes_max: OUTBOX_BYTES_MAX - 128 * KIB,

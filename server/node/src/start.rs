@@ -32,6 +32,8 @@ const OPEN_FILES_MIN: usize = FileUse::Client as usize + 64;
 /// Its polls, wakers and UDP sockets, with those of its tunnels.
 const FILES_PER_SESSION_THREAD: usize = 8;
 const SESSION_THREADS_MAX: usize = 16;
+/// So many frames a second take under half a core, and are not worth any wait to save.
+const FRAMES_AT_ONCE: u64 = 40_000;
 const HTTP_THREADS_MAX: usize = 4;
 
 /// Runs a node until it is told to stop or to restart. Its threads end only with the process.
@@ -264,6 +266,7 @@ fn engine_config(config: &NodeConfig) -> worldkeep_parts::Config {
     let mut engine = worldkeep_parts::Config::new(cluster_config(config), shards as u16, seed);
     let frames = config.clients.frames_per_second_max.unwrap_or(u64::MAX);
     engine.sessions.frames_per_second = frames.div_ceil(shards as u64);
+    engine.sessions.frames_at_once_per_second = FRAMES_AT_ONCE.div_ceil(shards as u64);
     engine.sessions.stopwatch = engine.writer.stopwatch;
     // A program may be run by a user who may not read it.
     engine.sessions.build = (Program::this().and_then(|it| it.build())).unwrap_or_else(|error| {

@@ -1,14 +1,9 @@
 //! Decides whose frame is written next, and when.
 //!
-//! Frames queue from their first pending change and leave at the rate of the packet budget. With
-//! room in the budget that is at once. Without, the queue grows, and so does each frame in it,
-//! until the two rates meet: no controller has to guess a holding time. `hold_max` overrides the
-//! budget, and a caller's own result skips the queue.
-//!
-//! The budget follows from what a frame is measured to cost. Frames may take a small share of the
-//! thread's time at once, and more the longer they have waited: a few milliseconds, which no player
-//! can see, save many frames, while a long wait is worth the whole thread. If the network is the
-//! narrower, [`congestion`] sets a least hold.
+//! Frames queue from their first pending change. While they are few, they leave at once. More than
+//! that wait, and so grow, but only for a time that no player can see. Past that they leave as fast
+//! as the thread can write them, unless the operator's limit or [`congestion`] holds them longer,
+//! up to `hold_max`. A caller's own result goes before them all.
 
 mod congestion;
 
@@ -26,31 +21,21 @@ const BURST: Duration = Duration::from_millis(4);
 const TICK: Duration = Duration::from_millis(1);
 const UPCOMING_MAX: usize = 32;
 
-/// So few frames a second are not worth saving, unless they take more than this share of the time.
-const FEW_FRAMES: f32 = 10_000.0;
-const SHARE_AT_ONCE: f32 = 0.2;
-/// How long frames must have waited for a thread to spend all its time on them. Its share grows
-/// with the square of the wait.
-const HOLD_FOR_ALL: Duration = Duration::from_millis(12);
-/// A frame's cost is averaged over about this many.
-const COST_FRAMES: f32 = 2000.0;
-/// A thread that was put aside in the middle of a write says nothing of the next frames.
-const COST_NANOS_MAX: f32 = 50_000.0;
+/// How long a frame may wait only to save the processor's time. See journal/frame-holding.md.
+const UNSEEN_HOLD: Duration = Duration::from_millis(8);
+/// One frame in this many is a held one if any is due, so that snapshots cannot starve live traffic.
+const HELD_TURN: u8 = 8;
 
 pub(super) struct Pacer {
     held: VecDeque<Held>,
     urgent: VecDeque<Entry>,
-    held_turn: bool,
+    urgent_in_a_row: u8,
     /// How many of the first held frames [`Pacer::take_upcoming`] has named.
     named: usize,
     hold_max: Duration,
-    /// By the operator's limit.
-    nanos_per_frame_min: u64,
-    nanos_per_frame: u64,
-    /// Zero until the driver has measured it.
-    cost_nanos: f32,
-    /// The budget is spent up to this time, in nanoseconds.
-    spent_until: u64,
+    at_once: Budget,
+    /// The operator's.
+    limit: Budget,
     congestion: Congestion,
 }
 
@@ -65,19 +50,42 @@ struct Held {
     since: Moment,
 }
 
+/// A rate of frames.
+struct Budget {
+    nanos_per_frame: u64,
+    /// It is spent up to this time, in nanoseconds.
+    spent_until: u64,
+}
+
+impl Budget {
+    fn new(frames_per_second: u64) -> Self {
+        Budget {
+            nanos_per_frame: 1_000_000_000 / frames_per_second.max(1),
+            spent_until: 0,
+        }
+    }
+
+    /// Debt is capped, or a spell over the budget would hold frames long after it ended.
+    fn spend(&mut self, now: Moment) {
+        let (now, burst) = (now.0 * 1000, BURST.as_nanos() as u64);
+        self.spent_until = (self.spent_until.max(now) + self.nanos_per_frame).min(now + 2 * burst);
+    }
+
+    fn has_room_at(&self) -> Moment {
+        Moment((self.spent_until / 1000).saturating_sub(BURST.as_micros() as u64))
+    }
+}
+
 impl Pacer {
     pub fn new(config: &Config) -> Self {
-        let nanos_per_frame = 1_000_000_000 / config.frames_per_second.max(1);
         Pacer {
             held: VecDeque::new(),
             urgent: VecDeque::new(),
-            held_turn: false,
+            urgent_in_a_row: 0,
             named: 0,
             hold_max: config.hold_max,
-            nanos_per_frame_min: nanos_per_frame,
-            nanos_per_frame,
-            cost_nanos: 0.0,
-            spent_until: 0,
+            at_once: Budget::new(config.frames_at_once_per_second),
+            limit: Budget::new(config.frames_per_second),
             congestion: Congestion::new(config.hold_max),
         }
     }
@@ -105,14 +113,16 @@ impl Pacer {
     /// The slot of a frame that should leave now. The frame is no longer scheduled.
     pub fn next(&mut self, now: Moment, frames: &mut [OpenFrame]) -> Option<u32> {
         loop {
-            // The queues take turns, so that a long snapshot cannot starve live traffic.
-            self.held_turn = self.urgent.is_empty() || !self.held_turn;
-            let entry = match self.held_turn && self.held_due().is_some_and(|due| due <= now) {
-                true => {
-                    self.named = self.named.saturating_sub(1);
-                    self.held.pop_front()?.entry
-                }
-                false => self.urgent.pop_front()?,
+            let is_held_turn = self.urgent.is_empty() || self.urgent_in_a_row + 1 >= HELD_TURN;
+            let entry = if is_held_turn && self.held_due().is_some_and(|due| due <= now) {
+                (self.named, self.urgent_in_a_row) = (self.named.saturating_sub(1), 0);
+                self.held.pop_front()?.entry
+            } else if let Some(entry) = self.urgent.pop_front() {
+                self.urgent_in_a_row = HELD_TURN.min(self.urgent_in_a_row + 1);
+                entry
+            } else {
+                self.urgent_in_a_row = 0;
+                return None;
             };
             let frame = &mut frames[entry.slot as usize];
             if frame.ticket == entry.ticket {
@@ -133,24 +143,19 @@ impl Pacer {
         self.held.range(..count).map(|held| held.entry.slot)
     }
 
-    /// Counts a frame that was written. Debt is capped, or a spell over the budget would hold
-    /// frames long after it ended.
+    /// Counts a frame that was written.
     pub fn spend(&mut self, now: Moment) {
-        let (now, burst) = (now.0 * 1000, BURST.as_nanos() as u64);
-        self.spent_until = (self.spent_until.max(now) + self.nanos_per_frame).min(now + 2 * burst);
+        self.at_once.spend(now);
+        self.limit.spend(now);
     }
 
-    /// Sets the budget anew, after `frames` were written in `took`.
-    pub fn learn_cost(&mut self, now: Moment, frames: usize, took: Duration) {
-        let cost = (took.as_nanos() as f32 / frames as f32).min(COST_NANOS_MAX);
-        self.cost_nanos += (cost - self.cost_nanos) * frames as f32 / COST_FRAMES;
-        let waited = self.hold(now).div_duration_f32(HOLD_FOR_ALL);
-        let at_once = SHARE_AT_ONCE.min(FEW_FRAMES * self.cost_nanos / 1e9);
-        let share = at_once + (1.0 - at_once) * waited * waited;
-        self.nanos_per_frame = self
-            .nanos_per_frame_min
-            .max((self.cost_nanos / share) as u64);
-        self.congestion.relax(now);
+    pub fn begin_turn(&mut self, now: Moment) {
+        self.congestion.begin_turn(now);
+    }
+
+    /// False while frames wait for the thread, the network or the operator's limit.
+    pub fn has_room(&self, now: Moment) -> bool {
+        self.hold(now) <= UNSEEN_HOLD + 2 * TICK && self.congestion.hold() < UNSEEN_HOLD
     }
 
     pub fn learn_delay(
@@ -181,8 +186,9 @@ impl Pacer {
 
     fn held_due(&self) -> Option<Moment> {
         let since = self.held.front()?.since;
-        let budget_at = (self.spent_until / 1000).saturating_sub(BURST.as_micros() as u64);
-        let due = Moment(budget_at).max(since + self.congestion.hold());
+        let due = (self.at_once.has_room_at().min(since + UNSEEN_HOLD))
+            .max(self.limit.has_room_at())
+            .max(since + self.congestion.hold());
         Some(due.min(since + self.hold_max))
     }
 

@@ -19,10 +19,9 @@ const PREFETCHED_BYTES_MAX: usize = 512;
 
 impl Shard {
     /// Writes frames that are due. Call [`Shard::poll`] afterwards: there may be more.
-    /// Returns how many it wrote.
-    pub fn flush(&mut self, now: Moment, sockets: &mut impl Sockets) -> usize {
+    pub fn flush(&mut self, now: Moment, sockets: &mut impl Sockets) {
         self.tend_backlog(now);
-        let frames_before = self.status.frames;
+        self.pacer.begin_turn(now);
         for _ in 0..FRAMES_PER_FLUSH {
             let Some(slot) = self.pacer.next(now, &mut self.frames) else {
                 break;
@@ -38,14 +37,11 @@ impl Shard {
             }
             self.forget_socket(slot);
         }
-        (self.status.frames - frames_before) as usize
     }
 
-    /// A flush that began at `start` has written this many frames. The packet budget follows that.
-    pub fn learn_cost(&mut self, start: Moment, now: Moment, frames: usize) {
-        if frames > 0 {
-            self.pacer.learn_cost(now, frames, now.since(start));
-        }
+    /// Whether there is room for packets that are not needed, such as copies.
+    pub fn has_room(&self, now: Moment) -> bool {
+        self.pacer.has_room(now)
     }
 
     /// The round trip of a packet that left at `sent_at` was `delay` longer than its client's least.

@@ -48,36 +48,32 @@ fn over_the_budget_frames_grow_and_none_waits_past_the_limit() {
 }
 
 #[test]
-fn the_budget_follows_what_a_frame_costs() {
+fn few_frames_leave_at_once_and_many_wait_no_longer_than_a_player_can_see() {
     // 1,000 frames a second for each watcher would show each transaction at once.
-    // A watcher's place in the queue moves its count by up to a quarter, so the mean is checked too.
-    for (count, cost_micros, frames_expected, mean_expected) in [
-        (9, 15, 990..1001, 990..1001),
-        (9, 50, 440..680, 500..570),
-        (100, 1, 240..400, 300..345),
-        (100, 10, 160..220, 185..215),
-        (100, 40, 110..145, 120..137),
+    for (count, frames_expected) in [
+        (9, 990..1001),
+        (30, 270..340),
+        (100, 110..130),
+        (700, 100..120),
     ] {
         let mut rig = Rig::new(Config {
+            frames_at_once_per_second: 10_000,
             frames_per_second: u64::MAX,
             ..Config::default()
         });
-        rig.frame_cost = Duration::from_micros(cost_micros);
         let (author, watchers) = (rig.join(hello(1, &[])), watchers(&mut rig, count));
-        (0..1000).for_each(|_| rig.write(author, 1, 8));
-        rig.run_ms(36);
-        let mut total = 0;
+        for number in 1..=1000 {
+            rig.write(author, 1, 8);
+            assert_eq!(rig.heard(author).outcomes.len(), number);
+        }
+        rig.run_ms(9);
+        let mut frames = 0;
         for &watcher in &watchers {
             assert_eq!(rig.heard(watcher).transactions.len(), 1000);
-            let frames = rig.wire(watcher).frames.len() - 2;
-            total += frames;
-            assert!(
-                frames_expected.contains(&frames),
-                "{frames} frames for {count} at {cost_micros} µs"
-            );
+            frames += rig.wire(watcher).frames.len() - 2;
         }
-        let mean = total / watchers.len();
-        assert!(mean_expected.contains(&mean), "{mean} at {cost_micros} µs");
+        let mean = frames / watchers.len();
+        assert!(frames_expected.contains(&mean), "{mean} frames for {count}");
     }
 }
 

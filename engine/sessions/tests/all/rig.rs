@@ -23,8 +23,6 @@ pub struct Rig {
     pub has_primary: bool,
     /// While set, durable records gather here, as for a node that is paused.
     pub unapplied: Option<Vec<u8>>,
-    /// What the shard is told that writing a frame took.
-    pub frame_cost: Duration,
     /// The size of each piece of inputs that the shard has passed on.
     pub pieces: Vec<usize>,
 }
@@ -154,7 +152,6 @@ impl Rig {
             wires: Wires::default(),
             has_primary: true,
             unapplied: None,
-            frame_cost: Duration::ZERO,
             pieces: Vec::new(),
         };
         rig.committed.load(WORLD, World::new());
@@ -306,9 +303,7 @@ impl Rig {
             self.shard.release(now, &release);
         }
         self.wires.now = now;
-        let frames = self.shard.flush(now, &mut self.wires);
-        let written = now + self.frame_cost * frames as u32;
-        self.shard.learn_cost(now, written, frames);
+        self.shard.flush(now, &mut self.wires);
     }
 
     fn run_writer(&mut self, inputs: impl IntoIterator<Item = bytes::Bytes>) {

@@ -2,9 +2,11 @@
 //!
 //! A network that is given more packets than it can pass queues them, and every round trip through
 //! it grows. One client's delay is its own link's, and a steady spread of delays is how these
-//! clients are. Only a rise that many of them show at once is the node's to answer.
+//! clients are. Only a rise that many of them show at once is the node's to answer. A round trip
+//! that began or ended while this thread stood still says nothing of the network.
 
-use super::{FEW_FRAMES, TICK};
+use super::TICK;
+use std::collections::VecDeque;
 use std::time::Duration;
 use worldkeep_schema::Moment;
 
@@ -26,6 +28,12 @@ const FURTHER_STEP: f32 = 1.6;
 const HALF_LIFE: Duration = Duration::from_secs(12);
 /// If a client gets fewer frames a second, no hold would join them.
 const CLIENT_RATE_MIN: f32 = 12.0;
+/// So few frames a second fill no network.
+const FEW_FRAMES: f32 = 10_000.0;
+/// A thread that writes more than that takes its turns closer together, unless it is stalled.
+const STALL_MIN: Duration = Duration::from_millis(4);
+/// Longer than a client keeps an answer.
+const STALLS_KEPT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Congestion {
@@ -40,6 +48,9 @@ pub(super) struct Congestion {
     /// The hold that the last step set, and when.
     step: (Duration, Moment),
     hold: Duration,
+    last_turn: Moment,
+    /// When each began, and when what had piled up in it was surely dealt with. They do not overlap.
+    stalls: VecDeque<(Moment, Moment)>,
 }
 
 /// The shard's figures as of now.
@@ -63,8 +74,28 @@ impl Congestion {
         self.hold
     }
 
+    pub fn begin_turn(&mut self, now: Moment) {
+        self.note_running(now);
+        self.relax(now);
+    }
+
+    fn note_running(&mut self, now: Moment) {
+        let before = std::mem::replace(&mut self.last_turn, now);
+        if now.since(before) >= STALL_MIN {
+            let earlier = self.stalls.pop_back_if(|stall| stall.1 >= before);
+            (self.stalls).push_back((earlier.map_or(before, |stall| stall.0), now + STALL_MIN));
+            self.stalls
+                .pop_front_if(|stall| now.since(stall.1) > STALLS_KEPT);
+        }
+    }
+
+    fn was_stalled(&self, at: Moment) -> bool {
+        let next = self.stalls.partition_point(|stall| stall.1 <= at);
+        self.stalls.get(next).is_some_and(|stall| stall.0 <= at)
+    }
+
     /// Lets the hold shrink with time.
-    pub fn relax(&mut self, now: Moment) {
+    fn relax(&mut self, now: Moment) {
         let (hold, since) = self.step;
         if !self.hold.is_zero() {
             self.hold = hold.mul_f32(0.5f32.powf(now.since(since).div_duration_f32(HALF_LIFE)));
@@ -76,8 +107,9 @@ impl Congestion {
 
     /// The round trip of a packet that left at `sent_at` was `delay` longer than its client's least.
     pub fn hear(&mut self, now: Moment, sent_at: Moment, delay: Duration, load: Load) {
+        self.note_running(now);
         // What left before the last step does not show whether that was enough.
-        if sent_at < self.step.1 {
+        if sent_at < self.step.1 || self.was_stalled(sent_at) || self.was_stalled(now) {
             return;
         }
         self.delays.push(delay);
@@ -117,7 +149,6 @@ impl Congestion {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::collections::VecDeque;
 
     const CLIENTS: usize = 500;
 
@@ -130,7 +161,7 @@ mod tests {
         let mut rng = fastrand::Rng::with_seed(16);
         for ms in 1..=60_000 {
             let now = Moment(ms * 1000);
-            congestion.relax(now);
+            congestion.begin_turn(now);
             let hold_ms = congestion.hold().as_secs_f64() * 1000.0;
             // The first second is quiet.
             let period_ms = if ms < 1000 { 250.0 } else { period_ms };
@@ -185,6 +216,29 @@ mod tests {
         let longest = log.iter().map(|(hold, _)| *hold).fold(0.0, f64::max);
         assert!((1.0..22.0).contains(&longest), "{longest}");
         assert!(log.last().unwrap().0 < longest / 4.0);
+    }
+
+    #[test]
+    fn a_thread_that_loses_its_processor_now_and_then_holds_nothing() {
+        let mut congestion = Congestion::new(Duration::from_millis(35));
+        let mut unread = Vec::new();
+        for ms in 1..10_000 {
+            let now = Moment(ms * 1000);
+            unread.extend([now; 5]);
+            if ms > 1000 && ms % 200 < 60 {
+                continue;
+            }
+            for sent_at in unread.drain(..) {
+                let load = Load {
+                    frames: 40 * ms,
+                    connections: CLIENTS,
+                    hold: Duration::ZERO,
+                };
+                congestion.hear(now, sent_at, now.since(sent_at), load);
+            }
+            congestion.begin_turn(now);
+            assert_eq!(congestion.hold(), Duration::ZERO);
+        }
     }
 
     #[test]

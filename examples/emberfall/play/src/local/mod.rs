@@ -177,6 +177,12 @@ fn set_up(layout: &Layout, script: &Script) -> Result<Local> {
         tls: cluster.config(0).peers.tls,
         ..Peers::default()
     };
+    let bot_threads =
+        (layout.bot_threads).unwrap_or(players.div_ceil(PLAYERS_PER_BOT_THREAD).min(bot_cores));
+    // Workers take equal shares, so each needs as many threads as the others.
+    let workers_min = (players * layout.transport.files_per_player()).div_ceil(sockets_max);
+    let workers = (workers_min..=bot_threads).find(|&count| bot_threads.is_multiple_of(count));
+    let workers = workers.unwrap_or(workers_min);
     let stage = Stage {
         nodes: cluster.urls(),
         peers,
@@ -185,22 +191,10 @@ fn set_up(layout: &Layout, script: &Script) -> Result<Local> {
         module: layout.module.clone(),
         directory: layout.directory.clone(),
         listener: conduct::listen_for_workers((cluster.address(0).ip(), 0).into())?,
-        workers: (players * layout.transport.files_per_player()).div_ceil(sockets_max) as u32,
+        workers: workers as u32,
     };
-    // Bots that share a core send their calls late, and that is scored against the servers.
-    let threads_max = bot_cores - bot_cores % (stage.workers as usize).min(bot_cores);
-    let bot_threads = layout
-        .bot_threads
-        .unwrap_or(players.div_ceil(PLAYERS_PER_BOT_THREAD).min(threads_max));
     let first_host = VOTERS - voter_hosts;
-    let start_worker = |_| {
-        start_worker(
-            layout,
-            &stage,
-            first_host,
-            bot_threads.div_ceil(stage.workers as usize),
-        )
-    };
+    let start_worker = |_| start_worker(layout, &stage, first_host, bot_threads.div_ceil(workers));
     let start_workers = || (0..stage.workers).map(start_worker).collect();
     let workers = match &veth {
         Some(veth) => veth.among_bots(start_workers)?,

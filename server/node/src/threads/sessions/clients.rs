@@ -30,8 +30,6 @@ const READ_BYTES: usize = 16 << 10;
 const DATAGRAMS_PER_TURN: usize = 512;
 /// How many paths' memory is fetched side by side.
 const PATHS_AT_ONCE: usize = 32;
-/// Frames that wait longer show that the packet budget has no room.
-const HOLD_WITH_ROOM_MAX: Duration = Duration::from_millis(7);
 pub(super) const FRAME_BYTES_KEPT: usize = 256 << 10;
 /// For a client whose socket was full when it was closed.
 const LINGER_BLOCKED: Duration = Duration::from_secs(30);
@@ -262,7 +260,7 @@ impl Clients {
     /// Gives each path that is due its turn. Returns when the next one is.
     pub fn tend_paths(&mut self, now: Moment, shard: &mut Shard) -> Option<Moment> {
         let datagrams = self.datagrams.as_mut()?;
-        datagrams.has_room = shard.hold(now) <= HOLD_WITH_ROOM_MAX;
+        datagrams.has_room = shard.has_room(now);
         for keys in datagrams.timers.take_due(now).chunks(PATHS_AT_ONCE) {
             self.prefetch_sockets(keys.iter().copied());
             for &key in keys {

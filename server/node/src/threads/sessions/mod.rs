@@ -111,9 +111,8 @@ pub(crate) fn spawn(
                 }
             }
             clients.now = clock::now();
-            let frames = part.sessions.flush(clients.now, &mut clients);
+            part.sessions.flush(clients.now, &mut clients);
             clients.flush_datagrams();
-            part.sessions.learn_cost(clients.now, clock::now(), frames);
         }
     })
 }
