@@ -118,7 +118,7 @@ fn check_clients(clients: &Clients) -> Result<(), ConfigError> {
         &format!("must be from 1 to {THREADS_MAX}"),
     )?;
     require(
-        clients.connections_max > 0,
+        clients.connections_max != Some(0),
         "clients.connections_max",
         "must be 1 or more",
     )?;
@@ -144,11 +144,11 @@ fn check_clients(clients: &Clients) -> Result<(), ConfigError> {
         "must be from 4096 to 16777216",
     )?;
     let source = clients.listen.ip();
-    let has_source = source.is_ipv4() && !source.is_unspecified() && !source.is_loopback();
+    let has_source = source.is_unspecified() || source.is_ipv4() && !source.is_loopback();
     require(
         clients.xdp.is_none() || (clients.datagrams && has_source),
         "clients.xdp",
-        "needs `clients.datagrams`, and the device's own IPv4 address in `clients.listen`",
+        "needs `clients.datagrams`, and a `clients.listen` that takes IPv4 from other machines",
     )?;
     let paired = clients.certificate.is_some() == clients.private_key.is_some();
     require(

@@ -13,9 +13,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 
 pub use check::{is_host_and_port, is_trustworthy_url};
-pub use sections::{
-    Admin, Clients, Encryption, Log, LogFormat, Mac, Oidc, Peer, Peers, SignIn, Xdp,
-};
+pub use sections::{Admin, Clients, Encryption, Log, LogFormat, Oidc, Peer, Peers, SignIn, Xdp};
 
 /// Everything that one node needs to know to start.
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]

@@ -4,7 +4,9 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZero;
 use std::path::PathBuf;
 
-use serde::{Deserialize, Serialize};
+use serde::de::value::MapAccessDeserializer;
+use serde::de::{MapAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// `[clients]`: the port that serves WebSocket clients and HTTP.
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
@@ -15,8 +17,8 @@ pub struct Clients {
     pub datagrams: bool,
     /// Session threads. By default, chosen from the CPUs that the process may use.
     pub threads: Option<usize>,
-    /// Also capped by the process's limit on open files.
-    pub connections_max: usize,
+    /// By default, only the process's limit on open files caps them.
+    pub connections_max: Option<usize>,
     /// Applies to every address but loopback.
     pub connections_per_address_max: usize,
     /// What the kernel may hold for each client and not have sent yet.
@@ -36,45 +38,43 @@ pub struct Clients {
     /// The host names and addresses that clients dial, for a certificate issued by the world's authority.
     pub names: Vec<String>,
     // Holds about 1.4 times the players of a UDP socket on the same link. Off by default: it needs
-    // CAP_NET_RAW and two Ethernet addresses, bypasses the firewall, and has run only on veth devices. Turn
-    // it on where sending uses up a Linux node's CPUs. See journal/datagram-cost.md.
+    // CAP_NET_RAW, bypasses the firewall, and has run only on veth devices. Turn it on where sending uses up
+    // a Linux node's CPUs. See journal/xdp.md.
+    #[serde(deserialize_with = "switch_or_table")]
     pub xdp: Option<Xdp>,
 }
 
-/// `[clients.xdp]`: sends datagrams straight to a network device, which costs less and needs a privilege.
-#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+/// `clients.xdp`: sends datagrams straight to a network device, which costs less and needs a privilege.
+#[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
 #[serde(deny_unknown_fields)]
 pub struct Xdp {
-    /// It needs a queue for each session thread.
-    pub device: String,
-    pub device_mac: Mac,
-    /// The neighbour that passes packets on to every client.
-    pub gateway_mac: Mac,
+    /// By default, the one with the node's address or the default route.
+    pub device: Option<String>,
+    /// These two are accepted and not used: the node finds them itself.
+    device_mac: Option<String>,
+    gateway_mac: Option<String>,
 }
 
-/// An Ethernet address, written as `02:00:5e:10:00:01`.
-#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
-#[serde(try_from = "String", into = "String")]
-pub struct Mac(pub [u8; 6]);
+fn switch_or_table<'de, D: Deserializer<'de>>(input: D) -> Result<Option<Xdp>, D::Error> {
+    struct Either;
 
-impl TryFrom<String> for Mac {
-    type Error = &'static str;
+    impl<'de> Visitor<'de> for Either {
+        type Value = Option<Xdp>;
 
-    fn try_from(text: String) -> Result<Self, Self::Error> {
-        let byte = |digits: &str| {
-            let is_hex = digits.len() == 2 && digits.bytes().all(|digit| digit.is_ascii_hexdigit());
-            u8::from_str_radix(digits, 16).ok().filter(|_| is_hex)
-        };
-        let bytes: Option<Vec<u8>> = text.split(':').map(byte).collect();
-        let bytes = bytes.and_then(|bytes| bytes.try_into().ok());
-        bytes.map(Mac).ok_or("must look like 02:00:5e:10:00:01")
+        fn expecting(&self, text: &mut std::fmt::Formatter) -> std::fmt::Result {
+            text.write_str("true, false, or a table with a `device`")
+        }
+
+        fn visit_bool<E>(self, is_on: bool) -> Result<Self::Value, E> {
+            Ok(is_on.then(Xdp::default))
+        }
+
+        fn visit_map<M: MapAccess<'de>>(self, table: M) -> Result<Self::Value, M::Error> {
+            Xdp::deserialize(MapAccessDeserializer::new(table)).map(Some)
+        }
     }
-}
 
-impl From<Mac> for String {
-    fn from(Mac(bytes): Mac) -> String {
-        bytes.map(|byte| format!("{byte:02x}")).join(":")
-    }
+    input.deserialize_any(Either)
 }
 
 impl Default for Clients {
@@ -83,7 +83,7 @@ impl Default for Clients {
             listen: (Ipv4Addr::LOCALHOST, 7400).into(),
             datagrams: true,
             threads: None,
-            connections_max: 19_000,
+            connections_max: None,
             connections_per_address_max: 1_000,
             send_buffer_bytes: 64 << 10,
             frames_per_second_max: None,

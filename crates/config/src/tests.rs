@@ -42,18 +42,28 @@ fn a_written_file_reads_back() {
 }
 
 #[test]
+fn xdp_is_a_switch_or_a_table() {
+    let device = |value: &str| {
+        let text = format!("{VOTER}[clients]\nlisten = '0.0.0.0:7400'\nxdp = {value}");
+        let config = NodeConfig::parse(&text).unwrap();
+        let written = toml::to_string(&config).unwrap();
+        assert_eq!(NodeConfig::parse(&written).unwrap(), config);
+        config.clients.xdp.map(|xdp| xdp.device)
+    };
+    assert_eq!([device("false"), device("true")], [None, Some(None)]);
+    let mac = "'02:00:5e:10:00:01'";
+    let table = format!("{{ device = 'eth0', device_mac = {mac}, gateway_mac = {mac} }}");
+    assert_eq!(device(&table), Some(Some("eth0".to_owned())));
+}
+
+#[test]
 fn errors_name_the_key() {
-    let xdp =
-        format!("{VOTER}[clients.xdp]\ndevice = \"eth0\"\ndevice_mac = \"02:00:00:00:00:0a\"");
     let cases = [
         (
-            format!("{xdp}\ngateway_mac = \"02:00:00:00:00\""),
-            "clients.xdp.gateway_mac",
+            format!("{VOTER}[clients.xdp]\ndevice = 1"),
+            "clients.xdp.device",
         ),
-        (
-            format!("{xdp}\ngateway_mac = \"02:00:00:00:00:0B\""),
-            "clients.xdp",
-        ),
+        (format!("{VOTER}[clients]\nxdp = true"), "clients.xdp"),
         (
             format!("{VOTER}[clients]\nthreads = \"many\""),
             "clients.threads",

@@ -53,6 +53,8 @@ struct Link {
     /// Towards the client.
     bytes_per_ms: Option<u64>,
     is_websocket_dead: bool,
+    /// If the node has a shortcut, whether that leads anywhere.
+    shortcut: Option<bool>,
 }
 
 const GOOD: Link = Link {
@@ -65,6 +67,7 @@ const GOOD: Link = Link {
     datagram_bytes_max: 1400,
     bytes_per_ms: None,
     is_websocket_dead: false,
+    shortcut: None,
 };
 
 struct End {
@@ -165,7 +168,8 @@ impl Rig {
                 .fade_ms
                 .map(|fade_ms| fastrand::Rng::with_seed(spell(fade_ms)).f64());
             end.has_just_lost = luck.unwrap_or_else(|| self.random.f64()) < chance;
-            let is_astray = to == CLIENT && address != self.client_address;
+            let is_astray = to == CLIENT && address != self.client_address
+                || end.path.shortcut().is_some() && link.shortcut == Some(false);
             if end.has_just_lost || is_astray || datagram.len() > link.datagram_bytes_max {
                 continue;
             }
@@ -220,6 +224,13 @@ impl Rig {
                     .receive_reliable(now, &bytes, &mut deliver)
                     .unwrap(),
             }
+        }
+        let node = &mut self.ends[NODE].path;
+        if let Some((leads_there, _)) = self.link.shortcut.zip(node.shortcut_to_try(now)) {
+            let mut output = Output::default();
+            node.try_shortcut(now, &mut output);
+            output.datagrams.retain(|_| leads_there);
+            self.carry(NODE, output);
         }
         for end in [NODE, CLIENT] {
             if end == CLIENT && ms < self.client_sleeps_until {
@@ -409,6 +420,29 @@ fn the_last_frame_before_a_pause_is_repaired_without_waiting_for_the_next() {
         rig.assert_all_arrives();
         assert!(rig.wait_at(CLIENT, 1000) < 260, "seed {seed}");
     }
+}
+
+#[test]
+fn a_shortcut_is_taken_only_while_it_leads_to_the_client() {
+    let mut rig = Rig::new(GOOD, 1);
+    let ways = |rig: &Rig| {
+        (
+            rig.uses_datagrams(),
+            rig.ends[NODE].path.shortcut().is_some(),
+        )
+    };
+    rig.link.shortcut = Some(false);
+    rig.play(9);
+    assert_eq!(ways(&rig), ([true; 2], false));
+    assert_eq!(rig.wait_at(CLIENT, 1000), GOOD.delay_ms);
+    rig.link.shortcut = Some(true);
+    rig.play(20);
+    assert_eq!(ways(&rig), ([true; 2], true));
+    rig.link.shortcut = Some(false);
+    rig.play(2);
+    assert_eq!(ways(&rig), ([true; 2], false));
+    rig.assert_all_arrives();
+    assert!(rig.wait_at(CLIENT, 1000) < 700);
 }
 
 #[test]

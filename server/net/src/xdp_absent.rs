@@ -1,22 +1,39 @@
 //! Only Linux has AF_XDP.
 
 use std::io;
-use std::net::SocketAddrV4;
+use std::net::SocketAddr;
 
 use worldkeep_config::Xdp;
 
+pub struct XdpDevice {
+    pub name: String,
+    never: XdpSender,
+}
+
 pub enum XdpSender {}
 
-impl XdpSender {
-    pub fn open(_: &Xdp, _: SocketAddrV4, _: u32) -> io::Result<Self> {
+impl XdpDevice {
+    pub fn find(_: &Xdp, _: SocketAddr) -> io::Result<Self> {
         Err(io::Error::other("it works only on Linux"))
     }
+}
 
-    pub fn check(config: &Xdp, source: SocketAddrV4, queue: u32) -> io::Result<()> {
-        Self::open(config, source, queue).map(drop)
+impl XdpSender {
+    pub fn open(device: &XdpDevice, _: u32) -> io::Result<Self> {
+        match device.never {}
     }
 
-    pub fn send(&mut self, _: &[u8], _: SocketAddrV4) {}
+    pub fn check(device: &XdpDevice) -> io::Result<()> {
+        match device.never {}
+    }
+
+    pub fn knows_way_to(&self, _: SocketAddr) -> bool {
+        false
+    }
+
+    pub fn send(&mut self, _: &[u8], _: SocketAddr) -> bool {
+        false
+    }
 
     pub fn flush(&mut self) {}
 }

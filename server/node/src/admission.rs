@@ -71,7 +71,7 @@ impl Admission {
                 .then(|| format!("this node takes {total_max} connections").into())
         };
         counts.refused += u64::from(over_limit.is_some());
-        if counts.total >= total_max + SPARE_CONNECTIONS
+        if counts.total >= total_max.saturating_add(SPARE_CONNECTIONS)
             || from_address >= address_max.saturating_add(SPARE_PER_ADDRESS)
         {
             return None;

@@ -1,7 +1,7 @@
 //! Builds a node from its configuration.
 
 use std::io::ErrorKind;
-use std::net::{SocketAddr, SocketAddrV4, TcpListener};
+use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
 
 use mio::Poll;
@@ -10,10 +10,10 @@ use tokio_rustls::TlsAcceptor;
 use worldkeep_auth::tls::PeerTls;
 use worldkeep_auth::{TokenClock, WorldKeys, random_bytes};
 use worldkeep_cluster::{Member, VoterId};
-use worldkeep_config::{NodeConfig, NodeKind, Peers, Xdp};
+use worldkeep_config::{NodeConfig, NodeKind, Peers};
 use worldkeep_log::RealDisk;
 use worldkeep_metrics::Metrics;
-use worldkeep_net::{FileUse, LinkSettings, Mailbox, XdpSender};
+use worldkeep_net::{FileUse, LinkSettings, Mailbox, XdpDevice, XdpSender};
 use worldkeep_parts::{Authenticator, Parts, VoterParts};
 
 use crate::admission::Admission;
@@ -31,6 +31,8 @@ use crate::{NodeError, Program, SuccessorCheck, http};
 const OPEN_FILES_MIN: usize = FileUse::Client as usize + 64;
 /// Its polls, wakers and UDP sockets, with those of its tunnels.
 const FILES_PER_SESSION_THREAD: usize = 8;
+/// A limit on open files that allows fewer was probably left at the system's default.
+const FEW_CONNECTIONS: usize = 10_000;
 const SESSION_THREADS_MAX: usize = 16;
 /// So many frames a second take under half a core, and are not worth any wait to save.
 const FRAMES_AT_ONCE: u64 = 40_000;
@@ -115,7 +117,10 @@ pub fn check_files(
             bound => drop(bound?),
         }
     }
-    for_each_xdp_queue(config, XdpSender::check)?;
+    if let Some(xdp) = &config.clients.xdp {
+        let device = XdpDevice::find(xdp, config.clients.listen);
+        (device.and_then(|device| XdpSender::check(&device))).map_err(NodeError::Xdp)?;
+    }
     if let (Some(id), Some(data)) = (config.id, &config.data) {
         Budget::new(config.memory_mib, session_threads(config))?;
         RealDisk::check(data)?;
@@ -210,22 +215,27 @@ fn listen_for_datagrams(config: &NodeConfig, address: SocketAddr) -> Vec<UdpSock
     })
 }
 
-/// There is a queue for each session thread, or none.
-fn for_each_xdp_queue<T>(
-    config: &NodeConfig,
-    open: fn(&Xdp, SocketAddrV4, u32) -> std::io::Result<T>,
-) -> Result<Vec<T>, NodeError> {
-    let (Some(xdp), SocketAddr::V4(source)) = (&config.clients.xdp, config.clients.listen) else {
-        return Ok(Vec::new());
+/// As many session threads as can have a queue get one. The others send by their sockets.
+fn open_xdp_queues(config: &NodeConfig, udp: &[UdpSocket]) -> Vec<XdpSender> {
+    let (Some(xdp), Some(socket)) = (&config.clients.xdp, udp.first()) else {
+        return Vec::new();
     };
-    let open = |queue| {
-        open(xdp, source, queue).map_err(|cause| NodeError::Xdp {
-            device: xdp.device.clone(),
-            queue,
-            cause,
-        })
+    let (mut senders, threads) = (Vec::new(), session_threads(config));
+    let mut open = || {
+        let device = XdpDevice::find(xdp, socket.local_addr()?)?;
+        for queue in 0..threads as u32 {
+            senders.push(XdpSender::open(&device, queue)?);
+        }
+        Ok(device.name)
     };
-    (0..session_threads(config) as u32).map(open).collect()
+    match open().map_err(NodeError::Xdp) {
+        Ok(device) => tracing::info!(device, "sending by AF_XDP"),
+        Err(error) => {
+            let count = senders.len();
+            tracing::warn!("{count} of {threads} session threads send by AF_XDP: {error}");
+        }
+    }
+    senders
 }
 
 fn admission(config: &NodeConfig) -> Result<Arc<Admission>, NodeError> {
@@ -234,14 +244,15 @@ fn admission(config: &NodeConfig) -> Result<Arc<Admission>, NodeError> {
     if files < files_min {
         return Err(NodeError::OpenFiles(files, files_min));
     }
-    if FileUse::Client.files_max() < config.clients.connections_max as u64 {
+    let (room, wanted) = (FileUse::Client.files_max(), config.clients.connections_max);
+    if room < wanted.unwrap_or(FEW_CONNECTIONS) as u64 {
         tracing::warn!(
             files,
-            "the limit on open files is below `clients.connections_max`"
+            "the limit on open files leaves room for fewer than {room} clients"
         );
     }
     Ok(Admission::new(
-        config.clients.connections_max,
+        wanted.unwrap_or(usize::MAX),
         config.clients.connections_per_address_max,
     ))
 }
@@ -310,7 +321,7 @@ fn start_engine(
             (Parts::edge(&engine, relay_address, &doorkeeper)?, None)
         }
     };
-    let xdp = for_each_xdp_queue(config, XdpSender::open)?;
+    let xdp = open_xdp_queues(config, &udp);
     let links = LinkSettings {
         me: parts.replica.id(),
         keys,

@@ -161,7 +161,8 @@ fn pings_are_answered_and_a_close_is_returned() {
 
 #[test]
 fn a_full_node_says_so_and_still_answers_its_administrator() {
-    let world = World::start(options().configure(|_, config| config.clients.connections_max = 8));
+    let world =
+        World::start(options().configure(|_, config| config.clients.connections_max = Some(8)));
     let held = world
         .connect(0, &world.cluster.player_token("ann"))
         .unwrap();

@@ -2,6 +2,7 @@
 
 mod receive;
 mod send;
+mod shortcut;
 mod websocket;
 
 use crate::datagram::incoming::Incoming;
@@ -10,6 +11,7 @@ use crate::datagram::outgoing::Outgoing;
 use crate::datagram::policy::{Policy, TO_CLIENT, TO_NODE};
 use crate::datagram::route::{Challenger, Prober};
 use crate::datagram::seal::{Keys, NUMBER_BYTES, Opener, PathId, Sealer};
+use shortcut::Shortcut;
 use std::ops::Range;
 use std::time::Duration;
 use websocket::WebSocketCheck;
@@ -39,6 +41,7 @@ pub struct Path<A> {
     incoming: Incoming,
     opener: Opener,
     check: WebSocketCheck,
+    shortcut: Shortcut,
     end: End<A>,
 }
 
@@ -129,6 +132,7 @@ impl<A: Copy + Eq> Path<A> {
             incoming: Incoming::default(),
             opener: Opener::new(receiving_key),
             check: WebSocketCheck::default(),
+            shortcut: Shortcut::default(),
             end,
         }
     }

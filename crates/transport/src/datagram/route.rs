@@ -132,14 +132,18 @@ impl<A: Copy + Eq> Challenger<A> {
     /// The challenge to send, its address, and the size of the packet that asked for it.
     pub fn take_owed(&mut self, now: Moment) -> Option<([u8; 8], A, usize)> {
         let (address, bytes) = self.owed.take()?;
-        self.challenges_made += 1;
-        let value = unguessable(&self.secret, self.challenges_made);
+        let value = self.draw();
         self.open = Some(Challenge {
             address,
             value,
             sent_at: now,
         });
         Some((value, address, bytes))
+    }
+
+    pub fn draw(&mut self) -> [u8; 8] {
+        self.challenges_made += 1;
+        unguessable(&self.secret, self.challenges_made)
     }
 
     /// The round trip, if this proves the address.

@@ -83,6 +83,9 @@ impl<A: Copy + Eq> Path<A> {
                 if let Some(round_trip) = challenger.first_round_trip(now) {
                     self.quality.hear_round_trip(now, round_trip);
                 }
+                if (packet.response).is_some_and(|response| self.shortcut.take_response(response)) {
+                    return;
+                }
                 let proof =
                     (packet.response).and_then(|response| challenger.check(now, from, response));
                 let Some(round_trip) = proof else {
@@ -107,6 +110,7 @@ impl<A: Copy + Eq> Path<A> {
         };
         if self.route.replace(address) != Some(address) {
             self.outgoing.abandon_flights();
+            self.shortcut.doubt();
             self.sending.must_relaunch = true;
         }
         if let Some(round_trip) = round_trip {

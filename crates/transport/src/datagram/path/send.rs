@@ -436,7 +436,12 @@ impl<A: Copy + Eq> Path<A> {
     }
 
     #[inline]
-    fn build(&mut self, packet: &Packet<'_>, piece: Option<Range<u64>>, out: &mut Vec<u8>) {
+    pub(super) fn build(
+        &mut self,
+        packet: &Packet<'_>,
+        piece: Option<Range<u64>>,
+        out: &mut Vec<u8>,
+    ) {
         out.clear();
         if let End::Client { path, .. } = &self.end {
             out.extend_from_slice(&path.0);

@@ -47,7 +47,7 @@ pub(crate) struct DatagramCounts {
 pub(crate) struct Ports {
     pub socket: UdpSocket,
     pub tunnels: Tunnels,
-    /// Sends in the socket's place.
+    /// Sends in the socket's place, to the clients that it is known to reach.
     pub xdp: Option<XdpSender>,
 }
 
@@ -170,6 +170,7 @@ impl Datagrams {
             datagrams: self,
             wire,
             scratch,
+            by_xdp: client.path.shortcut(),
             result: Ok(()),
         };
         act(&mut client.path, &mut output);
@@ -177,6 +178,13 @@ impl Datagrams {
         if wake.is_some_and(|wake| wake <= now) {
             client.path.poll(now, has_room, &mut output);
             wake = client.path.next_wake(has_room);
+        }
+        if let Some(xdp) = &output.datagrams.ports.xdp
+            && let Some(to @ Peer::Udp(address)) = client.path.shortcut_to_try(now)
+            && xdp.knows_way_to(address)
+        {
+            output.by_xdp = Some(to);
+            client.path.try_shortcut(now, &mut output);
         }
         let result = output.result;
         if client.path.uses_datagrams() != client.counted_in.is_some() && !client.uncount() {
@@ -206,6 +214,7 @@ pub(super) struct Output<'a> {
     datagrams: &'a mut Datagrams,
     wire: &'a mut Wire,
     scratch: &'a mut Scratch,
+    by_xdp: Option<Peer>,
     result: io::Result<()>,
 }
 
@@ -227,11 +236,20 @@ impl Carriers<Peer> for Output<'_> {
     #[inline]
     fn send_datagram(&mut self, to: Peer) {
         self.datagrams.counts.sent.fetch_add(1, Ordering::Relaxed);
-        let (datagram, ports) = (&self.datagrams.outgoing, &mut self.datagrams.ports);
-        match (to, &mut ports.xdp) {
-            (Peer::Udp(SocketAddr::V4(address)), Some(xdp)) => xdp.send(datagram, address),
-            (Peer::Udp(address), _) => self.datagrams.sender.send(datagram, address),
-            (Peer::Tunnel(tunnel), _) => ports.tunnels.send(tunnel, datagram),
+        let Datagrams {
+            outgoing,
+            ports,
+            sender,
+            ..
+        } = self.datagrams;
+        match to {
+            Peer::Udp(address) => {
+                let xdp = ports.xdp.as_mut().filter(|_| self.by_xdp == Some(to));
+                if !xdp.is_some_and(|xdp| xdp.send(outgoing, address)) {
+                    sender.send(outgoing, address);
+                }
+            }
+            Peer::Tunnel(tunnel) => ports.tunnels.send(tunnel, outgoing),
         }
     }
 
