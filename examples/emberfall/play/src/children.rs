@@ -63,7 +63,7 @@ pub fn clean_up_when_interrupted(directory: PathBuf) -> Result<()> {
             return;
         };
         let _ending = ENDING.lock();
-        for child in children() {
+        for child in children_of(std::process::id()) {
             _ = rustix::process::kill_process(child, Signal::KILL);
             _ = rustix::process::waitpid(Some(child), WaitOptions::empty());
         }
@@ -79,8 +79,8 @@ pub fn wait_if_interrupted() {
 }
 
 /// Empty except on Linux. Nodes and workers also end when their standard input closes.
-fn children() -> Vec<Pid> {
-    let threads = std::fs::read_dir("/proc/self/task")
+pub fn children_of(process: u32) -> Vec<Pid> {
+    let threads = std::fs::read_dir(format!("/proc/{process}/task"))
         .into_iter()
         .flatten()
         .flatten();

@@ -1,7 +1,7 @@
 //! What this machine has, and how much of it is in use.
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 use std::collections::BTreeSet;
 use std::str::FromStr;
@@ -93,16 +93,16 @@ impl Cpus {
     /// Runs `start` on these CPUs, so that the processes which it starts stay on them.
     pub fn during<T>(&self, start: impl FnOnce() -> Result<T>) -> Result<T> {
         let before = Self::allowed()?;
-        self.confine_this_thread()?;
+        self.confine(None)?;
         let started = start();
-        before.confine_this_thread()?;
+        before.confine(None)?;
         started
     }
 }
 
 #[cfg(target_os = "linux")]
 impl Cpus {
-    fn allowed() -> Result<Self> {
+    pub fn allowed() -> Result<Self> {
         let set = rustix::thread::sched_getaffinity(None)?;
         Ok(Self(
             (0..rustix::thread::CpuSet::MAX_CPU)
@@ -111,20 +111,21 @@ impl Cpus {
         ))
     }
 
-    pub fn confine_this_thread(&self) -> Result<()> {
+    /// `None` is this thread.
+    pub fn confine(&self, thread: Option<Pid>) -> Result<()> {
         let mut set = rustix::thread::CpuSet::new();
         self.0.iter().for_each(|cpu| set.set(*cpu));
-        Ok(rustix::thread::sched_setaffinity(None, &set)?)
+        Ok(rustix::thread::sched_setaffinity(thread, &set)?)
     }
 }
 
 #[cfg(not(target_os = "linux"))]
 impl Cpus {
-    fn allowed() -> Result<Self> {
+    pub fn allowed() -> Result<Self> {
         anyhow::bail!("choosing CPUs needs Linux")
     }
 
-    pub fn confine_this_thread(&self) -> Result<()> {
+    pub fn confine(&self, _: Option<Pid>) -> Result<()> {
         Self::allowed().map(drop)
     }
 }

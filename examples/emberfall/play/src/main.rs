@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use clap::{Args, Parser, Subcommand};
 use emberfall::bots::{self, Transport, WorkerOptions};
 use emberfall::conduct::{self, Played, Stage};
-use emberfall::local::{self, Layout, Schedule};
+use emberfall::local::{self, Layout, LinkOptions, Schedule};
 use emberfall::machine::{self, Cpus};
 use emberfall::{Loss, Report, Script, children};
 use std::fs::File;
@@ -42,6 +42,8 @@ enum Command {
     Coordinate(Coordinate),
     /// Plays a share of a coordinator's run.
     Work(WorkerOptions),
+    /// Gives another server and its bots the link of `run --veth`.
+    Link(LinkOptions),
 }
 
 #[derive(Args)]
@@ -90,8 +92,8 @@ struct Run {
     /// How the bots reach their nodes.
     #[arg(long, value_name = "NAME", default_value = "datagrams")]
     transport: Transport,
-    // Off by default, since it needs root and is slower: a send took 6.0 to 7.5 µs against 5.1 to 5.2 on
-    // loopback. Use it to compare a socket with AF_XDP on one link. See journal/datagram-cost.md.
+    // It spares the servers the receiver's half of each packet, as a real network does. Off by default, since
+    // it needs root and saves the machine nothing. Use it with --server-cpus. See journal/runner-layout.md.
     /// Joins bots and nodes by veth pairs instead of loopback, as xdp always does. It needs root.
     #[arg(long)]
     veth: bool,
@@ -163,6 +165,7 @@ fn main() -> ExitCode {
         Command::Run(arguments) => run(&arguments),
         Command::Coordinate(arguments) => coordinate(&arguments),
         Command::Work(options) => bots::work(&options).map(|()| true),
+        Command::Link(options) => local::link(&options),
     };
     children::wait_if_interrupted();
     match outcome {

@@ -2,12 +2,16 @@
 
 mod faults;
 mod host;
+mod link;
+#[cfg(target_os = "linux")]
+mod receiving;
 mod relay;
 mod veth;
 mod watch;
 
 pub use faults::Schedule;
 pub use host::host;
+pub use link::{LinkOptions, link};
 
 use crate::bots::Transport;
 use crate::children::Child;
@@ -22,7 +26,7 @@ use std::path::PathBuf;
 use std::process::Command;
 use veth::Veth;
 use worldkeep_admin::{LocalCluster, LocalOptions};
-use worldkeep_config::{Encryption, NodeConfig, Peer, Peers};
+use worldkeep_config::{Encryption, NodeConfig, Peer, Peers, Xdp};
 
 const VOTERS: usize = 3;
 /// Of a process's limit on open files, a quarter but at most this many are not for players' sockets.
@@ -141,7 +145,7 @@ fn set_up(layout: &Layout, script: &Script) -> Result<Local> {
     let (server_cores, bot_cores) = match &layout.server_cpus {
         Some(cpus) => {
             let others = cpus.others().context("--server-cpus")?;
-            others.confine_this_thread()?;
+            others.confine(None)?;
             (cpus.count(), others.count())
         }
         None => (machine::cores().div_ceil(2), machine::cores().div_ceil(2)),
@@ -163,6 +167,9 @@ fn set_up(layout: &Layout, script: &Script) -> Result<Local> {
     let share = Share::of(server_cores, hosts, layout);
     let lay_veth = || Veth::lay(VOTERS + edges, share.threads);
     let veth = layout.veth.then(lay_veth).transpose()?;
+    if let Some(veth) = &veth {
+        veth.receive_on(&Cpus::allowed()?)?;
+    }
     let servers = start_servers(layout, edges, share, &switchboard)?;
     let cluster = &servers.cluster;
     let voter = |node: usize| {
@@ -230,8 +237,8 @@ fn start_servers(
         if veth {
             let clients = &mut config.clients;
             clients.listen.set_ip(Veth::address_of(node));
-            clients.connections_per_address_max = clients.connections_max;
-            clients.xdp = (transport == Transport::Xdp).then(|| Veth::xdp_of(node));
+            clients.connections_per_address_max = u16::MAX.into();
+            clients.xdp = (transport == Transport::Xdp).then(Xdp::default);
         }
         let Some(switchboard) = &relays else { return };
         for (voter, peer) in config

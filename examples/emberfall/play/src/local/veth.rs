@@ -8,7 +8,6 @@ use std::fs::File;
 use std::net::{IpAddr, Ipv4Addr};
 use std::os::fd::AsRawFd;
 use std::process::Command;
-use worldkeep_config::{Mac, Xdp};
 
 const NODE_END: u8 = 1;
 const BOTS_END: u8 = 2;
@@ -38,13 +37,8 @@ impl Veth {
         );
         for node in 0..nodes {
             let device = device(node);
-            let [near, far] = [NODE_END, BOTS_END].map(|end| {
-                let mac = String::from(mac(node, end));
-                format!("name {device} address {mac} numtxqueues {queues} numrxqueues {queues}")
-            });
-            ip(&format!(
-                "link add {near} type veth peer {far} netns {bots}"
-            ))?;
+            let end = format!("name {device} numtxqueues {queues} numrxqueues {queues}");
+            ip(&format!("link add {end} type veth peer {end} netns {bots}"))?;
             let raise = |end| {
                 ip(&format!(
                     "address add {}/24 dev {device}",
@@ -56,6 +50,14 @@ impl Veth {
             veth.among_bots(|| raise(BOTS_END))?;
         }
         Ok(veth)
+    }
+
+    /// The pairs that another run has laid between these processes. It leaves this thread likewise.
+    pub fn between(node: u32, worker: u32) -> Result<Self> {
+        let open = |process| File::open(format!("/proc/{process}/ns/net"));
+        let (of_nodes, of_bots) = (open(node)?, open(worker)?);
+        namespace::enter(&of_nodes)?;
+        Ok(Veth { of_nodes, of_bots })
     }
 
     /// Runs `start` on the bots' side, so that the processes which it starts stay there.
@@ -70,14 +72,17 @@ impl Veth {
         address(node as u8, NODE_END).into()
     }
 
-    pub fn xdp_of(node: usize) -> Xdp {
-        let node = node as u8;
-        Xdp {
-            device: device(node),
-            device_mac: mac(node, NODE_END),
-            gateway_mac: mac(node, BOTS_END),
-        }
+    #[cfg(not(target_os = "linux"))]
+    pub fn receive_on(&self, _: &crate::machine::Cpus) -> Result<()> {
+        Ok(())
     }
+}
+
+/// This side's ends of the pairs.
+pub fn devices() -> Result<Vec<String>> {
+    let table = std::fs::read_to_string("/proc/thread-self/net/dev")?;
+    let is_there = |name: &String| table.contains(&format!("{name}:"));
+    Ok((0..=u8::MAX).map(device).take_while(is_there).collect())
 }
 
 fn device(node: u8) -> String {
@@ -86,10 +91,6 @@ fn device(node: u8) -> String {
 
 fn address(node: u8, end: u8) -> Ipv4Addr {
     Ipv4Addr::new(10, 77, node, end)
-}
-
-fn mac(node: u8, end: u8) -> Mac {
-    Mac([2, 0, 0, 0, node, end])
 }
 
 fn ip(arguments: &str) -> Result<()> {
