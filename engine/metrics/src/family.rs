@@ -7,7 +7,7 @@ use prometheus::core::{Collector, MetricVec, MetricVecBuilder};
 use prometheus::{Counter, CounterVec, Histogram, HistogramOpts, HistogramVec};
 
 use crate::scrape::{VALID, options};
-use crate::{BUCKET_SECONDS, Scrape};
+use crate::{BUCKET_RATIOS, BUCKET_SECONDS, Scrape};
 
 /// Further sets of labels are counted together, with [`OTHER`] for each label.
 const SERIES_MAX: usize = 256;
@@ -52,6 +52,11 @@ impl Declared {
         self.histograms(name, help, []).with([])
     }
 
+    pub fn ratios(&mut self, name: &str, help: &str) -> Histogram {
+        let options = HistogramOpts::from(options(name, help)).buckets(BUCKET_RATIOS.to_vec());
+        (self.family(HistogramVec::new(options, &[]).expect(VALID))).with([])
+    }
+
     pub fn histograms<const N: usize>(
         &mut self,
         name: &str,
@@ -87,14 +92,12 @@ mod tests {
 
     #[test]
     fn labels_past_the_limit_are_counted_together_and_the_earlier_ones_go_on() {
-        let metrics = Metrics::default();
+        let mut declared = Declared::default();
+        let counters = declared.counters("waits_total", "Waits.", ["reason"]);
         for number in (0..SERIES_MAX + 7).chain([0]) {
-            (metrics
-                .writer_held_seconds_total
-                .with([&number.to_string()]))
-            .inc();
+            counters.with([&number.to_string()]).inc();
         }
-        let text = metrics.scrape().text();
+        let text = declared.scrape().text();
         assert_eq!(text.matches("{reason=").count(), SERIES_MAX + 1);
         assert!(text.contains("{reason=\"other\"} 7\n") && text.contains("{reason=\"0\"} 2\n"));
     }

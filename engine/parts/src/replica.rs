@@ -1,8 +1,8 @@
 //! Addresses a replica's effects to the parts that perform them.
 
 use crate::copies::Copies;
-use crate::{Link, Mail, Part, Post, ToCommitted, ToReplica, ToShard, ToWriter};
-use worldkeep_cluster::{Effect, Event, Mark, Peer, Replica, Status, TimeBounds};
+use crate::{Link, Mail, Part, Post, ToCommitted, ToReplica, ToShard, ToWriter, TraceNote};
+use worldkeep_cluster::{Effect, Event, Mark, Peer, Replica, Restore, Status, TimeBounds};
 use worldkeep_schema::Codec;
 use worldkeep_schema::{Clock, Moment};
 use worldkeep_state::Input;
@@ -50,7 +50,7 @@ impl ReplicaPart {
         self.replica.has_primary()
     }
 
-    fn has_writer(&self) -> bool {
+    pub(crate) fn has_writer(&self) -> bool {
         matches!(self.id(), Peer::Voter(_))
     }
 
@@ -68,9 +68,13 @@ impl ReplicaPart {
             post.extend(self.has_writer().then_some(Mail::Writer(writer)));
         };
         let mail = match effect {
-            Effect::Restore(step) => {
-                return both(ToCommitted::Restore(step.clone()), ToWriter::Restore(step));
+            Effect::Restore(step @ Restore::Begin { .. }) => {
+                return both(ToCommitted::Restore(step), ToWriter::Unload);
             }
+            Effect::Restore(step @ Restore::End) => {
+                return both(ToCommitted::Restore(step), ToWriter::AwaitWorld);
+            }
+            Effect::Restore(chunk) => Mail::Committed(ToCommitted::Restore(chunk)),
             Effect::Durable(batch) => {
                 return both(
                     ToCommitted::Durable(batch.clone()),
@@ -121,6 +125,7 @@ impl ReplicaPart {
                 );
                 Mail::Committed(ToCommitted::RouteChanged)
             }
+            Effect::Traced(trip) => Mail::Trace(TraceNote::Trip(trip)),
             Effect::Reply { token, result } => Mail::Reply { token, result },
             Effect::Fatal(fatal) => Mail::Fatal(fatal.to_string()),
         };

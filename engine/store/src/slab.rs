@@ -1,11 +1,15 @@
 //! Numbered slots, kept in pages so that growing copies nothing. An item stays in its slot unless
 //! the slab's owner moves it, to give memory back.
 
-use crate::CacheLine;
 use crate::capture::{Capture, CaptureId, Captured};
+use crate::paged::PAGE_LENGTH;
+use crate::slots::{Revision, Slots};
+use crate::{CacheLine, parallel};
 use std::ops::{Index, IndexMut};
+use std::sync::Arc;
 
-pub(crate) const PAGE_LENGTH: usize = 1 << 14;
+/// Enough for all cores to end at about the same time.
+const RUNS_MAX: usize = 128;
 /// A slab is sparse once it has this many vacant slots, and one more for every four items.
 const VACANT_SLOTS_MIN: usize = 1024;
 
@@ -13,80 +17,12 @@ const VACANT_SLOTS_MIN: usize = 1024;
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
 pub struct SlotId(pub u32);
 
-/// A vector that grows a page at a time.
-#[derive(Clone, Debug)]
-pub(crate) struct Paged<T> {
-    pages: Vec<Vec<T>>,
-    length: u32,
-}
-
-impl<T> Default for Paged<T> {
-    fn default() -> Self {
-        Paged {
-            pages: Vec::new(),
-            length: 0,
-        }
-    }
-}
-
-impl<T> Paged<T> {
-    #[inline]
-    pub(crate) fn len(&self) -> u32 {
-        self.length
-    }
-
-    #[inline]
-    pub(crate) fn get(&self, slot: SlotId) -> Option<&T> {
-        let page = self.pages.get(slot.0 as usize / PAGE_LENGTH)?;
-        page.get(slot.0 as usize % PAGE_LENGTH)
-    }
-
-    #[inline]
-    pub(crate) fn push(&mut self, item: T) -> SlotId {
-        let slot = SlotId(self.length);
-        self.length = slot.0.checked_add(1).expect("fewer than 2^32 slots");
-        let page = slot.0 as usize / PAGE_LENGTH;
-        if page == self.pages.len() {
-            // The first page starts small, since most tables stay small.
-            self.pages
-                .push(Vec::with_capacity(page.min(1) * PAGE_LENGTH));
-        }
-        self.pages[page].push(item);
-        slot
-    }
-
-    pub(crate) fn truncate(&mut self, length: u32) {
-        self.length = self.length.min(length);
-        let length = self.length as usize;
-        self.pages.truncate(length.div_ceil(PAGE_LENGTH));
-        if let Some(page) = self.pages.get_mut(length / PAGE_LENGTH) {
-            page.truncate(length % PAGE_LENGTH);
-        }
-    }
-}
-
-impl<T> Index<SlotId> for Paged<T> {
-    type Output = T;
-
-    #[inline]
-    fn index(&self, slot: SlotId) -> &T {
-        &self.pages[slot.0 as usize / PAGE_LENGTH][slot.0 as usize % PAGE_LENGTH]
-    }
-}
-
-impl<T> IndexMut<SlotId> for Paged<T> {
-    #[inline]
-    fn index_mut(&mut self, slot: SlotId) -> &mut T {
-        &mut self.pages[slot.0 as usize / PAGE_LENGTH][slot.0 as usize % PAGE_LENGTH]
-    }
-}
-
 /// Items in slots. A capture reads them as they were when it began, while they go on changing.
 ///
 /// Using a vacant slot panics, except through [`Slab::get`].
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub struct Slab<T> {
-    slots: Paged<Option<T>>,
+    slots: Slots<T>,
     /// It may also list slots that were cut off. The slab grows again only once those are gone.
     vacant: Vec<SlotId>,
     vacant_count: usize,
@@ -96,11 +32,70 @@ pub struct Slab<T> {
 impl<T> Default for Slab<T> {
     fn default() -> Self {
         Slab {
-            slots: Paged::default(),
+            slots: Slots::default(),
             vacant: Vec::new(),
             vacant_count: 0,
             captures: Vec::new(),
         }
+    }
+}
+
+impl<T: Clone + Send + Sync> Clone for Slab<T> {
+    fn clone(&self) -> Self {
+        Slab {
+            slots: self.slots.clone(),
+            vacant: self.vacant.clone(),
+            vacant_count: self.vacant_count,
+            captures: self.captures.clone(),
+        }
+    }
+}
+
+impl<T: Send + Sync> Slab<T> {
+    /// Puts the items of each run, which comes with their number, into new slots at the end.
+    /// `bytes` is what they hold outside those.
+    pub(crate) fn append(
+        &mut self,
+        runs: Vec<(usize, impl Iterator<Item = T> + Send)>,
+        bytes: usize,
+    ) {
+        assert!(self.vacant.is_empty() && self.captures.is_empty());
+        let count: usize = runs.iter().map(|(count, _)| count).sum();
+        (self.slots).extend_runs(runs, count * size_of::<T>() + bytes);
+    }
+
+    /// Makes an entry for some items, and deals the entries out to `count` parts, which can then be
+    /// worked on side by side. `deal` gets a buffer, and returns the entry with its part's number.
+    /// A part comes in pieces, and is in the order of the slots.
+    pub(crate) fn deal<E: Send>(
+        &self,
+        count: usize,
+        deal: impl Fn(SlotId, &T, &mut Vec<u8>) -> Option<(usize, E)> + Sync,
+    ) -> Vec<Vec<Vec<E>>> {
+        let pages = (self.slots.len() as usize).div_ceil(PAGE_LENGTH);
+        let run_pages = pages.div_ceil(RUNS_MAX).max(1);
+        let even_share = (run_pages * PAGE_LENGTH).min(self.len()) / count;
+        let firsts = (0..pages).step_by(run_pages);
+        let runs = parallel::map(firsts, self.slots.size_bytes(), |first| {
+            let (mut pieces, mut buffer) = (Vec::<Vec<E>>::new(), Vec::new());
+            pieces.resize_with(count, Vec::new);
+            self.iter_pages(first, run_pages).for_each(|(slot, item)| {
+                if let Some((part, entry)) = deal(slot, item, &mut buffer) {
+                    let piece = &mut pieces[part];
+                    if piece.is_empty() {
+                        // Four standard deviations, if the parts go by a hash.
+                        piece.reserve_exact(even_share + 4 * even_share.isqrt());
+                    }
+                    piece.push(entry);
+                }
+            });
+            pieces
+        });
+        let mut parts = Vec::from_iter((0..count).map(|_| Vec::with_capacity(runs.len())));
+        for pieces in runs {
+            (parts.iter_mut().zip(pieces)).for_each(|(part, piece)| part.push(piece));
+        }
+        parts
     }
 }
 
@@ -122,23 +117,30 @@ impl<T> Slab<T> {
 
     #[inline]
     pub fn get(&self, slot: SlotId) -> Option<&T> {
-        self.slots.get(slot)?.as_ref()
+        self.slots.get(slot)
     }
 
     /// Where the slot is, found without reading it. A slot that does not exist is nowhere.
     #[inline]
     pub fn line(&self, slot: SlotId) -> CacheLine {
-        self.slots.get(slot).map(CacheLine::of).unwrap_or_default()
+        self.slots.line(slot)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (SlotId, &T)> {
-        let slots = self.slots.pages.iter().flatten().zip(0..);
-        slots.filter_map(|(item, slot)| Some((SlotId(slot), item.as_ref()?)))
+        self.iter_pages(0, usize::MAX)
+    }
+
+    #[inline]
+    fn iter_pages(&self, first: usize, count: usize) -> impl Iterator<Item = (SlotId, &T)> {
+        let slots = (self.slots.iter_from_page(first)).take(count.saturating_mul(PAGE_LENGTH));
+        slots.filter_map(|(slot, item)| Some((slot, item?)))
     }
 
     #[inline]
     pub fn insert(&mut self, item: T) -> SlotId {
-        let slot = self.take_vacant().unwrap_or_else(|| self.slots.push(None));
+        let slot = self
+            .take_vacant()
+            .unwrap_or_else(|| self.slots.push_vacant());
         *self.change(slot) = Some(item);
         slot
     }
@@ -190,11 +192,30 @@ impl<T> Slab<T> {
 
     #[inline(always)]
     fn change(&mut self, slot: SlotId) -> &mut Option<T> {
-        let item = &mut self.slots[slot];
+        let item = self.slots.get_mut(slot);
         if !self.captures.is_empty() {
             preserve(&mut self.captures, slot, item.as_ref());
         }
         item
+    }
+
+    /// Changes every item, though not for the captures that are open.
+    pub(crate) fn revise(&mut self, revision: Arc<dyn Revision<T>>) {
+        (self.captures.iter_mut())
+            .for_each(|it| it.convert_first(revision.clone(), |it, item| it.revert(item)));
+        self.slots.revise(revision);
+    }
+
+    /// Takes back the last revision, once every item is as that left it.
+    pub(crate) fn revert(&mut self, revision: Arc<dyn Revision<T>>) {
+        (self.captures.iter_mut())
+            .for_each(|it| it.convert_first(revision.clone(), |it, item| it.apply(item)));
+        self.slots.revert(&*revision);
+    }
+
+    /// As [`Slots::sweep`].
+    pub(crate) fn sweep(&mut self, go_on: impl FnMut(Option<&T>) -> bool) -> bool {
+        self.slots.sweep(go_on)
     }
 
     pub fn begin_capture(&mut self, id: CaptureId)
@@ -230,7 +251,7 @@ impl<T> Index<SlotId> for Slab<T> {
 
     #[inline]
     fn index(&self, slot: SlotId) -> &T {
-        self.slots[slot].as_ref().expect("an occupied slot")
+        self.slots.get(slot).expect("an occupied slot")
     }
 }
 
