@@ -19,9 +19,16 @@ const BATCH: usize = 64;
 impl UdpSender {
     /// Call it after [`listen_for_datagrams`](crate::listen_for_datagrams) on the same address.
     pub fn open(address: SocketAddr) -> io::Result<Self> {
+        // Only datagrams that name no thread can arrive here, and they are never read.
+        let socket = crate::udp::bind_shared(address, 0)?;
+        // A packet that may be fragmented takes an ID from a counter that all threads share.
+        #[cfg(target_os = "linux")]
+        {
+            use rustix::net::sockopt::{Ipv4PathMtuDiscovery, set_ip_mtu_discover};
+            set_ip_mtu_discover(&socket, Ipv4PathMtuDiscovery::PROBE)?;
+        }
         Ok(UdpSender {
-            // Only datagrams that name no thread can arrive here, and they are never read.
-            socket: crate::udp::bind_shared(address, 0)?,
+            socket,
             bytes: Vec::new(),
             waiting: Vec::new(),
         })

@@ -10,7 +10,7 @@ use crate::event_tables::EventTables;
 use crate::messages::{News, Notice, Release};
 use bytes::Bytes;
 use worldkeep_protocol::{ServerMessage, Welcome, ops};
-use worldkeep_schema::{Moment, Offset, Outcome, Refusal};
+use worldkeep_schema::{Moment, Offset, Outcome, Refusal, Timestamp};
 use worldkeep_store::CacheLine;
 use worldkeep_views::Steps;
 
@@ -30,6 +30,7 @@ impl Shard {
         if from == 0 {
             self.prefetch_frames(release);
         }
+        let wall = self.wall_time(now);
         let mut transaction = TransactionHead::default();
         for (number, notice) in (from..).zip(&release.notices[from..]) {
             match notice {
@@ -49,6 +50,7 @@ impl Shard {
                         time: *time,
                         tag: release.kept(tag),
                     };
+                    self.pacer.set_age(wall.since((*time).into()));
                     self.fan_out(now, release, *steps, transaction);
                 }
                 Notice::Committed {
@@ -79,6 +81,10 @@ impl Shard {
         self.offset = release.offset;
         self.memory_limit = release.memory_limit;
         release.notices.len()
+    }
+
+    fn wall_time(&self, now: Moment) -> Timestamp {
+        self.clock.wall + now.since(self.clock.now)
     }
 
     fn announce_schema(&mut self, now: Moment, schemas: &[(Bytes, EventTables); 2]) {
@@ -233,6 +239,7 @@ impl Shard {
     }
 
     fn write_news(&mut self, now: Moment, slot: u32, news: &News) -> bool {
+        let time = self.wall_time(now);
         let connection = &mut self.connections[slot as usize];
         let frame = &mut self.frames[slot as usize];
         match (news, &mut connection.phase) {
@@ -256,7 +263,6 @@ impl Shard {
                     reads: Reads::default(),
                     event_tables: event_tables.clone(),
                 });
-                let time = self.clock.wall + now.since(self.clock.now);
                 frame.message(&ServerMessage::Welcome(Welcome {
                     time,
                     ..welcome.clone()

@@ -21,8 +21,11 @@ const BURST: Duration = Duration::from_millis(4);
 const TICK: Duration = Duration::from_millis(1);
 const UPCOMING_MAX: usize = 32;
 
-/// How long a frame may wait only to save the processor's time. See journal/frame-holding.md.
-const UNSEEN_HOLD: Duration = Duration::from_millis(8);
+/// To save the processor's time, a frame may wait until its first transaction is this old.
+/// See journal/frame-holding.md.
+const UNSEEN_AGE: Duration = Duration::from_millis(14);
+/// It may wait this long even if the commit was slow, or this node's clock is ahead.
+const UNSEEN_HOLD_MIN: Duration = Duration::from_millis(5);
 /// One frame in this many is a held one if any is due, so that snapshots cannot starve live traffic.
 const HELD_TURN: u8 = 8;
 
@@ -33,6 +36,8 @@ pub(super) struct Pacer {
     /// How many of the first held frames [`Pacer::take_upcoming`] has named.
     named: usize,
     hold_max: Duration,
+    /// For a frame that begins now.
+    unseen_hold: Duration,
     at_once: Budget,
     /// The operator's.
     limit: Budget,
@@ -48,6 +53,7 @@ struct Entry {
 struct Held {
     entry: Entry,
     since: Moment,
+    unseen_until: Moment,
 }
 
 /// A rate of frames.
@@ -84,10 +90,16 @@ impl Pacer {
             urgent_in_a_row: 0,
             named: 0,
             hold_max: config.hold_max,
+            unseen_hold: UNSEEN_HOLD_MIN,
             at_once: Budget::new(config.frames_at_once_per_second),
             limit: Budget::new(config.frames_per_second),
             congestion: Congestion::new(config.hold_max),
         }
+    }
+
+    /// The transactions that are being delivered ran this long ago.
+    pub fn set_age(&mut self, age: Duration) {
+        self.unseen_hold = UNSEEN_AGE.saturating_sub(age).max(UNSEEN_HOLD_MIN);
     }
 
     #[inline]
@@ -98,7 +110,11 @@ impl Pacer {
                 slot,
                 ticket: frame.ticket,
             };
-            self.held.push_back(Held { entry, since: now });
+            self.held.push_back(Held {
+                entry,
+                since: now,
+                unseen_until: now + self.unseen_hold,
+            });
         }
     }
 
@@ -155,7 +171,7 @@ impl Pacer {
 
     /// False while frames wait for the thread, the network or the operator's limit.
     pub fn has_room(&self, now: Moment) -> bool {
-        self.hold(now) <= UNSEEN_HOLD + 2 * TICK && self.congestion.hold() < UNSEEN_HOLD
+        self.hold(now) <= UNSEEN_AGE + 2 * TICK && self.congestion.hold() < UNSEEN_HOLD_MIN
     }
 
     pub fn learn_delay(
@@ -185,8 +201,12 @@ impl Pacer {
     }
 
     fn held_due(&self) -> Option<Moment> {
-        let since = self.held.front()?.since;
-        let due = (self.at_once.has_room_at().min(since + UNSEEN_HOLD))
+        let &Held {
+            since,
+            unseen_until,
+            ..
+        } = self.held.front()?;
+        let due = (self.at_once.has_room_at().min(unseen_until))
             .max(self.limit.has_room_at())
             .max(since + self.congestion.hold());
         Some(due.min(since + self.hold_max))

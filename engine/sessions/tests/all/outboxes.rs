@@ -53,8 +53,8 @@ fn few_frames_leave_at_once_and_many_wait_no_longer_than_a_player_can_see() {
     for (count, frames_expected) in [
         (9, 990..1001),
         (30, 270..340),
-        (100, 110..130),
-        (700, 100..120),
+        (100, 85..100),
+        (700, 60..80),
     ] {
         let mut rig = Rig::new(Config {
             frames_at_once_per_second: 10_000,
@@ -66,7 +66,7 @@ fn few_frames_leave_at_once_and_many_wait_no_longer_than_a_player_can_see() {
             rig.write(author, 1, 8);
             assert_eq!(rig.heard(author).outcomes.len(), number);
         }
-        rig.run_ms(9);
+        rig.run_ms(15);
         let mut frames = 0;
         for &watcher in &watchers {
             assert_eq!(rig.heard(watcher).transactions.len(), 1000);

@@ -8,10 +8,10 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 /// The slack is the time for which frames are held, divided by this.
-const HOLD_DIVISOR: u32 = 16;
+const HOLD_DIVISOR: u32 = 8;
 /// A shorter sleep saves less than it costs.
-const SLACK_MIN: Duration = Duration::from_micros(250);
-const SLACK_MAX: Duration = Duration::from_millis(2);
+const SLACK_MIN: Duration = Duration::from_micros(500);
+const SLACK_MAX: Duration = Duration::from_millis(1);
 
 /// Each session thread's, in microseconds.
 pub(crate) struct Slack(Box<[AtomicU32]>);
@@ -45,8 +45,8 @@ mod tests {
         let (slack, ms) = (Slack::new(2), Duration::from_millis);
         assert_eq!(slack.report(0, ms(5000)), SLACK_MAX);
         assert_eq!(slack.common(), Duration::ZERO);
-        assert_eq!(slack.report(1, ms(16)), ms(1));
-        assert_eq!(slack.common(), ms(1));
+        assert_eq!(slack.report(1, ms(4)), ms(1) / 2);
+        assert_eq!(slack.common(), ms(1) / 2);
         assert_eq!(slack.report(1, ms(3)), Duration::ZERO);
         assert_eq!(slack.common(), Duration::ZERO);
     }
