@@ -5,6 +5,7 @@
 mod abuse;
 mod features;
 mod figures;
+mod ticks;
 mod transfers;
 mod world;
 
@@ -16,6 +17,7 @@ fn main() -> Result<()> {
     for name in &names {
         match name.as_str() {
             "transfers" => transfers::throughput()?,
+            "ticks" => ticks::run()?,
             "sdks" => transfers::through_each_sdk()?,
             "features" => wanted_features.extend(features::names()),
             name if features::names().any(|known| known == name) => wanted_features.push(name),

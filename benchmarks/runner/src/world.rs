@@ -24,9 +24,13 @@ pub fn in_repository(path: &str) -> PathBuf {
 }
 
 impl World {
-    /// Runs the `worldkeep` program that is beside this one.
     pub fn start() -> Result<Self> {
-        let module = worldkeep_devtools::build_module(in_repository("benchmarks/module"))?;
+        World::with_game("benchmarks/module")
+    }
+
+    /// Runs the `worldkeep` program that is beside this one.
+    pub fn with_game(path: &str) -> Result<Self> {
+        let module = worldkeep_devtools::build_module(in_repository(path))?;
         let program = std::env::current_exe()?.with_file_name("worldkeep");
         let mut cluster = LocalCluster::start(LocalOptions::new(program))?;
         cluster.admin(0).publish(&module, Default::default())?;

@@ -85,6 +85,8 @@ enum Command {
     Export(data::Export),
     /// Add the rows of a CSV or JSON Lines file to a table
     Import(data::Import),
+    /// Make tables hold just the rows of their files, in one transaction
+    Replace(data::Replace),
     /// Run a failed timer again, or cancel one
     #[command(subcommand)]
     Timer(timers::Timer),
@@ -156,6 +158,7 @@ fn main() -> ExitCode {
         Command::Edit(command) => command.run(),
         Command::Export(command) => command.run(),
         Command::Import(command) => command.run(),
+        Command::Replace(command) => command.run(),
         Command::Timer(command) => command.run(),
         Command::Token(command) => command.run(),
         Command::Status(command) => command.run(),

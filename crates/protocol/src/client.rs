@@ -190,6 +190,8 @@ pub enum Action {
     /// disk. It takes no offset, and ends as a `Refusal::DryRun` whose lines name what may still
     /// hold one.
     Purge,
+    /// For administrators.
+    Replace(Box<crate::Replacement>),
 }
 
 #[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]

@@ -50,6 +50,8 @@ pub enum EditError {
         whole_rows_bytes_max(TRANSACTION_BYTES_MAX)
     )]
     TooLarge,
+    #[error("{0}")]
+    Replacement(String),
 }
 
 impl RowEdit {

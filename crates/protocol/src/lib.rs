@@ -14,6 +14,7 @@ mod millis;
 pub mod ops;
 mod parts;
 mod query;
+mod replacement;
 mod server;
 pub mod splice;
 
@@ -24,6 +25,7 @@ pub use history::HistoryMark;
 pub use millis::Millis;
 pub use parts::Parts;
 pub use query::{Query, QueryChange, QueryError, QueryErrorKind, QueryId, Rows, TableShape};
+pub use replacement::{Replacement, TableRows};
 pub use server::{Block, CloseReason, Found, Origin, ServerMessage, Welcome};
 
 use std::time::Duration;

@@ -14,6 +14,7 @@ mod world;
 
 pub use player::{CallError, TestPlayer};
 pub use world::{Options, TestWorld};
+pub use worldkeep_client::protocol::TableRows;
 pub use worldkeep_client::{Query, QueryError, QueryId};
 pub use worldkeep_logic::{Level, LogLine};
 pub use worldkeep_schema::Refusal;

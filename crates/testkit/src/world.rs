@@ -5,7 +5,7 @@ use crate::stage::Stage;
 use crate::{LogLine, Refusal, TestPlayer};
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
-use worldkeep_client::protocol::consent;
+use worldkeep_client::protocol::{EditError, Replacement, TableRows, consent};
 use worldkeep_client::{CloseReason, Publish, Reason};
 use worldkeep_logic::{Level, Module};
 use worldkeep_schema::{Codec, Outcome, Row, Timestamp};
@@ -167,6 +167,25 @@ impl TestWorld {
         let node = &mut self.stage.borrow_mut().node;
         self.timer_failures_seen.set(node.timer_failures());
         std::mem::take(&mut node.log)
+    }
+
+    /// As `worldkeep replace`: makes the tables hold just these rows, in one transaction. Returns the
+    /// report, or why it was refused.
+    pub fn replace(&self, tables: impl IntoIterator<Item = TableRows>) -> Result<String, String> {
+        let replacement = Replacement {
+            tables: tables.into_iter().collect(),
+            by: ADMIN_TOKEN.into(),
+            dry_run: false,
+        };
+        match (self
+            .admin()
+            .request(|client| client.replace_tables(replacement)))
+        .outcome
+        {
+            Some(Outcome::Committed { value, .. }) => Ok(decode::<(String, String)>(&value).1),
+            Some(Outcome::Rejected(error)) => Err(decode::<EditError>(&error).to_string()),
+            other => panic!("a replacement ended with {other:?}"),
+        }
     }
 
     /// Replaces the module and migrates the data. Returns the report, or why it was refused.

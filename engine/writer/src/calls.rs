@@ -135,6 +135,7 @@ impl Writer {
             Action::Refuse(refusal) => self.refuse(ticket, None, refusal),
             Action::Purge => self.purge(ticket, sender),
             Action::Edit(edit) => self.edit(ticket, sender, &edit),
+            Action::Replace(replacement) => self.replace_tables(ticket, sender, &replacement),
             Action::Statement {
                 statement,
                 by,

@@ -49,7 +49,7 @@ impl Writer {
             .map_err(|error| Outcome::Rejected(EditError::Statement(error).to_bytes()))
     }
 
-    fn end_edit(&mut self, ticket: Ticket, made: Result<(), Outcome>) {
+    pub(crate) fn end_edit(&mut self, ticket: Ticket, made: Result<(), Outcome>) {
         let outcome = match made {
             Ok(()) => return self.stats.committed += 1,
             Err(Outcome::Refused(refusal)) => return self.refuse(ticket, None, refusal),
@@ -67,7 +67,8 @@ impl Writer {
         edit: &Edit,
         value: Vec<u8>,
     ) -> Result<(), Outcome> {
-        self.admit_edit(sender, edit).map_err(Outcome::Refused)?;
+        self.admit_edit(sender, &edit.by, edit.rows.len())
+            .map_err(Outcome::Refused)?;
         self.ledger.world.catch_up_indexes();
         let table = self.world().table(edit.shape.table);
         let room_bytes = table.map_or(0, |table| self.world().room_for_table(table)) as i64;
@@ -92,9 +93,9 @@ impl Writer {
         Ok(())
     }
 
-    fn admit_edit(&self, sender: Sender, edit: &Edit) -> Result<(), Refusal> {
-        check_size(edit.by.len(), Edit::NAME_BYTES_MAX)?;
-        match edit.rows.len() {
+    pub(crate) fn admit_edit(&self, sender: Sender, by: &str, rows: usize) -> Result<(), Refusal> {
+        check_size(by.len(), Edit::NAME_BYTES_MAX)?;
+        match rows {
             _ if !sender.principal.admin => Err(Refusal::Forbidden),
             _ if self.disk_full => Err(Refusal::DiskFull),
             count if count > Edit::ROWS_MAX => Err(Refusal::BadArguments(format!(
@@ -107,7 +108,7 @@ impl Writer {
 }
 
 /// Returns the highest id of a new row, or 0.
-fn apply(transaction: &mut Transaction<'_>, edit: &Edit) -> Result<u64, EditError> {
+pub(crate) fn apply(transaction: &mut Transaction<'_>, edit: &Edit) -> Result<u64, EditError> {
     let id = edit.shape.table;
     let table = transaction
         .world()

@@ -3,6 +3,8 @@
 use anyhow::{Result, bail};
 use clap::Args;
 use serde_json::{Value, json};
+use worldkeep_admin::{Api, ApiError};
+use worldkeep_schema::RequestId;
 
 use super::Editor;
 use crate::outcome;
@@ -28,11 +30,15 @@ pub struct Edit {
 impl Edit {
     pub fn run(self) -> Result<()> {
         let (parameters, dry_run) = (parse_json(&self.parameters)?, self.editor.dry_run);
-        let body = json!({ "statement": self.sql, "parameters": parameters, "dry_run": dry_run });
+        let mut body =
+            json!({ "statement": self.sql, "parameters": parameters, "dry_run": dry_run });
         let mut nodes = Nodes::ready_first(self.editor.fleet()?)?;
         let answer = match dry_run {
             true => nodes.first().change(PATH, &body, "offset")?,
-            false => make(&mut nodes, body)?,
+            false => make_once(&mut nodes, |node, id| {
+                body["request_id"] = id.to_string().into();
+                node.change(PATH, &body, "offset")
+            })?,
         };
         let (offset, Some(count)) = (answer["offset"].as_u64(), answer["count"].as_u64()) else {
             progress(&match answer["offset"].as_u64() {
@@ -68,10 +74,12 @@ impl Edit {
 }
 
 /// An edit whose answer is lost may still be on its way, so only cancelling its ID settles it.
-fn make(nodes: &mut Nodes, mut body: Value) -> Result<Value> {
+pub(super) fn make_once(
+    nodes: &mut Nodes,
+    send: impl FnOnce(&Api, RequestId) -> Result<Value, ApiError>,
+) -> Result<Value> {
     let id = nodes.new_id()?;
-    body["request_id"] = id.to_string().into();
-    let error = match nodes.first().change(PATH, &body, "offset") {
+    let error = match send(nodes.first(), id) {
         Err(error) if error.may_have_run() => error,
         answer => return Ok(answer?),
     };

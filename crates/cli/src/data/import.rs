@@ -7,17 +7,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use clap::Args;
-use jiff::tz::TimeZone;
 use worldkeep_admin::ApiError;
 use worldkeep_protocol::{Edit, EditEffect, RowEdit, TableShape};
 use worldkeep_schema::{Codec, RequestId, Schema};
 
 use super::batches::{Cut, Resumption};
-use super::cells::Origin;
-use super::file::{self, Numbered};
+use super::file::Numbered;
 use super::records::{RowSize, row_sizes};
-use super::spelling::Spelling;
-use super::{Editor, Progress, table_of_rows};
+use super::{Editor, FileOptions, Progress, table_of_rows};
 use crate::outcome;
 use crate::request_ids::{Fate, Nodes, is_skip};
 use crate::terminal::{progress, stop_flag};
@@ -35,12 +32,8 @@ pub struct Import {
     /// Replace a row that has the same key, instead of refusing the file
     #[arg(long)]
     replace: bool,
-    /// Where a CSV file comes from. Needed only if a cell could be read in two ways
-    #[arg(long, value_enum)]
-    origin: Option<Origin>,
-    /// The zone of times that have no offset, such as UTC or Europe/Paris
-    #[arg(long, value_name = "ZONE", value_parser = TimeZone::get)]
-    time_zone: Option<TimeZone>,
+    #[command(flatten)]
+    options: FileOptions,
     /// Go on with an import that stopped, from this row of the file
     #[arg(long, value_name = "ROW", default_value_t = 1)]
     from_row: usize,
@@ -102,11 +95,7 @@ impl Import {
             ),
             None => refusal(),
         };
-        let spelling = Spelling {
-            time_zone: self.time_zone.clone(),
-            replaces: self.replace,
-        };
-        let rows = file::read(&text, table, &spelling, self.origin).with_context(refusal)?;
+        let rows = (self.options.rows(&text, table, self.replace)).with_context(refusal)?;
         let (sizes, cut) = (row_sizes(&text)?, Cut::of(&text));
         drop(text);
 

@@ -9,6 +9,7 @@ mod file;
 mod guard;
 mod import;
 mod records;
+mod replace;
 mod replay;
 mod rollback;
 mod spelling;
@@ -17,6 +18,7 @@ pub use changes::Changes;
 pub use edit::Edit;
 pub use export::Export;
 pub use import::Import;
+pub use replace::Replace;
 pub use rollback::Rollback;
 
 use std::time::{Duration, Instant};
@@ -24,6 +26,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use clap::builder::NonEmptyStringValueParser;
+use jiff::tz::TimeZone;
 use worldkeep_admin::Fleet;
 use worldkeep_schema::{Schema, TableDef, TableKind};
 
@@ -51,6 +54,32 @@ impl Editor {
                 .as_ref()
                 .or(user.as_ref())
                 .map_or("admin", String::as_str),
+        )
+    }
+}
+
+/// How to read files of rows.
+#[derive(Args)]
+struct FileOptions {
+    /// Where a CSV file comes from. Needed only if a cell could be read in two ways
+    #[arg(long, value_enum)]
+    origin: Option<cells::Origin>,
+    /// The zone of times that have no offset, such as UTC or Europe/Paris
+    #[arg(long, value_name = "ZONE", value_parser = TimeZone::get)]
+    time_zone: Option<TimeZone>,
+}
+
+impl FileOptions {
+    fn rows(&self, text: &[u8], table: &TableDef, replaces: bool) -> Result<Vec<file::Numbered>> {
+        let time_zone = self.time_zone.clone();
+        file::read(
+            text,
+            table,
+            &spelling::Spelling {
+                time_zone,
+                replaces,
+            },
+            self.origin,
         )
     }
 }

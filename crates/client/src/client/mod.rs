@@ -362,6 +362,21 @@ impl Client {
         self.push_request(Work::Publish(Some(Box::new(action))), 0)
     }
 
+    /// For administrators: gives whole tables new contents, in one transaction.
+    pub fn replace_tables(
+        &mut self,
+        tables: worldkeep_protocol::Replacement,
+    ) -> Result<Ticket, Error> {
+        let bytes = tables.tables.iter().map(|table| table.rows.len()).sum();
+        Error::check_size(
+            "the rows",
+            bytes,
+            worldkeep_protocol::Replacement::BYTES_MAX,
+        )?;
+        let action = Action::Replace(Box::new(tables));
+        self.push_request(Work::Publish(Some(Box::new(action))), 0)
+    }
+
     fn push_call(
         &mut self,
         mut target: Target,

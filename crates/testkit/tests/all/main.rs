@@ -4,6 +4,7 @@ mod jobs;
 mod large_ticks;
 mod players;
 mod publishing;
+mod replacements;
 mod scans;
 mod time;
 mod unique_none;

@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
-use worldkeep_protocol::{Action, CloseReason, Edit, Request, Welcome};
+use worldkeep_protocol::{Action, CloseReason, Edit, Replacement, Request, Welcome};
 use worldkeep_schema::limits::{
     ARGUMENT_BYTES_MAX, LARGE_REQUEST_BYTES_MIN, MODULE_BYTES_MAX, REQUESTS_IN_FLIGHT_MAX,
 };
@@ -514,6 +514,7 @@ pub(super) fn screen(
         | Action::Timer(_)
         | Action::Purge
         | Action::Edit(_)
+        | Action::Replace(_)
         | Action::Statement { .. }
             if !admin =>
         {
@@ -521,6 +522,7 @@ pub(super) fn screen(
         }
         Action::Timer(_) | Action::Purge => return Ok(action),
         Action::Edit(_) | Action::Statement { .. } => (action.to_bytes().len(), Edit::BYTES_MAX),
+        Action::Replace(_) => (action.to_bytes().len(), Replacement::BYTES_MAX),
         Action::Publish(publish) => {
             // The writer knows what the world leaves, but its way there takes memory too.
             let bytes = publish.module.len();

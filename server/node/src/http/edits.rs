@@ -1,4 +1,4 @@
-//! An administrator's changes to rows: a statement, or one batch of an import.
+//! An administrator's changes to rows: a statement, one batch of an import, or whole tables.
 
 use std::time::Duration;
 
@@ -8,7 +8,9 @@ use axum::http::StatusCode;
 use serde::Deserialize;
 use serde_json::{Map, Value as JsonValue, json};
 use worldkeep_parts::CommittedPart;
-use worldkeep_protocol::{Action, DECODED_BYTES_MAX, Edit, EditError, Origin, Query, RowEdit};
+use worldkeep_protocol::{
+    Action, DECODED_BYTES_MAX, Edit, EditError, Origin, Query, Replacement, RowEdit,
+};
 use worldkeep_query::{Catalog, EditStatement, contain_panic};
 use worldkeep_schema::{Codec, Offset, Outcome, Reader, Refusal, RequestId, Schema, Type};
 use xxhash_rust::xxh3::xxh3_64;
@@ -179,28 +181,89 @@ pub(super) async fn import(
     body: Body,
 ) -> Answer {
     let id = (options.request_id.as_deref().map(parse_request_id)).transpose()?;
-    let body = read_body(body, Edit::BYTES_MAX).await?;
+    let mut edit: Edit = read_encoded(body, Edit::BYTES_MAX).await?;
+    edit.by = caller.subject.clone();
+    let (mark, dry_run) = (mark_of(&edit.to_bytes()), edit.dry_run);
+    let action = Action::Edit(Box::new(edit));
+    gateway
+        .settle(
+            &caller,
+            id,
+            &Batch {
+                action,
+                dry_run,
+                mark,
+            },
+        )
+        .await
+}
+
+pub(super) async fn replace(
+    State(gateway): Shared,
+    Admin(caller): Admin,
+    Options(options): Options<ImportOptions>,
+    body: Body,
+) -> Answer {
+    let id = (options.request_id.as_deref().map(parse_request_id)).transpose()?;
+    let mut tables: Replacement = read_encoded(body, Replacement::BYTES_MAX).await?;
+    tables.by = caller.subject.clone();
+    let (mark, dry_run) = (mark_of(&tables.to_bytes()), tables.dry_run);
+    let action = Action::Replace(Box::new(tables));
+    gateway
+        .settle(
+            &caller,
+            id,
+            &Batch {
+                action,
+                dry_run,
+                mark,
+            },
+        )
+        .await
+}
+
+async fn read_encoded<T: Codec>(body: Body, bytes_max: usize) -> Result<T, HttpError> {
+    let body = read_body(body, bytes_max).await?;
     let mut reader = Reader::new(&body);
-    let (edit, _) =
-        (reader.within(DECODED_BYTES_MAX, Edit::decode)).map_err(HttpError::bad_request)?;
+    let (value, _) =
+        (reader.within(DECODED_BYTES_MAX, T::decode)).map_err(HttpError::bad_request)?;
     reader.finish().map_err(HttpError::bad_request)?;
-    let by = caller.subject.clone();
-    let edit = Edit { by, ..edit };
-    let mark = mark_of(&edit.to_bytes());
-    gateway.settle(&caller, id, &Batch { edit, mark }).await
+    Ok(value)
 }
 
 struct Batch {
-    edit: Edit,
+    action: Action,
+    dry_run: bool,
     mark: u64,
+}
+
+impl Batch {
+    fn describe(&self, id: RequestId, outcome: Outcome) -> Json {
+        let answer = match (&self.action, &outcome) {
+            (Action::Edit(_), Outcome::Refused(Refusal::DryRun(effect))) => {
+                json!({ "effect": effect })
+            }
+            (_, Outcome::Refused(Refusal::DryRun(report))) => json!({ "report": report }),
+            (Action::Replace(_), Outcome::Committed { value, .. }) => {
+                json!({ "report": <(String, String)>::from_bytes(value).ok().map(|it| it.1) })
+            }
+            _ => json!({}),
+        };
+        describe(id, outcome, answer)
+    }
 }
 
 impl Request for Batch {
     async fn make(&self, session: &mut Session) -> Result<Answer, HttpError> {
         let id = session.next_request();
-        let action = Action::Edit(Box::new(self.edit.clone()));
-        let outcome = send(session, (action, self.edit.dry_run), self.mark, unknown).await?;
-        Ok(Ok(describe_batch(id, outcome)))
+        let outcome = send(
+            session,
+            (self.action.clone(), self.dry_run),
+            self.mark,
+            unknown,
+        )
+        .await?;
+        Ok(Ok(self.describe(id, outcome)))
     }
 
     fn has_mark(&self, mark: u64, _: &Schema) -> Option<bool> {
@@ -208,16 +271,8 @@ impl Request for Batch {
     }
 
     fn recall(&self, id: RequestId, outcome: Outcome, _: Origin, _: &Schema) -> Json {
-        describe_batch(id, outcome)
+        self.describe(id, outcome)
     }
-}
-
-fn describe_batch(id: RequestId, outcome: Outcome) -> Json {
-    let answer = match &outcome {
-        Outcome::Refused(Refusal::DryRun(effect)) => json!({ "effect": effect }),
-        _ => json!({}),
-    };
-    describe(id, outcome, answer)
 }
 
 /// The high bit keeps it apart from an SDK's mark.
@@ -245,7 +300,9 @@ fn describe(id: RequestId, outcome: Outcome, mut answer: JsonValue) -> Json {
                 refusal(&error.to_string()).with("position", position)
             }
             EditError::TooLarge => refusal(&error.to_string()).with("too_large", true),
-            EditError::OtherShape | EditError::Outdated => refusal(&error.to_string()),
+            EditError::OtherShape | EditError::Outdated | EditError::Replacement(_) => {
+                refusal(&error.to_string())
+            }
             EditError::Statement(error) => error.into(),
         };
         return as_outcome(id, "rejected", error);

@@ -156,6 +156,7 @@ fn routes() -> Router<Arc<Gateway>> {
         .route("/v1/admin/publish/dry-run", post(admin::try_publish))
         .route("/v1/admin/publish/after/{last}", post(admin::publish_after))
         .route("/v1/admin/import", post(edits::import))
+        .route("/v1/admin/replace", post(edits::replace))
         .route("/v1/admin/found", post(founding::found))
         .route("/health", get(health::health).options(health::health))
         .route("/ready", get(health::ready).options(health::ready))

@@ -269,6 +269,7 @@ impl Simulation {
                 | Action::Timer(_)
                 | Action::Purge
                 | Action::Edit(_)
+                | Action::Replace(_)
                 | Action::Statement { .. } => continue,
                 Action::Call { arguments, .. } => {
                     let Play { serial, step } =
