@@ -6,6 +6,7 @@ mod abuse;
 mod features;
 mod figures;
 mod ticks;
+mod size;
 mod transfers;
 mod world;
 
@@ -19,6 +20,10 @@ fn main() -> Result<()> {
             "transfers" => transfers::throughput()?,
             "ticks" => ticks::run()?,
             "sdks" => transfers::through_each_sdk()?,
+            "size" => size::run(size::MILLIONS)?,
+            name if let Some(millions) = name.strip_prefix("size/") => {
+                size::run(millions.parse()?)?
+            }
             "features" => wanted_features.extend(features::names()),
             name if features::names().any(|known| known == name) => wanted_features.push(name),
             "abuse" => wanted_abuses.extend(abuse::names()),

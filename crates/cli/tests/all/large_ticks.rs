@@ -8,7 +8,8 @@ use crate::backups::{backup_place, follow, signal};
 use crate::guild::build;
 use crate::world::{PATIENCE, World, eventually, options, program};
 
-const MONSTERS: u32 = 100_000;
+/// Few enough that a tick stays far from its deadline in a debug build.
+const MONSTERS: u32 = 20_000;
 
 /// Every update must be the next round of all the monsters.
 fn watch_until(watcher: &mut Connection, is_done: impl Fn(u32) -> bool) {
@@ -47,9 +48,9 @@ fn the_largest_transaction_reaches_every_node_client_and_backup_and_survives_a_f
     let mut watcher = connect(&urls[3..], world.cluster.player_token("ann"));
     watcher.subscribe("SELECT * FROM monster").unwrap();
 
-    let too_large = admin.call(&Tick { cry_bytes: 70 }).unwrap_err().to_string();
+    let too_large = admin.call(&Tick { cry_bytes: 410 }).unwrap_err().to_string();
     assert!(too_large.contains("limit of 8388608 bytes"), "{too_large}");
-    admin.client_mut().call(&Tick { cry_bytes: 68 }).unwrap();
+    admin.client_mut().call(&Tick { cry_bytes: 400 }).unwrap();
     std::thread::scope(|scope| {
         scope.spawn(|| admin.wait_until(|it| it.pending_calls() == 0).unwrap());
         watch_until(&mut watcher, |round| round == 1);
@@ -69,6 +70,7 @@ fn the_largest_transaction_reaches_every_node_client_and_backup_and_survives_a_f
         .unwrap()
         .offset
         .to_string();
+    world.cluster.wait_until_serving().unwrap();
     let rounds = world.run(&[
         "query",
         "SELECT round, COUNT(*) AS n FROM monster GROUP BY round",
