@@ -5,8 +5,8 @@
 mod abuse;
 mod features;
 mod figures;
-mod ticks;
 mod size;
+mod ticks;
 mod transfers;
 mod world;
 

@@ -48,7 +48,10 @@ fn the_largest_transaction_reaches_every_node_client_and_backup_and_survives_a_f
     let mut watcher = connect(&urls[3..], world.cluster.player_token("ann"));
     watcher.subscribe("SELECT * FROM monster").unwrap();
 
-    let too_large = admin.call(&Tick { cry_bytes: 410 }).unwrap_err().to_string();
+    let too_large = admin
+        .call(&Tick { cry_bytes: 410 })
+        .unwrap_err()
+        .to_string();
     assert!(too_large.contains("limit of 8388608 bytes"), "{too_large}");
     admin.client_mut().call(&Tick { cry_bytes: 400 }).unwrap();
     std::thread::scope(|scope| {
