@@ -135,6 +135,7 @@ impl Writer {
             Action::Refuse(refusal) => self.refuse(ticket, None, refusal),
             Action::Purge => self.purge(ticket, sender),
             Action::Edit(edit) => self.edit(ticket, sender, &edit),
+            Action::Replace(replacement) => self.replace_tables(ticket, sender, &replacement),
             Action::Statement {
                 statement,
                 by,
@@ -242,7 +243,8 @@ impl Writer {
     }
 
     pub(crate) fn refuse(&mut self, ticket: Ticket, call: Option<CallId>, refusal: Refusal) {
-        self.stats.refused += 1;
+        // A node probes the writer by cancelling a request, and no player is turned away by that.
+        self.stats.refused += u64::from(refusal != Refusal::Cancelled);
         self.end_without_offset(ticket, call, &Outcome::Refused(refusal));
     }
 

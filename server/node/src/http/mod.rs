@@ -25,6 +25,7 @@ mod queries;
 mod requests;
 mod restart;
 mod round_trip;
+mod scans;
 mod session;
 mod timers;
 mod unread_body;
@@ -81,12 +82,7 @@ struct Gateway {
 
 type Shared = axum::extract::State<Arc<Gateway>>;
 
-pub(crate) async fn serve(
-    node: Arc<Node>,
-    listener: TcpListener,
-    tls: Option<TlsAcceptor>,
-    check_successor: SuccessorCheck,
-) {
+pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener, check_successor: SuccessorCheck) {
     let gateway = Arc::new(Gateway {
         pool: Pool::new(&node),
         probe: Probe::default(),
@@ -112,7 +108,7 @@ pub(crate) async fn serve(
             tokio::spawn(serve_connection(
                 socket,
                 Arc::new(ticket),
-                tls.clone(),
+                gateway.node.certificate.as_ref().map(|it| it.acceptor()),
                 routes.clone(),
                 room.clone(),
                 gateway.node.http_closing.clone(),
@@ -156,6 +152,7 @@ fn routes() -> Router<Arc<Gateway>> {
         .route("/v1/admin/publish/dry-run", post(admin::try_publish))
         .route("/v1/admin/publish/after/{last}", post(admin::publish_after))
         .route("/v1/admin/import", post(edits::import))
+        .route("/v1/admin/replace", post(edits::replace))
         .route("/v1/admin/found", post(founding::found))
         .route("/health", get(health::health).options(health::health))
         .route("/ready", get(health::ready).options(health::ready))
