@@ -60,7 +60,7 @@ pub enum Test {
         column: usize,
         values: Box<[Scalar]>,
     },
-    /// `values` are sorted. A rule has this, but a player's conditions do not, since a list makes a filter for each value.
+    /// `values` are sorted. A player's list makes a filter for each value instead, if that can steer a search.
     OneOf {
         column: usize,
         values: Box<[Scalar]>,

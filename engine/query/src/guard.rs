@@ -22,9 +22,6 @@ pub struct Guard {
     pub revealed: ColumnMask,
     /// Those of its remainder, and of any hints that it lists.
     pub tests: Box<[Test]>,
-    /// Whether it was bound at an old offset, and may no longer hold. The rows that have been written
-    /// under it since then are hidden as if by a remainder.
-    pub has_lapsed: bool,
 }
 
 /// The conditions of a branch by which rows can be filed, whoever the viewer is.
@@ -36,6 +33,8 @@ pub struct Gate {
     /// Whether the filter lists the values that the flag's hints had when it was bound, in place of
     /// linking to them. It is also used for the commit before that, and for the one that changes them.
     pub lists_hints: bool,
+    /// Whether other rows than the hints' decide what it opens to a viewer, who can so lose that.
+    pub may_lapse: bool,
 }
 
 /// What a branch asks of a row for every viewer alike, other than equalities.
@@ -82,11 +81,17 @@ impl Guard {
 
     #[inline]
     pub fn has_remainder(&self) -> bool {
-        self.has_lapsed || !(self.compared.is_empty() && self.linked.is_empty())
+        !(self.compared.is_empty() && self.linked.is_empty())
     }
 }
 
 impl Gate {
+    /// Whether a commit can take a filter with it from a viewer who may then not see its rows.
+    #[inline]
+    pub fn can_close(&self) -> bool {
+        self.may_lapse || self.lists_hints
+    }
+
     #[inline]
     pub fn hints(&self) -> &[Hint] {
         self.flag.as_ref().map_or(&[], |flag| &flag.hints)
@@ -174,6 +179,7 @@ impl Filter {
             keys: ColumnMask(0),
             flag: None,
             lists_hints: false,
+            may_lapse: false,
         };
         self.guard.as_ref().map_or(&OPEN, |guard| &guard.gate)
     }
@@ -193,10 +199,7 @@ impl Filter {
     #[inline]
     pub fn safe_columns(&self) -> ColumnMask {
         match &self.guard {
-            Some(guard)
-                if guard.has_lapsed
-                    || !(guard.linked.is_empty() && self.equal.includes(guard.compared)) =>
-            {
+            Some(guard) if !(guard.linked.is_empty() && self.equal.includes(guard.compared)) => {
                 guard.gate.keys | guard.revealed
             }
             _ => ColumnMask::ALL,

@@ -2,6 +2,7 @@
 
 use crate::Snapshot;
 use crate::budget::work;
+use crate::stored::Stored;
 use smallvec::SmallVec;
 use worldkeep_query::{Filter, Gate, HashKey, Hint, Table};
 use worldkeep_schema::Offset;
@@ -49,6 +50,31 @@ impl<'a> Snapshot<'a, '_> {
             .flatten()
             .map(HintLog::progress)
             .collect()
+    }
+
+    /// The rows among which are those of `filter` that an index with its flag lacks now.
+    pub(crate) fn unfiled_rows(self, filter: &Filter) -> Vec<Stored<'a>> {
+        let stored = self.stored(self.catalog.table(filter.table));
+        let places = self.unfiled(filter, &self.refiling_progress(filter));
+        let rows = |(index, key): (Option<usize>, HashKey)| match index {
+            Some(index) => stored.lookup(index, &key).into(),
+            None => Stored::One(stored.get(&key)),
+        };
+        places.into_iter().flatten().map(rows).collect()
+    }
+
+    /// How many of those a search for `filter` passes.
+    pub(crate) fn count_unfiled(self, filter: &Filter) -> usize {
+        match !filter.gate().hints().is_empty()
+            && self.seek_without_links(filter).best().is_flagged()
+        {
+            true => self
+                .unfiled_rows(filter)
+                .iter()
+                .map(Stored::least_count)
+                .sum(),
+            false => 0,
+        }
     }
 
     /// Where to find the filter's rows that an index with its flag may have lacked since `progress`:

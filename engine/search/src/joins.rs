@@ -5,7 +5,7 @@ use crate::budget::work;
 use crate::route::Sought;
 use crate::stored::Stored;
 use hashbrown::HashSet;
-use worldkeep_query::{Filter, Key, Link, LinkTurn, Path, Selection, Table};
+use worldkeep_query::{Filter, Key, Link, LinkTurn, Path, Selection};
 use worldkeep_schema::ColumnMask;
 
 /// A range is counted this far, to choose the side of a link to start from.
@@ -83,22 +83,6 @@ impl<'a> Snapshot<'a, '_> {
         is_better.then_some(link)
     }
 
-    /// The values of `near` that have a partner. It is for a link whose rule keeps a search for one
-    /// row's partners from being narrowed, since finding all then takes no longer. `None` for any other.
-    pub(crate) fn keys_with_partners(self, near: &Table, link: &Link) -> Option<HashSet<Key>> {
-        let far = self.seek(&link.filter, &[])?;
-        if is_narrowed_by(far, link.columns().1) {
-            return None;
-        }
-        // After `NOT IN`, any row is a partner of NULL.
-        let mut nulls = Filter::null_in(near, link.on[0].0).filter(|_| link.kind.negated);
-        let joined = (self.scan(&link.filter))
-            .flat_map(|partner| [link.rows_of(near, (far.table, partner)), nulls.take()]);
-        let keys = (joined.flatten().map(|it| it.key))
-            .take_while(|key| self.budget.spend(1 + key.len() / work::BYTES_PER_ROW));
-        Some(keys.collect()).filter(|_| !self.budget.is_exhausted())
-    }
-
     /// How many rows a scan meets. A range is counted as far as `most`, which is then the error.
     pub(crate) fn count_candidates(self, sought: &Sought, most: usize) -> Result<usize, usize> {
         let route = sought.narrowest();
@@ -169,7 +153,7 @@ fn leads(near: Sought, link: &Link) -> bool {
         && is_narrowed_by(joined, columns)
 }
 
-fn is_narrowed_by(sought: Sought, columns: ColumnMask) -> bool {
+pub(crate) fn is_narrowed_by(sought: Sought, columns: ColumnMask) -> bool {
     let joined = sought.joined_on(columns);
     let is_led = joined.best().merit.is_led_by_rule;
     let mut routes = joined

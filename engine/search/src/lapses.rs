@@ -1,66 +1,157 @@
-//! Tells whether a permission that held at an old offset has ended since.
+//! Tells whether a viewer may have lost a permission since the offset at which it reads.
 //!
 //! A search in the past goes through today's indexes and the later commits. Under a key that the
 //! viewer has lost, those have rows which it may never see, so its conditions may not steer there.
+//! The loss can come at any time while a read goes on, so every search asks.
 
 use crate::{Budget, Snapshot};
-use std::time::Duration;
-use worldkeep_query::{Filter, Key, Selection};
-use worldkeep_schema::ColumnMask;
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use worldkeep_protocol::QueryError;
+use worldkeep_query::{AnchorRows, AnchorSelections, Anchors, Filter, HiddenSearch, Meter, Table};
+use worldkeep_schema::{ColumnMask, Identity, Offset, TableId};
 
-/// A client that is only behind reads at offsets as old as this. Its own moves change what rules open
-/// to it, and must not make it scan.
-const RECENT: Duration = Duration::from_secs(5);
-/// A rule whose rows take longer to find is taken to stand, since no commit might bind it again.
-const CHECK_WORK_MAX: usize = 20_000;
+/// Permissions that take longer to read count as lost.
+const READING_WORK_MAX: usize = 20_000;
 
-impl Snapshot<'_, '_> {
-    /// The latest offset, unless this one is recent.
-    #[inline]
-    pub fn latest_if_old(self) -> Option<Self> {
-        let latest = self.world.offset();
-        let is_old = self.offset < latest
-            && self.history.time_of(self.offset.next()) + RECENT < self.world.time();
-        is_old.then(|| self.at(latest))
+/// What is known of one viewer's permissions. It holds only until the schema changes.
+pub struct Lapses {
+    viewer: Identity,
+    by_table: RefCell<BTreeMap<TableId, Permissions>>,
+}
+
+/// To see the rows of one table.
+#[derive(Default)]
+struct Permissions {
+    /// The rows that decide them, with the columns that matter, at these offsets.
+    deciding: Vec<(Filter, ColumnMask)>,
+    offsets: Range<Offset>,
+    /// The changes to those rows are known up to here.
+    known_until: Offset,
+    /// The latest commit that may have ended one.
+    last_loss: Offset,
+}
+
+struct DecidingRows<'a, 'b> {
+    snapshot: Snapshot<'a, 'b>,
+    found: Vec<(Filter, ColumnMask)>,
+}
+
+impl Lapses {
+    pub fn new(viewer: Identity) -> Lapses {
+        let by_table = RefCell::default();
+        Lapses { viewer, by_table }
+    }
+}
+
+impl<'a> Snapshot<'a, '_> {
+    /// Any search that a player can steer, and that is not at the latest offset, needs this.
+    #[must_use]
+    pub fn minding(self, lapses: &'a Lapses) -> Self {
+        let lapses = Some(lapses);
+        Snapshot { lapses, ..self }
     }
 
-    /// Whether this offset is old, and the `rows` that a rule follows have had other `used` values since.
+    /// Whether later commits may have written rows that pass the filter's rule, and are hidden all the same.
     #[inline]
-    pub fn has_lapsed(self, selections: &[Selection], used: ColumnMask, rows: &[&[u8]]) -> bool {
-        let (Some(latest), Some(first)) = (self.latest_if_old(), selections.first()) else {
-            return false;
-        };
-        let (table, apart) = (
-            self.catalog.table(first.filter.table),
-            Budget::new(CHECK_WORK_MAX),
-        );
-        let values = |rows: &[&[u8]]| {
-            let mut values: Vec<Key> = rows.iter().map(|row| table.key_of(row, used)).collect();
-            values.sort_unstable();
-            values.dedup();
-            values
-        };
-        let mut differs = values(&latest.spending(&apart).rows_of(selections)) != values(rows);
-        differs &= !apart.is_exhausted();
-        self.budget.spend(apart.spent());
-        differs || (selections.iter()).any(|it| self.has_changed(&it.filter, used))
+    pub fn has_lapsed(self, filter: &Filter) -> bool {
+        (self.lapses).is_some_and(|lapses| {
+            self.offset < self.world.offset() && filter.gate().may_lapse && {
+                let mut by_table = lapses.by_table.borrow_mut();
+                let permissions = by_table.entry(filter.table).or_default();
+                permissions.have_lapsed(self, self.catalog.table(filter.table), lapses.viewer)
+            }
+        })
+    }
+}
+
+impl Permissions {
+    fn have_lapsed(&mut self, snapshot: Snapshot, table: &Table, viewer: Identity) -> bool {
+        while self.last_loss <= snapshot.offset && !snapshot.budget.is_exhausted() {
+            if !self.offsets.contains(&snapshot.offset) {
+                self.read(snapshot, table, viewer);
+            } else if self.known_until < snapshot.world.offset() {
+                self.follow_next_block(snapshot, table);
+            } else {
+                return false;
+            }
+        }
+        true
     }
 
-    /// Whether later commits have changed which rows `filter` has, or their `used` values, even if
-    /// they have put them back. It reads only so many of the newest.
-    pub(crate) fn has_changed(self, filter: &Filter, used: ColumnMask) -> bool {
-        let (table, apart) = (
-            self.catalog.table(filter.table),
-            Budget::new(CHECK_WORK_MAX),
-        );
-        let values = |row: Option<&[u8]>| {
-            Some(table.key_of(row.filter(|it| filter.matches(table, it))?, used))
+    fn read(&mut self, snapshot: Snapshot, table: &Table, viewer: Identity) {
+        let apart = Budget::new(READING_WORK_MAX);
+        let mut rows = DecidingRows {
+            snapshot: snapshot.spending(&apart),
+            found: Vec::new(),
         };
-        let (mut has_changed, later) = (false, (self.offset, self.world.offset()));
-        (self.spending(&apart)).changes((filter, &[]), later, |_, [old, new]| {
-            has_changed |= values(old) != values(new)
-        });
-        self.budget.spend(apart.spent());
-        has_changed
+        match table.read_permissions(snapshot.catalog, viewer, &mut rows) {
+            Ok(joined) => {
+                self.deciding = rows.found;
+                self.deciding.extend(joined);
+                self.offsets = snapshot.offset..Offset(u64::MAX);
+                self.known_until = snapshot.offset;
+            }
+            Err(_) => self.last_loss = snapshot.world.offset(),
+        }
+        snapshot.budget.spend(apart.spent());
+    }
+
+    fn follow_next_block(&mut self, snapshot: Snapshot, table: &Table) {
+        let block = (
+            self.known_until,
+            snapshot.history.end_of_block(self.known_until),
+        );
+        for (filter, used) in &self.deciding {
+            let other = snapshot.catalog.table(filter.table);
+            let values = |row: Option<&[u8]>| {
+                Some(other.key_of(row.filter(|it| filter.matches(other, it))?, *used))
+            };
+            snapshot.changes((filter, &[]), block, |offset, images| {
+                let [old, new] = images.map(values);
+                if old != new {
+                    self.offsets.end = self.offsets.end.min(offset);
+                    if old.is_some() || table.is_denied_by(filter.table) {
+                        self.last_loss = self.last_loss.max(offset);
+                    }
+                }
+            });
+        }
+        if !snapshot.budget.is_exhausted() {
+            self.known_until = block.1;
+        }
+    }
+}
+
+impl<'a> Anchors<'a> for DecidingRows<'a, '_> {
+    fn read(
+        &mut self,
+        selections: AnchorSelections,
+        used: ColumnMask,
+        _: Meter,
+    ) -> Result<AnchorRows<'a>, QueryError> {
+        let rows = self.snapshot.rows_of(&selections);
+        for selection in selections {
+            let joined = selection.links.iter().map(|it| it.columns().0).collect();
+            self.found.push((selection.filter, used | joined));
+            for link in selection.links {
+                let used = link.columns().1;
+                self.found.push((link.filter, used));
+            }
+        }
+        self.snapshot.budget.check().map(|()| rows)
+    }
+
+    fn charge(&mut self, steps: usize, _: Meter) {
+        self.snapshot.budget.spend(steps);
+    }
+
+    fn prepay(&mut self, _: &HiddenSearch) -> Result<(), QueryError> {
+        Ok(())
+    }
+
+    fn pay(&mut self, _: usize) -> Result<(), QueryError> {
+        Ok(())
     }
 }

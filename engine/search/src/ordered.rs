@@ -5,9 +5,9 @@
 
 use crate::Snapshot;
 use crate::budget::work;
+use crate::partners::Known;
 use crate::route::{Route, Sought};
 use crate::scan::Scan;
-use crate::sieve::Known;
 use crate::stored::{Stored, write_sort_key};
 use smallvec::SmallVec;
 use std::mem::take;

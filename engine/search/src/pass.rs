@@ -3,10 +3,11 @@
 //! It meets every row that the selection had at that offset, and that has not been written since.
 
 use crate::Snapshot;
+use crate::budget::work;
 use crate::cursor::Cursor;
 use crate::joins::JoinedKeys;
 use crate::ordered::Ties;
-use crate::sieve::Known;
+use crate::partners::Known;
 use crate::written::Written;
 use worldkeep_query::{Filter, Link, Order, Selection};
 use worldkeep_schema::Offset;
@@ -18,7 +19,7 @@ const WALKED_ROWS_MIN: usize = 8;
 
 pub(crate) struct Pass {
     /// It may leave out rows that come after so many in this order.
-    first: Option<(Order, usize)>,
+    pub first: Option<(Order, usize)>,
     /// The filters whose rows are yet to be read.
     waiting: Vec<Filter>,
     cursor: Option<Cursor>,
@@ -26,7 +27,9 @@ pub(crate) struct Pass {
     walk: Option<Walk>,
     /// If it starts from the far side of a link.
     partners: Option<Partners>,
-    known: Known,
+    /// The rows that no index had, and that its filters have passed so far.
+    unfiled_rows: usize,
+    pub known: Known,
 }
 
 struct Partners {
@@ -51,13 +54,16 @@ impl Pass {
             keys: JoinedKeys::default(),
             written: Written::default(),
         });
+        let mut known = Known::default();
+        known.puts_off = snapshot.has_crowded_link(selection);
         Pass {
             first,
             waiting: Vec::from_iter(partners.is_none().then(|| selection.filter.clone())),
             cursor: None,
             walk: None,
             partners,
-            known: Known::default(),
+            unfiled_rows: 0,
+            known,
         }
     }
 
@@ -122,7 +128,13 @@ impl Pass {
 
     /// Returns false if there is nothing more to read.
     fn find_more(&mut self, snapshot: Snapshot, selection: &Selection, count: usize) -> bool {
-        if let Some(filter) = self.waiting.pop() {
+        if let Some(mut filter) = self.waiting.pop() {
+            // Each partner's filter passes the same unfiled rows, so one for all may be quicker.
+            self.unfiled_rows += snapshot.count_unfiled(&filter);
+            if self.unfiled_rows > snapshot.rough_size(filter.table) * work::LOOKUP {
+                (filter, self.partners) = (selection.filter.clone(), None);
+                self.waiting.clear();
+            }
             let first = self.first.as_ref().map(|(order, limit)| (order, *limit));
             let (cursor, ties) = Cursor::new(snapshot, (filter, &selection.links), first);
             self.cursor = Some(cursor);

@@ -6,10 +6,11 @@
 
 use crate::budget::work;
 use crate::pass::Pass;
+use crate::sieve::Sieve;
 use crate::written::Written;
 use crate::{Search, Snapshot};
 use std::collections::BTreeSet;
-use worldkeep_query::{Key, Selection, Table};
+use worldkeep_query::{Key, Order, Selection, Table};
 use worldkeep_schema::Offset;
 
 /// How many stored rows one step tries, unless each may pass many partners.
@@ -30,13 +31,15 @@ pub struct Recollection {
 }
 
 /// Of one selection.
-struct Reading {
+pub(crate) struct Reading {
     pass: Pass,
     /// The history has been read up to here.
     known_until: Offset,
     written: Written,
     /// Rows that pass its filter, and whose links are yet to be tried.
     untried: Vec<Box<[u8]>>,
+    /// How many of its filters had lapsed when its routes were chosen.
+    lapses: usize,
 }
 
 pub fn primary_key(table: &Table, row: &[u8]) -> Key {
@@ -69,7 +72,8 @@ impl Recollection {
     pub fn step(&mut self, snapshot: Snapshot, rows_max: usize) -> bool {
         let Some(reading) = &mut self.reading else {
             let next = self.search.selections.get(self.begun);
-            self.reading = next.map(|selection| Reading::new(snapshot, selection, &self.search));
+            self.reading =
+                next.map(|selection| Reading::new(snapshot, selection, self.search.first.clone()));
             self.begun += 1;
             return self.reading.is_none();
         };
@@ -95,41 +99,82 @@ impl Recollection {
                 self.bytes -= self.rows.pop_last().as_ref().map_or(0, kept_bytes);
             }
         };
-        if let Some(row) = reading.untried.pop() {
-            snapshot.budget.spend(1);
-            if snapshot.selects(selection, &row) {
-                keep(recalled(&row));
-            }
-        } else if table.holds_events() {
+        if reading.step(snapshot, (selection, rows_max), |row| keep(recalled(row))) {
             self.reading = None;
-        } else if reading.known_until < snapshot.world.offset() {
-            reading.read_history(snapshot, selection);
-        } else {
-            let count = match snapshot.has_crowded_link(selection) {
-                true => 1,
-                false => rows_max.clamp(1, ROWS_PER_STEP),
-            };
-            snapshot.budget.spend(1);
-            match reading
-                .pass
-                .step(snapshot, (selection, count), &reading.written)
-            {
-                Some(rows) => rows.into_iter().map(recalled).for_each(keep),
-                None => self.reading = None,
-            }
         }
         false
     }
 }
 
+fn count_lapses(snapshot: Snapshot, selection: &Selection) -> usize {
+    selection
+        .filters()
+        .filter(|it| snapshot.has_lapsed(it))
+        .count()
+}
+
 impl Reading {
-    fn new(snapshot: Snapshot, selection: &Selection, search: &Search) -> Reading {
+    pub fn new(
+        snapshot: Snapshot,
+        selection: &Selection,
+        first: Option<(Order, usize)>,
+    ) -> Reading {
         Reading {
-            pass: Pass::new(snapshot, selection, search.first.clone()),
+            pass: Pass::new(snapshot, selection, first),
             known_until: snapshot.offset,
             written: Written::default(),
             untried: Vec::new(),
+            lapses: count_lapses(snapshot, selection),
         }
+    }
+
+    /// As [`Recollection::step`]. It may visit a row twice.
+    pub fn step(
+        &mut self,
+        snapshot: Snapshot,
+        (selection, rows_max): (&Selection, usize),
+        mut visit: impl FnMut(&[u8]),
+    ) -> bool {
+        let table = snapshot.catalog.table(selection.filter.table);
+        let has_later_commits = self.known_until < snapshot.world.offset();
+        if table.holds_events() {
+            return true;
+        } else if has_later_commits && count_lapses(snapshot, selection) > self.lapses {
+            *self = Reading::new(snapshot, selection, self.pass.first.take());
+        } else if self.pass.known.has_put_off() {
+            let row = (self.pass.known).step(snapshot, (table, &selection.links), rows_max);
+            self.untried.extend(row);
+        } else if let Some(row) = self.untried.pop() {
+            if self.selects(snapshot, selection, &row) {
+                visit(&row);
+            }
+        } else if has_later_commits {
+            self.read_history(snapshot, selection);
+        } else {
+            let count = match self.pass.known.puts_off {
+                true => 1,
+                false => rows_max.clamp(1, ROWS_PER_STEP),
+            };
+            snapshot.budget.spend(1);
+            match self.pass.step(snapshot, (selection, count), &self.written) {
+                Some(rows) => rows.into_iter().for_each(visit),
+                None => return true,
+            }
+        }
+        false
+    }
+
+    fn selects(&mut self, snapshot: Snapshot, selection: &Selection, row: &[u8]) -> bool {
+        let sought = snapshot.seek_without_links(&selection.filter);
+        let mut sieve = Sieve::new(
+            snapshot,
+            (&sought, None),
+            (&selection.filter, &selection.links),
+        );
+        sieve.known = std::mem::take(&mut self.pass.known);
+        let passes = sieve.passes(row, false);
+        self.pass.known = sieve.known;
+        passes
     }
 
     /// Reads one more block of it.

@@ -27,6 +27,7 @@ pub(crate) struct Sought<'a, 'f> {
     pub has_passed_links: bool,
     /// Whether the indexes with its flag can be read at the snapshot's offset.
     may_use_flag: bool,
+    has_lapsed: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -77,6 +78,7 @@ impl<'a> Snapshot<'a, '_> {
             equal: filter.equal,
             non_null: filter.non_null(table),
             has_passed_links: false,
+            has_lapsed: self.has_lapsed(filter),
             may_use_flag: filter.gate().flag.is_some() && self.hint_logs(filter).is_some(),
         }
     }
@@ -94,7 +96,7 @@ impl<'a> Sought<'a, '_> {
     /// filter in `fixed` and `ranged`, and the flag.
     pub fn steering(&self, fixed: ColumnMask, ranged: ColumnMask) -> ColumnMask {
         let meets_hidden = |guard: &&Guard| {
-            guard.has_lapsed
+            self.has_lapsed
                 || !(fixed.includes(guard.gate.keys | guard.linked)
                     && (fixed | ranged).includes(guard.compared)
                     && (self.has_passed_links || guard.linked.is_empty()))

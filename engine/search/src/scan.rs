@@ -2,8 +2,9 @@
 
 use crate::Snapshot;
 use crate::budget::{Budget, work};
+use crate::partners::Known;
 use crate::route::{Route, Sought};
-use crate::sieve::{Known, Sieve};
+use crate::sieve::Sieve;
 use crate::stored::Stored;
 use std::collections::BTreeMap;
 use worldkeep_query::{Filter, Link};
@@ -83,12 +84,12 @@ impl<'a: 'f, 'f> Scan<'a, 'f> {
     }
 
     fn add_unfiled(&mut self, snapshot: Snapshot<'a, '_>, sought: &Sought<'a, 'f>) {
-        let places = snapshot.unfiled(sought.filter, &snapshot.refiling_progress(sought.filter));
-        for (index, key) in places.expect("or the route would have no flag") {
-            let rows = match index {
-                Some(index) => sought.stored.lookup(index, &key).into(),
-                None => Stored::One(sought.stored.get(&key)),
-            };
+        let unfiled = snapshot.unfiled_rows(sought.filter);
+        // It would run out anyway, so it need not hold up the thread first.
+        if unfiled.iter().map(Stored::least_count).sum::<usize>() > self.budget.left() {
+            self.budget.spend(self.budget.left() + 1);
+        }
+        for rows in unfiled {
             for row in rows.take_while(|_| !self.budget.is_exhausted()) {
                 if !self.rewritten.contains_key(row) && self.sieve.passes(row, false) {
                     self.rewritten.insert(row, true);

@@ -3,24 +3,9 @@
 //! So a hidden row that a search has to meet costs the same whatever the player has guessed.
 
 use crate::Snapshot;
-use crate::budget::work;
+use crate::partners::Known;
 use crate::route::{Route, Sought};
-use hashbrown::HashSet;
-use std::collections::BTreeMap;
-use worldkeep_query::{Filter, Key, Link, LinkTurn, Selection, Table};
-
-/// Longer values are not kept, since no budget counts their bytes.
-const KEPT_KEY_BYTES_MAX: usize = 256;
-
-/// What has been found out about the links of one selection at one offset, by their positions.
-#[derive(Default)]
-pub(crate) struct Known {
-    /// Whether a link holds for some values. Rows with the same values have the same partners, so a
-    /// search that had to pass over any is not repeated.
-    pub values: BTreeMap<(usize, Key), bool>,
-    /// As [`Snapshot::keys_with_partners`] gave them.
-    lists: BTreeMap<usize, Option<HashSet<Key>>>,
-}
+use worldkeep_query::{Filter, Link, LinkTurn, Selection, Table};
 
 pub(crate) struct Sieve<'a, 'f> {
     snapshot: Snapshot<'a, 'f>,
@@ -79,34 +64,12 @@ impl<'a, 'f> Sieve<'a, 'f> {
 
     fn links_hold(&mut self, turn: LinkTurn, row: &[u8]) -> bool {
         let (filter, mut links) = (self.filter, self.links.iter().enumerate());
-        links.all(|(at, link)| filter.turn_of(link) != turn || self.holds((at, link), row))
-    }
-
-    fn holds(&mut self, (at, link): (usize, &Link), row: &[u8]) -> bool {
-        let (table, budget) = (self.table, self.snapshot.budget);
-        let values = || (at, table.key_of(row, link.columns().0));
-        let least_work = |holds| work::LOOKUP + usize::from(holds != link.kind.negated);
-        if (link.filter.guard.as_ref()).is_some_and(|it| it.has_remainder())
-            && let Some(keys) = (self.known.lists.entry(at))
-                .or_insert_with(|| self.snapshot.keys_with_partners(table, link))
-        {
-            let holds = keys.contains(&values().1) != link.kind.negated;
-            return budget.spend(least_work(holds)) && holds;
-        }
-        if !self.known.values.is_empty()
-            && let Some(&holds) = self.known.values.get(&values())
-        {
-            return budget.spend(least_work(holds)) && holds;
-        }
-        let before = budget.spent();
-        let holds = self.snapshot.link_holds(link, (table, row));
-        if budget.spent() - before > least_work(holds) {
-            let values = Some(values()).filter(|(_, key)| key.len() <= KEPT_KEY_BYTES_MAX);
-            self.known
-                .values
-                .extend(values.map(|values| (values, holds)));
-        }
-        holds
+        links.all(|(at, link)| {
+            filter.turn_of(link) != turn
+                || self
+                    .known
+                    .holds(self.snapshot, (at, link), (self.table, row))
+        })
     }
 }
 
@@ -155,33 +118,20 @@ impl Snapshot<'_, '_> {
     }
 
     /// Whether the links of the rule's remainder hold for the filter's key. `None` if that does not
-    /// decide them, or if they have [lapsed](crate::lapses).
+    /// decide them.
     #[inline]
     pub(crate) fn try_links_on_key(self, filter: &Filter, links: &[Link]) -> Option<bool> {
         let linked = filter.guard.as_ref()?.linked;
         if linked.is_empty() || links.is_empty() || !filter.equal.includes(linked) {
             return None;
         }
-        let mut has_lapsed = false;
-        for link in links
+        let mut due = links
             .iter()
-            .filter(|it| filter.turn_of(it) == LinkTurn::First)
-        {
+            .filter(|it| filter.turn_of(it) == LinkTurn::First);
+        Some(due.all(|link| {
             let [table, far] = [filter, &link.filter].map(|it| self.catalog.table(it.table));
             let partners = link.partners_by(|column| filter.fixed_value(table, column), far);
-            let holds = |at: Snapshot| {
-                partners
-                    .as_ref()
-                    .is_some_and(|it| at.has_any(it, &link.filter))
-                    != link.kind.negated
-            };
-            if !holds(self) {
-                return Some(false);
-            }
-            let has_changed = |partners| self.has_changed(partners, link.filter.columns());
-            has_lapsed |= (self.latest_if_old())
-                .is_some_and(|at| !holds(at) || partners.as_ref().is_some_and(has_changed));
-        }
-        (!has_lapsed).then_some(true)
+            partners.is_some_and(|it| self.has_any(&it, &link.filter)) != link.kind.negated
+        }))
     }
 }

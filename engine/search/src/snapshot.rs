@@ -1,11 +1,11 @@
 //! Reads the rows of a selection, at the latest offset or at any that the history reaches.
 
-use crate::Recall;
 use crate::budget::Budget;
 use crate::history::History;
+use crate::partners::Known;
 use crate::scan::Scan;
-use crate::sieve::Known;
 use crate::stored::READ_AHEAD_ROWS;
+use crate::{Lapses, Recall};
 use smallvec::SmallVec;
 use worldkeep_query::{AnchorRows, Catalog, Filter, Link, LinkTurn, Selection, Table};
 use worldkeep_schema::{ColumnMask, Offset, TableId, Timestamp};
@@ -21,6 +21,8 @@ pub struct Snapshot<'a, 'b> {
     pub budget: &'b Budget,
     /// Set while a replay binds its queries.
     pub recall: Option<&'a Recall>,
+    /// Set while it is read for one viewer.
+    pub lapses: Option<&'a Lapses>,
 }
 
 impl<'a, 'b> Snapshot<'a, 'b> {
@@ -45,6 +47,7 @@ impl<'a, 'b> Snapshot<'a, 'b> {
             offset: self.offset,
             budget,
             recall: self.recall,
+            lapses: self.lapses,
         }
     }
 

@@ -47,6 +47,16 @@ impl<'a> From<Rows<'a>> for Stored<'a> {
     }
 }
 
+impl Stored<'_> {
+    /// How many rows it has, as far as a hash index tells without reading them.
+    pub fn least_count(&self) -> usize {
+        match self {
+            Stored::Scattered(rows, _) => rows.size_hint().0,
+            _ => 0,
+        }
+    }
+}
+
 impl<'a> Iterator for Stored<'a> {
     type Item = &'a [u8];
 

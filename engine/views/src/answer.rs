@@ -11,12 +11,13 @@ use worldkeep_protocol::{Query, QueryError, Rows};
 use worldkeep_query::{Bound, Order, Plan, Table};
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 use worldkeep_schema::{Offset, Principal};
-use worldkeep_search::{Recall, Recollection, Search, Snapshot, primary_key, work};
+use worldkeep_search::{Lapses, Recall, Recollection, Search, Snapshot, primary_key, work};
 
 pub(crate) struct Answer {
     pub offset: Offset,
     prepared: Arc<Prepared>,
     principal: Principal,
+    lapses: Option<Lapses>,
     stage: Stage,
     work: usize,
 }
@@ -43,6 +44,7 @@ impl Answer {
             offset,
             prepared,
             principal,
+            lapses: None,
             stage,
             work: 0,
         }
@@ -61,10 +63,12 @@ impl Answer {
             }
             (self.offset, self.stage) = (latest.offset, Stage::Binding(Box::default()));
         }
+        let lapses = (self.lapses.take()).unwrap_or_else(|| Lapses::new(self.principal.identity));
         let mut rows = None;
         while rows.is_none() && latest.budget.spent() < work {
-            rows = self.step(latest.at(self.offset), query, limits)?;
+            rows = self.step(latest.at(self.offset).minding(&lapses), query, limits)?;
         }
+        self.lapses = Some(lapses);
         self.work += latest.budget.spent();
         Ok(rows)
     }

@@ -40,6 +40,8 @@ pub struct Limits {
     pub encoded_bytes_max: usize,
     /// The rows that rankings keep in order for want of an index, all together.
     pub ordered_rows_max: usize,
+    /// The joined values that are listed for the keys that rules open, all together.
+    pub joined_values_max: usize,
     /// Draws the order of a move's topics from this, and not from the world's checksum. It is only
     /// for comparing the work of two worlds, since no player may know the draws.
     pub shuffle_seed: Option<u64>,
@@ -61,6 +63,7 @@ impl Default for Limits {
             history_bytes_max: 32 << 20,
             encoded_bytes_max: 32 << 20,
             ordered_rows_max: 500_000,
+            joined_values_max: 1 << 20,
             shuffle_seed: None,
         }
     }

@@ -19,6 +19,8 @@ type Values = SmallVec<[Scalar; 3]>;
 pub(super) struct Domain {
     /// If set, no other value is admitted. Sorted and distinct.
     listed: Option<Values>,
+    /// Whether those make one test. Otherwise each makes a filter.
+    is_one_test: bool,
     low: Bound<Scalar>,
     high: Bound<Scalar>,
     excluded: BTreeSet<Scalar>,
@@ -28,6 +30,7 @@ impl Domain {
     pub fn everything() -> Domain {
         Domain {
             listed: None,
+            is_one_test: false,
             low: Unbounded,
             high: Unbounded,
             excluded: BTreeSet::new(),
@@ -74,7 +77,13 @@ impl Domain {
         }
     }
 
+    /// The values that each make a filter.
+    fn keys(&self) -> Option<&Values> {
+        self.listed.as_ref().filter(|_| !self.is_one_test)
+    }
+
     fn intersect(&mut self, other: &Domain) {
+        self.is_one_test |= other.is_one_test;
         if other.low != Unbounded {
             self.raise(other.low.clone());
         }
@@ -207,7 +216,7 @@ impl Domains<'_> {
     }
 
     pub fn listed(&self) -> ColumnMask {
-        let listed = self.columns.iter().filter(|(_, d)| d.listed.is_some());
+        let listed = self.columns.iter().filter(|(_, d)| d.keys().is_some());
         ColumnMask(listed.fold(0, |mask, (column, _)| mask | 1 << column))
     }
 
@@ -229,7 +238,7 @@ impl Domains<'_> {
         let tests = self
             .columns
             .iter()
-            .map(|(column, domain)| match domain.listed {
+            .map(|(column, domain)| match domain.keys() {
                 Some(_) => usize::from(is_float(present_type(self.table.column_type(*column)))),
                 None => 1 + usize::from(!domain.excluded.is_empty()),
             });
@@ -289,19 +298,25 @@ impl Domains<'_> {
     /// The settled domains of `columns`, as tests.
     pub fn tests_of(&self, columns: ColumnMask) -> impl Iterator<Item = Test> {
         let domains = self.columns.iter().filter(move |it| columns.contains(it.0));
-        domains.flat_map(|&(column, ref domain)| {
-            let values = domain.listed.as_deref().map(Box::from);
-            let listed = values.map(|values| Test::OneOf { column, values });
-            let ranged = listed.is_none().then(|| range_tests(column, domain));
-            listed.into_iter().chain(ranged.into_iter().flatten())
-        })
+        domains.flat_map(|(column, domain)| as_tests(*column, domain))
+    }
+
+    /// Has each settled list on `columns` make one test, unless a unique key can find its rows.
+    pub fn test_lists(&mut self, columns: ColumnMask) {
+        if columns.is_empty() || self.table.is_identified_by(self.listed() & !self.nulls()) {
+            return;
+        }
+        for (column, domain) in &mut self.columns {
+            domain.is_one_test |=
+                columns.contains(*column) && domain.keys().is_some_and(|it| it.len() > 1);
+        }
     }
 
     /// How many filters these make at most, and roughly the bytes of the largest.
     pub fn measure(&self, tests: &[Test]) -> (usize, usize) {
         let (mut count, mut bytes) = (1usize, size_of::<Filter>() + size_of_val(tests));
         for (_, domain) in &self.columns {
-            if let Some(listed) = &domain.listed {
+            if let Some(listed) = domain.keys() {
                 count = count.saturating_mul(listed.len());
                 bytes += listed.iter().map(Scalar::bytes).max().unwrap_or(0);
             } else {
@@ -309,6 +324,7 @@ impl Domains<'_> {
                     .into_iter()
                     .filter_map(bound_value);
                 bytes += bounds
+                    .chain(domain.listed.iter().flatten())
                     .chain(&domain.excluded)
                     .map(Scalar::bytes)
                     .sum::<usize>();
@@ -340,8 +356,8 @@ impl Domains<'_> {
                 guard: None,
             });
         };
-        let Some(values) = &domain.listed else {
-            tests.extend(range_tests(column, domain));
+        let Some(values) = domain.keys() else {
+            tests.extend(as_tests(column, domain));
             return self.complete(rest, (equal, key, tests), give);
         };
         let (ty, key_length, test_count) = (self.table.column_type(column), key.len(), tests.len());
@@ -418,6 +434,13 @@ impl Domains<'_> {
             _ => cells <= HASHED_CELLS_MAX,
         }
     }
+}
+
+fn as_tests(column: usize, domain: &Domain) -> impl Iterator<Item = Test> {
+    let values = domain.listed.as_deref().map(Box::from);
+    let listed = values.map(|values| Test::OneOf { column, values });
+    let ranged = listed.is_none().then(|| range_tests(column, domain));
+    listed.into_iter().chain(ranged.into_iter().flatten())
 }
 
 fn range_tests(column: usize, domain: &Domain) -> impl Iterator<Item = Test> {

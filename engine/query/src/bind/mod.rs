@@ -70,12 +70,6 @@ pub trait Anchors<'r> {
     /// Hears of a search before it is made or returned.
     fn prepay(&mut self, search: &HiddenSearch) -> Result<()>;
 
-    /// Whether the rows that were read on [`Meter::Rule`] since the last call are long out of date.
-    /// See [`Guard::has_lapsed`](crate::Guard::has_lapsed).
-    fn take_lapse(&mut self) -> bool {
-        false
-    }
-
     /// Pays on [`Meter::Open`] for steps that may follow. Fails if that is too much.
     fn pay(&mut self, steps: usize) -> Result<()>;
 }

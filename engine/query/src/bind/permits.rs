@@ -6,14 +6,14 @@
 //! that it could come to if every guess held. Making the real ones is not metered, and cannot fail.
 
 use super::step::{Conditions, Purpose, Selected};
-use super::{Binder, Meter, SELECTIONS_MAX, too_many_selections};
+use super::{Anchors, Binder, Meter, SELECTIONS_MAX, too_many_selections};
 use crate::error::Result;
 use crate::rule::{Parts, Rule, Shape};
-use crate::{Filter, Gate, Guard, Hint, Scalar, Selection, Test};
+use crate::{Catalog, Filter, Gate, Guard, Hint, Scalar, Selection, Table, Test};
 use smallvec::SmallVec;
 use std::rc::Rc;
 use std::sync::Arc;
-use worldkeep_schema::{ColumnMask, TableId};
+use worldkeep_schema::{ColumnMask, Identity, TableId, Value};
 
 /// Up to this many permits cost the same as one, and as none.
 const FREE_PERMITS: usize = 4;
@@ -54,7 +54,6 @@ pub struct HiddenSearch<'s> {
 pub(super) struct Permits<'a> {
     /// For each of its branches. A row is visible if it passes any.
     by_branch: Vec<Vec<Conditions<'a>>>,
-    have_lapsed: bool,
 }
 
 /// What one branch's permits count as.
@@ -84,10 +83,10 @@ impl Opened {
 
 impl Conditions<'_> {
     /// What marks this settled permit's conditions in a filter. `None` if it hides nothing.
-    fn guard(&self, parts: &Parts, purpose: Purpose, has_lapsed: bool) -> Option<Arc<Guard>> {
+    fn guard(&self, parts: &Parts, purpose: Purpose) -> Option<Arc<Guard>> {
         let (common, gate) = (&parts.guard, &parts.guard.gate);
         let lists_hints = matches!(purpose, Purpose::Partners) && !gate.hints().is_empty();
-        if !lists_hints && !has_lapsed && !common.has_remainder() {
+        if !lists_hints && !common.has_remainder() {
             return (*gate != Gate::default()).then(|| common.clone());
         }
         // A window of cells becomes keys, and so does a subquery that cannot be a link here.
@@ -105,13 +104,13 @@ impl Conditions<'_> {
                 keys,
                 flag: gate.flag.clone(),
                 lists_hints,
+                may_lapse: gate.may_lapse,
             },
             leading: common.leading,
             revealed: common.revealed,
             compared,
             linked: common.linked & joined.map(|on| ColumnMask(1 << on.0)).collect(),
             tests: tests.into(),
-            has_lapsed,
         }))
     }
 
@@ -126,6 +125,50 @@ impl Conditions<'_> {
             .saturating_mul(self.bytes().div_ceil(BYTES_PER_PERMIT)))
         .saturating_mul(self.partner_choices().max(1))
         .min(u32::MAX as usize)
+    }
+}
+
+impl Table {
+    /// Reads through `anchors` the rows that decide the viewer's permissions which [may lapse](Gate::may_lapse).
+    /// Returns the filters of the rows that those join, with the joined columns.
+    pub fn read_permissions(
+        &self,
+        catalog: &Catalog,
+        viewer: Identity,
+        anchors: &mut dyn Anchors,
+    ) -> Result<Vec<(Filter, ColumnMask)>> {
+        let (rule, mut joined) = (self.rule()?.expect("it has a guard"), Vec::new());
+        let arguments = rule.plan.arguments(&[] as &[(&str, Value)])?;
+        let mut binder = Binder::new(
+            catalog,
+            (&rule.plan, &arguments),
+            viewer,
+            anchors,
+            Meter::Rule,
+        );
+        let branches = rule.plan.branches.chunks(1).zip(&rule.parts);
+        for (branch, parts) in branches.filter(|(_, parts)| parts.guard.gate.may_lapse) {
+            binder.branches(branch, 0, &mut |binder, branch| {
+                let (target, mut permit) = (branch.target.as_ref(), Conditions::new(self));
+                let step = (target.expect("not a subquery"), &branch.links[..]);
+                binder.fill(&mut permit, step, Purpose::ANCHOR)?;
+                permit
+                    .joins
+                    .retain(|it| parts.guard.linked.contains(it.on[0].0));
+                for join in &permit.joins {
+                    let columns = join.on.iter().map(|on| ColumnMask(1 << on.1)).collect();
+                    joined.extend(join.filters.iter().map(|it| (it.clone(), columns)));
+                }
+                Ok(())
+            })?;
+        }
+        binder.finish();
+        Ok(joined)
+    }
+
+    /// Whether a new row of `other` can end a permission to see rows of this table.
+    pub fn is_denied_by(&self, other: TableId) -> bool {
+        matches!(self.rule(), Ok(Some(rule)) if rule.denying.contains(&other))
     }
 }
 
@@ -146,6 +189,7 @@ impl<'a> Binder<'a, '_, '_> {
         };
         let (all_permits, mut all) = (self.permits(rule, purpose)?, Selected::default());
         let listed = own.domains.listed();
+        let mut keyed = listed;
         let primary_key = own.domains.table.key_columns();
         for ((shape, parts), permits) in rule
             .shapes
@@ -155,9 +199,12 @@ impl<'a> Binder<'a, '_, '_> {
         {
             // Each side lists its own windows, so that together they make no more than was counted.
             let mut permits = permits.clone();
+            let unsteered = !parts.guard.steering_columns();
             // Listed values stay as they are, so most steps need no copy for each branch.
             let mut copy;
-            let own = match listed.0.count_ones() as usize == own.domains.columns.len() {
+            let own = match listed.count() == own.domains.columns.len()
+                && !listed.intersects(unsteered)
+            {
                 true => &mut *own,
                 false => {
                     copy = own.clone();
@@ -166,8 +213,10 @@ impl<'a> Binder<'a, '_, '_> {
             };
             let tests = parts.guard.gate.flag.iter().flat_map(|flag| &flag.tests);
             let flagged = ColumnMask::from_iter(tests.map(Test::columns)) & !parts.guard.compared;
-            // Each cell that could not steer a search would pass over the same rows.
-            (own.domains).settle_without(shape.equal, !parts.guard.steering_columns());
+            // Each key or cell that could not steer a search would pass over the same rows.
+            own.domains.settle_without(shape.equal, unsteered);
+            own.domains.test_lists(unsteered);
+            keyed = keyed & own.domains.listed();
             permits
                 .iter_mut()
                 .for_each(|permit| permit.domains.settle_permit(listed, flagged));
@@ -184,7 +233,7 @@ impl<'a> Binder<'a, '_, '_> {
             };
             permits.retain(|_| selected.most > 0);
             for both in &mut permits {
-                let guard = both.guard(parts, purpose, all_permits.have_lapsed);
+                let guard = both.guard(parts, purpose);
                 both.domains.intersect(&own.domains);
                 both.add_tests_and_joins(own);
                 // One row by the rule's own key can share its topic with whoever else follows it.
@@ -211,7 +260,7 @@ impl<'a> Binder<'a, '_, '_> {
         Ok(Selected {
             is_hidden: true,
             equal: ColumnMask(
-                (listed.0 | rule.fixed().0) & !(own.domains.nulls().0 | rule.nulls().0),
+                (keyed.0 | rule.fixed().0) & !(own.domains.nulls().0 | rule.nulls().0),
             ),
             ..all
         })
@@ -308,11 +357,7 @@ impl<'a> Binder<'a, '_, '_> {
                 Ok(())
             });
         binder.finish();
-        let have_lapsed = bound.map(|()| self.anchors.take_lapse())?;
-        let permits = Rc::new(Permits {
-            by_branch,
-            have_lapsed,
-        });
+        let permits = bound.map(|()| Rc::new(Permits { by_branch }))?;
         self.permits.push((key, permits.clone()));
         Ok(permits)
     }

@@ -9,8 +9,9 @@ pub(crate) use parts::Parts;
 use crate::error::Result;
 use crate::plan::{Branch, Reader};
 use crate::scalar::{is_float, present_type};
-use crate::tree::{Condition, Term};
+use crate::tree::{Condition, Set, Term};
 use crate::{Catalog, Comparison, Plan, Table, parse};
+use std::collections::BTreeSet;
 use worldkeep_schema::{ColumnMask, TableId};
 
 #[derive(Debug)]
@@ -25,6 +26,8 @@ pub(crate) struct Rule {
     pub has_joins: bool,
     /// The columns that must equal `:viewer`.
     pub viewers: ColumnMask,
+    /// The tables in which a new row can end a permission.
+    pub denying: BTreeSet<TableId>,
 }
 
 /// What one branch of a rule adds to a search, whatever the rows are that it reads.
@@ -58,6 +61,7 @@ impl Rule {
             shapes: Vec::from_iter(plan.branches.iter().map(|b| Shape::of(catalog, &plan, b))),
             parts: parts.collect::<Result<_>>()?,
             revealed,
+            denying: tables_under_not(&plan),
             has_joins: plan.branches.iter().any(|branch| !branch.links.is_empty()),
             viewers: ColumnMask(viewers.reduce(|all, next| all & next).unwrap_or(0)),
             plan,
@@ -100,6 +104,32 @@ impl Rule {
             )
         })
     }
+}
+
+fn tables_under_not(plan: &Plan) -> BTreeSet<TableId> {
+    let (mut tables, mut seen) = (BTreeSet::new(), BTreeSet::new());
+    let mut unseen = Vec::from_iter(plan.branches.iter().map(|it| (it, false)));
+    while let Some((branch, is_negated)) = unseen.pop() {
+        let followed = branch.anchors.iter().map(|it| &it.step);
+        tables.extend(followed.clone().filter(|_| is_negated).map(|it| it.table));
+        let steps = followed
+            .chain(&branch.target)
+            .chain(branch.links.iter().map(|it| &it.step));
+        let checks = (branch.anchors.iter().flat_map(|it| &it.checks)).chain(&branch.checks);
+        let conditions = steps.flat_map(|it| &it.conditions).map(|it| &it.1);
+        for condition in conditions.chain(checks.map(|it| &it.condition)) {
+            if let Condition::In {
+                set: Set::Subquery(subquery),
+                negated,
+            } = *condition
+                && seen.insert((subquery, is_negated || negated))
+            {
+                let branches = plan.subqueries[subquery].branches.iter();
+                unseen.extend(branches.map(|it| (it, is_negated || negated)));
+            }
+        }
+    }
+    tables
 }
 
 impl Shape {

@@ -89,6 +89,11 @@ impl Parts {
         guard.compared = guard.compared & !keys;
         guard.leading |= keys;
         guard.revealed = revealed;
+        let is_looked_up = |(column, condition): &(usize, Condition)| {
+            condition.has_subquery() && (keys | guard.compared).contains(*column)
+        };
+        guard.gate.may_lapse =
+            has_checks || !guard.linked.is_empty() || step.conditions.iter().any(is_looked_up);
         let tests = [constants.tests(table, &tested)?, step.tests.clone()].concat();
         if tests.len() + hints.len() > 0 {
             let (tests, hints) = (tests.into(), hints.into());

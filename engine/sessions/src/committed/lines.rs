@@ -39,6 +39,8 @@ pub(super) struct Job {
     pub kind: Kind,
     pub task: Task,
     pub used: Duration,
+    /// By how many commits its viewer was behind when it last came under way.
+    pub lag: Option<u64>,
 }
 
 #[derive(Default)]
@@ -111,10 +113,18 @@ impl Lines {
     }
 
     pub fn put_back(&mut self, job: Job, from_line: usize) {
+        let is_last = job.line() % LINES_PER_SET == LINES_PER_SET - 1;
         let line = &mut self.lines[job.line()];
-        match job.line() == from_line {
-            true => line.insert(line.len().min(UNDER_WAY_MAX - 1), job),
-            false => line.push_back(job),
+        // No job moves on from the last line, so there a far shorter one takes its place.
+        let waiting = UNDER_WAY_MAX - 1..if is_last { line.len() } else { 0 };
+        let shortest = waiting.min_by_key(|&at| line[at].used);
+        if let Some(at) = shortest.filter(|&at| 2 * line[at].used < job.used) {
+            line.swap(UNDER_WAY_MAX - 1, at);
+            line.push_back(job);
+        } else if job.line() == from_line {
+            line.insert(line.len().min(UNDER_WAY_MAX - 1), job);
+        } else {
+            line.push_back(job);
         }
     }
 

@@ -76,7 +76,9 @@ impl Committed {
     fn go_on_with(&mut self, mut job: Job, line: usize) {
         let (Job { viewer, kind, .. }, start) = (&job, self.stopwatch());
         let (viewer, kind) = (*viewer, *kind);
-        let reached = self.views().offset_of(viewer);
+        let (latest, reached) = (self.offset(), self.views().offset_of(viewer));
+        let lag = |reached: Option<Offset>| reached.map(|it| latest.0 - it.0);
+        job.lag = job.lag.or(lag(reached));
         let next = self.work_a_slice(viewer, &mut job.task, kind == Kind::Rows);
         let time = self.stopwatch() - start;
         job.used += time;
@@ -89,10 +91,12 @@ impl Committed {
             return;
         }
         // Catching up may never end, but just after a commit it loses little by waiting.
-        let may_wait = kind == Kind::CatchUp && self.views().offset_of(viewer) != reached;
-        if may_wait && self.lines.holds_up_shorter(&job) {
+        // Those that gain on the commits go on, so that in a storm the first are done soon.
+        let now_reached = self.views().offset_of(viewer);
+        let may_wait = kind == Kind::CatchUp && now_reached != reached;
+        if may_wait && (lag(now_reached) >= job.lag || self.lines.holds_up_shorter(&job)) {
             self.lines.end(&job);
-            self.lines.add(job);
+            self.lines.add(Job { lag: None, ..job });
         } else {
             self.lines.put_back(job, line);
         }
@@ -135,6 +139,7 @@ impl Committed {
             kind,
             task,
             used,
+            lag: None,
         });
         self.rest_if_waiting(viewer, kind);
     }

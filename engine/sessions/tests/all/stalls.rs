@@ -1,4 +1,4 @@
-//! Open bugs in which outcomes wait for far longer than their own client's views should take.
+//! Outcomes must not wait for far longer than their own client's views should take.
 
 use crate::game::Fill;
 use crate::long_reads::{blocks, slow_machine};
@@ -87,9 +87,7 @@ fn milliseconds_to_read_past_ban(first: u32) -> u32 {
     waited.unwrap()
 }
 
-/// An open bug: see journal/bugs/a-ban-slows-the-reads-under-way.md.
 #[test]
-#[should_panic(expected = "a ban slows the read")]
 fn a_read_that_a_ban_overtakes_ends_in_good_time() {
     let of_no_rows = milliseconds_to_read_past_ban(forum::AUTHORS);
     assert!(of_no_rows < 100, "{of_no_rows}");
@@ -139,9 +137,7 @@ fn milliseconds_to_outcome_beside(crowd: u32) -> u32 {
     50 * moves.unwrap()
 }
 
-/// An open bug: see journal/bugs/a-read-waits-for-far-longer-ones.md.
 #[test]
-#[should_panic(expected = "the walker waits for the crowd")]
 fn a_slow_view_gets_its_part_beside_a_crowd_that_never_catches_up() {
     // Each bound is an equal part of the time.
     let [alone, beside_3, beside_12] = [0, 3, 12].map(milliseconds_to_outcome_beside);

@@ -35,8 +35,8 @@ pub struct HintLog {
     refiled: u64,
     /// How many rows of the next are yet to be.
     rows_left: usize,
-    /// Until when the rows of each such value linger, and the number and offset of its flip.
-    lingering: VecDeque<(Timestamp, u64, Offset, Key)>,
+    /// Until when the rows of each such value linger, and the number of its flip.
+    lingering: VecDeque<(Timestamp, u64, Key)>,
 }
 
 #[derive(Debug)]
@@ -151,17 +151,21 @@ impl HintLog {
         self.has_work() || !self.lingering.is_empty()
     }
 
-    /// A row that was `written` after the flip has values that nobody may have seen, so it does not.
-    pub(super) fn lingers(&self, table: &Table, row: &[u8], written: Option<Offset>) -> bool {
-        self.lingering
-            .iter()
-            .filter(|(.., flipped, _)| written.is_none_or(|it| it <= *flipped))
-            .any(|(.., value)| *value == table.key_of(row, self.columns))
+    pub(super) fn lingers(&self, table: &Table, row: &[u8]) -> bool {
+        (self.lingering.iter()).any(|(.., value)| *value == table.key_of(row, self.columns))
+    }
+
+    /// The flips that showed a value whose rows may not all be filed yet.
+    pub(super) fn waiting_to_show(&self) -> impl Iterator<Item = &Key> {
+        let waiting = self.flips.range((self.refiled - self.forgotten) as usize..);
+        waiting
+            .filter(|it| it.kind == Kind::Shown)
+            .map(|it| &it.value)
     }
 
     /// Has the rows refiled that have lingered for long enough.
     pub(super) fn end_lingering(&mut self, now: Timestamp) {
-        while let Some((_, number, _, value)) = self.lingering.pop_front_if(|it| it.0 <= now) {
+        while let Some((_, number, value)) = self.lingering.pop_front_if(|it| it.0 <= now) {
             if let Some(position) = number.checked_sub(self.forgotten) {
                 self.flips[position as usize].kind = Kind::Hidden;
             }
@@ -186,12 +190,14 @@ impl HintLog {
         self.partners.contains_key(value) != self.hint.negated
     }
 
-    /// Takes the changes of a commit, and returns whether any value has flipped.
+    /// Takes the changes of a commit, and returns whether any value has flipped. `are_all_filed` is
+    /// whether only this log can keep a row that is shown from being in the indexes.
     pub(super) fn follow<'r>(
         &mut self,
         (tables, stored): ((&Table, &Table), &crate::Table),
         changes: impl Iterator<Item = Change<'r>>,
         (offset, now): (Offset, Timestamp),
+        are_all_filed: bool,
     ) -> bool {
         // If this commit made the log, it began with them.
         let changes = changes.filter(|it| it.table == self.hint.far && offset > self.since);
@@ -217,14 +223,14 @@ impl HintLog {
                 let kind = match self.shows(&value) {
                     true => Kind::Shown,
                     false if rows < Some(LINGERING_ROWS_MIN) => Kind::Hidden,
+                    // Only rows that are filed can stay so.
+                    false if !are_all_filed || self.waiting_to_show().any(|it| *it == value) => {
+                        Kind::Hidden
+                    }
                     false => {
                         let number = self.forgotten + self.flips.len() as u64;
-                        self.lingering.push_back((
-                            now + LINGERING_TIME,
-                            number,
-                            offset,
-                            value.clone(),
-                        ));
+                        self.lingering
+                            .push_back((now + LINGERING_TIME, number, value.clone()));
                         Kind::Lingering
                     }
                 };
@@ -253,10 +259,15 @@ impl HintLog {
         stored: &crate::Table,
         most: usize,
     ) -> Vec<SlotId> {
-        let Flip { value, kind, .. } = &self.flips[(self.refiled - self.forgotten) as usize];
+        let Flip {
+            offset,
+            value,
+            kind,
+        } = &self.flips[(self.refiled - self.forgotten) as usize];
+        let last_flip = self.flip_offsets.get(value).and_then(VecDeque::back);
         let (slots, left) = match table.hashed(self.columns, value) {
-            // They stay filed, and a pass would bring back those that have been written since.
-            _ if *kind == Kind::Lingering => (Vec::new(), 0),
+            // They stay as they are, until a sweep or until the turn of a later flip.
+            _ if *kind == Kind::Lingering || last_flip > Some(offset) => (Vec::new(), 0),
             Some((Some(index), key)) => {
                 let mut rows = stored.lookup(index, &key);
                 rows.truncate(self.rows_left);

@@ -134,6 +134,8 @@ impl AddedIndexes {
             let stored = store.table_mut(id).expect("a table of the schema");
             if wanted.iter().any(|(_, old)| old.is_none()) {
                 kept.unvisited = Some(stored.slot_count());
+                // No hidden row enters a new index, so readers must find those by their values.
+                (kept.hints.iter_mut()).for_each(|log| log.end_lingering(Timestamp(i64::MAX)));
             }
             self.tables
                 .extend((wanted.len() + kept.hints.len() > 0).then_some(kept));
@@ -145,12 +147,22 @@ impl AddedIndexes {
         let mut has_flips = false;
         for kept in &mut self.tables {
             let table = self.catalog.table(kept.id);
-            for log in &mut kept.hints {
+            for position in 0..kept.hints.len() {
+                let far = kept.hints[position].hint.far;
+                if applied.changes().all(|it| it.table != far) {
+                    continue;
+                }
+                let mut logs = kept.hints.iter().enumerate();
+                let are_all_filed = kept.unvisited.is_none()
+                    && logs
+                        .all(|(at, log)| at == position || log.waiting_to_show().next().is_none());
+                let log = &mut kept.hints[position];
                 let tables = (table, self.catalog.table(log.hint.far));
                 has_flips |= log.follow(
                     (tables, store.table(kept.id).expect("a table of the schema")),
                     applied.changes(),
                     at,
+                    are_all_filed,
                 );
             }
             let is_behind = kept.hints.iter().any(HintLog::is_behind);
@@ -161,7 +173,7 @@ impl AddedIndexes {
             for row in applied.changes().filter(decides).filter_map(|it| it.new) {
                 let stored = store.table_mut(kept.id).expect("a table of the schema");
                 if let Some(slot) = stored.find(stored.layout().key(row, &mut Vec::new())) {
-                    kept.refile((table, stored), slot, Some(at.0));
+                    kept.refile((table, stored), slot, true);
                 }
             }
         }
@@ -207,14 +219,14 @@ impl Kept {
             let slots = log.next_slots(table, stored, most);
             slots
                 .iter()
-                .for_each(|&slot| self.refile((table, stored), slot, None));
+                .for_each(|&slot| self.refile((table, stored), slot, false));
             return slots.len();
         }
         let end = self.unvisited.unwrap_or(0);
         let start = end.saturating_sub(most.try_into().unwrap_or(u32::MAX));
         for slot in (start..end).map(SlotId) {
             if stored.row_if_any(slot).is_some() {
-                self.refile((table, stored), slot, None);
+                self.refile((table, stored), slot, false);
             }
         }
         self.unvisited = (start > 0).then_some(start);
@@ -225,24 +237,25 @@ impl Kept {
         (end - start) as usize
     }
 
-    /// `written` is the commit that has just written the row. It still lingers if that commit hid it,
-    /// since a filter that lists a hint's values is read once more after the commit that flips one.
+    /// A hidden row is never filed, since nobody may have seen its values. One that lingers stays
+    /// where it is, unless it `is_written`.
     fn refile(
         &self,
         (table, stored): (&worldkeep_query::Table, &mut Table),
         slot: SlotId,
-        written: Option<Offset>,
+        is_written: bool,
     ) {
         for path in table.added_paths() {
-            let row = stored.row(slot);
-            let is_shown = |hint: &Hint| {
-                let log = self.log(hint).expect("each has one");
-                log.shows_now(table, row) || log.lingers(table, row, written)
-            };
-            let passes =
-                |flag: &Flag| flag.passes_tests(table, row) && flag.hints.iter().all(is_shown);
-            let is_picked = path.flag.as_deref().is_none_or(passes);
-            stored.pick(path.index.expect("not the primary key"), slot, is_picked);
+            let (row, flag) = (stored.row(slot), path.flag.as_deref());
+            let passes = flag.is_none_or(|it| it.passes_tests(table, row));
+            let hints = flag.iter().flat_map(|it| &it.hints);
+            let logs = hints.map(|hint| self.log(hint).expect("each has one"));
+            let mut hiding = logs.filter(|log| !log.shows_now(table, row)).peekable();
+            let is_shown = passes && hiding.peek().is_none();
+            let lingers = passes && !is_written && hiding.all(|log| log.lingers(table, row));
+            if is_shown || !lingers {
+                stored.pick(path.index.expect("not the primary key"), slot, is_shown);
+            }
         }
     }
 }

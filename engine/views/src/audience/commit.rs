@@ -1,5 +1,6 @@
 //! One transaction: binds again the viewers whose anchors it changed, and writes the operations.
 
+use super::apart::Apart;
 use super::matching::{Matched, Matching, report};
 use super::routing::{Hit, Router, merge};
 use super::shift::Shift;
@@ -7,13 +8,13 @@ use super::subscription::distinct;
 use super::{Audience, TopicIds, WatcherId};
 use crate::cause::Cause;
 use crate::deltas::{Sides, Span, Step, TopicId};
-use crate::topics::{GroupId, Subject, Topics};
+use crate::topics::{GroupId, Role, Subject, Topics};
 use crate::{Deltas, Eviction};
 use smallvec::SmallVec;
 use worldkeep_query::Catalog;
 use worldkeep_schema::TableId;
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
-use worldkeep_search::{Budget, Snapshot, work};
+use worldkeep_search::{Budget, Lapses, Snapshot, work};
 use worldkeep_state::{Change, World};
 use worldkeep_store::{CacheLine, SlotId};
 
@@ -23,6 +24,7 @@ const MOVE_WORK_PER_WRITTEN_ROW: usize = 2048;
 /// One viewer's own move gets less than a search that many may share.
 const MOVE_WORK_MAX: usize = 25_000;
 
+type AnchorIds = SmallVec<[TopicId; 4]>;
 type Shifts = Vec<(WatcherId, Shift, Movers)>;
 /// The positions of a watcher's queries that were bound again.
 type Movers = SmallVec<[usize; 8]>;
@@ -49,7 +51,7 @@ impl Audience {
         );
         let may_have = |&id: &GroupId| self.topics[id].may_have(world, table, change);
         let is_followed = |id: &GroupId| self.topics[*id].is_followed_in(change) && may_have(id);
-        !interest.linking.is_empty()
+        !(interest.linking.is_empty() && interest.listing.is_empty())
             || interest.is_crowded()
             || interest.selecting.iter().any(may_have)
             || interest.anchors.iter().any(is_followed)
@@ -65,9 +67,14 @@ impl Audience {
         deltas: &mut Deltas,
     ) {
         let mut router = Router::new(after, &self.limits);
+        for change in changes.clone() {
+            change
+                .new
+                .inspect(|row| self.topics.note(after, change.table, row));
+        }
         // Binding comes first, so that the topics that it makes are matched with all the others.
         let disturbed = self.disturbed_anchors(&mut router, changes.clone());
-        let (mut shifts, mut moves_max) = (Shifts::new(), 0);
+        let (mut shifts, mut moves_max, mut apart) = (Shifts::new(), 0, None);
         if !disturbed.is_empty() {
             // Once for binding them, and once for their rows.
             moves_max = self.limits.commit_work_max / 2
@@ -78,9 +85,16 @@ impl Audience {
                     shifts.extend(self.rebind(after, anchors, deltas));
                 }
             }
+            let shifts = shifts.iter().map(|it| &it.1);
+            apart = Apart::set(after, &mut self.topics, changes.clone(), shifts);
         }
-        let matching = Matching::new(&mut router, &mut self.loads, std::mem::take(&mut self.hits));
+        let mut matching =
+            Matching::new(&mut router, &mut self.loads, std::mem::take(&mut self.hits));
+        matching.keeps_all = apart.is_some();
         let mut matched = matching.run(&mut self.topics, changes, &self.limits);
+        if let Some(apart) = &mut apart {
+            apart.end_matching(after, &mut self.topics, &matched.rows);
+        }
         self.work += router.searched.get();
         self.tried += router.tried.get();
         let (overgrown, broken) = (self.count(after.catalog, &matched), router.broken.get_mut());
@@ -98,7 +112,7 @@ impl Audience {
         });
         if !shifts.is_empty() {
             self.write_shifts(
-                (after, &matched),
+                (after, &matched, apart.as_ref()),
                 (&shifts, self.commit_work() + moves_max),
                 deltas,
             );
@@ -143,13 +157,39 @@ impl Audience {
     fn disturbed_anchors<'a>(
         &mut self,
         router: &mut Router<'a, '_>,
-        changes: impl Iterator<Item = Change<'a>>,
+        changes: impl Iterator<Item = Change<'a>> + Clone,
     ) -> Disturbed {
-        let mut anchors = SmallVec::<[TopicId; 4]>::new();
+        let mut anchors = AnchorIds::new();
+        if self.add_hit_anchors(router, (changes.clone(), false), &mut anchors) {
+            // A query that is bound again anyway may be losing a permission, and must try nothing under it.
+            let spared = self.anchors_of_none_but(&self.followers_of(&anchors));
+            spared.iter().for_each(|&id| self.topics.unlist(id));
+            self.add_hit_anchors(router, (changes, true), &mut anchors);
+            spared
+                .iter()
+                .for_each(|&id| self.topics.list(router.after, id));
+            anchors.extend(spared);
+        }
+        match anchors.is_empty() {
+            true => Disturbed::new(),
+            false => self.followers_of(&anchors),
+        }
+    }
+
+    /// Tries only the groups that `can_close`, or only the others. Returns whether it passed over any.
+    #[inline]
+    fn add_hit_anchors<'a>(
+        &mut self,
+        router: &mut Router<'a, '_>,
+        (changes, can_close): (impl Iterator<Item = Change<'a>>, bool),
+        anchors: &mut AnchorIds,
+    ) -> bool {
+        let mut has_others = false;
         for change in changes {
             for &id in &self.topics.interest(change.table).anchors {
                 let group = &self.topics[id];
-                if group.is_followed_in(&change) {
+                has_others |= group.can_close != can_close;
+                if group.can_close == can_close && group.is_followed_in(&change) {
                     let used = group.uses(change.columns);
                     router.find_hits((&self.topics, id), (0, &change), &mut self.hits);
                     let disturbing = self
@@ -161,16 +201,44 @@ impl Audience {
             }
             report(router, &mut self.loads, &mut self.topics);
         }
-        if anchors.is_empty() {
-            return Disturbed::new();
-        }
+        has_others
+    }
+
+    fn followers_of(&self, anchors: &AnchorIds) -> Disturbed {
         let followers = |anchor: TopicId| {
             self.topics[anchor]
                 .followers
                 .iter()
-                .map(move |&w| (w, anchor))
+                .map(move |&it| (it, anchor))
         };
-        distinct(distinct(anchors).into_iter().flat_map(followers).collect())
+        distinct(
+            distinct(anchors.clone())
+                .into_iter()
+                .flat_map(followers)
+                .collect(),
+        )
+    }
+
+    /// The anchors under permissions that can close, which only queries that are `disturbed` follow.
+    fn anchors_of_none_but(&self, disturbed: &Disturbed) -> AnchorIds {
+        let mut anchors = AnchorIds::new();
+        for own in disturbed.chunk_by(|left, right| left.0 == right.0) {
+            let is_disturbed = |&topic: &TopicId| own.binary_search(&(own[0].0, topic)).is_ok();
+            let queries = self.watchers[SlotId(own[0].0)].subscriptions.iter();
+            let topics = queries
+                .map(|it| &it.topics)
+                .filter(|it| it.iter().any(is_disturbed));
+            anchors.extend(topics.flatten().copied().filter(|&id| {
+                let group = self.topics.group_of(id);
+                group.can_close && matches!(group.form.role, Role::Anchor { .. })
+            }));
+        }
+        let is_disturbed = |watcher| disturbed.binary_search_by_key(watcher, |it| it.0).is_ok();
+        let mut anchors = distinct(anchors);
+        anchors.retain(|&mut id| {
+            self.topics[id].listed && self.topics[id].followers.iter().all(is_disturbed)
+        });
+        anchors
     }
 
     /// Binds again one watcher's queries that follow `anchors`. Returns how its topics shift.
@@ -295,7 +363,7 @@ impl Audience {
     /// A viewer whose topics shift gets its own operations, since the shared ones would be wrong.
     fn write_shifts(
         &mut self,
-        (after, matching): (Snapshot, &Matched),
+        (after, matching, apart): (Snapshot, &Matched, Option<&Apart>),
         (shifts, until): (&Shifts, usize),
         deltas: &mut Deltas,
     ) {
@@ -320,16 +388,17 @@ impl Audience {
                 continue;
             }
             let start = deltas.ops.len();
-            self.write_touched(
-                after.catalog,
-                &matching.rows,
-                &own_hits(shift, &by_topic),
-                &mut deltas.ops,
-            );
+            let (lapses, mut hits) = (Lapses::new(principal.identity), own_hits(shift, &by_topic));
+            let own = after
+                .spending(&budget)
+                .minding(after.lapses.unwrap_or(&lapses));
+            let rows = apart.map(|it| it.read((own, &self.topics), shift, &mut hits));
+            merge(&mut hits, 0);
+            self.write_touched(after.catalog, &matching.rows, &hits, &mut deltas.ops);
             shift.write_moved_rows(
-                after.spending(&budget),
+                own,
                 &mut self.topics,
-                &touched,
+                (&touched, rows.as_ref().filter(|it| !it.by_topic.is_empty())),
                 (&mut deltas.ops, SNAPSHOT_BYTES_MAX),
             );
             let bytes = deltas.ops.len() - start;
@@ -404,7 +473,7 @@ impl Audience {
     }
 }
 
-/// The rows that the old topics had and that the new ones have, sorted by row.
+/// The rows that the old topics had and that the new ones have.
 fn own_hits(shift: &Shift, by_topic: &[Hit]) -> Vec<Hit> {
     let mut own = Vec::new();
     for (topics, side) in [(&shift.old, Sides::BEFORE), (&shift.new, Sides::AFTER)] {
@@ -418,6 +487,5 @@ fn own_hits(shift: &Shift, by_topic: &[Hit]) -> Vec<Hit> {
             }));
         }
     }
-    merge(&mut own, 0);
     own
 }

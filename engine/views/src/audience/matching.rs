@@ -33,6 +33,8 @@ pub(super) struct Matching<'a, 'b, 'r> {
     /// The stored rows that have been matched. Filled only if rows that were not written may be.
     known: HashSet<(TableId, &'a [u8]), FixedState>,
     feeds_hit: bool,
+    /// Whether `rows` gets those that no listed topic has, too.
+    pub keeps_all: bool,
     /// Kept for its capacity.
     sort_key: RefCell<Vec<u8>>,
     pub joins: Joins,
@@ -55,6 +57,7 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
             loads,
             known: HashSet::default(),
             feeds_hit: false,
+            keeps_all: false,
             sort_key: RefCell::default(),
             joins: Joins::default(),
         }
@@ -118,7 +121,7 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
             (self.router).find_hits((topics, id), (row, &change), &mut self.hits);
             self.feeds_hit |= self.hits.len() > before && group.form.role == Role::Feed;
         }
-        if self.hits.len() > first {
+        if self.hits.len() > first || self.keeps_all {
             self.rows.push(change);
         }
         self.report(topics);
@@ -140,6 +143,7 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
                     new: Some(row),
                     columns: ColumnMask(0),
                 };
+                topics.note(self.router.after, table, row);
                 self.router.uncounted_until = self.router.work() + UNCOUNTED_WORK_PER_ROW;
                 self.add(topics, change);
                 self.router.uncounted_until = 0;

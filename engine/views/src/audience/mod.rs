@@ -1,5 +1,6 @@
 //! Viewers that commits keep up to date together, and the topics that they hold.
 
+mod apart;
 mod commit;
 mod joining;
 mod loads;
@@ -105,7 +106,7 @@ impl Audience {
         let (budget, mut ops) = (snapshot.budget, Vec::new());
         budget.spend((shift.old.len() + shift.new.len()) * work::HELD_TOPIC);
         let out = (&mut ops, budget.bytes_max());
-        shift.write_moved_rows(snapshot, &mut self.topics, &[], out);
+        shift.write_moved_rows(snapshot, &mut self.topics, (&[], None), out);
         budget.spend(ops.len() / work::BYTES_PER_ROW);
         budget.check()?;
         self.check_size(watcher.principal, &shift.new, ops.len())?;

@@ -1,5 +1,6 @@
 //! The rows that enter and leave when a viewer's topics change.
 
+use super::apart::RowsApart;
 use super::overlaps::Overlaps;
 use super::{TopicIds, lacking};
 use crate::deltas::TopicId;
@@ -17,6 +18,13 @@ pub(super) struct Shift {
     pub new: TopicIds,
     /// Draws the order in which topics are written. That of their ids would show which were made.
     pub shuffle: u64,
+}
+
+/// What else may have the rows of a topic that moves.
+struct Besides<'a, 'b> {
+    overlaps: &'b Overlaps,
+    touched: &'b [(TableId, &'b [u8])],
+    apart: Option<&'b RowsApart<'a>>,
 }
 
 impl Shift {
@@ -39,13 +47,14 @@ impl Shift {
     }
 
     /// Writes deletes and inserts, and counts the rows of the added topics. It leaves out the rows
-    /// of `touched`, which is sorted. Every other row must be in the same topics as it was before.
+    /// of `touched`, which is sorted. Every other row must be in the same topics as it was before,
+    /// unless those are `apart`.
     /// It gives up once it has written more than `room` bytes.
-    pub fn write_moved_rows(
+    pub fn write_moved_rows<'a>(
         &self,
-        snapshot: Snapshot,
+        snapshot: Snapshot<'a, '_>,
         topics: &mut Topics,
-        touched: &[(TableId, &[u8])],
+        (touched, apart): (&[(TableId, &[u8])], Option<&RowsApart<'a>>),
         (out, room): (&mut Vec<u8>, usize),
     ) {
         let bytes_max = out.len() + room;
@@ -59,24 +68,25 @@ impl Shift {
             let table = topics.group_of(topic).form.table;
             let position = known.iter().position(|(id, _)| *id == table);
             let position = position.unwrap_or_else(|| {
-                known.push((
-                    table,
-                    Overlaps::new(
-                        topics,
-                        table,
-                        self.old
-                            .iter()
-                            .copied()
-                            .chain(lacking(&self.new, &self.old)),
-                    ),
-                ));
+                let held = self
+                    .old
+                    .iter()
+                    .copied()
+                    .chain(lacking(&self.new, &self.old));
+                let held = held.filter(|id| apart.is_none_or(|it| !it.by_topic.contains_key(id)));
+                known.push((table, Overlaps::new(topics, table, held)));
                 known.len() - 1
             });
             let overlaps = &known[position].1;
-            if let Some(ops) = topics.encoded(topic, added).filter(|_| overlaps.are_none()) {
+            let is_alone = apart.is_none() && overlaps.are_none();
+            if let Some(ops) = topics.encoded(topic, added).filter(|_| is_alone) {
                 out.extend_from_slice(ops);
             } else {
-                let besides = (overlaps, rows_of(touched, table));
+                let besides = Besides {
+                    overlaps,
+                    touched: rows_of(touched, table),
+                    apart,
+                };
                 self.write_stored_rows(snapshot, topics, (topic, added), besides, (out, bytes_max));
             }
             if snapshot.budget.is_exhausted() || out.len() > bytes_max {
@@ -91,7 +101,11 @@ impl Shift {
         snapshot: Snapshot<'a, '_>,
         topics: &mut Topics,
         (topic, added): (TopicId, bool),
-        (overlaps, touched): (&Overlaps, &[(TableId, &[u8])]),
+        Besides {
+            overlaps,
+            touched,
+            apart,
+        }: Besides<'a, '_>,
         (out, bytes_max): (&mut Vec<u8>, usize),
     ) {
         let group = topics.group_of(topic);
@@ -109,7 +123,13 @@ impl Shift {
             staying.binary_search(&other).is_ok()
                 || self.turn_of(other) < self.turn_of(topic) && moving.binary_search(&other).is_ok()
         };
-        let (alone, own_group) = (overlaps.are_none(), topics[topic].group);
+        let (alone, own_group) = (apart.is_none() && overlaps.are_none(), topics[topic].group);
+        let is_reported = |row| {
+            let others = apart.and_then(|it| it.topics_of.get(&(table.id(), row)));
+            others.is_some_and(|it| it.iter().copied().any(reports))
+                || overlaps.any(snapshot, topics, (table, row, Some(own_group)), reports)
+        };
+        let read = apart.and_then(|it| it.by_topic.get(&topic));
         let conceals = group.is_guarded;
         // A topic that nobody holds is about to be dropped, or may be one player's own rows.
         let mut keeps = alone && topics[topic].holders > 0 && !table.holds_events();
@@ -119,8 +139,7 @@ impl Shift {
             let is_touched = touched
                 .binary_search_by(|(_, other)| (*other).cmp(row))
                 .is_ok();
-            let found = (table, row, Some(own_group));
-            if !is_touched && (alone || !overlaps.any(snapshot, topics, found, reports)) {
+            if !is_touched && (alone || !is_reported(row)) {
                 write(row, added, out);
             }
             keeps &= !is_touched && out.len() - start <= ENCODED_BYTES_MAX;
@@ -129,7 +148,11 @@ impl Shift {
             }
             out.len() <= bytes_max
         };
-        if conceals {
+        if let Some((rows, _)) = read {
+            let mut rows = rows.clone();
+            conceal_order(&mut rows);
+            rows.into_iter().all(visit);
+        } else if conceals {
             let mut rows = SmallVec::<[_; 64]>::new();
             for_each_row(snapshot, topics, topic, |row| {
                 rows.push(row);
@@ -155,7 +178,7 @@ impl Shift {
             }
             out.truncate(end);
         }
-        topics[topic].row_count = Some(count);
+        topics[topic].row_count = Some(read.map_or(count, |it| it.1));
     }
 }
 

@@ -11,7 +11,7 @@ use std::cell::RefCell;
 use std::sync::Arc;
 use worldkeep_protocol::{Query, QueryError, QueryId};
 use worldkeep_query::{
-    AnchorRows, AnchorSelections, Anchors, Bound, Filter, HiddenSearch, Meter, Selection,
+    AnchorRows, AnchorSelections, Anchors, Bound, Filter, Guard, HiddenSearch, Meter, Selection,
 };
 use worldkeep_schema::{Codec, ColumnMask, DecodeError, Identity, Principal, Reader, Value};
 use worldkeep_search::Snapshot;
@@ -50,7 +50,6 @@ struct TopicFinder<'a, 'b, 't> {
     count: usize,
     bytes: usize,
     worst_case: WorstCase,
-    has_lapsed: bool,
 }
 
 impl StandingQuery {
@@ -127,7 +126,6 @@ impl Subscription {
             count: 0,
             bytes: 0,
             worst_case: WorstCase::default(),
-            has_lapsed: false,
         };
         let bound = self.find_topics(&mut finder, viewer);
         bound.map_err(|error| blame(self.query.id, error))?;
@@ -238,7 +236,6 @@ impl<'a> Anchors<'a> for TopicFinder<'a, '_, '_> {
         self.worst_case
             .add_followed(selections.len(), &rows, meter)?;
         let (snapshot, is_open) = (self.snapshot, meter == Meter::Open);
-        self.has_lapsed |= meter == Meter::Rule && snapshot.has_lapsed(&selections, used, &rows);
         for mut selection in selections {
             let mut used = used;
             if !selection.links.is_empty() {
@@ -256,15 +253,17 @@ impl<'a> Anchors<'a> for TopicFinder<'a, '_, '_> {
                     .guard
                     .as_ref()
                     .is_some_and(|it| !it.linked.is_empty());
-                let is_one = table.is_identified_by(filter.non_null(table))
-                    && !(is_linked && snapshot.latest_if_old().is_some())
-                    && !may_be_hidden();
+                let is_one = table.is_identified_by(filter.non_null(table)) && !may_be_hidden();
                 self.add_partners(is_open, &selection, is_one);
                 links.iter().for_each(|link| used.0 |= link.columns().0.0);
                 // Its partners change with the row, even while it has none.
                 if is_one {
                     // The rule shows it, and it is bound again when that ends.
-                    selection.filter.guard.take_if(|_| is_linked);
+                    if is_linked {
+                        let mut guard = Guard::default();
+                        guard.gate.may_lapse = true;
+                        selection.filter.guard = Some(Arc::new(guard));
+                    }
                     selection.links = Box::default();
                 }
             }
@@ -282,10 +281,6 @@ impl<'a> Anchors<'a> for TopicFinder<'a, '_, '_> {
         self.count += count;
         self.bytes += count * search.bytes;
         self.worst_case.add_search(self.snapshot, search)
-    }
-
-    fn take_lapse(&mut self) -> bool {
-        std::mem::take(&mut self.has_lapsed)
     }
 
     fn pay(&mut self, steps: usize) -> Result<(), QueryError> {

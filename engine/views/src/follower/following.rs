@@ -118,17 +118,24 @@ pub(super) fn for_each_commit(
     };
     let partners = selection.links.iter().map(|link| (&link.filter, &[][..]));
     for filter in partners.chain([(&selection.filter, &selection.links[..])]) {
+        let has_lapsed = reached.has_lapsed(filter.0);
         reached.changes(filter, (reached.offset, until), |offset, rows| {
             let mut sides = [Offset(offset.0 - 1), offset].into_iter().zip(rows);
-            if sides.any(|(at, row)| row.is_some_and(|row| matters(reached.at(at), filter, row))) {
+            if sides.any(|(at, row)| {
+                row.is_some_and(|row| matters(reached.at(at), (filter, has_lapsed), row))
+            }) {
                 visit(offset);
             }
         });
     }
 }
 
-fn matters(at: Snapshot, (filter, links): (&Filter, &[Link]), row: &[u8]) -> bool {
-    match filter.guard.as_ref().is_some_and(|it| it.has_lapsed) {
+fn matters(
+    at: Snapshot,
+    ((filter, links), has_lapsed): ((&Filter, &[Link]), bool),
+    row: &[u8],
+) -> bool {
+    match has_lapsed {
         // The commit may lie past the end of the permission.
         true => at.permits(filter, row),
         false => at.passes_filter((filter, links), row),

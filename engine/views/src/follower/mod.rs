@@ -20,7 +20,7 @@ use read::Read;
 use std::collections::{BTreeMap, BTreeSet};
 use worldkeep_protocol::{QueryError, QueryId};
 use worldkeep_schema::{Offset, Principal, TableId, Timestamp};
-use worldkeep_search::Snapshot;
+use worldkeep_search::{Lapses, Snapshot};
 
 /// What one slice of work is done with.
 pub(crate) struct Slice<'a> {
@@ -58,6 +58,7 @@ pub(crate) struct Follower {
     long_commit: Option<Offset>,
     /// Besides what the present audience has counted.
     work_by_query: BTreeMap<QueryId, usize>,
+    lapses: Option<Lapses>,
     /// `None` while it rests.
     progress: Option<Box<(Bound, Stage)>>,
 }
@@ -87,6 +88,7 @@ impl Follower {
             tables: Vec::new(),
             long_commit: None,
             work_by_query: BTreeMap::new(),
+            lapses: None,
             progress: None,
         }
     }
@@ -151,7 +153,7 @@ impl Follower {
 
     /// Lets go of all that it holds. A request that it was reading must begin again.
     pub fn rest(&mut self) {
-        self.progress = None;
+        (self.progress, self.lapses) = (None, None);
     }
 
     pub fn rest_unless_following(&mut self) {
@@ -228,6 +230,12 @@ impl Follower {
         if self.is_outlasted(slice.latest) {
             return Err(outlasted_history());
         }
+        let lapses = (self.lapses.take()).unwrap_or_else(|| Lapses::new(self.principal.identity));
+        let slice = &mut Slice {
+            latest: slice.latest.minding(&lapses),
+            plans: slice.plans,
+            limits: slice.limits,
+        };
         let mut found = None;
         while found.is_none() && !self.has_reached(slice.latest.offset) && !slice.is_over() {
             let mut progress = self.progress.take().unwrap_or_else(|| {
@@ -238,6 +246,7 @@ impl Follower {
             self.progress = Some(progress);
             found = stepped?;
         }
+        self.lapses = Some(lapses);
         Ok(found)
     }
 

@@ -1,7 +1,7 @@
 //! What the topics of one group have in common.
 
 use super::index::{Filing, short_code};
-use worldkeep_query::{Gate, Link, LinkKind, LinkTurn, Selection};
+use worldkeep_query::{Gate, Hint, Link, LinkKind, LinkTurn, Selection};
 use worldkeep_schema::{ColumnMask, TableId};
 
 /// Why a topic is kept.
@@ -77,6 +77,24 @@ impl Form {
 }
 
 impl Search {
+    /// The links for which the [permits](super::permits) of their own table list values. Only a link
+    /// to each hint has a commit pass the rows that it stops hiding.
+    pub fn listed_joins(&self) -> impl Iterator<Item = &Join> {
+        let is_linked = |hint: &Hint| {
+            let mut links = self.links.iter().filter(|it| it.kind.of_rule);
+            links.any(|it| (it.table, &it.on) == (hint.far, &hint.on))
+        };
+        let can_list = !self.gate.keys.is_empty() && self.gate.hints().iter().all(is_linked);
+        self.links
+            .iter()
+            .filter(move |it| can_list && !it.kind.of_rule)
+    }
+
+    /// The driver, if the permits of its table do.
+    pub fn listed_driver(&self) -> Option<&Join> {
+        Some(&self.links[self.driver?]).filter(|it| !(it.kind.of_rule || it.gate.keys.is_empty()))
+    }
+
     fn of(selection: &Selection) -> Search {
         let (filter, driver) = (&selection.filter, driver_of(selection));
         let filing = Filing::of(driver.map_or(filter, |(_, link)| &link.filter));

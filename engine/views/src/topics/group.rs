@@ -3,8 +3,9 @@
 //! A commit pays for each form of query on its tables, but not for queries that it does not touch.
 
 use super::GroupId;
-use super::form::{Form, Role, Search};
+use super::form::{Form, Join, Role, Search};
 use super::index::{Fit, TopicIndex};
+use super::permits::Permits;
 use crate::cause::Cause;
 use crate::deltas::TopicId;
 use crate::encoder::Encoder;
@@ -16,11 +17,8 @@ use std::hash::Hash;
 use std::sync::Arc;
 use worldkeep_query::{Catalog, Filter, Key, LinkTurn, Selection, Table};
 use worldkeep_schema::{ColumnMask, Offset};
+use worldkeep_search::Snapshot;
 use worldkeep_state::{Change, World};
-
-/// A join looks under each permit of a group while it has so few. With more it passes once over all
-/// the rows with the joined value, of which each hidden one takes a look-up.
-const PERMITS_SEARCHED_MAX: usize = 16;
 
 pub(crate) struct Group {
     pub form: Form,
@@ -30,6 +28,8 @@ pub(crate) struct Group {
     pub topic_count: usize,
     /// Whether it reads a table whose rows may be hidden from its holders.
     pub is_guarded: bool,
+    /// Whether a commit can take one of its topics from a viewer who may then not see its rows.
+    pub can_close: bool,
     /// By the topics' own filters, or by their drivers'.
     index: TopicIndex,
     /// Its own and each link's, as they were when its topics were made.
@@ -46,8 +46,8 @@ struct Joins {
     /// For each link but the driver, by the columns that they are filed by and then by those values.
     link_filters: Vec<FixedMap<ColumnMask, FixedMap<Key, LinkFilters>>>,
     /// What rules open to the topics' viewers, in their own table and in their drivers'.
-    permits: Counts<Selection>,
-    driver_permits: Counts<Selection>,
+    permits: Permits,
+    driver_permits: Permits,
 }
 
 type FixedMap<K, V> = HashMap<K, V, FixedState>;
@@ -79,21 +79,6 @@ fn count<K: Eq + Hash>(counts: &mut Counts<K>, key: K, step: isize) -> bool {
     })
 }
 
-fn narrow(permits: &Counts<Selection>, joined: Filter, table: &Table) -> Vec<Selection> {
-    let is_whole = |it: &Selection| it.links.is_empty() && it.filter == Filter::all(table.id());
-    if permits.len() > PERMITS_SEARCHED_MAX || permits.keys().any(is_whole) {
-        return vec![joined.into()];
-    }
-    let narrowed = |permit: &Selection| {
-        let (filter, links) = (
-            permit.filter.narrowed(&joined, table)?,
-            permit.links.clone(),
-        );
-        Some(Selection { filter, links })
-    };
-    permits.keys().filter_map(narrowed).collect()
-}
-
 impl Group {
     pub fn new(catalog: &Catalog, form: Form) -> Group {
         let search = form.search.as_ref();
@@ -110,7 +95,19 @@ impl Group {
                 ColumnMask(0)
             }
         };
+        let columns = |link: &Join, side: fn(&(usize, usize)) -> usize| {
+            ColumnMask::from_iter(link.on.iter().map(|on| ColumnMask(1 << side(on))))
+        };
+        let has_rows = !catalog.table(form.table).holds_events();
+        let own_joins = search
+            .into_iter()
+            .filter(|_| has_rows)
+            .flat_map(Search::listed_joins);
+        let driver = search.and_then(Search::listed_driver);
+        let mut gates =
+            (search.map(|it| &it.gate).into_iter()).chain(links.iter().map(|it| &it.gate));
         Group {
+            can_close: gates.any(|it| it.can_close()),
             is_guarded: !sides.clone().all(|(id, _)| catalog.table(id).is_public()),
             encoder: match form.role {
                 Role::Rows(columns) => Some(Encoder::new(catalog.table(form.table), columns)),
@@ -122,6 +119,8 @@ impl Group {
             tables: sides.map(|(id, _)| catalog.shared_table(id)).collect(),
             joins: Box::new(Joins {
                 link_filters: vec![HashMap::default(); links.len()],
+                permits: Permits::new(own_joins.map(|it| columns(it, |on| on.0))),
+                driver_permits: Permits::new(driver.iter().map(|it| columns(it, |on| on.1))),
                 ..Joins::default()
             }),
             form,
@@ -142,16 +141,55 @@ impl Group {
         self.encoder.as_ref().expect("a group that viewers watch")
     }
 
-    pub fn insert(&mut self, ids: (GroupId, TopicId), selection: &Selection) {
+    /// `room` is as for [`Permits::insert`].
+    pub fn insert(
+        &mut self,
+        ids: (GroupId, TopicId),
+        selection: &Selection,
+        (snapshot, room): (Snapshot, &mut usize),
+    ) {
         for (tested, filter) in self.tested.iter_mut().zip(selection.filters()) {
             *tested |=
                 filter.columns() | filter.gate().flag.iter().map(|it| it.columns()).collect();
         }
         self.file(ids, selection, 1);
+        self.for_each_permit(selection, |all, permit| all.insert(snapshot, permit, room));
     }
 
-    pub fn remove(&mut self, ids: (GroupId, TopicId), selection: &Selection) {
+    pub fn remove(&mut self, ids: (GroupId, TopicId), selection: &Selection, room: &mut usize) {
         self.file(ids, selection, -1);
+        self.for_each_permit(selection, |all, permit| all.remove(&permit, room));
+    }
+
+    /// Visits those under which a commit looks for the rows that one of its topics joins.
+    fn for_each_permit(
+        &mut self,
+        selection: &Selection,
+        mut visit: impl FnMut(&mut Permits, Selection),
+    ) {
+        let Selection { filter: own, links } = selection;
+        if let Some(at) = self.search().driver {
+            let permit = match links[at].kind.of_rule {
+                true => links[at].filter.clone(),
+                false => links[at].filter.permit(&self.tables[1 + at]),
+            };
+            visit(&mut self.joins.driver_permits, permit.into());
+        }
+        if links.iter().any(|link| !link.kind.of_rule) {
+            let links = links.iter().filter(|it| own.turn_of(it) == LinkTurn::First);
+            let (filter, links) = (own.permit(&self.tables[0]), links.cloned().collect());
+            visit(&mut self.joins.permits, Selection { filter, links });
+        }
+    }
+
+    /// See [`Permits::note`].
+    pub fn note(&mut self, after: Snapshot, (table, row): (&Table, &[u8]), room: &mut usize) {
+        if table.id() == self.form.table {
+            self.joins.permits.note(after, (table, row), room);
+        }
+        if (self.search().listed_driver()).is_some_and(|it| it.table == table.id()) {
+            self.joins.driver_permits.note(after, (table, row), room);
+        }
     }
 
     /// Adds a topic if `step` is 1, and removes it if that is -1.
@@ -175,22 +213,6 @@ impl Group {
             let own_key = own.key_in(search.own_key, &tables[0]);
             file_in(&mut joins.keyed_index, &[&own_key[..], &key].concat());
             count(&mut joins.own_keys, own_key, step);
-        }
-        if let Some((link, far)) = driver {
-            let permit = if link.kind.of_rule {
-                filter.clone()
-            } else {
-                filter.permit(far)
-            };
-            count(&mut joins.driver_permits, permit.into(), step);
-        }
-        if selection.links.iter().any(|link| !link.kind.of_rule) {
-            let links = selection
-                .links
-                .iter()
-                .filter(|it| own.turn_of(it) == LinkTurn::First);
-            let (filter, links) = (own.permit(&tables[0]), links.cloned().collect());
-            count(&mut joins.permits, Selection { filter, links }, step);
         }
         let filters = selection.links.iter().map(|link| &link.filter).enumerate();
         for (at, filter) in filters.filter(|(at, _)| search.driver != Some(*at)) {
@@ -218,12 +240,14 @@ impl Group {
 
     /// Selections that have, of its own table's rows with the key of `joined`, all that its viewers may see.
     pub fn permitted_rows(&self, joined: Filter) -> Vec<Selection> {
-        narrow(&self.joins.permits, joined, &self.tables[0])
+        self.joins.permits.narrow(&self.tables[0], joined, false)
     }
 
     /// The same for the table of its driver.
     pub fn permitted_partners(&self, joined: Filter, far: &Table) -> Vec<Selection> {
-        narrow(&self.joins.driver_permits, joined, far)
+        let Search { driver, links, .. } = self.search();
+        let is_of_rule = driver.is_some_and(|at| links[at].kind.of_rule);
+        self.joins.driver_permits.narrow(far, joined, is_of_rule)
     }
 
     #[inline]

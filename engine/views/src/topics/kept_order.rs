@@ -1,11 +1,13 @@
 //! The first rows of a ranking that no index has in order, and some more to take their places.
 
+use super::Field;
+use hashbrown::HashSet;
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included, Unbounded};
-use worldkeep_query::{Filter, Key, Order, Table};
+use std::sync::Arc;
+use worldkeep_query::{Filter, Guard, Key, Order, Selection, Table};
 use worldkeep_schema::ColumnMask;
-use worldkeep_search::Snapshot;
 
 /// A row with a longer key makes the order too large to keep.
 const KEY_BYTES_MAX: usize = 128;
@@ -17,15 +19,13 @@ type SortKey = SmallVec<[u8; 24]>;
 
 #[derive(Clone)]
 pub(crate) struct KeptOrder {
-    /// The primary key of every candidate up to `horizon`.
+    /// The primary key's, and those that the feeds' rule fixes.
+    columns: ColumnMask,
+    /// Their values in every candidate up to `horizon`.
     keys: BTreeMap<SortKey, Key>,
     /// `None` lies past every row.
     horizon: Option<SortKey>,
     capacity: usize,
-}
-
-fn key_mask(table: &Table) -> ColumnMask {
-    ColumnMask::of(&table.definition().key)
 }
 
 impl KeptOrder {
@@ -36,12 +36,11 @@ impl KeptOrder {
     }
 
     /// Of the first `capacity` rows. `None` if their keys are too long.
-    pub fn of(
-        (table, order): (&Table, &Order),
-        rows: &[&[u8]],
-        capacity: usize,
-    ) -> Option<KeptOrder> {
+    pub fn of(field: &Field, rows: &[&[u8]], capacity: usize) -> Option<KeptOrder> {
+        let (table, order) = (field.table(), &field.contest.order);
+        let keys = field.feeds.iter().map(|it| it.filter.gate().keys);
         let mut kept = KeptOrder {
+            columns: table.key_columns() | keys.collect(),
             keys: BTreeMap::new(),
             horizon: None,
             capacity,
@@ -66,8 +65,7 @@ impl KeptOrder {
         if self.horizon.as_ref().is_some_and(|last| sort_key > *last) {
             return true;
         }
-        self.keys
-            .insert(sort_key, table.key_of(row, key_mask(table)));
+        self.keys.insert(sort_key, table.key_of(row, self.columns));
         fits
     }
 
@@ -81,40 +79,74 @@ impl KeptOrder {
     /// The first `count` rows after `place`, or from the start. `None` if they are not all kept.
     pub fn after<'a>(
         &self,
-        (snapshot, table): (Snapshot<'a, '_>, &Table),
+        field: &Field<'a, '_, '_>,
         place: Option<&[u8]>,
         count: usize,
     ) -> Option<Vec<&'a [u8]>> {
         let keys = (self.keys).range::<[u8], _>((place.map_or(Unbounded, Excluded), Unbounded));
-        let rows = fetch(snapshot, table, keys.take(count));
+        let rows = self.fetch(field, keys.take(count));
         (rows.len() == count || self.horizon.is_none()).then_some(rows)
     }
 
     /// The last `count` rows up to `place`, or of all, backward.
     pub fn back_from<'a>(
         &self,
-        (snapshot, table): (Snapshot<'a, '_>, &Table),
+        field: &Field<'a, '_, '_>,
         place: Option<&[u8]>,
         count: usize,
     ) -> Vec<&'a [u8]> {
         let keys = (self.keys).range::<[u8], _>((Unbounded, place.map_or(Unbounded, Included)));
-        fetch(snapshot, table, keys.rev().take(count))
+        self.fetch(field, keys.rev().take(count))
     }
-}
 
-fn fetch<'a, 'k>(
-    snapshot: Snapshot<'a, '_>,
-    table: &Table,
-    entries: impl Iterator<Item = (&'k SortKey, &'k Key)>,
-) -> Vec<&'a [u8]> {
-    let row = |(_, key): (_, &Key)| {
-        let filter = Filter {
-            equal: key_mask(table),
-            key: key.clone(),
-            ..Filter::all(table.id())
+    fn fetch<'a, 'k>(
+        &self,
+        field: &Field<'a, '_, '_>,
+        entries: impl Iterator<Item = (&'k SortKey, &'k Key)>,
+    ) -> Vec<&'a [u8]> {
+        let (snapshot, table) = (field.snapshot, field.table());
+        // In the past a row is sought under its rule, so as to pass none of its later hidden writes.
+        let mut permits = Vec::<(Arc<Guard>, HashSet<Key>)>::new();
+        if snapshot.offset < snapshot.world.offset()
+            && field.feeds.iter().all(|it| it.filter.guard.is_some())
+        {
+            for Selection { filter, .. } in field.feeds {
+                let gate = filter.gate().clone();
+                let key = filter.key_in(gate.keys, table);
+                match permits.iter_mut().find(|it| it.0.gate == gate) {
+                    Some((_, keys)) => _ = keys.insert(key),
+                    None => permits.push((
+                        Arc::new(Guard {
+                            gate,
+                            ..Guard::default()
+                        }),
+                        [key].into(),
+                    )),
+                }
+            }
+        }
+        let row = |(_, key): (_, &Key)| {
+            let filter = Filter {
+                equal: self.columns,
+                key: key.clone(),
+                ..Filter::all(table.id())
+            };
+            let open = permits
+                .iter()
+                .filter(|(it, keys)| keys.contains(&filter.key_in(it.gate.keys, table)));
+            let mut guards = open
+                .map(|it| Some(it.0.clone()))
+                .chain(permits.is_empty().then_some(None));
+            guards.find_map(|guard| {
+                snapshot
+                    .scan(&Filter {
+                        guard,
+                        ..filter.clone()
+                    })
+                    .next()
+            })
         };
-        snapshot.scan(&filter).next()
-    };
-    let entries = entries.take_while(|_| !snapshot.budget.is_exhausted());
-    entries.filter_map(row).collect()
+        let entries = entries.take_while(|_| !snapshot.budget.is_exhausted());
+        entries.filter_map(row).collect()
+    }
 }

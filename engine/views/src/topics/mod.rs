@@ -9,6 +9,7 @@ mod form;
 mod group;
 mod index;
 mod kept_order;
+mod permits;
 mod ranking;
 
 pub(crate) use encoded::ENCODED_BYTES_MAX;
@@ -47,6 +48,8 @@ pub(crate) struct Topics {
     freshness: Freshness,
     /// How many more rows rankings may keep in order.
     ordered_room: usize,
+    /// How many more joined values permits may list.
+    joined_room: usize,
 }
 
 type TopicHash = [u8; 8];
@@ -85,12 +88,15 @@ pub(crate) struct Interest {
     pub selecting: Vec<GroupId>,
     /// Those that link to it.
     pub linking: Vec<GroupId>,
+    /// Those that may list its joined values.
+    pub listing: Vec<GroupId>,
 }
 
 static NO_INTEREST: Interest = Interest {
     anchors: Vec::new(),
     selecting: Vec::new(),
     linking: Vec::new(),
+    listing: Vec::new(),
 };
 
 impl Interest {
@@ -135,6 +141,7 @@ impl Topics {
         Topics {
             freshness: Freshness::new(limits.encoded_bytes_max),
             ordered_room: limits.ordered_rows_max,
+            joined_room: limits.joined_values_max,
             ..Topics::default()
         }
     }
@@ -245,11 +252,24 @@ impl Topics {
             return known;
         }
         let form = Form::of(role, &selection);
-        let topic = self.add(snapshot, hash, form, Subject::Selection(selection));
-        let id = self[topic].group;
-        let group = &mut self.groups[id.slot()];
-        group.insert((id, topic), self.topics[topic.slot()].selection());
-        topic
+        self.add(snapshot, form, Subject::Selection(selection))
+    }
+
+    /// Must be given each row that a commit writes or stops hiding, before any join is followed.
+    #[inline]
+    pub fn note(&mut self, after: Snapshot, table: TableId, row: &[u8]) {
+        for position in 0..self.interest(table).listing.len() {
+            let id = self.interest(table).listing[position];
+            let row = (after.catalog.table(table), row);
+            self.groups[id.slot()].note(after, row, &mut self.joined_room);
+        }
+    }
+
+    /// The topics that the commit at `offset` has made, or has left with no holder. They may repeat.
+    #[inline]
+    pub fn turnover(&self, offset: Offset) -> impl Iterator<Item = TopicId> {
+        let ids = self.maybe_unheld.iter().copied();
+        ids.filter(move |&id| self[id].holders == 0 || self[id].born == offset)
     }
 
     pub fn known_ranking(&self, columns: ColumnMask, contest: &Contest) -> Option<TopicId> {
@@ -307,7 +327,6 @@ impl Topics {
         row_count: u32,
     ) -> TopicId {
         let role = Role::Rows(columns);
-        let hash = self.hash(role, &contest);
         self.ordered_room -= standing.capacity();
         let form = Form {
             table: contest.table,
@@ -316,7 +335,7 @@ impl Topics {
         };
         let feeds = contest.feeds.clone();
         let subject = Subject::Ranking(Box::new(Ranking { contest, standing }));
-        let topic = self.add(snapshot, Some(hash), form, subject);
+        let topic = self.add(snapshot, form, subject);
         self[topic].row_count = Some(row_count);
         (feeds.iter()).for_each(|&feed| self[feed].followers.push(topic.0));
         topic
@@ -405,13 +424,7 @@ impl Topics {
         self.interned.find(&hash, is_it).map(|slot| TopicId(slot.0))
     }
 
-    fn add(
-        &mut self,
-        snapshot: Snapshot,
-        hash: Option<TopicHash>,
-        form: Form,
-        subject: Subject,
-    ) -> TopicId {
+    fn add(&mut self, snapshot: Snapshot, form: Form, subject: Subject) -> TopicId {
         snapshot.budget.spend(work::TOPIC);
         let known = self.forms.get(&form).copied();
         let group = known.unwrap_or_else(|| self.add_group(snapshot.catalog, form));
@@ -423,35 +436,54 @@ impl Topics {
                     group,
                     born: snapshot.offset,
                     row_count: None,
-                    listed: true,
+                    listed: false,
                     holders: 0,
                     encoded: Encoded::default(),
                     followers: SmallVec::new(),
                 })
                 .0,
         );
-        if let Some(hash) = hash {
-            self.interned.insert(&hash, topic.slot());
-        }
+        self.list(snapshot, topic);
         self.maybe_unheld.push(topic);
         topic
     }
 
-    /// Commits then do nothing for it, so all who hold it must be evicted.
+    /// Lets changed rows and new bindings find one that is not listed. No equal one may be.
+    pub fn list(&mut self, snapshot: Snapshot, id: TopicId) {
+        self[id].listed = true;
+        if let Some(hash) = self.hash_of(id) {
+            self.interned.insert(&hash, id.slot());
+        }
+        let topic = &self.topics[id.slot()];
+        if let Subject::Selection(selection) = &topic.subject {
+            let group = &mut self.groups[topic.group.slot()];
+            group.insert(
+                (topic.group, id),
+                selection,
+                (snapshot, &mut self.joined_room),
+            );
+        }
+    }
+
+    /// Commits then do nothing for it, so all who hold it must be evicted, or read it for themselves.
     pub fn unlist(&mut self, id: TopicId) {
         if !std::mem::take(&mut self[id].listed) {
             return;
         }
-        let (role, topic) = (self.role(id), &self.topics[id.slot()]);
-        let hash = match &topic.subject {
-            Subject::Selection(selection) => {
-                self.groups[topic.group.slot()].remove((topic.group, id), selection);
-                self.hash_unless_keyed(role, selection)
-            }
-            Subject::Ranking(ranking) => Some(self.hash(role, &ranking.contest)),
-        };
-        if let Some(hash) = hash {
+        if let Some(hash) = self.hash_of(id) {
             self.interned.remove(&hash, id.slot());
+        }
+        let topic = &self.topics[id.slot()];
+        if let Subject::Selection(selection) = &topic.subject {
+            let group = &mut self.groups[topic.group.slot()];
+            group.remove((topic.group, id), selection, &mut self.joined_room);
+        }
+    }
+
+    fn hash_of(&self, id: TopicId) -> Option<TopicHash> {
+        match &self[id].subject {
+            Subject::Selection(selection) => self.hash_unless_keyed(self.role(id), selection),
+            Subject::Ranking(ranking) => Some(self.hash(self.role(id), &ranking.contest)),
         }
     }
 
@@ -487,6 +519,13 @@ impl Topics {
     /// Visits the lists of interest in which a group of this form belongs.
     fn for_each_list(&mut self, form: &Form, mut visit: impl FnMut(&mut Vec<GroupId>)) {
         let Some(search) = &form.search else { return };
+        let own = search.listed_joins().next().map(|_| form.table);
+        for table in own
+            .into_iter()
+            .chain(search.listed_driver().map(|it| it.table))
+        {
+            visit(&mut self.interest_mut(table).listing);
+        }
         let own = self.interest_mut(form.table);
         match form.role {
             // Its partners are anchors of their own.

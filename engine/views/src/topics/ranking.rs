@@ -77,7 +77,7 @@ impl Boundary {
 }
 
 impl<'a> Field<'a, '_, '_> {
-    fn table(&self) -> &'a Table {
+    pub(super) fn table(&self) -> &'a Table {
         self.snapshot.catalog.table(self.contest.table)
     }
 
@@ -125,11 +125,11 @@ impl Standing {
     }
 
     pub fn rows<'a>(&self, field: &Field<'a, '_, '_>) -> Vec<&'a [u8]> {
-        let (contest, source) = (field.contest, (field.snapshot, field.table()));
+        let contest = field.contest;
         (self
             .kept
             .as_ref()
-            .and_then(|kept| kept.after(source, None, contest.limit)))
+            .and_then(|kept| kept.after(field, None, contest.limit)))
         .unwrap_or_else(|| field.first_rows(&contest.order, Start::First, contest.limit))
     }
 
@@ -156,7 +156,7 @@ impl Standing {
             let mut crossed = match &self.kept {
                 Some(kept) => {
                     let place = last.map(|place| &place.sort_key[..]);
-                    kept.back_from((field.snapshot, field.table()), place, count)
+                    kept.back_from(field, place, count)
                 }
                 None => {
                     let start = last.map_or(Start::First, |place| Start::At(&place.row));
@@ -182,10 +182,9 @@ impl Standing {
     /// Moves the boundary forward, from the start if there is none.
     fn fill<'a>(&mut self, field: &Field<'a, '_, '_>, row_count: usize) -> Move<'a> {
         let (order, count) = (&field.contest.order, field.contest.limit - row_count);
-        let (last, table) = (self.boundary.0.as_ref(), field.table());
+        let last = self.boundary.0.as_ref();
         let place = last.map(|place| &place.sort_key[..]);
-        let kept =
-            (self.kept.as_ref()).and_then(|k| k.after((field.snapshot, table), place, count));
+        let kept = (self.kept.as_ref()).and_then(|k| k.after(field, place, count));
         let crossed = kept.unwrap_or_else(|| {
             let Some(capacity) = (!self.is_quick).then(|| field.capacity_to_keep()).flatten()
             else {
@@ -197,7 +196,7 @@ impl Standing {
                 return rows;
             };
             let rows = field.first_rows(order, Start::First, capacity);
-            self.kept = KeptOrder::of((table, order), &rows, capacity);
+            self.kept = KeptOrder::of(field, &rows, capacity);
             rows.into_iter().skip(row_count).take(count).collect()
         });
         let last = crossed.last().copied().filter(|_| crossed.len() == count);

@@ -16,6 +16,7 @@ impl Views {
         let catalog = &worldkeep_query::Catalog::new(world.schema());
         let snapshot = Snapshot {
             recall: None,
+            lapses: None,
             catalog,
             world,
             history: &History::new(world.offset(), 0),

@@ -86,6 +86,7 @@ impl Past {
             offset: world.offset(),
             budget,
             recall: None,
+            lapses: None,
         }
     }
 }

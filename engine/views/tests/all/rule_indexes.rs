@@ -107,9 +107,7 @@ fn a_join_passes_a_table_with_a_remainder_only_a_few_times() {
     }
 }
 
-/// A known issue. See `journal/bugs/join-under-a-remainder-is-quadratic.md`.
 #[test]
-#[should_panic(expected = "a pass for each key")]
 fn a_list_of_keys_passes_a_table_with_a_remainder_only_a_few_times() {
     let unit = numbers("unit", "id x kind").hashed("kind").rule(NEAR);
     let mut stage = Stage::new(schema([unit, me()]));

@@ -1,6 +1,4 @@
 //! Guesses at a hidden value, where the random test of equal work does not go.
-//!
-//! Those that are expected to fail are known issues: see `journal/bugs/a-guess-can-still-be-timed.md`.
 
 use crate::row;
 use crate::stage::{Stage, identity};
@@ -52,13 +50,11 @@ fn a_resume_long_after_leaving_tries_no_later_value() {
 }
 
 #[test]
-#[should_panic(expected = "the guess changed the work")]
 fn a_resume_just_after_leaving_tries_no_later_value() {
     resume_after_leaving(Duration::from_secs(4));
 }
 
 #[test]
-#[should_panic(expected = "the guess changed the work")]
 fn the_commit_that_ends_a_permission_tries_none_of_its_own_values() {
     assert_equal_work(|code| {
         let mut stage = guilds(1);
@@ -71,6 +67,79 @@ fn the_commit_that_ends_a_permission_tries_none_of_its_own_values() {
         assert!(stage.caches[&10].rows().is_empty());
         stage.views.commit_work() - before
     });
+}
+
+/// Each shape of query that can hold a guess.
+const GUESSES: [&str; 5] = [
+    GUESS,
+    "SELECT * FROM note WHERE code BETWEEN 100 AND 4711",
+    "SELECT * FROM note WHERE code = 4711 ORDER BY id DESC LIMIT 1",
+    "SELECT l.* FROM lock l JOIN note n ON l.code = n.code",
+    "SELECT l.* FROM lock l JOIN note n ON l.code >= n.code WHERE n.id = 1 AND n.code = 4711",
+];
+
+#[test]
+fn a_commit_that_opens_or_closes_a_key_tries_only_the_side_that_is_shown() {
+    for (text, opens) in GUESSES.iter().flat_map(|it| [(it, false), (it, true)]) {
+        assert_equal_work(|code| {
+            let mut stage = guilds(1);
+            let (guild, [old, new]) = if opens {
+                (99, [code, 1])
+            } else {
+                (10, [1, code])
+            };
+            stage.put("lock", row![1, 4711]);
+            stage.put("note", row![1, guild, old]);
+            stage.set(10, 0, *text).unwrap();
+            let before = stage.views.commit_work();
+            stage.commit(|writes| {
+                writes.put("member", row![10, identity(10), 99]);
+                writes.put("note", row![1, guild, new]);
+            });
+            assert!(stage.evicted.is_empty() && stage.caches[&10].rows().is_empty());
+            stage.views.commit_work() - before
+        });
+    }
+}
+
+#[test]
+fn a_read_that_a_lost_permission_overtakes_tries_no_later_value() {
+    assert_equal_work(|code| {
+        let mut stage = guilds(1);
+        stage.fill("note", 20_000, |n| row![n, 10, n % 2 * 9000]);
+        let query = "SELECT * FROM note WHERE code IN (0, 4711, 9000)".into();
+        let mut has_left = false;
+        let leave = |stage: &mut Stage| {
+            if !std::mem::replace(&mut has_left, true) {
+                stage.commit(|writes| writes.delete("member", 10));
+                stage.put("note", row![50_000, 10, code]);
+            }
+        };
+        let work =
+            stage.work(|it| assert_eq!(it.rows_while(10, &query, leave).unwrap().count, 20_000));
+        assert!(has_left);
+        work
+    });
+}
+
+#[test]
+fn a_join_under_many_keys_looks_only_under_those_with_its_value() {
+    for text in [
+        "SELECT n.* FROM note n JOIN lock l ON l.code = n.code",
+        "SELECT l.* FROM lock l JOIN note n ON l.code = n.code",
+    ] {
+        let mut stage = guilds(500);
+        stage.fill("note", 500, |n| row![n, 10 + n, n]);
+        (10..510).for_each(|client| stage.set(client, 0, text).unwrap());
+        // It has so many values in turn that they are listed afresh.
+        (4600..=4711).for_each(|code| stage.put("note", row![400, 410, code]));
+        for (code, client) in [(300, 310), (4711, 410)] {
+            let work = stage.work(|stage| stage.put("lock", row![1, code]));
+            assert!(work < 1000, "{work}: {text}");
+            let holders = stage.caches.iter().filter(|it| !it.1.rows().is_empty());
+            assert_eq!(Vec::from_iter(holders.map(|it| *it.0)), [client]);
+        }
+    }
 }
 
 fn join_in_a_commit(watchers: u32) {
@@ -89,7 +158,6 @@ fn a_join_under_16_keys_passes_no_hidden_row() {
 }
 
 #[test]
-#[should_panic(expected = "the guess changed the work")]
 fn a_join_under_17_keys_passes_no_hidden_row() {
     join_in_a_commit(17);
 }
@@ -125,7 +193,6 @@ fn a_value_that_is_written_beside_another_change_of_permission_does_not_linger()
 }
 
 #[test]
-#[should_panic(expected = "the guess changed the work")]
 fn a_value_that_is_written_by_the_commit_that_hides_it_does_not_linger() {
     write_while_closing(7);
 }
@@ -143,7 +210,6 @@ fn a_value_that_is_written_before_refiling_has_ended_does_not_linger() {
 }
 
 #[test]
-#[should_panic(expected = "the guess changed the work")]
 fn a_row_that_was_never_shown_does_not_begin_to_linger() {
     assert_equal_work(|code| {
         let mut stage = rooms();

@@ -1,0 +1,187 @@
+//! Finds out whether rows have partners, without passing the same partners again and again.
+//!
+//! A search for one row's partners is mostly a look-up. It is long if that row has very many, if a
+//! rule keeps it from being narrowed, or if an index lacks many rows at the reader's offset. Once
+//! such searches have cost as much as one pass over all partners, that pass lists their values.
+
+use crate::Snapshot;
+use crate::budget::{Budget, SHORT_WORK_MAX, work};
+use crate::joins::is_narrowed_by;
+use crate::recollection::Reading;
+use std::collections::{BTreeMap, BTreeSet};
+use worldkeep_query::{Filter, Key, Link, Selection, Table};
+
+/// Longer values are not kept, since no budget counts their bytes.
+const KEPT_KEY_BYTES_MAX: usize = 256;
+
+/// What has been found out about the links of one selection at one offset, by their positions.
+#[derive(Default)]
+pub(crate) struct Known {
+    /// Whether a link holds for some values. Rows with the same values have the same partners, so a
+    /// search that had to pass over any is not repeated.
+    pub values: BTreeMap<(usize, Key), bool>,
+    /// All the values that have a partner.
+    lists: BTreeMap<usize, BTreeSet<Key>>,
+    /// How much more a link's searches may pass over before its values are listed.
+    work_left: BTreeMap<usize, usize>,
+    /// Whether a long search is left to [`Known::step`]. Its row fails until then, and must be tried again.
+    pub puts_off: bool,
+    put_off: Option<Box<PutOff>>,
+}
+
+struct PutOff {
+    row: Box<[u8]>,
+    link: usize,
+    partners: Selection,
+    reading: Option<Reading>,
+    /// Whether those are all, and not only the row's.
+    is_for_all: bool,
+    found: BTreeSet<Key>,
+}
+
+impl Known {
+    /// False too once the budget is exhausted.
+    pub fn holds(
+        &mut self,
+        snapshot: Snapshot,
+        (at, link): (usize, &Link),
+        (table, row): (&Table, &[u8]),
+    ) -> bool {
+        let (budget, is_negated) = (snapshot.budget, link.kind.negated);
+        let values = || (at, table.key_of(row, link.columns().0));
+        let least_work = |holds| work::LOOKUP + usize::from(holds != is_negated);
+        if !self.lists.contains_key(&at) && self.is_worth_listing(snapshot, (at, link)) {
+            if self.puts_off {
+                return self.put_off((at, row), link.filter.clone(), true);
+            }
+            let partners = snapshot.scan(&link.filter);
+            let keys = partners.flat_map(|it| joined_keys(snapshot, (table, link), it));
+            self.lists.insert(at, keys.collect());
+        }
+        let listed = self
+            .lists
+            .get(&at)
+            .map(|it| it.contains(&values().1) != is_negated);
+        let remembered =
+            || (!self.values.is_empty()).then(|| self.values.get(&values()).copied())?;
+        if let Some(holds) = listed.or_else(remembered) {
+            return budget.spend(least_work(holds)) && holds;
+        }
+        let apart = Budget::new(if self.puts_off {
+            SHORT_WORK_MAX
+        } else {
+            budget.left()
+        });
+        let holds = snapshot.spending(&apart).link_holds(link, (table, row));
+        budget.spend(apart.spent());
+        if apart.spent() <= least_work(holds) {
+            return holds;
+        }
+        self.count(snapshot, (at, link), apart.spent() - least_work(holds));
+        if self.puts_off && apart.is_exhausted() {
+            let far = snapshot.catalog.table(link.filter.table);
+            let partners = link
+                .partners_of((table, row), far)
+                .expect("they were sought");
+            let tests = link.filter.tests.clone();
+            return self.put_off((at, row), Filter { tests, ..partners }, false);
+        }
+        let values = Some(values()).filter(|(_, key)| key.len() <= KEPT_KEY_BYTES_MAX);
+        self.values.extend(values.map(|values| (values, holds)));
+        holds
+    }
+
+    fn is_worth_listing(&mut self, snapshot: Snapshot, (at, link): (usize, &Link)) -> bool {
+        if let Some(&left) = self.work_left.get(&at) {
+            return left == 0;
+        }
+        let has_remainder = link
+            .filter
+            .guard
+            .as_ref()
+            .is_some_and(|it| it.has_remainder());
+        (has_remainder || snapshot.has_lapsed(&link.filter))
+            && self.count(snapshot, (at, link), 0) == 0
+    }
+
+    /// Returns how much work is left.
+    fn count(&mut self, snapshot: Snapshot, (at, link): (usize, &Link), work: usize) -> usize {
+        let left = self.work_left.entry(at).or_insert_with(|| {
+            let far = snapshot.seek_without_links(&link.filter);
+            match (link.kind.of_rule, is_narrowed_by(far, link.columns().1)) {
+                // They are hidden, so their number may decide nothing.
+                (true, _) => usize::MAX,
+                (_, true) => {
+                    SHORT_WORK_MAX + snapshot.rows_to_pass(&link.filter, &[]) * work::LOOKUP
+                }
+                (_, false) => 0,
+            }
+        });
+        *left = left.saturating_sub(work);
+        *left
+    }
+
+    /// Returns false, for the row.
+    fn put_off(&mut self, (link, row): (usize, &[u8]), partners: Filter, is_for_all: bool) -> bool {
+        let earlier = self.put_off.replace(Box::new(PutOff {
+            row: row.into(),
+            link,
+            partners: partners.into(),
+            reading: None,
+            is_for_all,
+            found: BTreeSet::new(),
+        }));
+        assert!(earlier.is_none(), "such rows are tried one at a time");
+        false
+    }
+
+    pub fn has_put_off(&self) -> bool {
+        self.put_off.is_some()
+    }
+
+    /// Takes a step of the search that it has put off. The last returns the row that waited for it.
+    pub fn step(
+        &mut self,
+        snapshot: Snapshot,
+        (table, links): (&Table, &[Link]),
+        rows_max: usize,
+    ) -> Option<Box<[u8]>> {
+        let (mut it, before) = (self.put_off.take()?, snapshot.budget.spent());
+        let link = &links[it.link];
+        let reading =
+            (it.reading).get_or_insert_with(|| Reading::new(snapshot, &it.partners, None));
+        let is_done = reading.step(snapshot, (&it.partners, rows_max), |partner| {
+            it.found
+                .extend(joined_keys(snapshot, (table, link), partner))
+        });
+        self.count(snapshot, (it.link, link), snapshot.budget.spent() - before);
+        if !is_done {
+            self.put_off = Some(it);
+            return None;
+        }
+        if it.is_for_all {
+            self.lists.insert(it.link, it.found);
+        } else {
+            let values = table.key_of(&it.row, link.columns().0);
+            let holds = it.found.contains(&values) != link.kind.negated;
+            self.values.insert((it.link, values), holds);
+        }
+        Some(it.row)
+    }
+}
+
+/// The values of `near` of which `partner` is one. After `NOT IN`, any row is a partner of NULL.
+fn joined_keys(
+    snapshot: Snapshot,
+    (near, link): (&Table, &Link),
+    partner: &[u8],
+) -> impl Iterator<Item = Key> + use<> {
+    let joined = link.rows_of(near, (snapshot.catalog.table(link.filter.table), partner));
+    let bytes = joined.as_ref().map_or(0, |it| it.key.len());
+    snapshot.budget.spend(1 + bytes / work::BYTES_PER_ROW);
+    let nulls = link
+        .kind
+        .negated
+        .then(|| Filter::null_in(near, link.on[0].0));
+    joined.into_iter().chain(nulls.flatten()).map(|it| it.key)
+}

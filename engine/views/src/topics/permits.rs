@@ -1,0 +1,196 @@
+//! What a rule opens of one table to the viewers of one group, so that a join in a commit can look for
+//! the rows with some value among those alone.
+//!
+//! Passing all the rows with that value would show whether hidden ones have it. Looking under every
+//! permit would cost as much as there are viewers. So each small permit lists the joined values of
+//! its rows, and a join looks only under those that list its value, and under the large ones.
+
+use foldhash::quality::FixedState;
+use hashbrown::HashMap;
+use smallvec::SmallVec;
+use std::collections::BTreeSet;
+use std::hash::BuildHasher;
+use worldkeep_query::{Filter, Key, Selection, Table};
+use worldkeep_schema::{ColumnMask, Offset};
+use worldkeep_search::{Budget, Snapshot, work};
+use worldkeep_store::{Slab, SlotId};
+
+/// So few are not worth listing.
+const FEW_PERMITS: usize = 16;
+/// A permit whose rows take longer to read is large. A table has few of those.
+const LISTING_WORK_MAX: usize = 2048;
+/// A request that has had this much lists no more, so that it stays brief.
+const REQUEST_WORK_MAX: usize = 16_000;
+
+#[derive(Default)]
+pub(super) struct Permits {
+    /// The columns whose values are listed. Empty if no list could be kept up to date.
+    joined: SmallVec<[ColumnMask; 1]>,
+    all: Slab<Permit>,
+    ids: HashMap<Selection, u32, FixedState>,
+    /// The columns that the rule fixes, and those that it reveals.
+    keys: ColumnMask,
+    revealed: ColumnMask,
+    /// By the hashes of their keys, and of their listed values.
+    by_key: BTreeSet<(u64, u32)>,
+    by_value: BTreeSet<(u64, u32)>,
+    unlisted: BTreeSet<u32>,
+}
+
+struct Permit {
+    selection: Selection,
+    topics: usize,
+    /// Those of all its rows, before the latest commit and after it, and some that they had earlier.
+    values: Vec<u64>,
+    /// It is listed afresh once they are so many.
+    values_max: usize,
+}
+
+fn hash(columns: ColumnMask, key: &Key) -> u64 {
+    FixedState::default().hash_one((columns, key))
+}
+
+fn under(filed: &BTreeSet<(u64, u32)>, hash: u64) -> impl Iterator<Item = u32> {
+    filed.range((hash, 0)..=(hash, u32::MAX)).map(|it| it.1)
+}
+
+impl Permits {
+    pub fn new(joined: impl Iterator<Item = ColumnMask>) -> Permits {
+        Permits {
+            joined: joined.collect(),
+            ..Permits::default()
+        }
+    }
+
+    /// For one more topic. `room` is how many more values all groups together may list.
+    pub fn insert(&mut self, snapshot: Snapshot, selection: Selection, room: &mut usize) {
+        if let Some(&id) = self.ids.get(&selection) {
+            self.all[SlotId(id)].topics += 1;
+            return;
+        }
+        let Filter {
+            equal, key, guard, ..
+        } = &selection.filter;
+        self.keys = *equal;
+        self.revealed = guard.as_ref().map_or(ColumnMask(0), |it| it.revealed);
+        let SlotId(id) = self.all.insert(Permit {
+            selection: selection.clone(),
+            topics: 1,
+            values: Vec::new(),
+            values_max: 0,
+        });
+        self.by_key.insert((hash(*equal, key), id));
+        self.unlisted.insert(id);
+        let table = snapshot.catalog.table(selection.filter.table);
+        let needs_list = |&it: &ColumnMask| !(it.includes(*equal) || self.is_open(table, it));
+        if self.all.len() > FEW_PERMITS
+            && selection.links.is_empty()
+            && self.joined.iter().any(needs_list)
+            && snapshot.budget.spent() < REQUEST_WORK_MAX
+        {
+            self.list(&[snapshot], id, room);
+        }
+        self.ids.insert(selection, id);
+    }
+
+    pub fn remove(&mut self, selection: &Selection, room: &mut usize) {
+        let id = self.ids[selection];
+        self.all[SlotId(id)].topics -= 1;
+        if self.all[SlotId(id)].topics == 0 {
+            self.forget_values(id, room);
+            self.all.remove(SlotId(id));
+            self.ids.remove(selection);
+            self.by_key
+                .remove(&(hash(selection.filter.equal, &selection.filter.key), id));
+            self.unlisted.remove(&id);
+        }
+    }
+
+    /// Whether any player may find out that a row has some values in these columns.
+    fn is_open(&self, table: &Table, columns: ColumnMask) -> bool {
+        self.revealed.includes(columns) || table.is_identified_by(columns)
+    }
+
+    fn forget_values(&mut self, id: u32, room: &mut usize) {
+        for value in std::mem::take(&mut self.all[SlotId(id)].values) {
+            self.by_value.remove(&(value, id));
+            *room += 1;
+        }
+        self.unlisted.insert(id);
+    }
+
+    /// Leaves it unlisted if it is large, or if there is no room.
+    fn list(&mut self, snapshots: &[Snapshot], id: u32, room: &mut usize) {
+        self.forget_values(id, room);
+        let filter = self.all[SlotId(id)].selection.filter.clone();
+        let apart =
+            Budget::new((snapshots.len() * LISTING_WORK_MAX).min(*room / self.joined.len()));
+        let rows = Vec::from_iter(
+            snapshots
+                .iter()
+                .flat_map(|it| it.spending(&apart).scan(&filter)),
+        );
+        snapshots[0].budget.spend(apart.spent());
+        if !apart.is_exhausted() {
+            snapshots[0].budget.spend(rows.len() * work::REMEMBERED_ROW);
+            let table = snapshots[0].catalog.table(filter.table);
+            rows.iter()
+                .for_each(|row| self.add_values(id, (table, row), room));
+            let permit = &mut self.all[SlotId(id)];
+            permit.values_max = permit.values.len() + rows.len() + FEW_PERMITS;
+            self.unlisted.remove(&id);
+        }
+    }
+
+    fn add_values(&mut self, id: u32, (table, row): (&Table, &[u8]), room: &mut usize) {
+        for &columns in &self.joined {
+            let value = hash(columns, &table.key_of(row, columns));
+            if self.by_value.insert((value, id)) {
+                self.all[SlotId(id)].values.push(value);
+                *room = room.saturating_sub(1);
+            }
+        }
+    }
+
+    /// Must be given each row that a commit writes or stops hiding.
+    pub fn note(&mut self, after: Snapshot, (table, row): (&Table, &[u8]), room: &mut usize) {
+        if self.unlisted.len() == self.all.len() {
+            return;
+        }
+        let with_key = under(&self.by_key, hash(self.keys, &table.key_of(row, self.keys)));
+        for id in SmallVec::<[_; 4]>::from_iter(with_key.filter(|it| !self.unlisted.contains(it))) {
+            let permit = &self.all[SlotId(id)];
+            if !after.permits(&permit.selection.filter, row) {
+                continue;
+            }
+            match permit.values.len() < permit.values_max && *room >= self.joined.len() {
+                true => self.add_values(id, (table, row), room),
+                false => self.list(&[after, after.at(Offset(after.offset.0 - 1))], id, room),
+            }
+        }
+    }
+
+    /// Selections that have all the permitted rows with the key of `joined`. With `is_open`, its values
+    /// are no player's guess.
+    pub fn narrow(&self, table: &Table, joined: Filter, is_open: bool) -> Vec<Selection> {
+        let is_unique = table.is_identified_by(joined.non_null(table));
+        if self.all.len() > FEW_PERMITS
+            && (is_open || is_unique || self.revealed.includes(joined.equal))
+        {
+            return vec![joined.into()];
+        }
+        let narrowed = |id| {
+            let Selection { filter, links } = &self.all[SlotId(id)].selection;
+            let (filter, links) = (filter.narrowed(&joined, table)?, links.clone());
+            Some(Selection { filter, links })
+        };
+        if !is_open && joined.equal.includes(self.keys) {
+            let key = hash(self.keys, &joined.key_in(self.keys, table));
+            return under(&self.by_key, key).filter_map(narrowed).collect();
+        }
+        let listed = under(&self.by_value, hash(joined.equal, &joined.key));
+        (listed.chain(self.unlisted.iter().copied()))
+            .filter_map(narrowed)
+            .collect()
+    }
+}
