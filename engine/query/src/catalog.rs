@@ -3,7 +3,7 @@
 use crate::error::Result;
 use crate::rule::{Rule, WantedIndex};
 use crate::scalar::{integer_limits, is_float, present_type};
-use crate::{Flag, Key, Plan, Scalar, contain_panic, parse, plan};
+use crate::{Flag, Hint, Key, Plan, Scalar, contain_panic, parse, plan};
 use smallvec::SmallVec;
 use std::sync::Arc;
 use worldkeep_protocol::TableShape;
@@ -265,6 +265,14 @@ impl Table {
     pub fn flags(&self) -> impl Iterator<Item = &Flag> {
         let branches = self.rule.iter().flatten().flat_map(|rule| &rule.parts);
         branches.filter_map(|parts| parts.guard.gate.flag.as_deref())
+    }
+
+    /// Whether a viewer can gain a branch with `hint`, and so must not find what that hid before.
+    pub fn can_be_gained(&self, hint: &Hint) -> bool {
+        let branches = self.rule.iter().flatten().flat_map(|rule| &rule.parts);
+        branches
+            .map(|it| &it.guard.gate)
+            .any(|it| it.may_lapse && it.hints().contains(hint))
     }
 
     /// The hash index of all its rows on exactly `columns`, as in [`Path::index`], and what it files `key` under.

@@ -4,8 +4,8 @@ use crate::Snapshot;
 use crate::budget::work;
 use crate::stored::Stored;
 use smallvec::SmallVec;
-use worldkeep_query::{Filter, Gate, HashKey, Hint, Table};
-use worldkeep_schema::Offset;
+use worldkeep_query::{Filter, Gate, HashKey, Hint, Key, Table};
+use worldkeep_schema::{ColumnMask, Offset};
 use worldkeep_state::HintLog;
 
 /// For each hint of a flag, how far its refiling has come.
@@ -84,15 +84,36 @@ impl<'a> Snapshot<'a, '_> {
         filter: &Filter,
         progress: &Progress,
     ) -> Option<Vec<(Option<usize>, HashKey)>> {
-        let (table, mut places) = (self.catalog.table(filter.table), Vec::new());
+        let mut places = Vec::new();
         let logs = self.hint_logs(filter)?.into_iter().zip(progress);
         for ((log, &progress), hint) in logs.zip(filter.gate().hints()) {
             let values = log.unfiled(self.offset_of_hints(filter), progress)?;
             let values = values.take_while(|_| self.budget.spend(work::LOOKUP));
-            places.extend(values.filter_map(|value| table.hashed(hint.columns(), value)));
+            places
+                .extend(values.filter_map(|value| self.place_of(filter, (hint.columns(), value))));
         }
         places.sort_unstable();
         places.dedup();
         Some(places)
+    }
+
+    /// Of the filter's rows with `value` in `columns`. It has the rule's keys too, if an index allows.
+    fn place_of(
+        self,
+        filter: &Filter,
+        (columns, value): (ColumnMask, &Key),
+    ) -> Option<(Option<usize>, HashKey)> {
+        let table = self.catalog.table(filter.table);
+        let with = |equal, key| Filter {
+            equal,
+            key,
+            ..Filter::all(filter.table)
+        };
+        let leading = filter.gate().keys & filter.guard.as_ref()?.leading;
+        let both = with(columns, value.clone())
+            .with_key_of(&with(leading, filter.key_in(leading, table)), table)?;
+        (table.hashed(both.equal, &both.key))
+            .filter(|(index, _)| self.stored(table).has_index(index.unwrap_or(0)))
+            .or_else(|| table.hashed(columns, value))
     }
 }

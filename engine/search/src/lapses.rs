@@ -11,6 +11,7 @@ use std::ops::Range;
 use worldkeep_protocol::QueryError;
 use worldkeep_query::{AnchorRows, AnchorSelections, Anchors, Filter, HiddenSearch, Meter, Table};
 use worldkeep_schema::{ColumnMask, Identity, Offset, TableId};
+use worldkeep_state::HintLog;
 
 /// Permissions that take longer to read count as lost.
 const READING_WORK_MAX: usize = 20_000;
@@ -53,11 +54,22 @@ impl<'a> Snapshot<'a, '_> {
         Snapshot { lapses, ..self }
     }
 
-    /// Whether later commits may have written rows that pass the filter's rule, and are hidden all the same.
+    /// Whether the indexes or the later commits may have rows under the filter's keys that its viewer
+    /// has never seen: written after it lost those keys, or hidden by a hint before it gained them.
     #[inline]
     pub fn has_lapsed(self, filter: &Filter) -> bool {
+        let is_hiding = |hint| {
+            self.world
+                .hint_log(filter.table, hint)
+                .is_some_and(HintLog::is_hiding)
+        };
+        filter.gate().may_lapse
+            && (filter.gate().hints().iter().any(is_hiding) || self.has_lost(filter))
+    }
+
+    fn has_lost(self, filter: &Filter) -> bool {
         (self.lapses).is_some_and(|lapses| {
-            self.offset < self.world.offset() && filter.gate().may_lapse && {
+            self.offset < self.world.offset() && {
                 let mut by_table = lapses.by_table.borrow_mut();
                 let permissions = by_table.entry(filter.table).or_default();
                 permissions.have_lapsed(self, self.catalog.table(filter.table), lapses.viewer)

@@ -51,6 +51,12 @@ impl Rule {
                 must_hash: true,
                 ..WantedIndex::on(table.id(), hint.columns())
             }));
+            // Their hidden rows do not linger, so a reader from before finds its own by these.
+            let gained = gate.hints().iter().filter(|it| table.can_be_gained(it));
+            copies.extend(gained.map(|hint| WantedIndex {
+                must_hash: true,
+                ..WantedIndex::on(table.id(), gate.keys | hint.columns())
+            }));
             let copy = |leading, sorted| WantedIndex {
                 flag: gate.flag.clone(),
                 sorted,

@@ -30,6 +30,8 @@ pub(super) struct Behind {
     pub outcomes: VecDeque<(Offset, u64, Outcome)>,
     pub deadline: Moment,
     pub is_queued: bool,
+    /// What its jobs have taken since it last caught up. A snapshot does not make it a newcomer in the lines.
+    pub used: Duration,
 }
 
 impl Behind {
@@ -42,6 +44,7 @@ impl Behind {
             outcomes: VecDeque::new(),
             deadline: now + CATCHING_UP_MAX,
             is_queued: false,
+            used: Duration::ZERO,
         }
     }
 

@@ -4,6 +4,7 @@ use super::behind::{Behind, CATCHING_UP_MAX};
 use super::reads::item;
 use super::{Committed, Loaded};
 use crate::messages::{News, Notice};
+use std::time::Duration;
 use worldkeep_protocol::{Block, CloseReason, ServerMessage};
 use worldkeep_views::{CacheRows, Need, Update, Viewer};
 
@@ -37,6 +38,9 @@ impl Committed {
         reached.inspect(|&offset| behind.send_outcomes(release, offset));
         behind.hold(release);
         behind.is_queued = false;
+        if need == Need::NextCommit {
+            behind.used = Duration::ZERO;
+        }
         if need != Need::CatchingUp {
             behind.deadline = self.now + CATCHING_UP_MAX;
             let is_reading = may_read && need == Need::Reading;

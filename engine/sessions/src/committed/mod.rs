@@ -246,7 +246,7 @@ impl Committed {
         if self.is_backlogged() {
             return Some(now + BACKLOG_RECHECK);
         }
-        let has_work = is_filing || self.players.have_tasks() || !self.lines.is_empty();
+        let has_work = is_filing || self.players.waiting() > 0 || !self.lines.is_empty();
         let work_at = [has_work.then_some(now), check_at, self.retries.next_due()];
         let work_at = work_at.into_iter().flatten().map(|due| due.max(now));
         resend_at.into_iter().chain(work_at).min()

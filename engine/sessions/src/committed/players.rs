@@ -130,8 +130,9 @@ impl Players {
         }
     }
 
-    pub fn have_tasks(&self) -> bool {
-        !self.agenda.is_empty()
+    /// How many have tasks.
+    pub fn waiting(&self) -> usize {
+        self.agenda.len()
     }
 
     pub fn has_share(&mut self, now: Moment, principal: Principal) -> bool {

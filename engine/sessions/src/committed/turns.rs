@@ -82,6 +82,9 @@ impl Committed {
         let next = self.work_a_slice(viewer, &mut job.task, kind == Kind::Rows);
         let time = self.stopwatch() - start;
         job.used += time;
+        if let (Kind::CatchUp, Some(behind)) = (kind, self.behind.get_mut(&viewer)) {
+            behind.used += time;
+        }
         self.players.spend(self.now, job.principal, time);
         // A read keeps its place while it catches up to the offset at which it will begin.
         let stays = next == Some(kind) || kind == Kind::Rows && self.views().awaits_rows(viewer);
@@ -132,7 +135,11 @@ impl Committed {
     }
 
     fn line_up(&mut self, viewer: Viewer, kind: Kind, task: Task) {
-        let (principal, used) = (self.principal_of(viewer), Duration::ZERO);
+        let principal = self.principal_of(viewer);
+        let used = match (kind, self.behind.get(&viewer)) {
+            (Kind::CatchUp, Some(behind)) => behind.used,
+            _ => Duration::ZERO,
+        };
         self.lines.add(Job {
             viewer,
             principal,

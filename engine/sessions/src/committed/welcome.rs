@@ -35,6 +35,7 @@ impl Committed {
             principal: greeting.principal,
             queries: &hello.queries,
             suspended: &hello.suspended,
+            waiting: self.players.waiting(),
             may_suspend: !hello.has_new_queries,
             // Its queries came before its login, so they get the connect hook's events.
             has: match from {

@@ -5,6 +5,7 @@
 //!
 //! If very many rows are hidden at once, their watchers are left behind, and each reads at the offset
 //! before. So those rows *linger* in the indexes for a while, or each such read would pass them all.
+//! They do so only if all who can search them could see them before.
 
 use crate::Change;
 use hashbrown::HashMap;
@@ -33,6 +34,8 @@ pub struct HintLog {
     /// How many flips have ever been forgotten, and how many have had all their rows refiled.
     forgotten: u64,
     refiled: u64,
+    /// How many there were with the last that hid a value.
+    hidden_until: u64,
     /// How many rows of the next are yet to be.
     rows_left: usize,
     /// Until when the rows of each such value linger, and the number of its flip.
@@ -76,6 +79,7 @@ impl HintLog {
             since,
             forgotten: 0,
             refiled: 0,
+            hidden_until: 0,
             rows_left: usize::MAX,
             lingering: VecDeque::new(),
         }
@@ -97,6 +101,12 @@ impl HintLog {
             .flatten();
         let later = offsets.map_or(0, |it| it.len() - it.partition_point(|&at| at <= offset));
         self.shows(&value) == later.is_multiple_of(2)
+    }
+
+    /// Whether indexes may still have rows that it hides, besides those that linger.
+    #[inline]
+    pub fn is_hiding(&self) -> bool {
+        self.refiled < self.hidden_until
     }
 
     /// How far refiling has come, for [`HintLog::unfiled`].
@@ -223,6 +233,7 @@ impl HintLog {
                 let kind = match self.shows(&value) {
                     true => Kind::Shown,
                     false if rows < Some(LINGERING_ROWS_MIN) => Kind::Hidden,
+                    false if tables.0.can_be_gained(&self.hint) => Kind::Hidden,
                     // Only rows that are filed can stay so.
                     false if !are_all_filed || self.waiting_to_show().any(|it| *it == value) => {
                         Kind::Hidden
@@ -234,6 +245,9 @@ impl HintLog {
                         Kind::Lingering
                     }
                 };
+                if kind == Kind::Hidden {
+                    self.hidden_until = self.forgotten + self.flips.len() as u64 + 1;
+                }
                 self.flip_offsets
                     .entry(value.clone())
                     .or_default()

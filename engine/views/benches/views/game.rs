@@ -1,7 +1,7 @@
 //! One node's share of a world of 40,000 players, with views, rules and densities like Emberfall's.
 
 use crate::tables::game;
-use crate::{Bench, Times, numbered, report, row, viewer};
+use crate::{Bench, Times, numbered, report, report_time, row, viewer};
 use fastrand::Rng;
 use std::time::Duration;
 use worldkeep_protocol::{Query, QueryId};
@@ -67,8 +67,13 @@ impl Players {
 
     /// 14 calls in 100 cross into another cell.
     fn call(&mut self) -> (bool, (&'static str, Vec<Value>)) {
+        self.call_among(100)
+    }
+
+    /// The first 82 kinds are steps.
+    fn call_among(&mut self, kinds: u8) -> (bool, (&'static str, Vec<Value>)) {
         let (n, value) = (self.rng.u32(..PLAYERS), self.rng.u32(..1 << 14));
-        let (kind, (x, y)) = (self.rng.u8(..100), &mut self.cells[n as usize]);
+        let (kind, (x, y)) = (self.rng.u8(..kinds), &mut self.cells[n as usize]);
         if kind < 14 {
             let along = if self.rng.bool() { &mut *x } else { &mut *y };
             *along = if *along == 0 || self.rng.bool() && *along < CELLS - 1 {
@@ -152,6 +157,40 @@ pub fn edge() {
     measure(&mut bench, "edge/no_viewers", true);
     (0..EDGE_VIEWERS).for_each(|n| _ = bench.subscribe(n, queries(n)));
     measure(&mut bench, "edge/few_viewers", true);
+}
+
+/// Nearly all calls are steps, and a tick of 2,500 monsters follows each 3,000 of them.
+pub fn action() {
+    const ROUNDS: u32 = 300;
+    let mut players = Players::new();
+    let (mut bench, mut rng) = (world(&players), players.rng.clone());
+    let monsters = Vec::from_iter((0..50_000u32).map(|n| (n, rng.u32(..CELLS), rng.u32(..CELLS))));
+    let mut ticks = monsters.chunks(2500).cycle();
+    for [had, viewers] in [[0, 0], [0, 1000], [1000, PLAYERS / 3]] {
+        (had..viewers).for_each(|n| _ = bench.subscribe(n, queries(n)));
+        let (mut call_time, mut tick_time) = (Duration::ZERO, Duration::ZERO);
+        for moved in ticks.by_ref().take(ROUNDS as usize) {
+            for _ in 0..3000 / EDGE_BATCH {
+                let batch = bench.batch((0..EDGE_BATCH).map(|_| players.call_among(84).1));
+                call_time += bench.apply(&batch, true);
+            }
+            let tick = bench.tick(
+                moved
+                    .iter()
+                    .map(|&(n, x, y)| ("monster", row![n, x, y, rng.u32(..1 << 14)])),
+            );
+            tick_time += bench.apply(&tick, true);
+        }
+        assert_eq!(bench.views.take_evicted(), []);
+        report_time(
+            &format!("action/{viewers}_viewers/call"),
+            call_time / (3000 * ROUNDS),
+        );
+        report_time(
+            &format!("action/{viewers}_viewers/ticks_row"),
+            tick_time / (2500 * ROUNDS),
+        );
+    }
 }
 
 pub fn run() {

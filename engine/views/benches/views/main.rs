@@ -37,7 +37,8 @@ struct Times(Vec<Duration>);
 
 fn main() {
     let chosen = std::env::args().skip(1).find(|word| !word.starts_with('-'));
-    let scenes: [(&str, fn()); 5] = [
+    let scenes: [(&str, fn()); 6] = [
+        ("action", game::action),
         ("edge", game::edge),
         ("game", game::run),
         ("ranges", shapes::ranges),
@@ -112,6 +113,7 @@ impl Bench {
             .add(
                 viewer,
                 &Arrival {
+                    waiting: 0,
                     principal,
                     queries,
                     suspended,
@@ -140,6 +142,15 @@ impl Bench {
             put(&mut transaction, table, row);
             transaction.commit(&Cause::Timer(CallId(0)), &mut batch);
         }
+        batch
+    }
+
+    /// The same with all the rows in one transaction.
+    fn tick(&mut self, rows: impl Iterator<Item = (&'static str, Vec<Value>)>) -> Vec<u8> {
+        let (mut undo, mut batch) = (Undo::default(), Vec::new());
+        let mut transaction = self.primary.begin(&mut undo);
+        rows.for_each(|(table, row)| put(&mut transaction, table, row));
+        transaction.commit(&Cause::Timer(CallId(0)), &mut batch);
         batch
     }
 

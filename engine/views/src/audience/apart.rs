@@ -12,7 +12,7 @@ use crate::deltas::{Sides, TopicId};
 use crate::topics::{Role, Subject, Topics};
 use hashbrown::{HashMap, HashSet};
 use smallvec::SmallVec;
-use worldkeep_query::Filter;
+use worldkeep_query::{Filter, Selection};
 use worldkeep_schema::{Offset, TableId};
 use worldkeep_search::{Snapshot, work};
 use worldkeep_state::Change;
@@ -105,9 +105,24 @@ impl<'a> Apart<'a> {
                     hidden.any(|row| permit.permits(after.catalog.table(permit.table), row))
                 })
         };
+        // In the past, later commits may have written under them too.
+        let is_past = after.offset < after.world.offset();
+        // Rows that it shows under a key while it closes that were never seen either.
+        let shows_others = |id: TopicId| {
+            let Selection { filter, links } = topics[id].selection();
+            let linked = links
+                .iter()
+                .filter(|it| it.kind.of_rule)
+                .map(|it| it.filter.table);
+            let mut deciding = linked.chain(filter.gate().hints().iter().map(|it| it.far));
+            deciding.any(|table| changes.clone().any(|it| it.table == table))
+        };
         apart.retain(|&mut id| {
             let mut permits = permits(after, topics, id).into_iter();
-            !permitted.contains(&id) && permits.any(|it| is_written_under(it, is_gone(topics, id)))
+            !permitted.contains(&id)
+                && permits.any(|it| {
+                    is_past || shows_others(id) || is_written_under(it, is_gone(topics, id))
+                })
         });
         let has_feed_apart = |id: &TopicId| {
             matches!(topics[*id].subject, Subject::Ranking(_))

@@ -19,6 +19,8 @@ pub(super) struct Behind {
     pub cache: Cache,
     /// Otherwise a query that cannot be served refuses the viewer.
     pub may_suspend: bool,
+    /// So far, on the resume or the snapshot that it waits for.
+    pub awaited_work: usize,
 }
 
 pub(super) enum Cache {
@@ -63,6 +65,7 @@ impl Behind {
             follower,
             cache: Cache::Kept,
             may_suspend: true,
+            awaited_work: 0,
         })
     }
 

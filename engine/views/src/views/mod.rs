@@ -1,6 +1,7 @@
 //! The subscriptions of one node. Every call takes the world at the latest offset that it was given.
 
 mod answers;
+mod arrivals;
 mod behind;
 mod edits;
 mod missed_events;
@@ -35,6 +36,7 @@ pub struct Views {
     /// Of those that are behind: the ones that resume, and the events that are kept for snapshots.
     resuming: HashSet<Viewer>,
     event_bytes: usize,
+    arrivals: arrivals::Arrivals,
     evicted: Vec<(Viewer, Eviction)>,
     changes: HashMap<Viewer, VecDeque<requests::Change>>,
     answers: HashMap<Viewer, Answer>,
@@ -120,6 +122,7 @@ impl Views {
             behind: HashMap::default(),
             resuming: HashSet::new(),
             event_bytes: 0,
+            arrivals: Default::default(),
             evicted: Vec::new(),
             changes: HashMap::new(),
             answers: HashMap::new(),

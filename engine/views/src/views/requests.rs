@@ -4,6 +4,7 @@
 //! viewer needs next.
 
 use super::Views;
+use super::arrivals::Awaited;
 use super::behind::{AWAY_EVENTS_WORK_MAX, Behind, Cache, EVENTS_WORK_MAX, Resume};
 use super::turn::Turn;
 use crate::audience::{StandingQuery, check_ids};
@@ -14,9 +15,6 @@ use worldkeep_schema::{Offset, Principal, Timestamp};
 use worldkeep_search::{Budget, UNLIMITED};
 use worldkeep_state::World;
 
-/// While so many resumes are unfinished, others get snapshots, which are mostly quicker.
-const RESUMING_MAX: usize = 256;
-
 /// A new connection's queries, and what its client has.
 pub struct Arrival<'h> {
     pub principal: Principal,
@@ -26,6 +24,8 @@ pub struct Arrival<'h> {
     /// Otherwise a query that cannot be served [refuses](Update::Refused) them all.
     pub may_suspend: bool,
     pub has: Has,
+    /// How many other players wait for their turns.
+    pub waiting: usize,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -120,7 +120,10 @@ impl Views {
             }
             Has::UnfitCache(_) => _ = behind.lose_cache(AWAY_EVENTS_WORK_MAX),
             _ if from < self.past.schema_since => _ = behind.lose_cache(AWAY_EVENTS_WORK_MAX),
-            _ if self.resuming.len() >= RESUMING_MAX => {
+            _ if self
+                .arrivals
+                .are_too_many_to_resume(arrival.waiting, self.resuming.len()) =>
+            {
                 _ = behind.lose_cache(self.limits.brief_work)
             }
             _ => {
@@ -159,7 +162,8 @@ impl Views {
     ) -> (Steps, Need) {
         let budget = Budget::new(UNLIMITED);
         let behind = self.take_behind(viewer);
-        let (steps, (need, behind, changes)) = deltas.record(|deltas| {
+        let awaited = behind.as_deref().and_then(Awaited::by);
+        let (steps, (need, mut behind, changes)) = deltas.record(|deltas| {
             let mut turn = Turn {
                 slice: Slice {
                     latest: self.past.latest(world, &budget),
@@ -177,6 +181,8 @@ impl Views {
             (need, behind, turn.changes)
         });
         self.work += budget.spent();
+        self.arrivals
+            .count(awaited, budget.spent(), behind.as_deref_mut());
         self.changes
             .extend((!changes.is_empty()).then_some((viewer, changes)));
         behind.into_iter().for_each(|it| self.keep_behind(it));

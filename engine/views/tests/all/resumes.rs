@@ -142,6 +142,21 @@ fn a_storm_of_resumes_that_cannot_finish_does_not_all_wait_for_slices() {
 }
 
 #[test]
+fn a_crowd_gets_snapshots_only_if_its_resumes_take_longer() {
+    for (rows, waiting, resumes) in [(1, 5000, false), (1, 10, true), (10_000, 5000, true)] {
+        let mut stage = Stage::new(schema([numbers("orc", "id step")]));
+        stage.fill("orc", rows, |n| row![n, 0]);
+        let set = [(QueryId(0), Query::new("SELECT * FROM orc"))];
+        (10..30).for_each(|client| _ = stage.connect(client, &set));
+        let from = stage.world.offset();
+        (1..100).for_each(|step| stage.put("orc", row![0, step]));
+        stage.waiting = waiting;
+        (30..50).for_each(|client| _ = stage.resume(client, &set, from).unwrap());
+        assert_eq!(stage.resume(50, &set, from).unwrap().is_some(), resumes);
+    }
+}
+
+#[test]
 fn a_replay_pays_little_for_the_other_rows_of_a_large_commit() {
     for (written, most) in [("brain", 1), ("orc", 6)] {
         let orc = numbers("orc", "id step").rule("id < 5");

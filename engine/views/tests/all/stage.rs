@@ -34,6 +34,8 @@ pub struct Stage {
     queries: BTreeMap<u32, BTreeMap<QueryId, Query>>,
     /// Whether rows that wait for the indexes that rules add are left waiting after a commit.
     pub delays_filing: bool,
+    /// How many others an arrival is told to wait.
+    pub waiting: usize,
     /// Those who did not get the latest commit, and were not behind before it.
     pub evicted: Vec<(u32, Eviction)>,
     /// Those whom every commit leaves behind.
@@ -104,6 +106,7 @@ impl Stage {
             caches: BTreeMap::new(),
             queries: BTreeMap::new(),
             delays_filing: false,
+            waiting: 0,
             evicted: Vec::new(),
             trailing: BTreeSet::new(),
             longest_slice: 0,
@@ -270,6 +273,7 @@ impl Stage {
         self.views.add(
             viewer(client),
             &Arrival {
+                waiting: self.waiting,
                 principal,
                 queries,
                 suspended,

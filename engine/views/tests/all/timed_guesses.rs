@@ -175,6 +175,29 @@ fn rooms() -> Stage {
     stage
 }
 
+#[test]
+fn a_key_that_is_gained_after_a_ban_leads_to_none_of_its_rows() {
+    for delays_filing in [false, true] {
+        assert_equal_work(|code| {
+            let note = numbers("note", "id guild author code").hashed("code").rule(
+                "guild IN (SELECT guild FROM member WHERE who = :viewer) \
+                 AND author NOT IN (SELECT id FROM banned)",
+            );
+            let member = table("member", &[("who", Type::Identity), ("guild", Type::U32)]);
+            let mut stage = Stage::new(schema([
+                note,
+                member.private(),
+                numbers("banned", "id").private(),
+            ]));
+            stage.fill("note", 2000, |n| row![n, 7, 1, code]);
+            stage.delays_filing = delays_filing;
+            stage.put("banned", row![1]);
+            stage.put("member", row![identity(1), 7]);
+            stage.real_work(1, GUESS.into()).unwrap()
+        });
+    }
+}
+
 fn write_while_closing(room: u32) {
     assert_equal_work(|code| {
         let mut stage = rooms();

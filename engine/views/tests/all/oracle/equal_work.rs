@@ -350,3 +350,8 @@ fn hidden_values_change_no_work() {
 fn hidden_writes_change_no_work_of_a_resumed_ranking() {
     play(1366, &mut Tally::new());
 }
+
+#[test]
+fn a_commit_that_closes_a_key_tries_no_row_that_it_stops_hiding_there() {
+    play(1039, &mut Tally::new());
+}

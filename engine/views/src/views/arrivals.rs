@@ -1,0 +1,68 @@
+//! Decides when those who come back get snapshots rather than resumes.
+//!
+//! A resume costs by the time that its client has been away, which includes its wait for all who came
+//! before. So in a crowd each costs more than the last, and the wait grows exponentially. A snapshot
+//! costs the same at any time.
+
+use super::behind::{Behind, Cache};
+
+/// So many resumes may be unfinished. Each holds its transactions.
+const RESUMING_MAX: usize = 256;
+/// The resumes of all who wait may take a tenth of a second.
+const WAITING_WORK_MAX: usize = 2_000_000;
+/// A resume keeps every transaction, so it is worth this many snapshots.
+const SNAPSHOTS_PER_RESUME: usize = 2;
+/// A mean follows about so many of the latest.
+const REMEMBERED: usize = 16;
+
+/// The mean work of the latest of each kind.
+#[derive(Default)]
+pub(super) struct Arrivals {
+    resume: usize,
+    snapshot: usize,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Awaited {
+    is_resume: bool,
+    work: usize,
+}
+
+impl Awaited {
+    pub fn by(behind: &Behind) -> Option<Awaited> {
+        let (is_resume, work) = (
+            matches!(behind.cache, Cache::Resuming(_)),
+            behind.awaited_work,
+        );
+        (!matches!(behind.cache, Cache::Kept)).then_some(Awaited { is_resume, work })
+    }
+}
+
+impl Arrivals {
+    pub fn are_too_many_to_resume(&self, waiting: usize, resuming: usize) -> bool {
+        resuming >= RESUMING_MAX
+            || waiting >= RESUMING_MAX
+                && waiting * self.resume > WAITING_WORK_MAX
+                && self.resume > SNAPSHOTS_PER_RESUME * self.snapshot
+    }
+
+    /// Takes what a viewer `awaited` before a slice, that slice's work, and the viewer after it.
+    pub fn count(&mut self, awaited: Option<Awaited>, slice: usize, behind: Option<&mut Behind>) {
+        let Some(Awaited { is_resume, work }) = awaited else {
+            return;
+        };
+        let next = behind.as_deref().and_then(Awaited::by);
+        let goes_on = next.is_some_and(|it| it.is_resume == is_resume);
+        if let Some(behind) = behind {
+            behind.awaited_work = if goes_on { work + slice } else { 0 };
+        }
+        if !goes_on {
+            let mean = if is_resume {
+                &mut self.resume
+            } else {
+                &mut self.snapshot
+            };
+            *mean = (*mean * (REMEMBERED - 1) + work + slice) / REMEMBERED;
+        }
+    }
+}
