@@ -43,6 +43,18 @@ impl World {
         let mut added = Box::<AddedIndexes>::default();
         let (catalog, offset) = (Catalog::new(self.schema()), self.offset());
         added.arrange(catalog, &mut self.store, (&[], offset));
+        for kept in &mut added.tables {
+            let table = added.catalog.table(kept.id);
+            let stored = self
+                .store
+                .table_mut(kept.id)
+                .expect("a table of the schema");
+            for path in table.added_paths() {
+                let index = path.index.expect("not the primary key");
+                stored.pick_all(index, &|row| kept.picks((table, path), row) == Some(true));
+            }
+            kept.unvisited = None;
+        }
         self.added_indexes = Some(added);
         self.file_rows(usize::MAX);
     }
@@ -246,16 +258,27 @@ impl Kept {
         is_written: bool,
     ) {
         for path in table.added_paths() {
-            let (row, flag) = (stored.row(slot), path.flag.as_deref());
-            let passes = flag.is_none_or(|it| it.passes_tests(table, row));
-            let hints = flag.iter().flat_map(|it| &it.hints);
-            let logs = hints.map(|hint| self.log(hint).expect("each has one"));
-            let mut hiding = logs.filter(|log| !log.shows_now(table, row)).peekable();
-            let is_shown = passes && hiding.peek().is_none();
-            let lingers = passes && !is_written && hiding.all(|log| log.lingers(table, row));
-            if is_shown || !lingers {
-                stored.pick(path.index.expect("not the primary key"), slot, is_shown);
+            let picks = self.picks((table, path), stored.row(slot));
+            if let Some(is_picked) = picks.or(is_written.then_some(false)) {
+                stored.pick(path.index.expect("not the primary key"), slot, is_picked);
             }
+        }
+    }
+
+    /// `None` if the row is hidden, but lingers.
+    fn picks(&self, (table, path): (&worldkeep_query::Table, &Path), row: &[u8]) -> Option<bool> {
+        let Some(flag) = &path.flag else {
+            return Some(true);
+        };
+        let logs = flag
+            .hints
+            .iter()
+            .map(|hint| self.log(hint).expect("each has one"));
+        let mut hiding = logs.filter(|log| !log.shows_now(table, row)).peekable();
+        let is_hidden = hiding.peek().is_some();
+        match flag.passes_tests(table, row) && hiding.all(|log| log.lingers(table, row)) {
+            true => (!is_hidden).then_some(true),
+            false => Some(false),
         }
     }
 }
