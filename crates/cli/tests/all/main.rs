@@ -2,6 +2,7 @@
 
 mod backups;
 mod bans;
+mod certificates;
 mod changes;
 mod commands;
 mod consent;
@@ -15,6 +16,7 @@ mod host_limits;
 mod http;
 mod imports;
 mod key_changes;
+mod large_ticks;
 mod limited_tokens;
 mod load;
 mod lost_answers;
@@ -31,6 +33,7 @@ mod previous_module;
 mod proxies;
 mod purge;
 mod reads;
+mod replacements;
 mod request_ids;
 mod rollbacks;
 mod security;

@@ -1,8 +1,10 @@
 mod derived;
 mod game;
 mod jobs;
+mod large_ticks;
 mod players;
 mod publishing;
+mod replacements;
 mod scans;
 mod time;
 mod unique_none;
