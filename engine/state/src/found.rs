@@ -1,14 +1,13 @@
 //! Finds a transaction's rows by key. It first tries the slots in which they are likely to be,
 //! which spares hashing the key and a cache miss in the index. A wrong hint changes nothing.
 
+use crate::cursor::Cursor;
 use worldkeep_schema::TableId;
 use worldkeep_store::{KeyHash, SlotId, Table};
 
 const READS_NOTED_MAX: usize = 8;
 /// Tables whose ids differ by this share a cursor. It is prime, since the engine's ids are round.
 const CURSORS: usize = 31;
-/// A sweep may pass over a few slots, which are vacant or whose rows it leaves alone.
-const STRIDE_MAX: u32 = 4;
 
 /// Where a row once was.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -38,39 +37,6 @@ pub struct Found {
     reads: Vec<(RowPlace, KeyHash)>,
     /// They outlive the transaction, since a sweep may go on in the next.
     cursors: [Cursor; CURSORS],
-}
-
-/// The row of a table that was found last.
-#[derive(Clone, Copy, Debug, Default)]
-struct Cursor {
-    slot: SlotId,
-    /// Whether it lay just behind the one before it.
-    is_sweeping: bool,
-}
-
-impl Cursor {
-    #[inline(always)]
-    fn sweep_to<'a>(&mut self, table: &'a Table, key: &[u8]) -> Option<&'a [u8]> {
-        if !self.is_sweeping {
-            return None;
-        }
-        (1..STRIDE_MAX + 1)
-            .find_map(|stride| self.move_to(SlotId(self.slot.0.wrapping_add(stride)), table, key))
-    }
-
-    #[inline(always)]
-    fn move_to<'a>(&mut self, slot: SlotId, table: &'a Table, key: &[u8]) -> Option<&'a [u8]> {
-        table.row_with_key(slot, key).inspect(|_| self.slot = slot)
-    }
-
-    #[inline(always)]
-    fn search<'a>(&mut self, table: &'a Table, key: &[u8], hash: KeyHash) -> Option<&'a [u8]> {
-        self.is_sweeping = false;
-        let (slot, row) = table.find_row(key, hash)?;
-        let is_sweeping = (1..=STRIDE_MAX).contains(&slot.0.wrapping_sub(self.slot.0));
-        *self = Cursor { slot, is_sweeping };
-        Some(row)
-    }
 }
 
 impl Found {
@@ -107,10 +73,7 @@ impl Found {
             }
         }
         let hash = table.hash(key);
-        let row = match cursor.sweep_to(table, key) {
-            Some(row) => row,
-            None => cursor.search(table, key, hash)?,
-        };
+        let row = cursor.find(table, key, hash)?;
         if self.reads.len() < READS_NOTED_MAX {
             self.reads.push((
                 RowPlace {
@@ -142,8 +105,7 @@ impl Found {
         let cursor = &mut self.cursors[usize::from(id.0) % CURSORS];
         let mut hints = self.hints.iter().filter(|hint| hint.table == id);
         let row = (hints.find_map(|hint| cursor.move_to(hint.slot, table, key)))
-            .or_else(|| cursor.sweep_to(table, key))
-            .or_else(|| cursor.search(table, key, table.hash(key)))?;
+            .or_else(|| cursor.find(table, key, table.hash(key)))?;
         Some((cursor.slot, row))
     }
 }

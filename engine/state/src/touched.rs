@@ -9,7 +9,7 @@ use std::ops::Range;
 use worldkeep_schema::limits::whole_rows_bytes_max;
 use worldkeep_schema::short::{append, same};
 use worldkeep_schema::{ColumnMask, DecodeError, TableId, write_varint};
-use worldkeep_store::{Store, Table};
+use worldkeep_store::Table;
 
 /// Up to this many keys are searched one by one, which beats a hash table.
 const LINEAR_KEYS_MAX: usize = 16;
@@ -26,12 +26,12 @@ pub(crate) struct Pending {
     by_key: HashTable<u32>,
     hasher: DefaultHashBuilder,
     keys: Vec<u8>,
-    /// An operation for each write. They are the net changes unless `is_tangled`.
+    /// A bit for each key in `touched`, which spares most searches of it.
+    key_bits: u64,
+    /// The net change to each key, and then the last draft.
     operations: Vec<u8>,
-    /// Whether a key was written twice, or an earlier draft was not made good.
+    /// Whether a key was written twice, so that those changes have gaps or are out of order.
     is_tangled: bool,
-    /// Whether the last draft has not been made good.
-    is_drafting: bool,
     /// Encoded as operations.
     events: Vec<u8>,
     pub(crate) tag: Vec<u8>,
@@ -40,7 +40,7 @@ pub(crate) struct Pending {
     pub(crate) endings: Vec<Ending>,
     /// Those of earlier transactions.
     pub(crate) committed_endings: Vec<Ending>,
-    /// Where the last draft begins in `operations`.
+    /// Where a draft begins in `operations`.
     draft_start: usize,
     size: Size,
     /// Of [`Size::changed`].
@@ -61,6 +61,9 @@ struct Touched {
     before: Option<Range<usize>>,
     /// The most that it has been.
     size: Size,
+    /// Its net change, in `operations`, and how far that may grow.
+    operation: Range<usize>,
+    room_end: usize,
 }
 
 /// In bytes.
@@ -106,7 +109,7 @@ impl Pending {
         self.by_key.clear();
         self.keys.clear();
         self.operations.clear();
-        (self.is_tangled, self.is_drafting) = (false, false);
+        (self.is_tangled, self.draft_start, self.key_bits) = (false, 0, 0);
         self.events.clear();
         self.tag.clear();
         self.found.clear();
@@ -126,11 +129,7 @@ impl Pending {
         current: Option<&[u8]>,
         new: Option<&[u8]>,
     ) -> Result<ColumnMask, DecodeError> {
-        self.is_tangled |= std::mem::replace(&mut self.is_drafting, true);
-        if self.is_tangled {
-            self.operations.clear();
-        }
-        self.draft_start = self.operations.len();
+        self.operations.truncate(self.draft_start);
         write_operation(table, key, current, new, &mut self.operations)
     }
 
@@ -145,24 +144,21 @@ impl Pending {
         undo: &mut Undo,
     ) -> Result<(), TransactionError> {
         let row_bytes = (new.map_or(0, <[u8]>::len)).max(current.map_or(0, <[u8]>::len));
-        if let Some(position) = self.find(table.def().id, key) {
-            self.is_tangled = true;
-            let Touched { before, size, .. } = &self.touched[position];
-            let (before, size) = (before.clone().map(|row| &undo.bytes[row]), *size);
-            self.operations.clear();
-            write_operation(table, key, before, new, &mut self.operations).expect("a checked row");
-            let growth =
-                Size::of(self.operations.len(), row_bytes).combine(size, usize::saturating_sub);
-            self.grow(growth)?;
-            self.touched[position].size = size.combine(growth, usize::wrapping_add);
-            return Ok(());
+        let first_byte = key.first().map_or(0, |&byte| u16::from(byte));
+        let bit = 1 << (first_byte.wrapping_add(table.def().id.0) % 64);
+        if self.key_bits & bit != 0
+            && let Some(position) = self.find(table.def().id, key)
+        {
+            return self.touch_again(position, table, new, row_bytes, undo);
         }
         let (table, size) = (
             table.def().id,
             Size::of(self.operations.len() - self.draft_start, row_bytes),
         );
         self.grow(size)?;
-        self.is_drafting = false;
+        self.key_bits |= bit;
+        let operation = self.draft_start..self.operations.len();
+        self.draft_start = operation.end;
         let before = undo.keep_row(table, key, current);
         append(&mut self.keys, key);
         let key = self.keys.len() - key.len()..self.keys.len();
@@ -171,6 +167,8 @@ impl Pending {
             key,
             before,
             size,
+            room_end: operation.end,
+            operation,
         });
         if self.touched.len() > LINEAR_KEYS_MAX {
             let hash_at = |&position: &u32| {
@@ -182,6 +180,50 @@ impl Pending {
                     .insert_unique(hash_at(&position), position, hash_at);
             }
         }
+        Ok(())
+    }
+
+    /// Puts the key's new net change in the place of its last, or behind all others if it is longer.
+    fn touch_again(
+        &mut self,
+        position: usize,
+        table: &Table,
+        new: Option<&[u8]>,
+        row_bytes: usize,
+        undo: &Undo,
+    ) -> Result<(), TransactionError> {
+        let (
+            Touched {
+                key, before, size, ..
+            },
+            start,
+        ) = (&self.touched[position], self.draft_start);
+        let (before, size) = (before.clone().map(|row| &undo.bytes[row]), *size);
+        self.operations.truncate(start);
+        write_operation(
+            table,
+            &self.keys[key.clone()],
+            before,
+            new,
+            &mut self.operations,
+        )
+        .expect("a checked row");
+        let length = self.operations.len() - start;
+        let growth = Size::of(length, row_bytes).combine(size, usize::saturating_sub);
+        self.grow(growth)?;
+        self.is_tangled = true;
+        let touched = &mut self.touched[position];
+        touched.size = size.combine(growth, usize::wrapping_add);
+        if touched.operation.start + length <= touched.room_end {
+            self.operations
+                .copy_within(start.., touched.operation.start);
+        } else {
+            // With room to double, a row that keeps growing leaves few copies behind.
+            self.draft_start = start + 2 * length;
+            self.operations.resize(self.draft_start, 0);
+            (touched.operation.start, touched.room_end) = (start, self.draft_start);
+        }
+        touched.operation.end = touched.operation.start + length;
         Ok(())
     }
 
@@ -251,10 +293,11 @@ impl Pending {
 
     /// Appends the net changes, the events, the tag and the closing zero.
     #[inline]
-    pub(crate) fn write_operations(&self, store: &Store, undo: &Undo, out: &mut Vec<u8>) {
-        match self.is_tangled || self.is_drafting {
-            true => self.write_net_changes(store, undo, out),
-            false => append(out, &self.operations),
+    pub(crate) fn write_operations(&self, out: &mut Vec<u8>) {
+        match self.is_tangled {
+            true => (self.touched.iter())
+                .for_each(|it| append(out, &self.operations[it.operation.clone()])),
+            false => append(out, &self.operations[..self.draft_start]),
         }
         if !self.events.is_empty() {
             out.extend_from_slice(&self.events);
@@ -264,15 +307,6 @@ impl Pending {
             append(out, &self.tag);
         }
         write_varint(out, op::END);
-    }
-
-    fn write_net_changes(&self, store: &Store, undo: &Undo, out: &mut Vec<u8>) {
-        for touched in &self.touched {
-            let table = store.table(touched.table).expect("a touched table");
-            let key = &self.keys[touched.key.clone()];
-            let before = touched.before.clone().map(|row| &undo.bytes[row]);
-            write_operation(table, key, before, table.get(key), out).expect("a stored row");
-        }
     }
 }
 

@@ -10,7 +10,9 @@ use crate::{Cause, Found, Hints, PERIOD_MIN, Undo, World};
 use std::mem;
 use worldkeep_schema::limits::{ROW_BYTES_MAX, TAG_BYTES_MAX, TRANSACTION_BYTES_MAX};
 use worldkeep_schema::short::append;
-use worldkeep_schema::{ColumnMask, DecodeError, Identity, Offset, Refusal, TableId, TableKind};
+use worldkeep_schema::{
+    Codec, ColumnMask, DecodeError, Identity, Offset, Refusal, TableId, TableKind,
+};
 use worldkeep_store::{Store, Table};
 
 const MORE: &str = "a timer or an administrator's call can declare more with `writes_mib`";
@@ -218,9 +220,7 @@ impl Transaction<'_> {
 
     #[inline]
     pub(crate) fn keep_changes(&mut self, out: &mut Vec<u8>) {
-        self.world
-            .pending
-            .write_operations(&self.world.store, self.undo, out);
+        self.world.pending.write_operations(out);
         self.rollback = None;
         let pending = &mut self.world.pending;
         if !pending.endings.is_empty() {
@@ -263,7 +263,12 @@ impl Transaction<'_> {
             Some(slot) => table.replace(slot, row, changed),
             None => {
                 table.insert(row);
-                table.prefetch_next_key(key);
+                // New rows mostly take their keys from a counter, so the next insert can be foreseen.
+                if let Ok(number) = u64::from_bytes(key) {
+                    table
+                        .index_line(table.hash_of_number(number.wrapping_add(1)))
+                        .prefetch();
+                }
             }
         });
         Ok(())

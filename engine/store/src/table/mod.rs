@@ -21,7 +21,7 @@ use fills::Fills;
 use lengths::Lengths;
 use std::ops::Bound;
 use worldkeep_schema::{
-    Codec, ColumnMask, DecodeError, IndexDef, IndexKind, Reader, RowLayout, TableDef, write_bytes,
+    ColumnMask, DecodeError, IndexDef, IndexKind, Reader, RowLayout, TableDef, write_bytes,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -178,13 +178,15 @@ impl Table {
         self.by_key.line(hash)
     }
 
-    /// New rows mostly take their keys from a counter, so the next insert can be foreseen.
-    pub fn prefetch_next_key(&mut self, key: &[u8]) {
-        if let Ok(number) = u64::from_bytes(key) {
-            self.scratch.clear();
-            number.wrapping_add(1).encode(&mut self.scratch);
-            self.index_line(self.hash(&self.scratch)).prefetch();
+    /// That of a key which is one unsigned number.
+    #[inline]
+    pub fn hash_of_number(&self, mut number: u64) -> KeyHash {
+        let (mut key, mut length) = (0_u128, 0);
+        while number >= 0x80 {
+            key |= u128::from(number as u8 | 0x80) << (8 * length);
+            (number, length) = (number >> 7, length + 1);
         }
+        self.hash(&(key | u128::from(number) << (8 * length)).to_le_bytes()[..=length])
     }
 
     /// The first row whose key has this hash. It reads only the index.

@@ -55,12 +55,12 @@ pub fn time_calls(plan: &Plan, options: &Options) -> Result<()> {
 }
 
 pub fn time_ticks(plan: &Plan, options: &Options) -> Result<()> {
+    let mut rig = Rig::start()?;
+    ticks::seed(&mut rig, plan, options)?;
+    let watchers = rig.add_watchers(plan, options)?;
     for (order, order_name) in ticks::ORDERS {
-        let mut rig = Rig::start()?;
-        ticks::seed(&mut rig, plan, options, order)?;
-        let watchers = rig.add_watchers(plan, options)?;
         for size in ticks::ROWS_PER_TICK {
-            let (input, count) = ticks::start(&rig.world, size, options.seconds);
+            let (input, count) = ticks::start(&rig.world, order, size, options.seconds);
             let end = rig.world.offset().0 + 1 + count;
             rig.measure(
                 &format!("width/ticks/{order_name}/{size}"),
@@ -71,9 +71,8 @@ pub fn time_ticks(plan: &Plan, options: &Options) -> Result<()> {
                 },
             )?;
         }
-        rig.finish(watchers)?;
     }
-    Ok(())
+    rig.finish(watchers)
 }
 
 struct Rig {

@@ -42,6 +42,11 @@ struct Options {
     /// In the world of the ticks.
     #[arg(long, default_value_t = 250_000)]
     monsters: u32,
+    // It gains nothing, and shows the worst case. It is off since a new table is in order. Use it after a
+    // change to how rows are found. See journal/wider-ticks.md.
+    /// Inserts those monsters in a random order, as in a table whose slots have all been reused.
+    #[arg(long)]
+    shuffled: bool,
     /// So many of the players watch on the edge, as real clients.
     #[arg(long, default_value_t = 1000)]
     clients: u32,

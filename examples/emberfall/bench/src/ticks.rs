@@ -1,4 +1,4 @@
-//! Timers that each move a run of monsters with consecutive ids, and that are all due at once.
+//! Timers that each move many monsters, and that are all due at once.
 
 use crate::seed::{self, Host, StageSeeding, admin_call};
 use crate::stage::Stage;
@@ -6,7 +6,7 @@ use crate::{Laps, Options, median_seconds, on_thread, report, time_replay};
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use emberfall::plan::Plan;
-use emberfall_module::{Patrol, StartRoaming};
+use emberfall_module::{Patrol, StartRoaming, StartStraying};
 use std::time::Duration;
 use worldkeep_logic::{Compiler, WasmCompiler};
 use worldkeep_state::World;
@@ -14,26 +14,25 @@ use worldkeep_state::World;
 pub const ROWS_PER_TICK: [u32; 3] = [10, 500, 5000];
 const ROWS_PER_SECOND: u32 = 500_000;
 
-/// The order in which a tick meets the rows in memory.
-#[derive(Clone, Copy, PartialEq)]
+/// The order in which a tick asks for its monsters.
+#[derive(Clone, Copy)]
 pub enum Order {
     Key,
-    /// The monsters are inserted in a random order, so a tick's next row lies anywhere.
     Random,
 }
 
 pub const ORDERS: [(Order, &str); 2] = [(Order::Key, "key-order"), (Order::Random, "random")];
 
-pub fn seed(host: &mut impl Host, plan: &Plan, options: &Options, order: Order) -> Result<()> {
+pub fn seed(host: &mut impl Host, plan: &Plan, options: &Options) -> Result<()> {
     let mut monsters = Vec::from_iter(plan.monsters());
-    if order == Order::Random {
+    if options.shuffled {
         plan.random("order", 0).shuffle(&mut monsters);
     }
     seed::field(host, plan, monsters, options.clients)
 }
 
 /// Returns the input that starts the ticks, and how many there will be.
-pub fn start(world: &World, rows_per_tick: u32, seconds: u32) -> (Bytes, u64) {
+pub fn start(world: &World, order: Order, rows_per_tick: u32, seconds: u32) -> (Bytes, u64) {
     let ticks = seconds * ROWS_PER_SECOND / rows_per_tick;
     let patrol = Patrol {
         from: world.time() - Duration::from_secs(1),
@@ -41,17 +40,21 @@ pub fn start(world: &World, rows_per_tick: u32, seconds: u32) -> (Bytes, u64) {
         per_second: ticks.into(),
         monsters: rows_per_tick,
     };
-    (admin_call(world, 0, &StartRoaming { patrol }), ticks.into())
+    let input = match order {
+        Order::Key => admin_call(world, 0, &StartRoaming { patrol }),
+        Order::Random => admin_call(world, 0, &StartStraying { patrol }),
+    };
+    (input, ticks.into())
 }
 
 pub fn time_alone(plan: &Plan, options: &Options) -> Result<()> {
     let (module, compiler) = (emberfall::build_module()?, WasmCompiler::new()?);
+    let mut seeding = StageSeeding::begin()?;
+    seed(&mut seeding, plan, options)?;
+    let world = seeding.world();
     for (order, order_name) in ORDERS {
-        let mut seeding = StageSeeding::begin()?;
-        seed(&mut seeding, plan, options, order)?;
-        let world = seeding.world();
         for size in ROWS_PER_TICK {
-            let (input, ticks) = start(world, size, options.seconds);
+            let (input, ticks) = start(world, order, size, options.seconds);
             let [mut writer, mut replay] = ["writer", "replay"].map(|part| (part, Vec::new()));
             for _ in 0..options.runs {
                 let mut stage = Stage::new(world.clone(), compiler.compile(&module)?);
