@@ -5,7 +5,9 @@ use crate::world::{World, check, connect};
 use anyhow::{Result, ensure};
 use std::time::{Duration, Instant, SystemTime};
 use worldkeep_bench_herd::{Monster, Spawn, Start, Wave, ZONES};
-use worldkeep_client::{Cause, Client, Config, Event, Pool, SocketOptions, Status};
+use worldkeep_client::{
+    Cause, Client, ClientId, Config, Connection, Event, Pool, SocketOptions, Status,
+};
 
 const RUN: Duration = Duration::from_secs(10);
 const CALL_GAP: Duration = Duration::from_millis(2);
@@ -16,63 +18,84 @@ pub fn run() -> Result<()> {
         .try_for_each(with_monsters)
 }
 
-/// Each player watches one zone, but for the last, who watches them all. They are spread over the
-/// voters and an edge.
+/// Each player watches one zone, on one of the voters or an edge. One more client watches them all.
 fn with_monsters(count: u32) -> Result<()> {
     let mut world = World::with_game("benchmarks/herd")?;
-    world.cluster.add_edge()?;
+    let edge = world.cluster.add_edge()?;
     world.cluster.wait_until_serving()?;
     let mut administrator = connect(world.administrator())?;
     administrator.call(&Spawn { count })?;
-    let (mut pool, mut players, urls) = (Pool::new()?, Vec::new(), world.cluster.urls());
-    for (zone, url) in (0..=ZONES).zip(urls.iter().rev().cycle()) {
-        let config = Config::new([url]).token(world.cluster.player_token(&zone.to_string()));
-        let mut client = Client::new(config.table::<Monster>());
-        client.subscribe(&*match zone {
-            ZONES => "SELECT * FROM monster".into(),
-            _ => format!("SELECT * FROM monster WHERE zone = {zone}"),
-        })?;
+    world.cluster.wait_until_agreed()?;
+    let urls = world.cluster.urls();
+    let config = |url: &String, name: &str| {
+        (Config::new([url]).token(world.cluster.player_token(name))).table::<Monster>()
+    };
+    let (mut pool, mut players) = (Pool::new()?, Vec::new());
+    for (zone, url) in (0..ZONES).zip(urls.iter().cycle()) {
+        let mut client = Client::new(config(url, &zone.to_string()));
+        client.subscribe(&*format!("SELECT * FROM monster WHERE zone = {zone}"))?;
         players.push(pool.add(client, SocketOptions::default())?);
     }
     let is_ready = |it: &Client| it.status() == Status::Live && it.pending_query_changes() == 0;
     while !players.iter().all(|&id| is_ready(pool.client(id))) {
         pool.poll(CALL_GAP, |_, _, event| check(&event))?;
     }
+    let (name, overseer) = (format!("ticks/{count}"), config(&urls[edge], "overseer"));
+    std::thread::scope(|scope| {
+        let overseer = scope.spawn(|| oversee(&name, connect(overseer)?, administrator));
+        play(&name, &mut pool, &players)?;
+        overseer.join().expect("the watcher of all monsters failed")
+    })
+}
 
-    administrator.call(&Start {})?;
+fn play(name: &str, pool: &mut Pool, players: &[ClientId]) -> Result<()> {
     let (started, mut called) = (Instant::now(), 0);
-    let (mut waits, mut delays, mut rounds) = (Vec::new(), Vec::new(), 0);
+    let (mut waits, mut delays) = (Vec::new(), Vec::new());
     while started.elapsed() < RUN {
         while CALL_GAP * called < started.elapsed() {
-            let player = players[(called % ZONES) as usize];
-            pool.client_mut(player)
-                .call_labelled(&Wave {}, called.into())?;
+            let player = pool.client_mut(players[called as usize % players.len()]);
+            player.call_labelled(&Wave {}, called.into())?;
             called += 1;
         }
-        pool.poll(CALL_GAP, |_, _, event| match event {
-            Event::Update(update) if !update.changes.is_empty() => {
-                assert_eq!(update.cause, Cause::Transaction);
-                let ran_at = SystemTime::UNIX_EPOCH + Duration::from_micros(update.time.0 as u64);
-                delays.push(ran_at.elapsed().unwrap_or_default());
-                rounds += u32::from(update.changes.len() == count as usize);
-            }
-            Event::Finished(call) if call.offset().is_some() => {
+        pool.poll(CALL_GAP, |_, _, event| {
+            delays.extend(delay_of_tick(&event));
+            if let Event::Finished(call) = event {
                 waits.push(started.elapsed() - CALL_GAP * call.label as u32);
             }
-            other => check(&other),
         })?;
     }
-    let all = pool
-        .client(players[ZONES as usize])
-        .cache()
-        .table::<Monster>();
-    ensure!(
-        rounds > 0 && all.iter().all(|monster| monster.round == rounds),
-        "a tick did not arrive whole"
-    );
-    let name = format!("ticks/{count}");
-    report(&name, f64::from(rounds) / RUN.as_secs_f64(), "ticks/s");
-    report_percentiles(&format!("{name}/to_watchers"), delays);
+    report_percentiles(&format!("{name}/to_players"), delays);
     report_percentiles(&format!("{name}/calls"), waits);
     Ok(())
+}
+
+fn oversee(name: &str, mut watcher: Connection, mut administrator: Connection) -> Result<()> {
+    watcher.subscribe("SELECT * FROM monster")?;
+    administrator.call(&Start {})?;
+    let (started, mut delays) = (Instant::now(), Vec::new());
+    while started.elapsed() < RUN {
+        watcher.poll(CALL_GAP, |_, event| delays.extend(delay_of_tick(&event)))?;
+    }
+    let (mut all, rounds) = (
+        watcher.cache().table::<Monster>().iter(),
+        delays.len() as u32,
+    );
+    ensure!(
+        all.all(|monster| monster.round == rounds),
+        "a tick did not arrive whole"
+    );
+    report(name, f64::from(rounds) / RUN.as_secs_f64(), "ticks/s");
+    report_percentiles(&format!("{name}/to_watcher_of_all"), delays);
+    Ok(())
+}
+
+/// From its start until it is in the cache.
+fn delay_of_tick(event: &Event<'_>) -> Option<Duration> {
+    check(event);
+    let Event::Update(update) = event else {
+        return None;
+    };
+    assert_eq!(update.cause, Cause::Transaction);
+    let ran_at = SystemTime::UNIX_EPOCH + Duration::from_micros(update.time.0 as u64);
+    (!update.changes.is_empty()).then(|| ran_at.elapsed().unwrap_or_default())
 }
