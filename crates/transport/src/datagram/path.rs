@@ -2,6 +2,7 @@
 
 mod receive;
 mod send;
+mod shortcut;
 mod websocket;
 
 use crate::datagram::incoming::Incoming;
@@ -10,6 +11,7 @@ use crate::datagram::outgoing::Outgoing;
 use crate::datagram::policy::{Policy, TO_CLIENT, TO_NODE};
 use crate::datagram::route::{Challenger, Prober};
 use crate::datagram::seal::{Keys, NUMBER_BYTES, Opener, PathId, Sealer};
+use shortcut::Shortcut;
 use std::ops::Range;
 use std::time::Duration;
 use websocket::WebSocketCheck;
@@ -39,6 +41,7 @@ pub struct Path<A> {
     incoming: Incoming,
     opener: Opener,
     check: WebSocketCheck,
+    shortcut: Shortcut,
     end: End<A>,
 }
 
@@ -68,6 +71,10 @@ struct Sending {
     held_up_at: Moment,
     /// When it was last asked for an acknowledgement.
     asked_at: Moment,
+    /// When the last one came.
+    answered_at: Moment,
+    /// Whether it has told of a gap or of silence, and of no progress since.
+    is_missing_pieces: bool,
     /// The gaps that it has reported and that are still to be filled.
     gaps: Vec<Range<u64>>,
     /// Gaps before this position were filled at that time.
@@ -78,12 +85,21 @@ struct Sending {
 struct Acks {
     /// When one must leave, if there is news.
     due: Option<Moment>,
+    /// When one leaves if no further piece comes.
+    pause_at: Option<Moment>,
     sent_at: Moment,
     position: u64,
     /// Since when the stream has had a gap.
     gap_since: Option<Moment>,
     /// The timed packet to answer: the low bits of its number, and when it came.
     timed: Option<(u16, Moment)>,
+}
+
+impl Acks {
+    #[inline]
+    fn next(&self) -> Option<Moment> {
+        (self.due).map(|due| self.pause_at.map_or(due, |pause| pause.min(due)))
+    }
 }
 
 impl<A: Copy + Eq> Path<A> {
@@ -116,6 +132,7 @@ impl<A: Copy + Eq> Path<A> {
             incoming: Incoming::default(),
             opener: Opener::new(receiving_key),
             check: WebSocketCheck::default(),
+            shortcut: Shortcut::default(),
             end,
         }
     }

@@ -76,10 +76,15 @@ impl Committed {
     fn go_on_with(&mut self, mut job: Job, line: usize) {
         let (Job { viewer, kind, .. }, start) = (&job, self.stopwatch());
         let (viewer, kind) = (*viewer, *kind);
-        let reached = self.views().offset_of(viewer);
+        let (latest, reached) = (self.offset(), self.views().offset_of(viewer));
+        let lag = |reached: Option<Offset>| reached.map(|it| latest.0 - it.0);
+        job.lag = job.lag.or(lag(reached));
         let next = self.work_a_slice(viewer, &mut job.task, kind == Kind::Rows);
         let time = self.stopwatch() - start;
         job.used += time;
+        if let (Kind::CatchUp, Some(behind)) = (kind, self.behind.get_mut(&viewer)) {
+            behind.used += time;
+        }
         self.players.spend(self.now, job.principal, time);
         // A read keeps its place while it catches up to the offset at which it will begin.
         let stays = next == Some(kind) || kind == Kind::Rows && self.views().awaits_rows(viewer);
@@ -89,10 +94,12 @@ impl Committed {
             return;
         }
         // Catching up may never end, but just after a commit it loses little by waiting.
-        let may_wait = kind == Kind::CatchUp && self.views().offset_of(viewer) != reached;
-        if may_wait && self.lines.holds_up_shorter(&job) {
+        // Those that gain on the commits go on, so that in a storm the first are done soon.
+        let now_reached = self.views().offset_of(viewer);
+        let may_wait = kind == Kind::CatchUp && now_reached != reached;
+        if may_wait && (lag(now_reached) >= job.lag || self.lines.holds_up_shorter(&job)) {
             self.lines.end(&job);
-            self.lines.add(job);
+            self.lines.add(Job { lag: None, ..job });
         } else {
             self.lines.put_back(job, line);
         }
@@ -128,13 +135,18 @@ impl Committed {
     }
 
     fn line_up(&mut self, viewer: Viewer, kind: Kind, task: Task) {
-        let (principal, used) = (self.principal_of(viewer), Duration::ZERO);
+        let principal = self.principal_of(viewer);
+        let used = match (kind, self.behind.get(&viewer)) {
+            (Kind::CatchUp, Some(behind)) => behind.used,
+            _ => Duration::ZERO,
+        };
         self.lines.add(Job {
             viewer,
             principal,
             kind,
             task,
             used,
+            lag: None,
         });
         self.rest_if_waiting(viewer, kind);
     }
