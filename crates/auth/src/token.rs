@@ -6,6 +6,7 @@ use std::time::Duration;
 use jsonwebtoken::{EncodingKey, Header};
 use ring::digest;
 use serde::Serialize;
+use serde_json::{Map, Value};
 use worldkeep_schema::Identity;
 
 use crate::keys::{ADMIN_KEY_FILE, KeyError, PLAYER_KEY_FILE, WorldKeys, read_secret};
@@ -35,6 +36,7 @@ pub struct Signer {
     issuer: &'static str,
     key: EncodingKey,
     clock: TokenClock,
+    more_claims: Map<String, Value>,
 }
 
 #[derive(Serialize)]
@@ -43,6 +45,8 @@ struct Claims<'a> {
     aud: &'a str,
     sub: &'a str,
     exp: u64,
+    #[serde(flatten)]
+    more: &'a Map<String, Value>,
 }
 
 impl Signer {
@@ -85,6 +89,7 @@ impl Signer {
             issuer,
             key: EncodingKey::from_secret(secret.as_bytes()).expect("a secret is never empty"),
             clock: TokenClock::default(),
+            more_claims: Map::new(),
         }
     }
 
@@ -92,6 +97,12 @@ impl Signer {
     pub fn with_clock(self, clock: &TokenClock) -> Self {
         let clock = clock.clone();
         Self { clock, ..self }
+    }
+
+    /// Its tokens also have this claim. `None` if that is one which every token has.
+    pub fn with_claim(mut self, name: &str, value: impl Into<Value>) -> Option<Self> {
+        self.more_claims.insert(name.into(), value.into());
+        (!["iss", "aud", "sub", "exp"].contains(&name)).then_some(self)
     }
 
     fn expiry_after(&self, lifetime: Duration) -> u64 {
@@ -115,6 +126,7 @@ impl Signer {
             aud: AUDIENCE,
             sub: subject,
             exp,
+            more: &self.more_claims,
         };
         jsonwebtoken::encode(&Header::default(), &claims, &self.key).expect("HMAC signs anything")
     }
@@ -125,8 +137,22 @@ impl Signer {
     }
 }
 
+/// Of a token that has been verified. A string is given as its text, and anything else as JSON.
+pub fn claims_of(token: &str) -> Vec<(String, String)> {
+    let claims = jsonwebtoken::dangerous::insecure_decode_claims::<Map<String, Value>>(token);
+    let in_text = |(name, value)| match value {
+        Value::String(text) => (name, text),
+        other => (name, other.to_string()),
+    };
+    claims
+        .unwrap_or_default()
+        .into_iter()
+        .map(in_text)
+        .collect()
+}
+
 fn expiry_of(token: &str) -> u64 {
-    let claims = jsonwebtoken::dangerous::insecure_decode_claims::<serde_json::Value>(token);
+    let claims = jsonwebtoken::dangerous::insecure_decode_claims::<Value>(token);
     claims.map_or(0, |claims| claims["exp"].as_u64().unwrap_or(0))
 }
 

@@ -217,6 +217,9 @@ pub struct Token {
     /// How long it is valid
     #[arg(long, default_value_t = 24)]
     hours: u32,
+    /// A further claim, which the game's hooks can read
+    #[arg(long, value_name = "NAME=TEXT")]
+    claim: Vec<String>,
     /// The directory of the world's keys
     #[arg(long, value_name = "DIR", env = "WORLDKEEP_KEYS", default_value = DEFAULT_KEYS)]
     keys: PathBuf,
@@ -224,12 +227,18 @@ pub struct Token {
 
 impl Token {
     pub fn run(self) -> Result<()> {
-        let signer = match self {
+        let mut signer = match self {
             Token { admin: true, .. } => Signer::for_admins(&self.keys),
             Token { read: true, .. } => Signer::for_scope(&self.keys, Scope::Read),
             Token { metrics: true, .. } => Signer::for_scope(&self.keys, Scope::Metrics),
             _ => Signer::for_players(&self.keys),
         }?;
+        for claim in &self.claim {
+            signer = (claim
+                .split_once('=')
+                .and_then(|(name, text)| signer.with_claim(name, text)))
+            .context("a claim is NAME=TEXT, and its name is not iss, aud, sub or exp")?;
+        }
         let subject = self.subject.as_deref().unwrap_or("admin");
         progress(&format!("identity {}", signer.identity(subject)));
         show!(

@@ -34,10 +34,11 @@ impl Parse for Listing {
                 "init" => listing.hooks.push((quote!(Init), input.parse()?)),
                 "migrate" => listing.hooks.push((quote!(Migrate), input.parse()?)),
                 "connect" => listing.hooks.push((quote!(Connect), input.parse()?)),
+                "start_session" => listing.hooks.push((quote!(StartSession), input.parse()?)),
                 "disconnect" => listing.hooks.push((quote!(Disconnect), input.parse()?)),
                 _ => {
                     let message = "expected `tables`, `calls`, `conversions`, `derived`, `init`, \
-                                   `migrate`, `connect` or `disconnect`";
+                                   `migrate`, `connect`, `start_session` or `disconnect`";
                     return Err(Error::new_spanned(key, message));
                 }
             }

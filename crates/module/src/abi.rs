@@ -28,7 +28,7 @@ pub enum Entry {
     Describe,
     /// Takes a [`Header`] and the arguments.
     Call(u32),
-    /// Takes a [`Header`]. The error is a string.
+    /// Takes a [`Header`], and a [`Login`] if a session is signing in. The error is a string.
     Hook(Hook),
     /// Takes an old row, and replies with the new one.
     Convert(u32),
@@ -42,7 +42,19 @@ pub enum Hook {
     Migrate,
     Connect,
     Disconnect,
+    StartSession,
 }
+
+#[derive(Clone, Debug, Default, Codec, Eq, PartialEq)]
+pub struct Login {
+    /// Whether [`Hook::StartSession`] is to run the connect hook first. The two stand or fall together.
+    pub also_connects: bool,
+    pub claims: Vec<(String, String)>,
+}
+
+/// Names one client's session, which outlasts a lost connection. Never reused for another client.
+#[derive(Clone, Copy, Debug, Codec, Typed, Eq, Hash, Ord, PartialEq, PartialOrd)]
+pub struct SessionId(pub u64);
 
 /// The circumstances of a call.
 #[derive(Clone, Copy, Debug, Default, Codec, Eq, PartialEq)]
@@ -159,6 +171,12 @@ ops! {
     /// The name of some derived data, whose position stands for the table. If this returns, the module
     /// is to build it. Otherwise the call starts again after an [`Entry::Derive`].
     Build,
+    /// Nothing. An optional [`SessionId`].
+    Session,
+    /// An identity. A list of [`SessionId`]s.
+    OtherSessions,
+    /// A [`SessionId`], then a reason as text.
+    EndSession,
 }
 
 /// The table and index that a request is about, where it has one.

@@ -16,6 +16,8 @@ pub struct Context<'a> {
     link: RefCell<Link<'a>>,
     /// Ends a job's step at once.
     pub(crate) has_cancelled_itself: Cell<bool>,
+    /// Those of a [`Login`](crate::abi::Login), encoded. Empty unless a session is signing in.
+    pub(crate) claims: &'a [u8],
 }
 
 /// In WebAssembly there is one kind of host, and an indirect call is costly.
@@ -70,6 +72,7 @@ impl<'a> Context<'a> {
             random: RefCell::new(fastrand::Rng::with_seed(u64::from_le_bytes(header.seed))),
             link: RefCell::new(Link { host, buffers }),
             has_cancelled_itself: Cell::new(false),
+            claims: &[],
         }
     }
 
@@ -128,20 +131,6 @@ impl<'a> Context<'a> {
     #[inline]
     pub fn timer(&self) -> Option<Firing> {
         self.header.timer
-    }
-
-    pub fn is_online(&self, identity: Identity) -> bool {
-        self.ask(Op::IsOnline, Subject::default(), &identity)
-    }
-
-    /// Disconnects all of a player's clients with this reason, as soon as this call has committed.
-    /// They do not reconnect by themselves. To keep the player out, refuse them in the connect hook.
-    pub fn end_sessions(&self, player: Identity, reason: &str) {
-        let write = |out: &mut Vec<u8>| {
-            player.encode(out);
-            worldkeep_schema::write_bytes(out, reason.as_bytes());
-        };
-        self.request(Op::EndSessions, Subject::default(), write, |_, _| ());
     }
 
     /// Sets up to 15 bytes that every subscriber receives with this transaction.

@@ -1,6 +1,6 @@
 //! Runs a module's entry points. The same code runs in WebAssembly and natively.
 
-use crate::abi::{Entry, Header};
+use crate::abi::{Entry, Header, Hook};
 use crate::context::{Buffers, Linked};
 use crate::declare::write_reply;
 use crate::{Context, Module, Result};
@@ -34,9 +34,15 @@ impl Instance {
                 self.buffers.add_tag(reply);
             }
             Entry::Hook(wanted) => {
-                let cx = Context::new(header(&mut input), host, &mut self.buffers);
-                let hook = module.hooks.iter().find(|&&(hook, _)| hook == wanted);
-                write_reply(hook.map_or(Ok(()), |(_, run)| run(&cx)), reply);
+                let mut cx = Context::new(header(&mut input), host, &mut self.buffers);
+                let also_connects = bool::decode(&mut input).unwrap_or_default();
+                cx.claims = input.rest();
+                let run = |wanted| {
+                    let hook = module.hooks.iter().find(|&&(hook, _)| hook == wanted);
+                    hook.map_or(Ok(()), |(_, run)| run(&cx))
+                };
+                let first = also_connects.then_some(Hook::Connect);
+                write_reply(first.into_iter().chain([wanted]).try_for_each(run), reply);
                 self.buffers.add_tag(reply);
             }
             Entry::Convert(position) => {

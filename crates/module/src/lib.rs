@@ -35,10 +35,11 @@ mod jobs;
 mod messages;
 #[cfg(doctest)]
 mod mistakes;
+mod sessions;
 mod tables;
 mod timers;
 
-pub use abi::{Conflict, Firing, Level, TimerId};
+pub use abi::{Conflict, Firing, Level, SessionId, TimerId};
 pub use context::Context;
 pub use declare::{Event, Handler, Module, Table};
 pub use derived::{Derived, Tables};
@@ -55,7 +56,9 @@ pub type Result<T, E = String> = std::result::Result<T, E>;
 /// Everything that a module usually needs.
 pub mod prelude {
     pub use crate::schema::{Identity, Timestamp};
-    pub use crate::{Conflict, Context, Derived, Missed, Repeat, Result, Tables, TimerId};
+    pub use crate::{
+        Conflict, Context, Derived, Missed, Repeat, Result, SessionId, Tables, TimerId,
+    };
     pub use crate::{call, data, event, job, module, table};
     pub use crate::{debug, ensure, error, info, reject, warn};
     pub use std::time::Duration;

@@ -164,8 +164,12 @@ impl Node {
     }
 }
 
-pub(crate) fn player_token(name: &str) -> String {
-    format!("player {name}")
+/// A zero parts its name and each half of a claim.
+pub(crate) fn player_token(name: &str, claims: &[(&str, &str)]) -> String {
+    let claims = claims
+        .iter()
+        .map(|(name, text)| format!("\0{name}\0{text}"));
+    format!("player {name}{}", String::from_iter(claims))
 }
 
 pub(crate) fn identity_of(token: &str) -> Identity {
@@ -177,13 +181,16 @@ struct Names;
 
 impl Authenticator for Names {
     fn sign_in(&self, token: &str, _: Timestamp) -> Result<SignedIn, CloseReason> {
+        let mut parts = token.split('\0');
         let principal = Principal {
-            identity: identity_of(token),
+            identity: identity_of(parts.next().unwrap_or_default()),
             admin: token == ADMIN_TOKEN,
         };
         Ok(SignedIn {
             principal,
             new_token: None,
+            claims: std::iter::from_fn(|| Some((parts.next()?.into(), parts.next()?.into())))
+                .collect(),
         })
     }
 }

@@ -37,6 +37,14 @@ impl<'w> TestPlayer<'w> {
         identity_of(self.seat().client.token())
     }
 
+    /// The reason with which the game has ended this session, if it has.
+    pub fn denial(&self) -> Option<String> {
+        match self.seat().client.stop_reason()? {
+            client::Reason::Node(client::CloseReason::Denied(reason)) => Some(reason.clone()),
+            _ => None,
+        }
+    }
+
     #[track_caller]
     pub fn call<C: Call + 'static>(&self, call: C) -> Result<C::Value, CallError<C::Error>> {
         Err(

@@ -96,8 +96,17 @@ impl TestWorld {
 
     /// The error is the connect hook's.
     pub fn try_connect(&self, name: &str) -> Result<TestPlayer<'_>, String> {
+        self.try_connect_with_claims(name, &[])
+    }
+
+    /// With a token that has these claims, each a name and a text.
+    pub fn try_connect_with_claims(
+        &self,
+        name: &str,
+        claims: &[(&str, &str)],
+    ) -> Result<TestPlayer<'_>, String> {
         let mut stage = self.stage.borrow_mut();
-        let seat = stage.add_seat(&player_token(name));
+        let seat = stage.add_seat(&player_token(name, claims));
         match stage.seats[seat].client.stop_reason() {
             None => Ok(TestPlayer::new(self, seat)),
             Some(Reason::Node(CloseReason::Denied(reason))) => Err(reason.clone()),

@@ -240,6 +240,15 @@ impl<'a, 'w> Bridge<'a, 'w> {
                     output,
                 )
             }
+            Op::Session => answer(tx.session, output),
+            Op::OtherSessions => answer(tx.other_sessions(Identity::from_bytes(input)?), output),
+            Op::EndSession => {
+                let mut input = Reader::new(input);
+                answer(
+                    tx.end_session(Codec::decode(&mut input)?, input.str()?)?,
+                    output,
+                )
+            }
             Op::Log => {
                 let mut line = Reader::new(input);
                 self.log.write(Level::decode(&mut line)?, line.rest());

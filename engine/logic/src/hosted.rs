@@ -291,6 +291,7 @@ fn name_of(description: &Description, entry: abi::Entry) -> &str {
         abi::Entry::Hook(Hook::Migrate) => "migrate",
         abi::Entry::Hook(Hook::Connect) => "connect",
         abi::Entry::Hook(Hook::Disconnect) => "disconnect",
+        abi::Entry::Hook(Hook::StartSession) => "start_session",
         abi::Entry::Describe => "describe",
         abi::Entry::Derive(_) => "derive",
     }

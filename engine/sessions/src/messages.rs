@@ -33,6 +33,7 @@ pub(crate) struct Greeting {
     pub hello: Hello,
     pub principal: Principal,
     pub new_token: Option<String>,
+    pub claims: Vec<(String, String)>,
     /// When the connection began, and how much later its Hello came.
     pub accepted_at: Moment,
     pub came_after: Duration,

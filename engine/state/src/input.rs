@@ -85,6 +85,8 @@ pub enum Input {
         presence: bool,
         stream: Option<StreamId>,
         seen: Seen,
+        /// Those of its token, for the game's hooks. They are not logged.
+        claims: Vec<(String, String)>,
     },
     /// Frees the outcomes up to this sequence number. It has no receipt.
     Acknowledge {

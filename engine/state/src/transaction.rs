@@ -60,6 +60,8 @@ pub struct Transaction<'a> {
     /// The lengths of the undo's steps and bytes to go back to, until the changes are kept.
     rollback: Option<(usize, usize)>,
     presence: Option<(Identity, bool)>,
+    /// The session for which logic runs in it.
+    pub session: Option<worldkeep_schema::StreamId>,
 }
 
 impl World {
@@ -73,6 +75,7 @@ impl World {
             undo,
             rollback,
             presence: None,
+            session: None,
         }
     }
 }

@@ -194,6 +194,7 @@ impl Writer {
             return self.refuse(ticket, Some(call.call), Refusal::Overloaded);
         };
         let (mut transaction, batch) = self.ledger.begin();
+        transaction.session = Some(call.stream);
         transaction.hint(self.lead.foresight.hints(call));
         self.memory.watch(&mut transaction);
         let ran = logic.invoke(

@@ -174,6 +174,7 @@ impl Writer {
                 presence,
                 stream,
                 seen,
+                ref claims,
             } => {
                 match self.session_to_open(
                     attachment,
@@ -182,7 +183,7 @@ impl Writer {
                     stream,
                     seen,
                 ) {
-                    Ok(session) => return self.change_session(session, when),
+                    Ok(session) => return self.change_session(session, claims, when),
                     Err(reason) => self.ledger.record(&Cause::OpenRefused(attachment, reason)),
                 }
             }
@@ -201,7 +202,7 @@ impl Writer {
                     }
                     unchanged => unchanged,
                 };
-                return self.change_session(session, when);
+                return self.change_session(session, &[], when);
             }
             Input::Acknowledge {
                 stream,
@@ -372,7 +373,7 @@ impl Writer {
             return self.ledger.record(&Cause::Forget(session.stream));
         }
         let status = Status::Ended(self.ledger.time);
-        let ended = self.change_session(Session { status, ..session }, When::IfThereIsRoom);
+        let ended = self.change_session(Session { status, ..session }, &[], When::IfThereIsRoom);
         assert!(ended.is_ok(), "a hook may run");
     }
 }

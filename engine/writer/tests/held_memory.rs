@@ -163,6 +163,7 @@ impl Voter {
             presence: false,
             stream: None,
             seen: Seen::of(&self.committed, None),
+            claims: Vec::new(),
         }]);
         self.opened.take()
     }

@@ -5,7 +5,8 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use worldkeep_auth::{
-    Holder, Signer, TokenClock, TokenError, Verifier, WorldKeys, guest_subject, random_bytes,
+    Holder, Signer, TokenClock, TokenError, Verifier, WorldKeys, claims_of, guest_subject,
+    random_bytes,
 };
 use worldkeep_config::SignIn;
 use worldkeep_metrics::{Counter, Metrics};
@@ -96,9 +97,11 @@ impl Doorkeeper {
             identity: signer.identity(&subject),
             admin: false,
         };
+        let token = signer.sign(&subject, GUEST_TOKEN_LIFETIME);
         Ok(SignedIn {
             principal,
-            new_token: Some(signer.sign(&subject, GUEST_TOKEN_LIFETIME)),
+            claims: claims_of(&token),
+            new_token: Some(token),
         })
     }
 
@@ -107,6 +110,7 @@ impl Doorkeeper {
         let (principal, renewed) = self.verifier.renew_guest(token, GUEST_TOKEN_LIFETIME)?;
         Some(SignedIn {
             principal,
+            claims: claims_of(&renewed),
             new_token: Some(renewed),
         })
     }
@@ -132,6 +136,7 @@ impl Authenticator for Doorkeeper {
             None => Ok(SignedIn {
                 principal: self.verify(token)?,
                 new_token: None,
+                claims: claims_of(token),
             }),
         }
     }

@@ -1,4 +1,5 @@
 mod derived;
+mod devices;
 mod game;
 mod jobs;
 mod large_ticks;

@@ -142,6 +142,7 @@ pub fn run() {
         presence: false,
         stream: None,
         seen: worldkeep_state::Seen::of(writer.world(), None),
+        claims: Vec::new(),
     };
     drive(&mut writer, &compiler, open);
 

@@ -72,6 +72,7 @@ impl Opening {
             presence: hello.presence,
             stream,
             seen: Seen::of(world, stream).after_idling(idle),
+            claims: self.greeting.claims.clone(),
         }
     }
 }

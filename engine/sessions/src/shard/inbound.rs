@@ -92,6 +92,7 @@ impl Shard {
             hello,
             principal: signed_in.principal,
             new_token: signed_in.new_token,
+            claims: signed_in.claims,
             accepted_at: connection.heard_at,
             came_after: clock.now.since(connection.heard_at),
         };

@@ -88,6 +88,8 @@ pub struct SignedIn {
     pub principal: Principal,
     /// For a new guest to come back with.
     pub new_token: Option<String>,
+    /// For the game's hooks.
+    pub claims: Vec<(String, String)>,
 }
 
 #[derive(Default)]

@@ -23,16 +23,24 @@ impl Writer {
     }
 
     #[cold]
-    fn end_sessions(&mut self, Ending { player, reason }: Ending) {
+    fn end_sessions(
+        &mut self,
+        Ending {
+            player,
+            only,
+            reason,
+        }: Ending,
+    ) {
         let streams = self.world().streams_of(player, StreamId(0));
         let sessions = streams.map(|stream| *stream.session());
         let open = sessions.filter(|session| !matches!(session.status, Status::Ended(_)));
+        let open = open.filter(|session| only.is_none_or(|only| only == session.stream));
         for session in open.collect::<Vec<_>>() {
             let denial = CloseReason::Denied(reason.clone());
             self.ledger
                 .record(&Cause::OpenRefused(session.attachment, denial));
             let status = Status::Ended(self.ledger.time);
-            let ended = self.change_session(Session { status, ..session }, When::Now);
+            let ended = self.change_session(Session { status, ..session }, &[], When::Now);
             assert!(ended.is_ok(), "a hook may run");
             self.count_work(Kind::Logins);
         }

@@ -2,7 +2,7 @@
 //!
 //! A hook's changes and the change of session are one record, so each hook runs once. Hooks follow
 //! an identity, not a connection: connect runs when its first session with presence starts, and
-//! disconnect when its last one ends.
+//! disconnect when its last one ends. Only start_session runs for each session with presence.
 //!
 //! Games ban players in the connect hook, so every other session of a player must pass it too. For
 //! those it runs as a check, whose writes are undone.
@@ -11,7 +11,7 @@ use super::{NotYet, over_limit};
 use crate::Writer;
 use crate::calls::{owner_of, shortened};
 use crate::modules::Compiled;
-use worldkeep_logic::{Entry, Failure, Hook};
+use worldkeep_logic::{Entry, Failure, Hook, Login};
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::Codec;
 use worldkeep_state::{Cause, Session, Status};
@@ -19,19 +19,11 @@ use worldkeep_state::{Cause, Session, Status};
 const TIMERS_WAIT: &str = "timers are overdue, and wait for room on the voters' disks";
 
 /// The logic that a change of session calls for.
-#[derive(Clone, Copy)]
-enum Needed {
-    Run(Hook),
-    Check,
-}
-
-impl Needed {
-    fn hook(self) -> Hook {
-        match self {
-            Needed::Run(hook) => hook,
-            Needed::Check => Hook::Connect,
-        }
-    }
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Needed {
+    /// Comes first.
+    check: bool,
+    hook: Option<Hook>,
 }
 
 /// When a change of session may run its hook.
@@ -45,42 +37,73 @@ pub(super) enum When {
 
 impl Writer {
     /// Records the session, with the hook that the change calls for.
-    pub(super) fn change_session(&mut self, session: Session, when: When) -> Result<(), NotYet> {
-        let needed = self.needed_for(&session);
-        if needed.is_some() && matches!(self.modules.active(), Some(Compiled::Failed(_))) {
+    pub(super) fn change_session(
+        &mut self,
+        session: Session,
+        claims: &[(String, String)],
+        when: When,
+    ) -> Result<(), NotYet> {
+        let mut needed = self.needed_for(&session);
+        if needed != Needed::default() && matches!(self.modules.active(), Some(Compiled::Failed(_)))
+        {
             self.put_off_hook(session, "the primary could not compile the module");
             return Ok(());
         }
         // An administrator must be able to get in, and mend what keeps the timers waiting.
         let timers_go_first = self.timers_wait() && when != When::Now && !session.admin;
         let logic = self.modules.logic();
-        match needed.filter(|needed| logic.is_some_and(|logic| logic.has_hook(needed.hook()))) {
-            None => self.ledger.record(&Cause::Session(session)),
-            Some(_) if when == When::Later => return Err(NotYet),
-            Some(Needed::Check) => self.check_and_open(session, timers_go_first),
-            Some(Needed::Run(_)) if timers_go_first => self.put_off_hook(session, TIMERS_WAIT),
-            Some(Needed::Run(hook)) => self.run_hook(hook, session, when),
+        let has = |hook| logic.as_ref().is_some_and(|logic| logic.has_hook(hook));
+        let also_connects = needed.hook == Some(Hook::Connect) && has(Hook::StartSession);
+        needed.check &= has(Hook::Connect);
+        needed.hook =
+            (also_connects.then_some(Hook::StartSession)).or(needed.hook.filter(|&hook| has(hook)));
+        if needed == Needed::default() {
+            self.ledger.record(&Cause::Session(session));
+            return Ok(());
+        }
+        if when == When::Later {
+            return Err(NotYet);
+        }
+        let login = match needed.hook {
+            Some(Hook::Disconnect) => Vec::new(),
+            _ => Login {
+                also_connects,
+                claims: claims.into(),
+            }
+            .to_bytes(),
+        };
+        let verdict = needed.check.then(|| self.check(session, &login));
+        match (verdict, needed.hook) {
+            // One of them may lift the ban, and a client takes a denial for final.
+            (Some(Err(_)), _) | (_, Some(_)) if timers_go_first => {
+                self.put_off_hook(session, TIMERS_WAIT)
+            }
+            (Some(Err(failure)), _) => self.deny(&session, failure),
+            (_, Some(hook)) => self.run_hook(hook, session, &login, when),
+            (_, None) => self.ledger.record(&Cause::Session(session)),
         }
         Ok(())
     }
 
-    fn needed_for(&self, session: &Session) -> Option<Needed> {
+    fn needed_for(&self, session: &Session) -> Needed {
         let world = self.world();
         let before = world.stream(session.stream).map(|stream| stream.session());
         let was_counted = before.is_some_and(Session::keeps_online);
         let attaches = before.is_none_or(|before| before.epoch != session.epoch);
-        match (
+        let hook = match (
             was_counted,
             session.keeps_online(),
             world.presences(session.owner),
         ) {
-            (false, true, 0) => Some(Needed::Run(Hook::Connect)),
-            (true, false, 1) => Some(Needed::Run(Hook::Disconnect)),
-            // A player who comes back within the grace period never left. Administrators must be
-            // able to get in and mend a hook that turns everyone away.
-            (false, ..) if attaches && !session.admin => Some(Needed::Check),
+            (false, true, 0) => Some(Hook::Connect),
+            (false, true, _) => Some(Hook::StartSession),
+            (true, false, 1) => Some(Hook::Disconnect),
             _ => None,
-        }
+        };
+        // A player who comes back within the grace period never left. Administrators must be able to
+        // get in and mend a hook that turns everyone away.
+        let check = !was_counted && attaches && !session.admin && hook != Some(Hook::Connect);
+        Needed { check, hook }
     }
 
     /// The hook cannot be skipped. A session that is over is ended by a later sweep.
@@ -103,15 +126,17 @@ impl Writer {
         (self.ledger).record(&Cause::Session(Session { status, ..session }));
     }
 
-    fn run_hook(&mut self, hook: Hook, session: Session, when: When) {
+    fn run_hook(&mut self, hook: Hook, session: Session, login: &[u8], when: When) {
         self.stats.hooks_run += 1;
         let context = self.context(owner_of(&session));
         let entry = Entry::Hook(hook);
         let logic = self.modules.logic().expect("logic that has the hook");
         let (mut transaction, batch) = self.ledger.begin();
-        transaction.assume_online(session.owner, hook == Hook::Connect);
+        transaction.session = Some(session.stream);
+        transaction.assume_online(session.owner, hook != Hook::Disconnect);
         self.memory.watch(&mut transaction);
-        let failure = match logic.invoke(entry, &context, &[], &mut transaction, &mut self.reply) {
+        let failure = match logic.invoke(entry, &context, login, &mut transaction, &mut self.reply)
+        {
             // Without its changes, the game would take the player to be online for good.
             Ok(())
                 if hook == Hook::Disconnect
@@ -124,7 +149,7 @@ impl Writer {
             }
             // An administrator must be able to get in.
             Ok(())
-                if hook == Hook::Connect
+                if hook != Hook::Disconnect
                     && !session.admin
                     && let Err(refusal) = self.memory.admit(&transaction) =>
             {
@@ -140,9 +165,11 @@ impl Writer {
         match (hook, &failure) {
             (_, Failure::Restart) => {
                 self.stats.hooks_run -= 1;
-                self.run_hook(hook, session, when);
+                self.run_hook(hook, session, login, when);
             }
-            (Hook::Connect, _) | (_, Failure::Host(_)) => self.deny(&session, failure),
+            (Hook::Connect | Hook::StartSession, _) | (_, Failure::Host(_)) => {
+                self.deny(&session, failure)
+            }
             _ => {
                 self.report_disconnect_error(&failure);
                 self.ledger.record(&Cause::Session(session));
@@ -150,7 +177,7 @@ impl Writer {
         }
     }
 
-    fn check_and_open(&mut self, session: Session, timers_wait: bool) {
+    fn check(&mut self, session: Session, login: &[u8]) -> Result<(), Failure> {
         self.collect_log();
         let is_online = self.world().presences(session.owner) > 0;
         let context = self.context(owner_of(&session));
@@ -160,39 +187,43 @@ impl Writer {
         // A connect hook may count on its player being offline, as when it inserts an avatar. So
         // the check asks whether the player could log out and in again.
         if is_online {
+            transaction.session = Some(session.stream);
             transaction.assume_online(session.owner, false);
             let entry = Entry::Hook(Hook::Disconnect);
-            let left = logic.invoke(entry, &context, &[], &mut transaction, &mut self.reply);
+            // Making room for a longer input cannot be undone, so that must not come between the two.
+            let left = logic.invoke(entry, &context, login, &mut transaction, &mut self.reply);
             if let Err(failure) = left {
                 drop(transaction);
                 if let Failure::Host(_) | Failure::Restart = failure {
-                    return self.end_check(session, Err(failure), timers_wait);
+                    return self.end_check(session, Err(failure), login);
                 }
                 transaction = self.ledger.begin().0;
             }
             transaction.renew_limits();
         }
+        transaction.session = Some(session.stream);
         transaction.assume_online(session.owner, true);
         let entry = Entry::Hook(Hook::Connect);
-        let verdict = logic.invoke(entry, &context, &[], &mut transaction, &mut self.reply);
+        let verdict = logic.invoke(entry, &context, login, &mut transaction, &mut self.reply);
         drop(transaction);
-        self.end_check(session, verdict, timers_wait);
+        self.end_check(session, verdict, login)
     }
 
-    fn end_check(&mut self, session: Session, verdict: Result<(), Failure>, timers_wait: bool) {
+    fn end_check(
+        &mut self,
+        session: Session,
+        verdict: Result<(), Failure>,
+        login: &[u8],
+    ) -> Result<(), Failure> {
         let logic = self.modules.logic().expect("logic that has the hook");
         logic.set_apart(false);
         match verdict {
-            Ok(()) => {
-                // Its lines would tell of a login that did not happen.
-                logic.take_log();
-                self.ledger.record(&Cause::Session(session));
-            }
-            Err(Failure::Restart) => self.check_and_open(session, timers_wait),
-            // One of them may lift the ban, and a client takes a denial for final.
-            Err(_) if timers_wait => self.put_off_hook(session, TIMERS_WAIT),
-            Err(failure) => self.deny(&session, failure),
+            // Its lines would tell of a login that did not happen.
+            Ok(()) => drop(logic.take_log()),
+            Err(Failure::Restart) => return self.check(session, login),
+            Err(_) => {}
         }
+        verdict
     }
 
     fn deny(&mut self, session: &Session, failure: Failure) {

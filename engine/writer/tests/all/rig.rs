@@ -290,6 +290,7 @@ impl Rig {
             admin: player == ADMIN,
             presence,
             stream,
+            claims: Vec::new(),
             seen: Seen::of(&self.committed, stream)
                 .after_idling(self.clock.wall.since(self.committed.time())),
         }

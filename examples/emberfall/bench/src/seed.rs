@@ -44,6 +44,7 @@ fn open(stream: StreamId, world: &World) -> Bytes {
         presence: !admin,
         stream: None,
         seen: Seen::of(world, None),
+        claims: Vec::new(),
     }
     .to_bytes()
     .into()
