@@ -1,6 +1,6 @@
 //! Runs a module's entry points. The same code runs in WebAssembly and natively.
 
-use crate::abi::{Entry, Header};
+use crate::abi::{Entry, Header, Hook};
 use crate::context::{Buffers, Linked};
 use crate::declare::write_reply;
 use crate::{Context, Module, Result};
@@ -28,17 +28,21 @@ impl Instance {
         let mut input = Reader::new(input);
         reply.clear();
         match Entry::decode(&mut input).expect("the host names an entry") {
+            // With one place that reads the header, the compiler reads it in line.
             entry @ (Entry::Call(_) | Entry::Hook(_)) => {
                 let header = Header::decode(&mut input).expect("the host sends a header");
-                let cx = Context::new(header, host, &mut self.buffers);
+                let mut cx = Context::new(header, host, &mut self.buffers);
                 if let Entry::Call(position) = entry {
                     (module.calls[position as usize].run)(&cx, input.rest(), reply);
-                } else {
-                    let hook = module
-                        .hooks
-                        .iter()
-                        .find(|&&(hook, _)| Entry::Hook(hook) == entry);
-                    write_reply(hook.map_or(Ok(()), |(_, run)| run(&cx)), reply);
+                } else if let Entry::Hook(wanted) = entry {
+                    let also_connects = bool::decode(&mut input).unwrap_or_default();
+                    cx.claims = input.rest();
+                    let run = |wanted| {
+                        let hook = module.hooks.iter().find(|&&(hook, _)| hook == wanted);
+                        hook.map_or(Ok(()), |(_, run)| run(&cx))
+                    };
+                    let first = also_connects.then_some(Hook::Connect);
+                    write_reply(first.into_iter().chain([wanted]).try_for_each(run), reply);
                 }
                 self.buffers.add_tag(reply);
             }

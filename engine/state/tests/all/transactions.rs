@@ -1,6 +1,7 @@
 //! What a transaction refuses, and what its record holds.
 
 use crate::history::{ACCOUNTS, CALL, EVENTS, Row, describe, schema, table};
+use std::collections::BTreeMap;
 use std::time::Duration;
 use worldkeep_schema::limits::{ROW_BYTES_MAX, TABLE_IDS_MAX, TRANSACTION_BYTES_MAX};
 use worldkeep_schema::{
@@ -213,4 +214,57 @@ fn a_transaction_reads_its_own_writes_through_an_index_that_waits() {
     world.begin(&mut undo).insert(ACCOUNTS, &row(4)).unwrap();
     world.catch_up_indexes();
     assert_eq!(world.table(ACCOUNTS).unwrap().lookup(0, &[7]).count(), 3);
+}
+
+/// Long transactions on a large table, with their keys in runs, at random, repeated or absent.
+#[test]
+fn guessed_slots_and_repeated_writes_change_no_answer_and_no_record() {
+    let mut plain = schema();
+    plain.tables[0].indexes.retain(|index| !index.unique);
+    let (mut world, mut rng) = (World::with_schema(plain), fastrand::Rng::with_seed(1));
+    let mut model = BTreeMap::from_iter((0..6000).map(|id| (id, row(id, 0, 0))));
+    commit(&mut world, |transaction| {
+        (model.values()).for_each(|row| transaction.insert(ACCOUNTS, row).unwrap());
+    });
+    for round in 0..24 {
+        let before = model.clone();
+        let applied = commit(&mut world, |transaction| {
+            let first = rng.u32(..6000);
+            for step in 0..400 {
+                let id = match round % 4 {
+                    0 => first + step,
+                    1 => first + 3 * step,
+                    2 => first + rng.u32(..20),
+                    _ => rng.u32(..6500),
+                };
+                let key = id.to_bytes();
+                if rng.u8(..4) > 0 {
+                    let expected = model.get(&id).map(Vec::as_slice);
+                    assert_eq!(transaction.get(ACCOUNTS, &key), Ok(expected));
+                }
+                let new = row(id, rng.u8(..3), [0, 1, rng.usize(..90)][rng.usize(..3)]);
+                match rng.u8(..16) {
+                    0 => assert_eq!(
+                        transaction.delete(ACCOUNTS, &key),
+                        Ok(model.remove(&id).is_some())
+                    ),
+                    1 => assert!(transaction.upsert(ACCOUNTS, &new[..new.len() - 1]).is_err()),
+                    2 if model.contains_key(&id) => {
+                        assert!(transaction.insert(ACCOUNTS, &new).is_err())
+                    }
+                    3 => [key.len() - 1, key.len() + 1]
+                        .into_iter()
+                        .for_each(|length| {
+                            assert_eq!(transaction.get(ACCOUNTS, &new[..length]), Ok(None));
+                        }),
+                    _ => {
+                        transaction.upsert(ACCOUNTS, &new).unwrap();
+                        model.insert(id, new);
+                    }
+                }
+            }
+        });
+        let differing = (0..8000).filter(|id| before.get(id) != model.get(id));
+        assert_eq!(applied.changes().len(), differing.count());
+    }
 }

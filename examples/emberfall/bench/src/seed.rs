@@ -108,6 +108,7 @@ fn open(world: &World, player: u32) -> Bytes {
         presence: player != ADMIN,
         stream: None,
         seen: Seen::of(world, None),
+        claims: Vec::new(),
     };
     open.to_bytes().into()
 }
