@@ -10,9 +10,7 @@ use crate::{Cause, Found, Hints, PERIOD_MIN, Undo, World};
 use std::mem;
 use worldkeep_schema::limits::{ROW_BYTES_MAX, TAG_BYTES_MAX, TRANSACTION_BYTES_MAX};
 use worldkeep_schema::short::append;
-use worldkeep_schema::{
-    Codec, ColumnMask, DecodeError, Identity, Offset, Refusal, TableId, TableKind,
-};
+use worldkeep_schema::{ColumnMask, DecodeError, Identity, Offset, Refusal, TableId, TableKind};
 use worldkeep_store::{Store, Table};
 
 const MORE: &str = "a timer or an administrator's call can declare more with `writes_mib`";
@@ -264,15 +262,7 @@ impl Transaction<'_> {
         pending.touch(table, key, old, Some(row), self.undo)?;
         pending.write(table, |table| match slot {
             Some(slot) => table.replace(slot, row, changed),
-            None => {
-                table.insert(row);
-                // New rows mostly take their keys from a counter, so the next insert can be foreseen.
-                if let Ok(number) = u64::from_bytes(key) {
-                    table
-                        .index_line(table.hash_of_number(number.wrapping_add(1)))
-                        .prefetch();
-                }
-            }
+            None => _ = table.insert(row),
         });
         Ok(())
     }

@@ -220,7 +220,7 @@ fn a_transaction_reads_its_own_writes_through_an_index_that_waits() {
 #[test]
 fn guessed_slots_and_repeated_writes_change_no_answer_and_no_record() {
     let mut plain = schema();
-    plain.tables[0].indexes.retain(|index| !index.unique);
+    (plain.tables[0].indexes.iter_mut()).for_each(|index| index.unique = false);
     let (mut world, mut rng) = (World::with_schema(plain), fastrand::Rng::with_seed(1));
     let mut model = BTreeMap::from_iter((0..6000).map(|id| (id, row(id, 0, 0))));
     commit(&mut world, |transaction| {
