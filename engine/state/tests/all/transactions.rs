@@ -17,14 +17,22 @@ fn row(id: u32, seat: u8, text_bytes: usize) -> Vec<u8> {
 
 /// Commits `write`, and replays its record on a copy.
 fn commit(world: &mut World, write: impl FnOnce(&mut Transaction<'_>)) -> Applied {
+    let (copy, applied) = commit_and_replay(world, write);
+    assert_eq!(describe(&copy), describe(world));
+    applied
+}
+
+fn commit_and_replay(
+    world: &mut World,
+    write: impl FnOnce(&mut Transaction<'_>),
+) -> (World, Applied) {
     let (mut copy, mut undo) = (world.clone(), Undo::default());
     let (mut batch, mut applied) = (Vec::new(), Applied::default());
     let mut transaction = world.begin(&mut undo);
     write(&mut transaction);
     transaction.commit(&Cause::Timer(CALL), &mut batch);
     copy.apply_batch(&batch, &mut applied).unwrap();
-    assert_eq!(describe(&copy), describe(world));
-    applied
+    (copy, applied)
 }
 
 #[test]
@@ -223,12 +231,12 @@ fn guessed_slots_and_repeated_writes_change_no_answer_and_no_record() {
     (plain.tables[0].indexes.iter_mut()).for_each(|index| index.unique = false);
     let (mut world, mut rng) = (World::with_schema(plain), fastrand::Rng::with_seed(1));
     let mut model = BTreeMap::from_iter((0..6000).map(|id| (id, row(id, 0, 0))));
-    commit(&mut world, |transaction| {
+    commit_and_replay(&mut world, |transaction| {
         (model.values()).for_each(|row| transaction.insert(ACCOUNTS, row).unwrap());
     });
     for round in 0..24 {
         let before = model.clone();
-        let applied = commit(&mut world, |transaction| {
+        let (copy, applied) = commit_and_replay(&mut world, |transaction| {
             let first = rng.u32(..6000);
             for step in 0..400 {
                 let id = match round % 4 {
@@ -264,6 +272,14 @@ fn guessed_slots_and_repeated_writes_change_no_answer_and_no_record() {
                 }
             }
         });
+        assert_eq!(copy.checksum(), world.checksum());
+        let replayed = copy.table(ACCOUNTS).unwrap();
+        assert_eq!(replayed.len(), model.len());
+        assert!(
+            model
+                .iter()
+                .all(|(id, row)| replayed.get(&id.to_bytes()) == Some(row))
+        );
         let differing = (0..8000).filter(|id| before.get(id) != model.get(id));
         assert_eq!(applied.changes().len(), differing.count());
     }
