@@ -31,6 +31,7 @@ impl Source {
             key: vec![0],
             indexes: Vec::new(),
             visibility: Visibility::Private,
+            gone: Vec::new(),
         };
         let world = World::with_schema(Schema {
             tables: vec![table],

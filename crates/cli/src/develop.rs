@@ -102,9 +102,9 @@ impl DevWorld for DevCluster {
                 may_have_run: false,
             }
         })?;
-        // This world is the developer's own, and has nobody to hide a table from.
+        // This world is the developer's own, with no shipped clients and nobody to hide a table from.
         let agree = |_: &str, names: &[String]| {
-            self.consent.is_bare() || names.iter().all(|name| consent::only_reveals(name))
+            self.consent.is_bare() || names.iter().all(|name| consent::destroys_nothing(name))
         };
         (self.consent)
             .publish(
@@ -135,6 +135,9 @@ pub struct Generate {
     /// Include private tables and administrators' calls
     #[arg(long)]
     admin: bool,
+    /// Give each Rust enum a variant `Unknown`, which stands for those of later releases
+    #[arg(long)]
+    unknown_variants: bool,
     #[command(flatten)]
     target: Target,
 }
@@ -151,11 +154,15 @@ enum Language {
 impl Generate {
     pub fn run(self) -> Result<()> {
         let schema = self.schema()?;
-        let schema = if self.admin {
+        let mut schema = if self.admin {
             schema
         } else {
             schema.for_players()
         };
+        // The other languages need none in the schema.
+        if self.unknown_variants && matches!(self.language, Language::Rust) {
+            worldkeep_codegen::add_unknown_variants(&mut schema);
+        }
         let source = match self.language {
             Language::Rust => worldkeep_codegen::rust(&schema),
             Language::Typescript => worldkeep_codegen::typescript(&schema),

@@ -34,6 +34,17 @@ struct Avatar {
     hit_points: u16,
 }
 
+/// As an earlier release might have had it.
+#[derive(Clone, Codec, Row)]
+#[row(table = "avatar")]
+struct OlderAvatar {
+    y: u32,
+    x: u32,
+    #[key]
+    id: u16,
+    cell: (i8, i8),
+}
+
 fn avatar(id: u32, x: i32) -> Avatar {
     Avatar {
         id: 20_000 + id,
@@ -79,7 +90,7 @@ fn config(node: String) -> Config {
 
 fn count(changes: &mut usize, event: Event<'_>) {
     match event {
-        Event::Update(update) => *changes += update.changes.of::<Avatar>().len(),
+        Event::Update(update) => *changes += update.changes.len(),
         Event::Disconnected { reason, .. } => panic!("{reason}"),
         _ => {}
     }
@@ -89,8 +100,8 @@ fn changes_after(rounds: u32, clients: usize) -> usize {
     (ROWS + rounds * (TRANSACTIONS + 2)) as usize * clients
 }
 
-fn without_sockets(scripts: &[Vec<Vec<u8>>], order: &[usize]) -> Duration {
-    let (config, mut changes) = (config("nowhere".into()), 0);
+fn without_sockets(config: Config, scripts: &[Vec<Vec<u8>>], order: &[usize]) -> Duration {
+    let mut changes = 0;
     let mut handler = |_: &mut Client, event: Event<'_>| count(&mut changes, event);
     let mut clients: Vec<_> = order.iter().map(|_| Client::new(config.clone())).collect();
     for (client, script) in clients.iter_mut().zip(scripts.iter().cycle()) {
@@ -151,6 +162,32 @@ fn with_sockets(scripts: &[Vec<Vec<u8>>], order: &[usize]) -> Duration {
     spent
 }
 
+/// With a budget of 2 ms, while 200,000 rows come and are then all replaced.
+fn longest_poll_in_snapshots() -> Duration {
+    let (mut client, table) = (Client::new(config("nowhere".into())), shape::<Avatar>(1));
+    let (mut ignore, mut longest) = (|_: &mut Client, _: Event<'_>| {}, Duration::ZERO);
+    client.poll(Moment(0), &mut ignore);
+    client.connected(Moment(0));
+    client.poll(Moment(0), &mut ignore);
+    for (x, start) in [
+        (1, Frame::from(0).message(welcome(1, 1, 0))),
+        (2, Frame::from(0)),
+    ] {
+        let rows = (0..200_000).fold(Frame::default(), |rows, id| {
+            rows.insert(&table, &avatar(id, x))
+        });
+        let mut rest = Some(start.block(0, true, std::slice::from_ref(&table), rows).0);
+        while let Some(frame) = rest {
+            let started = ThreadTime::now();
+            let is_late = || started.elapsed() >= Duration::from_millis(2);
+            rest = client.received_within(Moment(0), &frame, &mut ignore, is_late);
+            longest = longest.max(started.elapsed());
+        }
+    }
+    assert_eq!(client.cache().row_count(), 200_000);
+    longest
+}
+
 fn main() {
     let clients = std::env::args()
         .find_map(|argument| argument.parse().ok())
@@ -158,12 +195,22 @@ fn main() {
     let scripts: Vec<_> = (0..SCRIPTS).map(script).collect();
     let mut order: Vec<_> = (0..clients).collect();
     fastrand::Rng::with_seed(0).shuffle(&mut order);
+    let config = config("nowhere".into());
     for (name, spent) in [
-        ("without_sockets", without_sockets(&scripts, &order)),
+        (
+            "without_sockets",
+            without_sockets(config.clone(), &scripts, &order),
+        ),
+        (
+            "older_bindings",
+            without_sockets(config.table::<OlderAvatar>(), &scripts, &order),
+        ),
         ("with_sockets", with_sockets(&scripts, &order)),
     ] {
         let frame = spent.as_secs_f64() / (f64::from(ROUNDS) * clients as f64);
         let rate = f64::from(TRANSACTIONS) / frame;
         println!(r#"{{"name": "caches/rust/{name}", "value": {rate:.0}, "unit": "deliveries/s"}}"#);
     }
+    let ms = longest_poll_in_snapshots().as_secs_f64() * 1e3;
+    println!(r#"{{"name": "caches/rust/snapshot/longest_poll", "value": {ms:.2}, "unit": "ms"}}"#);
 }

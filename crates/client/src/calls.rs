@@ -8,7 +8,9 @@
 //! the epoch of the connection that numbered it, and takes only an outcome with that mark.
 
 use crate::catalog::{Catalog, Target};
+use crate::expiry::Expiry;
 use crate::kept::{Kept, KeptOutcomes};
+use crate::prediction::Prediction;
 use crate::queries::Questions;
 use crate::token::is_same_player;
 use crate::{Finished, Intent, Reason, Saved, SavedCall, SavedRequest, Ticket};
@@ -21,7 +23,8 @@ use worldkeep_protocol::{
 };
 use worldkeep_schema::limits::{KEPT_OUTCOME_BYTES_MAX, REQUESTS_IN_FLIGHT_MAX, RESULT_BYTES_MAX};
 use worldkeep_schema::{
-    CallId, Codec, Identity, Moment, Offset, Outcome, Refusal, RequestId, StreamId, WorldId,
+    CallId, Codec, Identity, Moment, Offset, Outcome, Refusal, RequestId, StreamId, Timestamp,
+    WorldId,
 };
 
 /// No module has this call, so the world refuses it, and that refusal is the request's fence.
@@ -60,7 +63,7 @@ struct Pending {
     /// The only identity that it may run under, once that is known.
     owner: Option<Identity>,
     may_have_run: bool,
-    /// A save has it under its number, so its types must stay those of the save.
+    /// A save has it under its number, so the types of its result must stay those of the save.
     saved: Cell<bool>,
     /// It has a label, or was saved before it was sent, so its outcome waits for the program's
     /// acknowledgement. A later save does not count: that of a purchase holds the moves on their way.
@@ -75,6 +78,8 @@ struct Pending {
     /// Set if its stream was left to another client.
     lookup: Option<Box<Lookup>>,
     intent: Intent,
+    expiry: Option<Expiry>,
+    prediction: Option<Prediction>,
     work: Work,
 }
 
@@ -236,6 +241,8 @@ impl Calls {
             id_taken: false,
             lookup: None,
             intent: Intent::Run,
+            expiry: None,
+            prediction: None,
             work,
         });
     }
@@ -372,9 +379,32 @@ impl Calls {
         })
     }
 
-    pub fn cancel(&mut self, ticket: Ticket) -> bool {
+    /// Returns whether the call is pending.
+    fn change(&mut self, ticket: Ticket, change: impl FnOnce(&mut Pending)) -> bool {
         let position = self.position(ticket);
-        position.inspect(|&at| self.pending[at].cancel()).is_some()
+        position.map(|at| change(&mut self.pending[at])).is_some()
+    }
+
+    pub fn cancel(&mut self, ticket: Ticket) -> bool {
+        self.change(ticket, Pending::cancel)
+    }
+
+    pub fn expire(&mut self, ticket: Ticket, expiry: Expiry) {
+        self.change(ticket, |call| call.expiry = Some(expiry));
+    }
+
+    pub fn fix_expiries(&mut self, now: Moment, time: Timestamp) {
+        let expiries = self.pending.iter_mut().flat_map(|call| &mut call.expiry);
+        expiries.for_each(|expiry| expiry.fix(now, time));
+    }
+
+    pub fn predict(&mut self, ticket: Ticket, prediction: Prediction) -> bool {
+        self.change(ticket, |call| call.prediction = Some(prediction))
+    }
+
+    /// In the order of their calls.
+    pub fn predictions(&self) -> impl Iterator<Item = &Prediction> {
+        self.pending.iter().flat_map(|call| &call.prediction)
     }
 
     pub fn cancel_all(&mut self) {
@@ -549,11 +579,20 @@ impl Calls {
         self.sent += 1;
         call.adapt(catalog);
         call.may_have_run = true;
-        let action = match (call.intent_in_effect(), &call.work) {
-            (Intent::Run, Work::Call { target, arguments }) => Action::Call {
-                call: (catalog.and_then(|catalog| catalog.resolve(target))).unwrap_or(NO_SUCH_CALL),
-                arguments: arguments.clone(),
-            },
+        let expires = call.expiry.and_then(Expiry::time);
+        let action = match (call.intent_in_effect(), &mut call.work) {
+            (Intent::Run, Work::Call { target, arguments }) => {
+                let (call, arguments) = (catalog.and_then(|it| it.address(target, arguments)))
+                    .unwrap_or_else(|| (NO_SUCH_CALL, arguments.clone()));
+                match expires {
+                    None => Action::Call { call, arguments },
+                    Some(expires) => Action::ExpiringCall {
+                        call,
+                        arguments,
+                        expires,
+                    },
+                }
+            }
             (Intent::Run, Work::Publish(Some(publish))) => Action::clone(publish),
             _ => Action::Refuse(Refusal::Cancelled),
         };
@@ -642,6 +681,7 @@ impl Calls {
         let mut pending = std::mem::take(&mut self.pending);
         for call in &mut pending {
             (call.sequence, call.saved_since) = (None, Cell::new(None));
+            call.saved.set(false);
         }
         let mut unseen = std::mem::take(&mut self.unseen);
         for call in &mut unseen {
@@ -712,11 +752,8 @@ impl Pending {
     }
 
     fn adapt(&mut self, catalog: Option<&Catalog>) {
-        if let (Work::Call { target, arguments }, Some(catalog)) = (&mut self.work, catalog)
-            && !self.may_have_run
-            && !self.saved.get()
-        {
-            catalog.adapt(target, arguments);
+        if let (Work::Call { target, .. }, Some(catalog)) = (&mut self.work, catalog) {
+            catalog.choose_version(target, self.may_have_run || self.saved.get());
         }
     }
 
@@ -763,8 +800,10 @@ impl Pending {
         let call = match &self.work {
             Work::Call { target, arguments } => Some(SavedCall {
                 name: target.name().into(),
-                signature: target.signature().into(),
+                signature: target.own_signature().into(),
                 arguments: arguments.clone(),
+                version: target.saved_version(),
+                expires: self.expiry.and_then(Expiry::time),
             }),
             Work::Publish(_) => None,
         };
@@ -778,8 +817,9 @@ impl Pending {
     }
 
     fn restore((saved, ticket): (SavedRequest, u64)) -> Self {
+        let expires = saved.call.as_ref().and_then(|call| call.expires);
         let work = saved.call.map_or(Work::Publish(None), |call| Work::Call {
-            target: Target::Named(Box::new((call.name, call.signature.into()))),
+            target: Target::named(call.name, call.signature.into(), call.version),
             arguments: call.arguments,
         });
         let sequence = Some(saved.sequence).filter(|&number| number > 0);
@@ -800,6 +840,8 @@ impl Pending {
                 (None, Intent::Run) => Intent::ReportUnknown,
                 (_, intent) => intent,
             },
+            expiry: expires.map(Expiry::At),
+            prediction: None,
             work,
         }
     }

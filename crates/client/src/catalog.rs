@@ -1,11 +1,10 @@
 //! The world's schema, and how a call's name becomes its id.
 
-use crate::cache::types_agree;
 use std::any::TypeId;
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
-use worldkeep_schema::{Call, CallDef, CallId, Schema, TableKind, Type, Typed};
+use worldkeep_schema::{Call, CallDef, CallId, Crossing, Recode, Schema, TableKind, Type, Typed};
 
 pub(crate) struct Catalog {
     pub hash: u64,
@@ -14,15 +13,24 @@ pub(crate) struct Catalog {
 }
 
 struct KnownCall {
-    position: usize,
-    /// A Rust type that is known to fit, so that its signature is compared only once.
-    fitting_type: OnceLock<TypeId>,
+    /// The current one first.
+    versions: Vec<Arc<CallDef>>,
+    /// A Rust type that needs no conversion, so that its signature is compared only once.
+    matching_type: OnceLock<TypeId>,
 }
 
-/// Which call is meant. It is looked up each time a request is sent, since a publish may come
-/// between two attempts.
+/// Which call is meant, and which of the world's versions of it is asked for. Its arguments stay in
+/// the program's types, and are converted for each attempt.
 #[derive(Clone, Debug)]
-pub(crate) enum Target {
+pub(crate) struct Target {
+    own: Own,
+    id: Option<CallId>,
+    /// Has the types of the result, unless those are the program's own.
+    version: Option<Arc<CallDef>>,
+}
+
+#[derive(Clone, Debug)]
+enum Own {
     Typed {
         name: &'static str,
         rust_type: TypeId,
@@ -30,34 +38,58 @@ pub(crate) enum Target {
         signature: fn() -> [Type; 3],
     },
     Named(Box<(String, [Type; 3])>),
-    /// It was typed, and has been given a world's types.
-    Adapted(Box<(String, [Type; 3])>),
 }
 
 impl Target {
     pub fn of<C: Call + 'static>() -> Self {
-        Target::Typed {
+        let own = Own::Typed {
             name: C::NAME,
             rust_type: TypeId::of::<C>(),
             signature: signature_of::<C>,
-        }
+        };
+        let (id, version) = (None, None);
+        Target { own, id, version }
     }
 
-    pub fn defined_by(call: &CallDef) -> Self {
-        Target::Named(name_and_signature(call))
+    /// `version` is as in a [`SavedCall`](crate::SavedCall).
+    pub fn named(
+        name: String,
+        signature: [Type; 3],
+        version: Option<(CallId, Type, Type)>,
+    ) -> Self {
+        let define = |(id, value, error)| CallDef::new(id, &name, Vec::new(), value, error);
+        Target {
+            id: version.as_ref().map(|it| it.0),
+            version: version.map(define).map(Arc::new),
+            own: Own::Named(Box::new((name, signature))),
+        }
     }
 
     pub fn name(&self) -> &str {
-        match self {
-            Target::Typed { name, .. } => name,
-            Target::Named(named) | Target::Adapted(named) => &named.0,
+        match &self.own {
+            Own::Typed { name, .. } => name,
+            Own::Named(named) => &named.0,
         }
     }
 
-    pub fn signature(&self) -> [Type; 3] {
-        match self {
-            Target::Typed { signature, .. } => signature(),
-            Target::Named(named) | Target::Adapted(named) => named.1.clone(),
+    pub fn own_signature(&self) -> [Type; 3] {
+        match &self.own {
+            Own::Typed { signature, .. } => signature(),
+            Own::Named(named) => named.1.clone(),
+        }
+    }
+
+    pub fn saved_version(&self) -> Option<(CallId, Type, Type)> {
+        let [_, value, error] = self.signature();
+        Some((self.id?, value, error))
+    }
+
+    /// The types that the bytes of its arguments, its value and its error are in.
+    fn signature(&self) -> [Type; 3] {
+        let [arguments, value, error] = self.own_signature();
+        match &self.version {
+            Some(version) => [arguments, version.value.clone(), version.error.clone()],
+            None => [arguments, value, error],
         }
     }
 
@@ -67,22 +99,29 @@ impl Target {
         bytes: &'a [u8],
         is_error: bool,
     ) -> Option<Cow<'a, [u8]>> {
-        if self.name() != C::NAME {
-            return None;
-        }
-        if let Target::Typed { signature, .. } = self
+        if let (
+            Own::Typed {
+                name, signature, ..
+            },
+            None,
+        ) = (&self.own, &self.version)
+            && *name == C::NAME
             && std::ptr::fn_addr_eq(*signature, signature_of::<C> as fn() -> [Type; 3])
         {
             return Some(bytes.into());
         }
-        let [_, value, error] = self.signature();
-        let (made_with, read_with) = match is_error {
-            false => (value, C::Value::ty()),
-            true => (error, C::Error::ty()),
-        };
-        // The world's type may have been wider than either, with other variants at its end.
-        let converted = || made_with.convert_bytes(&read_with, bytes).ok();
-        (made_with.agrees_with(&read_with).then(converted)?).map(Cow::Owned)
+        let version = self.version.as_deref();
+        if self.name() != C::NAME && version.is_none_or(|it| it.name != C::NAME) {
+            return None;
+        }
+        let (at, gone) = (1 + usize::from(is_error), version.map(|it| &it.gone[..]));
+        let reading = Crossing::Reading(gone.unwrap_or_default());
+        let recode = reading.recode(&self.signature()[at], &signature_of::<C>()[at]);
+        recode.ok()?.convert(bytes).ok().map(Cow::Owned)
+    }
+
+    fn ask_for(&mut self, version: Option<&Arc<CallDef>>) {
+        (self.id, self.version) = (version.map(|it| it.id), version.cloned());
     }
 }
 
@@ -92,38 +131,51 @@ impl PartialEq for Target {
     }
 }
 
-fn name_and_signature(call: &CallDef) -> Box<(String, [Type; 3])> {
-    let signature = [
-        call.arguments_type(),
-        call.value.clone(),
-        call.error.clone(),
-    ];
-    Box::new((call.name.clone(), signature))
-}
-
 fn signature_of<C: Call>() -> [Type; 3] {
     [C::ty(), C::Value::ty(), C::Error::ty()]
 }
 
-/// A call keeps its id when an enum grows. So a variant that the world lacks could be any other
-/// by the time that the call runs.
-fn fits(ours: &Type, worlds: &Type) -> bool {
-    types_agree(ours, worlds) && !has_more_variants(ours, worlds)
+impl KnownCall {
+    fn new(call: &CallDef) -> Self {
+        let version = |it: &CallDef| CallDef {
+            name: call.name.clone(),
+            gone: call.gone.clone(),
+            former: Vec::new(),
+            ..it.clone()
+        };
+        KnownCall {
+            versions: call.versions().map(version).map(Arc::new).collect(),
+            matching_type: OnceLock::new(),
+        }
+    }
+
+    /// Whether the target's own types need no conversion for the current version.
+    fn matches(&self, target: &Target) -> bool {
+        let Own::Typed {
+            rust_type,
+            signature,
+            ..
+        } = target.own
+        else {
+            return false;
+        };
+        if self.matching_type.get() == Some(&rust_type) {
+            return true;
+        }
+        let recodes = self.versions[0].recodes_for(&signature());
+        let matches = recodes.is_ok_and(|all| all.iter().all(Recode::is_copy));
+        if matches {
+            self.matching_type.get_or_init(|| rust_type);
+        }
+        matches
+    }
 }
 
-fn has_more_variants(ours: &Type, worlds: &Type) -> bool {
-    use Type::{Enum, List, Option, Struct};
-    match (ours, worlds) {
-        (Option(ours), Option(worlds)) | (List(ours), List(worlds)) => {
-            has_more_variants(ours, worlds)
-        }
-        (Struct(ours), Struct(worlds)) | (Enum(ours), Enum(worlds)) => {
-            let mut pairs = ours.fields.iter().zip(&worlds.fields);
-            ours.fields.len() > worlds.fields.len()
-                || pairs.any(|(ours, worlds)| has_more_variants(&ours.ty, &worlds.ty))
-        }
-        _ => false,
-    }
+/// Whether a result of this version has the bytes that it would have in these types.
+fn answers_in(version: &CallDef, [_, value, error]: &[Type; 3]) -> bool {
+    let copies = |from, to| (Crossing::Reading(&[]).recode(from, to)).is_ok_and(|it| it.is_copy());
+    let alike = |left, right| copies(left, right) || copies(right, left);
+    alike(value, &version.value) && alike(error, &version.error)
 }
 
 impl Catalog {
@@ -134,44 +186,37 @@ impl Catalog {
             .any(|table| (words.clone()).any(|word| word.eq_ignore_ascii_case(&table.name)))
     }
 
-    /// `None` if there is no such call, or if the world might read its bytes differently.
-    pub fn resolve(&self, target: &Target) -> Option<CallId> {
-        let known = self.calls.get(target.name())?;
-        let call = &self.schema.calls[known.position];
-        let rust_type = match target {
-            Target::Typed { rust_type, .. } => Some(rust_type),
-            Target::Named(_) | Target::Adapted(_) => None,
-        };
-        if rust_type.is_some() && rust_type == known.fitting_type.get() {
-            return Some(call.id);
+    /// Makes the target ask for the call's current version. One that `is_fixed` may have an outcome in
+    /// the version that it has, so it only learns how that has grown.
+    pub fn choose_version(&self, target: &mut Target, is_fixed: bool) {
+        let known = self.calls.get(target.name());
+        let mut versions = known.into_iter().flat_map(|known| &known.versions);
+        if is_fixed || matches!(target.own, Own::Named(_)) {
+            if let same @ Some(_) = versions.find(|it| Some(it.id) == target.id) {
+                target.ask_for(same);
+            }
+        } else if known.is_some_and(|known| known.matches(target)) {
+            (target.id, target.version) = (versions.next().map(|it| it.id), None);
+        } else {
+            let own = target.own_signature();
+            target.ask_for(versions.next().filter(|it| it.recodes_for(&own).is_ok()));
         }
-        let [arguments, value, error] = target.signature();
-        let fits = fits(&arguments, &call.arguments_type())
-            && fits(&value, &call.value)
-            && fits(&error, &call.error);
-        if fits && let Some(&rust_type) = rust_type {
-            known.fitting_type.get_or_init(|| rust_type);
-        }
-        fits.then_some(call.id)
     }
 
-    /// Gives a call the world's types, if they agree with its own but do not fit them, and hold its
-    /// arguments. Its outcome, and a save, then name the types that it ran with.
-    pub fn adapt(&self, target: &mut Target, arguments: &mut Vec<u8>) {
-        // Whoever calls by name reads the outcome's bytes with the types that they gave.
-        if matches!(target, Target::Named(_)) || self.resolve(target).is_some() {
-            return;
+    /// The id and the arguments to send. `None` if the world has no version that can take them.
+    pub fn address(&self, target: &mut Target, arguments: &[u8]) -> Option<(CallId, Vec<u8>)> {
+        let known = self.calls.get(target.name())?;
+        let current = known.versions[0].id;
+        if target.id == Some(current) && known.matches(target) {
+            return Some((current, arguments.to_vec()));
         }
-        let Some(known) = self.calls.get(target.name()) else {
-            return;
-        };
-        let adapted = Target::Adapted(name_and_signature(&self.schema.calls[known.position]));
-        let (ours, theirs) = (target.signature(), adapted.signature());
-        if (ours.iter().zip(&theirs)).all(|(ours, theirs)| ours.agrees_with(theirs))
-            && let Ok(converted) = ours[0].convert_bytes(&theirs[0], arguments)
-        {
-            (*target, *arguments) = (adapted, converted);
-        }
+        let signature = target.signature();
+        let version = (known.versions.iter().find(|it| Some(it.id) == target.id))
+            .or_else(|| known.versions.iter().find(|it| answers_in(it, &signature)))?;
+        target.ask_for(Some(version));
+        let recode =
+            Crossing::Sending(&version.gone).recode(&signature[0], &version.arguments_type());
+        Some((version.id, recode.ok()?.convert(arguments).ok()?))
     }
 }
 
@@ -190,16 +235,9 @@ impl SharedCatalog {
         if let Some(same) = newest.as_ref().filter(|newest| newest.hash == hash) {
             return same.clone();
         }
-        let calls = schema.calls.iter().enumerate().map(|(position, call)| {
-            let fitting_type = OnceLock::new();
-            (
-                call.name.clone(),
-                KnownCall {
-                    position,
-                    fitting_type,
-                },
-            )
-        });
+        let names = (schema.calls.iter()).flat_map(|call| call.was.iter().chain([&call.name]));
+        let calls = names
+            .filter_map(|name| Some((name.clone(), KnownCall::new(schema.call_known_as(name)?))));
         let calls = calls.collect();
         newest
             .insert(Arc::new(Catalog {

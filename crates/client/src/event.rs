@@ -63,7 +63,7 @@ pub struct Update<'a> {
     pub call: Option<&'a Finished>,
     /// Set on a snapshot that may not have all the events since the last update, as after a long
     /// time away. Also set when a query on events takes effect after a lost connection, and a call
-    /// that was made after it may have run already.
+    /// that was made after it may have run already, or if an event has a variant that its row type lacks.
     pub lacks_events: bool,
     /// Its size on the wire.
     pub bytes: usize,

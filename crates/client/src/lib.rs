@@ -15,10 +15,13 @@ mod config;
 mod dialer;
 mod error;
 mod event;
+mod expiry;
 mod held;
+mod interpolator;
 mod kept;
 #[cfg(feature = "net")]
 mod net;
+mod prediction;
 mod publish;
 mod queries;
 mod saved;
@@ -29,8 +32,10 @@ pub use client::{Client, Effect, Handler, Status};
 pub use config::Config;
 pub use error::{CallError, Error, Reason};
 pub use event::{Cause, Event, Finished, QueryRows, Ticket, Update};
+pub use interpolator::Interpolator;
 #[cfg(feature = "net")]
 pub use net::{ClientId, Conditions, Connection, Pool, SocketOptions, Traffic, Trust, Waker};
+pub use prediction::Predicted;
 pub use publish::Publish;
 pub use saved::{Intent, Saved, SavedCall, SavedRequest};
 pub use token::TokenRequest;

@@ -1,7 +1,9 @@
 //! What a client stores to carry on in another process. The TypeScript SDK writes the same bytes.
 
 use worldkeep_protocol::HistoryMark;
-use worldkeep_schema::{Codec, DecodeError, Reader, RequestId, StreamId, Type, WorldId};
+use worldkeep_schema::{
+    CallId, Codec, DecodeError, Reader, RequestId, StreamId, Timestamp, Type, WorldId,
+};
 
 /// Stands where a save of release 0.1.0 has its world's ID.
 const SIGNATURE: &[u8; 16] = b"worldkeep save 2";
@@ -34,12 +36,35 @@ pub struct SavedRequest {
     pub intent: Intent,
 }
 
-#[derive(Clone, Debug, Codec, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct SavedCall {
     pub name: String,
     /// The types of the arguments, the value and the error.
     pub signature: (Type, Type, Type),
     pub arguments: Vec<u8>,
+    /// The id that it asks for, and the types of that version's value and error. This and `expires`
+    /// come at the end of a save, and those of earlier releases lack them.
+    pub version: Option<(CallId, Type, Type)>,
+    pub expires: Option<Timestamp>,
+}
+
+impl Codec for SavedCall {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.name.encode(out);
+        self.signature.encode(out);
+        self.arguments.encode(out);
+    }
+
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let (name, signature, arguments) = Codec::decode(reader)?;
+        Ok(SavedCall {
+            name,
+            signature,
+            arguments,
+            version: None,
+            expires: None,
+        })
+    }
 }
 
 /// What is to become of a request that has no outcome yet.
@@ -60,6 +85,10 @@ impl Codec for Saved {
         (self.world, self.stream, self.settled).encode(out);
         self.history.encode(out);
         self.requests.encode(out);
+        for call in self.requests.iter().flat_map(|request| &request.call) {
+            call.version.encode(out);
+            call.expires.encode(out);
+        }
     }
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
@@ -68,13 +97,18 @@ impl Codec for Saved {
             reader.take(SIGNATURE.len())?;
         }
         let (world, stream, settled) = Codec::decode(reader)?;
-        let (history, requests) = match has_signature {
+        let (history, mut requests): (_, Vec<SavedRequest>) = match has_signature {
             true => Codec::decode(reader)?,
             false => {
                 let requests = Vec::decode(reader)?.into_iter().map(from_first_release);
                 (None, requests.collect())
             }
         };
+        if has_signature && !reader.is_empty() {
+            for call in requests.iter_mut().flat_map(|request| &mut request.call) {
+                (call.version, call.expires) = Codec::decode(reader)?;
+            }
+        }
         Ok(Saved {
             world,
             stream,

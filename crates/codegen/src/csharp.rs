@@ -4,7 +4,7 @@
 //! SDK's and `Game::` for the file's own.
 
 use crate::names::{Names, inline_payload, take_name};
-use crate::{HEADER, numbers_fit};
+use crate::{FREE_NUMBERS, HEADER, first_free_number, numbers_fit};
 use std::collections::BTreeSet;
 use worldkeep_schema::{CallDef, Composite, Field, Schema, SchemaError, TableDef, Type};
 
@@ -95,7 +95,12 @@ fn describe_fields(
 ) -> impl Iterator<Item = String> {
     (fields.iter().zip(members)).map(move |(field, member)| {
         let (codec, name) = (describe(names, &field.ty), &field.name);
-        format!("{codec}.Field({name:?}, (ref {owner} it) => ref it.{member})")
+        let default = String::from_iter(field.default.iter().map(|bytes| {
+            let bytes = Vec::from_iter(bytes.iter().map(u8::to_string)).join(", ");
+            format!(", encodedDefault: new byte[] {{ {bytes} }}")
+        }));
+        let was = String::from_iter(field.was.iter().map(|name| format!(", was: {name:?}")));
+        format!("{codec}.Field({name:?}, (ref {owner} it) => ref it.{member}{default}{was})")
     })
 }
 
@@ -125,17 +130,25 @@ fn plain_enum(name: &str, variants: &Composite) -> Result<(String, String), Sche
             .map(|member| format!("Game::{name}.{member}"))
             .enumerate()
     };
-    let read = switch(
-        "position",
-        name,
-        values().map(|(at, value)| format!("{at} => {value},")),
-    );
+    // The SDK gives the variants of later releases the positions after the last.
+    let (count, free) = (members.len(), first_free_number(variants));
+    let later = format!(">= {count} => (Game::{name})(position - {count} + {free}),");
+    let arms = values().map(|(at, value)| format!("{at} => {value},"));
+    let read = switch("position", name, arms.chain([later]));
     // A field that was never set holds 0, and means the first variant unless another has that number.
     let unset = (variants.numbers().all(|number| number != 0)).then(|| "0 => 0,".into());
     let arms = values().map(|(at, value)| format!("{value} => {at},"));
-    let write = switch("value", name, arms.chain(unset));
+    let later = format!(
+        ">= (Game::{name}){free} and < (Game::{name}){} => (int)value - {free} + {count},",
+        free + FREE_NUMBERS
+    );
+    let write = switch("value", name, arms.chain(unset).chain([later]));
     let quoted = String::from_iter(variants.fields.iter().map(|it| format!(", {:?}", it.name)));
-    let map = format!("Sdk::Codec.Enum({:?}{quoted}).Map", variants.name);
+    let map = format!(
+        "Sdk::Codec.Enum({:?}{quoted}){}.Map",
+        variants.name,
+        renames(variants)
+    );
     let codec = match variants.has_own_numbers() {
         true => invoke(
             &map,
@@ -198,17 +211,37 @@ fn union(names: &Names, name: &str, variants: &Composite) -> Result<(String, Str
             variant.name
         ));
     }
+    let mut all_members = BTreeSet::from_iter(all_members.into_iter().chain([name.into()]));
+    let [unknown, member] =
+        ["Unknown", "Name"].map(|it| take_name(&mut all_members, it, "Variant"));
+    let head = format!("public sealed partial class {unknown} : Game::{name}");
+    declarations.push(block(&head, [format!("public string {member};")]));
+    codecs.push(format!(
+        "Sdk::Codec.Unknown<Game::{name}>(name => new Game::{name}.{unknown} {{ {member} = name }}, \
+         it => (it as Game::{name}.{unknown})?.{member})"
+    ));
     if variants.has_own_numbers() {
-        all_members.push(name.into());
-        let property = take_name(&mut BTreeSet::from_iter(all_members), "Number", "Item");
+        let property = take_name(&mut all_members, "Number", "Item");
         let arms = (classes.iter().zip(variants.numbers()))
+            .chain([(&unknown, first_free_number(variants))])
             .map(|(class, number)| format!("Game::{name}.{class} => {number},"));
         let (ty, number) = (number_type(variants)?, switch("this", name, arms));
         declarations.push(format!("public {ty} {property} => {number};"));
     }
     let head = format!("public abstract partial class {name}");
     let codec = invoke("Sdk::Codec.Union", [format!("{:?}", variants.name)], codecs);
-    Ok((block(&head, declarations), codec))
+    Ok((block(&head, declarations), codec + &renames(variants)))
+}
+
+fn renames(variants: &Composite) -> String {
+    let renamed = |it: &Field| {
+        Some(format!(
+            ".Renamed({:?}, was: {:?})",
+            it.name,
+            it.was.as_ref()?
+        ))
+    };
+    variants.fields.iter().filter_map(renamed).collect()
 }
 
 fn table(names: &Names, member: &str, row: &str, table: &TableDef) -> String {

@@ -105,9 +105,23 @@ fn variant(names: &Names, variant: &Field) -> Written {
     };
     let number = (variant.number).map_or(String::new(), |number| format!(" = {number}"));
     Ok(format!(
-        "    {}{payload}{number},\n",
+        "    {}{}{payload}{number},\n",
+        versions_attribute(variant, "\n    "),
         identifier(&variant.name)?
     ))
+}
+
+/// What lets the field meet other versions of its type, followed by `space`.
+fn versions_attribute(field: &Field, space: &str) -> String {
+    let options = [
+        (field.default.as_ref()).map(|it| format!("encoded_default = b\"{}\"", it.escape_ascii())),
+        field.was.as_ref().map(|name| format!("was = {name:?}")),
+        field.is_unknown.then(|| "unknown".into()),
+    ];
+    match Vec::from_iter(options.into_iter().flatten()).join(", ") {
+        options if options.is_empty() => options,
+        options => format!("#[worldkeep({options})]{space}"),
+    }
 }
 
 /// A type without floats can be part of a key, which must be ordered and hashed.
@@ -137,15 +151,20 @@ fn named_fields(
             body += &format!("{indent}#[key]\n");
         }
         let (name, ty) = (identifier(&field.name)?, spell(names, &field.ty));
-        body += &format!("{indent}{access}{name}: {ty},\n");
+        let attribute = versions_attribute(field, &format!("\n{indent}"));
+        body += &format!("{indent}{attribute}{access}{name}: {ty},\n");
     }
     Ok(format!("{body}{}}}", &indent[4..]))
 }
 
 fn positional(names: &Names, fields: &[Field], access: &str) -> String {
-    let types = fields
-        .iter()
-        .map(|field| format!("{access}{}", spell(names, &field.ty)));
+    let types = fields.iter().map(|field| {
+        format!(
+            "{}{access}{}",
+            versions_attribute(field, " "),
+            spell(names, &field.ty)
+        )
+    });
     types.collect::<Vec<_>>().join(", ")
 }
 

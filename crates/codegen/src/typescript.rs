@@ -225,7 +225,15 @@ fn describe_anew(names: &Names, ty: &Type) -> String {
 }
 
 fn describe_fields(names: &Names, fields: &[Field]) -> String {
-    let pair = |field: &Field| format!("[{:?}, {}]", field.name, describe(names, &field.ty));
+    let pair = |field: &Field| {
+        let pair = format!("{:?}, {}", field.name, describe(names, &field.ty));
+        let default = (field.default.as_ref()).map(|bytes| format!("default: {bytes:?}"));
+        let was = field.was.as_ref().map(|name| format!("was: {name:?}"));
+        match join(default.into_iter().chain(was), ", ") {
+            attributes if attributes.is_empty() => format!("[{pair}]"),
+            attributes => format!("worldkeep.field({pair}, {{ {attributes} }})"),
+        }
+    };
     format!("[{}]", join(fields.iter().map(pair), ", "))
 }
 

@@ -30,6 +30,7 @@ fn table(id: u16, name: &str, columns: Vec<Field>, key: &[u16]) -> TableDef {
         key: key.into(),
         indexes: Vec::new(),
         visibility: Visibility::Public,
+        gone: Vec::new(),
     }
 }
 
@@ -42,6 +43,9 @@ fn call(id: u32, name: &str, parameters: Vec<Field>, value: Type, access: Access
         value,
         error,
         access,
+        gone: Vec::new(),
+        former: Vec::new(),
+        was: None,
     }
 }
 
@@ -70,6 +74,17 @@ fn schema() -> Schema {
         ("match", Type::U64),
         ("shape", shape),
     ]);
+    let later = |name, default: &[u8]| Field {
+        default: Some(default.into()),
+        was: Some("old".into()),
+        ..Field::new(name, Type::Bytes)
+    };
+    let renamed = |ty| Field {
+        default: None,
+        ty,
+        ..later("Unknown", &[])
+    };
+    let grown = Type::structure("", vec![later("name", b"\x03\"\\\xff")]);
     let odd = fields([
         ("id", Type::Bytes),
         ("maybe", <Option<Option<u8>>>::ty()),
@@ -81,6 +96,11 @@ fn schema() -> Schema {
         ),
         ("marker", Type::structure("Vec", Vec::new())),
         ("__proto__", Type::Duration),
+        (
+            "mood",
+            Type::enumeration("Mood", vec![renamed(Type::unit())]),
+        ),
+        ("deed", Type::enumeration("Deed", vec![renamed(grown)])),
         ("flag", numbered("Flag", [u64::MAX.into(), 1, 2])),
         ("debt", numbered("Debt", [0, -(1 << 40), 5])),
     ]);

@@ -1,5 +1,6 @@
 //! `#[call]` and `#[job]`. Each leaves its function as it is, and adds a struct of its arguments.
 
+use crate::derive::versions::spell;
 use crate::table::parse::{default_value, take_one};
 use heck::ToUpperCamelCase;
 use proc_macro2::TokenStream as Tokens;
@@ -112,6 +113,8 @@ struct Hints {
     was: Option<LitStr>,
     renamed: Vec<Tokens>,
     defaults: Vec<Tokens>,
+    /// For each field of the struct of arguments.
+    attributes: Vec<Tokens>,
     job: Option<Expr>,
 }
 
@@ -121,15 +124,19 @@ impl Hints {
         for input in function.sig.inputs.iter_mut().skip(leading) {
             let name = parameter(input)?.0.unraw().to_string();
             let FnArg::Typed(typed) = input else { continue };
+            let mut attributes = Vec::new();
             if let Some(was) = take_one(&mut typed.attrs, "was")? {
                 let was: LitStr = was.parse_args()?;
                 self.renamed.push(quote!((#name.into(), #was.into())));
+                attributes.extend(spell(None, Some(&was)));
             }
             if let Some(default) = take_one(&mut typed.attrs, "default")? {
                 let (ty, value) = (&typed.ty, default_value(&default)?);
                 let bytes = quote!(<#ty as ::worldkeep_module::schema::Codec>::to_bytes(&(#value)));
                 self.defaults.push(quote!((#name.into(), #bytes)));
+                attributes.extend(spell(Some(&value), None));
             }
+            self.attributes.push(quote!(#(#attributes)*));
         }
         Ok(())
     }
@@ -140,6 +147,7 @@ impl Hints {
             renamed,
             defaults,
             job,
+            ..
         } = self;
         if was.is_none() && renamed.is_empty() && defaults.is_empty() && job.is_none() {
             return None;
@@ -207,6 +215,7 @@ impl<'a> Call<'a> {
         } = self;
         let name = function.sig.ident.unraw().to_string();
         let doc = format!("The arguments of the call `{name}`.");
+        let attributes = &hints.attributes;
         let hints = hints.expand(&name);
         let derives = crate::data_derives(&[]);
         // `module!` has to see it from wherever it is.
@@ -225,7 +234,7 @@ impl<'a> Call<'a> {
 
             #[doc = #doc]
             #derives
-            #visibility struct #arguments { #(pub #names: #types,)* }
+            #visibility struct #arguments { #(#attributes pub #names: #types,)* }
 
             impl ::worldkeep_module::schema::Call for #arguments {
                 const NAME: &'static str = #name;

@@ -31,7 +31,8 @@ pub fn event(options: TokenStream, item: TokenStream) -> TokenStream {
     ))
 }
 
-/// Lets a struct or an enum be a column, an argument or a result.
+/// Lets a struct or an enum be a column, an argument or a result. Its fields take `#[default]` and
+/// `#[was]`, and its variants `#[was]` and `#[unknown]`.
 #[proc_macro_attribute]
 pub fn data(options: TokenStream, item: TokenStream) -> TokenStream {
     finish(expand_data(options.into(), item.into()))
@@ -62,13 +63,13 @@ pub fn derive_codec(input: TokenStream) -> TokenStream {
 }
 
 /// Describes a struct or an enum, so that it can be a column, an argument or a result.
-#[proc_macro_derive(Typed)]
+#[proc_macro_derive(Typed, attributes(worldkeep))]
 pub fn derive_typed(input: TokenStream) -> TokenStream {
     derive::expand(input, derive::typed::expand)
 }
 
 /// Makes a struct a table's row: `#[row(table = "name")]`, with `#[key]` on the key's fields.
-#[proc_macro_derive(Row, attributes(row, key))]
+#[proc_macro_derive(Row, attributes(row, key, worldkeep))]
 pub fn derive_row(input: TokenStream) -> TokenStream {
     derive::expand(input, derive::row::expand)
 }
@@ -81,7 +82,8 @@ fn expand_data(options: Tokens, item: Tokens) -> syn::Result<Tokens> {
     if !options.is_empty() {
         return Err(Error::new_spanned(options, "#[data] takes no options"));
     }
-    let item: DeriveInput = syn::parse2(item)?;
+    let mut item: DeriveInput = syn::parse2(item)?;
+    derive::versions::respell(&mut item)?;
     let derives = data_derives(&item.attrs);
     Ok(quote!(#derives #item))
 }

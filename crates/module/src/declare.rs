@@ -161,6 +161,7 @@ impl TableDeclaration {
             kind: self.kind,
             key: self.key.into(),
             indexes: indexes.collect(),
+            gone: Vec::new(),
             columns,
             visibility: match self.audience {
                 Audience::Private => Visibility::Private,
@@ -203,13 +204,10 @@ impl CallDeclaration {
     }
 
     fn define(&self, id: CallId) -> CallDef {
+        let parameters = fields_of((self.arguments)());
         CallDef {
-            id,
-            name: self.name.into(),
-            parameters: fields_of((self.arguments)()),
-            value: (self.value)(),
-            error: (self.error)(),
             access: self.access,
+            ..CallDef::new(id, self.name, parameters, (self.value)(), (self.error)())
         }
     }
 }

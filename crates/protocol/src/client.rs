@@ -4,7 +4,7 @@ use crate::framing::{read_sized, write_sized};
 use crate::{Edit, Features, HistoryMark, Query, QueryChange, QueryId, VERSION};
 use std::convert::identity;
 use worldkeep_schema::{
-    CallId, Codec, DecodeError, Offset, Reader, Refusal, RequestId, StreamId, WorldId,
+    CallId, Codec, DecodeError, Offset, Reader, Refusal, RequestId, StreamId, Timestamp, WorldId,
 };
 
 /// Its encoding starts with its length, but for a Hello, which takes all of its WebSocket message.
@@ -190,6 +190,12 @@ pub enum Action {
     /// disk. It takes no offset, and ends as a `Refusal::DryRun` whose lines name what may still
     /// hold one.
     Purge,
+    /// A call that is refused if its turn comes after this time.
+    ExpiringCall {
+        call: CallId,
+        arguments: Vec<u8>,
+        expires: Timestamp,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]

@@ -14,7 +14,7 @@ pub fn requested_in(text: &str) -> Option<Vec<String>> {
     Some(names.split(',').map(String::from).collect())
 }
 
-/// Whether the name stands for showing a table to more players, which destroys nothing.
-pub fn only_reveals(name: &str) -> bool {
-    name.starts_with("public:") || name.starts_with("rule:")
+/// Whether the name stands for showing a table to more players, or for stopping older clients.
+pub fn destroys_nothing(name: &str) -> bool {
+    (["public:", "rule:", "clients:"].iter()).any(|kind| name.starts_with(kind))
 }

@@ -78,11 +78,15 @@ pub enum QueryErrorKind {
 #[derive(Clone, Debug, Codec, Eq, PartialEq)]
 pub struct TableShape {
     pub table: TableId,
+    #[codec(attributes_first)]
     pub name: String,
     pub kind: TableKind,
     pub columns: Vec<Field>,
     /// Positions in `columns`, ascending.
     pub key: Vec<u16>,
+    /// Those of [`TableDef::gone`], and the names of the columns that were not chosen.
+    #[codec(attribute = 1)]
+    pub gone: Vec<String>,
 }
 
 impl TableShape {
@@ -94,6 +98,7 @@ impl TableShape {
             kind: table.kind,
             columns: table.columns.clone(),
             key: table.key.clone(),
+            gone: table.gone.clone(),
         }
     }
 

@@ -38,10 +38,13 @@ impl Attributes {
         Codec::decode(reader).map(Attributes)
     }
 
-    pub fn get<T: Codec + Default>(&self, tag: u32) -> Result<T, DecodeError> {
-        match self.0.iter().find(|(each, _)| *each == tag) {
-            Some((_, bytes)) => T::from_bytes(bytes),
-            None => Ok(T::default()),
-        }
+    /// `outer` bounds the nesting, since an attribute may hold definitions with their own.
+    pub fn get<T: Codec + Default>(&self, tag: u32, outer: &Reader<'_>) -> Result<T, DecodeError> {
+        let Some((_, bytes)) = self.0.iter().find(|(each, _)| *each == tag) else {
+            return Ok(T::default());
+        };
+        let mut reader = outer.over(bytes);
+        let value = T::decode(&mut reader)?;
+        reader.finish().map(|()| value)
     }
 }

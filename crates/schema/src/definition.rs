@@ -1,6 +1,6 @@
 //! What a module declares: its tables and its calls.
 
-use crate::{CallId, Codec, Field, RowLayout, TableId, Type};
+use crate::{CallId, Codec, Crossing, Field, Recode, RowLayout, TableId, Type};
 
 #[derive(Clone, Debug, Default, Codec, Eq, PartialEq)]
 pub struct Schema {
@@ -19,6 +19,10 @@ pub struct TableDef {
     pub key: Vec<u16>,
     pub indexes: Vec<IndexDef>,
     pub visibility: Visibility,
+    /// The names of columns and fields, at any depth, that publishes have taken away. A client that
+    /// still has one must not fill it in with its default.
+    #[codec(attribute = 1)]
+    pub gone: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]
@@ -64,6 +68,16 @@ pub struct CallDef {
     pub value: Type,
     pub error: Type,
     pub access: Access,
+    /// As [`TableDef::gone`], for parameters and the fields of results.
+    #[codec(attribute = 1)]
+    pub gone: Vec<String>,
+    /// Its earlier signatures, newest first. A request under one of their ids still runs, and has its
+    /// result in those types.
+    #[codec(attribute = 2)]
+    pub former: Vec<CallDef>,
+    /// Its name in an earlier release.
+    #[codec(attribute = 3)]
+    pub was: Option<String>,
 }
 
 /// Who may make a call. Timers may make any.
@@ -89,6 +103,12 @@ impl Schema {
 
     pub fn call_named(&self, name: &str) -> Option<&CallDef> {
         self.calls.iter().find(|call| call.name == name)
+    }
+
+    /// The call that a client of this or an earlier release means by the name.
+    pub fn call_known_as(&self, name: &str) -> Option<&CallDef> {
+        let renamed = || (self.calls.iter()).find(|call| call.was.as_deref() == Some(name));
+        self.call_named(name).or_else(renamed)
     }
 
     /// The part that a player may know: no private tables, rules, indexes or reserved calls.
@@ -132,6 +152,47 @@ impl TableDef {
 }
 
 impl CallDef {
+    /// One that anyone may make.
+    pub fn new(id: CallId, name: &str, parameters: Vec<Field>, value: Type, error: Type) -> Self {
+        CallDef {
+            id,
+            name: name.into(),
+            parameters,
+            value,
+            error,
+            access: Access::Anyone,
+            gone: Vec::new(),
+            former: Vec::new(),
+            was: None,
+        }
+    }
+
+    /// This signature, and then the former ones.
+    pub fn versions(&self) -> impl Iterator<Item = &CallDef> + Clone {
+        std::iter::once(self).chain(&self.former)
+    }
+
+    /// How a caller with other types sends its arguments, and reads the value and the error.
+    pub fn recodes_for(
+        &self,
+        [arguments, value, error]: &[Type; 3],
+    ) -> Result<[Recode; 3], String> {
+        Ok([
+            Crossing::Sending(&self.gone).recode(arguments, &self.arguments_type())?,
+            Crossing::Reading(&self.gone).recode(&self.value, value)?,
+            Crossing::Reading(&self.gone).recode(&self.error, error)?,
+        ])
+    }
+
+    /// The types of the arguments, the value and the error.
+    pub fn signature(&self) -> [Type; 3] {
+        [
+            self.arguments_type(),
+            self.value.clone(),
+            self.error.clone(),
+        ]
+    }
+
     pub fn arguments_type(&self) -> Type {
         Type::structure("", self.parameters.clone())
     }

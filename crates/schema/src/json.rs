@@ -6,7 +6,7 @@
 //! | float | a number, or `"NaN"`, `"inf"`, `"-inf"` |
 //! | bytes, identity | hexadecimal |
 //! | option | `null` or the value; an option inside an option is wrapped in `[...]` |
-//! | struct | an object; an array in field order is read too |
+//! | struct | an object; an array in field order is read too. Fields with defaults may be left out |
 //! | enum | `"Variant"`, or `{"Variant": payload}` |
 
 use crate::{Composite, Reader, Timestamp, Type, Value};
@@ -84,11 +84,11 @@ impl Value {
                 .map(|(position, item)| part_from_json(position, item, element))
                 .collect::<Result<_, _>>()
                 .map(Value::List),
-            (Type::Struct(inner), Json::Array(items)) if items.len() == inner.fields.len() => {
-                (inner.fields.iter().zip(items))
-                    .map(|(field, item)| part_from_json(&field.name, item, &field.ty))
-                    .collect::<Result<_, _>>()
-                    .map(Value::Struct)
+            (Type::Struct(inner), Json::Array(items))
+                if let Some(rest) = inner.fields.get(items.len()..)
+                    && rest.iter().all(|field| field.stand_in().is_some()) =>
+            {
+                fields_from_json(inner, (0..).map(|at| items.get(at)))
             }
             (Type::Struct(inner), Json::Object(object)) => struct_from_json(inner, object),
             (Type::Enum(inner), Json::String(name)) => variant_from_json(inner, name, &json!({})),
@@ -120,23 +120,34 @@ fn struct_from_json(
     ty: &Composite,
     object: &serde_json::Map<String, Json>,
 ) -> Result<Value, JsonError> {
-    let known = |name: &String| ty.fields.iter().any(|field| field.name == *name);
-    if let Some(name) = object.keys().find(|name| !known(name)) {
-        return Err(JsonError(format!("there is no field {name:?}")));
+    let mut given = vec![None; ty.fields.len()];
+    for (name, json) in object {
+        let found = ty.position_known_as(name);
+        let at = found.ok_or_else(|| JsonError(format!("there is no field {name:?}")))?;
+        if given[at].replace(json).is_some() {
+            return Err(JsonError(format!(
+                "`{}` is given twice",
+                ty.fields[at].name
+            )));
+        }
     }
-    let fields = ty
-        .fields
-        .iter()
-        .map(|field| match (object.get(&field.name), &field.ty) {
-            (Some(json), ty) => part_from_json(&field.name, json, ty),
-            (None, Type::Option(_)) => Ok(Value::NONE),
-            (None, _) => Err(JsonError(format!("`{}` is missing", field.name))),
-        });
+    fields_from_json(ty, given)
+}
+
+fn fields_from_json<'a>(
+    ty: &Composite,
+    given: impl IntoIterator<Item = Option<&'a Json>>,
+) -> Result<Value, JsonError> {
+    let fields = ty.fields.iter().zip(given).map(|(field, json)| match json {
+        Some(json) => part_from_json(&field.name, json, &field.ty),
+        None => Value::stand_in_for(field)
+            .ok_or_else(|| JsonError(format!("`{}` is missing", field.name))),
+    });
     fields.collect::<Result<_, _>>().map(Value::Struct)
 }
 
 fn variant_from_json(ty: &Composite, name: &str, payload: &Json) -> Result<Value, JsonError> {
-    let index = ty.fields.iter().position(|variant| variant.name == name);
+    let index = ty.position_known_as(name);
     let index = index.ok_or_else(|| JsonError(format!("{} has no variant {name:?}", ty.name)))?;
     let payload = part_from_json(name, payload, &ty.fields[index].ty)?;
     Ok(Value::Enum(index as u32, Box::new(payload)))

@@ -59,7 +59,22 @@ pub struct OtherReason {
     pub message: String,
 }
 
+const EXPIRED: &str = "Expired";
+
 impl Refusal {
+    /// For a call whose turn came after the time that its caller had set.
+    pub fn expired() -> Self {
+        Refusal::Other(Box::new(OtherReason {
+            name: EXPIRED.into(),
+            is_temporary: false,
+            message: "the call expired".into(),
+        }))
+    }
+
+    pub fn is_expired(&self) -> bool {
+        matches!(self, Refusal::Other(reason) if reason.name == EXPIRED)
+    }
+
     /// Whether the same call, under a new request ID, may succeed later.
     pub fn is_temporary(&self) -> bool {
         matches!(

@@ -44,6 +44,15 @@ impl<'a> Reader<'a> {
         }
     }
 
+    /// A reader of other bytes, which goes on at this one's depth.
+    pub(crate) fn over<'b>(&self, bytes: &'b [u8]) -> Reader<'b> {
+        Reader {
+            rest: bytes,
+            nesting: self.nesting,
+            room: self.room,
+        }
+    }
+
     /// Runs `read`, and also returns about how much memory its value takes. One byte of input can
     /// become dozens, so lists and boxes may take no more than `room` bytes.
     pub fn within<T>(

@@ -44,6 +44,15 @@ pub struct Field {
     /// A variant's own number, unless it follows the one before: see [`Composite::numbers`].
     #[codec(attribute = 1)]
     pub number: Option<i128>,
+    /// Its encoded value wherever another version of its struct lacks it.
+    #[codec(attribute = 2)]
+    pub default: Option<Vec<u8>>,
+    /// Its name in an earlier version.
+    #[codec(attribute = 3)]
+    pub was: Option<String>,
+    /// A Rust client reads the variants that its enum lacks as this one, which has no payload.
+    #[codec(attribute = 4)]
+    pub is_unknown: bool,
 }
 
 impl Field {
@@ -52,7 +61,25 @@ impl Field {
             name: name.into(),
             ty,
             number: None,
+            default: None,
+            was: None,
+            is_unknown: false,
         }
+    }
+
+    /// Its default, which for an option is `None` unless it has another.
+    pub fn stand_in(&self) -> Option<Vec<u8>> {
+        let none = || matches!(self.ty, Type::Option(_)).then(|| None::<()>.to_bytes());
+        self.default.clone().or_else(none)
+    }
+
+    /// Whether it has or had this name.
+    pub fn answers_to(&self, name: &str) -> bool {
+        self.name == name || self.was.as_deref() == Some(name)
+    }
+
+    pub fn is_among(&self, names: &[String]) -> bool {
+        names.iter().any(|name| self.answers_to(name))
     }
 }
 
@@ -64,6 +91,12 @@ impl Composite {
             *last = variant.number.unwrap_or(last.wrapping_add(1));
             Some(*last)
         })
+    }
+
+    /// That of the field with this name, or else of one that had it.
+    pub fn position_known_as(&self, name: &str) -> Option<usize> {
+        let former = || self.fields.iter().position(|it| it.answers_to(name));
+        (self.fields.iter().position(|it| it.name == name)).or_else(former)
     }
 
     /// Whether any variant's number is not its position.
@@ -118,14 +151,14 @@ impl Type {
         Type::enumeration(name, variants)
     }
 
-    /// Forgets the numbers of variants, at any depth. No value changes its bytes.
-    pub fn clear_numbers(&mut self) {
+    /// Keeps only the names and types of fields, at any depth. No value changes its bytes.
+    pub fn clear_attributes(&mut self) {
         match self {
-            Type::Option(inner) | Type::List(inner) => inner.clear_numbers(),
+            Type::Option(inner) | Type::List(inner) => inner.clear_attributes(),
             Type::Struct(inner) | Type::Enum(inner) => {
                 for field in &mut inner.fields {
-                    field.number = None;
-                    field.ty.clear_numbers();
+                    *field = Field::new(&field.name, field.ty.clone());
+                    field.ty.clear_attributes();
                 }
             }
             _ => {}
@@ -140,6 +173,19 @@ impl Type {
     pub fn is_integer(&self) -> bool {
         use Type::*;
         matches!(self, U8 | U16 | U32 | U64 | I8 | I16 | I32 | I64)
+    }
+
+    pub fn is_number(&self) -> bool {
+        self.is_integer() || matches!(self, Type::F32 | Type::F64)
+    }
+
+    /// The type of a list's elements. Bytes are a list of `u8`.
+    pub fn element(&self) -> Option<&Type> {
+        match self {
+            Type::List(element) => Some(element),
+            Type::Bytes => Some(&Type::U8),
+            _ => None,
+        }
     }
 
     /// The types directly inside this one.

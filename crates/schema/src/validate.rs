@@ -86,7 +86,19 @@ fn check_call(call: &CallDef) -> Checked {
 
 fn check_fields(what: &str, fields: &[Field]) -> Checked {
     check_names(what, fields.iter().map(|field| &field.name))?;
-    (fields.iter()).try_for_each(|field| within(what, &field.name, check_type(&field.ty, 1)))
+    fields.iter().try_for_each(|field| {
+        let checked = check_type(&field.ty, 1).and_then(|()| check_attributes(field));
+        within(what, &field.name, checked)
+    })
+}
+
+fn check_attributes(field: &Field) -> Checked {
+    check_names("former", field.was.iter())?;
+    let has_payload = field.is_unknown && !field.ty.is_empty();
+    require(!has_payload, "the unknown variant can hold no data")?;
+    let default = field.default.as_ref();
+    let checked = default.map_or(Ok(()), |bytes| field.ty.check(bytes));
+    checked.map_err(|error| format!("its default is malformed: {error}"))
 }
 
 fn check_type(ty: &Type, depth: usize) -> Checked {
@@ -99,6 +111,9 @@ fn check_type(ty: &Type, depth: usize) -> Checked {
             }
             check_names("field", inner.fields.iter().map(|field| &field.name))?;
             distinct("the variant number", inner.numbers())?;
+            for field in &inner.fields {
+                within("field", &field.name, check_attributes(field))?;
+            }
         }
         _ => {}
     }

@@ -80,6 +80,11 @@ impl Value {
         }
     }
 
+    /// See [`Field::stand_in`].
+    pub fn stand_in_for(field: &Field) -> Option<Value> {
+        Value::read(&field.ty, &mut Reader::new(&field.stand_in()?)).ok()
+    }
+
     /// Encodes this value as `ty`. An integer fits any integer type that has room for it, a float
     /// is rounded for `f32` if it is in range, and a plain value fits an option. On an error,
     /// discard `out`.

@@ -268,13 +268,15 @@ fn a_float_passes_through_json_text_unchanged_or_is_refused() {
 #[test]
 fn bytes_and_a_list_of_one_byte_values_encode_alike() {
     let list = Type::List(Box::new(Type::U8));
-    assert!(list.encodes_like(&Type::Bytes) && Type::Bytes.encodes_like(&list));
-    assert!(list.agrees_with(&Type::Bytes) && Type::Bytes.agrees_with(&list));
-    assert_eq!(
-        list.convert_bytes(&Type::Bytes, &[2, 200, 7]),
-        Ok(vec![2, 200, 7])
-    );
-    assert!(!Vec::<u16>::ty().encodes_like(&Type::Bytes));
+    let recode = |from, to| {
+        worldkeep_schema::Crossing::Reading(&[])
+            .recode(from, to)
+            .unwrap()
+    };
+    assert!(recode(&list, &Type::Bytes).is_copy() && recode(&Type::Bytes, &list).is_copy());
+    let converted = recode(&list, &Type::Bytes).convert(&[2, 200, 7]);
+    assert_eq!(converted, Ok(vec![2, 200, 7]));
+    assert!(!recode(&Type::Bytes, &Vec::<u16>::ty()).is_copy());
 }
 
 #[test]
@@ -288,6 +290,7 @@ fn a_bad_schema_is_refused_by_name() {
             key: vec![1, 3],
             indexes: Vec::new(),
             visibility: Visibility::Public,
+            gone: Vec::new(),
         };
         spoil(&mut table);
         let schema = Schema {

@@ -10,8 +10,8 @@ mod player;
 mod stage;
 mod world;
 
-pub use player::{CallError, TestPlayer};
+pub use player::{CallError, SentCall, TestPlayer};
 pub use world::{Options, TestWorld};
-pub use worldkeep_client::{Query, QueryError, QueryId};
+pub use worldkeep_client::{Predicted, Query, QueryError, QueryId};
 pub use worldkeep_logic::{Level, LogLine};
 pub use worldkeep_schema::Refusal;

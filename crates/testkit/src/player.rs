@@ -2,8 +2,10 @@
 
 use crate::node::identity_of;
 use crate::stage::Seat;
-use crate::{Query, QueryError, QueryId, Refusal, TestWorld};
+use crate::{Predicted, Query, QueryError, QueryId, Refusal, TestWorld};
 use std::cell::RefMut;
+use std::marker::PhantomData;
+use std::time::Duration;
 use worldkeep_client::{self as client, Client, DynamicRow, Finished, QueryRows, Status, Ticket};
 use worldkeep_schema::{Call, Identity, Row};
 
@@ -39,18 +41,42 @@ impl<'w> TestPlayer<'w> {
 
     #[track_caller]
     pub fn call<C: Call + 'static>(&self, call: C) -> Result<C::Value, CallError<C::Error>> {
-        Err(
-            match self.request(|client| client.call(&call)).result::<C>() {
-                Ok(value) => return Ok(value),
-                Err(client::CallError::Rejected(error)) => CallError::Rejected(error),
-                Err(client::CallError::Failed(text)) => CallError::Failed(text),
-                Err(client::CallError::Refused(refusal)) => CallError::Refused(refusal),
-                Err(_) => panic!(
-                    "the result of `{}` is not of the type that this version has",
-                    C::NAME
-                ),
-            },
-        )
+        result_of::<C>(&self.request(|client| client.call(&call)))
+    }
+
+    /// Makes a call that stays on its way until [`SentCall::arrive`], as in a stall of the network.
+    /// Whatever else this player asks brings it in too, since it keeps its place.
+    #[track_caller]
+    pub fn send<C: Call + 'static>(&self, call: C) -> SentCall<'w, C> {
+        self.hold(|client| client.call(&call))
+    }
+
+    /// As [`TestPlayer::send`], for a call that expires once the world's clock has moved on by `patience`.
+    #[track_caller]
+    pub fn send_within<C: Call + 'static>(&self, call: C, patience: Duration) -> SentCall<'w, C> {
+        let expires = self.world.now() + patience;
+        self.hold(|client| client.call_until(&call, expires))
+    }
+
+    /// As [`TestPlayer::rows`], with the predictions of the calls that are on their way.
+    pub fn predicted<R: Row>(&self) -> Vec<R> {
+        let mut rows = self.seat().client.predicted().rows();
+        rows.sort_by_key(R::key);
+        rows
+    }
+
+    #[track_caller]
+    fn hold<C>(
+        &self,
+        make: impl FnOnce(&mut Client) -> Result<Ticket, client::Error>,
+    ) -> SentCall<'w, C> {
+        let ticket = self.ask(make);
+        self.seat().is_stalled = true;
+        SentCall {
+            player: *self,
+            ticket,
+            call: PhantomData,
+        }
     }
 
     /// Adds a query's rows to the cache, and keeps them up to date. Panics if it is refused.
@@ -139,22 +165,31 @@ impl<'w> TestPlayer<'w> {
         &self,
         make: impl FnOnce(&mut Client) -> Result<Ticket, client::Error>,
     ) -> Finished {
-        self.exchange(make);
-        self.seat()
-            .inbox
-            .finished
-            .take()
-            .expect("a request has an outcome")
+        let ticket = self.ask(make);
+        self.outcome_of(ticket)
+    }
+
+    #[track_caller]
+    fn outcome_of(&self, ticket: Ticket) -> Finished {
+        self.settle();
+        let finished = self.seat().inbox.finished.remove(&ticket);
+        finished.expect("a connected player's request has an outcome")
     }
 
     #[track_caller]
     fn exchange<T>(&self, ask: impl FnOnce(&mut Client) -> Result<T, client::Error>) -> T {
+        let asked = self.ask(ask);
+        self.settle();
+        asked
+    }
+
+    #[track_caller]
+    fn ask<T>(&self, ask: impl FnOnce(&mut Client) -> Result<T, client::Error>) -> T {
         assert!(
             self.seat().client.status() == Status::Live,
             "this player is not connected"
         );
         let asked = ask(&mut self.seat().client);
-        self.settle();
         match asked {
             Ok(value) => value,
             Err(error) => panic!("{error}"),
@@ -162,6 +197,7 @@ impl<'w> TestPlayer<'w> {
     }
 
     fn settle(&self) {
+        self.seat().is_stalled = false;
         self.world.stage.borrow_mut().settle();
     }
 
@@ -170,6 +206,41 @@ impl<'w> TestPlayer<'w> {
             &mut stage.seats[self.seat]
         })
     }
+}
+
+/// A call that has not reached the world yet.
+#[must_use]
+pub struct SentCall<'w, C> {
+    player: TestPlayer<'w>,
+    ticket: Ticket,
+    call: PhantomData<C>,
+}
+
+impl<C: Call> SentCall<'_, C> {
+    /// Says what the call is expected to do, for [`TestPlayer::predicted`].
+    pub fn predict(self, prediction: impl Fn(&mut Predicted<'_>) + Send + 'static) -> Self {
+        self.player.seat().client.predict(self.ticket, prediction);
+        self
+    }
+
+    #[track_caller]
+    pub fn arrive(self) -> Result<C::Value, CallError<C::Error>> {
+        result_of::<C>(&self.player.outcome_of(self.ticket))
+    }
+}
+
+#[track_caller]
+fn result_of<C: Call>(finished: &Finished) -> Result<C::Value, CallError<C::Error>> {
+    Err(match finished.result::<C>() {
+        Ok(value) => return Ok(value),
+        Err(client::CallError::Rejected(error)) => CallError::Rejected(error),
+        Err(client::CallError::Failed(text)) => CallError::Failed(text),
+        Err(client::CallError::Refused(refusal)) => CallError::Refused(refusal),
+        Err(_) => panic!(
+            "the result of `{}` is not of the type that this version has",
+            C::NAME
+        ),
+    })
 }
 
 /// Matches columns by name, as a client that was built on these types would.

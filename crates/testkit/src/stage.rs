@@ -4,7 +4,7 @@ use crate::Options;
 use crate::node::{ADMIN_TOKEN, Node};
 use std::collections::BTreeMap;
 use worldkeep_client::{
-    Client, Config, DynamicRow, Effect, Event, Finished, QueryError, QueryRows, Status,
+    Client, Config, DynamicRow, Effect, Event, Finished, QueryError, QueryRows, Status, Ticket,
 };
 use worldkeep_schema::{Clock, Moment};
 use worldkeep_sessions::{ConnectionId, Sent, Sockets};
@@ -22,13 +22,15 @@ pub(crate) struct Seat {
     pub inbox: Inbox,
     /// While set, the client is given no turns, so it cannot reconnect.
     pub is_cut_off: bool,
+    /// While set, it hears the world but sends nothing.
+    pub is_stalled: bool,
     connection: Option<ConnectionId>,
 }
 
 /// What a client was told, until the test takes it.
 #[derive(Default)]
 pub(crate) struct Inbox {
-    pub finished: Option<Finished>,
+    pub finished: BTreeMap<Ticket, Finished>,
     pub refused_query: Option<QueryError>,
     pub rows: Option<Result<QueryRows, QueryError>>,
     pub events: Vec<DynamicRow>,
@@ -68,6 +70,7 @@ impl Stage {
             client: Client::new(config),
             inbox: Inbox::default(),
             is_cut_off: false,
+            is_stalled: false,
             connection: None,
         });
         self.settle();
@@ -86,7 +89,11 @@ impl Stage {
 
     fn turn(&mut self) -> bool {
         let mut busy = false;
-        for seat in self.seats.iter_mut().filter(|seat| !seat.is_cut_off) {
+        for seat in self
+            .seats
+            .iter_mut()
+            .filter(|it| !it.is_cut_off && !it.is_stalled)
+        {
             busy |= seat.send(&mut self.node);
         }
         let mut wires = Wires::default();
@@ -114,7 +121,7 @@ impl Stage {
 
 impl Seat {
     fn is_at_rest(&self) -> bool {
-        let is_away = self.is_cut_off || self.client.status() == Status::Stopped;
+        let is_away = self.is_cut_off || self.is_stalled || self.client.status() == Status::Stopped;
         let pending = self.client.pending_query_changes() + self.client.pending_calls();
         is_away || (self.client.status() == Status::Live && pending == 0)
     }
@@ -168,7 +175,9 @@ impl Inbox {
             Event::Update(update) => self
                 .events
                 .extend_from_slice(update.changes.dynamic_events()),
-            Event::Finished(finished) => self.finished = Some(finished.clone()),
+            Event::Finished(finished) => {
+                _ = self.finished.insert(finished.ticket, finished.clone())
+            }
             Event::QueryRefused { error, .. } => self.refused_query = Some(error.clone()),
             Event::Rows { rows, .. } => self.rows = Some(rows.clone()),
             Event::Disconnected {

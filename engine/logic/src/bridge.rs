@@ -1,11 +1,14 @@
 //! Serves a module's requests from a transaction. Every part of a request is checked.
 
 use crate::chained_step::{ShortenedStep, with_whole_place};
+use crate::former_calls::FormerCall;
 use crate::limits::Limits;
 use crate::log::{Log, line_text};
 use crate::walk::Walk;
 use crate::{Level, TimerId};
+use std::collections::BTreeMap;
 use std::ops::Bound;
+use std::sync::Arc;
 use worldkeep_module::abi::{Conflict, Edge, Op, Range, Schedule, StepEnd, Subject};
 use worldkeep_schema::short::append;
 use worldkeep_schema::{
@@ -58,6 +61,7 @@ pub(crate) struct Binding {
     calls: Vec<CallId>,
     /// Sorted.
     call_positions: Vec<(CallId, u32)>,
+    pub former_calls: BTreeMap<CallId, Arc<FormerCall>>,
 }
 
 impl Binding {
@@ -78,6 +82,7 @@ impl Binding {
             tables: world.tables.iter().map(|table| table.id).collect(),
             calls,
             call_positions,
+            former_calls: FormerCall::all_in(world),
         }
     }
 

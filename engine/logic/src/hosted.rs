@@ -139,6 +139,9 @@ impl<R: Runtime> Logic for Hosted<R> {
             Entry::Hook(hook) => abi::Entry::Hook(hook),
             Entry::Call(id) => match self.binding.call_position(id) {
                 Some(position) => abi::Entry::Call(position),
+                None if let Some(former) = self.binding.former_calls.get(&id).cloned() => {
+                    return former.invoke(self, context, arguments, transaction, reply);
+                }
                 None => return Err(Failure::Failed(format!("the module has no call {id}"))),
             },
         };

@@ -375,7 +375,10 @@ impl Table {
     pub fn shape(&self, columns: ColumnMask) -> TableShape {
         let chosen: Vec<usize> = self.positions(columns).collect();
         let in_key = |n: &u16| (self.definition.key).contains(&(chosen[usize::from(*n)] as u16));
+        let all = self.definition.columns.iter().enumerate();
+        let left_out = (all.filter(|&(n, _)| !columns.contains(n))).map(|(_, it)| &it.name);
         TableShape {
+            gone: left_out.chain(&self.definition.gone).cloned().collect(),
             table: self.id(),
             name: self.name().to_owned(),
             kind: self.definition.kind,

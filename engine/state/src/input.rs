@@ -148,10 +148,12 @@ pub struct CallInput<'a> {
     pub weight: u8,
     pub call: CallId,
     pub arguments: &'a [u8],
+    pub expires: Option<Timestamp>,
 }
 
 const REQUEST_VARIANT: u8 = 0;
 const CALL_VARIANT: u8 = 0;
+const EXPIRING_CALL_VARIANT: u8 = 7;
 
 impl<'a> CallInput<'a> {
     /// `None` if the input is of another kind. The reader is then left somewhere inside it.
@@ -162,10 +164,12 @@ impl<'a> CallInput<'a> {
         }
         let (stream, epoch, sequence, acknowledged) = Codec::decode(reader)?;
         let (mark, weight) = (reader.varint()?, reader.byte()?);
-        if reader.byte()? != CALL_VARIANT {
+        let variant = reader.byte()?;
+        if !matches!(variant, CALL_VARIANT | EXPIRING_CALL_VARIANT) {
             return Ok(None);
         }
         let (call, arguments) = (CallId::decode(reader)?, reader.bytes()?);
+        let expires = (variant == EXPIRING_CALL_VARIANT).then(|| Timestamp::decode(reader));
         Ok(Some(CallInput {
             stream,
             epoch,
@@ -175,6 +179,7 @@ impl<'a> CallInput<'a> {
             weight,
             call,
             arguments,
+            expires: expires.transpose()?,
         }))
     }
 
@@ -188,7 +193,9 @@ impl<'a> CallInput<'a> {
             self.acknowledged,
         )
             .encode(out);
-        (self.mark, self.weight, CALL_VARIANT, self.call).encode(out);
+        let variant = self.expires.map_or(CALL_VARIANT, |_| EXPIRING_CALL_VARIANT);
+        (self.mark, self.weight, variant, self.call).encode(out);
         write_bytes(out, self.arguments);
+        self.expires.inspect(|time| time.encode(out));
     }
 }

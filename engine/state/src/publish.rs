@@ -90,18 +90,25 @@ impl Staged {
 pub(crate) struct Catalog {
     pub(crate) schema: Arc<Schema>,
     pub(crate) checksum: u64,
-    calls: HashMap<CallId, usize>,
-    /// By the call's position: its parameters as one row, which is quicker to check.
+    /// For each id: its call's position, which of that call's versions it is, and its place in `arguments`.
+    calls: HashMap<CallId, [usize; 3]>,
+    /// Parameters as one row, which is quicker to check. The former versions' come last.
     arguments: Vec<RowLayout>,
 }
 
 impl Catalog {
     pub(crate) fn new(schema: Schema) -> Self {
+        let current = (schema.calls.iter().enumerate()).map(|(at, call)| (call, at, 0));
+        let former = (current.clone()).flat_map(|(call, at, _)| {
+            (call.former.iter().zip(1..)).map(move |(it, version)| (it, at, version))
+        });
+        let all = current.chain(former);
         Catalog {
             checksum: xxh3_64(&schema.to_bytes()),
-            calls: schema.calls.iter().map(|call| call.id).zip(0..).collect(),
-            arguments: (schema.calls.iter())
-                .map(|call| RowLayout::new(&flattened(&call.parameters), &[]))
+            calls: (all.clone().enumerate())
+                .map(|(place, (call, at, version))| (call.id, [at, version, place]))
+                .collect(),
+            arguments: (all.map(|(call, ..)| RowLayout::new(&flattened(&call.parameters), &[])))
                 .collect(),
             schema: Arc::new(schema),
         }
@@ -110,11 +117,14 @@ impl Catalog {
     #[inline]
     pub(crate) fn call(&self, id: CallId) -> Option<(&CallDef, &RowLayout)> {
         // Ids are positions until a publish retires a call.
-        let position = match self.schema.calls.get(id.0 as usize) {
-            Some(call) if call.id == id => id.0 as usize,
-            _ => *self.calls.get(&id)?,
+        let (call, place) = match self.schema.calls.get(id.0 as usize) {
+            Some(call) if call.id == id => (call, id.0 as usize),
+            _ => {
+                let [at, version, place] = *self.calls.get(&id)?;
+                (self.schema.calls[at].versions().nth(version)?, place)
+            }
         };
-        Some((&self.schema.calls[position], &self.arguments[position]))
+        Some((call, &self.arguments[place]))
     }
 }
 

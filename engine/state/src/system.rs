@@ -58,6 +58,7 @@ fn table(id: TableId, name: &str, columns: Vec<Field>, key: Vec<u16>) -> TableDe
         key,
         indexes: Vec::new(),
         visibility: Visibility::Private,
+        gone: Vec::new(),
     }
 }
 

@@ -35,6 +35,7 @@ fn table_with(index: Option<(IndexKind, bool)>) -> Table {
         key: vec![0],
         indexes: Vec::from_iter(indexes),
         visibility: Visibility::Public,
+        gone: Vec::new(),
     })
 }
 

@@ -45,6 +45,7 @@ fn def(id: u16) -> TableDef {
             index("ranking", &[2, 3], IndexKind::Ordered, false),
         ],
         visibility: Visibility::Public,
+        gone: Vec::new(),
     }
 }
 

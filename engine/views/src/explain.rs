@@ -128,6 +128,7 @@ pub(crate) fn answer(
                 .chain(texts)
                 .collect(),
             key: vec![0],
+            gone: Vec::new(),
         },
         count: lines.len() as u64,
         rows,

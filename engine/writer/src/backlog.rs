@@ -208,7 +208,7 @@ impl Writer {
             // This is how a publish is cancelled.
             Input::Detach { stream, .. } => self.is_publisher(stream),
             Input::Request {
-                action: Action::Call { .. },
+                action: Action::Call { .. } | Action::ExpiringCall { .. },
                 ..
             } => false,
             _ => (Ticket::of(input).and_then(|ticket| self.sender_in_turn(ticket)))

@@ -131,7 +131,9 @@ impl Writer {
             return self.keep_if_early(ticket, encoded, turn);
         };
         match action {
-            Action::Call { .. } => unreachable!("calls are parsed apart"),
+            Action::Call { .. } | Action::ExpiringCall { .. } => {
+                unreachable!("calls are parsed apart")
+            }
             Action::Refuse(refusal) => self.refuse(ticket, None, refusal),
             Action::Purge => self.purge(ticket, sender),
             Action::Edit(edit) => self.edit(ticket, sender, &edit),
@@ -170,6 +172,9 @@ impl Writer {
             Some(Access::Admin | Access::Timer) => return Err(Refusal::Forbidden),
         }
         self.world().check_call(call.call, call.arguments)?;
+        if call.expires.is_some_and(|time| time < self.ledger.time) {
+            return Err(Refusal::expired());
+        }
         if self.disk_full {
             return Err(Refusal::DiskFull);
         }

@@ -220,24 +220,48 @@ namespace Worldkeep
 
         /// <summary>
         /// Calls run in the order that they are made, each at most once. `label` comes back with the outcome, even after a
-        /// save.
+        /// save. The world refuses a call that it cannot run within `expires`. `predict` says what the call is expected to do,
+        /// for <see cref="Predicted"/> to show until its outcome comes.
         /// </summary>
         public PendingCall<TValue, TError> Call<TArguments, TValue, TError>(
-            CallDef<TArguments, TValue, TError> call, TArguments arguments, ulong label = 0)
+            CallDef<TArguments, TValue, TError> call, TArguments arguments, ulong label = 0, TimeSpan? expires = null,
+            Action<Predicted> predict = null)
         {
+            if (expires < TimeSpan.Zero) throw new ArgumentException("a call cannot expire before it is made");
             byte[] encoded = call.Arguments.Encode(arguments);
             Wire.CheckSize("the arguments", encoded.Length, Wire.ArgumentBytesMax);
-            return Submit(call, encoded, label);
+            var request = new Request { Body = encoded, Label = label, Prediction = predict };
+            if (expires is TimeSpan patience)
+            {
+                request.ExpiresHere = Clock.Now + patience.TotalMilliseconds;
+                request.FixExpiry(ServerTime);
+            }
+            return Submit(call, request);
         }
 
         public PendingCall<TValue, TError> Call<TValue, TError>(CallDef<Unit, TValue, TError> call) => Call(call, default);
+
+        /// <summary>
+        /// The cache as it will be if the pending calls do what is predicted. This runs their predictions, in order, so ask once
+        /// a frame.
+        /// </summary>
+        public Predicted Predicted()
+        {
+            var rows = new Predicted(Cache);
+            session.Requests.Predict(rows);
+            return rows;
+        }
+
+        /// <summary>`delay` should be a little over the time between two updates of a row, plus their way here.</summary>
+        public Interpolator<TRow, TKey> Interpolate<TRow, TKey>(TableDef<TRow, TKey> table, TimeSpan delay) where TRow : struct =>
+            new Interpolator<TRow, TKey>(this, table, delay);
 
         /// <summary>
         /// For programs without bindings, once the client has been live. <see cref="Dynamic"/> describes the values.
         /// </summary>
         public CallDef<object, object, object> CallNamed(string name)
         {
-            var call = session.Requests.Catalog?.Named(name)
+            var call = session.Requests.Catalog?.Called(name)
                 ?? throw new ArgumentException($"the client knows of no call `{name}` that this identity may make");
             return new CallDef<object, object, object>(name, Dynamic.CodecOf(call.Arguments), Dynamic.CodecOf(call.Value),
                 Dynamic.CodecOf(call.Error));
@@ -260,7 +284,7 @@ namespace Worldkeep
             Wire.CheckSize("the module", module.Length, Wire.ModuleBytesMax);
             var body = new Writer().Bytes(module).Bool(dryRun);
             body.List(consent?.ToArray() ?? Array.Empty<string>(), name => body.String(name)).Bool(false);
-            return Submit(Request.Publish, body.ToArray(), 0);
+            return Submit(Request.Publish, new Request { Body = body.ToArray() });
         }
 
         /// <summary>
@@ -339,12 +363,12 @@ namespace Worldkeep
         }
 
         private PendingCall<TValue, TError> Submit<TArguments, TValue, TError>(
-            CallDef<TArguments, TValue, TError> call, byte[] body, ulong label)
+            CallDef<TArguments, TValue, TError> call, Request request)
         {
             CheckRunning();
             if (PendingCalls >= pendingCallsMax)
                 throw new InvalidOperationException($"{PendingCalls} calls are waiting for their outcomes already");
-            var request = new Request { Signature = call.Signature, Body = body, Label = label };
+            request.Signature = call.Signature;
             var pending = new PendingCall<TValue, TError>(session.Callbacks, request);
             request.Settle = (outcome, error) => pending.Settle(outcome?.As(call), error);
             request.ChangesBefore = session.Subscriptions.Asked;

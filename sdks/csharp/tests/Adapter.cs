@@ -140,6 +140,7 @@ namespace Worldkeep.Tests
             Add(Tables.Receipt);
             Add(Tables.Note);
             Add(Tables.Sample);
+            Add(Tables.Pet);
         }
 
         private void AddGeneratedCalls()
@@ -148,6 +149,7 @@ namespace Worldkeep.Tests
             {
                 View(Calls.Open), View(Calls.Remove), View(Calls.Relocate), View(Calls.Transfer), View(Calls.Crash),
                 View(Calls.WriteNote), View(Calls.Keep), View(Calls.Reset), View(Calls.ThrowOut), View(Calls.Appraise),
+                View(Calls.Train),
             }) calls.Add(name, view);
         }
 
@@ -219,7 +221,8 @@ namespace Worldkeep.Tests
         {
             Make = command =>
             {
-                var call = client.Call(def, Json.To(def.Arguments, command["arguments"]), Convert.ToUInt64(command.Get("label")));
+                var call = client.Call(def, Json.To(def.Arguments, command["arguments"]), Convert.ToUInt64(command.Get("label")),
+                    command.Get("expires_ms") is decimal millis ? TimeSpan.FromMilliseconds((double)millis) : null);
                 if (command.Get("cancel") is true) call.Cancel();
             },
             LookUp = request => Answer("found", client.Lookup(request, def), found => Show(found, def)),
@@ -233,7 +236,7 @@ namespace Worldkeep.Tests
             {
                 ["outcome"] = outcome.Kind == OutcomeKind.IdTaken ? "id_taken" : outcome.Kind.ToString().ToLowerInvariant(),
                 ["offset"] = outcome.Offset,
-                ["refusal"] = outcome.Refusal,
+                ["refusal"] = outcome.IsExpired ? "Expired" : (object)outcome.Refusal,
                 ["value"] = outcome.Kind == OutcomeKind.Committed ? Json.From(def.Value, outcome.Value) : null,
                 ["error"] = outcome.Kind == OutcomeKind.Rejected ? Json.From(def.Error, outcome.Error) : null,
             };

@@ -29,6 +29,7 @@ namespace Worldkeep.Tests
             Run("u32_key", Codec.U32, at => (uint)at);
             Run("identity_key", Codec.Identity, at => new Identity(new Reader(Guid.NewGuid().ToByteArray())));
             Run("string_key", Codec.String, at => $"player {at}");
+            Run("other_bindings", Codec.U32, at => (uint)at, hasOtherTypes: true);
             MeasureSnapshots();
         }
 
@@ -52,22 +53,24 @@ namespace Worldkeep.Tests
             Report("snapshot/longest_poll", longest, "ms");
         }
 
-        private static void Run<TKey>(string name, Codec<TKey> keyCodec, Func<int, TKey> keyOf)
+        private static void Run<TKey>(string name, Codec<TKey> keyCodec, Func<int, TKey> keyOf, bool hasOtherTypes = false)
         {
-            var def = new TableDef<Mover<TKey>, TKey>(
+            TableDef<Mover<TKey>, TKey> Define(Codec<float> place) => new TableDef<Mover<TKey>, TKey>(
                 "mover",
                 keyCodec,
                 new[] { "id" },
                 keyCodec.Field("id", (ref Mover<TKey> it) => ref it.Id),
-                Codec.F32.Field("x", (ref Mover<TKey> it) => ref it.X),
-                Codec.F32.Field("y", (ref Mover<TKey> it) => ref it.Y),
+                place.Field("x", (ref Mover<TKey> it) => ref it.X),
+                place.Field("y", (ref Mover<TKey> it) => ref it.Y),
                 Codec.U32.Field("health", (ref Mover<TKey> it) => ref it.Health),
                 Codec.String.Field("name", (ref Mover<TKey> it) => ref it.Name));
+            var worlds = Define(Codec.F32);
+            var def = hasOtherTypes ? Define(Codec.F64.Wrap(it => (float)it, it => it)) : worlds;
             var node = new FakeNode(new ClientOptions { Tables = new[] { def } });
             var rows = Enumerable.Range(0, Rows).Select(at => new Mover<TKey> { Id = keyOf(at), Health = 100,
                 Name = "a mover" }).ToArray();
             node.Welcome();
-            node.Block(1, def.Name, def.Row.Type, FakeNode.Inserts(def.Row, rows));
+            node.Block(1, def.Name, worlds.Row.Type, FakeNode.Inserts(worlds.Row, rows));
             node.Poll();
 
             var random = new Random(1);

@@ -237,7 +237,7 @@ namespace Worldkeep.Tests
         {
             var number = Codec.U32.Type;
             var pair = AccountWith(("0", number), ("1", number));
-            Check.Equal(false, AccountWith(("0", number), ("1", number), ("2", number)).TrimmedTo(pair).AgreesWith(pair));
+            Check.Equal(null, Crossing.Reading().TryRecode(AccountWith(("0", number), ("1", number), ("2", number)), pair));
         }
 
         public static void AMissingColumnStopsTheClientAndIsNamed()

@@ -283,9 +283,9 @@ namespace Worldkeep.Tests
                 Transfer(node, 0);
                 node.Client.Save();
                 node.Poll();
-                var request = node.Link.Sent.ConvertAll(sent => new Reader(sent))
-                    .Find(sent => sent.Int() > 0 && (ClientMessage)sent.Int() == ClientMessage.Request);
-                Check.Equal((sequence, sequence - Math.Min(sequence, 65)), (request.Varint(), request.Varint()));
+                var acknowledged = new List<ulong>();
+                Check.Equal($"{sequence}", node.TakeRequests(acknowledged).Split(':')[0]);
+                Check.Equal(sequence - Math.Min(sequence, 65), acknowledged.Single());
                 node.Give(node.Outcome(sequence, OutcomeKind.Failed).Bytes(new byte[4096]).End());
                 node.Client.Acknowledge();
             }

@@ -153,6 +153,6 @@ namespace Worldkeep.Tests
         }
 
         private static Writer Fields(Writer writer, WireType row) =>
-            writer.List(row.Fields, field => field.Type.Write(writer.String(field.Name)));
+            writer.List(row.Members, member => member.Write(writer));
     }
 }

@@ -78,6 +78,7 @@ namespace Worldkeep.Tests
                 all.Add(field.Name, FromDynamic(row[field.Name]));
                 return all;
             }),
+            KeyValuePair<string, object> { Value: null } => "Unknown",
             KeyValuePair<string, object> { Value: DynamicRow { Type: { Fields: { Count: 0 } } } } variant => variant.Key,
             KeyValuePair<string, object> variant => new JsonObject { [variant.Key] = FromDynamic(variant.Value) },
             _ => value,

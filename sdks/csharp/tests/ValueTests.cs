@@ -50,13 +50,13 @@ namespace Worldkeep.Tests
         {
             foreach (sbyte value in new sbyte[] { -128, -1, 0, 1, 127 })
             {
-                byte[] wide = Codec.I8.Type.Convert(Codec.I32.Type, Codec.I8.Encode(value));
+                byte[] wide = Crossing.Reading().Recode(Codec.I8.Type, Codec.I32.Type).Convert(Codec.I8.Encode(value));
                 Check.Equal(value, Codec.I32.Decode(wide));
-                Check.Equal(value, Codec.I8.Decode(Codec.I32.Type.Convert(Codec.I8.Type, wide)));
+                Check.Equal(value, Codec.I8.Decode(Crossing.Reading().Recode(Codec.I32.Type, Codec.I8.Type).Convert(wide)));
             }
-            Check.Throws<DecodeException>(() => Codec.I32.Type.Convert(Codec.I8.Type, Codec.I32.Encode(128)));
-            Check.Equal("01c801", Hex.Format(Codec.Bytes.Type.Convert(Codec.List(Codec.U16).Type, Hex.Parse("01c8"))));
-            Check.Equal(false, Codec.U8.Type.AgreesWith(Codec.I16.Type) || Codec.U8.Type.EncodesLike(Codec.U16.Type));
+            Check.Throws<DecodeException>(() => Crossing.Reading().Recode(Codec.I32.Type, Codec.I8.Type).Convert(Codec.I32.Encode(128)));
+            Check.Equal("01c801", Hex.Format(Crossing.Reading().Recode(Codec.Bytes.Type, Codec.List(Codec.U16).Type).Convert(Hex.Parse("01c8"))));
+            Check.Equal(false, Crossing.Reading().Recode(Codec.U8.Type, Codec.U16.Type).IsCopy);
         }
 
         public static void ParametersGoByName()

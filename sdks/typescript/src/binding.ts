@@ -1,29 +1,44 @@
 /**
  * Turns the bytes of one table's shape into rows.
  *
- * With a `TableDef`, columns are matched by name and read as the definition's types, and others
- * are left out, so a client keeps playing after the schema has grown. Each of the definition's
- * columns must be there, even an option: one that was renamed or not selected is not `null`.
- * Without a definition, rows have all the shape's columns.
+ * With a `TableDef`, columns are matched by name and read as the definition's types, so a client keeps
+ * playing with other releases of the game. Without one, rows have all the shape's columns.
  */
 
 import { DecodeError, latin1, Reader, type Span, Writer } from "./binary.js";
-import { type Codec, encode, record, template, tuple } from "./codec.js";
+import { type Codec, decode, encode, record, template } from "./codec.js";
 import type { TableDef } from "./definitions.js";
 import { broken, incompatible } from "./errors.js";
+import { Key } from "./key.js";
 import type { Shape } from "./protocol.js";
 import { spliceToPatch } from "./splice.js";
 import { codecFor, type Field } from "./types.js";
-import { codecAcross, trimmed, typesAgree } from "./widening.js";
+import {
+  Crossing,
+  convert,
+  counterpart,
+  ifMatching,
+  isAmong,
+  isSameType,
+  Mismatch,
+  type Recode,
+  readerAcross,
+  standIn,
+} from "./versions.js";
 
 export type Row = Record<string, unknown>;
 
 interface Column {
+  /** The program's name for it. */
   readonly name: string;
-  readonly codec: Codec<unknown>;
+  readonly codec: Pick<Codec<unknown>, "read">;
   /** False if the program's rows do not have it. */
   readonly kept: boolean;
-  /** If the program's type lacks fields: each row's value as the world encodes it, which a splice edits. */
+  /** Whether its type is not quite the definition's. */
+  readonly differs: boolean;
+  /** A value as the world encodes it, which a splice edits. */
+  readonly encode: (value: unknown) => Uint8Array;
+  /** If the program's value cannot give those bytes back: each row's. */
   readonly originals: WeakMap<Row, Uint8Array> | null;
 }
 
@@ -43,56 +58,74 @@ export class Binding {
   private readonly trimmedColumns: readonly Column[];
   private readonly empty: Row;
   private readonly copy: (row: Row) => Row;
-  private readonly keyColumns: readonly Column[];
-  private readonly keyCodec: Codec<unknown>;
+  private readonly keyCodecs: readonly Codec<unknown>[];
+  /** The program's. */
+  key: Key;
+  /** Set if that is not the world's. */
+  private keyRecodes: { readonly toProgram: Recode; readonly toWorld: Recode } | null = null;
+  /** Whether there can be rows that the program's key cannot tell apart. */
+  leavesRowsOut = false;
   /** Where each column of the last row read starts, and where that row ends. */
   private readonly bounds: Int32Array;
   private readonly rowType: string;
   private readonly rowCodec: Codec<Row>;
   private readonly mask: Uint8Array;
-  /** Whether some column's type is not quite the definition's. */
-  private readonly approximate: boolean;
 
   constructor(
     readonly shape: Shape,
     definition: TableDef | undefined,
   ) {
     const fields = definition?.columns ?? shape.columns;
-    for (const field of fields) checkColumn(shape, field);
-    const types = new Map(fields);
-    this.columns = shape.columns.map(([name, type]) => {
-      const own = types.get(name) ?? type;
-      const originals = typesAgree(type, own) ? null : new WeakMap();
-      return { name, codec: codecAcross(type, own), kept: types.has(name), originals };
-    });
-    this.trimmedColumns = this.columns.filter((column) => column.originals);
-    this.approximate = shape.columns.some(
-      ([name, type]) => JSON.stringify(types.get(name) ?? type) !== JSON.stringify(type),
-    );
+    const places = fields.map((field) => counterpart(field, fields, shape.columns));
     this.copy = copier(definition?.assign);
-    this.empty = this.copy(template([...types.keys()]));
+    this.empty = this.copy(template(fields.map(([name]) => name)));
+    for (const field of fields.filter((_, at) => places[at] === -1)) {
+      this.empty[field[0]] = valueWithoutColumn(shape, field);
+    }
+    this.columns = shape.columns.map((it, at) => bindColumn(shape, it, fields[places.indexOf(at)]));
+    this.trimmedColumns = this.columns.filter((column) => column.originals);
     this.rowType = JSON.stringify(fields);
     this.rowCodec = record(fields.map(([name, type]) => [name, codecFor(type)]));
     this.mask = new Uint8Array(Math.ceil(shape.columns.length / 8));
 
-    const key = shape.key.flatMap((at) => this.columns[at] ?? []);
-    if (key.length < shape.key.length) throw broken(`\`${shape.name}\` has a bad shape`);
-    this.keyColumns = key;
-    const only = key.length === 1 ? key[0] : undefined;
-    this.keyCodec = only?.codec ?? tuple(...key.map((column) => column.codec));
+    this.key = new Key(shape.key.flatMap((at) => shape.columns.slice(at, at + 1)));
+    if (this.key.columns.length < shape.key.length)
+      throw broken(`\`${shape.name}\` has a bad shape`);
     this.bounds = new Int32Array(shape.columns.length + 1);
-  }
-
-  get keyNames(): string {
-    return this.keyColumns.map((column) => column.name).join(", ");
+    this.keyCodecs = this.key.columns.map(([, type]) => codecFor(type));
   }
 
   /** One-off queries need no key, so only the cache asks for this. */
-  checkKey(definition: TableDef): void {
-    const theirs = this.keyNames;
-    const ours = definition.key.join(", ");
-    if (theirs !== ours) {
-      throw incompatible(`the key of \`${this.shape.name}\` is (${theirs}), not (${ours})`);
+  useKey(definition: TableDef): void {
+    const { name, columns, key, gone = [] } = this.shape;
+    const own = Key.of(definition);
+    const difference = `the key of \`${name}\` is (${this.key.names}), not (${own.names})`;
+    const hasMoved = definition.columns.some((column) => {
+      const at = counterpart(column, definition.columns, columns);
+      return at >= 0 && key.includes(at) !== own.columns.includes(column);
+    });
+    if (hasMoved || (key.length === 0) !== (own.columns.length === 0))
+      throw incompatible(difference);
+    const [worlds, ours] = [{ struct: this.key.columns }, { struct: own.columns }];
+    this.key = own;
+    if (isSameType(worlds, ours)) return;
+    this.keyRecodes = explaining(difference, () => ({
+      toProgram: new Crossing("reading", gone).recode(worlds, ours),
+      toWorld: new Crossing("sending", gone).recode(ours, worlds),
+    }));
+    this.leavesRowsOut = this.keyRecodes.toProgram.isLossy === true;
+  }
+
+  /** Whether the key comes back from the program's type as it was. */
+  holds({ bytes, start, end }: Span): boolean {
+    const { toProgram, toWorld } = this.keyRecodes ?? {};
+    if (!toProgram || !toWorld) return true;
+    try {
+      const back = convert(toWorld, convert(toProgram, bytes.subarray(start, end)));
+      return latin1(back, 0, back.length) === latin1(bytes, start, end);
+    } catch (error) {
+      if (error instanceof DecodeError) return false;
+      throw error;
     }
   }
 
@@ -100,7 +133,8 @@ export class Binding {
   encodeKey(key: unknown): Span {
     keyWriter.length = 0;
     try {
-      this.keyCodec.write(keyWriter, key);
+      if (!this.keyRecodes) this.key.codec.write(keyWriter, key);
+      else this.keyRecodes.toWorld.apply(new Reader(encode(this.key.codec, key)), keyWriter);
     } catch (error) {
       if (!(error instanceof DecodeError)) throw error;
       // The table's type is too narrow for this key, so no row has it, and none has an empty one.
@@ -109,19 +143,19 @@ export class Binding {
     return span(keyWriter.bytes, 0, keyWriter.length);
   }
 
-  /** As the program gives it. */
-  keyOf(row: Row): unknown {
-    const values = this.keyColumns.map((column) => row[column.name]);
-    return values.length === 1 ? values[0] : values;
-  }
-
   readKey(reader: Reader): Span {
     const start = reader.position;
-    for (const { codec } of this.keyColumns) {
+    for (const codec of this.keyCodecs) {
       if (codec.skip) codec.skip(reader);
       else codec.read(reader);
     }
     return span(reader.bytes, start, reader.position);
+  }
+
+  /** For a row that is left out. */
+  skipUpdate(isSplice: boolean, reader: Reader): void {
+    if (isSplice) spliceToPatch(reader, this.columns.length, () => null);
+    else this.patch(this.empty, reader);
   }
 
   readRow(reader: Reader): Row {
@@ -174,8 +208,8 @@ export class Binding {
   /** As `patch`, for a splice. */
   splice(old: Row, reader: Reader): Row {
     const bytes = spliceToPatch(reader, this.columns.length, (at) => {
-      const { name, codec, kept, originals } = this.columns[at] as Column;
-      return kept ? (originals?.get(old) ?? encode(codec, old[name])) : null;
+      const { name, encode, kept, originals } = this.columns[at] as Column;
+      return kept ? (originals?.get(old) ?? encode(old[name])) : null;
     });
     const patch = new Reader(bytes);
     const row = this.patch(old, patch);
@@ -190,7 +224,7 @@ export class Binding {
       column.originals?.set(row, reader.bytes.slice(start, reader.position));
       if (column.kept) row[column.name] = value;
     } catch (error) {
-      if (!(this.approximate && error instanceof DecodeError)) throw error;
+      if (!(column.differs && error instanceof DecodeError)) throw error;
       throw incompatible(`a value in \`${this.shape.name}\` does not fit: ${error.message}`);
     }
   }
@@ -218,17 +252,43 @@ function copier(assign: TableDef["assign"]): (row: Row) => Row {
   return (row) => new Copy(row);
 }
 
-function checkColumn(shape: Shape, [name, type]: Field): void {
-  const at = shape.columns.findIndex((column) => column[0] === name);
-  const theirs = shape.columns[at]?.[1];
-  if (theirs === undefined) {
-    throw incompatible(
-      `\`${shape.name}\` has no column \`${name}\`, or the queries do not select it`,
-    );
-  }
-  // Without a part of its key, a row could be taken for another.
-  if (!typesAgree(shape.key.includes(at) ? theirs : trimmed(theirs, type), type)) {
-    const [is, not] = [JSON.stringify(theirs), JSON.stringify(type)];
-    throw incompatible(`\`${shape.name}.${name}\` is ${is}, not ${not}`);
+function bindColumn(shape: Shape, worlds: Field, own: Field | undefined): Column {
+  const [name, type] = own ?? worlds;
+  const [is, not] = [worlds[1], type].map((it) => JSON.stringify(it));
+  const [codec, differs, gone] = [codecFor(type), is !== not, shape.gone ?? []];
+  const plain = {
+    name,
+    codec,
+    kept: own !== undefined,
+    differs,
+    encode: (value: unknown): Uint8Array => encode(codec, value),
+    originals: null,
+  };
+  if (!differs) return plain;
+  return explaining(`\`${shape.name}.${name}\` is ${is}, not ${not}`, () => {
+    const { isLossy } = new Crossing("reading", gone).recode(worlds[1], type);
+    const back = isLossy
+      ? null
+      : ifMatching(() => new Crossing("sending", []).recode(type, worlds[1]));
+    return {
+      ...plain,
+      codec: readerAcross(worlds[1], type, gone),
+      encode: back ? (value) => convert(back, plain.encode(value)) : plain.encode,
+      originals: back ? null : new WeakMap(),
+    };
+  });
+}
+
+function valueWithoutColumn({ name, gone = [] }: Shape, field: Field): unknown {
+  const bytes = standIn(field);
+  if (bytes && !isAmong(field, gone)) return decode(codecFor(field[1]), bytes);
+  throw incompatible(`\`${name}\` has no column \`${field[0]}\`, or the queries do not select it`);
+}
+
+function explaining<T>(difference: string, match: () => T): T {
+  try {
+    return match();
+  } catch (error) {
+    throw error instanceof Mismatch ? incompatible(`${difference}: ${error.message}`) : error;
   }
 }

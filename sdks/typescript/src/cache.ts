@@ -76,19 +76,24 @@ function withoutBigints(key: unknown): unknown {
   return Object.fromEntries(Object.entries(key).map(([name, it]) => [name, withoutBigints(it)]));
 }
 
+/** How many rows go between two looks at the clock. */
+const ROWS_PER_STEP = 128;
+/** A block with less to read and to compare takes about a millisecond, and is not worth a copy. */
+const UNPAUSED_BYTES_MAX = 16 << 10;
+const UNPAUSED_ROWS_MAX = 1024;
+
 class Store {
-  readonly map = new RowMap<Row>();
   readonly name: string;
-  readonly binding: Binding;
   readonly shapeText: string;
   readonly holdsEvents: boolean;
 
-  constructor(shape: Shape, definition: TableDef | undefined) {
-    this.name = shape.name;
-    this.shapeText = JSON.stringify(shape);
-    this.holdsEvents = shape.kind.tag === "Events";
-    this.binding = new Binding(shape, definition);
-    if (definition) this.binding.checkKey(definition);
+  constructor(
+    readonly binding: Binding,
+    readonly map = new RowMap<Row>(),
+  ) {
+    this.name = binding.shape.name;
+    this.shapeText = JSON.stringify(binding.shape);
+    this.holdsEvents = binding.shape.kind.tag === "Events";
   }
 
   get(key: unknown): Row | undefined {
@@ -105,14 +110,22 @@ class Store {
     }
     if (kind === Item.Insert) {
       const row = binding.readRow(reader);
-      if (!map.add(binding.keyOfLastRow(reader), row)) {
+      const key = binding.keyOfLastRow(reader);
+      if (binding.leavesRowsOut && !binding.holds(key)) return;
+      if (!map.add(key, row)) {
         throw broken(`an insert of a row that is cached, in \`${table}\``);
       }
       note(changes, { table, old: null, new: row });
       return;
     }
-    const place = map.find(binding.readKey(reader));
-    if (place < 0) throw broken(`a change to a row that is not cached, in \`${table}\``);
+    const key = binding.readKey(reader);
+    const place = map.find(key);
+    if (place < 0) {
+      const isLeftOut = binding.leavesRowsOut && !binding.holds(key);
+      if (!isLeftOut) throw broken(`a change to a row that is not cached, in \`${table}\``);
+      if (kind === Item.Update) binding.skipUpdate(isSplice, reader);
+      return;
+    }
     const old = map.rows[place] as Row;
     if (kind === Item.Delete) {
       map.remove(place);
@@ -126,37 +139,49 @@ class Store {
   }
 
   undo(change: Change): void {
-    const key = this.binding.keyOf(change.old ?? change.new);
-    this.take(key);
+    const key = this.binding.key.of(change.old ?? change.new);
+    const place = this.placeOf(key);
+    if (place >= 0) this.map.remove(place);
     if (change.old) this.map.add(this.binding.encodeKey(key), change.old);
   }
 
-  /** Gives way to a table filled from nothing, turning its inserts into the difference. */
-  retire(heir: Store | undefined, changes: Changes): void {
-    const table = this.name;
+  /** Turns the inserts of an heir that was filled from nothing into the difference. This store stays. */
+  *compare(heir: Store | undefined, changes: Changes): Generator<void> {
+    const { name: table, map } = this;
+    const isKept = new Uint8Array(map.rows.length);
     // Under another key, the same values name another row.
-    const comparable = heir?.binding.keyNames === this.binding.keyNames;
-    changes.all = changes.all.flatMap((change): Change | [] => {
-      if (!heir || !comparable || change.table !== table || change.old) return change;
-      const key = heir.binding.keyOf(change.new);
-      const old = this.take(withoutBigints(key));
-      if (!old) return change;
-      if (!heir.binding.same(change.new, old, this.binding)) return { table, old, new: change.new };
-      heir.binding.passOriginals(change.new, old);
-      heir.map.rows[heir.placeOf(key)] = old;
-      return [];
-    });
-    for (const old of this.map.rows) note(changes, { table, old, new: null });
+    if (heir && map.rows.length > 0 && heir.binding.key.names === this.binding.key.names) {
+      const all = changes.all;
+      changes.all = [];
+      for (const [at, change] of all.entries()) {
+        if (at % ROWS_PER_STEP === 0) yield;
+        const row = change.table === table && !change.old ? change.new : null;
+        const key = row && heir.binding.key.of(row);
+        const place = row ? this.placeOfHeirs(key) : -1;
+        const old = place < 0 ? undefined : map.rows[place];
+        if (!row || !old) {
+          changes.all.push(change);
+          continue;
+        }
+        isKept[place] = 1;
+        if (heir.binding.same(row, old, this.binding)) {
+          heir.binding.passOriginals(row, old);
+          heir.map.rows[heir.placeOf(key)] = old;
+        } else changes.all.push({ table, old, new: row });
+      }
+    }
+    for (const [at, old] of map.rows.entries()) {
+      if (at % ROWS_PER_STEP === 0) yield;
+      if (!isKept[at]) note(changes, { table, old, new: null });
+    }
   }
 
-  /** `key` may be an heir's, whose type can differ. */
-  private take(key: unknown): Row | undefined {
+  /** The type of an heir's key can differ. */
+  private placeOfHeirs(key: unknown): number {
     try {
-      const row = this.get(key);
-      if (row) this.map.remove(this.placeOf(key));
-      return row;
+      return this.placeOf(withoutBigints(key));
     } catch (error) {
-      if (error instanceof TypeError) return undefined;
+      if (error instanceof TypeError) return -1;
       throw error;
     }
   }
@@ -195,10 +220,16 @@ export class RowCache implements Cache {
     };
   }
 
-  apply(kind: number, argument: number, reader: Reader, changes: Changes): void {
+  apply(
+    kind: number,
+    argument: number,
+    reader: Reader,
+    changes: Changes,
+    stores = this.byId,
+  ): void {
     const isSplice = kind === Item.Update && argument >= SPLICED;
     const table = isSplice ? argument - SPLICED : argument;
-    const store = this.byId.get(table);
+    const store = stores.get(table);
     if (!store) throw broken(`table ${table} has no shape`);
     store.apply(kind, isSplice, reader, changes);
   }
@@ -216,33 +247,53 @@ export class RowCache implements Cache {
     return [...this.byId.values()].some((store) => store.holdsEvents);
   }
 
-  /** Returns the block's net effect. */
-  applyBlock(block: Block): Changes {
-    const { byId, byName } = this;
-    const stores = block.shapes.map((shape) => {
-      const kept = block.reset ? undefined : this.holding(shape);
-      return [shape.id, kept ?? new Store(shape, this.definitions.get(shape.name))] as const;
-    });
-    this.byId = new Map(stores);
-    this.byName = new Map(stores.map(([, store]) => [store.name, store]));
+  /**
+   * Returns the block's net effect. If it `mayPause`, it yields now and then, and the cache shows none of
+   * the block until the end: a table that stays is then changed in a copy.
+   */
+  *applyBlock(block: Block, mayPause: boolean): Generator<void, Changes> {
+    const storeFor = (shape: Shape) =>
+      (!block.reset && this.holding(shape)) || this.newStore(shape);
+    const stores = new Map(block.shapes.map((shape) => [shape.id, storeFor(shape)]));
+    const replaced = [...this.byId].flatMap(([id, store]) =>
+      stores.get(id) === store ? [] : store,
+    );
+    const replacedRows = replaced.reduce((sum, store) => sum + store.map.rows.length, 0);
+    const pauses =
+      mayPause &&
+      (block.operations.length > UNPAUSED_BYTES_MAX || replacedRows > UNPAUSED_ROWS_MAX);
 
     const changes = new Changes();
     try {
-      for (const reader = new Reader(block.operations); reader.left > 0; ) {
+      for (let reader = new Reader(block.operations), count = 1; reader.left > 0; count++) {
         const header = reader.number();
         if (!isRowOperation(header & 7)) throw broken("a block holds more than rows");
-        this.apply(header & 7, header >> 3, reader, changes);
+        const id = (header >> 3) % SPLICED;
+        const shown = pauses && this.byId.get(id);
+        if (shown && shown === stores.get(id))
+          stores.set(id, new Store(shown.binding, shown.map.copy()));
+        this.apply(header & 7, header >> 3, reader, changes, stores);
+        if (pauses && count % ROWS_PER_STEP === 0) yield;
       }
     } catch (error) {
+      const isShown = (store?: Store) => store && stores.get(store.binding.shape.id) === store;
+      changes.all = changes.all.filter((change) => isShown(this.byName.get(change.table)));
       this.undo(changes);
-      [this.byId, this.byName] = [byId, byName];
       throw error;
     }
-    for (const store of byId.values()) {
-      const heir = this.byName.get(store.name);
-      if (heir !== store) store.retire(heir, changes);
+    const byName = new Map([...stores.values()].map((store) => [store.name, store]));
+    for (const store of replaced) {
+      for (const _ of store.compare(byName.get(store.name), changes)) if (pauses) yield;
     }
+    [this.byId, this.byName] = [stores, byName];
     return changes;
+  }
+
+  private newStore(shape: Shape): Store {
+    const definition = this.definitions.get(shape.name);
+    const binding = new Binding(shape, definition);
+    if (definition) binding.useKey(definition);
+    return new Store(binding);
   }
 
   private holding(shape: Shape): Store | undefined {

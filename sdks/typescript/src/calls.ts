@@ -10,17 +10,18 @@
  */
 
 import { DecodeError } from "./binary.js";
+import { Catalog, type ResultReaders, Target } from "./catalog.js";
 import * as c from "./codec.js";
 import { Deferred } from "./deferred.js";
 import { CallDef } from "./definitions.js";
 import { broken, CallError, type ConnectionError, type Outcome } from "./errors.js";
+import type { Prediction } from "./predicted.js";
 import type * as wire from "./protocol.js";
 import { CLIENT_HEARTBEAT_MS, REQUESTS_IN_FLIGHT_MAX } from "./protocol.js";
 import { type Intent, type Saved, writeSave } from "./saved.js";
 import type { Answer, Questions, Subscriptions } from "./subscriptions.js";
 import { isSamePlayer } from "./token.js";
-import { Watched } from "./watched.js";
-import { convert, fits } from "./widening.js";
+import { Watched, watchWaiters } from "./watched.js";
 
 /** No module has this call, so the world refuses it, and that refusal is the request's fence. */
 const NO_SUCH_CALL = 0xffff_ffff;
@@ -45,6 +46,8 @@ const ROOM_FOR_RESULTS = 480 << 10;
 const RESULT_BYTES_MAX = 16 << 10;
 /** A world that is short of memory holds a request until earlier outcomes are acknowledged. */
 const STALL_MS = 1000;
+/** How many `async` functions may hand a value up to the code that records it and saves. */
+const HANDOVERS_MAX = 32;
 const TEMPORARY: readonly wire.Refusal["tag"][] = [
   "Overloaded",
   "OverBudget",
@@ -72,6 +75,15 @@ export interface PendingCall<V = unknown, E = unknown> {
   cancel(): void;
 }
 
+export interface CallOptions {
+  /** The program's own number for the call. It comes back with the outcome, even after a save. */
+  readonly label?: number | undefined;
+  /** The world refuses the call if it cannot run it within this time. See `isExpired`. */
+  readonly expiresMs?: number | undefined;
+  /** What the call is expected to do, for `client.predicted()` to show until its outcome comes. */
+  readonly predict?: Prediction;
+}
+
 /** `null` for a publish that has been through a save, which does not hold the module. */
 export type Work = { readonly arguments: Uint8Array } | wire.Publish | null;
 
@@ -83,7 +95,7 @@ class Pending implements PendingCall {
   /** The only identity that it may run under, once that is known. */
   owner: string | null = null;
   mayHaveRun = false;
-  /** When a save first had it under its number. Its types must stay those of the save. */
+  /** When a save first had it under its number. Its version must stay that of the save. */
   savedOn: number | null = null;
   wasSavedUnsent = false;
   /**
@@ -95,6 +107,13 @@ class Pending implements PendingCall {
   restored = false;
   /** Its promise has passed the outcome on, though perhaps only to another promise. */
   awaited = false;
+  /** The program's own code has been given its value or its error: only just, or a while ago. */
+  received: "now" | "earlier" | null = null;
+  /** `null` if the world has no version that it fits. */
+  target: Target | null = null;
+  /** By the nodes' clock, in microseconds. It is a `performance.now()` until one has told its time. */
+  expires: bigint | number | null = null;
+  prediction: Prediction | undefined;
   /** A stop has rejected its promise, which therefore never gives its outcome. */
   wasStopped = false;
   /** The outcome under its number is another request's, or may be if it has no mark. */
@@ -113,8 +132,8 @@ class Pending implements PendingCall {
   finished = this.done.promise;
 
   constructor(
-    public definition: CallDef,
-    public work: Work,
+    readonly definition: CallDef,
+    readonly work: Work,
     readonly label: number,
   ) {}
 
@@ -123,6 +142,21 @@ class Pending implements PendingCall {
     return (
       this.mayHaveRun || (this.savedOn !== null && Date.now() - this.savedOn > SAVE_AGE_MAX_MS)
     );
+  }
+
+  get readers(): ResultReaders {
+    return this.target?.readers ?? this.definition.codecs;
+  }
+
+  /** Whether it may have an outcome in the version that it has asked for. */
+  get isFixed(): boolean {
+    return this.mayHaveRun || this.savedOn !== null;
+  }
+
+  fixExpiry(serverTimeMs: number | null): void {
+    if (typeof this.expires !== "number" || serverTimeMs === null) return;
+    const micros = Math.round((serverTimeMs + this.expires - performance.now()) * 1000);
+    this.expires = BigInt(Math.min(micros, Number.MAX_SAFE_INTEGER));
   }
 
   get wasSaved(): boolean {
@@ -170,7 +204,7 @@ class Pending implements PendingCall {
       finished = {
         request: this.formerId ?? "0-0",
         label,
-        outcome: found ? decodeOutcome(found, this.definition.codecs) : { kind: "unknown" },
+        outcome: found ? decodeOutcome(found, this.readers) : { kind: "unknown" },
       };
     } else if (this.barredByLimit && isCancelled && this.sequence === null) {
       // Once it has a number, the log and saves know it as a cancellation under that ID.
@@ -255,12 +289,12 @@ export class Calls {
   private nextSequence: number | null = null;
   /** How many of `pending` need no sending on this connection. */
   private sent = 0;
-  private schema: wire.Schema | null = null;
-  private ids = new WeakMap<CallDef, number>();
+  catalog = new Catalog(null);
 
   constructor(
     saved: Saved | null,
     private readonly manualAcknowledge: boolean,
+    private readonly clock: { readonly time: number | null },
   ) {
     if (saved) this.restore(saved);
   }
@@ -318,8 +352,13 @@ export class Calls {
   }
 
   useSchema(schema: wire.Schema): void {
-    this.schema = schema;
-    this.ids = new WeakMap();
+    this.catalog = new Catalog(schema);
+    for (const call of this.pending) this.adapt(call);
+  }
+
+  /** In the order of their calls. */
+  get predictions(): Prediction[] {
+    return this.pending.flatMap((call) => call.prediction ?? []);
   }
 
   private get mayNumber(): boolean {
@@ -351,6 +390,18 @@ export class Calls {
     const isKept = (call: Pending) => (call.sequence ?? 0) > this.acknowledged;
     this.acknowledged = Math.max(this.acknowledged, this.lastBeforeUnseen(isKept));
     this.forgettable = this.lastBeforeUnseen((call) => call.mustBeTaken);
+    // The last save may still hold these, so only the next acknowledgement covers them.
+    this.handOverReceived(() => true);
+  }
+
+  /**
+   * Code that has awaited a value may only have passed it on, to a `Promise.all` that still waits. So
+   * it counts as had once the program saves on getting it, or acknowledges.
+   */
+  private handOverReceived(counts: (call: Pending) => boolean): void {
+    for (const [finished, call] of this.unseen) {
+      if (call.received && counts(call)) this.handOver(finished);
+    }
   }
 
   /** How long after the last request or acknowledgement an acknowledgement is due. */
@@ -383,18 +434,26 @@ export class Calls {
     this.unseen.delete(finished);
   }
 
-  /**
-   * The value of a call that has just been pushed, or a `CallError`. A bare value cannot show that
-   * it was read, so the program says that by `handOverResult`.
-   */
+  /** The value of a call that has just been pushed, or a `CallError`. */
   resultOf<V, E>(pushed: PendingCall<V, E>): Promise<V> {
     const call = pushed as PendingCall as Pending;
     const result = call.done.promise.then(({ request, outcome }) => {
       if (outcome.kind !== "committed") throw new CallError(request, outcome);
       return outcome.value as V;
     });
-    if (this.manualAcknowledge) this.results.set(result, call);
+    if (this.manualAcknowledge) this.watchResult(result, call);
     return result;
+  }
+
+  private watchResult(result: Promise<unknown>, call: Pending): void {
+    this.results.set(result, call);
+    const hasWaiter = watchWaiters(result, () => call.done.promise.then(noteReceipt, () => {}));
+    const noteReceipt = async () => {
+      if (!hasWaiter() || !(call.wasSaved || call.label)) return;
+      [call.received, call.awaited] = ["now", true];
+      for (let left = HANDOVERS_MAX; left > 0; left--) await null;
+      call.received = "earlier";
+    };
   }
 
   handOverResult(result: Promise<unknown>): void {
@@ -430,8 +489,13 @@ export class Calls {
     });
   }
 
-  push(definition: CallDef, work: Work, label: number, changesBefore: number): PendingCall {
-    const call = new Pending(definition, work, label);
+  push(definition: CallDef, work: Work, options: CallOptions, changesBefore: number): PendingCall {
+    const call = new Pending(definition, work, options.label ?? 0);
+    call.prediction = options.predict;
+    if (options.expiresMs !== undefined) {
+      call.expires = performance.now() + options.expiresMs;
+      call.fixExpiry(this.clock.time);
+    }
     call.changesBefore = changesBefore;
     if (this.manualAcknowledge) call.finished = this.watchOutcome(call);
     call.owner = this.identity;
@@ -478,14 +542,12 @@ export class Calls {
     const call = this.pending[0] as Pending;
     const tag = call.intent === "Run" ? "Overloaded" : "Cancelled";
     call.cancel();
-    return this.finishOldest(
-      decodeOutcome({ tag: "Refused", value: { tag } }, call.definition.codecs),
-    );
+    return this.finishOldest(decodeOutcome({ tag: "Refused", value: { tag } }, call.readers));
   }
 
   save(history: wire.HistoryMark | null): string {
+    this.handOverReceived((call) => call.received === "now");
     for (const call of this.pending) {
-      this.adapt(call);
       call.wasSavedUnsent ||= !call.mayHaveRun;
       if (call.sequence) call.savedOn ??= Date.now();
       else if (this.isLimited && call.intent === "Run") {
@@ -496,9 +558,13 @@ export class Calls {
     const calls = [...this.unseen.values(), ...this.pending];
     calls.sort((left, right) => Number(!left.sequence) - Number(!right.sequence));
     const requests = calls.map(
-      ({ sequence, label, work, definition, mark, intent: tag, formerId }) => {
+      ({ sequence, label, work, definition, mark, intent: tag, formerId, target, expires }) => {
         const { name, signature } = definition;
-        const call = work && "arguments" in work ? { name, signature, ...work } : null;
+        const later = {
+          version: target?.version ?? null,
+          expires: typeof expires === "bigint" ? expires : null,
+        };
+        const call = work && "arguments" in work ? { name, signature, ...work, later } : null;
         const intent = formerId ? ({ tag: "ReportUnknownAs", value: formerId } as const) : { tag };
         return { sequence: sequence ?? 0, label, call, mark, intent };
       },
@@ -519,6 +585,8 @@ export class Calls {
         const parameters = typeof takes === "object" && "struct" in takes ? takes.struct : [];
         const definition = new CallDef(call.name, parameters, value, error);
         pending = new Pending(definition, { arguments: call.arguments }, label);
+        pending.expires = call.later?.expires ?? null;
+        if (call.later?.version) pending.target = new Target(definition, call.later.version);
       }
       if (sequence) pending.assign(stream, sequence, mark);
       pending.mayHaveRun = sequence > 0;
@@ -586,6 +654,7 @@ export class Calls {
     this.epoch = epoch;
     this.identity = this.hasSwitched ? null : identity;
     for (const call of this.pending) {
+      call.fixExpiry(Number(welcome.time) / 1000);
       call.owner ??= this.identity;
       if (this.identity !== null && call.owner !== identity) call.cancel();
       if (call.sequence) {
@@ -618,7 +687,7 @@ export class Calls {
   next(subscriptions: Subscriptions): wire.ClientMessage | undefined {
     const call = this.pending[this.sent];
     if (!call?.sequence || call.lookup) return undefined;
-    if (subscriptions.holdsUp(call.changesBefore, this.schema)) return undefined;
+    if (subscriptions.holdsUp(call.changesBefore, this.catalog.schema)) return undefined;
     if (!this.makeRoomFor(call.sequence)) return undefined;
     const { acknowledged } = this;
     this.told = acknowledged;
@@ -666,51 +735,27 @@ export class Calls {
     return !hasForgettable || this.bytesKept + toCome * RESULT_BYTES_MAX <= ROOM_FOR_RESULTS;
   }
 
-  private action({ work, definition, intent }: Pending): wire.Action {
+  private action(call: Pending): wire.Action {
+    const { work, definition, intent, expires } = call;
     if (!work || intent !== "Run") return { tag: "Refuse", value: { tag: "Cancelled" } };
     if ("module" in work) return { tag: "Publish", value: work };
-    return { tag: "Call", value: { call: this.resolve(definition), arguments: work.arguments } };
+    // Found for each attempt, since a publish may come between two.
+    const target = this.catalog.answeringAlike(definition, call.target?.version);
+    call.target = target ?? call.target;
+    const converted = target?.convert(work.arguments);
+    const id = target && converted ? target.version.id : NO_SUCH_CALL;
+    const value = { call: id, arguments: converted ?? work.arguments };
+    return typeof expires === "bigint"
+      ? { tag: "ExpiringCall", value: { ...value, expires } }
+      : { tag: "Call", value };
   }
 
-  /** The call under the world's types, if they agree with its own but do not fit them. */
-  adapted(definition: CallDef): CallDef {
-    if (this.resolve(definition) !== NO_SUCH_CALL) return definition;
-    const call = this.schema?.calls.find((call) => call.name === definition.name);
-    return (call && definition.across(call.parameters, call.value, call.error)) ?? definition;
-  }
-
-  /** Its outcome, and a save, then name the types that it ran with. */
+  /** A call that is fixed only learns how its version has grown. */
   private adapt(call: Pending): void {
-    if (call.mayHaveRun || call.savedOn !== null) return;
-    const { definition, work } = call;
-    const adapted = this.adapted(definition);
-    if (adapted === definition || !work || !("arguments" in work)) return;
-    try {
-      call.work = {
-        arguments: convert(definition.signature[0], adapted.signature[0], work.arguments),
-      };
-      call.definition = adapted;
-    } catch (error) {
-      // Arguments that do not fit leave it a call that the world does not have.
-      if (!(error instanceof DecodeError)) throw error;
-    }
-  }
-
-  /** Done for each attempt, since a publish may come between two. */
-  resolve(definition: CallDef): number {
-    let id = this.ids.get(definition);
-    if (id === undefined) {
-      const [takes, value, error] = definition.signature;
-      const call = this.schema?.calls.find((call) => call.name === definition.name);
-      const isFit =
-        call &&
-        fits(takes, { struct: call.parameters }) &&
-        fits(value, call.value) &&
-        fits(error, call.error);
-      id = isFit ? call.id : NO_SUCH_CALL;
-      this.ids.set(definition, id);
-    }
-    return id;
+    const { definition, target } = call;
+    call.target = call.isFixed
+      ? (this.catalog.withId(definition, target?.version.id) ?? target)
+      : this.catalog.current(definition);
   }
 
   /** Returns `null` for a repeat, and for a request that an earlier process made after its save. */
@@ -735,7 +780,7 @@ export class Calls {
       return null;
     }
     this.sent--;
-    return this.finishOldest(decodeOutcome(outcome, call.definition.codecs));
+    return this.finishOldest(decodeOutcome(outcome, call.readers));
   }
 
   /** After `streamRefused`: the requests that may have run on the stream. */
@@ -798,17 +843,9 @@ function keptBytes(outcome: wire.WireOutcome): number {
   return (outcome.tag === "Committed" ? outcome.value.value : outcome.value).length;
 }
 
-/** In place of types that a result was not written in, which might read it as another value. */
-export const OTHER_TYPES: c.Codec<never> = {
-  ...(c.unit as c.Codec<never>),
-  read() {
-    throw new DecodeError("it is the result of another call, or the call's types have changed");
-  },
-};
-
 export function decodeOutcome<V, E>(
   outcome: wire.WireOutcome,
-  codecs: { value: c.Codec<V>; error: c.Codec<E> },
+  codecs: ResultReaders<V, E>,
 ): Outcome<V, E> {
   if (outcome.tag === "Failed") return { kind: "failed", message: outcome.value };
   if (outcome.tag === "Refused") {

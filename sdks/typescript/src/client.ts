@@ -4,15 +4,16 @@ import { Reader } from "./binary.js";
 import { Binding, type Row } from "./binding.js";
 import { type Cache, RowCache } from "./cache.js";
 import {
+  type CallOptions,
   Calls,
   decodeOutcome,
-  OTHER_TYPES,
   type PendingCall,
   PUBLISH,
   type Work,
 } from "./calls.js";
+import { OTHER_TYPES } from "./catalog.js";
 import { ServerClock } from "./clock.js";
-import { bytes, counter, encode } from "./codec.js";
+import { counter, encode } from "./codec.js";
 import { openBrowserSocket } from "./datagram/socket.js";
 import { CallDef, type TableDef } from "./definitions.js";
 import { Dialer } from "./dialer.js";
@@ -20,6 +21,7 @@ import { type Outcome, QueryError } from "./errors.js";
 import { Emitter, type Events, type Listener } from "./events.js";
 import type { State } from "./frames.js";
 import { History } from "./history.js";
+import { Predicted } from "./predicted.js";
 import * as wire from "./protocol.js";
 import { type Query, toWire } from "./query.js";
 import { isBytes } from "./realms.js";
@@ -60,7 +62,8 @@ export interface ClientOptions {
   // page miss frames. Its gain was not measured, and the journal has no entry for it.
   /**
    * Applies whole transactions for at most this long in every 16 ms, listeners included, and holds
-   * the rest back. A snapshot is one step, however large. Default: no limit.
+   * the rest back. A large snapshot is prepared so too, and then shows at once.
+   * Default: no limit.
    */
   readonly frameBudgetMs?: number;
   /** The longest wait between two attempts to connect. Default: 2,000. */
@@ -83,6 +86,8 @@ export interface QueryChange {
 /** `pending`: no outcome yet, and it may still run. `gone`: it will never run from now on. */
 export type Found<V, E> = Outcome<V, E> | { readonly kind: "pending" } | { readonly kind: "gone" };
 
+const NO_OPTIONS: CallOptions = {};
+
 export class Client {
   private readonly state: State;
   private readonly dialer: Dialer;
@@ -93,10 +98,11 @@ export class Client {
   /** Starts to connect, and keeps at it until `close()`. */
   constructor(options: ClientOptions) {
     const saved = options.saved ? readSave(options.saved) : null;
+    const clock = new ServerClock();
     this.state = {
       cache: new RowCache(Object.values(options.tables ?? [])),
-      calls: new Calls(saved, options.manualAcknowledge ?? false),
-      clock: new ServerClock(),
+      calls: new Calls(saved, options.manualAcknowledge ?? false, clock),
+      clock,
       history: new History(saved?.history ?? null),
       subscriptions: new Subscriptions(),
       questions: new Questions(),
@@ -256,25 +262,25 @@ export class Client {
     const answer = await this.ask<"Found">({ tag: "Lookup", value: request });
     const { found } = answer;
     if (found.tag !== "Outcome") return { kind: found.tag === "Gone" ? "gone" : "pending" };
-    const call = given && answer.mark !== 0n ? this.state.calls.adapted(given) : given;
-    const id = call && this.state.calls.resolve(call);
+    const raw = { read: (reader: Reader) => reader.take(reader.left) };
+    if (!given) return decodeOutcome(found.value, { value: raw, error: raw });
+    const { catalog } = this.state.calls;
+    const target = answer.mark ? catalog.withId(given, answer.call) : catalog.current(given);
     // An outcome from release 0.1.0 has no mark, and comes with the lowest id that no call has. A
     // call above that may have replaced one with other types.
-    if (id !== undefined && !(answer.mark ? id === answer.call : id < (answer.call ?? 0))) {
-      return decodeOutcome(found.value, { value: OTHER_TYPES, error: OTHER_TYPES });
-    }
-    const raw = { ...bytes, read: (reader: Reader) => reader.take(reader.left) };
-    return decodeOutcome<unknown, unknown>(found.value, call?.codecs ?? { value: raw, error: raw });
+    const isKnown = target && (answer.mark || target.version.id < (answer.call ?? 0));
+    const unread = { value: OTHER_TYPES, error: OTHER_TYPES };
+    return decodeOutcome(found.value, isKnown ? target.readers : unread);
   }
 
   /**
    * Resolves to the call's value once the cache shows its changes, or rejects with a `CallError`.
    * Calls run in the order that they are made, each at most once, through any number of reconnects.
    */
-  call<A, V, E>(call: CallDef<A, V, E>, args: NoInfer<A>): Promise<V> {
+  call<A, V, E>(call: CallDef<A, V, E>, args: NoInfer<A>, options?: CallOptions): Promise<V> {
     // An `async` method would return another promise, which `take` would not know.
     try {
-      return this.state.calls.resultOf(this.send(call, args));
+      return this.state.calls.resultOf(this.send(call, args, options));
     } catch (error) {
       return Promise.reject(error);
     }
@@ -292,12 +298,31 @@ export class Client {
     }
   }
 
-  /** Makes a call that can be cancelled. `label` comes back with its outcome, even after a save. */
-  send<A, V, E>(call: CallDef<A, V, E>, args: NoInfer<A>, label = 0): PendingCall<V, E> {
+  /** Makes a call that can be cancelled. A number in place of the options is its label. */
+  send<A, V, E>(
+    call: CallDef<A, V, E>,
+    args: NoInfer<A>,
+    given: CallOptions | number = NO_OPTIONS,
+  ): PendingCall<V, E> {
+    const options = typeof given === "object" ? given : { label: given };
     const encoded = encode(call.codecs.arguments, args);
     checkSize("the arguments", encoded.length, wire.ARGUMENT_BYTES_MAX);
-    encode(counter, label);
-    return this.request(call, { arguments: encoded }, label);
+    if (options.label !== undefined) encode(counter, options.label);
+    const { expiresMs = 0 } = options;
+    if (!(typeof expiresMs === "number" && expiresMs >= 0)) {
+      throw new RangeError("expiresMs must be a number of milliseconds, 0 or more");
+    }
+    return this.request(call, { arguments: encoded }, options);
+  }
+
+  /**
+   * The cache as it will be if the pending calls do what is predicted. This runs their predictions, in
+   * order, so ask once a frame.
+   */
+  predicted(): Predicted {
+    const rows = new Predicted(this.state.cache);
+    for (const prediction of this.state.calls.predictions) prediction(rows);
+    return rows;
   }
 
   /** For programs without bindings. It needs the client to have been live. */
@@ -323,7 +348,7 @@ export class Client {
       consent,
       onlyAfter: null,
     };
-    return this.state.calls.resultOf(this.request(PUBLISH, publish, 0));
+    return this.state.calls.resultOf(this.request(PUBLISH, publish, NO_OPTIONS));
   }
 
   /**
@@ -354,14 +379,18 @@ export class Client {
     await stopped;
   }
 
-  private request<A, V, E>(call: CallDef<A, V, E>, work: Work, label: number): PendingCall<V, E> {
+  private request<A, V, E>(
+    call: CallDef<A, V, E>,
+    work: Work,
+    options: CallOptions,
+  ): PendingCall<V, E> {
     this.checkRunning();
     if (this.pendingCalls >= this.pendingCallsMax) {
       throw new RangeError(`${this.pendingCalls} calls are waiting for their outcomes already`);
     }
     this.session.flushSoon();
     const { calls, subscriptions } = this.state;
-    return calls.push(call, work, label, subscriptions.asked) as PendingCall<V, E>;
+    return calls.push(call, work, options, subscriptions.asked) as PendingCall<V, E>;
   }
 
   private async ask<T extends Answer["tag"]>(question: Parameters<Questions["push"]>[0]) {

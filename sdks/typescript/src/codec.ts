@@ -21,7 +21,7 @@ export function encode<T>(codec: Codec<T>, value: T): Uint8Array<ArrayBuffer> {
   return writer.finish();
 }
 
-export function decode<T>(codec: Codec<T>, bytes: Uint8Array): T {
+export function decode<T>(codec: Pick<Codec<T>, "read">, bytes: Uint8Array): T {
   const reader = new Reader(bytes);
   const value = codec.read(reader);
   reader.finish();
@@ -237,12 +237,27 @@ export function record(fields: Fields): Codec<Record<string, unknown>> {
   };
 }
 
-export function union(variants: Fields): Codec<{ tag: string; value?: unknown }> {
+/** Within the SDK, a variant that the program's type lacks is this position, and then its name. */
+export const UNKNOWN_VARIANT = 0xffff_ffff;
+
+export function writeUnknownVariant(writer: Writer, name: string): void {
+  writer.number(UNKNOWN_VARIANT);
+  string.write(writer, name);
+}
+
+/** One that `mayGrow` also has the variants of later releases. */
+export function union(
+  variants: Fields,
+  mayGrow = false,
+): Codec<{ tag: string; value?: unknown; unknown?: true }> {
   return {
     read(reader) {
       const index = reader.number();
       const variant = variants[index];
-      if (!variant) throw noVariant(index);
+      if (!variant) {
+        if (mayGrow && index === UNKNOWN_VARIANT) return { tag: reader.string(), unknown: true };
+        throw noVariant(index);
+      }
       const [tag, codec] = variant;
       return codec === unit ? { tag } : { tag, value: codec.read(reader) };
     },
@@ -250,6 +265,7 @@ export function union(variants: Fields): Codec<{ tag: string; value?: unknown }>
       const index = variants.findIndex(([tag]) => tag === value?.tag);
       const variant = variants[index];
       if (!variant) {
+        if (mayGrow && value?.unknown) return writeUnknownVariant(writer, value.tag);
         const tags = variants.map(([tag]) => tag).join(", ");
         throw new TypeError(`expected a tag among ${tags}, found ${value?.tag}`);
       }

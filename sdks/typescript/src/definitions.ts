@@ -2,7 +2,6 @@
 
 import type { Codec } from "./codec.js";
 import { codecFor, type Field, type Type } from "./types.js";
-import { codecAcross, typesAgree } from "./widening.js";
 
 /** Names that all objects have, such as `constructor`, keep their usual types unless they are listed. */
 type Columns = Record<string, unknown> & Record<keyof typeof Object.prototype, unknown>;
@@ -35,8 +34,6 @@ export class TableDef<R = unknown, K = unknown> {
 /** A call that takes `A`, and returns `V` or is rejected with `E`. */
 export class CallDef<A = unknown, V = unknown, E = unknown> {
   readonly signature: readonly [arguments: Type, value: Type, error: Type];
-  /** Those of the program's values, which differ from `signature` only after `across`. */
-  private programTypes: readonly [arguments: Type, value: Type, error: Type];
   readonly codecs: { arguments: Codec<A>; value: Codec<V>; error: Codec<E> };
 
   constructor(
@@ -46,24 +43,10 @@ export class CallDef<A = unknown, V = unknown, E = unknown> {
     error: Type,
   ) {
     this.signature = [{ struct: parameters }, value, error];
-    this.programTypes = this.signature;
     this.codecs = {
       arguments: codecFor(this.signature[0]) as Codec<A>,
       value: codecFor(value) as Codec<V>,
       error: codecFor(error) as Codec<E>,
     };
-  }
-
-  /** This call under the world's types, still with the program's values. `null` if they disagree. */
-  across(parameters: readonly Field[], value: Type, error: Type): CallDef<A, V, E> | null {
-    const theirs = new CallDef<A, V, E>(this.name, parameters, value, error);
-    theirs.programTypes = this.programTypes;
-    const [takes, ourValue, ourError] = this.programTypes;
-    const agree = (type: Type, at: number) => typesAgree(type, theirs.signature[at] as Type);
-    if (!this.programTypes.every(agree)) return null;
-    theirs.codecs.arguments = codecAcross(theirs.signature[0], takes) as Codec<A>;
-    theirs.codecs.value = codecAcross(value, ourValue) as Codec<V>;
-    theirs.codecs.error = codecAcross(error, ourError) as Codec<E>;
-    return theirs;
   }
 }

@@ -78,6 +78,12 @@ export type Failure<E = unknown> =
   /** It ended with a result that the bindings cannot hold. `offset` is set if it committed. */
   | { readonly kind: "undecodable"; readonly offset: number | null; readonly message: string };
 
+/** Whether the world refused a call because its `expiresMs` had passed. */
+export function isExpired(outcome: Outcome): boolean {
+  const refusal = outcome.kind === "refused" ? outcome.refusal : null;
+  return refusal?.tag === "Other" && refusal.value.name === "Expired";
+}
+
 export class CallError<E = unknown> extends Error {
   override name = "CallError";
 

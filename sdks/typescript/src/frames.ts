@@ -56,6 +56,9 @@ export class FrameReader {
   /** A Welcome renews this token, and not one that the program has set since. */
   readonly tokenSent: string;
   private unfinished: Reader | null = null;
+  /** The rest of the work on a block, which goes before the next item. */
+  private blockSteps: Generator<void> | null = null;
+  private mayPause = false;
   private open: Update | null = null;
   /** That of the last transaction. */
   private timeMs = 0;
@@ -70,18 +73,20 @@ export class FrameReader {
   }
 
   /**
-   * Past `deadline`, stops between two transactions and returns false. It must then be given the
-   * same frame again.
+   * Past `deadline`, stops between two transactions or inside a block, and returns false. It must then
+   * be given the same frame again.
    */
   read(frame: Uint8Array, deadline: number): boolean {
     const reader = this.unfinished ?? this.start(frame);
     const from = this.announced;
-    const mayPause = deadline !== Number.POSITIVE_INFINITY;
+    this.mayPause = deadline !== Number.POSITIVE_INFINITY;
     this.unfinished = null;
     try {
-      while (reader.left > 0 && !this.abandoned) {
-        const began = this.item(reader);
-        if (mayPause && began && this.announced !== from && performance.now() >= deadline) {
+      while ((reader.left > 0 || this.blockSteps) && !this.abandoned) {
+        const mayStop = this.blockSteps
+          ? this.blockStep()
+          : this.item(reader) && this.announced !== from;
+        if (this.mayPause && mayStop && performance.now() >= deadline) {
           this.unfinished = reader;
           return false;
         }
@@ -92,6 +97,12 @@ export class FrameReader {
       if (this.open) this.state.cache.undo(this.open.changes);
       throw error;
     }
+  }
+
+  /** Returns whether there are more. */
+  private blockStep(): boolean {
+    if (this.blockSteps?.next().done) this.blockSteps = null;
+    return this.blockSteps !== null;
   }
 
   private start(frame: Uint8Array): Reader {
@@ -185,7 +196,7 @@ export class FrameReader {
         this.resume(message.value);
         break;
       case "Block":
-        this.block(message.value);
+        this.blockSteps = this.block(message.value);
         break;
       case "ChangeRefused":
         state.subscriptions.answer(new QueryError(message.value));
@@ -245,15 +256,14 @@ export class FrameReader {
     }
   }
 
-  private block(block: wire.Block): void {
+  private *block(block: wire.Block): Generator<void> {
     const { offset, reset } = block;
     const { cache, subscriptions, events } = this.state;
     if (offset < cache.offset) throw broken("a block is out of order");
     if (!reset) subscriptions.expectBlock();
-    const lacksEvents =
-      (reset && cache.hasEventTables && !block.hasAllEvents) ||
-      subscriptions.blockMayBeOvertaken(reset);
-    const changes = cache.applyBlock(block);
+    const hasGap = reset && cache.hasEventTables && !block.hasAllEvents;
+    const changes = yield* cache.applyBlock(block, this.mayPause);
+    const lacksEvents = hasGap || subscriptions.blockMayBeOvertaken(reset);
     cache.offset = this.announced = offset;
     if (reset) {
       this.phase = "live";

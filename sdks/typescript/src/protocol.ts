@@ -2,7 +2,7 @@
 
 import { Reader } from "./binary.js";
 import * as c from "./codec.js";
-import { fieldsCodec, nameCodec, typeCodec } from "./types.js";
+import { fieldsCodec, nameCodec, typeCodec, withAttributes } from "./types.js";
 
 export const VERSION = 2;
 export const PATH = "/v1/connect";
@@ -115,6 +115,12 @@ const action = c.variants({
   Call: c.struct({ call: c.u32, arguments: c.bytes }),
   Refuse: refusal,
   Publish: publish,
+  // Only the command line sends these.
+  Timer: c.unit,
+  Edit: c.unit,
+  Statement: c.unit,
+  Purge: c.unit,
+  ExpiringCall: c.struct({ call: c.u32, arguments: c.bytes, expires: c.i64 }),
 });
 const resume = c.struct({
   world: c.opaqueId,
@@ -174,38 +180,49 @@ function sized<T>(codec: c.Codec<T>): c.Codec<T> {
 
 export const sizedOutcome = sized(outcome);
 
+/** Tables and calls have their ids before their attributes. */
+function numbered<T>(id: c.Codec<number>, rest: c.Codec<T>) {
+  return c.mapped<readonly [number, T], T & { readonly id: number }>(
+    c.tuple(id, rest),
+    ([id, rest]) => ({ id, ...rest }),
+    (whole) => [whole.id, whole],
+  );
+}
+
+const gone = [1, c.list(c.string)] as const;
 const table = {
-  id: c.u16,
-  name: nameCodec,
+  name: c.string,
   kind: c.variants({ Rows: c.unit, Events: c.unit }),
   columns: fieldsCodec,
   key: c.list(c.u16),
 };
-const shape = c.struct(table);
+const shape = numbered(c.u16, withAttributes(c.struct(table), { gone }));
 const index = c.struct({
   name: nameCodec,
   columns: c.list(c.u16),
   kind: c.variants({ Hash: c.unit, Ordered: c.unit }),
   unique: c.bool,
 });
+const tableDefinition = c.struct({
+  ...table,
+  indexes: c.list(index),
+  visibility: c.variants({ Private: c.unit, Public: c.unit, Rule: c.string }),
+});
+const signature = c.struct({
+  name: c.string,
+  parameters: fieldsCodec,
+  value: typeCodec,
+  error: typeCodec,
+  access: c.variants({ Anyone: c.unit, Admin: c.unit, Timer: c.unit }),
+});
+const callDefinition = withAttributes(signature, {
+  gone,
+  former: [2, c.list(numbered(c.u32, withAttributes(signature, {})))],
+  was: [3, c.option(c.string)],
+});
 const schema = c.struct({
-  tables: c.list(
-    c.struct({
-      ...table,
-      indexes: c.list(index),
-      visibility: c.variants({ Private: c.unit, Public: c.unit, Rule: c.string }),
-    }),
-  ),
-  calls: c.list(
-    c.struct({
-      id: c.u32,
-      name: nameCodec,
-      parameters: fieldsCodec,
-      value: typeCodec,
-      error: typeCodec,
-      access: c.variants({ Anyone: c.unit, Admin: c.unit, Timer: c.unit }),
-    }),
-  ),
+  tables: c.list(numbered(c.u16, withAttributes(tableDefinition, { gone }))),
+  calls: c.list(numbered(c.u32, callDefinition)),
 });
 
 const closeReason = c.variants({

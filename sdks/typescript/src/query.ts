@@ -92,6 +92,8 @@ function convert(type: Type, value: unknown): WireValue {
   if ("struct" in type) {
     return { tag: "Named", value: type.struct.map(([name, ty]) => named(name, ty, parts[name])) };
   }
+  if (parts.unknown)
+    return { tag: "Named", value: [named(parts.tag as string, { struct: [] }, {})] };
   const chosen = type.enum.filter(([tag]) => tag === parts.tag);
   return { tag: "Named", value: chosen.map(([tag, ty]) => named(tag, ty, parts.value)) };
 }

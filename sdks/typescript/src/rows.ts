@@ -25,6 +25,11 @@ export class RowMap<R> {
   /** Places, by linear probing. At most half are in use. */
   private slots = new Int32Array(SLOTS_MIN).fill(FREE);
 
+  copy(): RowMap<R> {
+    const parts = Object.entries(this).map(([name, array]) => [name, array.slice()]);
+    return Object.assign(new RowMap<R>(), Object.fromEntries(parts));
+  }
+
   /** The row's place, or -1. */
   find(key: Span): number {
     return this.slots[this.slotFor(key, hashOf(key))] as number;

@@ -1,6 +1,6 @@
 /** What a client stores to carry on in another process. The Rust client writes the same bytes. */
 
-import { fromHex, toHex } from "./binary.js";
+import { fromHex, Reader, toHex, Writer } from "./binary.js";
 import * as c from "./codec.js";
 import { historyMark, requestId } from "./protocol.js";
 import { typeCodec } from "./types.js";
@@ -11,18 +11,22 @@ const SIGNATURE = toHex(toUtf8("worldkeep save 2"));
 
 /** `stream` is 0 if the client had none. */
 const place = { world: c.opaqueId, stream: c.u64, settled: c.counter };
+/** Each call has one of these at the end of the save, unless an earlier release wrote it. */
+const later = c.struct({
+  version: c.option(c.struct({ id: c.u32, value: typeCodec, error: typeCodec })),
+  expires: c.option(c.i64),
+});
+const call = c.struct({
+  name: c.string,
+  signature: c.tuple(typeCodec, typeCodec, typeCodec),
+  arguments: c.bytes,
+});
 const request = {
   /** 0 if it had no number yet. */
   sequence: c.counter,
   label: c.counter,
   /** `null` for a publish, which is cancelled unless it has run. */
-  call: c.option(
-    c.struct({
-      name: c.string,
-      signature: c.tuple(typeCodec, typeCodec, typeCodec),
-      arguments: c.bytes,
-    }),
-  ),
+  call: c.option<c.ValueOf<typeof call> & { later?: c.ValueOf<typeof later> }>(call),
 };
 /**
  * What is to become of a request that has no outcome yet. `ReportUnknown`: it may have run under
@@ -47,12 +51,25 @@ export type Saved = c.ValueOf<typeof saved>;
 export type Intent = Exclude<c.ValueOf<typeof intent>["tag"], "ReportUnknownAs">;
 
 export function writeSave(save: Saved): string {
-  return SIGNATURE + toHex(c.encode(saved, save));
+  const writer = new Writer();
+  saved.write(writer, save);
+  for (const { call } of save.requests) if (call?.later) later.write(writer, call.later);
+  return SIGNATURE + toHex(writer.finish());
+}
+
+function readSigned(reader: Reader): Saved {
+  const save = saved.read(reader);
+  for (const { call } of reader.left > 0 ? save.requests : []) {
+    if (call) call.later = later.read(reader);
+  }
+  reader.finish();
+  return save;
 }
 
 export function readSave(text: string): Saved {
   try {
-    if (text.startsWith(SIGNATURE)) return c.decode(saved, fromHex(text.slice(SIGNATURE.length)));
+    if (text.startsWith(SIGNATURE))
+      return readSigned(new Reader(fromHex(text.slice(SIGNATURE.length))));
     const old = c.decode(firstRelease, fromHex(text));
     const added = { mark: 0n, intent: { tag: "Run" } } as const;
     const requests = old.requests.map((request) => ({ ...request, ...added }));

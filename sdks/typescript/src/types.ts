@@ -23,7 +23,13 @@ const SCALARS = {
 };
 
 export type Scalar = keyof typeof SCALARS;
-export type Field = readonly [name: string, type: Type];
+export type Field = readonly [name: string, type: Type] & FieldVersions;
+/** What lets a field meet other versions of its type. */
+interface FieldVersions {
+  /** Its encoded value wherever another version lacks it. */
+  readonly default?: ArrayLike<number>;
+  readonly was?: string;
+}
 export type Type =
   | Scalar
   | { readonly option: Type }
@@ -38,6 +44,22 @@ export type Timestamp = bigint;
 /** Microseconds. */
 export type Duration = bigint;
 
+/** A variant of a later release than the bindings'. Its payload is left out. */
+export interface UnknownVariant {
+  readonly tag: string;
+  readonly unknown: true;
+}
+
+/** The generated types list only the known variants, so that a `switch` over those stays complete. */
+export function isUnknown(variant: { readonly tag: string }): variant is UnknownVariant {
+  return "unknown" in variant;
+}
+
+/** For generated code. */
+export function field(name: string, type: Type, versions: FieldVersions): Field {
+  return Object.assign([name, type] as const, versions);
+}
+
 export function isOption(type: Type): type is { readonly option: Type } {
   return typeof type === "object" && "option" in type;
 }
@@ -50,7 +72,8 @@ export function codecFor(type: Type): c.Codec<unknown> {
     return c.option<unknown>(isOption(type.option) ? c.tuple(inner) : inner);
   }
   if ("list" in type) return c.list(codecFor(type.list));
-  if ("enum" in type) return c.onlyFields(["tag", "value"], c.union(codecsFor(type.enum)));
+  if ("enum" in type)
+    return c.onlyFields(["tag", "value", "unknown"], c.union(codecsFor(type.enum), true));
   if (type.struct.length === 0) return c.unit;
   return c.onlyFields(
     type.struct.map(([name]) => name),
@@ -62,20 +85,60 @@ function codecsFor(fields: readonly Field[]): c.Fields {
   return fields.map(([name, type]) => [name, codecFor(type)]);
 }
 
-const attributes = c.list(c.tuple(c.u32, c.bytes));
-/** The name of anything in a schema. Attributes may precede it, and this SDK needs none of them. */
-export const nameCodec: c.Codec<string> = {
-  read(reader) {
-    const name = c.string.read(reader);
-    if (name !== "#") return name;
-    attributes.read(reader);
-    return c.string.read(reader);
-  },
-  write: c.string.write,
-};
+const attributeList = c.list(c.tuple(c.u32, c.bytes));
+
+/**
+ * For something in a schema, from its name on, which attributes may precede. `known` has the tag and the
+ * codec of each that is wanted, and the value gets a property for each that is there.
+ */
+export function withAttributes<
+  T extends object,
+  A extends Record<string, readonly [number, c.Codec<unknown>]>,
+>(
+  inner: c.Codec<T>,
+  known: A,
+): c.Codec<T & { readonly [K in keyof A]?: NonNullable<c.ValueOf<A[K][1]>> }> {
+  const wanted = Object.entries(known);
+  return {
+    read(reader) {
+      const { bytes, position } = reader;
+      if (bytes[position] !== 1 || bytes[position + 1] !== "#".charCodeAt(0))
+        return inner.read(reader);
+      reader.skip(2);
+      const given = new Map(attributeList.read(reader));
+      const values = wanted.flatMap(([name, [tag, codec]]) => {
+        const bytes = given.get(tag);
+        return bytes ? [[name, c.decode(codec, bytes)]] : [];
+      });
+      return Object.assign(inner.read(reader), Object.fromEntries(values));
+    },
+    write(writer, value) {
+      const given = wanted.flatMap(([name, [tag, codec]]) =>
+        value[name] === undefined ? [] : [[tag, c.encode(codec, value[name])] as const],
+      );
+      if (given.length > 0) {
+        writer.string("#");
+        attributeList.write(writer, given);
+      }
+      inner.write(writer, value);
+    },
+  };
+}
+
+/** A name whose attributes this SDK needs none of. */
+export const nameCodec: c.Codec<string> = c.mapped(
+  withAttributes(c.tuple(c.string), {}),
+  ([name]) => name,
+  (name) => [name] as const,
+);
 
 const nested = c.lazy(() => typeCodec);
-export const fieldsCodec: c.Codec<readonly Field[]> = c.list(c.tuple(nameCodec, nested));
+export const fieldsCodec: c.Codec<readonly Field[]> = c.list(
+  withAttributes(c.tuple(c.string, nested), {
+    default: [2, c.option(c.bytes)],
+    was: [3, c.option(c.string)],
+  }),
+);
 /** A struct's or an enum's own name matters only to generated code. */
 const composite = c.mapped(
   c.tuple(nameCodec, fieldsCodec),

@@ -9,6 +9,7 @@ import {
   type Parameter,
   type Query,
   QueryError,
+  isExpired,
   type RequestId,
   type Row,
   type Type,
@@ -42,6 +43,7 @@ type Command =
       name: string;
       arguments: unknown;
       label?: number;
+      expires_ms?: number;
       cancel?: true;
       save?: true;
       close?: true;
@@ -148,7 +150,7 @@ class Adapter {
         const pending = client.send(
           call,
           fromJson(call.signature[0], command.arguments),
-          command.label,
+          { label: command.label, expiresMs: command.expires_ms },
         );
         this.pending.push(call);
         if (command.cancel) pending.cancel();
@@ -199,6 +201,7 @@ function outcomeJson(found: Found<unknown, unknown>, call: CallDef | null): obje
   if (outcome === "committed")
     return { outcome, offset: found.offset, value: toJson(value, found.value) };
   if (outcome === "rejected") return { outcome, error: toJson(error, found.error) };
+  if (outcome === "refused" && isExpired(found)) return { outcome, refusal: "Expired" };
   return outcome === "refused" ? { outcome, refusal: found.refusal.tag } : { outcome };
 }
 

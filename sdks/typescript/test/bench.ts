@@ -6,7 +6,7 @@
 
 import { fork } from "node:child_process";
 import { once } from "node:events";
-import { Client } from "worldkeep";
+import { Client, type Row, TableDef } from "worldkeep";
 import { CHANGES, framesOf, LAST_OFFSET, ROWS, WORKLOADS, type Workload } from "./bench-frames.js";
 import { report } from "./figures.js";
 import { Scripted } from "./frames.js";
@@ -60,6 +60,18 @@ for (const workload of WORKLOADS) {
   report(`${name}/get`, lookUpRate(node.client, workload), "look-ups/s");
   node.stop();
 }
+
+const [plain] = WORKLOADS as [Workload];
+const [greeting, frames] = framesOf(plain);
+const columns = [["y", "i16"], ["x", "i16"], ["id", "i32"]] as const;
+const older = new Scripted({ tables: [new TableDef("avatar", columns, ["id"], function (row: Row) { this.y = row.y; this.x = row.x; this.id = row.id; })] });
+const socket = await older.accept();
+socket.receive(greeting);
+const send = () => {
+  for (const frame of frames) socket.receive(frame);
+};
+report("caches/typescript/older_bindings", await changeRate(older.client, plain, send), "changes/s");
+older.stop();
 
 const node = fork(new URL("bench-node.js", import.meta.url));
 for (const workload of WORKLOADS) {

@@ -400,7 +400,7 @@ test("a call with 8-bit integers is converted for a world with wider ones", asyn
   const result = client.call(small, { tiles: Uint8Array.of(200) });
   await new Promise(setImmediate);
   const sent = socket.sent.at(-1);
-  assert(sent?.tag === "Request");
+  assert(sent?.tag === "Request" && sent.value.action.tag === "Call");
   assert.deepEqual(sent.value.action.value, { call: 7, arguments: Uint8Array.of(1, 200, 1) });
   const value = { offset: 10, value: Uint8Array.of(5) };
   socket.receive(new Frame(10).outcome(1, { tag: "Committed", value }));

@@ -95,10 +95,10 @@ export class Frame {
     return this.message({ tag: "Welcome", value: { ...value, ...fields } });
   }
 
-  snapshot(offset: number, rows: readonly Row[]): this {
+  snapshot(offset: number, rows: readonly Row[], attributes: { gone?: string[] } = {}): this {
     const { name, columns } = this.table;
     const key = this.table.key.map((name) => columns.findIndex((column) => column[0] === name));
-    const shapes = [{ id: 1, name, kind: { tag: "Rows" }, columns, key }] as const;
+    const shapes = [{ id: 1, name, kind: { tag: "Rows" }, columns, key, ...attributes }] as const;
     const piece = rows.reduce((all: Frame, row) => all.insert(row), new Frame(null, this.table));
     return this.block({ offset, reset: true, shapes, operations: piece.writer.finish() });
   }

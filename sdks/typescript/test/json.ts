@@ -1,6 +1,6 @@
 /** Values in the JSON of Worldkeep's HTTP API, which the conformance scenarios are written in. */
 
-import type { Field, Type } from "worldkeep";
+import { type Field, isUnknown, type Type } from "worldkeep";
 
 type Parts = Record<string, unknown>;
 
@@ -20,6 +20,7 @@ export function toJson(type: Type, value: unknown): unknown {
     return [...SPECIAL_FLOATS].find(([, float]) => Object.is(float, value))?.[0] ?? value;
   }
   if (!("enum" in type)) return mapParts(type, value, toJson);
+  if (isUnknown(value as { tag: string })) return "Unknown";
   const { tag, value: payload } = value as { tag: string; value?: unknown };
   return payload === undefined ? tag : { [tag]: toJson(typeOf(type.enum, tag), payload) };
 }

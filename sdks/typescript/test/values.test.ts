@@ -61,9 +61,11 @@ test("a request counts as it was made, whatever becomes of its arrays", async (c
   assert.deepEqual(next.sent.at(-1), { tag: "Change", value: { drop: [4], set: [[5, asMade]] } });
 });
 
-test("an option whose column is missing is not read as null", async (context) => {
+test("an option is null before its column is added, but not once that is gone", async (context) => {
   const owned = new TableDef("hero", [...heroes.columns, ["owner", { option: "string" }]], ["id"]);
-  const { client } = await live(context, { tables: [owned] });
+  const { client, socket } = await live(context, { tables: [owned] });
+  assert.deepEqual([...client.cache.table(owned)], [{ id: 1, gold: 2, owner: null }]);
+  socket.receive(new Frame(10).snapshot(11, [], { gone: ["owner"] }));
   await assert.rejects(client.ready(), /`hero` has no column `owner`/);
 });
 

@@ -45,6 +45,8 @@ pub struct Changes {
     lists: Vec<Slot>,
     /// Positions in `lists` of those in use.
     touched: Vec<usize>,
+    /// Whether an event was left out, since its row type cannot hold it.
+    pub(crate) lacks_events: bool,
 }
 
 struct Slot {
@@ -94,6 +96,7 @@ impl Clone for Changes {
         Changes {
             lists: self.touched().map(copy).collect(),
             touched: (0..self.touched.len()).collect(),
+            lacks_events: self.lacks_events,
         }
     }
 }
@@ -173,6 +176,7 @@ impl Changes {
 
     #[inline]
     pub(crate) fn clear(&mut self) {
+        self.lacks_events = false;
         while let Some(at) = self.touched.pop() {
             self.lists[at].touched = false;
             self.lists[at].list.clear();

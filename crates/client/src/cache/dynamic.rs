@@ -1,12 +1,11 @@
 //! Rows whose type is known only at run time, for tools.
 
 use super::store::Binding;
-use super::typed::types_agree;
 use crate::Reason;
 use std::fmt;
 use std::sync::Arc;
 use worldkeep_protocol::{TableShape, splice};
-use worldkeep_schema::{Reader, RowLayout, Type, Value};
+use worldkeep_schema::{Crossing, Reader, RowLayout, Type, Value};
 
 /// A row that carries its shape. It is checked when it arrives and decoded when it is read.
 #[derive(Clone)]
@@ -53,6 +52,10 @@ impl DynamicRow {
         let ty = Type::structure("", self.shape().columns.clone());
         (Value::Struct(self.values()), ty)
     }
+}
+
+fn copies(from: &Type, to: &Type) -> bool {
+    to.reads(from) || (Crossing::Reading(&[]).recode(from, to)).is_ok_and(|it| it.is_copy())
 }
 
 fn read(ty: &Type, bytes: &[u8]) -> Value {
@@ -166,7 +169,7 @@ impl Binding for DynamicTable {
                 &ours.columns[usize::from(left)],
                 &theirs.columns[usize::from(right)],
             );
-            left.name == right.name && types_agree(&left.ty, &right.ty)
+            left.name == right.name && (copies(&left.ty, &right.ty) || copies(&right.ty, &left.ty))
         };
         self.owns(row)
             && ours.key.len() == theirs.key.len()

@@ -6,21 +6,24 @@
 mod changes;
 mod dynamic;
 mod encodings;
+mod mapping;
+mod staging;
 mod store;
 mod typed;
 
 pub use changes::{Change, Changes};
 pub use dynamic::DynamicRow;
 pub(crate) use dynamic::DynamicTable;
+pub(crate) use staging::Staging;
 pub use typed::Table;
-pub(crate) use typed::{RowTypes, decode_rows, types_agree};
+pub(crate) use typed::{RowTypes, decode_rows};
 
 use crate::Reason;
 use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use store::{AnyStore, Operation, Store};
 use worldkeep_protocol::TableShape;
-use worldkeep_protocol::ops::{self, Item};
+use worldkeep_protocol::ops::Item;
 use worldkeep_schema::{Codec, Offset, Reader, Row, TableId, limits};
 
 #[derive(Default)]
@@ -80,13 +83,8 @@ impl Cache {
         body: &mut Reader<'_>,
         changes: &mut Changes,
     ) -> Result<bool, Reason> {
-        let (operation, table) = match *item {
-            Item::Insert(table) => (Operation::Insert, table),
-            Item::Update(table) => (Operation::Update, table),
-            Item::Splice(table) => (Operation::Splice, table),
-            Item::Delete(table) => (Operation::Delete, table),
-            Item::Event(table) => (Operation::Event, table),
-            _ => return Ok(false),
+        let Some((operation, table)) = row_operation(item) else {
+            return Ok(false);
         };
         let Ok(at) = self.tables.binary_search_by_key(&table, |entry| entry.id) else {
             return Err(Reason::Protocol(format!("table {table} has no shape")));
@@ -111,60 +109,35 @@ impl Cache {
         shapes.len() == self.tables.len() && shapes.iter().all(held)
     }
 
-    /// Applies a block, and leaves its net effect in `changes`.
-    pub(crate) fn apply_block(
-        &mut self,
-        shapes: &[TableShape],
-        reset: bool,
-        operations: &[u8],
-        types: &RowTypes,
-        changes: &mut Changes,
-    ) -> Result<(), Reason> {
-        let stays = |entry: &Entry| !reset && shapes.iter().any(|shape| entry.has_shape(shape));
-        let mut fresh = Vec::new();
-        for shape in shapes {
-            if reset || !self.tables.iter().any(|entry| entry.has_shape(shape)) {
-                check_shape(shape)?;
-                let (id, store) = (shape.table, types.bind(shape)?);
-                fresh.push(Entry { id, store });
-            }
-        }
-        let fresh_ids: Vec<_> = fresh.iter().map(|entry| entry.id).collect();
-        let replaced: Vec<_> = self.tables.extract_if(.., |entry| !stays(entry)).collect();
-        self.add(fresh);
-
-        if let Err(reason) = self.apply_all(operations, changes) {
-            self.undo(changes);
-            self.tables.retain(|entry| !fresh_ids.contains(&entry.id));
-            self.add(replaced);
-            return Err(reason);
-        }
-        for entry in replaced {
-            let mut stores = self.tables.iter().map(|it| &*it.store);
-            let heir = stores.find(|it| it.name() == entry.store.name());
-            entry.store.retire(heir, changes);
-        }
-        Ok(())
+    fn entry(&self, id: TableId) -> Option<&Entry> {
+        let at = self.tables.binary_search_by_key(&id, |entry| entry.id);
+        Some(&self.tables[at.ok()?])
     }
 
-    fn add(&mut self, entries: Vec<Entry>) {
-        self.tables.extend(entries);
-        self.tables.sort_by_key(|entry| entry.id);
-        self.tables.shrink_to_fit();
-    }
-
-    fn apply_all(&mut self, operations: &[u8], changes: &mut Changes) -> Result<(), Reason> {
-        let mut reader = Reader::new(operations);
-        while !reader.is_empty() {
-            if !self.apply(&ops::read_item(&mut reader)?, &mut reader, changes)? {
-                return Err(Reason::Protocol("a block holds more than rows".into()));
-            }
-        }
-        Ok(())
+    fn add(&mut self, entry: Entry) {
+        let at = self.tables.partition_point(|other| other.id <= entry.id);
+        self.tables.insert(at, entry);
     }
 }
 
+#[inline]
+fn row_operation(item: &Item<'_>) -> Option<(Operation, TableId)> {
+    Some(match *item {
+        Item::Insert(table) => (Operation::Insert, table),
+        Item::Update(table) => (Operation::Update, table),
+        Item::Splice(table) => (Operation::Splice, table),
+        Item::Delete(table) => (Operation::Delete, table),
+        Item::Event(table) => (Operation::Event, table),
+        _ => return None,
+    })
+}
+
 impl Entry {
+    fn new(shape: &TableShape, types: &RowTypes) -> Result<Self, Reason> {
+        let (id, store) = (shape.table, types.bind(shape)?);
+        Ok(Entry { id, store })
+    }
+
     fn has_shape(&self, shape: &TableShape) -> bool {
         self.id == shape.table && self.store.encoded_shape() == shape.to_bytes()
     }

@@ -21,6 +21,16 @@ pub(super) trait Binding: 'static {
     fn key(row: &Self::Row) -> Self::Key;
     fn read_row(&self, reader: &mut Reader<'_>) -> Result<Self::Row, Reason>;
     fn read_key(&self, reader: &mut Reader<'_>) -> Result<Self::Key, Reason>;
+    /// Whether there can be rows that `Row` cannot hold. Only the `try_` methods may then be used.
+    fn leaves_rows_out(&self) -> bool {
+        false
+    }
+    fn try_read_row(&self, reader: &mut Reader<'_>) -> Result<Option<Self::Row>, Reason> {
+        self.read_row(reader).map(Some)
+    }
+    fn try_read_key(&self, reader: &mut Reader<'_>) -> Result<Option<Self::Key>, Reason> {
+        self.read_key(reader).map(Some)
+    }
     /// Returns whether the patch touched a column that the row has.
     fn patch(&self, row: &mut Self::Row, reader: &mut Reader<'_>) -> Result<bool, Reason>;
     /// Reads a splice of the row, and returns the patch that does the same.
@@ -67,10 +77,35 @@ pub(super) trait AnyStore: Any + Send {
         changes: &mut Changes,
     ) -> Result<(), Reason>;
     fn undo(&mut self, changes: &Changes);
-    /// Gives way to a table that was filled from nothing, turning that table's inserts into the
-    /// difference between the two.
-    fn retire(self: Box<Self>, heir: Option<&dyn AnyStore>, changes: &mut Changes);
+    /// Copies a few more rows from a store of the same shape. Returns whether that was all.
+    fn copy_from(&mut self, other: &dyn AnyStore, cursor: &mut Cursor) -> bool;
+    /// Turns a few more inserts of an heir that was filled from nothing into the difference between the
+    /// two. Returns whether that was all.
+    fn compare(
+        &self,
+        heir: Option<&dyn AnyStore>,
+        cursor: &mut Cursor,
+        changes: &mut Changes,
+    ) -> bool;
 }
+
+/// How many rows go between two looks at the clock.
+pub(super) const ROWS_PER_STEP: usize = 256;
+
+/// How far a copy or a comparison has come.
+#[derive(Default)]
+pub(super) struct Cursor {
+    bucket: usize,
+    /// The changes that have been looked at, and how many of them are left.
+    changes_seen: usize,
+    changes_kept: usize,
+    has_seen_all: bool,
+    /// Both sides' [`Store::sources`].
+    sources: Option<Box<[Sources; 2]>>,
+}
+
+/// By a row's bucket.
+type Sources = HashMap<usize, Vec<u8>, FixedState>;
 
 pub(super) struct Store<B: Binding> {
     pub rows: HashTable<B::Row>,
@@ -92,7 +127,8 @@ impl<B: Binding> Store<B> {
     pub fn new(binding: B, shape: &TableShape) -> Self {
         Store {
             rows: HashTable::new(),
-            encodings: (!binding.is_exact()).then(|| Box::new(Encodings::new(shape))),
+            encodings: (!binding.is_exact() || binding.leaves_rows_out())
+                .then(|| Box::new(Encodings::new(shape))),
             binding,
             list_hint: 0,
             encoded_shape: shape.to_bytes().into(),
@@ -167,19 +203,62 @@ impl<B: Binding> Store<B> {
         Ok(Some(Change::Update { old, new }))
     }
 
+    pub fn left_out(&self) -> usize {
+        (self.encodings.as_ref()).map_or(0, |it| it.by_key.len().saturating_sub(self.rows.len()))
+    }
+
+    /// Changes the world's row, and then reads it whole. To the program, a row comes and goes as its
+    /// type can or cannot hold it.
+    #[cold]
+    fn apply_leaving_out(
+        &mut self,
+        operation: Operation,
+        body: &mut Reader<'_>,
+    ) -> Result<Option<Change<B::Row>>, Reason> {
+        let encodings = self.encodings.as_mut().expect("it leaves rows out");
+        let key = encodings.key_in(operation, body.clone())?;
+        encodings.apply(operation, body)?;
+        let Some(own_key) = self.binding.try_read_key(&mut Reader::new(&key))? else {
+            return Ok(None);
+        };
+        let read = |row: &Vec<u8>| self.binding.try_read_row(&mut Reader::new(row));
+        let new = encodings.by_key.get(&key).map_or(Ok(None), read)?;
+        let old = self.take(&own_key);
+        if let Some(new) = &new {
+            self.insert(new.clone());
+        }
+        Ok(match (old, new) {
+            (Some(old), Some(new)) if !B::has_own_codec() && B::same(&old, &new) => None,
+            (Some(old), Some(new)) => Some(Change::Update { old, new }),
+            (old, new) => old.map(Change::Delete).or(new.map(Change::Insert)),
+        })
+    }
+
+    fn bucket_of(&self, key: &B::Key) -> Option<usize> {
+        (self.rows).find_bucket_index(hash(key), |row| B::key(row) == *key)
+    }
+
     /// Empty unless the row type needs them. A row without one counts as changed.
-    fn sources(&self) -> HashMap<B::Key, Vec<u8>, FixedState> {
+    fn sources(&self) -> Sources {
         let Some(encodings) = self.encodings.as_ref().filter(|_| B::has_own_codec()) else {
             return HashMap::default();
         };
         let source = |(key, row): (&Vec<u8>, &Vec<u8>)| {
-            let key = self.binding.read_key(&mut Reader::new(key)).ok()?;
-            Some((key, self.binding.source(row).ok()?))
+            let key = self.binding.try_read_key(&mut Reader::new(key)).ok()?;
+            let key = key.filter(|key| !encodings.undone.contains(&hash(key)))?;
+            Some((self.bucket_of(&key)?, self.binding.source(row).ok()?))
         };
-        let sources = encodings.iter().filter_map(source);
-        sources
-            .filter(|(key, _)| !encodings.undone.contains(&hash(key)))
-            .collect()
+        encodings.by_key.iter().filter_map(source).collect()
+    }
+
+    /// The rows in the next few buckets.
+    fn next_rows<'a>(
+        &'a self,
+        cursor: &mut Cursor,
+    ) -> impl Iterator<Item = &'a B::Row> + use<'a, B> {
+        let start = cursor.bucket;
+        cursor.bucket = self.rows.num_buckets().min(start + ROWS_PER_STEP);
+        (start..cursor.bucket).filter_map(|at| self.rows.get_bucket(at))
     }
 
     #[cold]
@@ -209,6 +288,18 @@ impl<B: Binding<Row: Send> + Send> AnyStore for Store<B> {
     ) -> Result<(), Reason> {
         let (start, list) = (body.rest(), changes.list_mut(&mut self.list_hint));
         match operation {
+            Operation::Event => {
+                match self.binding.try_read_row(body)? {
+                    Some(event) => list.events.push(event),
+                    None => changes.lacks_events = true,
+                }
+                return Ok(());
+            }
+            _ if self.binding.leaves_rows_out() => {
+                list.changes
+                    .extend(self.apply_leaving_out(operation, body)?);
+                return Ok(());
+            }
             Operation::Insert => {
                 let row = self.binding.read_row(body)?;
                 if !self.insert(row.clone()) {
@@ -224,7 +315,6 @@ impl<B: Binding<Row: Send> + Send> AnyStore for Store<B> {
                 Some(row) => list.changes.push(Change::Delete(row)),
                 None => return Err(self.mismatch("a delete of a row that is not cached")),
             },
-            Operation::Event => list.events.push(self.binding.read_row(body)?),
         }
         match &mut self.encodings {
             None => Ok(()),
@@ -246,31 +336,59 @@ impl<B: Binding<Row: Send> + Send> AnyStore for Store<B> {
         }
     }
 
-    fn retire(mut self: Box<Self>, heir: Option<&dyn AnyStore>, changes: &mut Changes) {
-        let heir = heir.and_then(|heir| (heir as &dyn Any).downcast_ref::<Self>());
-        let (ours, theirs) = (self.sources(), heir.map(Self::sources).unwrap_or_default());
-        let is_same = |old: &B::Row, new: &B::Row| match B::has_own_codec() {
-            true => (ours.get(&B::key(old))).is_some_and(|it| theirs.get(&B::key(new)) == Some(it)),
-            false => B::same(old, new),
-        };
-        let list = changes.list_mut::<B::Row>(&mut self.list_hint);
-        list.changes.retain_mut(|change| {
-            let Change::Insert(new) = change else {
-                return true;
-            };
-            let comparable = self.binding.shares_key(new);
-            match comparable.then(|| self.take(&B::key(new))).flatten() {
-                Some(old) if is_same(&old, new) => return false,
-                Some(old) => {
-                    *change = Change::Update {
-                        old,
-                        new: new.clone(),
-                    }
+    fn copy_from(&mut self, other: &dyn AnyStore, cursor: &mut Cursor) -> bool {
+        let other: &Self = (other as &dyn Any).downcast_ref().expect("of one shape");
+        for row in other.next_rows(cursor) {
+            self.insert(row.clone());
+        }
+        let both = self.encodings.as_mut().zip(other.encodings.as_ref());
+        both.is_none_or(|(ours, theirs)| ours.copy_from(theirs, ROWS_PER_STEP))
+            && cursor.bucket == other.rows.num_buckets()
+    }
+
+    fn compare(
+        &self,
+        heir: Option<&dyn AnyStore>,
+        cursor: &mut Cursor,
+        changes: &mut Changes,
+    ) -> bool {
+        let list = &mut changes.list_mut::<B::Row>(&mut { self.list_hint }).changes;
+        let heir = (heir.and_then(|heir| (heir as &dyn Any).downcast_ref::<Self>()))
+            .filter(|heir| (heir.rows.iter().next()).is_some_and(|it| self.binding.shares_key(it)));
+        if let Some(heir) = heir.filter(|_| !cursor.has_seen_all && !self.rows.is_empty()) {
+            let sources =
+                (cursor.sources).get_or_insert_with(|| [self, heir].map(Self::sources).into());
+            let is_same = |old: &B::Row, new: &B::Row| {
+                let source =
+                    |side: usize| sources[side].get(&[self, heir][side].bucket_of(&B::key(new))?);
+                match B::has_own_codec() {
+                    true => source(0).is_some_and(|it| source(1) == Some(it)),
+                    false => B::same(old, new),
                 }
-                None => {}
+            };
+            let end = list.len().min(cursor.changes_seen + ROWS_PER_STEP);
+            for at in std::mem::replace(&mut cursor.changes_seen, end)..end {
+                if let Change::Insert(new) = &list[at]
+                    && self.binding.owns(new)
+                    && let Some(old) = self.get(&B::key(new))
+                {
+                    if is_same(old, new) {
+                        continue;
+                    }
+                    let (old, new) = (old.clone(), new.clone());
+                    list[at] = Change::Update { old, new };
+                }
+                list.swap(cursor.changes_kept, at);
+                cursor.changes_kept += 1;
             }
-            true
-        });
-        list.changes.extend(self.rows.drain().map(Change::Delete));
+            cursor.has_seen_all = end == list.len();
+            if cursor.has_seen_all {
+                list.truncate(cursor.changes_kept);
+            }
+            return false;
+        }
+        let is_gone = |row: &&B::Row| heir.is_none_or(|heir| heir.get(&B::key(row)).is_none());
+        list.extend((self.next_rows(cursor).filter(is_gone).cloned()).map(Change::Delete));
+        cursor.bucket == self.rows.num_buckets()
     }
 }

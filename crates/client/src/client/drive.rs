@@ -66,6 +66,8 @@ pub(super) struct Session {
     pub may_send: bool,
     /// Whether this connection has brought a snapshot, or has resumed.
     pub has_rows: bool,
+    /// Whether there is an unfinished block, which goes before the next frame's items.
+    pub is_in_block: bool,
     /// The Goodbye went before the Welcome came, so nothing that this connection brings is read.
     pub is_left_unwelcomed: bool,
     pub bytes_received: u64,
@@ -103,6 +105,7 @@ impl Session {
             has_work: false,
             may_send: false,
             has_rows: false,
+            is_in_block: false,
             is_left_unwelcomed: false,
             bytes_received: 0,
             refusal_due: None,
@@ -524,6 +527,7 @@ impl Client {
         (self.session.may_send, self.session.has_rows) = (false, false);
         self.session.is_left_unwelcomed = false;
         (self.session.held_over, self.session.refusal_due) = (None, None);
+        (self.rest.unfinished_block, self.session.is_in_block) = (None, false);
         (self.rest.parts, self.rest.link_patience, self.rest.uploads) = Default::default();
         if let Some(catalog) = &self.rest.catalog
             && let Some(call) = self.rest.calls.newest()

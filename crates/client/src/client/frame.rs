@@ -28,6 +28,19 @@ impl Client {
         self.pass_panic_on();
     }
 
+    /// As [`Client::received`], but stops once `is_late`. What it then returns must be received next.
+    pub fn received_within(
+        &mut self,
+        now: Moment,
+        frame: &[u8],
+        handler: &mut impl Handler,
+        is_late: impl Fn() -> bool,
+    ) -> Option<Vec<u8>> {
+        self.catch_up(handler);
+        // A handler's panic would lose the rest, so it comes out of the next poll.
+        self.received_until(now, frame, &mut Changes::default(), handler, is_late)
+    }
+
     /// Lets many clients share one `Changes`, which then stays in the processor's cache.
     #[inline]
     pub(crate) fn received_using(
@@ -37,10 +50,10 @@ impl Client {
         changes: &mut Changes,
         handler: &mut impl Handler,
     ) {
-        self.received_until(now, frame, changes, handler, || false);
+        self.receive(now, frame, changes, handler, None);
     }
 
-    /// Stops between two transactions if `is_late`, and returns the rest as a frame of its own.
+    /// If `is_late`, stops between two transactions or inside a block, and returns the rest as a frame of its own.
     #[inline]
     pub(crate) fn received_until(
         &mut self,
@@ -49,6 +62,18 @@ impl Client {
         changes: &mut Changes,
         handler: &mut impl Handler,
         is_late: impl Fn() -> bool,
+    ) -> Option<Vec<u8>> {
+        self.receive(now, frame, changes, handler, Some(&is_late))
+    }
+
+    #[inline]
+    fn receive(
+        &mut self,
+        now: Moment,
+        frame: &[u8],
+        changes: &mut Changes,
+        handler: &mut impl Handler,
+        is_late: Option<&dyn Fn() -> bool>,
     ) -> Option<Vec<u8>> {
         if !self.session.is_connected() || self.session.is_left_unwelcomed {
             return None;
@@ -60,8 +85,8 @@ impl Client {
             None
         })?;
         match self.read_frame(now, &frame, changes, handler, is_late) {
-            Ok(0) => None,
-            Ok(bytes_left) => {
+            Ok(None) => None,
+            Ok(Some(bytes_left)) => {
                 let mut rest = self.session.announced.0.to_bytes();
                 rest.extend_from_slice(&frame[frame.len() - bytes_left..]);
                 self.session.bytes_received -= rest.len() as u64;
@@ -75,7 +100,7 @@ impl Client {
         }
     }
 
-    /// Returns how many bytes it left unread.
+    /// Returns how many bytes it left unread, if it stopped early.
     #[inline]
     fn read_frame(
         &mut self,
@@ -83,16 +108,22 @@ impl Client {
         frame: &[u8],
         changes: &mut Changes,
         handler: &mut impl Handler,
-        is_late: impl Fn() -> bool,
-    ) -> Result<usize, Reason> {
+        is_late: Option<&dyn Fn() -> bool>,
+    ) -> Result<Option<usize>, Reason> {
         let mut reader = Reader::new(frame);
         let from = Offset(reader.varint()?);
         if from != self.session.announced {
             return Err(self.explain_gap(from, &mut reader));
         }
         let mut open = None;
-        while !reader.is_empty() {
+        loop {
             let bytes_left = reader.rest().len();
+            if self.session.is_in_block && !self.continue_block(now, handler, is_late)? {
+                return Ok(Some(bytes_left));
+            }
+            if bytes_left == 0 {
+                break;
+            }
             let item = ops::read_item(&mut reader)?;
             if let Some(transaction) = &open {
                 if self.cache.apply(&item, &mut reader, changes)? {
@@ -107,8 +138,10 @@ impl Client {
                 open = None;
             }
             match item {
-                Item::Transaction { .. } if is_late() && self.session.announced != from => {
-                    return Ok(bytes_left);
+                Item::Transaction { .. }
+                    if is_late.is_some_and(|it| it()) && self.session.announced != from =>
+                {
+                    return Ok(Some(bytes_left));
                 }
                 Item::Transaction {
                     advance,
@@ -128,7 +161,7 @@ impl Client {
                     if matches!(*message, ServerMessage::Welcome(_)) {
                         self.peek_at_schema(reader.clone());
                     }
-                    self.message(now, *message, changes, handler)?;
+                    self.message(now, *message, handler)?;
                 }
                 Item::Unknown => {}
                 _ => return Err(broken("a row or a result outside a transaction")),
@@ -137,7 +170,7 @@ impl Client {
         if let Some(transaction) = &open {
             self.commit(transaction, None, 0, changes, handler);
         }
-        Ok(0)
+        Ok(None)
     }
 
     /// A node that could not read the Hello does not know its offset, and may still say why.
@@ -179,7 +212,7 @@ impl Client {
             tag: open.tag,
             changes,
             call,
-            lacks_events: false,
+            lacks_events: changes.lacks_events,
             bytes: open.bytes_left - bytes_left,
         };
         self.tell(handler, Event::Update(update));

@@ -3,7 +3,8 @@
 use super::drive::Phase;
 use super::frame::broken;
 use super::{Client, Handler};
-use crate::{Changes, Event, QueryRows, Reason, Update};
+use crate::cache::Staging;
+use crate::{Event, QueryRows, Reason, Update};
 use worldkeep_protocol::ops::{self, Item};
 use worldkeep_protocol::{Block, ClientMessage, ServerMessage, Welcome};
 use worldkeep_schema::{Moment, Offset, Reader, Schema, TableKind};
@@ -13,7 +14,6 @@ impl Client {
         &mut self,
         now: Moment,
         message: ServerMessage,
-        changes: &mut Changes,
         handler: &mut impl Handler,
     ) -> Result<(), Reason> {
         // An answer makes room for the next question.
@@ -41,9 +41,7 @@ impl Client {
                 self.go_live(now);
                 self.tell(handler, Event::Resumed);
             }
-            (ServerMessage::Block(block, operations), _) => {
-                self.block(now, block, &operations, changes, handler)?;
-            }
+            (ServerMessage::Block(block, operations), _) => self.begin_block(block, operations)?,
             (ServerMessage::ChangeRefused(error), _) => {
                 for ticket in self.rest.queries.answer(false)? {
                     let (ticket, error) = (Some(ticket), &error);
@@ -129,6 +127,7 @@ impl Client {
         self.rest.resumable &= welcome.build == self.rest.node_build;
         self.rest.node_build = welcome.build;
         self.rest.clock.welcomed(now, &welcome);
+        self.rest.calls.fix_expiries(now, welcome.time);
         self.rest.identity = Some(welcome.identity);
         self.rest.renewal.start_afresh();
         if let Some(token) = welcome.token.filter(|_| !self.rest.token_is_new) {
@@ -163,14 +162,34 @@ impl Client {
         Ok(())
     }
 
-    fn block(
+    fn begin_block(&mut self, block: Block, operations: Vec<u8>) -> Result<(), Reason> {
+        if block.offset < self.cache.offset {
+            return Err(broken("a block is out of order"));
+        }
+        if !block.reset {
+            self.rest.queries.expect_block()?;
+        }
+        let staging = Staging::new(&self.cache, &block, operations, &self.rest.row_types)?;
+        self.rest.unfinished_block = Some(Box::new((block, staging)));
+        self.session.is_in_block = true;
+        Ok(())
+    }
+
+    /// Returns whether the block is done. Until then the cache shows none of it.
+    #[cold]
+    pub(super) fn continue_block(
         &mut self,
         now: Moment,
-        block: Block,
-        operations: &[u8],
-        changes: &mut Changes,
         handler: &mut impl Handler,
-    ) -> Result<(), Reason> {
+        is_late: Option<&dyn Fn() -> bool>,
+    ) -> Result<bool, Reason> {
+        let mut unfinished = (self.rest.unfinished_block.take()).expect("a block has begun");
+        if !unfinished.1.advance(&mut self.cache, is_late)? {
+            self.rest.unfinished_block = Some(unfinished);
+            return Ok(false);
+        }
+        self.session.is_in_block = false;
+        let (block, staging) = *unfinished;
         let Block {
             offset,
             time,
@@ -178,24 +197,18 @@ impl Client {
             has_all_events,
             shapes,
         } = block;
-        if offset < self.cache.offset {
-            return Err(broken("a block is out of order"));
-        }
-        if !reset {
-            self.rest.queries.expect_block()?;
-        }
-        self.cache
-            .apply_block(&shapes, reset, operations, &self.rest.row_types, changes)?;
+        let mut bytes = staging.bytes();
+        let changes = &mut staging.commit(&mut self.cache);
         (self.cache.offset, self.session.announced) = (offset, offset);
 
         let mut lacks_events = reset && self.rest.watches_events && !has_all_events;
+        lacks_events |= changes.lacks_events;
         lacks_events |= self.rest.queries.block_may_be_overtaken(reset);
         self.rest.watches_events = shapes.iter().any(|shape| shape.kind == TableKind::Events);
         let (causes, left_out) = self.rest.queries.block_applied(reset)?;
         if reset {
             self.go_live(now);
         }
-        let mut bytes = operations.len();
         for cause in causes {
             let bytes = std::mem::take(&mut bytes);
             let update = Update {
@@ -220,6 +233,6 @@ impl Client {
                 },
             );
         }
-        Ok(())
+        Ok(true)
     }
 }

@@ -14,19 +14,20 @@ mod uploads;
 
 pub use drive::Effect;
 
-use crate::cache::RowTypes;
+use crate::cache::{RowTypes, Staging};
 use crate::calls::{Calls, Work};
 use crate::catalog::{Catalog, SharedCatalog, Target};
 use crate::dialer::Dialer;
+use crate::expiry::Expiry;
 use crate::queries::{Queries, Questions, check_depth};
 use crate::token::{Renewal, is_same_player};
-use crate::{Cache, Changes, Config, Error, Event, Publish, Reason, Saved, Ticket};
+use crate::{Cache, Changes, Config, Error, Event, Predicted, Publish, Reason, Saved, Ticket};
 use drive::{Phase, Session};
 use std::sync::Arc;
 use std::time::Duration;
 use worldkeep_protocol::{
-    Action, ClientMessage, HistoryMark, Parts, QUERIES_BYTES_MAX, Query, QueryChange, QueryError,
-    QueryId,
+    Action, Block, ClientMessage, HistoryMark, Parts, QUERIES_BYTES_MAX, Query, QueryChange,
+    QueryError, QueryId,
 };
 use worldkeep_schema::limits::{ARGUMENT_BYTES_MAX, MODULE_BYTES_MAX};
 use worldkeep_schema::{
@@ -57,6 +58,8 @@ struct Rest {
     /// As of the last block.
     watches_events: bool,
     parts: Parts,
+    /// A block that is being applied over several polls.
+    unfinished_block: Option<Box<(Block, Staging)>>,
     clock: server_clock::ServerClock,
     /// Whether the cache holds exactly the results of the standing queries.
     resumable: bool,
@@ -112,6 +115,7 @@ impl Client {
             dialer,
             watches_events: false,
             parts: Parts::default(),
+            unfinished_block: None,
             clock: Default::default(),
             resumable: false,
             node_build: 0,
@@ -328,6 +332,51 @@ impl Client {
         self.push_call(Target::of::<C>(), call.to_bytes(), label)
     }
 
+    /// As [`Client::call`], but the world refuses the call if it cannot run it within `patience`.
+    /// [`Refusal::is_expired`](worldkeep_schema::Refusal::is_expired) tells that.
+    pub fn call_within<C: Call + 'static>(
+        &mut self,
+        call: &C,
+        patience: Duration,
+    ) -> Result<Ticket, Error> {
+        let (ticket, now) = (self.call(call)?, self.now());
+        let mut expiry = Expiry::After(now, patience);
+        if let Some(time) = self.server_time(now) {
+            expiry.fix(now, time);
+        }
+        self.rest.calls.expire(ticket, expiry);
+        Ok(ticket)
+    }
+
+    /// As [`Client::call_within`], with a time on the nodes' clock.
+    pub fn call_until<C: Call + 'static>(
+        &mut self,
+        call: &C,
+        expires: Timestamp,
+    ) -> Result<Ticket, Error> {
+        let ticket = self.call(call)?;
+        self.rest.calls.expire(ticket, Expiry::At(expires));
+        Ok(ticket)
+    }
+
+    /// Says what a call is expected to do, for [`Client::predicted`] to show until its outcome comes.
+    /// Returns false if it has finished already.
+    pub fn predict(
+        &mut self,
+        call: Ticket,
+        prediction: impl Fn(&mut Predicted<'_>) + Send + 'static,
+    ) -> bool {
+        self.rest.calls.predict(call, Box::new(prediction))
+    }
+
+    /// The cache as it will be if the pending calls do what is predicted. This runs their predictions,
+    /// in order, so ask once a frame.
+    pub fn predicted(&self) -> Predicted<'_> {
+        let mut rows = Predicted::new(&self.cache);
+        (self.rest.calls.predictions()).for_each(|prediction| prediction(&mut rows));
+        rows
+    }
+
     /// A call by name, with a value for each parameter. It needs [`Client::schema`].
     pub fn call_dynamic(&mut self, name: &str, arguments: Vec<Value>) -> Result<Ticket, Error> {
         let call = self.schema().and_then(|schema| schema.call_named(name));
@@ -338,7 +387,9 @@ impl Client {
             call: name.into(),
             problem: mismatch.to_string(),
         })?;
-        self.push_call(Target::defined_by(call), encoded, 0)
+        let version = (call.id, call.value.clone(), call.error.clone());
+        let target = Target::named(name.into(), call.signature(), Some(version));
+        self.push_call(target, encoded, 0)
     }
 
     /// For administrators. It ends as a call does, with the report as its value.
@@ -365,11 +416,11 @@ impl Client {
     fn push_call(
         &mut self,
         mut target: Target,
-        mut arguments: Vec<u8>,
+        arguments: Vec<u8>,
         label: u64,
     ) -> Result<Ticket, Error> {
         if let Some(catalog) = &self.rest.catalog {
-            catalog.adapt(&mut target, &mut arguments);
+            catalog.choose_version(&mut target, false);
         }
         Error::check_size("the arguments", arguments.len(), ARGUMENT_BYTES_MAX)?;
         self.push_request(Work::Call { target, arguments }, label)
@@ -413,8 +464,12 @@ impl Client {
     /// What [`Config::saved`] needs to settle the pending calls in another process. It is never
     /// `None`. A call that has no [`Client::request_id`] yet finishes there as unknown.
     pub fn save(&self) -> Option<Saved> {
-        let now = self.rest.used_at.max(self.session.heard_at);
-        Some(self.rest.calls.save(now, self.history_mark()))
+        Some(self.rest.calls.save(self.now(), self.history_mark()))
+    }
+
+    /// The latest time that the driver has told.
+    fn now(&self) -> Moment {
+        self.rest.used_at.max(self.session.heard_at)
     }
 
     pub(crate) fn calls_mut(&mut self) -> &mut Calls {

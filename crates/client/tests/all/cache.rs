@@ -149,6 +149,7 @@ struct Plot {
 fn an_option_whose_column_is_missing_is_not_read_as_none() {
     let mut renamed = shape::<Plot>(4);
     renamed.columns[1].name = "holder".into();
+    renamed.gone = vec!["owner".into()];
     let mut harness = Harness::live(config().table::<Plot>());
     harness.receive(Frame::from(10).block(11, true, &[renamed], Frame::default()));
     let reason = harness.client.stop_reason().unwrap().to_string();

@@ -14,6 +14,7 @@ pub fn shape<R: Row>(table: u16) -> TableShape {
         kind: TableKind::Rows,
         columns: R::columns(),
         key: R::KEY.into(),
+        gone: Vec::new(),
     }
 }
 

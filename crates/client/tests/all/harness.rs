@@ -44,6 +44,9 @@ pub fn schema(id: u32, amount: Type) -> ServerMessage {
         value: Type::unit(),
         error: Type::String,
         access: Access::Anyone,
+        gone: Vec::new(),
+        former: Vec::new(),
+        was: None,
     };
     let schema = Schema {
         tables: Vec::new(),

@@ -7,6 +7,8 @@ mod connection;
 mod frames;
 mod harness;
 mod later_nodes;
+mod movement;
+mod other_releases;
 mod panics;
 mod queries;
 mod saves;

@@ -158,6 +158,7 @@ fn with_event_table() -> (Harness, QueryId) {
         key: Vec::new(),
         indexes: Vec::new(),
         visibility: Visibility::Public,
+        gone: Vec::new(),
     };
     let schema = Schema {
         tables: vec![hits],

@@ -33,7 +33,7 @@ pub fn bodies(fields: &Fields, schema: &Tokens) -> Option<(Tokens, Tokens)> {
     for (field, member) in fields.iter().zip(&members) {
         if let Some(Role::Attribute { tag }) = role(field) {
             attributes.extend(quote!(.with(#tag, &self.#member)));
-            reads.push(quote!(let #member = _attributes.get(#tag)?;));
+            reads.push(quote!(let #member = _attributes.get(#tag, reader)?;));
         } else {
             writes.push(quote!(#schema::Codec::encode(&self.#member, out);));
             reads.push(quote!(let #member = #schema::Codec::decode(reader)?;));

@@ -5,6 +5,7 @@ pub(crate) mod codec;
 mod recursion;
 pub(crate) mod row;
 pub(crate) mod typed;
+pub(crate) mod versions;
 
 use proc_macro::TokenStream;
 use proc_macro_crate::{FoundCrate, crate_name};

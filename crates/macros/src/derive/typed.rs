@@ -13,7 +13,8 @@ pub fn expand(input: &DeriveInput, schema: &Tokens) -> syn::Result<Tokens> {
             let variants = data.variants.iter().map(|variant| {
                 let name = variant.ident.unraw().to_string();
                 let payload = describe("", &variant.fields, schema);
-                quote!(#schema::Field::new(#name, #payload))
+                let plain = quote!(#schema::Field::new(#name, #payload));
+                super::versions::describe(plain, &variant.attrs, None, schema)
             });
             let variants = quote!(::std::vec![#(#variants),*]);
             match discriminants(input, data) {
@@ -116,7 +117,8 @@ pub fn field_list(fields: &Fields, schema: &Tokens) -> Tokens {
         let name = (field.ident.as_ref())
             .map_or_else(|| position.to_string(), |ident| ident.unraw().to_string());
         let ty = &field.ty;
-        quote!(#schema::Field::new(#name, <#ty as #schema::Typed>::ty()))
+        let plain = quote!(#schema::Field::new(#name, <#ty as #schema::Typed>::ty()));
+        super::versions::describe(plain, &field.attrs, Some(ty), schema)
     });
     quote!(::std::vec![#(#fields),*])
 }

@@ -1,6 +1,7 @@
 //! Reads a table's attributes, removes them from the struct, and checks what can be checked.
 
 use super::Kind;
+use crate::derive::versions::spell;
 use heck::ToSnakeCase;
 use proc_macro2::TokenStream as Tokens;
 use syn::ext::IdentExt;
@@ -94,14 +95,16 @@ impl Table {
         }
         let was = take_one(&mut field.attrs, "was")?;
         let default = take_one(&mut field.attrs, "default")?;
-        self.columns.push(Column {
+        let column = Column {
             ident: ident.clone(),
             ty: field.ty.clone(),
             // Left in place for the `Row` derive.
             is_key: field.attrs.iter().any(|a| a.path().is_ident("key")),
             was: was.map(|attribute| attribute.parse_args()).transpose()?,
             default: default.as_ref().map(default_value).transpose()?,
-        });
+        };
+        (field.attrs).extend(spell(column.default.as_ref(), column.was.as_ref()));
+        self.columns.push(column);
         for attribute in take(&mut field.attrs, &["index", "unique"]) {
             self.add_index(&attribute, Some(&ident))?;
         }

@@ -1,5 +1,6 @@
 mod game;
 mod jobs;
+mod older_clients;
 mod players;
 mod publishing;
 mod scans;

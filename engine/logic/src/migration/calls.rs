@@ -1,10 +1,10 @@
 //! Gives calls their ids, and works out what becomes of their arguments. A call keeps its id while
 //! requests, outcomes and timers that were made for the old one still mean the same.
 
-use super::Plan;
 use super::names::{Name, Scope};
-use super::recode::{Recode, Source};
+use super::recode::{Recode, Source, between};
 use super::timers::{self, Successor};
+use super::{Plan, clients};
 use crate::Description;
 use crate::chained_step::{is_chained, own_parameters};
 use std::collections::BTreeMap;
@@ -40,6 +40,7 @@ pub(super) fn plan(
             Scope::Parameters(name),
             parameter_names(&new.parameters, hints),
         );
+        plan.schema.calls[position].was = hints.was.clone();
         let Some(old) = found.map(|found| &old_calls[found]) else {
             plan.note(format!("add call `{name}`"));
             plan.schema.calls[position].id = new_id(plan)?;
@@ -78,7 +79,12 @@ pub(super) fn plan(
         };
         successors.insert(old.id, successor);
     }
-    timers::plan(world, &successors, plan)
+    timers::plan(world, &successors, plan)?;
+    for old in old_calls {
+        let successor = successors.get(&old.id).map(|it| it.id);
+        clients::plan_call(world, old, successor, plan);
+    }
+    Ok(())
 }
 
 fn new_id(plan: &mut Plan) -> Result<CallId, String> {
@@ -112,9 +118,9 @@ fn is_compatible(old: &CallDef, new: &CallDef, sources: &[Option<usize>]) -> boo
             .iter()
             .copied()
             .eq((0..old.parameters.len()).map(Some))
-        && new.arguments_type().reads(&old.arguments_type())
-        && new.value.reads(&old.value)
-        && new.error.reads(&old.error)
+        && (old.signature().iter().zip(&new.signature())).all(|(old, new)| {
+            new.reads(old) && between(old, new, &mut Vec::new()).is_ok_and(|it| it.is_copy())
+        })
 }
 
 /// Also returns the names of the parameters and of their fields that are gone.
@@ -126,13 +132,13 @@ fn recode(
 ) -> Result<(Recode, Vec<String>), String> {
     let gone = (0..old.len()).filter(|&position| !sources.contains(&Some(position)));
     let mut dropped = Vec::from_iter(gone.map(|position| old[position].name.clone()));
-    let source = |(Field { name, ty, .. }, found): (&Field, &Option<usize>)| match *found {
-        Some(position) => Recode::between(&old[position].ty, ty, &mut dropped)
+    let source = |(field @ Field { name, ty, .. }, found): (&Field, &Option<usize>)| match *found {
+        Some(position) => between(&old[position].ty, ty, &mut dropped)
             .map(|recode| Source::Old(position, recode))
             .map_err(|problem| format!("`{name}`: {problem}")),
         None => (hints.defaults.iter().find(|(each, _)| each == name))
             .map(|(_, value)| Source::Constant(value.clone()))
-            .or_else(|| Source::implied_by(ty))
+            .or_else(|| field.stand_in().map(Source::Constant))
             .ok_or_else(|| format!("`{name}` needs #[default(VALUE)] or #[was(\"old_name\")]")),
     };
     let new = (new.iter().zip(sources).map(source)).collect::<Result<_, String>>()?;

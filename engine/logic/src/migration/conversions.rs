@@ -24,10 +24,10 @@ fn name(conversion: &Conversion) -> &str {
     conversion.function.rsplit("::").next().unwrap_or_default()
 }
 
-/// Variants' numbers are left out: they change no value, and the world remembers parameters without them.
+/// Attributes are left out: they change no value, and the world remembers parameters without them.
 fn takes(conversion: &Conversion) -> Type {
     let mut parameter = Type::structure("", conversion.from.clone());
-    parameter.clear_numbers();
+    parameter.clear_attributes();
     parameter
 }
 

@@ -8,6 +8,7 @@
 
 mod calls;
 mod chained_jobs;
+mod clients;
 mod conversions;
 mod memory;
 mod names;
@@ -98,6 +99,7 @@ pub fn plan(
     };
     tables::plan(world, running, module, &mut plan)?;
     (plan.to_remember).extend(conversions::facts(module, &plan.schema));
+    clients::plan_tables(world, &mut plan);
     calls::plan(world, running, module, &mut plan)?;
     plan.rule_indexes = RuleIndexes::of(&plan.schema);
     visibility::note_searches(world.schema(), &mut plan);

@@ -8,7 +8,8 @@ use std::fmt;
 pub struct Step {
     pub text: String,
     pub destroys_data: bool,
-    /// The name by which the publisher must consent to it, if it destroys or reveals data.
+    pub stops_clients: bool,
+    /// The name by which the publisher must consent to it, if it does either or reveals data.
     pub consent: Option<String>,
 }
 
@@ -57,6 +58,22 @@ impl Plan {
         self.add_step(text, false, Some(name));
     }
 
+    /// For a table or a call. Whoever agrees to destroy its data need not name it a second time.
+    pub(super) fn stop_clients(&mut self, subject: &str, text: String) {
+        let losses = self.steps.iter().filter(|step| step.destroys_data);
+        let is_of_subject = |name: &&String| {
+            let path = name.rsplit(':').next().unwrap_or_default();
+            path.split('.').next() == Some(subject)
+        };
+        let named = losses.flat_map(|step| &step.consent).find(is_of_subject);
+        self.steps.push(Step {
+            text,
+            destroys_data: false,
+            stops_clients: true,
+            consent: named.cloned().or(Some(format!("clients:{subject}"))),
+        });
+    }
+
     /// Dropping what holds no rows loses nothing.
     pub(super) fn add_drop(&mut self, rows: usize, name: String, text: String) {
         match rows {
@@ -69,6 +86,7 @@ impl Plan {
         self.steps.push(Step {
             text,
             destroys_data,
+            stops_clients: false,
             consent,
         });
     }
@@ -79,6 +97,7 @@ impl fmt::Display for Step {
         match (&self.consent, self.destroys_data) {
             (None, _) => write!(f, "- {}", self.text),
             (Some(_), true) => write!(f, "! {} (destroys data)", self.text),
+            _ if self.stops_clients => write!(f, "! {} (stops clients)", self.text),
             (Some(_), false) => write!(f, "! {} (reveals data)", self.text),
         }
     }

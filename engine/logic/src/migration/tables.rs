@@ -1,7 +1,7 @@
 //! Matches new tables with old ones, and works out what becomes of their rows.
 
 use super::names::{Name, Scope, match_names};
-use super::recode::{Recode, Source};
+use super::recode::{self, Recode, Source};
 use super::{Plan, conversions, visibility};
 use crate::{Description, Logic};
 use worldkeep_module::abi::Hint;
@@ -249,7 +249,7 @@ impl Change<'_> {
             });
         }
         let mut dropped = Vec::new();
-        let recode = Recode::between(&old.ty, &new.ty, &mut dropped).map_err(|problem| {
+        let recode = recode::between(&old.ty, &new.ty, &mut dropped).map_err(|problem| {
             format!(
                 "column `{}`: {problem}; add a conversion for the table",
                 new.name
@@ -278,7 +278,7 @@ impl Change<'_> {
             }
             _ => None,
         });
-        default.or_else(|| Source::implied_by(&new.ty)).ok_or_else(|| {
+        default.or_else(|| new.stand_in().map(Source::Constant)).ok_or_else(|| {
             format!(
                 "the new column `{}` has no value for the existing rows; mark it #[default(VALUE)] \
                  or #[was(\"old_name\")], or add a conversion for the table",
@@ -377,7 +377,9 @@ impl Rewrite {
     ) -> Result<(), String> {
         out.clear();
         let converted = match &self.method {
-            Method::Recode(recode) => recode.apply(&mut Reader::new(old_row), out),
+            Method::Recode(recode) => {
+                (recode.apply(&mut Reader::new(old_row), out)).map_err(String::from)
+            }
             Method::Code(conversion) => logic.convert(*conversion, old_row, out),
         };
         let checked = converted.and_then(|()| self.check(out));

@@ -66,6 +66,7 @@ impl Source {
             key: vec![0],
             indexes: Vec::new(),
             visibility: Visibility::Private,
+            gone: Vec::new(),
         });
         let conversions = self.functions.iter().map(|function| Conversion {
             function: function.name.clone(),

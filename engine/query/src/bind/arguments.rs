@@ -178,11 +178,17 @@ fn resolved(value: &Value, ty: &Type) -> Option<Value> {
         (Value::Named(parts), Type::Enum(variants)) if let [(name, payload)] = &parts[..] => {
             variant(variants, name, payload)?
         }
-        (Value::Named(parts), Type::Struct(inner)) if parts.len() == inner.fields.len() => {
-            let fields = inner.fields.iter().map(|field| {
-                let (_, part) = parts.iter().find(|(name, _)| *name == field.name)?;
-                resolved_part(part, &field.ty)
-            });
+        (Value::Named(parts), Type::Struct(inner))
+            if let Some(given) = parts_by_field(parts, inner) =>
+        {
+            let fields = inner
+                .fields
+                .iter()
+                .zip(given)
+                .map(|(field, part)| match part {
+                    Some(part) => resolved_part(part, &field.ty),
+                    None => Value::stand_in_for(field),
+                });
             Value::Struct(fields.collect::<Option<_>>()?)
         }
         // The client's bindings may be from before or after a publish that widened the bytes.
@@ -239,4 +245,18 @@ fn resolved_part(value: &Value, ty: &Type) -> Option<Value> {
         (_, Type::I64, Some(whole)) => Value::Signed(whole.try_into().ok()?),
         _ => return resolved(value, ty),
     })
+}
+
+/// `None` if a part names no field, or one that another part does. An older client may leave fields out.
+fn parts_by_field<'a>(
+    parts: &'a [(String, Value)],
+    ty: &Composite,
+) -> Option<Vec<Option<&'a Value>>> {
+    let mut given = vec![None; ty.fields.len()];
+    for (name, part) in parts {
+        if given[ty.position_known_as(name)?].replace(part).is_some() {
+            return None;
+        }
+    }
+    Some(given)
 }

@@ -58,7 +58,7 @@ impl Overdue {
 pub(super) fn refused(request: &[u8]) -> Vec<u8> {
     let mut input = Input::from_bytes(request).expect("this node encoded it");
     if let Input::Request {
-        action: action @ Action::Call { .. },
+        action: action @ (Action::Call { .. } | Action::ExpiringCall { .. }),
         ..
     } = &mut input
     {

@@ -532,7 +532,9 @@ pub(super) fn screen(
                 _ => (bytes, MODULE_BYTES_MAX),
             }
         }
-        Action::Call { arguments, .. } => (arguments.len(), ARGUMENT_BYTES_MAX),
+        Action::Call { arguments, .. } | Action::ExpiringCall { arguments, .. } => {
+            (arguments.len(), ARGUMENT_BYTES_MAX)
+        }
     };
     Ok(if bytes > limit {
         Action::Refuse(Refusal::TooLarge {

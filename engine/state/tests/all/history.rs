@@ -43,6 +43,7 @@ pub fn table(id: TableId, index_kind: IndexKind) -> TableDef {
         key: if events { vec![] } else { vec![0] },
         indexes: if events { vec![] } else { vec![index] },
         visibility: Visibility::Public,
+        gone: Vec::new(),
     }
 }
 
@@ -54,6 +55,9 @@ pub fn schema() -> Schema {
         value: Type::unit(),
         error: Type::String,
         access: Access::Anyone,
+        gone: Vec::new(),
+        former: Vec::new(),
+        was: None,
     };
     Schema {
         tables: [ACCOUNTS, EVENTS]

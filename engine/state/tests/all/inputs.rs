@@ -23,6 +23,7 @@ fn the_borrowed_form_of_a_call_has_the_same_encoding() {
         weight: 1,
         call: CallId(200),
         arguments: &[1, 2],
+        expires: None,
     };
     let mut bytes = Vec::new();
     borrowed.encode(&mut bytes);

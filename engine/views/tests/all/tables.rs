@@ -23,6 +23,7 @@ pub fn table(name: &str, columns: &[(&str, Type)]) -> Table {
         key: vec![0],
         indexes: Vec::new(),
         visibility: Visibility::Public,
+        gone: Vec::new(),
     })
 }
 

@@ -134,6 +134,7 @@ impl Stage {
             .id;
         let (sequence, arguments) = (acknowledged + 1 + ahead, &call.to_bytes());
         CallInput {
+            expires: None,
             stream,
             epoch: 1,
             sequence,

@@ -3,8 +3,10 @@
 
 #[path = "../../module/src/common.rs"]
 mod common;
+mod pets;
 
 pub use common::*;
+pub use pets::*;
 use worldkeep_module::prelude::*;
 
 #[table(public)]
@@ -45,6 +47,6 @@ pub fn entitle(cx: &Context, id: u32, name: String) -> Result<()> {
 }
 
 module! {
-    tables: [Title, Account, Receipt, Note, Sample],
-    calls: [Entitle, Open, Remove, Relocate, Transfer, Crash, WriteNote, Keep, Reset, ThrowOut, Appraise],
+    tables: [Title, Account, Receipt, Note, Sample, Pet],
+    calls: [Entitle, Open, Remove, Relocate, Transfer, Crash, WriteNote, Keep, Reset, ThrowOut, Appraise, Train],
 }

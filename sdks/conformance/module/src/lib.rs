@@ -1,8 +1,10 @@
 //! The game that the conformance suite plays. Every SDK's bindings are generated from it.
 
 mod common;
+mod pets;
 
 pub use common::*;
+pub use pets::*;
 use worldkeep_module::prelude::*;
 
 #[table(public)]
@@ -20,6 +22,6 @@ pub fn open(cx: &Context, id: u32, gold: i64, zone: u16) {
 }
 
 module! {
-    tables: [Account, Receipt, Note, Sample],
-    calls: [Open, Remove, Relocate, Transfer, Crash, WriteNote, Keep, Reset, ThrowOut, Appraise],
+    tables: [Account, Receipt, Note, Sample, Pet],
+    calls: [Open, Remove, Relocate, Transfer, Crash, WriteNote, Keep, Reset, ThrowOut, Appraise, Train],
 }

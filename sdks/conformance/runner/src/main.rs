@@ -5,6 +5,8 @@ mod adapter;
 mod limiter;
 mod old_saves;
 mod pattern;
+mod random_types;
+mod recodes;
 mod scenario;
 
 use anyhow::{Context, Result, ensure};
@@ -21,6 +23,10 @@ fn main() -> Result<()> {
         !command.is_empty(),
         "usage: worldkeep-conformance ADAPTER [ARGUMENT]..."
     );
+    if command == ["--recodes"] {
+        recodes::print();
+        return Ok(());
+    }
     let only = std::env::var("CONFORMANCE_ONLY").unwrap_or_default();
     let suite = Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
     let mut paths = Vec::new();

@@ -16,52 +16,115 @@ namespace Worldkeep
     }
 
     /// <summary>
-    /// Reads one shape's bytes as a row type, for one thread. Columns are matched by name and others are left out, so a client
-    /// keeps playing after the schema has grown.
+    /// Reads one shape's bytes as a row type, for one thread. Columns are matched by name, so a client keeps playing with
+    /// other releases of the game.
     /// </summary>
     internal sealed class RowReader<TRow> where TRow : struct
     {
         private readonly Shape shape;
         private readonly TableDef<TRow> table;
         /// <summary>
-        /// For each of the shape's columns: its place in the row type or -1, whether it has another type there, and whether that
-        /// lacks fields.
+        /// For each of the shape's columns: its place in the row type or -1. If it has another type there, also the way there, and
+        /// the way back unless that would give other bytes.
         /// </summary>
-        private readonly (WireType Type, int Own, bool Differs, bool IsTrimmed)[] columns;
+        private readonly (WireType Type, int Own, Recode There, Recode Back)[] columns;
+        /// <summary>Has the defaults of the columns that the shape lacks.</summary>
+        private readonly TRow blank;
+        /// <summary>Set if there can be rows that the row type's key cannot tell apart.</summary>
+        private (Recode There, Recode Back) lossyKey;
         private readonly Writer converted = new Writer(), old = new Writer(), spliced = new Writer();
         private readonly Reader scratch = new Reader(), oldReader = new Reader();
 
         public RowReader(Shape shape, TableDef<TRow> table)
         {
             (this.shape, this.table) = (shape, table);
-            foreach (var own in table.Columns)
+            columns = Array.ConvertAll(shape.Row.Members, column => (column.Type, -1, (Recode)null, (Recode)null));
+            for (int own = 0; own < table.Columns.Length; own++)
             {
-                var theirs = shape.Row.Fields.FirstOrDefault(field => field.Name == own.Name).Type
-                    ?? throw Ending.Incompatible($"`{shape.Name}` has no column `{own.Name}`, or the queries do not select it");
-                // Without a part of its key, a row could be taken for another.
-                bool isKey = shape.Key.Any(at => shape.Row.Fields[at].Name == own.Name);
-                if (!(isKey ? theirs : theirs.TrimmedTo(own.Type)).AgreesWith(own.Type))
-                    throw Ending.Incompatible($"`{shape.Name}.{own.Name}` is {theirs}, not {own.Type}");
+                var (field, at) = (table.Columns[own], PlaceOf(own));
+                if (at >= 0) Bind(at, own);
+                else if (field.Member.StandIn is byte[] bytes && !field.Member.IsAmong(shape.Gone)) field.Read(new Reader(bytes), ref blank);
+                else throw Ending.Incompatible($"`{shape.Name}` has no column `{field.Name}`, or the queries do not select it");
             }
-            columns = shape.Row.Fields.Select(field =>
+        }
+
+        private int PlaceOf(int own) => table.Columns[own].Member.Counterpart(table.Row.Type.Members, shape.Row.Members);
+
+        private void Bind(int at, int own)
+        {
+            var (theirs, ours) = (columns[at].Type, table.Columns[own].Type);
+            columns[at].Own = own;
+            if (theirs.IsSameAs(ours)) return;
+            string difference = $"`{shape.Name}.{table.Columns[own].Name}` is {theirs}, not {ours}";
+            var there = columns[at].There = Match(Crossing.Reading(shape.Gone), theirs, ours, difference);
+            columns[at].Back = there.IsLossy ? null : Crossing.Sending().TryRecode(ours, theirs);
+        }
+
+        private static Recode Match(Crossing crossing, WireType from, WireType to, string difference)
+        {
+            try
             {
-                int own = Array.FindIndex(table.Columns, column => column.Name == field.Name);
-                var ours = own < 0 ? field.Type : table.Columns[own].Type;
-                return (field.Type, own, !field.Type.IsSameAs(ours), !field.Type.AgreesWith(ours));
-            }).ToArray();
+                return crossing.Recode(from, to);
+            }
+            catch (MismatchException error)
+            {
+                throw Ending.Incompatible($"{difference}: {error.Message}");
+            }
+        }
+
+        /// <summary>For each of the row type's columns, the way from the shape's if their types differ.</summary>
+        public Recode[] Recodes()
+        {
+            var recodes = new Recode[table.Columns.Length];
+            foreach (var column in columns)
+            {
+                if (column.Own >= 0) recodes[column.Own] = column.There;
+            }
+            return recodes;
         }
 
         /// <summary>One-off queries need no key, so only the cache asks for this.</summary>
         public void CheckKey()
         {
-            string theirs = string.Join(", ", shape.Key.Select(at => shape.Row.Fields[at].Name));
-            string ours = string.Join(", ", table.Key.Select(at => table.Columns[at].Name));
-            if (theirs != ours) throw Ending.Incompatible($"the key of `{shape.Name}` is ({theirs}), not ({ours})");
+            WireType KeyOf(WireType row, int[] key) => new WireType(TypeKind.Struct, "", Array.ConvertAll(key, at => row.Members[at]));
+            string Names(WireType key) => string.Join(", ", key.Members.Select(column => column.Name));
+            var (theirs, ours) = (KeyOf(shape.Row, shape.Key), KeyOf(table.Row.Type, table.Key));
+            string difference = $"the key of `{shape.Name}` is ({Names(theirs)}), not ({Names(ours)})";
+            bool HasMoved(int at) => columns[at].Own >= 0 && shape.Key.Contains(at) != table.Key.Contains(columns[at].Own);
+            if (Enumerable.Range(0, columns.Length).Any(HasMoved) || shape.Key.Any() != table.Key.Any())
+                throw Ending.Incompatible(difference);
+            if (theirs.IsSameAs(ours)) return;
+            var there = Match(Crossing.Reading(shape.Gone), theirs, ours, difference);
+            var back = Match(Crossing.Sending(shape.Gone), ours, theirs, difference);
+            if (there.IsLossy) lossyKey = (there, back);
+        }
+
+        /// <summary>Whether the key of the operation that comes next would come back from the row type as it was.</summary>
+        public bool HoldsKey(ItemKind kind, Reader reader)
+        {
+            if (lossyKey.There == null || kind == ItemKind.Event) return true;
+            var ahead = scratch.Over(reader.Buffer, reader.Position, reader.Left);
+            old.Clear();
+            for (int at = 0; at < columns.Length; at++)
+            {
+                if (Array.IndexOf(shape.Key, at) >= 0) columns[at].Type.Copy(ahead, old);
+                else if (kind == ItemKind.Insert) columns[at].Type.Skip(ahead);
+            }
+            try
+            {
+                lossyKey.There.Apply(scratch.Over(old), converted.Clear());
+                lossyKey.Back.Apply(scratch.Over(converted), spliced.Clear());
+                return spliced.HasSameBytes(old);
+            }
+            catch (DecodeException)
+            {
+                return false;
+            }
         }
 
         public TRow ReadRow(Reader reader)
         {
-            TRow row = table.Detach(default);
+            TRow row = table.Detach(blank);
             for (int at = 0; at < columns.Length; at++) ReadColumn(at, reader, ref row);
             return row;
         }
@@ -69,7 +132,7 @@ namespace Worldkeep
         /// <summary>For the cache.</summary>
         public TRow ReadRow(Reader reader, ref Originals originals)
         {
-            TRow row = table.Detach(default);
+            TRow row = table.Detach(blank);
             for (int at = 0; at < columns.Length; at++) ReadColumn(at, reader, ref row, ref originals);
             return row;
         }
@@ -77,7 +140,7 @@ namespace Worldkeep
         /// <summary>Returns a row that has only its key.</summary>
         public TRow ReadKey(Reader reader)
         {
-            TRow row = table.Detach(default);
+            TRow row = table.Detach(blank);
             foreach (int at in shape.Key) ReadColumn(at, reader, ref row);
             return row;
         }
@@ -135,8 +198,8 @@ namespace Worldkeep
         {
             var own = table.Columns[columns[at].Own];
             if (originals[columns[at].Own] is byte[] original) return oldReader.Over(old.Clear().Raw(original));
-            own.Write(converted.Clear(), ref row);
-            own.Type.Convert(columns[at].Type, scratch.Over(converted), old.Clear());
+            own.Write((columns[at].Back == null ? old : converted).Clear(), ref row);
+            columns[at].Back?.Apply(scratch.Over(converted), old.Clear());
             return oldReader.Over(old);
         }
 
@@ -155,10 +218,11 @@ namespace Worldkeep
         {
             var (own, start) = (columns[at].Own, reader.Position);
             ReadColumn(at, reader, ref row);
-            if (own < 0 || !(table.Columns[own].IsMapped || columns[at].IsTrimmed)) return;
+            bool isLossy = columns[at].There != null && columns[at].Back == null;
+            if (own < 0 || !(table.Columns[own].IsMapped || isLossy)) return;
             // Where the types differ, this has the value in the row type's already.
-            if (!columns[at].Differs) converted.Clear().Raw(reader.Buffer, start, reader.Position - start);
-            bool isExact = !columns[at].IsTrimmed && WritesBack(table.Columns[own], ref row, converted);
+            if (columns[at].There == null) converted.Clear().Raw(reader.Buffer, start, reader.Position - start);
+            bool isExact = !isLossy && WritesBack(table.Columns[own], ref row, converted);
             originals = originals.With(own, isExact ? null : converted.Clear().Raw(reader.Buffer, start, reader.Position - start).ToArray());
         }
 
@@ -181,14 +245,14 @@ namespace Worldkeep
             ref var column = ref columns[at];
             if (column.Own < 0)
             {
-                column.Type.Convert(column.Type, reader, converted.Clear());
+                column.Type.Skip(reader);
                 return;
             }
             var (own, start) = (table.Columns[column.Own], reader.Position);
             try
             {
-                if (column.Differs) column.Type.Convert(own.Type, reader, converted.Clear());
-                own.Read(column.Differs ? scratch.Over(converted) : reader, ref row);
+                column.There?.Apply(reader, converted.Clear());
+                own.Read(column.There != null ? scratch.Over(converted) : reader, ref row);
             }
             catch (Exception error)
             {

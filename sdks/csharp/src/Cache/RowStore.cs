@@ -38,13 +38,12 @@ namespace Worldkeep
         public RowKey[] Keys = new RowKey[4];
         public Originals[] Originals = new Originals[4];
         private readonly Dictionary<RowKey, int> places = new Dictionary<RowKey, int>();
-        /// <summary>For each of the row type's columns: the type of its originals.</summary>
-        private readonly WireType[] worldsTypes;
+        /// <summary>For each of the row type's columns: the way from its originals, if they have another type.</summary>
+        private readonly Recode[] recodes;
 
         public RowStore() { }
 
-        public RowStore(TableDef<TRow> def, Shape shape) =>
-            (Def, worldsTypes) = (def, Array.ConvertAll(def.Columns, own => shape.Row.Fields.First(it => it.Name == own.Name).Type));
+        public RowStore(TableDef<TRow> def, Recode[] recodes) => (Def, this.recodes) = (def, recodes);
 
         public int Count => places.Count;
 
@@ -57,8 +56,9 @@ namespace Worldkeep
             if (Originals[place].IsEmpty) Def.Row.Write(writer, Rows[place]);
             else for (int at = 0; at < Def.Columns.Length; at++)
             {
-                if (Originals[place][at] is byte[] original) worldsTypes[at].Convert(Def.Columns[at].Type, new Reader(original), writer);
-                else Def.Columns[at].Write(writer, ref Rows[place]);
+                if (Originals[place][at] is not byte[] original) Def.Columns[at].Write(writer, ref Rows[place]);
+                else if (recodes[at] == null) writer.Raw(original);
+                else recodes[at].Apply(new Reader(original), writer);
             }
         }
 

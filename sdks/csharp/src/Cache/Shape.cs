@@ -10,12 +10,16 @@ namespace Worldkeep
         public readonly bool HoldsEvents;
         public readonly WireType Row;
         public readonly int[] Key;
+        /// <summary>The columns and fields that were dropped or not chosen, so that no default may stand for them.</summary>
+        public readonly string[] Gone;
         private readonly byte[] encoding;
 
         public Shape(Reader reader)
         {
             int start = reader.Position;
-            (Id, Name) = ((int)reader.Varint(ushort.MaxValue), WireType.ReadName(reader));
+            Id = (int)reader.Varint(ushort.MaxValue);
+            var named = new Named(reader);
+            (Name, Gone) = (named.Name, named.Gone);
             HoldsEvents = reader.Variant(2) == 1;
             Row = WireType.ReadFields(reader);
             Key = reader.List(r => r.Variant(Row.Fields.Count));

@@ -153,15 +153,15 @@ namespace Worldkeep
             heir = next;
             var (ours, theirs) = (store.Def, next.Def);
             // Rows without bindings take their type from the shape, and under another one the same bytes mean another value.
-            bool hasSameKey = ours != null && theirs != null && KeyType(ours).AgreesWith(KeyType(theirs));
+            var toOurKey = ours == null || theirs == null ? null : Crossing.Sending().TryRecode(KeyType(theirs), KeyType(ours));
+            bool hasSameKey = toOurKey?.IsLossy == false && ours.Key.Length == theirs.Key.Length;
             bool hasSameColumns = hasSameKey && ours.Row.Type.IsSameAs(theirs.Row.Type);
-            var (ourKey, theirKey) = hasSameKey && !hasSameColumns ? (KeyType(ours), KeyType(theirs)) : default;
             var isKept = new bool[store.Count];
             var (left, right) = (new Writer(), new Writer());
             for (int at = 0; at < next.Count; at++)
             {
                 if (at % RowsPerStep == 0) yield return null;
-                int place = !hasSameKey ? -1 : hasSameColumns ? store.Find(next.Keys[at]) : Find(next, at, theirKey, ourKey);
+                int place = !hasSameKey ? -1 : hasSameColumns ? store.Find(next.Keys[at]) : Find(next, at, toOurKey);
                 if (place >= 0) isKept[place] = true;
                 if (place >= 0 && hasSameColumns)
                 {
@@ -181,13 +181,13 @@ namespace Worldkeep
         }
 
         /// <summary>The place here of a row of another shape, or -1.</summary>
-        private int Find(RowStore<TRow> other, int place, WireType theirKey, WireType ourKey)
+        private int Find(RowStore<TRow> other, int place, Recode toOurKey)
         {
             var key = new Writer();
             foreach (int at in other.Def.Key) other.Def.Columns[at].Write(key, ref other.Rows[place]);
             try
             {
-                return store.Find(new RowKey(new Reader(theirKey.Convert(ourKey, key.ToArray()))));
+                return store.Find(new RowKey(new Reader(toOurKey.Convert(key.ToArray()))));
             }
             catch (DecodeException)
             {
@@ -229,18 +229,30 @@ namespace Worldkeep
 
     public sealed class Table<TRow, TKey> : Table<TRow> where TRow : struct
     {
-        private readonly Codec<TKey> keyCodec;
+        private readonly TableDef<TRow, TKey> def;
         private readonly Writer writer = new Writer();
         private readonly Reader reader = new Reader();
 
-        internal Table(TableDef<TRow, TKey> def) : base(def.Name) => keyCodec = def.KeyCodec;
+        internal Table(TableDef<TRow, TKey> def) : base(def.Name) => this.def = def;
 
         public bool TryGet(TKey key, out TRow row)
         {
-            keyCodec.Write(writer.Clear(), key);
-            int place = store.Find(new RowKey(reader.Over(writer)));
+            int place = store.Find(Encode(key));
             row = place < 0 ? default : store.Rows[place];
             return place >= 0;
+        }
+
+        internal RowKey Encode(TKey key)
+        {
+            def.KeyCodec.Write(writer.Clear(), key);
+            return new RowKey(reader.Over(writer));
+        }
+
+        internal RowKey KeyOf(TRow row)
+        {
+            writer.Clear();
+            foreach (int at in def.Key) def.Columns[at].Write(writer, ref row);
+            return new RowKey(reader.Over(writer));
         }
     }
 }

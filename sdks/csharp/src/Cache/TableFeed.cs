@@ -52,7 +52,7 @@ namespace Worldkeep
             decoder.CheckKey();
         }
 
-        public override void StartFilling() => filling = new RowStore<TRow>(def, Shape);
+        public override void StartFilling() => filling = new RowStore<TRow>(def, splicer.Recodes());
 
         public override void StopFilling()
         {
@@ -62,10 +62,11 @@ namespace Worldkeep
         public override bool Decode(ItemKind kind, bool isSplice, Reader reader)
         {
             var operation = new Operation { Kind = kind };
+            bool isHeld = decoder.HoldsKey(kind, reader);
             operation.Row = kind == ItemKind.Insert ? decoder.ReadRow(reader, ref operation.Originals)
                 : kind == ItemKind.Event ? decoder.ReadRow(reader) : decoder.ReadKey(reader);
             if (kind != ItemKind.Event) operation.Key = decoder.KeyOf(ref operation.Row);
-            if (filling != null && kind != ItemKind.Event)
+            if (filling != null && kind != ItemKind.Event && isHeld)
             {
                 int count = filling.Count;
                 filling.Put(operation.Key, operation.Row, operation.Originals);
@@ -86,8 +87,8 @@ namespace Worldkeep
                 operation.Changed = decoder.ReadPatch(reader, ref operation.Row, ref operation.Originals);
                 if (operation.Changed.IsEmpty) return false;
             }
-            operations.Enqueue(operation);
-            return true;
+            if (isHeld) operations.Enqueue(operation);
+            return isHeld;
         }
 
         public override void Stage(Table untyped, int count)

@@ -5,15 +5,11 @@ namespace Worldkeep
     {
         public readonly string Name;
         public readonly WireType Arguments, Value, Error;
+        /// <summary>The parameters and fields that were dropped, so that no default may stand for them.</summary>
+        public string[] Gone = System.Array.Empty<string>();
 
         public Signature(string name, WireType arguments, WireType value, WireType error) =>
             (Name, Arguments, Value, Error) = (name, arguments, value, error);
-
-        public bool Fits(Signature worlds) =>
-            Arguments.Fits(worlds.Arguments) && Value.Fits(worlds.Value) && Error.Fits(worlds.Error);
-
-        public bool AgreesWith(Signature other) =>
-            Arguments.AgreesWith(other.Arguments) && Value.AgreesWith(other.Value) && Error.AgreesWith(other.Error);
     }
 
     /// <summary>A call's name and types. `worldkeep generate csharp` writes one for each call.</summary>

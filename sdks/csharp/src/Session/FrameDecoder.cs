@@ -174,7 +174,7 @@ namespace Worldkeep
             {
                 case ServerMessage.Schema:
                     var catalog = NewestCatalog = new Catalog(reader);
-                    return session => session.Requests.Catalog = catalog;
+                    return session => session.Requests.UseCatalog(catalog);
                 case ServerMessage.Resumed when !isLive:
                     var shapes = Shape.ReadAll(reader);
                     UseShapes(shapes, keepsRows: false);

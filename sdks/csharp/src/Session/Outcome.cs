@@ -129,6 +129,9 @@ namespace Worldkeep
             Refusal is Worldkeep.Refusal.Overloaded or Worldkeep.Refusal.OverBudget or Worldkeep.Refusal.DiskFull
                 or Worldkeep.Refusal.MemoryFull or Worldkeep.Refusal.PublishUnderWay || wire.IsTemporary;
 
+        /// <summary>Whether it was refused because its time to expire had passed.</summary>
+        public bool IsExpired => Refusal == Worldkeep.Refusal.Other && Message.StartsWith("Expired:", StringComparison.Ordinal);
+
         /// <summary>More about a failure or a refusal. It may be empty.</summary>
         public string Message => wire.Message;
 
@@ -140,9 +143,9 @@ namespace Worldkeep
         {
             var written = Kind == OutcomeKind.Committed ? signature?.Value : signature?.Error;
             if (written == codec.Type && name == Name) return codec.Decode(wire.Result);
-            if (written == null || name != Name || !written.AgreesWith(codec.Type))
-                throw new DecodeException("it is the result of another call, or the call's types have changed");
-            return codec.Decode(written.Convert(codec.Type, wire.Result));
+            var recode = (written == null || name != Name ? null : Crossing.Reading(signature.Gone).TryRecode(written, codec.Type))
+                ?? throw new DecodeException("it is the result of another call, or the call's types have changed");
+            return codec.Decode(recode.Convert(wire.Result));
         }
 
         public override string ToString() => $"{Kind} {Refusal} {Message}".Replace("  ", " ").TrimEnd();

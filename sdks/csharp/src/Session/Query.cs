@@ -95,9 +95,10 @@ namespace Worldkeep
                     while (length-- > 0) WriteValue(type.Inner, value, writer, depth + 1);
                     break;
                 case TypeKind.Struct: Named(type.Fields); break;
+                case TypeKind.Enum when value.UnknownVariant() is string later: Named(new[] { (later, Codec.Unit.Type) }); break;
                 case TypeKind.Enum: Named(new[] { type.Fields[value.Int()] }); break;
                 // From `F64` to `Identity`, the two enums have the same order.
-                default: type.Convert(type, value, Start(Tag.Float + (type.Kind - TypeKind.F64))); break;
+                default: type.Copy(value, Start(Tag.Float + (type.Kind - TypeKind.F64))); break;
             }
         }
     }

@@ -65,12 +65,10 @@ namespace Worldkeep
         /// <summary>Gives the result these types only if it was written in them.</summary>
         public Outcome Read(Catalog catalog, Signature signature)
         {
-            if (mark != 0) signature = catalog?.Adapted(signature) ?? signature;
-            uint id = catalog?.Resolve(signature) ?? Catalog.NoSuchCall;
+            var target = mark != 0 ? catalog?.WithId(signature, call) : catalog?.Current(signature);
             // An outcome from release 0.1.0 has no mark, and comes with the lowest id that no call has. A call above that may
             // have replaced one with other types.
-            bool fits = id != Catalog.NoSuchCall && (mark != 0 ? id == call : id < call);
-            return new Outcome(Request, 0, fits ? signature : null, outcome);
+            return new Outcome(Request, 0, mark != 0 || target?.Id < call ? target?.Types : null, outcome);
         }
     }
 

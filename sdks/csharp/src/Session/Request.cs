@@ -28,7 +28,15 @@ namespace Worldkeep
         /// </summary>
         private static readonly TimeSpan SaveAgeMax = TimeSpan.FromMinutes(30);
 
+        /// <summary>The game's own. The arguments stay in it, and are converted for each attempt.</summary>
         public Signature Signature;
+        /// <summary>Null if the world has no version that it fits.</summary>
+        public Target Target;
+        /// <summary>By the nodes' clock, in microseconds.</summary>
+        public long? Expires;
+        /// <summary>The same by <see cref="Clock.Now"/>, for a call that is made before any node has told its time.</summary>
+        public double? ExpiresHere;
+        public Action<Predicted> Prediction;
         /// <summary>A call's arguments or an encoded publish. A save does not hold the latter, so it is null after one.</summary>
         public byte[] Body;
         public ulong Label;
@@ -43,7 +51,7 @@ namespace Worldkeep
         public bool MayHaveRun;
         /// <summary>The link has read ahead for it, which it does once at most.</summary>
         public bool HasReadAhead;
-        /// <summary>When a save first had it under its number. Its types must stay those of the save.</summary>
+        /// <summary>When a save first had it under its number. Its version must stay that of the save.</summary>
         public DateTime? SavedOn;
         public bool WasSavedUnsent;
         /// <summary>
@@ -82,6 +90,8 @@ namespace Worldkeep
         /// <summary>Whether the game has shown that it will ask for the outcome, however late.</summary>
         public bool MustBeTaken => Label != 0 && Settle != null && Intent == Intent.Run;
 
+        public void FixExpiry(Timestamp? serverTime) => Expires ??= serverTime?.Micros + (long?)((ExpiresHere - Clock.Now) * 1000);
+
         public void Cancel()
         {
             if (Intent == Intent.Run) Intent = Intent.Cancel;
@@ -102,7 +112,7 @@ namespace Worldkeep
             // Once it has a number, the log and saves know it as a cancellation under that ID.
             else if (IsBarredByLimit && isCancelled && !HasNumber) wire = WireOutcome.Refused(Refusal.Overloaded);
             else if (IsIdTaken && !isCancelled) wire = Mark == 0 ? WireOutcome.Unknown : WireOutcome.IdTaken;
-            var outcome = new Outcome(HasNumber ? Id : FormerId, Label, Signature, wire);
+            var outcome = new Outcome(HasNumber ? Id : FormerId, Label, Target?.Types ?? Signature, wire);
             Settle?.Invoke(outcome, null);
             return outcome;
         }
@@ -120,6 +130,23 @@ namespace Worldkeep
             writer.Varint(Mark);
             if (FormerId.Sequence == 0) writer.Count((int)Intent);
             else writer.Count((int)Intent.ReportUnknownAs).Varint(FormerId.Stream).Varint(FormerId.Sequence);
+        }
+
+        /// <summary>Each call has this at the end of the save, unless an earlier release wrote it.</summary>
+        public void SaveLaterPart(Writer writer)
+        {
+            writer.Bool(Target != null);
+            Target?.Types.Value.Write(writer.Varint(Target.Id));
+            Target?.Types.Error.Write(writer);
+            writer.Bool(Expires != null);
+            if (Expires is long time) writer.Zigzag(time);
+        }
+
+        public void RestoreLaterPart(Reader reader)
+        {
+            if (reader.Bool())
+                Target = new Target(Signature, reader.U32(), new Signature("", null, WireType.Read(reader), WireType.Read(reader)));
+            if (reader.Bool()) Expires = reader.Zigzag(ulong.MaxValue);
         }
 
         public static Request Restore(Reader reader, ulong stream)

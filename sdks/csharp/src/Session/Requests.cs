@@ -31,7 +31,6 @@ namespace Worldkeep
         private const double Stall = 1000;
         private static readonly byte[] SaveSignature = Reader.Utf8.GetBytes("worldkeep save 2");
 
-        public Catalog Catalog;
         /// <summary>How often another connection has taken the stream over.</summary>
         private int evictions;
         /// <summary>The evictions since the last Welcome.</summary>
@@ -82,6 +81,8 @@ namespace Worldkeep
         private int sent;
 
         public Requests(bool manualAcknowledge) => this.manualAcknowledge = manualAcknowledge;
+
+        public Catalog Catalog { get; private set; }
 
         public int Count => pending.Count;
 
@@ -188,6 +189,17 @@ namespace Worldkeep
         /// <summary>A handler is about to be told of the request that has just finished.</summary>
         public void HandOver() => lastFinished.IsTaken = true;
 
+        public void UseCatalog(Catalog catalog)
+        {
+            Catalog = catalog;
+            foreach (var request in pending) Adapt(request, catalog);
+        }
+
+        public void Predict(Predicted rows)
+        {
+            for (int at = 0; at < pending.Count; at++) pending[at].Prediction?.Invoke(rows);
+        }
+
         public void Push(Request request)
         {
             request.Owner = identity;
@@ -231,7 +243,6 @@ namespace Worldkeep
         {
             foreach (var request in pending)
             {
-                Adapt(request, Catalog);
                 request.WasSavedUnsent |= !request.MayHaveRun;
                 if (request.HasNumber) request.SavedOn ??= DateTime.UtcNow;
                 else if (IsLimited && request.Intent == Intent.Run)
@@ -243,7 +254,9 @@ namespace Worldkeep
             // The next number of a stream that is being left may be that of a call which ended as unknown.
             if (IsLeaving && !requests.Any(request => request.HasNumber)) default(Identity).Write(writer).Varint(0).Varint(0);
             else world.Write(writer).Varint(stream).Varint(LastBeforeUnseen(_ => true));
-            return HistoryMark.Write(writer, history).List(requests, request => request.Save(writer)).ToArray();
+            HistoryMark.Write(writer, history).List(requests, request => request.Save(writer));
+            foreach (var call in requests.Where(request => !request.IsPublish)) call.SaveLaterPart(writer);
+            return writer.ToArray();
         }
 
         /// <summary>Returns the save's history.</summary>
@@ -256,6 +269,7 @@ namespace Worldkeep
             Settled = Acknowledged = reader.Varint();
             var history = HistoryMark.Read(reader);
             pending.AddRange(reader.List(r => Request.Restore(r, stream)));
+            if (reader.Left > 0) pending.FindAll(request => !request.IsPublish).ForEach(call => call.RestoreLaterPart(reader));
             reader.Finish();
             return history;
         }
@@ -306,6 +320,7 @@ namespace Worldkeep
             (tokenWelcomed, shutOuts) = (welcome.Token ?? tokenSent, 0);
             (Settled, Acknowledged, Expected) = (settled, Math.Max(Acknowledged, welcome.Acknowledged), welcome.Acknowledged + 1);
             told = welcome.Acknowledged;
+            foreach (var call in pending) call.FixExpiry(new Timestamp(welcome.Time));
             (epoch, identity) = (welcome.Mark, hasSwitched ? null : welcome.Identity);
             nextSequence = Math.Max(welcome.NextSequence, (pending.FindLast(request => request.HasNumber)?.Id.Sequence ?? 0) + 1);
             foreach (var request in pending)
@@ -351,11 +366,21 @@ namespace Worldkeep
             if (request.Body == null || request.Intent != Intent.Run)
                 writer.Count((int)RequestAction.Refuse).Count((int)Refusal.Cancelled);
             else if (request.IsPublish) writer.Count((int)RequestAction.Publish).Raw(request.Body);
-            // The id is found for each attempt, since a publish may come between two.
-            else writer.Count((int)RequestAction.Call).Varint(catalog?.Resolve(request.Signature) ?? Catalog.NoSuchCall)
-                .Bytes(request.Body);
+            else WriteCall(writer, request, catalog);
             writer.End();
             return true;
+        }
+
+        /// <summary>The version is found for each attempt, since a publish may come between two.</summary>
+        private static void WriteCall(Writer writer, Request request, Catalog catalog)
+        {
+            var own = request.Signature;
+            var target = catalog?.WithId(own, request.Target?.Id) ?? catalog?.AnsweringIn(own, request.Target?.Types ?? own);
+            request.Target = target ?? request.Target;
+            byte[] arguments = target?.Convert(request.Body);
+            writer.Count((int)(request.Expires == null ? RequestAction.Call : RequestAction.ExpiringCall));
+            writer.Varint(arguments == null ? Catalog.NoSuchCall : target.Id).Bytes(arguments ?? request.Body);
+            if (request.Expires is long time) writer.Zigzag(time);
         }
 
         private bool MakeRoomFor(ulong sequence)
@@ -409,21 +434,10 @@ namespace Worldkeep
         private static int KeptBytes(WireOutcome outcome) =>
             outcome.Refusal == Refusal.MemoryFull ? KeptBytesMax + 1 : outcome.Result?.Length ?? outcome.Message.Length;
 
-        /// <summary>Its outcome, and a save, then name the types that it ran with.</summary>
-        private void Adapt(Request request, Catalog catalog)
-        {
-            if (request.MayHaveRun || request.SavedOn != null) return;
-            var adapted = catalog?.Adapted(request.Signature) ?? request.Signature;
-            if (adapted == request.Signature) return;
-            try
-            {
-                (request.Body, request.Signature) = (request.Signature.Arguments.Convert(adapted.Arguments, request.Body), adapted);
-            }
-            catch (DecodeException)
-            {
-                // Arguments that do not fit leave it a call that the world does not have.
-            }
-        }
+        /// <summary>A call that may have an outcome in the version that it has asked for only learns how that has grown.</summary>
+        private static void Adapt(Request request, Catalog catalog) => request.Target = request.MayHaveRun || request.SavedOn != null
+            ? catalog?.WithId(request.Signature, request.Target?.Id) ?? request.Target
+            : catalog?.Current(request.Signature);
 
         /// <summary>Throws unless this is the outcome that comes next.</summary>
         public void CheckTurn(ulong sequence)

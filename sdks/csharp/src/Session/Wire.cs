@@ -1,6 +1,4 @@
 using System;
-using System.Collections.Generic;
-using System.Linq;
 
 namespace Worldkeep
 {
@@ -9,7 +7,7 @@ namespace Worldkeep
 
     internal enum ClientMessage { Hello, Request, Acknowledge, Change, Query, Lookup, Goodbye, Ping }
 
-    internal enum RequestAction { Call, Refuse, Publish }
+    internal enum RequestAction { Call, Refuse, Publish, ExpiringCall = 7 }
 
     internal enum ServerMessage
     {
@@ -85,71 +83,5 @@ namespace Worldkeep
         }
 
         public Shape ShapeOf(string table) => Array.Find(Shapes, shape => shape.Name == table);
-    }
-
-    /// <summary>What a client needs of a schema: the calls, and the names of the event tables.</summary>
-    internal sealed class Catalog
-    {
-        /// <summary>No module has this call, so the world refuses it, and that refusal is the request's fence.</summary>
-        public const uint NoSuchCall = uint.MaxValue;
-
-        public readonly ulong Hash;
-        private readonly HashSet<string> eventTables;
-        private readonly Dictionary<string, (uint Id, Signature Signature)> calls;
-        /// <summary>Comparing types is slow, so each call remembers the last signature that fitted it.</summary>
-        private readonly Dictionary<uint, Signature> fitted = new();
-
-        public Catalog(Reader reader)
-        {
-            Hash = reader.Varint();
-            var names = reader.List(ReadTable).Where(table => table.HoldsEvents).Select(table => table.Name);
-            eventTables = new HashSet<string>(names, StringComparer.OrdinalIgnoreCase);
-            calls = reader.List(ReadCall).GroupBy(call => call.Signature.Name)
-                .ToDictionary(named => named.Key, named => named.First());
-        }
-
-        private static Shape ReadTable(Reader reader)
-        {
-            var shape = new Shape(reader);
-            reader.List(index => (WireType.ReadName(index), index.List(column => column.Int()), index.Variant(2), index.Bool()));
-            const int rule = 2;
-            if (reader.Variant(3) == rule) reader.String();
-            return shape;
-        }
-
-        private static (uint Id, Signature Signature) ReadCall(Reader reader)
-        {
-            var call = (reader.U32(), new Signature(WireType.ReadName(reader), WireType.ReadFields(reader),
-                WireType.Read(reader), WireType.Read(reader)));
-            reader.Variant(3);
-            return call;
-        }
-
-        public bool HasEventTableNamedIn(string text)
-        {
-            for (int start = 0, end = 0; eventTables.Count > 0 && start < text.Length; start = ++end)
-            {
-                while (end < text.Length && text[end] < 128 && (char.IsLetterOrDigit(text[end]) || text[end] == '_')) end++;
-                if (eventTables.Contains(text.Substring(start, end - start))) return true;
-            }
-            return false;
-        }
-
-        public Signature Named(string name) => calls.TryGetValue(name, out var call) ? call.Signature : null;
-
-        public uint Resolve(Signature signature)
-        {
-            if (!calls.TryGetValue(signature.Name, out var call)) return NoSuchCall;
-            if (fitted.TryGetValue(call.Id, out var known) && known == signature) return call.Id;
-            if (!signature.Fits(call.Signature)) return NoSuchCall;
-            fitted[call.Id] = signature;
-            return call.Id;
-        }
-
-        /// <summary>The call under the world's types, if they agree with its own but do not fit them.</summary>
-        public Signature Adapted(Signature signature) =>
-            Resolve(signature) == NoSuchCall && Named(signature.Name) is Signature theirs && theirs.AgreesWith(signature)
-                ? theirs
-                : signature;
     }
 }

@@ -1,4 +1,5 @@
 using System;
+using System.Collections.Generic;
 using System.Linq;
 
 namespace Worldkeep
@@ -42,7 +43,19 @@ namespace Worldkeep
             new Codec<TOther>(Type, reader => to(Read(reader)), (writer, value) => Write(writer, from(value)), isMapped);
 
         /// <summary>A field or a column of this type, such as `Field("gold", (ref Account row) => ref row.Gold)`.</summary>
-        public Field<TOwner> Field<TOwner>(string name, Place<TOwner, T> place) => new Field<TOwner, T>(name, this, place);
+        /// <remarks>`encodedDefault` is its value with a world that lacks it, and `was` its name in an earlier release.</remarks>
+        public Field<TOwner> Field<TOwner>(string name, Place<TOwner, T> place, byte[] encodedDefault = null, string was = null) =>
+            new Field<TOwner, T>(new Member(name, Type, encodedDefault, was), this, place);
+
+        /// <summary>This enum, with the name that a variant had in an earlier release.</summary>
+        public Codec<T> Renamed(string variant, string was)
+        {
+            var members = Array.ConvertAll(Type.Members, it => it.Name == variant ? new Member(variant, it.Type, was: was) : it);
+            return new Codec<T>(new WireType(Type.Kind, Type.Name, members), Read, Write, IsMapped);
+        }
+
+        /// <summary>The name of an enum's variant if only a later release has it, and otherwise null.</summary>
+        public string UnknownVariant(T value) => Type.Kind == TypeKind.Enum ? new Reader(Encode(value)).UnknownVariant() : null;
 
         /// <summary>A variant of `TEnum` whose payload is this type, which must be a subclass of it.</summary>
         public Variant<TEnum> Variant<TEnum>(string name) where TEnum : class =>
@@ -54,11 +67,14 @@ namespace Worldkeep
 
     public abstract class Field<TOwner>
     {
-        internal readonly string Name;
-        internal readonly WireType Type;
+        internal readonly Member Member;
         internal readonly bool IsMapped;
 
-        private protected Field(string name, WireType type, bool isMapped) => (Name, Type, IsMapped) = (name, type, isMapped);
+        private protected Field(Member member, bool isMapped) => (Member, IsMapped) = (member, isMapped);
+
+        internal string Name => Member.Name;
+
+        internal WireType Type => Member.Type;
 
         internal abstract void Read(Reader reader, ref TOwner owner);
 
@@ -72,7 +88,7 @@ namespace Worldkeep
         private readonly Codec<T> codec;
         private readonly Place<TOwner, T> place;
 
-        public Field(string name, Codec<T> codec, Place<TOwner, T> place) : base(name, codec.Type, codec.IsMapped) =>
+        public Field(Member member, Codec<T> codec, Place<TOwner, T> place) : base(member, codec.IsMapped) =>
             (this.codec, this.place) = (codec, place);
 
         internal override void Read(Reader reader, ref TOwner owner) => place(ref owner) = codec.Read(reader);
@@ -151,7 +167,7 @@ namespace Worldkeep
 
         /// <summary>A struct on the wire that is a class in C#.</summary>
         public static Codec<T> Record<T>(string name, Func<T> create, params Field<T>[] fields) => new Codec<T>(
-            new WireType(TypeKind.Struct, name, fields.Select(field => (field.Name, field.Type))),
+            new WireType(TypeKind.Struct, name, Array.ConvertAll(fields, field => field.Member)),
             reader =>
             {
                 T value = create();
@@ -164,23 +180,63 @@ namespace Worldkeep
             },
             fields.Any(field => field.IsMapped));
 
-        /// <summary>An enum without payloads, as the number of its variant.</summary>
-        public static Codec<int> Enum(string name, params string[] variants) => new Codec<int>(
-            new WireType(TypeKind.Enum, name, variants.Select(variant => (variant, Unit.Type))),
-            reader => reader.Variant(variants.Length),
-            (writer, number) => writer.Count((uint)number < variants.Length ? number : throw NoVariant(name, number)));
-
-        public static Codec<T> Union<T>(string name, params Variant<T>[] variants) where T : class => new Codec<T>(
-            new WireType(TypeKind.Enum, name, variants.Select(variant => (variant.Name, variant.Payload.Type))),
-            reader => variants[reader.Variant(variants.Length)].Payload.Read(reader),
-            (writer, value) =>
+        /// <summary>
+        /// An enum without payloads, as the position of its variant. Those of later releases get the next numbers, in the order
+        /// in which this process meets them.
+        /// </summary>
+        public static Codec<int> Enum(string name, params string[] variants)
+        {
+            var later = new List<string>();
+            int NumberOf(string variant)
             {
-                int number = 0;
-                while (number < variants.Length && !variants[number].Matches(Writer.Required(value))) number++;
-                if (number == variants.Length) throw NoVariant(name, value);
-                variants[number].Payload.Write(writer.Count(number), value);
-            },
-            variants.Any(variant => variant.Payload.IsMapped));
+                lock (later)
+                {
+                    if (!later.Contains(variant)) later.Add(variant);
+                    return variants.Length + later.IndexOf(variant);
+                }
+            }
+            string NameOf(int number)
+            {
+                lock (later) return later.ElementAtOrDefault(number - variants.Length) ?? throw NoVariant(name, number);
+            }
+            return new Codec<int>(
+                new WireType(TypeKind.Enum, name, variants.Select(variant => (variant, Unit.Type))),
+                reader => reader.UnknownVariant() is string variant ? NumberOf(variant) : reader.Variant(variants.Length),
+                (writer, number) =>
+                {
+                    if ((uint)number < variants.Length) writer.Count(number);
+                    else writer.Varint(Crossing.UnknownVariant).String(NameOf(number));
+                });
+        }
+
+        /// <summary>For <see cref="Union"/>: stands for the variants of later releases. `nameOf` is null for any other.</summary>
+        public static Variant<T> Unknown<T>(Func<string, T> create, Func<T, string> nameOf) where T : class =>
+            new Variant<T>(null, value => nameOf(value) != null, String.Wrap(create, nameOf));
+
+        public static Codec<T> Union<T>(string name, params Variant<T>[] variants) where T : class
+        {
+            var unknown = Array.Find(variants, variant => variant.Name == null);
+            variants = Array.FindAll(variants, variant => variant != unknown);
+            return new Codec<T>(
+                new WireType(TypeKind.Enum, name, variants.Select(variant => (variant.Name, variant.Payload.Type))),
+                reader =>
+                {
+                    ulong number = reader.Varint();
+                    if (number < (ulong)variants.Length) return variants[number].Payload.Read(reader);
+                    return number == Crossing.UnknownVariant && unknown != null
+                        ? unknown.Payload.Read(reader)
+                        : throw new DecodeException($"{name} has no such variant");
+                },
+                (writer, value) =>
+                {
+                    int number = 0;
+                    while (number < variants.Length && !variants[number].Matches(Writer.Required(value))) number++;
+                    if (number < variants.Length) variants[number].Payload.Write(writer.Count(number), value);
+                    else if (unknown?.Matches(value) == true) unknown.Payload.Write(writer.Varint(Crossing.UnknownVariant), value);
+                    else throw NoVariant(name, value);
+                },
+                variants.Any(variant => variant.Payload.IsMapped));
+        }
 
         private static ArgumentException NoVariant(string name, object value) =>
             new ArgumentException($"{value} is no variant of {name}");

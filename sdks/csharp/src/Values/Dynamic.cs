@@ -66,8 +66,13 @@ namespace Worldkeep
             TypeKind.Option => Boxed(Codec.Option(CodecOf(type.Inner))),
             TypeKind.List => Boxed(Codec.List(CodecOf(type.Inner))),
             TypeKind.Struct => Boxed(Codec.Record(type.Name, () => DynamicRow.Empty(type), DynamicRow.FieldsOf(type))),
-            _ => Codec.Union(type.Name, type.Fields.Select(variant => Variant(variant.Name, variant.Type)).ToArray()),
+            _ => Codec.Union(type.Name, type.Fields.Select(variant => Variant(variant.Name, variant.Type)).Append(Unknown).ToArray()),
         };
+
+        /// <summary>A variant that the type lacks has a null payload.</summary>
+        private static readonly Variant<object> Unknown = Codec.Unknown<object>(
+            name => new KeyValuePair<string, object>(name, null),
+            value => value is KeyValuePair<string, object> { Value: null } pair ? pair.Key : null);
 
         private static Variant<object> Variant(string name, WireType payload) => new Variant<object>(
             name,

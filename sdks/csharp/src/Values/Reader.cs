@@ -97,6 +97,16 @@ namespace Worldkeep
             return number < (ulong)count ? (int)number : throw new DecodeException($"there is no variant number {number}");
         }
 
+        /// <summary>The name, if a <see cref="Crossing.UnknownVariant"/> comes next. Otherwise it reads nothing.</summary>
+        public string UnknownVariant()
+        {
+            if (Position == End || Buffer[Position] != 0xff) return null;
+            int start = Position;
+            if (Varint() == Crossing.UnknownVariant) return String();
+            Position = start;
+            return null;
+        }
+
         /// <summary>Every element of a list takes a byte or more, so a longer list cannot follow.</summary>
         public int Length()
         {

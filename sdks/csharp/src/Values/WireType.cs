@@ -19,8 +19,11 @@ namespace Worldkeep
 
         internal WireType(TypeKind kind, WireType inner = null) => (Kind, Inner) = (kind, inner);
 
-        internal WireType(TypeKind kind, string name, IEnumerable<(string, WireType)> fields) =>
-            (Kind, Name, Fields) = (kind, name, fields.ToArray());
+        internal WireType(TypeKind kind, string name, IEnumerable<(string Name, WireType Type)> fields)
+            : this(kind, name, fields.Select(field => new Member(field.Name, field.Type)).ToArray()) { }
+
+        internal WireType(TypeKind kind, string name, Member[] members) =>
+            (Kind, Name, Members, Fields) = (kind, name, members, Array.ConvertAll(members, it => (it.Name, it.Type)));
 
         public TypeKind Kind { get; }
 
@@ -33,14 +36,21 @@ namespace Worldkeep
         /// <summary>A struct's fields, or an enum's variants with their payloads.</summary>
         public IReadOnlyList<(string Name, WireType Type)> Fields { get; } = Array.Empty<(string, WireType)>();
 
+        /// <summary>The same as <see cref="Fields"/>, with their attributes.</summary>
+        internal Member[] Members { get; } = Array.Empty<Member>();
+
+        internal bool IsEmpty => Kind == TypeKind.Struct && Array.TrueForAll(Members, it => it.Type.IsEmpty);
+
+        internal bool IsFloat => Kind is TypeKind.F32 or TypeKind.F64;
+
+        internal bool IsNumber => Kind >= TypeKind.U8 && Kind <= TypeKind.F64;
+
         /// <summary>Bytes are a list of `u8`.</summary>
-        private WireType Element => Kind == TypeKind.Bytes ? ByteType : Kind == TypeKind.List ? Inner : null;
+        internal WireType Element => Kind == TypeKind.Bytes ? ByteType : Kind == TypeKind.List ? Inner : null;
 
-        private bool IsUnsigned => Kind >= TypeKind.U8 && Kind <= TypeKind.U64;
+        internal bool IsSigned => Kind >= TypeKind.I8 && Kind <= TypeKind.I64;
 
-        private bool IsSigned => Kind >= TypeKind.I8 && Kind <= TypeKind.I64;
-
-        private bool IsOneByte => Kind == TypeKind.U8 || Kind == TypeKind.I8;
+        internal bool IsOneByte => Kind == TypeKind.U8 || Kind == TypeKind.I8;
 
         /// <summary>Of an integer, after zigzag if it is signed.</summary>
         private ulong Max => ulong.MaxValue >> (64 - (8 << (Kind - (IsSigned ? TypeKind.I8 : TypeKind.U8))));
@@ -54,128 +64,69 @@ namespace Worldkeep
         }
 
         internal static WireType ReadFields(Reader reader, TypeKind kind = TypeKind.Struct, string name = "", int depth = 0) =>
-            new WireType(kind, name, reader.List(r => (ReadName(r), Read(r, depth + 1))));
+            new WireType(kind, name, reader.List(r => Member.Read(r, depth + 1)));
 
-        /// <summary>The name of anything in a schema. Attributes may precede it, and this SDK needs none of them.</summary>
-        internal static string ReadName(Reader reader)
-        {
-            string name = reader.String();
-            if (name != "#") return name;
-            reader.List(attribute => (attribute.U32(), attribute.Bytes()));
-            return reader.String();
-        }
+        /// <summary>A name whose attributes this SDK needs none of.</summary>
+        internal static string ReadName(Reader reader) => new Named(reader).Name;
 
         internal void Write(Writer writer)
         {
             writer.Count((int)Kind);
             Inner?.Write(writer);
-            if (Kind >= TypeKind.Struct) writer.String(Name).List(Fields, field => field.Type.Write(writer.String(field.Name)));
+            if (Kind >= TypeKind.Struct) writer.String(Name).List(Members, member => member.Write(writer));
         }
 
-        /// <summary>Apart from the names of structs and enums.</summary>
-        internal bool IsSameAs(WireType other) => GrewFrom(other, true) && other.GrewFrom(this, true);
-
-        /// <summary>Whether one of the two is the other with wider integers or more variants.</summary>
-        internal bool AgreesWith(WireType other) => GrewFrom(other, false) || other.GrewFrom(this, false);
-
-        /// <summary>Whether they agree, and a value that both have is the same bytes in each.</summary>
-        internal bool EncodesLike(WireType other) => GrewFrom(other, true) || other.GrewFrom(this, true);
-
-        /// <summary>
-        /// Whether a call may use this type as it is. A call keeps its id when an enum grows, so a variant that the world lacks
-        /// could be any other by the time that the call runs.
-        /// </summary>
-        internal bool Fits(WireType worlds) => EncodesLike(worlds) && !HasMoreVariants(worlds);
-
-        private bool HasMoreVariants(WireType other) => Inner != null && other.Inner != null
-            ? Inner.HasMoreVariants(other.Inner)
-            : Fields.Count > other.Fields.Count
-                || Fields.Zip(other.Fields, (ours, theirs) => ours.Type.HasMoreVariants(theirs.Type)).Any(hasMore => hasMore);
-
-        /// <summary>
-        /// This type without the fields of structs, at any depth, that the other lacks. A tuple keeps its own,
-        /// since a position does not tell which of them is new.
-        /// </summary>
-        internal WireType TrimmedTo(WireType other)
+        /// <summary>Apart from the names of structs and enums, and from attributes.</summary>
+        internal bool IsSameAs(WireType other)
         {
-            if (Kind != other.Kind || Kind < TypeKind.Option) return this;
-            if (Inner != null) return new WireType(Kind, Inner.TrimmedTo(other.Inner));
-            return new WireType(Kind, Name, from field in Fields
-                                            let same = other.Fields.FirstOrDefault(it => it.Name == field.Name).Type
-                                            where same != null || Kind == TypeKind.Enum || Fields[0].Name == "0"
-                                            select (field.Name, field.Type.TrimmedTo(same ?? field.Type)));
-        }
-
-        private bool GrewFrom(WireType older, bool sameBytes)
-        {
-            if (Element != null && older.Element != null) return Element.GrewFrom(older.Element, sameBytes);
-            if (Kind != older.Kind)
+            if (Element != null) return other.Element != null && Element.IsSameAs(other.Element);
+            if (Kind != other.Kind || Members.Length != other.Members.Length) return false;
+            for (int at = 0; at < Members.Length; at++)
             {
-                bool isWider = Kind > older.Kind && (IsUnsigned && older.IsUnsigned || IsSigned && older.IsSigned);
-                return isWider && !(sameBytes && older.IsOneByte);
+                if (Members[at].Name != other.Members[at].Name || !Members[at].Type.IsSameAs(other.Members[at].Type)) return false;
             }
-            if (Kind == TypeKind.Option) return Inner.GrewFrom(older.Inner, sameBytes);
-            if (Kind == TypeKind.Enum ? Fields.Count < older.Fields.Count : Fields.Count != older.Fields.Count) return false;
-            return Fields.Zip(older.Fields, (ours, old) => ours.Name == old.Name && ours.Type.GrewFrom(old.Type, sameBytes))
-                .All(grew => grew);
+            return Inner == null || Inner.IsSameAs(other.Inner);
         }
 
-        internal byte[] Convert(WireType to, byte[] bytes)
+        /// <param name="mayBeUnknown">Only the game's own values can hold a <see cref="Crossing.UnknownVariant"/>.</param>
+        internal void Skip(Reader reader, bool mayBeUnknown = false)
         {
-            var (reader, writer) = (new Reader(bytes), new Writer());
-            Convert(to, reader, writer);
-            reader.Finish();
-            return writer.ToArray();
-        }
-
-        /// <summary>
-        /// Reads a value and writes it as `to`, which must agree, at least once this type is trimmed. Throws if `to` has no such value.
-        /// </summary>
-        internal void Convert(WireType to, Reader reader, Writer writer)
-        {
-            if (Element != null)
-            {
-                int length = reader.Length();
-                writer.Count(length);
-                if (Element.IsOneByte && to.Element.IsOneByte) writer.Raw(reader, length);
-                else while (length-- > 0) Element.Convert(to.Element, reader, writer);
-                return;
-            }
             switch (Kind)
             {
-                case TypeKind.Option:
-                    bool hasValue = reader.Bool();
-                    writer.Bool(hasValue);
-                    if (hasValue) Inner.Convert(to.Inner, reader, writer);
+                case TypeKind.Bool: reader.Bool(); break;
+                case TypeKind.F32: reader.Skip(4); break;
+                case TypeKind.F64: reader.Skip(8); break;
+                case TypeKind.Identity: reader.Skip(16); break;
+                case TypeKind.String or TypeKind.Bytes: reader.Skip(reader.Length()); break;
+                case TypeKind.Timestamp or TypeKind.Duration: reader.Varint(); break;
+                case TypeKind.Option or TypeKind.List:
+                    for (int left = ReadCount(reader); left > 0; left--) Inner.Skip(reader, mayBeUnknown);
                     break;
                 case TypeKind.Struct:
-                    for (int at = 0, kept = 0; at < Fields.Count; at++)
-                    {
-                        var (name, type) = Fields[at];
-                        if (kept < to.Fields.Count && to.Fields[kept].Name == name) type.Convert(to.Fields[kept++].Type, reader, writer);
-                        else type.Convert(type, reader, new Writer());
-                    }
+                    foreach (var member in Members) member.Type.Skip(reader, mayBeUnknown);
                     break;
-                case TypeKind.Enum:
-                    int number = reader.Variant(Math.Min(Fields.Count, to.Fields.Count));
-                    Fields[number].Type.Convert(to.Fields[number].Type, reader, writer.Count(number));
-                    break;
-                case TypeKind.Bool: writer.Bool(reader.Bool()); break;
-                case TypeKind.F32: writer.Raw(reader, 4); break;
-                case TypeKind.F64: writer.Raw(reader, 8); break;
-                case TypeKind.Identity: writer.Raw(reader, 16); break;
-                case TypeKind.String:
-                    int length = reader.Length();
-                    writer.Count(length).Raw(reader, length);
-                    break;
-                case TypeKind.Timestamp or TypeKind.Duration: writer.Varint(reader.Varint()); break;
-                default:
-                    ulong value = ReadInteger(reader);
-                    if (value > to.Max) throw Reader.BadInteger();
-                    if (!to.IsOneByte) writer.Varint(value);
-                    else writer.Byte(IsSigned ? (int)(value >> 1) ^ -(int)(value & 1) : (int)value);
-                    break;
+                case TypeKind.Enum when mayBeUnknown && reader.UnknownVariant() != null: break;
+                case TypeKind.Enum: Members[reader.Variant(Members.Length)].Type.Skip(reader, mayBeUnknown); break;
+                default: ReadInteger(reader); break;
             }
+        }
+
+        internal void Copy(Reader reader, Writer writer)
+        {
+            int start = reader.Position;
+            Skip(reader);
+            writer.Raw(reader.Buffer, start, reader.Position - start);
+        }
+
+        /// <summary>An option is a list of none or one.</summary>
+        internal int ReadCount(Reader reader) => Kind == TypeKind.Option ? reader.Variant(2) : reader.Length();
+
+        /// <summary>Takes what <see cref="ReadInteger"/> returns.</summary>
+        internal void WriteInteger(Writer writer, ulong value)
+        {
+            if (value > Max) throw Reader.BadInteger();
+            if (!IsOneByte) writer.Varint(value);
+            else writer.Byte(IsSigned ? (int)(value >> 1) ^ -(int)(value & 1) : (int)value);
         }
 
         /// <summary>A signed one is returned in zigzag form, whatever its width.</summary>

@@ -130,7 +130,9 @@ impl Asked<'_> {
     /// The answer for a call that was encoded for a signature which a publish then replaced. The
     /// writer no longer knows that call, but the caller's, which is a name and JSON, may well run.
     fn overtaken(self, id: RequestId, outcome: &Outcome, schema: &Schema) -> Option<Json> {
-        let name = self.name.filter(|name| schema.call_named(name).is_some())?;
+        let name = self
+            .name
+            .filter(|name| schema.call_known_as(name).is_some())?;
         matches!(outcome, Outcome::Refused(Refusal::UnknownCall)).then(|| {
             let message = format!(
                 "a publish changed `{name}` while this call was on its way; send it again under a new ID"
@@ -161,8 +163,9 @@ impl Request for Asked<'_> {
         let outcome = session.marked_request(action, mark, PATIENCE).await;
         let outcome = outcome.map_err(|error| unknown(id, &error))?;
         // A publish may have widened the call before it ran, or replaced it since.
-        let sent = self.name.and_then(|name| schema.call_named(name));
-        let ran = sent.map(|sent| session.schema.call(sent.id).unwrap_or(sent));
+        let sent = self.name.and_then(|name| schema.call_known_as(name));
+        let mut versions = session.schema.calls.iter().flat_map(CallDef::versions);
+        let ran = sent.map(|sent| versions.find(|it| it.id == sent.id).unwrap_or(sent));
         let overtaken = self.overtaken(id, &outcome, &session.schema);
         Ok(Ok(overtaken.unwrap_or_else(|| describe(id, outcome, ran))))
     }
@@ -181,9 +184,9 @@ impl Request for Asked<'_> {
     }
 
     fn recall(&self, id: RequestId, outcome: Outcome, origin: Origin, schema: &Schema) -> Json {
-        let call = self.name.and_then(|name| schema.call_named(name));
-        (self.overtaken(id, &outcome, schema))
-            .unwrap_or_else(|| describe(id, outcome, call.filter(|call| origin.fits(call.id))))
+        let call = self.name.and_then(|name| schema.call_known_as(name));
+        let ran = call.and_then(|call| call.versions().find(|it| origin.fits(it.id)));
+        (self.overtaken(id, &outcome, schema)).unwrap_or_else(|| describe(id, outcome, ran))
     }
 }
 
@@ -195,7 +198,7 @@ fn encode_call(schema: &Schema, name: &str, json: &JsonValue) -> Result<Action, 
             format!("there is no call `{name}` for this caller"),
         )
     };
-    let call = schema.call_named(name).ok_or_else(missing)?;
+    let call = schema.call_known_as(name).ok_or_else(missing)?;
     let (ty, mut arguments) = (call.arguments_type(), Vec::new());
     let value = Value::from_json(json, &ty)
         .map_err(|error| refusal_error(&Refusal::BadArguments(error.0)))?;
@@ -291,6 +294,9 @@ mod tests {
             value,
             error: Type::String,
             access: Access::Anyone,
+            gone: Vec::new(),
+            former: Vec::new(),
+            was: None,
         };
         Schema {
             tables: Vec::new(),

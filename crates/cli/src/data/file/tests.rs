@@ -26,6 +26,7 @@ fn read_with(
         ],
         key: vec![0],
         indexes: Vec::new(),
+        gone: Vec::new(),
     };
     let rows = read(text.as_bytes(), &table, spelling, origin).map_err(|it| format!("{it:#}"))?;
     let value = |(_, row): &Numbered| table.row_type().json_of(row)["the_value"].take();

@@ -133,6 +133,7 @@ fn table(rng: &mut Rng, id: u16, is_events: bool) -> TableDef {
         columns,
         indexes: Vec::new(),
         visibility: Visibility::Public,
+        gone: Vec::new(),
     }
 }
 

@@ -207,6 +207,7 @@ fn odd_table(rng: &mut Rng, id: u16) -> TableDef {
         indexes: if is_events { Vec::new() } else { indexes },
         columns,
         visibility: Visibility::Public,
+        gone: Vec::new(),
     }
 }
 

@@ -72,7 +72,7 @@ pub enum Message {
 
 impl Shape {
     fn read(input: &mut Reader) -> Result<Shape> {
-        let (id, name, is_event) = (input.number()?, input.text()?, input.flag()?);
+        let (id, name, is_event) = (input.number()?, input.name()?, input.flag()?);
         let (columns, key) = (input.fields()?, input.list(Reader::number)?);
         ensure!(
             if is_event { key.is_empty() } else { key == [0] },
@@ -173,11 +173,11 @@ fn query_error(input: &mut Reader) -> Result<String> {
 fn schema(input: &mut Reader) -> Result<Schema> {
     let hash = input.number()?;
     let tables = input.list(|table| {
-        let (_id, name, _kind) = (table.number()?, table.text()?, table.flag()?);
+        let (_id, name, _kind) = (table.number()?, table.name()?, table.flag()?);
         let _columns_and_key = (table.fields()?, table.list(Reader::number)?);
         table.list(|index| {
             Ok((
-                index.text()?,
+                index.name()?,
                 index.list(Reader::number)?,
                 index.flag()?,
                 index.flag()?,
@@ -189,7 +189,7 @@ fn schema(input: &mut Reader) -> Result<Schema> {
         Ok(name)
     })?;
     let calls = input.list(|call| {
-        let (id, name) = (call.number()?, call.text()?);
+        let (id, name) = (call.number()?, call.name()?);
         let _signature = (call.fields()?, call.ty()?, call.ty()?, call.number()?);
         Ok((name, id))
     })?;

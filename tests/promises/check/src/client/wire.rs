@@ -79,6 +79,17 @@ impl<'a> Reader<'a> {
         Ok(std::str::from_utf8(self.bytes()?)?.into())
     }
 
+    /// The name of anything in a schema, which attributes may precede.
+    pub fn name(&mut self) -> Result<String> {
+        let first = self.text()?;
+        if first != "#" {
+            return Ok(first);
+        }
+        let tags = self.list(|it| Ok((it.number()?, it.bytes()?).0))?;
+        ensure!(tags.is_sorted(), "attributes are out of order");
+        self.text()
+    }
+
     pub fn list<T>(&mut self, mut item: impl FnMut(&mut Self) -> Result<T>) -> Result<Vec<T>> {
         (0..self.number()?).map(|_| item(self)).collect()
     }
@@ -105,7 +116,7 @@ impl<'a> Reader<'a> {
             0..=14 => Column::Other,
             16 | 17 => self.ty().map(|_| Column::Other)?,
             18 | 19 => self
-                .text()
+                .name()
                 .and_then(|_| self.fields())
                 .map(|_| Column::Other)?,
             other => bail!("unknown type {other}"),
@@ -113,6 +124,6 @@ impl<'a> Reader<'a> {
     }
 
     pub fn fields(&mut self) -> Result<Vec<Column>> {
-        self.list(|field| field.text().and_then(|_| field.ty()))
+        self.list(|field| field.name().and_then(|_| field.ty()))
     }
 }

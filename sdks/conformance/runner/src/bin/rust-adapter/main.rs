@@ -5,7 +5,7 @@ mod bindings;
 mod report;
 
 use anyhow::{Context, Result, bail};
-use bindings::{Appraise, Crash, Keep, Open, Relocate, Remove, Reset, Transfer, WriteNote};
+use bindings::{Appraise, Crash, Keep, Open, Relocate, Remove, Reset, Train, Transfer, WriteNote};
 use report::{AccountGold, Reporter};
 use serde_json::Value as Json;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -169,7 +169,11 @@ fn call_typed(client: &mut Client, command: &Json) -> Result<Ticket> {
         let mut bytes = Vec::new();
         Value::from_json(&command["arguments"], &C::ty())?.write(&C::ty(), &mut bytes)?;
         let label = command["label"].as_u64().unwrap_or(0);
-        Ok(client.call_labelled(&C::from_bytes(&bytes)?, label)?)
+        let call = C::from_bytes(&bytes)?;
+        Ok(match command["expires_ms"].as_u64() {
+            Some(millis) => client.call_within(&call, Duration::from_millis(millis))?,
+            None => client.call_labelled(&call, label)?,
+        })
     }
     match text(&command["name"])? {
         Open::NAME => call::<Open>(client, command),
@@ -179,6 +183,7 @@ fn call_typed(client: &mut Client, command: &Json) -> Result<Ticket> {
         Crash::NAME => call::<Crash>(client, command),
         WriteNote::NAME => call::<WriteNote>(client, command),
         Appraise::NAME => call::<Appraise>(client, command),
+        Train::NAME => call::<Train>(client, command),
         Keep::NAME => call::<Keep>(client, command),
         Reset::NAME => call::<Reset>(client, command),
         other => bail!("the bindings have no call `{other}`"),

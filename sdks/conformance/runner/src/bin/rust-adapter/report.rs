@@ -1,13 +1,13 @@
 //! Prints a client's events and state as JSON lines.
 
-use crate::bindings::{Account, Note, Receipt, Sample};
+use crate::bindings::{Account, Note, Pet, Receipt, Sample, Train};
 use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
 use worldkeep_client::protocol::CloseReason;
 use worldkeep_client::{
-    Cause, Change, Changes, Client, DynamicRow, Event, Found, Reason, Ticket, Update,
+    CallError, Cause, Change, Changes, Client, DynamicRow, Event, Found, Reason, Ticket, Update,
 };
-use worldkeep_schema::{Codec, Outcome, Reader, Row, Type, Value};
+use worldkeep_schema::{Codec, Outcome, Reader, Row, Type, Typed, Value};
 
 /// The row type of a program that knows only some of a table's columns.
 #[derive(Clone, Codec, Row)]
@@ -44,6 +44,11 @@ impl Reporter {
             }
             Event::Finished(finished) => {
                 let mut line = self.outcome(client, finished.ticket, finished.outcome.as_ref());
+                match finished.result::<Train>() {
+                    Ok(value) => line["value"] = json_of(&value),
+                    Err(CallError::Rejected(error)) => line["error"] = json_of(&error),
+                    Err(_) => {}
+                }
                 if finished.id_taken {
                     line["outcome"] = json!("id_taken");
                 }
@@ -92,6 +97,9 @@ impl Reporter {
                 json!({"outcome": "rejected", "error": call.and_then(|call| to_json(&call.error, error))})
             }
             Some(Outcome::Failed(_)) => json!({"outcome": "failed"}),
+            Some(Outcome::Refused(refusal)) if refusal.is_expired() => {
+                json!({"outcome": "refused", "refusal": "Expired"})
+            }
             Some(Outcome::Refused(refusal)) => {
                 json!({"outcome": "refused", "refusal": variant(refusal)})
             }
@@ -130,6 +138,7 @@ fn update_json(update: &Update<'_>) -> Json {
         changes_of(update.changes, typed::<AccountGold>),
         changes_of(update.changes, typed::<Note>),
         changes_of(update.changes, typed::<Sample>),
+        changes_of(update.changes, typed::<Pet>),
         changes_of(update.changes, dynamic),
     ];
     let events = update.changes.events::<Receipt>().iter().map(typed);
@@ -160,6 +169,7 @@ pub fn state(client: &Client, uses_datagrams: bool) {
         .chain(cache.table::<Account>().iter().map(typed))
         .chain(cache.table::<AccountGold>().iter().map(typed))
         .chain(cache.table::<Note>().iter().map(typed))
+        .chain(cache.table::<Pet>().iter().map(typed))
         .chain(cache.table::<Sample>().iter().map(typed));
     let mut tables = BTreeMap::<_, Vec<_>>::new();
     rows.for_each(|(table, row)| tables.entry(table).or_default().push(row));
@@ -180,6 +190,10 @@ pub fn saved(client: &Client) {
 fn typed<R: Row>(row: &R) -> Named {
     let json = to_json(&Type::structure("", R::columns()), &row.to_bytes());
     (R::TABLE.into(), json.expect("a row has its own type"))
+}
+
+fn json_of<T: Codec + Typed>(value: &T) -> Json {
+    T::ty().json_of(&value.to_bytes())
 }
 
 fn dynamic(row: &DynamicRow) -> Named {

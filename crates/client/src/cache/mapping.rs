@@ -1,0 +1,157 @@
+//! Reads a table whose columns are not those of its row type. `docs/protocol.md` has the rules.
+
+use crate::Reason;
+use std::cell::Cell;
+use worldkeep_protocol::TableShape;
+use worldkeep_schema::{
+    Codec, Crossing, DecodeError, Field, KeyRecodes, Reader, Recode, RecodeError, Row, RowLayout,
+    Source, counterpart,
+};
+
+pub(super) struct Mapping {
+    layout: RowLayout,
+    /// A [`Recode::Struct`].
+    row: Recode,
+    /// For each of the shape's columns: its field, and the way back if that gives the world's bytes.
+    columns: Vec<Option<(usize, Option<Recode>)>>,
+    /// A one-off query needs none.
+    keys: Option<KeyRecodes>,
+    /// Whether there can be rows that the row type cannot hold, or cannot tell apart.
+    pub leaves_rows_out: bool,
+    scratch: Cell<Vec<u8>>,
+}
+
+impl Mapping {
+    /// `None` if `R` reads the shape's bytes as they are.
+    pub fn new<R: Row>(shape: &TableShape, needs_key: bool) -> Result<Option<Self>, Reason> {
+        let fields = R::columns();
+        let is_key_same = !needs_key || shape.key == R::KEY;
+        if is_key_same && fields == shape.columns {
+            return Ok(None);
+        }
+        let keys = needs_key.then(|| {
+            KeyRecodes::new((&shape.columns, &shape.key), (&fields, R::KEY), &shape.gone)
+                .map_err(|problem| format!("the key of `{}` {problem}", shape.name))
+        });
+        let keys = keys.transpose().map_err(Reason::Incompatible)?;
+        let mut columns = Vec::from_iter(shape.columns.iter().map(|_| None));
+        let (mut sources, mut is_same) = (Vec::new(), is_key_same && fields.len() == columns.len());
+        for (at, field) in fields.iter().enumerate() {
+            let source = find_source(shape, field, &fields).map_err(Reason::Incompatible)?;
+            if let Source::Old(column, recode) = &source {
+                let back = Crossing::Sending(&[]).recode(&field.ty, &shape.columns[*column].ty);
+                columns[*column] = Some((at, back.ok().filter(|_| !recode.is_lossy())));
+            }
+            is_same &= matches!(source, Source::Old(column, Recode::Copy(_)) if column == at);
+            sources.push(source);
+        }
+        let row = Recode::Struct {
+            old: shape.columns.clone(),
+            new: sources,
+        };
+        Ok((!is_same).then(|| Mapping {
+            layout: shape.layout(),
+            leaves_rows_out: row.lacks_a_variant()
+                || keys.as_ref().is_some_and(|it| it.to_client.is_lossy()),
+            row,
+            columns,
+            keys,
+            scratch: Cell::default(),
+        }))
+    }
+
+    /// Whether a row gives back the world's bytes of each column that it has.
+    pub fn is_exact(&self) -> bool {
+        (self.columns.iter().flatten()).all(|(_, back)| back.is_some())
+    }
+
+    /// `None` if the row has a variant that `R` lacks.
+    pub fn read_row<R: Row>(&self, reader: &mut Reader<'_>) -> Result<Option<R>, Reason> {
+        self.read::<R, _>(&self.row, reader, R::from_bytes)
+    }
+
+    pub fn convert_row<R: Row>(&self, row: &[u8]) -> Result<Vec<u8>, Reason> {
+        self.row.convert(row).map_err(does_not_fit::<R>)
+    }
+
+    /// `None` if `R` cannot hold the key, or cannot tell it from another.
+    pub fn read_key<R: Row>(&self, reader: &mut Reader<'_>) -> Result<Option<R::Key>, Reason> {
+        let keys = self.keys.as_ref().expect("a cached table has a key");
+        let worlds = self.layout.read_key(reader)?;
+        let decode = |own: &[u8]| {
+            let is_whole =
+                !self.leaves_rows_out || keys.to_world.convert(own).as_deref() == Ok(worlds);
+            is_whole.then(|| R::Key::from_bytes(own)).transpose()
+        };
+        Ok((self.read::<R, _>(&keys.to_client, &mut Reader::new(worlds), decode)?).flatten())
+    }
+
+    pub fn patch<R: Row>(&self, row: &mut R, reader: &mut Reader<'_>) -> Result<bool, Reason> {
+        let mask = self.layout.read_mask(reader)?;
+        let mut touched = false;
+        for column in (0..self.columns.len()).filter(|&column| mask.contains(column)) {
+            if let (Some((field, _)), Recode::Struct { new, .. }) =
+                (&self.columns[column], &self.row)
+                && let Source::Old(_, recode) = &new[*field]
+            {
+                let decode = |own: &[u8]| row.decode_column(*field, &mut Reader::new(own));
+                touched |= self.read::<R, _>(recode, reader, decode)?.is_some();
+            } else {
+                self.layout.column_type(column).skip(reader)?;
+            }
+        }
+        Ok(touched)
+    }
+
+    /// A column as the world encodes it, given the row's field with each number.
+    pub fn worlds_value<'a>(
+        &self,
+        column: usize,
+        own_value: impl Fn(usize) -> &'a [u8],
+    ) -> Option<Vec<u8>> {
+        let (field, back) = self.columns[column].as_ref()?;
+        let value = back.as_ref().map(|back| back.convert(own_value(*field)));
+        Some(value?.expect("it was converted from that type"))
+    }
+
+    #[inline]
+    fn read<R: Row, T>(
+        &self,
+        recode: &Recode,
+        reader: &mut Reader<'_>,
+        decode: impl FnOnce(&[u8]) -> Result<T, DecodeError>,
+    ) -> Result<Option<T>, Reason> {
+        let mut own = self.scratch.take();
+        own.clear();
+        let value = match recode.apply(reader, &mut own) {
+            Ok(()) => decode(&own).map(Some).map_err(does_not_fit::<R>),
+            Err(RecodeError::Malformed(error)) => Err(error.into()),
+            Err(RecodeError::UnknownVariant(_)) => Ok(None),
+            Err(error) => Err(does_not_fit::<R>(error)),
+        };
+        self.scratch.set(own);
+        value
+    }
+}
+
+fn find_source(shape: &TableShape, field: &Field, fields: &[Field]) -> Result<Source, String> {
+    let (table, Field { name, ty, .. }) = (&shape.name, field);
+    let Some(at) = counterpart(field, fields, &shape.columns) else {
+        let default = field.stand_in().filter(|_| !field.is_among(&shape.gone));
+        let missing =
+            || format!("`{table}` has no column `{name}`, or the queries do not select it");
+        return default.map(Source::Constant).ok_or_else(missing);
+    };
+    let worlds = &shape.columns[at].ty;
+    match Crossing::Reading(&shape.gone).recode(worlds, ty) {
+        Ok(recode) => Ok(Source::Old(at, recode)),
+        Err(problem) => Err(format!(
+            "`{table}.{name}` is {worlds:#}, not {ty:#}: {problem}"
+        )),
+    }
+}
+
+/// For bytes that are valid in the world's types but not in the program's.
+pub(super) fn does_not_fit<R: Row>(error: impl std::fmt::Display) -> Reason {
+    Reason::Incompatible(format!("a value in `{}` does not fit: {error}", R::TABLE))
+}

@@ -1,0 +1,197 @@
+//! Matches two versions of a type, part by part. `docs/protocol.md` states a client's rules.
+
+use crate::{Codec, Field, Recode, Source, Type};
+
+/// For each field of the second version, its position in the first.
+pub type Matches = Vec<Option<usize>>;
+
+/// Why a value goes from one version of its type to another.
+#[derive(Clone, Copy)]
+pub enum Crossing<'a> {
+    /// A publish converts what is stored, and matches names by this function.
+    Migrating(fn(&[Field], &[Field]) -> Result<Matches, String>),
+    /// A client reads the world's value. It may lack no counterpart for a field with one of these
+    /// names, since a default would then hide that the field was dropped or not selected.
+    Reading(&'a [String]),
+    /// A client sends its own value. The names are as for reading.
+    Sending(&'a [String]),
+}
+
+/// Where a client's field is among the world's, or the other way round. It is one of `fields`.
+pub fn counterpart(field: &Field, fields: &[Field], others: &[Field]) -> Option<usize> {
+    let was = |new: &Field, old: &Field| new.was.as_ref() == Some(&old.name);
+    position(others, &field.name).or_else(|| {
+        others.iter().position(|other| {
+            (was(field, other) || was(other, field)) && position(fields, &other.name).is_none()
+        })
+    })
+}
+
+fn position(fields: &[Field], name: &str) -> Option<usize> {
+    fields.iter().position(|field| field.name == name)
+}
+
+impl Crossing<'_> {
+    /// Fails with the innermost difference that cannot be bridged.
+    pub fn recode(self, from: &Type, to: &Type) -> Result<Recode, String> {
+        let inner = |from, to| self.recode(from, to).map(Box::new);
+        let is_client = !matches!(self, Crossing::Migrating(_));
+        let recode = match (from, to) {
+            (Type::Struct(from), Type::Struct(to)) => self.fields(&from.fields, &to.fields)?,
+            (Type::Enum(from), Type::Enum(to)) => self.variants(&from.fields, &to.fields)?,
+            (Type::Option(from), Type::Option(to)) => Recode::Option(inner(from, to)?),
+            _ if is_client && to.is_empty() => pass_over(from),
+            (_, Type::Option(to)) if from.is_empty() && !to.is_empty() => Recode::Struct {
+                old: Vec::new(),
+                new: vec![Source::Constant(None::<()>.to_bytes())],
+            },
+            (_, Type::Option(to)) => Recode::Wrap(inner(from, to)?),
+            (Type::Option(from), _) => Recode::Unwrap(inner(from, to)?),
+            _ if let Some((from, to)) = from.element().zip(to.element()) => {
+                Recode::List(inner(from, to)?)
+            }
+            (Type::String, Type::Bytes) => Recode::Copy(Type::String),
+            _ if to.reads(from) => Recode::Copy(from.clone()),
+            _ if from.is_number() && to.is_number() => Recode::Number {
+                from: from.clone(),
+                to: to.clone(),
+                rounds: is_client && (from, to) == (&Type::F64, &Type::F32),
+            },
+            _ => return Err(format!("{from} does not become {to} by itself")),
+        };
+        Ok(match keeps_bytes(&recode) {
+            true => Recode::Copy(from.clone()),
+            false => recode,
+        })
+    }
+
+    fn fields(self, from: &[Field], to: &[Field]) -> Result<Recode, String> {
+        let matches = self.matches(from, to)?;
+        match self {
+            Crossing::Migrating(_) => {}
+            Crossing::Reading(gone) => check_unmatched(to, from, gone)?,
+            Crossing::Sending(gone) => check_unmatched(from, to, gone)?,
+        }
+        let sources = to.iter().zip(matches).map(|(field, found)| match found {
+            Some(at) => Ok(Source::Old(at, self.part(&from[at], field)?)),
+            None => (field.stand_in().map(Source::Constant)).ok_or_else(|| {
+                format!("the field `{}` has no value and no #[default]", field.name)
+            }),
+        });
+        Ok(Recode::Struct {
+            new: sources.collect::<Result<_, String>>()?,
+            old: from.to_vec(),
+        })
+    }
+
+    fn variants(self, from: &[Field], to: &[Field]) -> Result<Recode, String> {
+        let unknown = (to.iter()).position(|it| it.is_unknown && matches!(self, Self::Reading(_)));
+        let mut variants = Vec::from_iter(from.iter().map(|variant| {
+            let stand_in = unknown.map(|at| (at as u64, pass_over(&variant.ty)));
+            (variant.name.clone(), stand_in)
+        }));
+        for ((number, variant), found) in (0..).zip(to).zip(self.matches(from, to)?) {
+            if let Some(at) = found {
+                variants[at].1 = Some((number, self.part(&from[at], variant)?));
+            }
+        }
+        Ok(Recode::Enum(variants))
+    }
+
+    fn part(self, from: &Field, to: &Field) -> Result<Recode, String> {
+        (self.recode(&from.ty, &to.ty)).map_err(|problem| format!("`{}`: {problem}", to.name))
+    }
+
+    fn matches(self, from: &[Field], to: &[Field]) -> Result<Matches, String> {
+        if let Crossing::Migrating(match_names) = self {
+            return match_names(from, to);
+        }
+        match reused_name(from, to).or_else(|| reused_name(to, from)) {
+            Some(name) => Err(format!("the name `{name}` has passed to something else")),
+            None => Ok(to.iter().map(|it| counterpart(it, to, from)).collect()),
+        }
+    }
+}
+
+/// A name that both versions have, although `later` has renamed what `earlier` means by it.
+fn reused_name<'a>(earlier: &[Field], later: &'a [Field]) -> Option<&'a str> {
+    later.iter().find_map(|field| {
+        let was = field.was.as_deref()?;
+        let is_in_both = position(earlier, was).and(position(later, was)).is_some();
+        (is_in_both && position(earlier, &field.name).is_none()).then_some(was)
+    })
+}
+
+fn check_unmatched(clients: &[Field], worlds: &[Field], gone: &[String]) -> Result<(), String> {
+    let is_gone = |it: &&Field| it.is_among(gone) && counterpart(it, clients, worlds).is_none();
+    if let Some(field) = clients.iter().find(is_gone) {
+        return Err(format!("the field `{}` is gone", field.name));
+    }
+    // Only a default shows that a tuple's last parts are the new ones.
+    let is_tuple = clients.first().is_some_and(|it| it.name == "0");
+    let mut extra = worlds.iter().skip(clients.len());
+    match is_tuple && extra.any(|it| it.stand_in().is_none()) {
+        true => Err("a tuple has grown, and its last part has no default".into()),
+        false => Ok(()),
+    }
+}
+
+fn pass_over(ty: &Type) -> Recode {
+    Recode::Struct {
+        old: vec![Field::new("0", ty.clone())],
+        new: Vec::new(),
+    }
+}
+
+fn keeps_bytes(recode: &Recode) -> bool {
+    match recode {
+        Recode::Option(inner) | Recode::List(inner) => inner.is_copy(),
+        Recode::Struct { old, new } => {
+            let stays = |(at, source): (usize, &Source)| match source {
+                Source::Old(from, inner) => *from == at && inner.is_copy(),
+                Source::Constant(_) => false,
+            };
+            old.len() == new.len() && new.iter().enumerate().all(stays)
+        }
+        Recode::Enum(variants) => (0..).zip(variants).all(|(at, (_, new))| {
+            (new.as_ref()).is_some_and(|(number, payload)| *number == at && payload.is_copy())
+        }),
+        _ => false,
+    }
+}
+
+/// A table's key, between the world's version and a client's. The client can hold only the rows
+/// whose keys come back from its version as they were, since two others could become one.
+#[derive(Debug)]
+pub struct KeyRecodes {
+    pub to_client: Recode,
+    pub to_world: Recode,
+}
+
+impl KeyRecodes {
+    /// Each side is its columns, and the positions of its key among them.
+    pub fn new(
+        worlds: (&[Field], &[u16]),
+        clients: (&[Field], &[u16]),
+        gone: &[String],
+    ) -> Result<Self, String> {
+        let [theirs, ours] = [worlds, clients].map(|(columns, key)| {
+            Vec::from_iter(key.iter().map(|&at| columns[usize::from(at)].clone()))
+        });
+        let names = |key: &[Field]| Vec::from_iter(key.iter().map(|it| &it.name[..])).join(", ");
+        let difference = format!("is ({}), not ({})", names(&theirs), names(&ours));
+        let has_moved = (0..).zip(clients.0).any(|(at, column)| {
+            counterpart(column, clients.0, worlds.0)
+                .is_some_and(|found| worlds.1.contains(&(found as u16)) != clients.1.contains(&at))
+        });
+        if has_moved || theirs.is_empty() != ours.is_empty() {
+            return Err(difference);
+        }
+        let [theirs, ours] = [theirs, ours].map(|key| Type::structure("", key));
+        let explain = |problem| format!("{difference}: {problem}");
+        Ok(KeyRecodes {
+            to_client: (Crossing::Reading(gone).recode(&theirs, &ours)).map_err(explain)?,
+            to_world: (Crossing::Sending(gone).recode(&ours, &theirs)).map_err(explain)?,
+        })
+    }
+}

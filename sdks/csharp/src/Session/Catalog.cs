@@ -1,0 +1,153 @@
+using System;
+using System.Collections.Generic;
+using System.Linq;
+
+namespace Worldkeep
+{
+    /// <summary>The game's call under one of the world's versions of it.</summary>
+    internal sealed class Target
+    {
+        public readonly uint Id;
+        /// <summary>Has the types of the result. They are the game's very own if they are the same, so that nothing is converted.</summary>
+        public readonly Signature Types;
+        private readonly Recode send;
+        private readonly bool takesOwnBytes;
+
+        /// <param name="worlds">It has no arguments if it comes from a save.</param>
+        public Target(Signature own, uint id, Signature worlds)
+        {
+            WireType Shared(WireType ours, WireType theirs) => ours.IsSameAs(theirs) ? ours : theirs;
+            Id = id;
+            Types = new Signature(own.Name, own.Arguments, Shared(own.Value, worlds.Value), Shared(own.Error, worlds.Error))
+            {
+                Gone = worlds.Gone,
+            };
+            if (worlds.Arguments == null) return;
+            takesOwnBytes = own.Arguments.IsSameAs(worlds.Arguments);
+            send = Crossing.Sending(worlds.Gone).TryRecode(own.Arguments, worlds.Arguments);
+            var reading = Crossing.Reading(worlds.Gone);
+            Fits = send != null && reading.TryRecode(worlds.Value, own.Value) != null && reading.TryRecode(worlds.Error, own.Error) != null;
+        }
+
+        /// <summary>Whether there is a way for the arguments and for the results.</summary>
+        public bool Fits { get; }
+
+        /// <summary>The arguments in the world's types, or null if those have no such value.</summary>
+        public byte[] Convert(byte[] arguments)
+        {
+            try
+            {
+                return takesOwnBytes ? arguments : send?.Convert(arguments);
+            }
+            catch (DecodeException)
+            {
+                return null;
+            }
+        }
+
+        /// <summary>Whether a result has the bytes that it would have in the other types.</summary>
+        public bool AnswersIn(Signature other) => EncodeAlike(Types.Value, other.Value) && EncodeAlike(Types.Error, other.Error);
+
+        private static bool EncodeAlike(WireType left, WireType right) =>
+            Crossing.Reading().TryRecode(left, right)?.IsCopy == true || Crossing.Reading().TryRecode(right, left)?.IsCopy == true;
+    }
+
+    /// <summary>What a client needs of a schema: the calls, and the names of the event tables.</summary>
+    internal sealed class Catalog
+    {
+        /// <summary>No module has this call, so the world refuses it, and that refusal is the request's fence.</summary>
+        public const uint NoSuchCall = uint.MaxValue;
+
+        public readonly ulong Hash;
+        private readonly HashSet<string> eventTables;
+        private readonly Definition[] calls;
+        /// <summary>Comparing types is slow, so each name remembers the last signature that was made with it.</summary>
+        private readonly Dictionary<string, (Signature Own, Target[] Versions)> targets = new();
+
+        private sealed class Definition
+        {
+            private const uint FormerTag = 2, WasTag = 3;
+
+            public readonly uint Id;
+            public readonly Signature Signature;
+            public readonly string Was;
+            private readonly Named named;
+
+            public Definition(Reader reader)
+            {
+                (Id, named) = (reader.U32(), new Named(reader));
+                Signature = new Signature(named.Name, WireType.ReadFields(reader), WireType.Read(reader), WireType.Read(reader))
+                {
+                    Gone = named.Gone,
+                };
+                Was = named.Optional(WasTag)?.String();
+                reader.Variant(3);
+            }
+
+            public Definition[] Former { get; private set; } = Array.Empty<Definition>();
+
+            public Definition WithFormer()
+            {
+                Former = named.Attribute(FormerTag)?.List(it => new Definition(it)) ?? Former;
+                return this;
+            }
+        }
+
+        public Catalog(Reader reader)
+        {
+            Hash = reader.Varint();
+            var names = reader.List(ReadTable).Where(table => table.HoldsEvents).Select(table => table.Name);
+            eventTables = new HashSet<string>(names, StringComparer.OrdinalIgnoreCase);
+            calls = reader.List(it => new Definition(it).WithFormer());
+        }
+
+        private static Shape ReadTable(Reader reader)
+        {
+            var shape = new Shape(reader);
+            reader.List(index => (WireType.ReadName(index), index.List(column => column.Int()), index.Variant(2), index.Bool()));
+            const int rule = 2;
+            if (reader.Variant(3) == rule) reader.String();
+            return shape;
+        }
+
+        public bool HasEventTableNamedIn(string text)
+        {
+            for (int start = 0, end = 0; eventTables.Count > 0 && start < text.Length; start = ++end)
+            {
+                while (end < text.Length && text[end] < 128 && (char.IsLetterOrDigit(text[end]) || text[end] == '_')) end++;
+                if (eventTables.Contains(text.Substring(start, end - start))) return true;
+            }
+            return false;
+        }
+
+        public Signature Called(string name) => Find(name)?.Signature;
+
+        public Target Current(Signature own) => VersionsOf(own) is { Length: > 0 } versions && versions[0].Fits ? versions[0] : null;
+
+        public Target WithId(Signature own, uint? id)
+        {
+            foreach (var version in VersionsOf(own))
+            {
+                if (version.Id == id) return version;
+            }
+            return null;
+        }
+
+        /// <summary>For a call whose results must have the bytes that they would have had in these types.</summary>
+        public Target AnsweringIn(Signature own, Signature types) => Array.Find(VersionsOf(own), it => it.AnswersIn(types));
+
+        private Definition Find(string name) =>
+            Array.Find(calls, it => it.Signature.Name == name) ?? Array.Find(calls, it => it.Was == name);
+
+        /// <summary>The current one first.</summary>
+        private Target[] VersionsOf(Signature own)
+        {
+            if (!targets.TryGetValue(own.Name, out var known) || known.Own != own) known = targets[own.Name] = (own, Match(own));
+            return known.Versions;
+        }
+
+        private Target[] Match(Signature own) => Find(own.Name) is Definition call
+            ? call.Former.Prepend(call).Select(it => new Target(own, it.Id, it.Signature)).ToArray()
+            : Array.Empty<Target>();
+    }
+}

@@ -1,0 +1,188 @@
+using System;
+using System.Linq;
+
+namespace Worldkeep
+{
+    /// <summary>Turns a value of one version of a type into another's, for one thread.</summary>
+    internal sealed class Recode
+    {
+        /// <summary>Throws a <see cref="DecodeException"/> if the second type has no such value.</summary>
+        public readonly Action<Reader, Writer> Apply;
+        /// <summary>Whether every value keeps its bytes, and whether two values can become one.</summary>
+        public readonly bool IsCopy, IsLossy;
+
+        public Recode(Action<Reader, Writer> apply, bool isCopy = false, bool isLossy = false) =>
+            (Apply, IsCopy, IsLossy) = (apply, isCopy, isLossy);
+
+        public byte[] Convert(byte[] bytes)
+        {
+            var (reader, writer) = (new Reader(bytes), new Writer());
+            Apply(reader, writer);
+            reader.Finish();
+            return writer.ToArray();
+        }
+    }
+
+    /// <summary>Two types differ in a way that cannot be bridged.</summary>
+    internal sealed class MismatchException : Exception
+    {
+        public MismatchException(string message) : base(message) { }
+    }
+
+    /// <summary>Matches the world's version of a type with the game's, as `docs/protocol.md` says.</summary>
+    internal sealed class Crossing
+    {
+        /// <summary>Within the SDK, a variant that the game's type lacks is this position, and then its name.</summary>
+        public const ulong UnknownVariant = uint.MaxValue;
+
+        private readonly bool isReading;
+        /// <summary>A field of the game's with one of these names needs its counterpart.</summary>
+        private readonly string[] gone;
+
+        private Crossing(bool isReading, string[] gone) => (this.isReading, this.gone) = (isReading, gone);
+
+        public static Crossing Reading(params string[] gone) => new Crossing(true, gone);
+
+        public static Crossing Sending(params string[] gone) => new Crossing(false, gone);
+
+        /// <summary>Null in place of a <see cref="MismatchException"/>.</summary>
+        public Recode TryRecode(WireType from, WireType to)
+        {
+            try
+            {
+                return Recode(from, to);
+            }
+            catch (MismatchException)
+            {
+                return null;
+            }
+        }
+
+        public Recode Recode(WireType from, WireType to)
+        {
+            if (from.Kind == to.Kind && to.Kind == TypeKind.Struct) return Fields(from.Members, to.Members);
+            if (from.Kind == to.Kind && to.Kind == TypeKind.Enum) return Variants(from.Members, to.Members);
+            if (from.Kind == to.Kind && to.Kind == TypeKind.Option) return Repeated(from, Recode(from.Inner, to.Inner));
+            if (to.IsEmpty) return PassOver(from);
+            if (to.Kind == TypeKind.Option)
+            {
+                return from.IsEmpty && !to.Inner.IsEmpty
+                    ? new Recode((_, writer) => writer.Bool(false))
+                    : After((_, writer) => writer.Bool(true), Recode(from, to.Inner));
+            }
+            if (from.Kind == TypeKind.Option) return After(RequireValue, Recode(from.Inner, to));
+            if (from.Kind == to.Kind && to.Kind != TypeKind.List || (from.Kind, to.Kind) == (TypeKind.String, TypeKind.Bytes))
+                return new Recode(from.Copy, isCopy: true);
+            if (from.Element != null && to.Element != null) return Repeated(from, Recode(from.Element, to.Element));
+            if (from.IsNumber && to.IsNumber) return Numbers.Recode(from, to);
+            throw new MismatchException($"{from} does not become {to}");
+        }
+
+        private Recode Fields(Member[] from, Member[] to)
+        {
+            CheckUnmatched(isReading ? to : from, isReading ? from : to);
+            int[] found = Matches(from, to), starts = new int[from.Length];
+            var parts = to.Select((field, at) => found[at] < 0 ? StandIn(field) : Part(from[found[at]], field)).ToArray();
+            bool isInOrder = found.SequenceEqual(Enumerable.Range(0, from.Length));
+            void Apply(Reader reader, Writer writer)
+            {
+                for (int at = 0; at < from.Length && !isInOrder; at++)
+                {
+                    starts[at] = reader.Position;
+                    Skip(from[at].Type, reader);
+                }
+                int end = reader.Position;
+                for (int at = 0; at < parts.Length; at++)
+                {
+                    if (!isInOrder && found[at] >= 0) reader.Position = starts[found[at]];
+                    parts[at].Apply(reader, writer);
+                }
+                if (!isInOrder) reader.Position = end;
+            }
+            return new Recode(Apply, isInOrder && parts.All(part => part.IsCopy),
+                parts.Any(part => part.IsLossy) || from.Where((field, at) => !found.Contains(at) && !field.Type.IsEmpty).Any());
+        }
+
+        private Recode Variants(Member[] from, Member[] to)
+        {
+            int[] found = Matches(from, to);
+            var parts = from.Select((variant, at) =>
+            {
+                int position = Array.LastIndexOf(found, at);
+                if (position < 0) return After((_, writer) => WriteUnknown(writer, variant.Name), PassOver(variant.Type));
+                var payload = Part(variant, to[position]);
+                return After((_, writer) => writer.Count(position), payload, position == at && payload.IsCopy);
+            }).ToArray();
+            void Apply(Reader reader, Writer writer)
+            {
+                if (!isReading && reader.UnknownVariant() is string name)
+                {
+                    int position = Member.Find(to, name);
+                    writer.Count(position >= 0 && to[position].Type.IsEmpty ? position : throw NoVariant(name));
+                }
+                else parts[reader.Variant(parts.Length)].Apply(reader, writer);
+            }
+            return new Recode(Apply, parts.All(part => part.IsCopy), parts.Any(part => part.IsLossy));
+        }
+
+        private void WriteUnknown(Writer writer, string name) =>
+            writer.Varint(isReading ? UnknownVariant : throw NoVariant(name)).String(name);
+
+        private Recode Part(Member from, Member to)
+        {
+            try
+            {
+                return Recode(from.Type, to.Type);
+            }
+            catch (MismatchException error)
+            {
+                throw new MismatchException($"`{to.Name}`: {error.Message}");
+            }
+        }
+
+        private void CheckUnmatched(Member[] ours, Member[] worlds)
+        {
+            if (Array.Find(ours, it => it.IsAmong(gone) && it.Counterpart(ours, worlds) < 0) is Member lost)
+                throw new MismatchException($"the field `{lost.Name}` is gone");
+            // Only a default shows that a tuple's last parts are the new ones.
+            if (Member.Find(ours, "0") == 0 && worlds.Skip(ours.Length).Any(it => it.StandIn == null))
+                throw new MismatchException("a tuple has grown, and its last part has no default");
+        }
+
+        /// <summary>For each of `to`, its position in `from`.</summary>
+        private static int[] Matches(Member[] from, Member[] to)
+        {
+            bool IsInBoth(string name) => Member.Find(from, name) >= 0 && Member.Find(to, name) >= 0;
+            if (from.Concat(to).FirstOrDefault(it => IsInBoth(it.Was) && !IsInBoth(it.Name)) is Member renamed)
+                throw new MismatchException($"the name `{renamed.Was}` has passed to something else");
+            return Array.ConvertAll(to, field => field.Counterpart(to, from));
+        }
+
+        private static Recode StandIn(Member field) => field.StandIn is byte[] bytes
+            ? new Recode((_, writer) => writer.Raw(bytes))
+            : throw new MismatchException($"the field `{field.Name}` has no value and no default");
+
+        private void Skip(WireType type, Reader reader) => type.Skip(reader, mayBeUnknown: !isReading);
+
+        private Recode PassOver(WireType type) => new Recode((reader, _) => Skip(type, reader), isLossy: !type.IsEmpty);
+
+        private static Recode After(Action<Reader, Writer> first, Recode inner, bool isCopy = false) =>
+            new Recode(first + inner.Apply, isCopy, inner.IsLossy);
+
+        private static Recode Repeated(WireType from, Recode inner) => new Recode(
+            (reader, writer) =>
+            {
+                int left = from.ReadCount(reader);
+                for (writer.Count(left); left > 0; left--) inner.Apply(reader, writer);
+            },
+            inner.IsCopy,
+            inner.IsLossy);
+
+        private static void RequireValue(Reader reader, Writer _)
+        {
+            if (!reader.Bool()) throw new DecodeException("a value that is required is missing");
+        }
+
+        private static DecodeException NoVariant(string name) => new DecodeException($"there is no variant `{name}`");
+    }
+}

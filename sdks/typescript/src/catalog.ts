@@ -1,0 +1,108 @@
+/** Finds the version of a call that a request asks the world for. */
+
+import { DecodeError } from "./binary.js";
+import type { Codec } from "./codec.js";
+import type { CallDef } from "./definitions.js";
+import type { Schema } from "./protocol.js";
+import type { Field, Type } from "./types.js";
+import { Crossing, convert, ifMatching, isSameType, readerAcross } from "./versions.js";
+
+export type ResultReaders<V = unknown, E = unknown> = {
+  readonly value: Pick<Codec<V>, "read">;
+  readonly error: Pick<Codec<E>, "read">;
+};
+
+/** One of the world's signatures for a call. A save keeps all of it but the parameters. */
+export interface Version {
+  readonly id: number;
+  readonly parameters?: readonly Field[];
+  readonly value: Type;
+  readonly error: Type;
+}
+
+/** In place of types that a result was not written in, which might read it as another value. */
+export const OTHER_TYPES = {
+  read(): never {
+    throw new DecodeError("it is the result of another call, or the call's types have changed");
+  },
+};
+
+/** The program's call under one of the world's versions. */
+export class Target {
+  readonly readers: ResultReaders;
+  /** Whether there is a way for its arguments and for its results. */
+  readonly fits: boolean;
+  private readonly send: ((bytes: Uint8Array) => Uint8Array) | null;
+
+  constructor(
+    { signature: [takes, value, error] }: CallDef,
+    readonly version: Version,
+    gone: readonly string[] = [],
+  ) {
+    const read = (worlds: Type, ours: Type) =>
+      ifMatching(() => readerAcross(worlds, ours, gone)) ?? OTHER_TYPES;
+    this.readers = { value: read(version.value, value), error: read(version.error, error) };
+    this.send = ifMatching(() => {
+      if (!version.parameters) return null;
+      const worlds = { struct: version.parameters };
+      const recode = new Crossing("sending", gone).recode(takes, worlds);
+      const isSame = isSameType(takes, worlds);
+      return (bytes: Uint8Array) => (isSame ? bytes : convert(recode, bytes));
+    });
+    this.fits = this.send !== null && !Object.values(this.readers).includes(OTHER_TYPES);
+  }
+
+  /** The arguments in the world's types, or `null` if those have no such value. */
+  convert(bytes: Uint8Array): Uint8Array | null {
+    try {
+      return this.send?.(bytes) ?? null;
+    } catch (error) {
+      if (error instanceof DecodeError) return null;
+      throw error;
+    }
+  }
+}
+
+export class Catalog {
+  private readonly targets = new WeakMap<CallDef, readonly Target[]>();
+
+  constructor(readonly schema: Schema | null) {}
+
+  current(call: CallDef): Target | null {
+    const target = this.versionsOf(call)[0];
+    return target?.fits ? target : null;
+  }
+
+  withId(call: CallDef, id: number | null | undefined): Target | null {
+    return this.versionsOf(call).find(({ version }) => version.id === id) ?? null;
+  }
+
+  /** For a call whose results must have the bytes that they would have had under `earlier`. */
+  answeringAlike(call: CallDef, earlier: Version | undefined): Target | null {
+    const [, value, error] = call.signature;
+    const isAlike = ({ version }: Target) =>
+      encodeAlike(version.value, earlier?.value ?? value) &&
+      encodeAlike(version.error, earlier?.error ?? error);
+    return this.withId(call, earlier?.id) ?? this.versionsOf(call).find(isAlike) ?? null;
+  }
+
+  /** The current one first. */
+  private versionsOf(call: CallDef): readonly Target[] {
+    let targets = this.targets.get(call);
+    if (!targets) {
+      const calls = this.schema?.calls ?? [];
+      const found =
+        calls.find((it) => it.name === call.name) ?? calls.find((it) => it.was === call.name);
+      const versions = found ? [found, ...(found.former ?? [])] : [];
+      targets = versions.map((version) => new Target(call, version, found?.gone));
+      this.targets.set(call, targets);
+    }
+    return targets;
+  }
+}
+
+function encodeAlike(left: Type, right: Type): boolean {
+  const copies = (from: Type, to: Type) =>
+    ifMatching(() => new Crossing("reading", []).recode(from, to))?.isCopy === true;
+  return copies(left, right) || copies(right, left);
+}

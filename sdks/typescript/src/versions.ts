@@ -1,0 +1,288 @@
+/** Converts values between the world's version of a type and the program's, as `docs/protocol.md` says. */
+
+import { DecodeError, Reader, Writer } from "./binary.js";
+import * as c from "./codec.js";
+import { codecFor, type Field, isOption, type Type } from "./types.js";
+
+export interface Recode {
+  /** Throws a `DecodeError` if the second type has no such value. */
+  apply(reader: Reader, writer: Writer): void;
+  /** Whether every value of the first type is the same bytes in the second. */
+  readonly isCopy?: boolean;
+  /** Whether two values can become one. */
+  readonly isLossy?: boolean;
+}
+
+/** Two types differ in a way that cannot be bridged. */
+export class Mismatch extends Error {}
+
+/** `null` in place of a `Mismatch`. */
+export function ifMatching<T>(match: () => T): T | null {
+  try {
+    return match();
+  } catch (error) {
+    if (error instanceof Mismatch) return null;
+    throw error;
+  }
+}
+
+export function isSameType(left: Type, right: Type): boolean {
+  return JSON.stringify(left) === JSON.stringify(right);
+}
+
+/** Where one of `fields` is among `others`, or -1. */
+export function counterpart(field: Field, fields: readonly Field[], others: readonly Field[]) {
+  const at = others.findIndex(([name]) => name === field[0]);
+  const isRenamed = (other: Field) =>
+    (field.was === other[0] || other.was === field[0]) && !has(fields, other[0]);
+  return at >= 0 ? at : others.findIndex(isRenamed);
+}
+
+export function isAmong(field: Field, names: readonly string[]): boolean {
+  return names.some((name) => name === field[0] || name === field.was);
+}
+
+/** The encoded value of a field that the other version lacks. */
+export function standIn(field: Field): Uint8Array | null {
+  const bytes = field.default ?? (isOption(field[1]) ? [0] : null);
+  return bytes && Uint8Array.from(bytes);
+}
+
+export function convert(recode: Recode, bytes: Uint8Array): Uint8Array {
+  const [reader, writer] = [new Reader(bytes), new Writer()];
+  recode.apply(reader, writer);
+  reader.finish();
+  return writer.finish();
+}
+
+/** Reads the world's bytes as the program's values. */
+export function readerAcross(worlds: Type, ours: Type, gone: readonly string[]) {
+  const codec = codecFor(ours);
+  if (isSameType(worlds, ours)) return codec;
+  const recode = new Crossing("reading", gone).recode(worlds, ours);
+  const scratch = new Writer();
+  return {
+    read(reader: Reader): unknown {
+      scratch.length = 0;
+      recode.apply(reader, scratch);
+      return codec.read(new Reader(scratch.bytes));
+    },
+  };
+}
+
+export class Crossing {
+  constructor(
+    private readonly direction: "reading" | "sending",
+    /** A field of the program's with one of these names needs its counterpart. */
+    private readonly gone: readonly string[],
+  ) {}
+
+  /** Throws a `Mismatch`. */
+  recode(from: Type, to: Type): Recode {
+    if (typeof from === "object" && typeof to === "object") {
+      if ("struct" in from && "struct" in to) return this.fields(from.struct, to.struct);
+      if ("enum" in from && "enum" in to) return this.variants(from.enum, to.enum);
+    }
+    if (isOption(from) && isOption(to)) {
+      return repeated((reader) => Number(c.bool.read(reader)), this.recode(from.option, to.option));
+    }
+    if (isEmpty(to)) return passOver(from);
+    if (isOption(to)) {
+      return isEmpty(from) && !isEmpty(to.option)
+        ? { apply: (_, writer) => writer.byte(0) }
+        : after((_, writer) => writer.byte(1), this.recode(from, to.option));
+    }
+    if (isOption(from)) return after(requireValue, this.recode(from.option, to));
+    if (from === to || (from === "string" && to === "bytes")) return copy(from);
+    const [fromElement, toElement] = [from, to].map(elementOf);
+    if (fromElement && toElement) {
+      return repeated((reader) => reader.length(), this.recode(fromElement, toElement));
+    }
+    if (isNumber(from) && isNumber(to)) return number(from, to);
+    throw new Mismatch(`${JSON.stringify(from)} does not become ${JSON.stringify(to)}`);
+  }
+
+  private fields(from: readonly Field[], to: readonly Field[]): Recode {
+    if (this.direction === "reading") this.checkUnmatched(to, from);
+    else this.checkUnmatched(from, to);
+    const found = matches(from, to);
+    const parts = to.map((field, at) => {
+      const old = from[found[at] as number];
+      if (old) return this.part(old, field);
+      const bytes = standIn(field);
+      if (!bytes) throw new Mismatch(`the field \`${field[0]}\` has no value and no default`);
+      return { apply: (_, writer) => writer.raw(bytes) } as Recode;
+    });
+    const isInOrder = from.length === to.length && found.every((old, at) => old === at);
+    const skipped = from.map(([, type]) => passOver(type));
+    const starts = new Int32Array(from.length);
+    return {
+      isCopy: isInOrder && parts.every((part) => part.isCopy),
+      isLossy: parts.some((part) => part.isLossy) || from.some(([, type], at) => !found.includes(at) && !isEmpty(type)),
+      apply(reader, writer) {
+        if (isInOrder) {
+          for (const part of parts) part.apply(reader, writer);
+          return;
+        }
+        for (let at = 0; at < skipped.length; at++) {
+          starts[at] = reader.position;
+          skipped[at]?.apply(reader, writer);
+        }
+        const end = reader.position;
+        for (let at = 0; at < parts.length; at++) {
+          reader.position = starts[found[at] as number] ?? end;
+          parts[at]?.apply(reader, writer);
+        }
+        reader.position = end;
+      },
+    };
+  }
+
+  private variants(from: readonly Field[], to: readonly Field[]): Recode {
+    const found = matches(from, to);
+    const isReading = this.direction === "reading";
+    const parts = from.map((variant, at): Recode => {
+      const position = found.lastIndexOf(at);
+      const own = to[position];
+      if (own) {
+        const payload = this.part(variant, own);
+        const isCopy = position === at && payload.isCopy === true;
+        return { ...after((_, writer) => writer.number(position), payload), isCopy };
+      }
+      return after((_, writer) => {
+        if (!isReading) throw noVariant(variant[0]);
+        c.writeUnknownVariant(writer, variant[0]);
+      }, passOver(variant[1]));
+    });
+    return {
+      isCopy: parts.every((part) => part.isCopy),
+      isLossy: parts.some((part) => part.isLossy),
+      apply(reader, writer) {
+        const position = reader.number();
+        const part = parts[position];
+        if (part) return part.apply(reader, writer);
+        if (isReading || position !== c.UNKNOWN_VARIANT) throw noVariant(position);
+        const name = reader.string();
+        const worlds = to.findIndex((it) => it[0] === name && isEmpty(it[1]));
+        if (worlds < 0) throw noVariant(name);
+        writer.number(worlds);
+      },
+    };
+  }
+
+  private part(from: Field, to: Field): Recode {
+    try {
+      return this.recode(from[1], to[1]);
+    } catch (error) {
+      throw error instanceof Mismatch ? new Mismatch(`\`${to[0]}\`: ${error.message}`) : error;
+    }
+  }
+
+  private checkUnmatched(ours: readonly Field[], worlds: readonly Field[]): void {
+    const gone = ours.find((it) => isAmong(it, this.gone) && counterpart(it, ours, worlds) < 0);
+    if (gone) throw new Mismatch(`the field \`${gone[0]}\` is gone`);
+    // Only a default shows that a tuple's last parts are the new ones.
+    if (ours[0]?.[0] === "0" && !worlds.slice(ours.length).every(standIn)) {
+      throw new Mismatch("a tuple has grown, and its last part has no default");
+    }
+  }
+}
+
+function has(fields: readonly Field[], name: string | undefined): boolean {
+  return fields.some((field) => field[0] === name);
+}
+
+/** For each of `to`, its position in `from`. */
+function matches(from: readonly Field[], to: readonly Field[]): number[] {
+  const isInBoth = (name: string | undefined) => has(from, name) && has(to, name);
+  const renamed = [...from, ...to].find((it) => isInBoth(it.was) && !isInBoth(it[0]));
+  if (renamed) throw new Mismatch(`the name \`${renamed.was}\` has passed to something else`);
+  return to.map((field) => counterpart(field, to, from));
+}
+
+function isEmpty(type: Type): boolean {
+  return typeof type === "object" && "struct" in type && type.struct.every((it) => isEmpty(it[1]));
+}
+
+function isNumber(type: Type): boolean {
+  return typeof type === "string" && /^[uif]\d/.test(type);
+}
+
+/** Bytes are a list of `u8`. */
+function elementOf(type: Type): Type | undefined {
+  if (type === "bytes") return "u8";
+  return typeof type === "object" && "list" in type ? type.list : undefined;
+}
+
+function passOver(type: Type): Recode {
+  const codec = codecFor(type);
+  return { apply: codec.skip ?? codec.read, isLossy: !isEmpty(type) };
+}
+
+function copy(type: Type): Recode {
+  const skip = passOver(type);
+  return {
+    isCopy: true,
+    apply(reader, writer) {
+      const start = reader.position;
+      skip.apply(reader, writer);
+      for (let at = start; at < reader.position; at++) writer.byte(reader.bytes[at] as number);
+    },
+  };
+}
+
+function after(first: Recode["apply"], inner: Recode): Recode {
+  return {
+    isLossy: inner.isLossy === true,
+    apply(reader, writer) {
+      first(reader, writer);
+      inner.apply(reader, writer);
+    },
+  };
+}
+
+/** An option is a list of none or one. */
+function repeated(readCount: (reader: Reader) => number, inner: Recode): Recode {
+  return {
+    ...inner,
+    apply(reader, writer) {
+      const count = readCount(reader);
+      writer.number(count);
+      for (let left = count; left > 0; left--) inner.apply(reader, writer);
+    },
+  };
+}
+
+function number(from: Type, to: Type): Recode {
+  const [source, target] = [codecFor(from), codecFor(to)];
+  const isFloat = (type: Type) => type === "f32" || type === "f64";
+  const fit = (value: number | bigint): number | bigint | null => {
+    if (isFloat(to)) {
+      const float = to === "f32" ? Math.fround(Number(value)) : Number(value);
+      return isFloat(from) || BigInt(float) === BigInt(value) ? Number(value) : null;
+    }
+    if (to !== "u64" && to !== "i64") return Number(value);
+    return Number.isInteger(Number(value)) ? BigInt(value) : null;
+  };
+  return {
+    // An 8-bit integer is one plain byte, and the wider ones are varints.
+    isCopy: /^([ui])(16\1(32|64)|32\1(64))$/.test(`${from}${to}`),
+    isLossy: isFloat(from) && to !== "f64",
+    apply(reader, writer) {
+      const value = source.read(reader) as number | bigint;
+      try {
+        target.write(writer, fit(value));
+      } catch (error) {
+        throw error instanceof TypeError ? new DecodeError(`${value} does not fit ${to}`) : error;
+      }
+    },
+  };
+}
+
+function requireValue(reader: Reader): void {
+  if (!c.bool.read(reader)) throw new DecodeError("a value that is required is missing");
+}
+
+function noVariant(name: string | number): DecodeError {
+  return new DecodeError(`there is no variant \`${name}\``);
+}
