@@ -118,7 +118,9 @@ export class Crossing {
     const starts = new Int32Array(from.length);
     return {
       isCopy: isInOrder && parts.every((part) => part.isCopy),
-      isLossy: parts.some((part) => part.isLossy) || from.some(([, type], at) => !found.includes(at) && !isEmpty(type)),
+      isLossy:
+        parts.some((part) => part.isLossy) ||
+        from.some(([, type], at) => !found.includes(at) && !isEmpty(type)),
       apply(reader, writer) {
         if (isInOrder) {
           for (const part of parts) part.apply(reader, writer);

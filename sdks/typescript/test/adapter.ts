@@ -6,10 +6,10 @@ import {
   Client,
   type ConnectionError,
   type Found,
+  isExpired,
   type Parameter,
   type Query,
   QueryError,
-  isExpired,
   type RequestId,
   type Row,
   type Type,
@@ -147,11 +147,10 @@ class Adapter {
       }
       case "call": {
         const call = this.call(command.name);
-        const pending = client.send(
-          call,
-          fromJson(call.signature[0], command.arguments),
-          { label: command.label, expiresMs: command.expires_ms },
-        );
+        const pending = client.send(call, fromJson(call.signature[0], command.arguments), {
+          label: command.label,
+          expiresMs: command.expires_ms,
+        });
         this.pending.push(call);
         if (command.cancel) pending.cancel();
         if (command.save) void this.obey({ do: "save" });

@@ -63,14 +63,30 @@ for (const workload of WORKLOADS) {
 
 const [plain] = WORKLOADS as [Workload];
 const [greeting, frames] = framesOf(plain);
-const columns = [["y", "i16"], ["x", "i16"], ["id", "i32"]] as const;
-const older = new Scripted({ tables: [new TableDef("avatar", columns, ["id"], function (row: Row) { this.y = row.y; this.x = row.x; this.id = row.id; })] });
+const columns = [
+  ["y", "i16"],
+  ["x", "i16"],
+  ["id", "i32"],
+] as const;
+const older = new Scripted({
+  tables: [
+    new TableDef("avatar", columns, ["id"], function (row: Row) {
+      this.y = row.y;
+      this.x = row.x;
+      this.id = row.id;
+    }),
+  ],
+});
 const socket = await older.accept();
 socket.receive(greeting);
 const send = () => {
   for (const frame of frames) socket.receive(frame);
 };
-report("caches/typescript/older_bindings", await changeRate(older.client, plain, send), "changes/s");
+report(
+  "caches/typescript/older_bindings",
+  await changeRate(older.client, plain, send),
+  "changes/s",
+);
 older.stop();
 
 const node = fork(new URL("bench-node.js", import.meta.url));

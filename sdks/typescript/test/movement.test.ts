@@ -21,7 +21,8 @@ async function live(context: TestContext, options: Partial<ClientOptions> = {}) 
 test("a prediction lies above the cache until its call's outcome", async (context) => {
   const { socket, client, rows } = await live(context);
   const gold = () => client.predicted().table(heroes).get(1)?.gold;
-  const predict: Prediction = (rows) => rows.table(heroes).update(1, (it) => ({ gold: it.gold - 10 }));
+  const predict: Prediction = (rows) =>
+    rows.table(heroes).update(1, (it) => ({ gold: it.gold - 10 }));
   client.send(pay, {}, { predict });
   client.send(pay, {}, { predict });
   client.send(pay, {}, { predict: (rows) => rows.table(heroes).update(2, () => ({ id: 3 })) });
@@ -31,7 +32,9 @@ test("a prediction lies above the cache until its call's outcome", async (contex
 
   const seen: unknown[] = [];
   client.on("update", () => seen.push(gold()));
-  socket.receive(new Frame(10).transaction().update(hero(1, 500)).transaction().update(hero(1, 490)).committed());
+  socket.receive(
+    new Frame(10).transaction().update(hero(1, 500)).transaction().update(hero(1, 490)).committed(),
+  );
   socket.receive(new Frame(12).outcome(2, { tag: "Failed", value: "" }));
   assert.deepEqual([...seen, gold()], [480, 480, 490]);
 });
@@ -39,9 +42,15 @@ test("a prediction lies above the cache until its call's outcome", async (contex
 test("a row glides between its versions, and sets off shortly before its first step", async (context) => {
   const { socket, client, rows } = await live(context);
   const glide = new Interpolator(client, heroes, 20);
-  socket.receive(new Frame(10).transaction().update(hero(1, 200)).transaction().update(hero(1, 360)));
-  const goldAt = (id: number, time: number) => glide.at(rows.get(id) ?? hero(0, 0), (it) => it.gold, time + 20);
-  assert.deepEqual([0, 6, 11, 16, 20, 32, 99].map((time) => goldAt(1, time)), [100, 100, 150, 200, 240, 360, 360]);
+  socket.receive(
+    new Frame(10).transaction().update(hero(1, 200)).transaction().update(hero(1, 360)),
+  );
+  const goldAt = (id: number, time: number) =>
+    glide.at(rows.get(id) ?? hero(0, 0), (it) => it.gold, time + 20);
+  assert.deepEqual(
+    [0, 6, 11, 16, 20, 32, 99].map((time) => goldAt(1, time)),
+    [100, 100, 150, 200, 240, 360, 360],
+  );
   assert.equal(goldAt(2, 20), 100);
 });
 
@@ -60,19 +69,27 @@ test("a saved call keeps its expiry", async (context) => {
 for (const reset of [true, false]) {
   test(`a large block takes several frames, and shows at once: ${reset}`, async (context) => {
     const { socket, client, rows } = await live(context, { frameBudgetMs: 0 });
+    if (!reset) void client.subscribe("SELECT * FROM hero");
+    await new Promise(setImmediate);
     const updates: Update[] = [];
     client.on("update", (update) => updates.push(update));
     const items = reset ? new Frame(null).insert(hero(1, 100)) : new Frame(null).delete(hero(2, 0));
     for (let id = 1000; id < 3500; id++) items.insert(hero(id, 1 << 30));
-    const shapes = [{ id: 1, name: "hero", kind: { tag: "Rows" }, columns: heroes.columns, key: [0] }] as const;
+    const shapes = [
+      { id: 1, name: "hero", kind: { tag: "Rows" }, columns: heroes.columns, key: [0] },
+    ] as const;
     const block = { offset: 11, reset, shapes, operations: items.writer.finish() };
     socket.receive(new Frame(10).block(block).transaction().update(hero(1, 5)));
     assert.equal(client.cache.offset, 10);
     while (updates.length < 2) {
+      assert.equal(client.status, "live");
       assert.equal(rows.size, client.cache.offset === 10 ? 2 : 2501);
       await new Promise((resolve) => setTimeout(resolve, 5));
     }
-    assert.deepEqual(updates.map(({ changes }) => changes.all.length), [2501, 1]);
+    assert.deepEqual(
+      updates.map(({ changes }) => changes.all.length),
+      [2501, 1],
+    );
     assert.deepEqual([rows.get(1), rows.get(2)], [hero(1, 5), undefined]);
   });
 }

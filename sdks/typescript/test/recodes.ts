@@ -20,8 +20,14 @@ let pairs = 0;
 for await (const line of createInterface({ input: process.stdin })) {
   const [direction, gone = "", from = "", to = "", kind, ...values] = line.split(" ");
   const crossing = new Crossing(direction as "reading" | "sending", [gone]);
-  const recode = ifMatching(() => crossing.recode(decode(typeCodec, fromHex(from)), decode(typeCodec, fromHex(to))));
-  assert.equal(recode?.isCopy ? "copy" : recode?.isLossy ? "lossy" : recode ? "exact" : "mismatch", kind, line);
+  const recode = ifMatching(() =>
+    crossing.recode(decode(typeCodec, fromHex(from)), decode(typeCodec, fromHex(to))),
+  );
+  assert.equal(
+    recode?.isCopy ? "copy" : recode?.isLossy ? "lossy" : recode ? "exact" : "mismatch",
+    kind,
+    line,
+  );
   for (const [value = "", expected] of values.map((it) => it.split(">"))) {
     assert.equal(recode && converted(recode, value), expected, line);
   }

@@ -417,7 +417,7 @@ test("values that no listener has had hold no call up, and saves keep only the l
     const value = client.call(pay, { amount: 1 });
     client.save();
     await commit(sequence);
-    await value;
+    await Promise.all([value]);
     client.acknowledge();
   }
   assert.equal(saved(), 256);
@@ -435,7 +435,10 @@ for (const [taker, kept] of [
     const calls = [1, 2].map((amount) => client.call(pay, { amount }));
     const awaited = taker === "`take`" ? calls.map((call) => client.take(call)) : calls;
     for (const taken of taker === "`Promise.all`" ? [Promise.all(calls)] : awaited)
-      taken.then(() => client.save(), () => {});
+      taken.then(
+        () => client.save(),
+        () => {},
+      );
     assert.equal(saved(), 2);
     await commit(1);
     await new Promise(setImmediate);

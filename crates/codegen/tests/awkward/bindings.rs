@@ -35,6 +35,8 @@ pub struct OptionRow {
     pub loose: Loose,
     pub marker: VecData,
     pub __proto__: std::time::Duration,
+    pub mood: Mood,
+    pub deed: Deed,
     pub flag: Flag,
     pub debt: Debt,
 }
@@ -107,6 +109,21 @@ pub struct Loose {
 
 #[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
 pub struct VecData {}
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
+pub enum Mood {
+    #[worldkeep(was = "old")]
+    Unknown,
+}
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
+pub enum Deed {
+    #[worldkeep(was = "old")]
+    Unknown {
+        #[worldkeep(encoded_default = b"\x03\"\\\xff", was = "old")]
+        name: Vec<u8>,
+    },
+}
 
 #[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
 #[repr(u64)]

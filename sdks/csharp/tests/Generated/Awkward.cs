@@ -21,6 +21,8 @@ namespace Bindings
         public Game::Loose Loose;
         public Game::VecData Marker;
         public Sdk::Duration Proto;
+        public Game::Mood Mood;
+        public Game::Deed Deed;
         public Game::Flag Flag;
         public Game::Debt Debt;
     }
@@ -237,6 +239,10 @@ namespace Bindings
         {
             public byte Value;
         }
+        public sealed partial class Unknown : Game::Shape
+        {
+            public string Name;
+        }
         public int NumberItem => this switch
         {
             Game::Shape.None => 9,
@@ -245,6 +251,7 @@ namespace Bindings
             Game::Shape.Single => 0,
             Game::Shape.Boxed => 1,
             Game::Shape.Number => 2,
+            Game::Shape.Unknown => 11,
             _ => throw new global::System.ArgumentException($"{this} is no variant of Shape"),
         };
     }
@@ -268,6 +275,24 @@ namespace Bindings
     }
 
     public partial struct VecData { }
+
+    public enum Mood : int
+    {
+        Unknown = 0,
+    }
+
+    public abstract partial class Deed
+    {
+        private Deed() { }
+        public sealed partial class Unknown : Game::Deed
+        {
+            public byte[] Name;
+        }
+        public sealed partial class UnknownVariant : Game::Deed
+        {
+            public string NameVariant;
+        }
+    }
 
     public enum Flag : ulong
     {
@@ -377,6 +402,10 @@ namespace Bindings
             public Game::CodecsData SdkItem;
             public Game::CodecsData ValueItem5;
         }
+        public sealed partial class Unknown : Game::ValueData
+        {
+            public string Name;
+        }
     }
 
     public enum Bindings : int { }
@@ -406,7 +435,8 @@ namespace Bindings
             Sdk::Codec.Record(
                 "", () => new Game::Shape.Boxed(),
                 Sdk::Codec.Bool.Field("type", (ref Game::Shape.Boxed it) => ref it.Type)).Variant<Game::Shape>("Boxed"),
-            Sdk::Codec.U8.Map(value => new Game::Shape.Number { Value = value }, it => it.Value).Variant<Game::Shape>("Number"));
+            Sdk::Codec.U8.Map(value => new Game::Shape.Number { Value = value }, it => it.Value).Variant<Game::Shape>("Number"),
+            Sdk::Codec.Unknown<Game::Shape>(name => new Game::Shape.Unknown { Name = name }, it => (it as Game::Shape.Unknown)?.Name));
         public static readonly Sdk::Codec<Game::Nine> Nine = Sdk::Codec.Struct<Game::Nine>(
             "",
             Sdk::Codec.U8.Field("0", (ref Game::Nine it) => ref it.Item0),
@@ -423,12 +453,20 @@ namespace Bindings
             Sdk::Codec.Timestamp.Field("since", (ref Game::Loose it) => ref it.Since));
         public static readonly Sdk::Codec<Game::VecData> VecData = Sdk::Codec.Struct<Game::VecData>(
             "Vec");
+        public static readonly Sdk::Codec<Game::Mood> Mood = Sdk::Codec.Enum("Mood", "Unknown").Renamed("Unknown", was: "old").Map(position => (Game::Mood)position, value => (int)value);
+        public static readonly Sdk::Codec<Game::Deed> Deed = Sdk::Codec.Union(
+            "Deed",
+            Sdk::Codec.Record(
+                "", () => new Game::Deed.Unknown(),
+                Sdk::Codec.Bytes.Field("name", (ref Game::Deed.Unknown it) => ref it.Name, encodedDefault: new byte[] { 3, 34, 92, 255 }, was: "old")).Variant<Game::Deed>("Unknown"),
+            Sdk::Codec.Unknown<Game::Deed>(name => new Game::Deed.UnknownVariant { NameVariant = name }, it => (it as Game::Deed.UnknownVariant)?.NameVariant)).Renamed("Unknown", was: "old");
         public static readonly Sdk::Codec<Game::Flag> Flag = Sdk::Codec.Enum("Flag", "First", "Number", "__proto__").Map(
             position => position switch
             {
                 0 => Game::Flag.First,
                 1 => Game::Flag.Number,
                 2 => Game::Flag.Proto,
+                >= 3 => (Game::Flag)(position - 3 + 3),
                 _ => throw new global::System.ArgumentException($"{position} is no variant of Flag"),
             },
             value => value switch
@@ -437,6 +475,7 @@ namespace Bindings
                 Game::Flag.Number => 1,
                 Game::Flag.Proto => 2,
                 0 => 0,
+                >= (Game::Flag)3 and < (Game::Flag)65539 => (int)value - 3 + 3,
                 _ => throw new global::System.ArgumentException($"{value} is no variant of Flag"),
             });
         public static readonly Sdk::Codec<Game::Debt> Debt = Sdk::Codec.Enum("Debt", "First", "Number", "__proto__").Map(
@@ -445,6 +484,7 @@ namespace Bindings
                 0 => Game::Debt.First,
                 1 => Game::Debt.Number,
                 2 => Game::Debt.Proto,
+                >= 3 => (Game::Debt)(position - 3 + 6),
                 _ => throw new global::System.ArgumentException($"{position} is no variant of Debt"),
             },
             value => value switch
@@ -452,6 +492,7 @@ namespace Bindings
                 Game::Debt.First => 0,
                 Game::Debt.Number => 1,
                 Game::Debt.Proto => 2,
+                >= (Game::Debt)6 and < (Game::Debt)65542 => (int)value - 6 + 3,
                 _ => throw new global::System.ArgumentException($"{value} is no variant of Debt"),
             });
         public static readonly Sdk::Codec<Game::CodecsData> CodecsData = Sdk::Codec.Enum("Codecs", "value", "Value", "to_string", "_", "0", "item0", "class", "system", "tables", "all", "calls", "game", "sdk", "value__").Map(position => (Game::CodecsData)position, value => (int)value);
@@ -486,7 +527,8 @@ namespace Bindings
                 Game::Codecs.CodecsData.Field("calls", (ref Game::ValueData.Inline it) => ref it.CallsItem),
                 Game::Codecs.CodecsData.Field("game", (ref Game::ValueData.Inline it) => ref it.GameItem),
                 Game::Codecs.CodecsData.Field("sdk", (ref Game::ValueData.Inline it) => ref it.SdkItem),
-                Game::Codecs.CodecsData.Field("value__", (ref Game::ValueData.Inline it) => ref it.ValueItem5)).Variant<Game::ValueData>("Inline"));
+                Game::Codecs.CodecsData.Field("value__", (ref Game::ValueData.Inline it) => ref it.ValueItem5)).Variant<Game::ValueData>("Inline"),
+            Sdk::Codec.Unknown<Game::ValueData>(name => new Game::ValueData.Unknown { Name = name }, it => (it as Game::ValueData.Unknown)?.Name));
         public static readonly Sdk::Codec<Game::Bindings> Bindings = Sdk::Codec.Enum("Bindings").Map(position => (Game::Bindings)position, value => (int)value);
         public static readonly Sdk::Codec<Game::Trade> Trade = Sdk::Codec.Struct<Game::Trade>(
             "Trade",
@@ -518,6 +560,8 @@ namespace Bindings
             Game::Codecs.Loose.Field("loose", (ref Game::OptionRow it) => ref it.Loose),
             Game::Codecs.VecData.Field("marker", (ref Game::OptionRow it) => ref it.Marker),
             Sdk::Codec.Duration.Field("__proto__", (ref Game::OptionRow it) => ref it.Proto),
+            Game::Codecs.Mood.Field("mood", (ref Game::OptionRow it) => ref it.Mood),
+            Game::Codecs.Deed.Field("deed", (ref Game::OptionRow it) => ref it.Deed),
             Game::Codecs.Flag.Field("flag", (ref Game::OptionRow it) => ref it.Flag),
             Game::Codecs.Debt.Field("debt", (ref Game::OptionRow it) => ref it.Debt));
         public static readonly Sdk::TableDef<Game::Row3dPing, Sdk::Unit> Item3dPing = new(

@@ -32,6 +32,13 @@ namespace Bindings
         public ulong Number;
     }
 
+    public partial struct Pet
+    {
+        public uint Id;
+        public Game::Traits Traits;
+        public byte Luck;
+    }
+
     public partial struct Open
     {
         public uint Id;
@@ -82,6 +89,13 @@ namespace Bindings
         public Game::Tier Tier;
     }
 
+    public partial struct Train
+    {
+        public uint Id;
+        public Game::Traits Traits;
+        public byte Luck;
+    }
+
     public abstract partial class Shape
     {
         private Shape() { }
@@ -95,11 +109,16 @@ namespace Bindings
             public uint Width;
             public uint Height;
         }
+        public sealed partial class Unknown : Game::Shape
+        {
+            public string Name;
+        }
         public int Number => this switch
         {
             Game::Shape.Empty => -1,
             Game::Shape.Label => 300,
             Game::Shape.Box => 7,
+            Game::Shape.Unknown => 301,
             _ => throw new global::System.ArgumentException($"{this} is no variant of Shape"),
         };
     }
@@ -119,6 +138,28 @@ namespace Bindings
         public Game::Shape[] Shapes;
     }
 
+    public abstract partial class Temper
+    {
+        private Temper() { }
+        public sealed partial class Calm : Game::Temper { }
+        public sealed partial class Angry : Game::Temper
+        {
+            public byte Level;
+        }
+        public sealed partial class Unknown : Game::Temper { }
+        public sealed partial class UnknownVariant : Game::Temper
+        {
+            public string Name;
+        }
+    }
+
+    public partial struct Traits
+    {
+        public ushort Fire;
+        public ushort Frost;
+        public Game::Temper Temper;
+    }
+
     public abstract partial class Denial
     {
         private Denial() { }
@@ -127,6 +168,10 @@ namespace Bindings
         {
             public long Has;
         }
+        public sealed partial class Unknown : Game::Denial
+        {
+            public string Name;
+        }
     }
 
     public enum Tier : int
@@ -134,6 +179,12 @@ namespace Bindings
         Wood = 1,
         Iron = 2,
         Gold = 10,
+    }
+
+    public enum Excuse : int
+    {
+        Asleep = 0,
+        Unknown = 1,
     }
 
     public static class Codecs
@@ -146,7 +197,8 @@ namespace Bindings
             Sdk::Codec.Record(
                 "", () => new Game::Shape.Box(),
                 Sdk::Codec.U32.Field("width", (ref Game::Shape.Box it) => ref it.Width),
-                Sdk::Codec.U32.Field("height", (ref Game::Shape.Box it) => ref it.Height)).Variant<Game::Shape>("Box"));
+                Sdk::Codec.U32.Field("height", (ref Game::Shape.Box it) => ref it.Height)).Variant<Game::Shape>("Box"),
+            Sdk::Codec.Unknown<Game::Shape>(name => new Game::Shape.Unknown { Name = name }, it => (it as Game::Shape.Unknown)?.Name));
         public static readonly Sdk::Codec<Game::Values> Values = Sdk::Codec.Struct<Game::Values>(
             "Values",
             Sdk::Codec.Bool.Field("flag", (ref Game::Values it) => ref it.Flag),
@@ -173,19 +225,36 @@ namespace Bindings
             Sdk::Codec.Identity.Field("who", (ref Game::Values it) => ref it.Who),
             Sdk::Codec.List(Sdk::Codec.Option(Sdk::Codec.Option(Sdk::Codec.U16))).Field("maybe", (ref Game::Values it) => ref it.Maybe),
             Sdk::Codec.List(Game::Codecs.Shape).Field("shapes", (ref Game::Values it) => ref it.Shapes));
+        public static readonly Sdk::Codec<Game::Temper> Temper = Sdk::Codec.Union(
+            "Temper",
+            Sdk::Codec.Record(
+                "", () => new Game::Temper.Calm()).Variant<Game::Temper>("Calm"),
+            Sdk::Codec.Record(
+                "", () => new Game::Temper.Angry(),
+                Sdk::Codec.U8.Field("level", (ref Game::Temper.Angry it) => ref it.Level)).Variant<Game::Temper>("Angry"),
+            Sdk::Codec.Record(
+                "", () => new Game::Temper.Unknown()).Variant<Game::Temper>("Unknown"),
+            Sdk::Codec.Unknown<Game::Temper>(name => new Game::Temper.UnknownVariant { Name = name }, it => (it as Game::Temper.UnknownVariant)?.Name));
+        public static readonly Sdk::Codec<Game::Traits> Traits = Sdk::Codec.Struct<Game::Traits>(
+            "Traits",
+            Sdk::Codec.U16.Field("fire", (ref Game::Traits it) => ref it.Fire),
+            Sdk::Codec.U16.Field("frost", (ref Game::Traits it) => ref it.Frost),
+            Game::Codecs.Temper.Field("temper", (ref Game::Traits it) => ref it.Temper));
         public static readonly Sdk::Codec<Game::Denial> Denial = Sdk::Codec.Union(
             "Denial",
             Sdk::Codec.Record(
                 "", () => new Game::Denial.NoAccount()).Variant<Game::Denial>("NoAccount"),
             Sdk::Codec.Record(
                 "", () => new Game::Denial.TooPoor(),
-                Sdk::Codec.I64.Field("has", (ref Game::Denial.TooPoor it) => ref it.Has)).Variant<Game::Denial>("TooPoor"));
+                Sdk::Codec.I64.Field("has", (ref Game::Denial.TooPoor it) => ref it.Has)).Variant<Game::Denial>("TooPoor"),
+            Sdk::Codec.Unknown<Game::Denial>(name => new Game::Denial.Unknown { Name = name }, it => (it as Game::Denial.Unknown)?.Name));
         public static readonly Sdk::Codec<Game::Tier> Tier = Sdk::Codec.Enum("Tier", "Wood", "Iron", "Gold").Map(
             position => position switch
             {
                 0 => Game::Tier.Wood,
                 1 => Game::Tier.Iron,
                 2 => Game::Tier.Gold,
+                >= 3 => (Game::Tier)(position - 3 + 11),
                 _ => throw new global::System.ArgumentException($"{position} is no variant of Tier"),
             },
             value => value switch
@@ -194,8 +263,10 @@ namespace Bindings
                 Game::Tier.Iron => 1,
                 Game::Tier.Gold => 2,
                 0 => 0,
+                >= (Game::Tier)11 and < (Game::Tier)65547 => (int)value - 11 + 3,
                 _ => throw new global::System.ArgumentException($"{value} is no variant of Tier"),
             });
+        public static readonly Sdk::Codec<Game::Excuse> Excuse = Sdk::Codec.Enum("Excuse", "Asleep", "Unknown").Map(position => (Game::Excuse)position, value => (int)value);
     }
 
     public static class Tables
@@ -230,7 +301,14 @@ namespace Bindings
             Sdk::Codec.String.Field("name", (ref Game::Sample it) => ref it.Name),
             Game::Codecs.Values.Field("values", (ref Game::Sample it) => ref it.Values),
             Sdk::Codec.U64.Field("number", (ref Game::Sample it) => ref it.Number));
-        public static readonly Sdk::TableDef[] All = { Account, Receipt, Note, Sample };
+        public static readonly Sdk::TableDef<Game::Pet, uint> Pet = new(
+            "pet",
+            Sdk::Codec.U32,
+            new string[] { "id" },
+            Sdk::Codec.U32.Field("id", (ref Game::Pet it) => ref it.Id),
+            Game::Codecs.Traits.Field("traits", (ref Game::Pet it) => ref it.Traits),
+            Sdk::Codec.U8.Field("luck", (ref Game::Pet it) => ref it.Luck, encodedDefault: new byte[] { 7 }));
+        public static readonly Sdk::TableDef[] All = { Account, Receipt, Note, Sample, Pet };
     }
 
     public static class Calls
@@ -311,5 +389,14 @@ namespace Bindings
                 Game::Codecs.Tier.Field("tier", (ref Game::Appraise it) => ref it.Tier)),
             Sdk::Codec.U32,
             Sdk::Codec.String);
+        public static readonly Sdk::CallDef<Game::Train, Game::Traits, Game::Excuse> Train = new(
+            "train",
+            Sdk::Codec.Struct<Game::Train>(
+                "",
+                Sdk::Codec.U32.Field("id", (ref Game::Train it) => ref it.Id),
+                Game::Codecs.Traits.Field("traits", (ref Game::Train it) => ref it.Traits),
+                Sdk::Codec.U8.Field("luck", (ref Game::Train it) => ref it.Luck, encodedDefault: new byte[] { 7 })),
+            Game::Codecs.Traits,
+            Game::Codecs.Excuse);
     }
 }

@@ -16,6 +16,8 @@ export interface OptionRow {
   readonly loose: Loose;
   readonly marker: VecData;
   readonly ["__proto__"]: worldkeep.Duration;
+  readonly mood: Mood;
+  readonly deed: Deed;
   readonly flag: Flag;
   readonly debt: Debt;
 }
@@ -80,6 +82,16 @@ export type VecData = undefined;
 
 const typeVecData: worldkeep.Type = { struct: [] };
 
+export type Mood =
+  | { readonly tag: "Unknown" };
+
+const typeMood: worldkeep.Type = { enum: [worldkeep.field("Unknown", { struct: [] }, { was: "old" })] };
+
+export type Deed =
+  | { readonly tag: "Unknown"; readonly value: { readonly name: Uint8Array } };
+
+const typeDeed: worldkeep.Type = { enum: [worldkeep.field("Unknown", { struct: [worldkeep.field("name", "bytes", { default: [3, 34, 92, 255], was: "old" })] }, { was: "old" })] };
+
 export type Flag =
   | { readonly tag: "First" }
   | { readonly tag: "Number" }
@@ -105,7 +117,7 @@ export const tables = {
   ),
   option: new worldkeep.TableDef<OptionRow, Uint8Array>(
     "option",
-    [["id", "bytes"], ["maybe", { option: { option: "u8" } }], ["grid", { list: { list: { option: "i64" } } }], ["nine", typeNine], ["loose", typeLoose], ["marker", typeVecData], ["__proto__", "duration"], ["flag", typeFlag], ["debt", typeDebt]],
+    [["id", "bytes"], ["maybe", { option: { option: "u8" } }], ["grid", { list: { list: { option: "i64" } } }], ["nine", typeNine], ["loose", typeLoose], ["marker", typeVecData], ["__proto__", "duration"], ["mood", typeMood], ["deed", typeDeed], ["flag", typeFlag], ["debt", typeDebt]],
     ["id"],
   ),
   "3d_ping": new worldkeep.TableDef<Row3dPing, never>(
@@ -140,6 +152,8 @@ export const calls = {
 /** The number that the game gives each variant. */
 export const numbers = {
   Shape: { None: 9, Dot: 10, Pair: -1, Single: 0, Boxed: 1, Number: 2 },
+  Mood: { Unknown: 0 },
+  Deed: { Unknown: 0 },
   Flag: { First: 18446744073709551615n, Number: 1n, ["__proto__"]: 2n },
   Debt: { First: 0, Number: -1099511627776, ["__proto__"]: 5 },
 } as const;

@@ -25,6 +25,12 @@ export interface Sample {
   readonly number: bigint;
 }
 
+export interface Pet {
+  readonly id: number;
+  readonly traits: Traits;
+  readonly luck: number;
+}
+
 export interface Open {
   readonly id: number;
   readonly gold: bigint;
@@ -67,6 +73,12 @@ export interface Appraise {
   readonly tier: Tier;
 }
 
+export interface Train {
+  readonly id: number;
+  readonly traits: Traits;
+  readonly luck: number;
+}
+
 export type Shape =
   | { readonly tag: "Empty" }
   | { readonly tag: "Label"; readonly value: string }
@@ -90,6 +102,21 @@ export interface Values {
 
 const typeValues: worldkeep.Type = { struct: [["flag", "bool"], ["unsigned", { struct: [["0", "u8"], ["1", "u16"], ["2", "u32"], ["3", "u64"]] }], ["signed", { struct: [["0", "i8"], ["1", "i16"], ["2", "i32"], ["3", "i64"]] }], ["floats", { struct: [["0", "f32"], ["1", "f64"]] }], ["text", "string"], ["bytes", "bytes"], ["at", "timestamp"], ["span", "duration"], ["who", "identity"], ["maybe", { list: { option: { option: "u16" } } }], ["shapes", { list: typeShape }]] };
 
+export type Temper =
+  | { readonly tag: "Calm" }
+  | { readonly tag: "Angry"; readonly value: { readonly level: number } }
+  | { readonly tag: "Unknown" };
+
+const typeTemper: worldkeep.Type = { enum: [["Calm", { struct: [] }], ["Angry", { struct: [["level", "u8"]] }], ["Unknown", { struct: [] }]] };
+
+export interface Traits {
+  readonly fire: number;
+  readonly frost: number;
+  readonly temper: Temper;
+}
+
+const typeTraits: worldkeep.Type = { struct: [["fire", "u16"], ["frost", "u16"], ["temper", typeTemper]] };
+
 export type Denial =
   | { readonly tag: "NoAccount" }
   | { readonly tag: "TooPoor"; readonly value: { readonly has: bigint } };
@@ -102,6 +129,12 @@ export type Tier =
   | { readonly tag: "Gold" };
 
 const typeTier: worldkeep.Type = { enum: [["Wood", { struct: [] }], ["Iron", { struct: [] }], ["Gold", { struct: [] }]] };
+
+export type Excuse =
+  | { readonly tag: "Asleep" }
+  | { readonly tag: "Unknown" };
+
+const typeExcuse: worldkeep.Type = { enum: [["Asleep", { struct: [] }], ["Unknown", { struct: [] }]] };
 
 export const tables = {
   account: new worldkeep.TableDef<Account, number>(
@@ -127,6 +160,12 @@ export const tables = {
     [["name", "string"], ["values", typeValues], ["number", "u64"]],
     ["name", "number"],
     function (row: Sample) { this.name = row.name; this.values = row.values; this.number = row.number; },
+  ),
+  pet: new worldkeep.TableDef<Pet, number>(
+    "pet",
+    [["id", "u32"], ["traits", typeTraits], worldkeep.field("luck", "u8", { default: [7] })],
+    ["id"],
+    function (row: Pet) { this.id = row.id; this.traits = row.traits; this.luck = row.luck; },
   ),
 };
 
@@ -191,11 +230,19 @@ export const calls = {
     "u32",
     "string",
   ),
+  train: new worldkeep.CallDef<Train, Traits, Excuse>(
+    "train",
+    [["id", "u32"], ["traits", typeTraits], worldkeep.field("luck", "u8", { default: [7] })],
+    typeTraits,
+    typeExcuse,
+  ),
 };
 
 /** The number that the game gives each variant. */
 export const numbers = {
   Shape: { Empty: -1, Label: 300, Box: 7 },
+  Temper: { Calm: 0, Angry: 1, Unknown: 2 },
   Denial: { NoAccount: 0, TooPoor: 1 },
   Tier: { Wood: 1, Iron: 2, Gold: 10 },
+  Excuse: { Asleep: 0, Unknown: 1 },
 } as const;

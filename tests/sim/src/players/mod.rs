@@ -270,7 +270,7 @@ impl Simulation {
                 | Action::Purge
                 | Action::Edit(_)
                 | Action::Statement { .. } => continue,
-                Action::Call { arguments, .. } => {
+                Action::Call { arguments, .. } | Action::ExpiringCall { arguments, .. } => {
                     let Play { serial, step } =
                         Codec::from_bytes(&arguments).expect("the only call");
                     Ask::Play {

@@ -12,6 +12,7 @@ pub fn with_tables(config: worldkeep_client::Config) -> worldkeep_client::Config
         .table::<Receipt>()
         .table::<Note>()
         .table::<Sample>()
+        .table::<Pet>()
 }
 
 #[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed, schema::Row)]
@@ -47,6 +48,16 @@ pub struct Sample {
     pub values: Values,
     #[key]
     pub number: u64,
+}
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed, schema::Row)]
+#[row(table = "pet")]
+pub struct Pet {
+    #[key]
+    pub id: u32,
+    pub traits: Traits,
+    #[worldkeep(encoded_default = b"\x07")]
+    pub luck: u8,
 }
 
 #[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
@@ -166,6 +177,20 @@ impl schema::Call for Appraise {
 }
 
 #[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
+pub struct Train {
+    pub id: u32,
+    pub traits: Traits,
+    #[worldkeep(encoded_default = b"\x07")]
+    pub luck: u8,
+}
+
+impl schema::Call for Train {
+    const NAME: &'static str = "train";
+    type Value = Traits;
+    type Error = Excuse;
+}
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
 #[repr(i32)]
 pub enum Shape {
     Empty = -1,
@@ -192,6 +217,23 @@ pub struct Values {
 }
 
 #[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
+pub enum Temper {
+    Calm,
+    Angry {
+        level: u8,
+    },
+    #[worldkeep(unknown)]
+    Unknown,
+}
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
+pub struct Traits {
+    pub fire: u16,
+    pub frost: u16,
+    pub temper: Temper,
+}
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
 pub enum Denial {
     NoAccount,
     TooPoor {
@@ -205,4 +247,11 @@ pub enum Tier {
     Wood = 1,
     Iron,
     Gold = 10,
+}
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
+pub enum Excuse {
+    Asleep,
+    #[worldkeep(unknown)]
+    Unknown,
 }
