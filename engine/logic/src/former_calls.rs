@@ -52,7 +52,7 @@ impl FormerCall {
             true => Ok(result),
             false => Err("its result is too large in the caller's types".into()),
         });
-        *reply = checked.inspect_err(|_| logic.reset()).map_err(failed)?;
+        *reply = checked.inspect_err(|_| logic.take_back()).map_err(failed)?;
         ran
     }
 }

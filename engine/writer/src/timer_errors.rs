@@ -69,6 +69,7 @@ impl Writer {
     fn error_in_words(&self, failure: &Failure, ty: &Type) -> String {
         let mut error = match failure {
             Failure::Failed(problem) | Failure::Host(problem) => problem.clone(),
+            Failure::Restart => unreachable!("the call has run again"),
             Failure::Rejected => rejection_in_words(ty, &self.reply),
         };
         error.truncate(error.floor_char_boundary(LOG_LINE_BYTES_MAX));
@@ -79,7 +80,7 @@ impl Writer {
         let errors = &mut self.tallies.of(name).errors;
         match failure {
             // The host has logged it.
-            Failure::Failed(_) | Failure::Host(_) => {
+            Failure::Failed(_) | Failure::Host(_) | Failure::Restart => {
                 errors.failed += 1;
                 self.stats.failed += 1;
             }

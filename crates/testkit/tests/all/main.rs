@@ -1,5 +1,7 @@
+mod derived;
 mod game;
 mod jobs;
+mod large_ticks;
 mod older_clients;
 mod players;
 mod publishing;
