@@ -27,7 +27,7 @@ export type Field = readonly [name: string, type: Type] & FieldVersions;
 /** What lets a field meet other versions of its type. */
 interface FieldVersions {
   /** Its encoded value wherever another version lacks it. */
-  readonly default?: ArrayLike<number>;
+  readonly default?: Uint8Array | readonly number[];
   readonly was?: string;
 }
 export type Type =
@@ -135,7 +135,16 @@ export const nameCodec: c.Codec<string> = c.mapped(
 const nested = c.lazy(() => typeCodec);
 export const fieldsCodec: c.Codec<readonly Field[]> = c.list(
   withAttributes(c.tuple(c.string, nested), {
-    default: [2, c.option(c.bytes)],
+    default: [
+      2,
+      c.option(
+        c.mapped(
+          c.bytes,
+          (bytes) => bytes,
+          (given) => Uint8Array.from(given),
+        ),
+      ),
+    ],
     was: [3, c.option(c.string)],
   }),
 );

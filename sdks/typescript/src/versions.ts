@@ -151,10 +151,8 @@ export class Crossing {
         const isCopy = position === at && payload.isCopy === true;
         return { ...after((_, writer) => writer.number(position), payload), isCopy };
       }
-      return after((_, writer) => {
-        if (!isReading) throw noVariant(variant[0]);
-        c.writeUnknownVariant(writer, variant[0]);
-      }, passOver(variant[1]));
+      if (!isReading) return { apply: () => noVariant(variant[0]) };
+      return after((_, writer) => c.writeUnknownVariant(writer, variant[0]), passOver(variant[1]));
     });
     return {
       isCopy: parts.every((part) => part.isCopy),
@@ -163,10 +161,10 @@ export class Crossing {
         const position = reader.number();
         const part = parts[position];
         if (part) return part.apply(reader, writer);
-        if (isReading || position !== c.UNKNOWN_VARIANT) throw noVariant(position);
+        if (isReading || position !== c.UNKNOWN_VARIANT) noVariant(position);
         const name = reader.string();
         const worlds = to.findIndex((it) => it[0] === name && isEmpty(it[1]));
-        if (worlds < 0) throw noVariant(name);
+        if (worlds < 0) noVariant(name);
         writer.number(worlds);
       },
     };
@@ -285,6 +283,6 @@ function requireValue(reader: Reader): void {
   if (!c.bool.read(reader)) throw new DecodeError("a value that is required is missing");
 }
 
-function noVariant(name: string | number): DecodeError {
-  return new DecodeError(`there is no variant \`${name}\``);
+function noVariant(name: string | number): never {
+  throw new DecodeError(`there is no variant \`${name}\``);
 }

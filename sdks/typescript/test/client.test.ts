@@ -245,7 +245,12 @@ test("generated tables with awkward keys and names keep their rows", async (cont
 
   const odd = { id: Uint8Array.of(1), grid: [[null, -1n]], ["__proto__"]: 7n };
   const nine = Object.fromEntries(Array.from({ length: 9 }, (_, at) => [at, at]));
-  const enums = { mood: { tag: "Unknown" }, deed: { tag: "Unknown", value: { name: Uint8Array.of(1) } }, flag: { tag: "First" }, debt: { tag: "Number" } };
+  const enums = {
+    mood: { tag: "Unknown" },
+    deed: { tag: "Unknown", value: { name: Uint8Array.of(1) } },
+    flag: { tag: "First" },
+    debt: { tag: "Number" },
+  };
   const whole = { ...odd, ...enums, maybe: [null], nine, loose: { since: 0n }, marker: undefined };
   socket.receive(new Frame(11, tables.option).snapshot(12, [whole]));
   assert.deepEqual([...client.cache.table(tables.option)], [whole]);

@@ -101,7 +101,7 @@ fn only_calls_without_an_outcome_are_sent_again() {
 #[test]
 fn a_call_whose_signature_has_changed_is_not_run() {
     let mut harness = Harness::live(config());
-    harness.receive(Frame::from(10).message(schema(8, Type::I32)));
+    harness.receive(Frame::from(10).message(schema(8, Type::String)));
     pay(&mut harness, 1);
     let nothing = Action::Call {
         call: CallId(u32::MAX),

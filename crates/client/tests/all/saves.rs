@@ -204,7 +204,7 @@ fn a_result_is_not_read_by_types_that_it_was_not_made_with() {
     impl Call for NextPay {
         const NAME: &'static str = "pay";
         type Value = ();
-        type Error = Vec<u8>;
+        type Error = Vec<i8>;
     }
     let (mut harness, mut greeting) = (restarted(&paying()), epoch(2));
     greeting

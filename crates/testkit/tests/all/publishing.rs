@@ -132,6 +132,6 @@ fn two_versions_of_one_crate_are_two_modules() {
     let world = TestWorld::new(&old::MODULE);
     let report = world.publish(namesake).unwrap();
     assert!(report.contains("add table `pet`"), "{report}");
-    let report = world.publish(&old::MODULE).unwrap();
+    let report = world.publish_allowing_data_loss(&old::MODULE).unwrap();
     assert!(report.contains("drop table `pet`"), "{report}");
 }

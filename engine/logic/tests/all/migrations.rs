@@ -84,8 +84,10 @@ fn renaming_and_widening_keep_rows_counters_timers_and_ids() {
 - drop index `name` of `character`
 - build index `name` of `character` over 2 rows
 - make `character` private
+! older clients cannot read `hero`: it is gone or has another name (stops clients)
 - add call `richest`
-- drop call `start`";
+- drop call `start`
+! older clients cannot call `start`: it is gone (stops clients)";
     assert_eq!(plan.to_string(), expected);
     assert_eq!(rig.applied.published.as_ref().unwrap().rewritten, []);
     assert_eq!(rig.rows::<renamed::Hero>(), []);
@@ -391,7 +393,7 @@ fn showing_a_table_to_more_players_needs_consent() {
         (&ruled::MODULE, "rule:map"),
         (&public::MODULE, "public:map"),
         (&ruled::MODULE, ""),
-        (&narrow_tiles::MODULE, ""),
+        (&narrow_tiles::MODULE, "clients:map"),
         (&public::MODULE, "public:map"),
     ] {
         let plan = rig.publish(native(module)).unwrap();
@@ -441,17 +443,18 @@ fn a_rule_that_may_show_other_rows_needs_consent() {
             pub use Retired as Guest;),
     ];
     for module in revealing {
-        assert_eq!(
-            rig.plan(&*module).unwrap().consent_needed(),
-            ["rule:letter"]
-        );
+        let mut plan = rig.plan(&*module).unwrap();
+        plan.steps.retain(|step| !step.stops_clients);
+        assert_eq!(plan.consent_needed(), ["rule:letter"]);
     }
 }
 
 #[test]
 fn a_plan_that_is_shortened_keeps_every_loss() {
     let plan = world().plan(&*native(&reshaped::MODULE)).unwrap();
-    let report = plan.report(100).unwrap();
+    let needed = plan.steps.iter().filter(|step| step.stops_clients);
+    let for_clients: usize = needed.map(|step| step.to_string().len() + 1).sum();
+    let report = plan.report(100 + for_clients).unwrap();
     assert_mentions(&report, "! drop column `hero.name`");
     assert_mentions(&report, "more steps that need no consent");
     assert_eq!(plan.report(20), None);

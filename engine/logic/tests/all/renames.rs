@@ -116,7 +116,11 @@ mod offers {
 #[test]
 fn an_empty_table_is_dropped_unasked_only_if_it_has_given_out_no_id() {
     let mut rig = Rig::new(native(&offers::MODULE));
-    let plan = |rig: &mut Rig| rig.plan(&*native(&first::MODULE)).unwrap();
+    let plan = |rig: &mut Rig| {
+        let mut plan = rig.plan(&*native(&first::MODULE)).unwrap();
+        plan.steps.retain(|step| !step.stops_clients);
+        plan
+    };
     assert!(plan(&mut rig).consent_needed().is_empty());
     rig.call(offers::Draw {}).unwrap();
     assert_eq!(plan(&mut rig).consent_needed(), ["offer"]);

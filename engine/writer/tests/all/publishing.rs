@@ -13,6 +13,7 @@ fn reply(rig: &mut Rig, client: &mut Client) -> String {
 }
 
 fn with_consent(publish: Publish, consent: Vec<String>) -> Action {
+    let consent = [consent, publish.consent].concat();
     Action::Publish(Publish { consent, ..publish })
 }
 

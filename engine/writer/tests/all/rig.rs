@@ -43,8 +43,13 @@ pub fn identity(player: u16) -> Identity {
     Identity(u128::from(player).to_le_bytes())
 }
 
+/// The games here have no shipped clients, so it consents to stopping those.
 pub fn publish(module: &worldkeep_module::Module) -> Publish {
-    Publish::new(native_module(module))
+    let names = "item note put remove say work work_forever be_starved kick".split(' ');
+    Publish {
+        consent: names.map(|name| format!("clients:{name}")).collect(),
+        ..Publish::new(native_module(module))
+    }
 }
 
 #[derive(Clone, Debug)]

@@ -8,6 +8,8 @@ import type { Scene } from "./scene.js";
 
 const PACE_MS = 100;
 const PACE_STEPS = 9;
+/** In an outage the hero stops this far ahead of what the world has confirmed. */
+const STEPS_OUT_MAX = 4;
 /** How near a click must be to a figure, in steps. */
 const REACH = 9;
 const DIRECTIONS: Record<string, readonly [east: number, south: number]> = {
@@ -24,8 +26,7 @@ const DIRECTIONS: Record<string, readonly [east: number, south: number]> = {
 export class Controls {
   private readonly held = new Set<string>();
   private destination: Point | null = null;
-  /** Only one step is out at a time, so that an outage does not store up a long walk. */
-  private stepping = false;
+  private stepsOut = 0;
 
   constructor(
     private readonly game: Game,
@@ -91,8 +92,8 @@ export class Controls {
   }
 
   private async step(): Promise<void> {
-    const from = this.game.position;
-    if (!from || this.stepping) return;
+    const from = this.game.predictedPosition;
+    if (!from || this.stepsOut === STEPS_OUT_MAX) return;
     const { x, y } = this.heading(from);
     const length = Math.hypot(x, y);
     if (length < 1) {
@@ -100,10 +101,10 @@ export class Controls {
       return;
     }
     const share = Math.min(1, PACE_STEPS / length);
-    this.stepping = true;
-    const moved = await this.game.walk(Math.round(x * share), Math.round(y * share));
-    this.stepping = false;
-    if (!moved) {
+    this.stepsOut++;
+    const ending = await this.game.walk(Math.round(x * share), Math.round(y * share));
+    this.stepsOut--;
+    if (ending === "failed") {
       this.destination = null;
       this.held.clear();
     }

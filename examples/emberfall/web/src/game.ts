@@ -4,14 +4,17 @@
  * Nothing here handles a failover. The SDK moves to another node, and each call runs once.
  */
 
-import { type CallDef, CallError, Client, type TableDef } from "worldkeep";
+import { type CallDef, CallError, type CallOptions, Client, isExpired, type TableDef } from "worldkeep";
 import { calls, type Market, type Node, type Offer, type Stamp, tables } from "./bindings.js";
 import { nameTag, type Phrase } from "./dom.js";
-import { nearest, type Point, pointOf } from "./geometry.js";
+import { moved, nearest, type Point, pointOf } from "./geometry.js";
 import { type Good, goodOf } from "./goods.js";
 import type { ClusterNode, Pass } from "./host.js";
 
 const MARKETS_WATCHED = 6;
+const FRAME_BUDGET_MS = 4;
+/** A step that is held up for longer is no longer what the player wants. */
+const STEP_EXPIRES_MS = 1000;
 
 /** The call's time in 8 µs ticks. The low bit stays clear, which keeps it out of the bots' score. */
 const stamp = (): Stamp => ({ bits: ((Date.now() * 125) % 2 ** 31) * 2 });
@@ -34,6 +37,7 @@ export class Game {
       nodes: nodes.map((node) => node.url),
       token: pass.token,
       tables,
+      frameBudgetMs: FRAME_BUDGET_MS,
       // Starting on the primary makes killing it the worst case for this page.
       preferredNode: Math.max(
         0,
@@ -62,6 +66,12 @@ export class Game {
 
   get position(): Point | undefined {
     const avatar = this.rows(tables.avatar).get(this.me);
+    return avatar && pointOf(avatar);
+  }
+
+  /** After the steps that are on their way. */
+  get predictedPosition(): Point | undefined {
+    const avatar = this.client.predicted().table(tables.avatar).get(this.me);
     return avatar && pointOf(avatar);
   }
 
@@ -103,7 +113,10 @@ export class Game {
   }
 
   walk(east: number, south: number) {
-    return this.call(calls.walk, { stamp: stamp(), stride: { east, south } });
+    return this.callWith(calls.walk, { stamp: stamp(), stride: { east, south } }, {
+      expiresMs: STEP_EXPIRES_MS + (this.client.roundTripMs ?? 0),
+      predict: (rows) => rows.table(tables.avatar).update(this.me, (me) => moved(me, east, south)),
+    });
   }
 
   attack(id: number) {
@@ -151,17 +164,23 @@ export class Game {
     return this.call(calls.accept, accept, ...news);
   }
 
-  /** Resolves to whether the call committed, and tells the player if not. */
   private async call<A, V, E>(call: CallDef<A, V, E>, args: NoInfer<A>, ...news: Phrase) {
+    const isCommitted = (await this.callWith(call, args, {})) === "committed";
+    if (isCommitted && news.length > 0) this.tell(...news);
+    return isCommitted;
+  }
+
+  /** Tells the player if the call fails. */
+  private async callWith<A, V, E>(call: CallDef<A, V, E>, args: NoInfer<A>, options: CallOptions) {
     const sent = performance.now();
     try {
-      await this.client.call(call, args);
-      if (news.length > 0) this.tell(...news);
-      return true;
+      await this.client.call(call, args, options);
+      return "committed";
     } catch (error) {
+      if (error instanceof CallError && isExpired(error.outcome)) return "expired";
       const rejected = error instanceof CallError && error.outcome.kind === "rejected";
       this.tell(`Cannot ${call.name}: ${rejected ? error.outcome.error : error}.`);
-      return false;
+      return "failed";
     } finally {
       this.callMs = performance.now() - sent;
     }

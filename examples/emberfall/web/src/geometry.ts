@@ -28,6 +28,13 @@ export function pointOf(row: Avatar | Node): Point {
   return { x: row.cell_x * STEPS_PER_CELL + x, y: row.cell_y * STEPS_PER_CELL + y };
 }
 
+/** The columns of an avatar's place after a stride. */
+export function moved(avatar: Avatar, east: number, south: number): Partial<Avatar> {
+  const { x, y } = pointOf(avatar);
+  const [cell_x, cell_y] = [Math.floor((x + east) / STEPS_PER_CELL), Math.floor((y + south) / STEPS_PER_CELL)];
+  return { cell_x, cell_y, x: x + east - cell_x * STEPS_PER_CELL, y: y + south - cell_y * STEPS_PER_CELL };
+}
+
 export function nearest<R extends Avatar | Node>(rows: Iterable<R>, to: Point): R | undefined {
   const byDistance = (a: R, b: R) => distance(pointOf(a), to) - distance(pointOf(b), to);
   return [...rows].sort(byDistance)[0];

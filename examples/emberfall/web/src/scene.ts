@@ -1,13 +1,15 @@
-/** Draws the map from the cache on every frame. Figures glide toward where their rows say they are. */
+/** Draws the map from the cache on every frame. The player's hero is predicted, and others are interpolated. */
 
-import type { Update } from "worldkeep";
+import { Interpolator, type Update } from "worldkeep";
 import { type Avatar, tables } from "./bindings.js";
 import { penFor } from "./dom.js";
 import * as figures from "./figures.js";
 import type { Game } from "./game.js";
 import { noise, type Point, pointOf, STEPS_PER_CELL } from "./geometry.js";
 
-const GLIDE_MS = 140;
+/** Smooths the player's own steps, and the way back from one that did not happen. */
+const EASE_MS = 60;
+const OTHERS_DELAY_MS = 250;
 const WOUND_MS = 900;
 const TUFT_SPACING = 24;
 const EMBERS = 40;
@@ -20,6 +22,8 @@ export class Scene {
   private readonly pen: CanvasRenderingContext2D;
   /** Where each body was last drawn. */
   private drawn = new Map<string, Point>();
+  private readonly heroes: Interpolator<Avatar>;
+  private readonly monsters: Interpolator<Avatar>;
   private wounds: { body: string; damage: number; at: number }[] = [];
   private centre: Point = { x: 0, y: 0 };
   private time = 0;
@@ -32,6 +36,8 @@ export class Scene {
   ) {
     this.pen = penFor(canvas);
     this.reach = Math.max(game.pass.view_radius, 1) * STEPS_PER_CELL;
+    this.heroes = new Interpolator(game.client, tables.avatar, OTHERS_DELAY_MS);
+    this.monsters = new Interpolator(game.client, tables.monster, OTHERS_DELAY_MS);
     game.client.on("update", (update) => this.noteWounds(update));
     const frame = (time: number) => {
       this.draw(time);
@@ -67,7 +73,7 @@ export class Scene {
 
   private draw(time: number): void {
     const { pen, canvas } = this;
-    const all = this.gatherFigures(1 - Math.exp((this.time - time) / GLIDE_MS));
+    const all = this.gatherFigures(1 - Math.exp((this.time - time) / EASE_MS));
     this.time = time;
     this.centre = this.drawn.get(`avatar${this.game.me}`) ?? this.centre;
 
@@ -91,10 +97,14 @@ export class Scene {
   private gatherFigures(progress: number): Figure[] {
     const { pen, game, drawn: before } = this;
     this.drawn = new Map();
-    const glide = (body: string, row: Avatar): Point => {
-      const to = pointOf(row);
-      const { x, y } = before.get(body) ?? to;
-      const now = { x: x + (to.x - x) * progress, y: y + (to.y - y) * progress };
+    const [me, time] = [`avatar${game.me}`, game.client.serverTimeMs];
+    const ease = (to: Point): Point => {
+      const { x, y } = before.get(me) ?? to;
+      return { x: x + (to.x - x) * progress, y: y + (to.y - y) * progress };
+    };
+    const glide = (body: string, row: Avatar, others: Interpolator<Avatar>): Point => {
+      const along = (axis: keyof Point) => others.at(row, (it) => pointOf(it)[axis], time);
+      const now = body === me ? ease(game.predictedPosition ?? pointOf(row)) : { x: along("x"), y: along("y") };
       this.drawn.set(body, now);
       return now;
     };
@@ -110,11 +120,11 @@ export class Scene {
         draw: () => figures.resource(pen, row),
       })),
       ...[...game.rows(tables.monster)].map((row) => ({
-        ...glide(`monster${row.id}`, row),
+        ...glide(`monster${row.id}`, row, this.monsters),
         draw: () => figures.monster(pen, row, this.time),
       })),
       ...[...game.rows(tables.avatar)].map((row) => ({
-        ...glide(`avatar${row.id}`, row),
+        ...glide(`avatar${row.id}`, row, this.heroes),
         draw: () => drawHero(row),
       })),
     ];

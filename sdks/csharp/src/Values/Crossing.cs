@@ -109,7 +109,7 @@ namespace Worldkeep
             var parts = from.Select((variant, at) =>
             {
                 int position = Array.LastIndexOf(found, at);
-                if (position < 0) return After((_, writer) => WriteUnknown(writer, variant.Name), PassOver(variant.Type));
+                if (position < 0) return Unknown(variant);
                 var payload = Part(variant, to[position]);
                 return After((_, writer) => writer.Count(position), payload, position == at && payload.IsCopy);
             }).ToArray();
@@ -125,8 +125,9 @@ namespace Worldkeep
             return new Recode(Apply, parts.All(part => part.IsCopy), parts.Any(part => part.IsLossy));
         }
 
-        private void WriteUnknown(Writer writer, string name) =>
-            writer.Varint(isReading ? UnknownVariant : throw NoVariant(name)).String(name);
+        private Recode Unknown(Member variant) => isReading
+            ? After((_, writer) => writer.Varint(UnknownVariant).String(variant.Name), PassOver(variant.Type))
+            : new Recode((_, _) => throw NoVariant(variant.Name));
 
         private Recode Part(Member from, Member to)
         {
