@@ -8,3 +8,5 @@ The schema can tell an unselected column from an absent one, but a client that s
 is yet to come from one that was renamed or dropped. Guessing from the table's other columns would still be wrong for a drop. So
 every field needs its column, and a client that finds none stops and names it. The price is that a module must be published
 before the clients that know its new columns, which new tables and calls needed already.
+
+Since 0.2.0 the schema [lists the names that are gone](clients-of-other-releases.md#when-a-default-would-lie), so a client may be released first after all.

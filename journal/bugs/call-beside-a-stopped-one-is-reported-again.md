@@ -25,12 +25,17 @@ A later `acknowledge()` proves nothing either, since other code may call it for 
 make a call whose outcome a game could not take. The fault was in the API: only the game knows which of the three programs it is, and it had no way to say.
 `await client.take(promise)` now says it. An outcome is thus in saves exactly until it is taken, and a restart reports exactly those that were not.
 
-A bare `await` still takes nothing, so a game that saves a `call`, has no `finished` listener and does not use `take` hears of that call after a restart.
+That left a game which awaits a saved `call` in the ordinary way: it heard of that call again after a reload.
 
-| Other option, not built | Trouble |
+**The ordinary way, mended.** The language does part the second program from the others: `await` reads only the promise's `constructor`, and `Promise.all` reads that and then calls `then`. A value that
+the game's own code has been given now counts as had if the game saves within the next 32 microtasks, or acknowledges at any time. The third program keeps its outcome unless other code does one of those before
+the `Promise.all` ends. That risk is new, and is the one that C# and Rust have for any code that is handed a result and has not recorded it. The first two options below were each too coarse alone.
+
+| Other option | Trouble |
 | --- | --- |
 | `acknowledge()` covers every promise that has resolved | It loses the outcome of the second and third programs, which the manual promises to keep |
 | Count a `save()` in the microtask that follows the promise | It misses a game that awaits through a helper, and loses the outcome of one that saves its next call before it records this one |
 | Report such outcomes by another event after a restart | A game that listens only for `finished` would lose them |
 
-**Tests.** "saves keep ... values that a ... had beside a stopped call". Its case of a bare promise is expected to fail, and so is "a reload does not report a call that a bare `await` has had".
+**Tests.** "saves keep ... values that a ... had beside a stopped call", and "a reload does not report a call that a bare `await` has had". Both had been expected to fail. Three tests that expected an awaited value
+to stay in saves were changed.
