@@ -196,6 +196,8 @@ pub enum Action {
         arguments: Vec<u8>,
         expires: Timestamp,
     },
+    /// For administrators.
+    Replace(Box<crate::Replacement>),
 }
 
 #[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]

@@ -26,6 +26,10 @@ use worldkeep_protocol::TableShape;
 use worldkeep_protocol::ops::Item;
 use worldkeep_schema::{Codec, Offset, Reader, Row, TableId, limits};
 
+/// A table is worth fetching ahead if one frame in this many changes it.
+const HEAT_OF_CHANGE: u8 = 4;
+const HEAT_MAX: u8 = 16;
+
 #[derive(Default)]
 pub struct Cache {
     /// Sorted by id.
@@ -35,6 +39,8 @@ pub struct Cache {
 
 struct Entry {
     id: TableId,
+    /// Rises with each change, and falls each time that the rows are fetched ahead.
+    heat: u8,
     store: Box<dyn AnyStore>,
 }
 
@@ -67,6 +73,23 @@ impl Cache {
         self.tables.iter().map(|entry| entry.store.len()).sum()
     }
 
+    /// Step 0 names the list of tables, 1 the tables that change often, and 2 their rows.
+    #[cfg(feature = "net")]
+    #[inline]
+    pub(crate) fn prefetch(&mut self, step: usize, burst: &mut worldkeep_schema::Burst) {
+        if step == 0 {
+            return burst.add_whole(&self.tables[..]);
+        }
+        for entry in self.tables.iter_mut().filter(|entry| entry.heat > 0) {
+            if step == 1 {
+                burst.add_whole(&*entry.store);
+            } else {
+                entry.heat -= 1;
+                entry.store.prefetch_rows(burst);
+            }
+        }
+    }
+
     fn stores(&self) -> impl Iterator<Item = &dyn Any> {
         self.tables.iter().map(|entry| &*entry.store as &dyn Any)
     }
@@ -89,7 +112,8 @@ impl Cache {
         let Ok(at) = self.tables.binary_search_by_key(&table, |entry| entry.id) else {
             return Err(Reason::Protocol(format!("table {table} has no shape")));
         };
-        let store = &mut self.tables[at].store;
+        let Entry { heat, store, .. } = &mut self.tables[at];
+        *heat = HEAT_MAX.min(*heat + HEAT_OF_CHANGE);
         catch_unwind(AssertUnwindSafe(|| store.apply(operation, body, changes)))
             .unwrap_or_else(|panic| Err(panicked(store.encoded_shape(), &*panic)))?;
         Ok(true)
@@ -135,7 +159,7 @@ fn row_operation(item: &Item<'_>) -> Option<(Operation, TableId)> {
 impl Entry {
     fn new(shape: &TableShape, types: &RowTypes) -> Result<Self, Reason> {
         let (id, store) = (shape.table, types.bind(shape)?);
-        Ok(Entry { id, store })
+        Ok(Entry { id, heat: 0, store })
     }
 
     fn has_shape(&self, shape: &TableShape) -> bool {

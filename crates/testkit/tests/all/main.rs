@@ -5,6 +5,7 @@ mod large_ticks;
 mod older_clients;
 mod players;
 mod publishing;
+mod replacements;
 mod scans;
 mod time;
 mod unique_none;

@@ -51,7 +51,7 @@ impl World {
                 .expect("a table of the schema");
             for path in table.added_paths() {
                 let index = path.index.expect("not the primary key");
-                stored.pick_all(index, &|row| kept.picks((table, path), row, None));
+                stored.pick_all(index, &|row| kept.picks((table, path), row) == Some(true));
             }
             kept.unvisited = None;
         }
@@ -146,6 +146,8 @@ impl AddedIndexes {
             let stored = store.table_mut(id).expect("a table of the schema");
             if wanted.iter().any(|(_, old)| old.is_none()) {
                 kept.unvisited = Some(stored.slot_count());
+                // No hidden row enters a new index, so readers must find those by their values.
+                (kept.hints.iter_mut()).for_each(|log| log.end_lingering(Timestamp(i64::MAX)));
             }
             self.tables
                 .extend((wanted.len() + kept.hints.len() > 0).then_some(kept));
@@ -157,12 +159,22 @@ impl AddedIndexes {
         let mut has_flips = false;
         for kept in &mut self.tables {
             let table = self.catalog.table(kept.id);
-            for log in &mut kept.hints {
+            for position in 0..kept.hints.len() {
+                let far = kept.hints[position].hint.far;
+                if applied.changes().all(|it| it.table != far) {
+                    continue;
+                }
+                let mut logs = kept.hints.iter().enumerate();
+                let are_all_filed = kept.unvisited.is_none()
+                    && logs
+                        .all(|(at, log)| at == position || log.waiting_to_show().next().is_none());
+                let log = &mut kept.hints[position];
                 let tables = (table, self.catalog.table(log.hint.far));
                 has_flips |= log.follow(
                     (tables, store.table(kept.id).expect("a table of the schema")),
                     applied.changes(),
                     at,
+                    are_all_filed,
                 );
             }
             let is_behind = kept.hints.iter().any(HintLog::is_behind);
@@ -173,7 +185,7 @@ impl AddedIndexes {
             for row in applied.changes().filter(decides).filter_map(|it| it.new) {
                 let stored = store.table_mut(kept.id).expect("a table of the schema");
                 if let Some(slot) = stored.find(stored.layout().key(row, &mut Vec::new())) {
-                    kept.refile((table, stored), slot, Some(at.0));
+                    kept.refile((table, stored), slot, true);
                 }
             }
         }
@@ -219,14 +231,14 @@ impl Kept {
             let slots = log.next_slots(table, stored, most);
             slots
                 .iter()
-                .for_each(|&slot| self.refile((table, stored), slot, None));
+                .for_each(|&slot| self.refile((table, stored), slot, false));
             return slots.len();
         }
         let end = self.unvisited.unwrap_or(0);
         let start = end.saturating_sub(most.try_into().unwrap_or(u32::MAX));
         for slot in (start..end).map(SlotId) {
             if stored.row_if_any(slot).is_some() {
-                self.refile((table, stored), slot, None);
+                self.refile((table, stored), slot, false);
             }
         }
         self.unvisited = (start > 0).then_some(start);
@@ -237,31 +249,36 @@ impl Kept {
         (end - start) as usize
     }
 
-    /// `written` is the commit that has just written the row. It still lingers if that commit hid it,
-    /// since a filter that lists a hint's values is read once more after the commit that flips one.
+    /// A hidden row is never filed, since nobody may have seen its values. One that lingers stays
+    /// where it is, unless it `is_written`.
     fn refile(
         &self,
         (table, stored): (&worldkeep_query::Table, &mut Table),
         slot: SlotId,
-        written: Option<Offset>,
+        is_written: bool,
     ) {
         for path in table.added_paths() {
-            let is_picked = self.picks((table, path), stored.row(slot), written);
-            stored.pick(path.index.expect("not the primary key"), slot, is_picked);
+            let picks = self.picks((table, path), stored.row(slot));
+            if let Some(is_picked) = picks.or(is_written.then_some(false)) {
+                stored.pick(path.index.expect("not the primary key"), slot, is_picked);
+            }
         }
     }
 
-    fn picks(
-        &self,
-        (table, path): (&worldkeep_query::Table, &Path),
-        row: &[u8],
-        written: Option<Offset>,
-    ) -> bool {
-        let is_shown = |hint: &Hint| {
-            let log = self.log(hint).expect("each has one");
-            log.shows_now(table, row) || log.lingers(table, row, written)
+    /// `None` if the row is hidden, but lingers.
+    fn picks(&self, (table, path): (&worldkeep_query::Table, &Path), row: &[u8]) -> Option<bool> {
+        let Some(flag) = &path.flag else {
+            return Some(true);
         };
-        let passes = |flag: &Flag| flag.passes_tests(table, row) && flag.hints.iter().all(is_shown);
-        path.flag.as_deref().is_none_or(passes)
+        let logs = flag
+            .hints
+            .iter()
+            .map(|hint| self.log(hint).expect("each has one"));
+        let mut hiding = logs.filter(|log| !log.shows_now(table, row)).peekable();
+        let is_hidden = hiding.peek().is_some();
+        match flag.passes_tests(table, row) && hiding.all(|log| log.lingers(table, row)) {
+            true => (!is_hidden).then_some(true),
+            false => Some(false),
+        }
     }
 }
