@@ -123,3 +123,11 @@ pub fn shout_in(cx: &Context, zone: u32) {
 pub fn echo(_cx: &Context, number: u32) -> Result<u32> {
     Ok(number)
 }
+
+/// Stands for any call whose cost the caller chooses, such as a search for a path.
+#[call]
+pub fn ponder(_cx: &Context, rounds: u32) -> Result<u32> {
+    Ok((0..rounds).fold(1, |thought: u32, round| {
+        thought.wrapping_mul(thought) ^ round
+    }))
+}

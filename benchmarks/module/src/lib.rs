@@ -39,14 +39,6 @@ pub fn restock_all(cx: &Context, amount: u32) {
     cx.after(Duration::ZERO, &Restock::start(amount));
 }
 
-/// Stands for any call whose cost the caller chooses, such as a search for a path.
-#[call]
-pub fn ponder(_cx: &Context, rounds: u32) -> Result<u32> {
-    Ok((0..rounds).fold(1, |thought: u32, round| {
-        thought.wrapping_mul(thought) ^ round
-    }))
-}
-
 module! {
     tables: [Account, Unit, Permit, Shout, Cargo],
     calls: [

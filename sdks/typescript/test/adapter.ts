@@ -94,7 +94,8 @@ class Adapter {
     }
     client.on("schema", (schema) => {
       for (const { name, columns } of schema.tables) this.rowTypes.set(name, { struct: columns });
-      for (const { name, columns } of options.bindings ? [] : Object.values(tables)) this.rowTypes.set(name, { struct: columns });
+      for (const { name, columns } of options.bindings ? [] : Object.values(tables))
+        this.rowTypes.set(name, { struct: columns });
     });
     client.on("update", ({ cause, offset, timeMs, tag, call, changes, lacksEvents }) => {
       print(cause, {

@@ -11,11 +11,13 @@ fn a_script_must_name_each_loss() {
     let world = World::start(options());
     world.run(&["call", "buy", "[\"stall\"]"]);
     let plan = world.run(&["publish", empty, "--dry-run"]);
-    assert!(plan.ends_with("--allow-data-loss=till\n"), "{plan}");
+    let clients = "--allow-data-loss=clients:buy,clients:crash,clients:echo,clients:wallet";
+    let first = format!("{clients},till");
+    assert!(plan.ends_with(&format!("{first}\n")), "{plan}");
 
     world.run(&["call", "hide", "[1, 1, \"since the plan was read\"]"]);
-    let words = "--allow-data-loss=secret,till";
-    for consent in ["--allow-data-loss", "--allow-data-loss=till"] {
+    let words = &format!("{clients},secret,till");
+    for consent in ["--allow-data-loss", &first] {
         fails(&mut world.command(&["publish", consent, empty]), words);
     }
     let report = world.run(&["publish", words, empty]);

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 
 use serde_json::{Value, json};
 
-use crate::world::{World, options, succeeds};
+use crate::world::{World, options, stopping_clients, succeeds};
 
 pub fn build(name: &str) -> Vec<u8> {
     worldkeep_devtools::test_game(format!("{}/tests/{name}", env!("CARGO_MANIFEST_DIR")))
@@ -21,11 +21,8 @@ pub fn start() -> World {
 }
 
 pub fn publish_next(world: &World) {
-    let consent = vec!["member".to_owned()];
-    let options = worldkeep_admin::PublishOptions {
-        consent,
-        dry_run: false,
-    };
+    let mut options = stopping_clients();
+    options.consent.push("member".into());
     world.cluster.admin(0).publish(&NEXT, options).unwrap();
 }
 

@@ -13,7 +13,9 @@ use worldkeep_client::Publish;
 use worldkeep_schema::{Reader, write_bytes, write_varint};
 
 use crate::memory::hide_secrets;
-use crate::world::{PROGRAM, SHOP, World, eventually, fails, options, program, refusal, succeeds};
+use crate::world::{
+    PROGRAM, SHOP, World, eventually, fails, options, program, refusal, stopping_clients, succeeds,
+};
 
 /// Nodes that start after this shell command.
 fn after(command: &str) -> (TempDir, LocalOptions) {
@@ -69,7 +71,7 @@ fn with_function(module: &[u8], count: u64) -> Vec<u8> {
 fn publish(world: &World, module: &[u8]) -> String {
     format!(
         "{:?}",
-        world.cluster.admin(0).publish(module, Default::default())
+        world.cluster.admin(0).publish(module, stopping_clients())
     )
 }
 

@@ -4,7 +4,7 @@ use serde_json::json;
 
 use crate::guild::{self, call, following};
 use crate::meddler;
-use crate::world::{SHOP, fails, program, succeeds};
+use crate::world::{SHOP, fails, program, stopping_clients, succeeds};
 
 #[test]
 fn a_rollback_is_a_publish_of_the_module_before_with_its_plan_and_consent() {
@@ -18,14 +18,14 @@ fn a_rollback_is_a_publish_of_the_module_before_with_its_plan_and_consent() {
     world
         .cluster
         .admin(0)
-        .publish(&SHOP, Default::default())
+        .publish(&SHOP, stopping_clients())
         .unwrap();
     call(&world, "ann", "buy", json!(["stall"]));
     // The same module again replaces nothing.
     world
         .cluster
         .admin(0)
-        .publish(&SHOP, Default::default())
+        .publish(&SHOP, stopping_clients())
         .unwrap();
     let plan = succeeds(&mut rollback(&["--dry-run"]));
     assert!(
@@ -40,13 +40,11 @@ fn a_rollback_is_a_publish_of_the_module_before_with_its_plan_and_consent() {
     succeeds(&mut following(&world, &["backup", &file, "--keep-history"]));
     world.run(&["purge"]);
     fails(&mut rollback(&[]), "give --backup");
-    succeeds(&mut rollback(&[
-        "--backup",
-        &file,
-        "--allow-data-loss=till",
-    ]));
+    let clients = stopping_clients().consent.join(",");
+    let losing = |table| format!("--allow-data-loss={table},{clients}");
+    succeeds(&mut rollback(&["--backup", &file, &losing("till")]));
     call(&world, "ann", "join", json!(["Ann"]));
-    succeeds(&mut rollback(&["--allow-data-loss=member"]));
+    succeeds(&mut rollback(&[&losing("member")]));
     call(&world, "ann", "buy", json!(["stall"]));
 }
 
@@ -55,7 +53,7 @@ fn a_backup_of_an_earlier_publish_of_the_running_module_is_refused() {
     let world = guild::start();
     let publish_shop = || {
         let admin = world.cluster.admin(0);
-        admin.publish(&SHOP, Default::default()).unwrap();
+        admin.publish(&SHOP, stopping_clients()).unwrap();
     };
     publish_shop();
     let directory = tempfile::tempdir().unwrap();
@@ -75,7 +73,7 @@ fn a_backup_of_an_earlier_publish_of_the_running_module_is_refused() {
 fn a_rollback_is_refused_if_another_publish_overtakes_it() {
     let world = guild::start();
     let admin = world.cluster.admin(0);
-    admin.publish(&SHOP, Default::default()).unwrap();
+    admin.publish(&SHOP, stopping_clients()).unwrap();
     let proxy = meddler::start(&world.cluster.admin(0), move |request, forward| {
         if request.is_post_to("/v1/admin/publish") {
             let mended = [&SHOP[..], &[0, 2, 1, b'x']].concat();
@@ -84,6 +82,8 @@ fn a_rollback_is_refused_if_another_publish_overtakes_it() {
         forward(&request)
     });
     let mut rollback = program(&["rollback", "--node", &proxy]);
+    let clients = stopping_clients().consent.join(",");
+    rollback.arg(format!("--allow-data-loss={clients}"));
     let config = world.cluster.node_directory(0).join("node.toml");
     rollback.arg("--keys").arg(world.cluster.keys());
     fails(rollback.arg("--config").arg(config), "another publish came");

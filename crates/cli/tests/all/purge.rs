@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use serde_json::{Value, json};
 
-use crate::world::{World, eventually, options, program, succeeds};
+use crate::world::{World, eventually, options, program, stopping_clients, succeeds};
 use crate::{guild, meddler};
 
 /// Every value that these tests erase has this in it.
@@ -54,7 +54,7 @@ fn with_loan() -> (World, Vec<u8>) {
 }
 
 fn fail_to_publish(world: &World, module: &[u8]) {
-    let answer = world.cluster.admin(0).publish(module, Default::default());
+    let answer = world.cluster.admin(0).publish(module, stopping_clients());
     let error = answer.unwrap_err().to_string();
     assert!(error.contains("eve@erased"), "{error}");
 }

@@ -5,9 +5,9 @@ use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 use serde_json::json;
-use worldkeep_admin::{Api, PublishOptions};
+use worldkeep_admin::Api;
 
-use crate::world::{SHOP, World, eventually, fails, options, refusal};
+use crate::world::{SHOP, World, eventually, fails, options, refusal, stopping_clients};
 
 const TILLS: &str = "SELECT * FROM till";
 
@@ -219,7 +219,7 @@ fn a_node_that_is_behind_denies_no_outcome_or_call_that_was_confirmed() {
     let club = crate::guild::build("club");
     let mut world = World::without_module(options().edges(1));
     let answer = ask_after(&mut world, |voter| {
-        voter.publish(&club, Default::default()).unwrap();
+        voter.publish(&club, stopping_clients()).unwrap();
         "POST /v1/call/arrivals".into()
     });
     assert!(
@@ -235,10 +235,8 @@ fn a_call_that_a_publish_has_changed_on_its_way_is_not_called_unknown() {
     for module in [&club, &*SHOP].repeat(4) {
         let answer = ask_after(&mut world, |voter| {
             let consent = ["wallet", "till", "secret", "inside", "banned"];
-            let options = PublishOptions {
-                consent: consent.map(String::from).into(),
-                dry_run: false,
-            };
+            let mut options = stopping_clients();
+            options.consent.extend(consent.map(String::from));
             voter.publish(module, options).unwrap();
             "POST /v1/call/crash".into()
         });

@@ -6,7 +6,7 @@ use std::sync::{Condvar, LazyLock, Mutex};
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
-use worldkeep_admin::{Api, ApiError, LocalCluster, LocalOptions};
+use worldkeep_admin::{Api, ApiError, LocalCluster, LocalOptions, PublishOptions};
 use worldkeep_client::{Config, Connection, SocketOptions, Trust};
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_worldkeep");
@@ -25,6 +25,16 @@ pub struct World {
 
 pub fn options() -> LocalOptions {
     LocalOptions::new(PROGRAM).threads(2)
+}
+
+/// For a publish of one test game over another. It consents to no loss of data.
+pub fn stopping_clients() -> PublishOptions {
+    let names = "wallet till buy echo crash member item relic join earn forge forge_with_id melt \
+                 inside resign arrivals remind_later";
+    PublishOptions {
+        consent: names.split(' ').map(|it| format!("clients:{it}")).collect(),
+        dry_run: false,
+    }
 }
 
 impl World {

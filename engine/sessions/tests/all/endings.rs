@@ -2,7 +2,7 @@
 
 use crate::game::Fill;
 use crate::long_reads::slow_machine;
-use crate::rig::{Peer, Rig, hello, standing};
+use crate::rig::{Peer, Rig, hello, replacing_game, standing};
 use std::time::Duration;
 use worldkeep_logic::native_module;
 use worldkeep_protocol::*;
@@ -315,7 +315,7 @@ pub mod hidden_cards {
 fn among_hidden_cards(load: Load) -> Busy {
     let mut rig = rig_with(0, tight());
     let author = rig.join(hello(ADMIN, &[]));
-    let publish = Publish::new(native_module(&hidden_cards::MODULE).to_vec());
+    let publish = replacing_game(native_module(&hidden_cards::MODULE).to_vec());
     rig.request(author, Action::Publish(publish));
     rig.run_ms(10);
     let call = rig.world().schema().call_named("deal").unwrap().id;

@@ -2,7 +2,7 @@
 
 use crate::game::Fill;
 use crate::players::rig_with_notes;
-use crate::rig::{NOTES, Peer, Rig, hello, standing};
+use crate::rig::{NOTES, Peer, Rig, hello, replacing_game, standing};
 use std::time::Duration;
 use worldkeep_logic::native_module;
 use worldkeep_protocol::*;
@@ -202,7 +202,7 @@ fn is_answered(rig: &Rig, peer: Peer) -> bool {
 fn rig_with_cards() -> Rig {
     let mut rig = Rig::new(Config::default());
     let admin = rig.join(hello(0, &[]));
-    let publish = Publish::new(native_module(&casino::MODULE).to_vec());
+    let publish = replacing_game(native_module(&casino::MODULE).to_vec());
     rig.request(admin, Action::Publish(publish));
     rig.run_ms(10);
     let call = rig.world().schema().call_named("deal").unwrap().id;

@@ -164,7 +164,7 @@ impl Rig {
 
     pub fn publish(&mut self, module: Vec<u8>) {
         let admin = self.join(hello(0, &[]));
-        self.request(admin, Action::Publish(Publish::new(module)));
+        self.request(admin, Action::Publish(replacing_game(module)));
         self.run_ms(5);
         assert!(matches!(
             self.heard(admin).outcomes[..],
@@ -408,5 +408,14 @@ impl Rig {
                 heard.messages.push(*message);
             }
         }
+    }
+}
+
+/// A publish with consent to stop the clients of the rig's own game.
+pub fn replacing_game(module: Vec<u8>) -> Publish {
+    let names = ["note", "online", "write", "fill"];
+    Publish {
+        consent: names.map(|name| format!("clients:{name}")).into(),
+        ..Publish::new(module)
     }
 }

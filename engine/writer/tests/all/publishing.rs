@@ -246,8 +246,10 @@ fn consent_covers_only_what_it_names() {
         let Outcome::Refused(Refusal::BadModule(why)) = rig.ask(&mut admin, action) else {
             panic!("it was published")
         };
-        let requested = worldkeep_protocol::consent::requested_in(&why);
-        assert_eq!(requested, Some(vec!["note".into()]), "{why}");
+        let requested = worldkeep_protocol::consent::requested_in(&why).unwrap();
+        let clients =
+            "clients:be_starved,clients:kick,clients:say,clients:work,clients:work_forever";
+        assert_eq!(requested.join(","), format!("{clients},note"), "{why}");
     }
     assert_eq!(rig.notes(), ["precious"]);
 }

@@ -4,7 +4,14 @@
  * Nothing here handles a failover. The SDK moves to another node, and each call runs once.
  */
 
-import { type CallDef, CallError, type CallOptions, Client, isExpired, type TableDef } from "worldkeep";
+import {
+  type CallDef,
+  CallError,
+  type CallOptions,
+  Client,
+  isExpired,
+  type TableDef,
+} from "worldkeep";
 import { calls, type Market, type Node, type Offer, type Stamp, tables } from "./bindings.js";
 import { nameTag, type Phrase } from "./dom.js";
 import { moved, nearest, type Point, pointOf } from "./geometry.js";
@@ -123,10 +130,15 @@ export class Game {
   }
 
   walk(east: number, south: number) {
-    return this.callWith(calls.walk, { stamp: stamp(), stride: { east, south } }, {
-      expiresMs: STEP_EXPIRES_MS + (this.client.roundTripMs ?? 0),
-      predict: (rows) => rows.table(tables.avatar).update(this.me, (me) => moved(me, east, south)),
-    });
+    return this.callWith(
+      calls.walk,
+      { stamp: stamp(), stride: { east, south } },
+      {
+        expiresMs: STEP_EXPIRES_MS + (this.client.roundTripMs ?? 0),
+        predict: (rows) =>
+          rows.table(tables.avatar).update(this.me, (me) => moved(me, east, south)),
+      },
+    );
   }
 
   attack(id: number) {

@@ -31,8 +31,16 @@ export function pointOf(row: Avatar | Node): Point {
 /** The columns of an avatar's place after a stride. */
 export function moved(avatar: Avatar, east: number, south: number): Partial<Avatar> {
   const { x, y } = pointOf(avatar);
-  const [cell_x, cell_y] = [Math.floor((x + east) / STEPS_PER_CELL), Math.floor((y + south) / STEPS_PER_CELL)];
-  return { cell_x, cell_y, x: x + east - cell_x * STEPS_PER_CELL, y: y + south - cell_y * STEPS_PER_CELL };
+  const [cell_x, cell_y] = [
+    Math.floor((x + east) / STEPS_PER_CELL),
+    Math.floor((y + south) / STEPS_PER_CELL),
+  ];
+  return {
+    cell_x,
+    cell_y,
+    x: x + east - cell_x * STEPS_PER_CELL,
+    y: y + south - cell_y * STEPS_PER_CELL,
+  };
 }
 
 export function nearest<R extends Avatar | Node>(rows: Iterable<R>, to: Point): R | undefined {

@@ -104,7 +104,10 @@ export class Scene {
     };
     const glide = (body: string, row: Avatar, others: Interpolator<Avatar>): Point => {
       const along = (axis: keyof Point) => others.at(row, (it) => pointOf(it)[axis], time);
-      const now = body === me ? ease(game.predictedPosition ?? pointOf(row)) : { x: along("x"), y: along("y") };
+      const now =
+        body === me
+          ? ease(game.predictedPosition ?? pointOf(row))
+          : { x: along("x"), y: along("y") };
       this.drawn.set(body, now);
       return now;
     };

@@ -90,7 +90,12 @@ fn sorted(rows: &Value) -> Vec<Value> {
 
 fn publish_second(admin: &Api, directory: &Path) {
     let module = std::fs::read(directory.join("second.wasm")).unwrap();
-    admin.publish(&module, PublishOptions::default()).unwrap();
+    // It renames an indexed column, which older clients' queries may name.
+    let options = PublishOptions {
+        consent: vec!["clients:gear".into()],
+        dry_run: false,
+    };
+    admin.publish(&module, options).unwrap();
 }
 
 fn check_rows(cluster: &LocalCluster, node: usize, directory: &Path) {
