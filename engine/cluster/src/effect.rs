@@ -77,7 +77,7 @@ pub enum Event {
     /// The lease that this node's sessions are under, while it has clients, and when committed state is
     /// next due to renew it. Only such a node is waited for. A replica starts out with none.
     Lease(Option<(u64, Moment)>),
-    /// A migration has freed this much memory, which a replay of the log would take again.
+    /// A migration has freed or prepared this much memory, which a replay of the log would fill again.
     Freed(u64),
     /// An operator's command, answered by [`Effect::Reply`] with the same token.
     Command {

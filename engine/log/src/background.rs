@@ -142,6 +142,10 @@ impl<D: Disk> Background<D> {
                     Err(error) => self.give_up(position, error, output)?,
                 }
             }
+            Job::RushCheckpoint => self
+                .unfinished
+                .iter_mut()
+                .for_each(|(_, it)| it.is_rushed = true),
             Job::WriteChunk(data) => self.write_chunk(&data, output)?,
             Job::FinishCheckpoint => self.finish_checkpoint(output)?,
             Job::AbandonCheckpoint => self.abandon()?,

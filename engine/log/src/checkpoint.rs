@@ -11,6 +11,9 @@ use crate::{Checkpoint, Checks, Disk, Error, ImageCheck, Position};
 
 pub(crate) const PREFIX: &str = "checkpoint-";
 pub(crate) const UNFINISHED: &str = "checkpoint.unfinished";
+/// A disk reaches its full speed at about these sizes.
+const RUSHED_SYNC_BYTES: u64 = 4 << 20;
+const RUSHED_READ_BYTES: u64 = 1 << 20;
 
 pub(crate) fn name(index: u64) -> String {
     numbered_name(PREFIX, index)
@@ -23,6 +26,7 @@ pub(crate) struct Unfinished<D: Disk> {
     synced_bytes: u64,
     chunk_count: u64,
     buffer: Vec<u8>,
+    pub is_rushed: bool,
 }
 
 impl<D: Disk> Unfinished<D> {
@@ -38,6 +42,7 @@ impl<D: Disk> Unfinished<D> {
             synced_bytes: 0,
             chunk_count: 0,
             buffer: Vec::new(),
+            is_rushed: false,
         };
         unfinished.write(Record::CheckpointStart { position, metadata })?;
         Ok(unfinished)
@@ -49,7 +54,11 @@ impl<D: Disk> Unfinished<D> {
             data,
         })?;
         self.chunk_count += 1;
-        if self.written_bytes - self.synced_bytes >= BULK_SYNC_BYTES {
+        let sync_bytes = match self.is_rushed {
+            true => RUSHED_SYNC_BYTES,
+            false => BULK_SYNC_BYTES,
+        };
+        if self.written_bytes - self.synced_bytes >= sync_bytes {
             self.file.sync()?;
             self.synced_bytes = self.written_bytes;
         }
@@ -62,8 +71,10 @@ impl<D: Disk> Unfinished<D> {
         })?;
         self.file.sync()?;
         self.file.forget_cached();
+        let mut reading = Reading::begin(&self.file, checks)?;
+        reading.ahead_bytes = if self.is_rushed { RUSHED_READ_BYTES } else { 0 };
         Ok(Unverified {
-            reading: Reading::begin(&self.file, checks)?,
+            reading,
             file: self.file,
         })
     }
@@ -113,6 +124,9 @@ impl<D: Disk> Unverified<D> {
 struct Reading {
     so_far: Saved,
     offset: u64,
+    /// What has been read from there on, and how much to read beyond a record.
+    ahead: Bytes,
+    ahead_bytes: u64,
     check: ImageCheck,
 }
 
@@ -136,6 +150,8 @@ impl Reading {
                 records,
             },
             offset: start.len() as u64,
+            ahead: Bytes::new(),
+            ahead_bytes: 0,
             check: (checks.image)(),
         })
     }
@@ -152,7 +168,7 @@ impl Reading {
         };
         let limit = self.offset.saturating_add(bytes_max);
         while self.offset < limit {
-            let record = read_record(file, self.offset)?;
+            let record = take_record(file, self.offset, (&mut self.ahead, self.ahead_bytes))?;
             records.push((self.offset, Record::checksum(&record)));
             match Record::decode(&mut &record[..]) {
                 Some(Record::Chunk { number, data }) if number == checkpoint.chunk_count => {
@@ -214,12 +230,27 @@ impl Saved {
     }
 }
 
-/// Reads one record, trusting its length no further than the end of the file.
 fn read_record<D: Disk>(file: &File<D>, offset: u64) -> Result<Bytes, Error> {
+    take_record(file, offset, (&mut Bytes::new(), 0))
+}
+
+/// Takes the record at `offset` off the front of what was read `ahead`. If that lacks it, it is read
+/// with `ahead_bytes` more. Its length is trusted no further than the end of the file.
+fn take_record<D: Disk>(
+    file: &File<D>,
+    offset: u64,
+    (ahead, ahead_bytes): (&mut Bytes, u64),
+) -> Result<Bytes, Error> {
     let left = file.size()?.saturating_sub(offset);
-    let header = file.read(offset, left.min(HEADER_BYTES as u64))?;
-    match Record::size(&header) {
-        Some(size) if size as u64 <= left => Ok(file.read(offset, size as u64)?.into()),
-        _ => Err(file.damaged(offset)),
+    if ahead.len() < HEADER_BYTES {
+        *ahead = file.read(offset, left.min(HEADER_BYTES as u64))?.into();
     }
+    let size = Record::size(ahead).filter(|&size| size as u64 <= left);
+    let size = size.ok_or_else(|| file.damaged(offset))?;
+    if ahead.len() < size {
+        *ahead = file
+            .read(offset, left.min(size as u64 + ahead_bytes))?
+            .into();
+    }
+    Ok(ahead.split_to(size))
 }

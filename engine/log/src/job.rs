@@ -163,6 +163,9 @@ pub enum Job {
         position: Position,
         metadata: Bytes,
     },
+    /// Says that no commit waits for this disk until the checkpoint is saved. So it is written and
+    /// read back in long stretches, which is several times as fast.
+    RushCheckpoint,
     /// Adds a chunk. Answered by [`Done::ChunkWritten`], so that the sender can pace itself.
     WriteChunk(Bytes),
     /// Answered by [`Done::CheckpointSaved`], unless [`Done::CheckpointFailed`] comes first.
@@ -202,6 +205,7 @@ impl Job {
             | Job::Prune { .. }
             | Job::Upkeep(Upkeep(Chore::ForLog(_))) => Lane::Log,
             Job::BeginCheckpoint { .. }
+            | Job::RushCheckpoint
             | Job::WriteChunk(_)
             | Job::FinishCheckpoint
             | Job::AbandonCheckpoint

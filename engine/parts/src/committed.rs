@@ -33,6 +33,8 @@ pub struct CommittedPart {
     /// When the migration that is arriving began to, and the same for the last that was applied.
     migrating_since: Option<Moment>,
     last_migration_began: Option<Moment>,
+    /// The size of the world when the publish that is under way began.
+    unstaged_bytes: Option<usize>,
     /// A node that is catching up has no players whom a job could delay.
     is_serving: bool,
 }
@@ -54,6 +56,7 @@ impl CommittedPart {
             stepping_since: None,
             migrating_since: None,
             last_migration_began: None,
+            unstaged_bytes: None,
             is_serving: false,
         }
     }
@@ -117,6 +120,7 @@ impl CommittedPart {
             .world()
             .filter(|it| it.has_staged())
             .map(World::memory_bytes);
+        self.unstaged_bytes = staged_bytes.map(|now| self.unstaged_bytes.unwrap_or(now));
         let records = &batch.records()[self.applied_bytes..];
         let taken = self.committed.apply_while_room(records);
         let taken = taken
@@ -130,7 +134,8 @@ impl CommittedPart {
         if taken.has_publish {
             self.last_migration_began = Some(began);
             let left = self.world().map_or(0, World::memory_bytes);
-            let freed = staged_bytes.unwrap_or(0).saturating_sub(left);
+            let least = left.min(self.unstaged_bytes.take().unwrap_or(0));
+            let freed = staged_bytes.unwrap_or(0).saturating_sub(least);
             post.push(Event::Freed(freed as u64).into());
         }
         self.migrating_since = self

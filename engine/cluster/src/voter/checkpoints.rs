@@ -43,7 +43,7 @@ pub(super) struct Checkpoints {
     taken_at_bytes: u64,
     /// The log between the last two that were taken.
     last_span_bytes: u64,
-    /// What migrations have freed since. It counts as log, since a restart must go through it too.
+    /// What migrations have freed or prepared since. It counts as log, since a restart must go through it too.
     freed_bytes: u64,
     /// Keeps a full disk from being tried without rest.
     not_before: Moment,
@@ -151,6 +151,9 @@ impl Checkpoints {
             }),
         });
         let is_own = matches!(source, Source::Image { .. });
+        if !is_own {
+            cx.disk(Job::RushCheckpoint);
+        }
         self.writing = Some(Writing {
             position,
             source,

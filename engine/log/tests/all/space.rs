@@ -198,3 +198,21 @@ fn a_segment_that_cannot_end_for_lack_of_room_is_reported() {
     let done = run(&mut storage, vec![Job::CheckSpace]).unwrap();
     assert!(done.contains(&Done::SegmentEnded { index: 1 }), "{done:?}");
 }
+
+#[test]
+fn a_rushed_checkpoint_is_the_same_file_for_far_fewer_syncs() {
+    let [usual, rushed] = [None, Some(Job::RushCheckpoint)].map(|rush| {
+        let disk = MemoryDisk::default();
+        let mut storage = Storage::open(disk.clone(), SMALL).unwrap();
+        append(&mut storage, 1);
+        let mut jobs = checkpoint_jobs(Position { term: 1, index: 1 });
+        let chunks = (0..20).map(|n| Job::WriteChunk(vec![n; usize::from(n) * 66_000].into()));
+        jobs.splice(1..2, rush.into_iter().chain(chunks));
+        run(&mut storage, jobs).unwrap();
+        let operations = disk.operations();
+        let saved = Storage::open(disk, SMALL).unwrap().recovered.checkpoint;
+        (saved.unwrap(), operations)
+    });
+    assert!(usual.0 == rushed.0 && usual.0.chunk_count == 20);
+    assert!(rushed.1 + 12 < usual.1, "{} and {}", rushed.1, usual.1);
+}

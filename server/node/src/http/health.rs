@@ -25,6 +25,8 @@ const WORK_CHECK_PERIOD: Duration = Duration::from_millis(100);
 const COMMIT_PATIENCE: Duration = Duration::from_secs(2);
 /// However many ask, the node looks no more often than this.
 const VERDICT_KEPT: Duration = Duration::from_millis(500);
+/// But a rollout waits for each node that starts, so it is not turned away for that long.
+const FAILURE_KEPT_AT_START: Duration = Duration::from_millis(40);
 
 /// The latest verdicts, and the session that makes the commits.
 #[derive(Default)]
@@ -91,8 +93,12 @@ pub(super) async fn ready(State(gateway): Shared) -> Answer {
     }
     let mut commits = Arc::clone(&gateway.probe.commits).lock_owned().await;
     let judging = tokio::spawn(async move {
+        let kept = match commits.verdict {
+            Some((_, Err(_))) if gateway.node.is_starting() => FAILURE_KEPT_AT_START,
+            _ => VERDICT_KEPT,
+        };
         match &commits.verdict {
-            Some((at, verdict)) if clock::now().since(*at) < VERDICT_KEPT => verdict.clone(),
+            Some((at, verdict)) if clock::now().since(*at) < kept => verdict.clone(),
             _ => {
                 let verdict = judge(&gateway.node, &commits.round_trips).await;
                 commits.verdict.insert((clock::now(), verdict)).1.clone()
