@@ -200,7 +200,7 @@ fn a_segment_that_cannot_end_for_lack_of_room_is_reported() {
 }
 
 #[test]
-fn a_rushed_checkpoint_is_the_same_file_for_far_fewer_syncs() {
+fn a_rushed_checkpoint_is_saved_in_far_fewer_operations() {
     let [usual, rushed] = [None, Some(Job::RushCheckpoint)].map(|rush| {
         let disk = MemoryDisk::default();
         let mut storage = Storage::open(disk.clone(), SMALL).unwrap();
@@ -208,11 +208,11 @@ fn a_rushed_checkpoint_is_the_same_file_for_far_fewer_syncs() {
         let mut jobs = checkpoint_jobs(Position { term: 1, index: 1 });
         let chunks = (0..20).map(|n| Job::WriteChunk(vec![n; usize::from(n) * 66_000].into()));
         jobs.splice(1..2, rush.into_iter().chain(chunks));
-        run(&mut storage, jobs).unwrap();
-        let operations = disk.operations();
-        let saved = Storage::open(disk, SMALL).unwrap().recovered.checkpoint;
-        (saved.unwrap(), operations)
+        disk.fail_after(35);
+        run(&mut storage, jobs).ok()?;
+        disk.stop_failing();
+        Storage::open(disk, SMALL).unwrap().recovered.checkpoint
     });
-    assert!(usual.0 == rushed.0 && usual.0.chunk_count == 20);
-    assert!(rushed.1 + 12 < usual.1, "{} and {}", rushed.1, usual.1);
+    assert!(usual.is_none());
+    assert_eq!(rushed.unwrap().data_bytes, 190 * 66_000);
 }

@@ -38,6 +38,7 @@ pub(super) struct Probe {
 #[derive(Default)]
 struct Commits {
     round_trips: Arc<Mutex<RoundTrips>>,
+    /// With when it expires.
     verdict: Option<(Moment, Result<Duration, HttpError>)>,
 }
 
@@ -93,15 +94,17 @@ pub(super) async fn ready(State(gateway): Shared) -> Answer {
     }
     let mut commits = Arc::clone(&gateway.probe.commits).lock_owned().await;
     let judging = tokio::spawn(async move {
-        let kept = match commits.verdict {
-            Some((_, Err(_))) if gateway.node.is_starting() => FAILURE_KEPT_AT_START,
-            _ => VERDICT_KEPT,
-        };
         match &commits.verdict {
-            Some((at, verdict)) if clock::now().since(*at) < kept => verdict.clone(),
+            Some((until, verdict)) if clock::now() < *until => verdict.clone(),
             _ => {
+                let is_starting = gateway.node.is_starting();
                 let verdict = judge(&gateway.node, &commits.round_trips).await;
-                commits.verdict.insert((clock::now(), verdict)).1.clone()
+                let kept = match verdict {
+                    Err(_) if is_starting => FAILURE_KEPT_AT_START,
+                    _ => VERDICT_KEPT,
+                };
+                commits.verdict = Some((clock::now() + kept, verdict.clone()));
+                verdict
             }
         }
     });
