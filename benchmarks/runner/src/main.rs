@@ -6,6 +6,7 @@ mod abuse;
 mod features;
 mod figures;
 mod size;
+mod ticks;
 mod transfers;
 mod world;
 
@@ -17,6 +18,7 @@ fn main() -> Result<()> {
     for name in &names {
         match name.as_str() {
             "transfers" => transfers::throughput()?,
+            "ticks" => ticks::run()?,
             "sdks" => transfers::through_each_sdk()?,
             "size" => size::run(size::MILLIONS)?,
             name if let Some(millions) = name.strip_prefix("size/") => {

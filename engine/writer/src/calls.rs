@@ -135,6 +135,7 @@ impl Writer {
             Action::Refuse(refusal) => self.refuse(ticket, None, refusal),
             Action::Purge => self.purge(ticket, sender),
             Action::Edit(edit) => self.edit(ticket, sender, &edit),
+            Action::Replace(replacement) => self.replace_tables(ticket, sender, &replacement),
             Action::Statement {
                 statement,
                 by,
@@ -193,6 +194,7 @@ impl Writer {
             return self.refuse(ticket, Some(call.call), Refusal::Overloaded);
         };
         let (mut transaction, batch) = self.ledger.begin();
+        transaction.session = Some(call.stream);
         transaction.hint(self.lead.foresight.hints(call));
         self.memory.watch(&mut transaction);
         let ran = logic.invoke(
