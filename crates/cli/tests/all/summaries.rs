@@ -69,8 +69,8 @@ fn a_count_is_answered_by_a_node_that_is_yet_to_hear_of_a_renamed_key() {
 fn an_administrator_sums_more_than_an_answer_can_hold() {
     let world = World::start(options());
     let (admin, long) = (world.cluster.admin(0), "x".repeat(20_000));
-    for first in (0..1000).step_by(20) {
-        admin.call("hide", json!([first, 20, long])).unwrap();
+    for first in (0..1000).step_by(10) {
+        admin.call("hide", json!([first, 10, long])).unwrap();
     }
     let text =
         "SELECT COUNT(text) AS n, SUM(id) AS sum FROM secret WHERE id >= :least OR id IN (1, 2, 3)";
