@@ -72,9 +72,15 @@ struct FileOptions {
 impl FileOptions {
     fn rows(&self, text: &[u8], table: &TableDef, replaces: bool) -> Result<Vec<file::Numbered>> {
         let time_zone = self.time_zone.clone();
+        // A default would overwrite what the table holds in a column that an older file lacks.
+        let mut table = table.clone();
+        for column in &mut table.columns {
+            column.default = None;
+            column.ty.clear_attributes();
+        }
         file::read(
             text,
-            table,
+            &table,
             &spelling::Spelling {
                 time_zone,
                 replaces,
