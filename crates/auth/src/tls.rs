@@ -13,12 +13,12 @@ use rcgen::{
 };
 use rustls::CertificateError::{Expired, ExpiredContext, NotValidYet, NotValidYetContext};
 use rustls::Error::InvalidCertificate;
-use rustls::client::verify_server_cert_signed_by_trust_anchor;
+use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::ring::kx_group;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::server::{ClientHello, ParsedCertificate, ResolvesServerCert, WebPkiClientVerifier};
 use rustls::sign::CertifiedKey;
 use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
@@ -120,24 +120,19 @@ pub struct ClientTls {
 
 impl ClientTls {
     pub fn new(keys: &WorldKeys, clients: &Clients) -> Result<Self, KeyError> {
-        let (chain, key) = match (&clients.certificate, &clients.private_key) {
-            (Some(certificate), Some(key)) => read_credentials(certificate, key)?,
-            _ => {
-                let local = [
-                    "localhost".to_owned(),
-                    "127.0.0.1".to_owned(),
-                    clients.listen.ip().to_string(),
-                ];
-                // A certificate's names have no final dot, and clients take theirs off before they compare.
-                let names = clients
-                    .names
-                    .iter()
-                    .map(|name| name.trim_end_matches('.').to_owned());
-                let names = names.chain(local).collect();
-                issue(keys, names, vec![ExtendedKeyUsagePurpose::ServerAuth])?
-            }
+        // A certificate's names have no final dot, and clients take theirs off before they compare.
+        let names = clients.names.iter();
+        let names = Vec::from_iter(names.map(|name| name.trim_end_matches('.').to_owned()));
+        let local = ["localhost", "127.0.0.1", &clients.listen.ip().to_string()].map(str::to_owned);
+        let all_names = [&names[..], &local].concat();
+        let issued = issue(keys, all_names, vec![ExtendedKeyUsagePurpose::ServerAuth])?;
+        let certify = |(chain, key)| CertifiedKey::from_der(chain, key, &provider()).map(Arc::new);
+        let issued = certify(issued)?;
+        let usual = match (&clients.certificate, &clients.private_key) {
+            (Some(certificate), Some(key)) => certify(read_credentials(certificate, key)?)?,
+            _ => Arc::clone(&issued),
         };
-        let configured = (clients.certificate.clone()).map(|file| (file, chain.clone()));
+        let configured = (clients.certificate.clone()).map(|file| (file, usual.cert.clone()));
         let expiries = (configured.iter().flat_map(|it| &it.1)).filter_map(|member| {
             match judge(member, UnixTime::since_unix_epoch(Duration::MAX)) {
                 Err(InvalidCertificate(ExpiredContext { not_after, .. })) => {
@@ -151,7 +146,7 @@ impl ClientTls {
         let mut config = ServerConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
-            .with_single_cert(chain, key)?;
+            .with_cert_resolver(Arc::new(ByName::new(usual, issued, names)?));
         // A client that reconnects usually lands on another node, where a ticket is of no use.
         config.send_tls13_tickets = 0;
         // A browser sees nothing of a record until it is whole, and 16 KiB take 2 s at 64 kbit/s. The
@@ -185,6 +180,40 @@ impl ClientTls {
             return Err(KeyError::malformed(file, problem));
         }
         Ok(())
+    }
+}
+
+/// A public certificate seldom has the names by which operators reach single nodes.
+#[derive(Debug)]
+struct ByName {
+    usual: Arc<CertifiedKey>,
+    issued: Arc<CertifiedKey>,
+    /// Those of the node's names that the usual one lacks.
+    names: Vec<String>,
+}
+
+impl ByName {
+    fn new(
+        usual: Arc<CertifiedKey>,
+        issued: Arc<CertifiedKey>,
+        mut names: Vec<String>,
+    ) -> Result<Self, rustls::Error> {
+        let first = ParsedCertificate::try_from(usual.end_entity_cert()?)?;
+        let is_in_usual = |name| verify_server_name(&first, &name).is_ok();
+        names.retain(|name| !ServerName::try_from(name.clone()).is_ok_and(is_in_usual));
+        Ok(Self {
+            usual,
+            issued,
+            names,
+        })
+    }
+}
+
+impl ResolvesServerCert for ByName {
+    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        let asked = hello.server_name().unwrap_or_default();
+        let is_own = self.names.iter().any(|it| it.eq_ignore_ascii_case(asked));
+        Some(Arc::clone(if is_own { &self.issued } else { &self.usual }))
     }
 }
 

@@ -11,10 +11,10 @@ use worldkeep_cluster::Restore as ImageStep;
 use worldkeep_config::Log;
 use worldkeep_node::{Followed, Follower};
 
-use crate::files;
 use crate::node::{load_config, start_logging};
 use crate::target::NodeFile;
 use crate::terminal::{progress, stop_flag};
+use crate::{files, s3};
 
 const FLUSH_PERIOD: Duration = Duration::from_millis(50);
 const SYNC_PERIOD: Duration = Duration::from_secs(1);
@@ -23,7 +23,7 @@ const STALL_MAX: Duration = Duration::from_secs(30);
 
 #[derive(Args)]
 pub struct Backup {
-    /// The file to create, a pipe, or - for standard output
+    /// The file to create, s3://BUCKET/KEY, a pipe, or - for standard output
     file: PathBuf,
     #[command(flatten)]
     node_file: NodeFile,
@@ -87,8 +87,15 @@ impl Backup {
             true => "standard output".to_owned(),
             false => self.file.display().to_string(),
         };
+        let object = s3::Object::named(&self.file).context(name.clone())?;
+        ensure!(
+            object.is_none() || !self.follow,
+            "S3 keeps nothing until a backup ends, so --follow needs a file or a pipe"
+        );
+        let upload = object.map(s3::Object::upload).transpose();
+        let (upload, pipe) = (upload.with_context(|| format!("cannot create {name}"))?).unzip();
         // First, so that a FIFO's reader sees an end whatever fails, and Ctrl-C ends the wait for one.
-        let stream = files::binary_stream(&self.file);
+        let stream = pipe.map_or_else(|| files::binary_stream(&self.file), |it| Ok(Some(it)));
         let stream = stream.and_then(|it| it.map(Recorder::to_stream).transpose());
         let stream = stream.with_context(|| format!("cannot write to {name}"))?;
         let (stop, follower) = (
@@ -114,6 +121,9 @@ impl Backup {
             _ = recording.into_recorder().discard();
             return result;
         };
+        if result.is_err() && upload.is_some() {
+            return result.with_context(|| format!("nothing was stored as {name}"));
+        }
         if result.is_err() {
             _ = recording.recorder().sync();
             return result.with_context(|| {
@@ -128,6 +138,7 @@ impl Backup {
             .into_recorder()
             .finish()
             .context("cannot write the backup")?;
+        (upload.map_or(Ok(()), s3::Upload::finish)).context("cannot store the backup")?;
         if let Some(gap) = gap {
             bail!(
                 "{name} restores to its end, at offset {last}, but it fell behind the voters, so {gap}"

@@ -15,6 +15,14 @@ pub fn open(path: &Path) -> io::Result<File> {
     }
 }
 
+/// A backup may also be in S3. Unlike other input, it shows by itself if a transfer cut it short.
+pub fn open_backup(path: &Path) -> io::Result<File> {
+    match crate::s3::Object::named(path).map_err(io::Error::other)? {
+        Some(object) => object.download().map_err(io::Error::other),
+        None => open(path),
+    }
+}
+
 pub fn read(path: &Path) -> io::Result<Vec<u8>> {
     let mut bytes = Vec::new();
     open(path)?.read_to_end(&mut bytes).map(|_| bytes)

@@ -28,6 +28,7 @@ mod purge;
 mod request_ids;
 mod requests;
 mod restore;
+mod s3;
 mod status;
 mod target;
 mod terminal;

@@ -22,7 +22,7 @@ const CUT_SHORT: &str = "the file has no end mark, so it may lack the latest com
 
 #[derive(Args)]
 pub struct Restore {
-    /// A file from `worldkeep backup`, a pipe, or - for standard input
+    /// A file from `worldkeep backup`, s3://BUCKET/KEY, a pipe, or - for standard input
     file: PathBuf,
     /// Restore the world as it was just after this commit [default: the backup's last]
     #[arg(long)]
@@ -46,7 +46,7 @@ pub struct Restore {
 impl Restore {
     pub fn run(self) -> Result<()> {
         let name = files::input_name(&self.file);
-        let file = files::open(&self.file).with_context(|| format!("cannot read {name}"))?;
+        let file = files::open_backup(&self.file).with_context(|| format!("cannot read {name}"))?;
         let fleet = (!self.check).then(|| self.target.fleet()).transpose()?;
         let is_growing = Recorder::is_writing(&file);
         progress(&format!("reading {name}"));

@@ -150,6 +150,19 @@ fn check_clients(clients: &Clients) -> Result<(), ConfigError> {
         "clients.xdp",
         "needs `clients.datagrams`, and the device's own IPv4 address in `clients.listen`",
     )?;
+    require(
+        (clients.datagram_address).is_none_or(|it| it.port() > 0 && !it.ip().is_unspecified()),
+        "clients.datagram_address",
+        "must be the IP address and port at which players reach this node",
+    )?;
+    let is_header = |name: &String| {
+        !name.is_empty() && (name.bytes()).all(|it| it.is_ascii_alphanumeric() || it == b'-')
+    };
+    require(
+        (clients.proxy.iter().flat_map(|it| &it.header)).all(is_header),
+        "clients.proxy.header",
+        "must be a header's name, such as X-Forwarded-For",
+    )?;
     let paired = clients.certificate.is_some() == clients.private_key.is_some();
     require(
         paired,

@@ -18,6 +18,7 @@ pub use sections::{
     Admin, Clients, Encryption, Log, LogFormat, Mac, Oidc, Peer, Peers, SignIn, Xdp,
 };
 
+pub use sections::Proxy;
 pub use variables::Variables;
 
 /// Everything that one node needs to know to start.

@@ -1,6 +1,6 @@
 //! The tables of a node's file, with their defaults.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::num::NonZero;
 use std::path::PathBuf;
 
@@ -13,6 +13,9 @@ pub struct Clients {
     pub listen: SocketAddr,
     /// Whether to take datagrams too, on the UDP port of the same number.
     pub datagrams: bool,
+    /// Where clients send those, if not to the address of their WebSocket, which may be a proxy's.
+    pub datagram_address: Option<SocketAddr>,
+    pub proxy: Option<Proxy>,
     /// Session threads. By default, chosen from the CPUs that the process may use.
     pub threads: Option<usize>,
     /// Also capped by the process's limit on open files.
@@ -82,6 +85,8 @@ impl Default for Clients {
         Self {
             listen: (Ipv4Addr::LOCALHOST, 7400).into(),
             datagrams: true,
+            datagram_address: None,
+            proxy: None,
             threads: None,
             connections_max: 19_000,
             connections_per_address_max: 1_000,
@@ -103,6 +108,31 @@ impl Clients {
         self.tls
             .applies(self.listen.ip().is_loopback() && self.certificate.is_none())
     }
+}
+
+/// `[clients.proxy]`: the proxies that are trusted to say whom they speak for.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Proxy {
+    #[serde(deserialize_with = "networks")]
+    pub addresses: Vec<ipnet::IpNet>,
+    /// The HTTP header to which they add their client's address. Without one, they use the PROXY protocol.
+    pub header: Option<String>,
+}
+
+impl Proxy {
+    pub fn has(&self, address: IpAddr) -> bool {
+        (self.addresses.iter()).any(|network| network.contains(&address.to_canonical()))
+    }
+}
+
+fn networks<'de, D: serde::Deserializer<'de>>(input: D) -> Result<Vec<ipnet::IpNet>, D::Error> {
+    let network = |text: String| {
+        let problem = format!("`{text}` is neither an IP address nor a network like 10.0.0.0/24");
+        (text.parse().or(text.parse::<IpAddr>().map(Into::into)))
+            .map_err(|_| serde::de::Error::custom(problem))
+    };
+    Vec::deserialize(input)?.into_iter().map(network).collect()
 }
 
 /// `[peers]`: links to the other nodes.

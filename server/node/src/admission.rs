@@ -31,6 +31,8 @@ struct Counts {
 pub(crate) struct Ticket {
     admission: Arc<Admission>,
     address: IpAddr,
+    /// The connection of the proxy by which this client came, which counts for it in the total.
+    pub proxy: Option<Arc<Ticket>>,
     /// The limit that this connection is over, if it was only let in to hear that.
     pub over_limit: Option<Box<str>>,
 }
@@ -56,7 +58,16 @@ impl Admission {
     }
 
     pub fn admit(self: &Arc<Self>, from: IpAddr) -> Option<Ticket> {
-        let (total_max, address) = (self.total_max, subscriber_of(from));
+        self.admit_behind(None, from)
+    }
+
+    pub fn admit_behind(
+        self: &Arc<Self>,
+        proxy: Option<Arc<Ticket>>,
+        from: IpAddr,
+    ) -> Option<Ticket> {
+        let total_max = proxy.as_ref().map_or(self.total_max, |_| usize::MAX);
+        let address = subscriber_of(from);
         let address_max = if from.to_canonical().is_loopback() {
             usize::MAX
         } else {
@@ -71,17 +82,18 @@ impl Admission {
                 .then(|| format!("this node takes {total_max} connections").into())
         };
         counts.refused += u64::from(over_limit.is_some());
-        if counts.total >= total_max + SPARE_CONNECTIONS
+        if counts.total >= total_max.saturating_add(SPARE_CONNECTIONS)
             || from_address >= address_max.saturating_add(SPARE_PER_ADDRESS)
         {
             return None;
         }
-        counts.total += 1;
+        counts.total += usize::from(proxy.is_none());
         counts.by_address.insert(address, from_address + 1);
         Some(Ticket {
             admission: Arc::clone(self),
             address,
-            over_limit,
+            over_limit: over_limit.or_else(|| proxy.as_ref()?.over_limit.clone()),
+            proxy,
         })
     }
 
@@ -97,7 +109,7 @@ impl Admission {
 impl Drop for Ticket {
     fn drop(&mut self) {
         let mut counts = self.admission.counts();
-        counts.total -= 1;
+        counts.total -= usize::from(self.proxy.is_none());
         match counts.by_address.get_mut(&self.address) {
             Some(count) if *count > 1 => *count -= 1,
             _ => _ = counts.by_address.remove(&self.address),

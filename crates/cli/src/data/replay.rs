@@ -70,7 +70,7 @@ impl Source {
 impl Replay {
     pub fn of_backup(path: &Path) -> Result<Replay> {
         let open = || -> Result<Replay, BackupError> {
-            let file = files::open(path)?;
+            let file = files::open_backup(path)?;
             let reader = Reader::new(BufReader::new(file.try_clone()?))?;
             Ok(Replay::Backup(Box::new(reader), file))
         };

@@ -223,3 +223,18 @@ fn a_browser_sends_a_plain_hello_whether_or_not_the_node_takes_datagrams() {
         assert!(item.contains("Welcome"), "{item}");
     }
 }
+
+#[test]
+fn datagrams_go_past_a_proxy_to_the_address_that_the_node_gives() {
+    let world = World::start(
+        options().configure(|_, it| it.clients.datagram_address = Some(it.clients.listen)),
+    );
+    let proxy = Relay::start(world.cluster.address(0)).unwrap();
+    proxy.spoil_datagrams(100);
+    let mut config = Config::new([proxy.address()]).token(world.cluster.player_token("ann"));
+    config.silence_max = PATIENCE;
+    let mut player = Player::new(config);
+    player.poll_until("datagrams", is_on_datagrams);
+    player.buy(3);
+    assert_eq!(world.sales(0, "stall"), 3);
+}

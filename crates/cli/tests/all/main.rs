@@ -39,6 +39,7 @@ mod sign_in;
 mod sockets;
 mod stopping;
 mod summaries;
+mod trusted_proxies;
 mod upgrades;
 mod url_options;
 mod world;

@@ -89,3 +89,23 @@ fn a_standby_knows_its_clients_links_and_which_voter_is_silent() {
     world.cluster.resume(frozen);
     is_told(format!("voter {id} answers again"));
 }
+
+#[test]
+fn the_players_delay_includes_the_time_for_which_frames_are_held() {
+    let world = World::start(options().threads(1).configure(|_, config| {
+        config.clients.frames_per_second_max = Some(1);
+        config.clients.frame_hold_max_ms = Some(100);
+    }));
+    let mut watcher = (world.connect(0, &world.cluster.player_token("bob"))).unwrap();
+    watcher.subscribe("SELECT * FROM till").unwrap();
+    let ann = world.player(0, "ann");
+    eventually(
+        "a second in which half the calls took 75 ms to be seen",
+        || {
+            ann.call("buy", json!(["stall"])).ok()?;
+            let history: Value = world.cluster.admin(0).get("/v1/admin/history").ok()?;
+            let last = history["samples"].as_array()?.last()?;
+            (last["delivery_seconds"]["p50"].as_f64()? >= 0.075).then_some(())
+        },
+    );
+}

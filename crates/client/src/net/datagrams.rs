@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 use mio::net::UdpSocket;
 use socket2::SockRef;
 use worldkeep_schema::{Codec, Moment};
-use worldkeep_transport::datagram::{Carriers, DATAGRAM_BYTES_MAX, KEYS_MARK, Keys, Path};
+use worldkeep_transport::datagram::{
+    Carriers, DATAGRAM_BYTES_MAX, KEYS_MARK, Keys, Path, read_address,
+};
 
 use super::link::Link;
 use super::socket::{SocketOptions, encode_message};
@@ -86,7 +88,10 @@ impl Datagrams {
         deliver: &mut impl FnMut(&[u8]),
     ) -> io::Result<()> {
         let Some(path) = &mut self.path else {
-            let keys = Keys::from_bytes(&message[KEYS_MARK.len()..]).map_err(io::Error::other)?;
+            let told = &message[KEYS_MARK.len()..];
+            let (keys, address) = told.split_at(size_of::<Keys>().min(told.len()));
+            let keys = Keys::from_bytes(keys).map_err(io::Error::other)?;
+            self.udp.node = read_address(address, self.udp.node).ok_or(ErrorKind::InvalidData)?;
             self.path = Some(Path::to_node(now, &keys, ()));
             return Ok(());
         };

@@ -8,6 +8,7 @@
 //! Datagrams are for thin and timely traffic. Whatever is large, late or plentiful goes to the
 //! WebSocket, whose TCP then supplies flow and congestion control.
 
+mod address;
 mod incoming;
 mod link;
 mod link_quality;
@@ -18,6 +19,7 @@ mod policy;
 mod route;
 mod seal;
 
+pub use address::{read_address, write_address};
 pub use incoming::Violation;
 pub use link::{LINK_SIGN_OF_LIFE, LinkCarriers, LinkPath};
 pub use path::{Carriers, Path};

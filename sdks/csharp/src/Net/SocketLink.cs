@@ -201,11 +201,22 @@ namespace Worldkeep
 
         public void Deliver(byte[] bytes, int start, int count) => inbox.Count(count).Raw(bytes, start, count);
 
+        /// <summary>A node behind a proxy may give its own address after the keys.</summary>
+        private EndPoint DatagramAddress(Reader keys)
+        {
+            const int keysBytes = 68;
+            if (keys.Left <= keysBytes) return tcp.RemoteEndPoint;
+            var rest = new Reader().Over(keys.Buffer, keys.Position + keysBytes, keys.Left - keysBytes);
+            var address = new IPAddress(rest.Raw(16));
+            return new IPEndPoint(address.IsIPv4MappedToIPv6 ? address.MapToIPv4() : address, (rest.Byte() << 8) | rest.Byte());
+        }
+
         private void OpenPath(Reader keys)
         {
             try
             {
-                Keep(ref udp, new Socket(tcp.AddressFamily, SocketType.Dgram, ProtocolType.Udp)).Connect(tcp.RemoteEndPoint);
+                var node = DatagramAddress(keys);
+                Keep(ref udp, new Socket(node.AddressFamily, SocketType.Dgram, ProtocolType.Udp)).Connect(node);
                 udp.Blocking = false;
                 Start("datagrams", ReadDatagrams);
             }

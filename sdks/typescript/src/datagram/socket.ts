@@ -75,7 +75,7 @@ class DatagramSocket implements Socket {
     this.webSocket.close();
   }
 
-  /** The node's first message has the keys, and the hashes of two certificates. */
+  /** The node's first message has the keys, the hashes of two certificates, and perhaps an address. */
   private start(now: number, url: string, message: Uint8Array): [] {
     const reader = new Reader(message.subarray(KEYS_MARK.length));
     const path = new Path(now, reader, {
@@ -84,7 +84,7 @@ class DatagramSocket implements Socket {
     });
     const hashes = [reader.take(HASH_BYTES).slice(), reader.take(HASH_BYTES).slice()];
     this.path = path;
-    this.tunnel = new Tunnel(url, hashes, {
+    this.tunnel = new Tunnel(reader.left ? `wss://${readAddress(reader)}` : url, hashes, {
       opened: () => {
         path.probeAfresh();
         this.poll();
@@ -138,4 +138,13 @@ class DatagramSocket implements Socket {
   private emit(name: string, event: object): void {
     this.listeners.get(name)?.(event as never);
   }
+}
+
+/** An IPv6 address, to which one of IPv4 is mapped, and a port. */
+function readAddress(reader: Reader): string {
+  const words = Array.from({ length: 9 }, () => reader.byte() * 256 + reader.byte());
+  const port = words.pop();
+  const ipv6 = words.map((word) => word.toString(16)).join(":");
+  const ipv4 = words.slice(6).map((word) => `${word >> 8}.${word & 255}`);
+  return `${ipv6.startsWith("0:0:0:0:0:ffff:") ? ipv4.join(".") : `[${ipv6}]`}:${port}`;
 }

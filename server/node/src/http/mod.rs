@@ -20,6 +20,7 @@ mod large_answers;
 mod lease;
 mod metrics;
 mod pool;
+mod proxies;
 mod purge;
 mod queries;
 mod requests;
@@ -32,6 +33,7 @@ mod unread_body;
 mod upgrade;
 mod uploads;
 
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -47,6 +49,7 @@ use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 use worldkeep_net::Stream;
+use worldkeep_protocol::CloseReason;
 
 use crate::SuccessorCheck;
 use crate::admission::Ticket;
@@ -104,14 +107,20 @@ pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener, check_successo
             accepted = worldkeep_net::accept(&listener) => accepted,
             () = gateway.node.http_closing.has_begun() => return,
         };
-        if let Some(ticket) = gateway.node.admission.admit_socket(&socket, from.ip()) {
+        let node = &gateway.node;
+        let is_proxy = (node.config.clients.proxy.as_ref()).is_some_and(|it| it.has(from.ip()));
+        // Like loopback, a proxy may have any number of the node's connections.
+        let counted_as = if is_proxy {
+            Ipv4Addr::LOCALHOST.into()
+        } else {
+            from.ip()
+        };
+        if let Some(ticket) = node.admission.admit_socket(&socket, counted_as) {
             tokio::spawn(serve_connection(
-                socket,
-                Arc::new(ticket),
-                gateway.node.certificate.as_ref().map(|it| it.acceptor()),
+                Arc::clone(node),
+                (socket, Arc::new(ticket), is_proxy),
                 routes.clone(),
                 room.clone(),
-                gateway.node.http_closing.clone(),
             ));
         }
     }
@@ -170,14 +179,27 @@ fn routes() -> Router<Arc<Gateway>> {
 }
 
 async fn serve_connection(
-    socket: TcpStream,
-    ticket: Arc<Ticket>,
-    tls: Option<TlsAcceptor>,
+    node: Arc<Node>,
+    (mut socket, mut ticket, is_proxy): (TcpStream, Arc<Ticket>, bool),
     routes: Router,
     room: NodeRoom,
-    closing: Closing,
 ) {
-    let (stream, routes) = match tls {
+    let (closing, admission) = (&node.http_closing, &node.admission);
+    let proxy = node.config.clients.proxy.as_ref().filter(|_| is_proxy);
+    let ticket_for = |client, connection: &Arc<Ticket>| match client {
+        Some(client) => {
+            (admission.admit_behind(Some(Arc::clone(connection)), client)).map(Arc::new)
+        }
+        None => Some(Arc::clone(connection)),
+    };
+    if proxy.is_some_and(|it| it.header.is_none()) {
+        let client = proxies::client_in_preamble(&mut socket);
+        match tokio::time::timeout(TLS_HANDSHAKE_MAX, client).await {
+            Ok(Ok(client)) if let Some(own) = ticket_for(client, &ticket) => ticket = own,
+            _ => return,
+        }
+    }
+    let (stream, routes) = match node.certificate.as_ref().map(|it| it.acceptor()) {
         None => (Stream::Plain(socket), routes),
         Some(tls) => match tokio::time::timeout(TLS_HANDSHAKE_MAX, secure(socket, tls)).await {
             Ok(Ok(stream @ Stream::Tls(_))) => (stream, routes),
@@ -194,14 +216,22 @@ async fn serve_connection(
     let for_requests = closing.clone();
     let service =
         hyper::service::service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
-            request.extensions_mut().insert(Arc::clone(&ticket));
+            let client = proxy.and_then(|it| proxies::client_in_header(it, request.headers()));
             let room = room.for_request();
-            request.extensions_mut().insert(Arc::clone(&room));
-            let answer = routes.call(request.map(|body| DrainOnDrop::new(body, headers_time_max)));
-            let answer = for_requests.clone().answer_in_time(answer);
-            let is_over_limit = ticket.over_limit.is_some();
+            let admitted = ticket_for(client, &ticket).map(|ticket| {
+                request.extensions_mut().insert(Arc::clone(&ticket));
+                request.extensions_mut().insert(Arc::clone(&room));
+                let answer =
+                    routes.call(request.map(|body| DrainOnDrop::new(body, headers_time_max)));
+                (for_requests.clone().answer_in_time(answer), ticket)
+            });
             async move {
+                let Some((answer, ticket)) = admitted else {
+                    let limit = "this address has too many requests under way".to_owned();
+                    return Ok(HttpError::from(CloseReason::OverLimit(limit)).into_response());
+                };
                 let (Ok(mut answer), _) = (answer.await, room);
+                let is_over_limit = ticket.over_limit.is_some();
                 // Its caller's next connection may find a place. This one would be refused for good.
                 if is_over_limit && answer.status() != StatusCode::SWITCHING_PROTOCOLS {
                     (answer.headers_mut())

@@ -25,6 +25,11 @@ pub(super) async fn connect(
         .map_err(|error| {
             HttpError::bad_request(format!("this path takes WebSocket connections: {error}"))
         })?;
+    // A proxy can still take this request to another node. It would bring a new one here again.
+    let node = &gateway.node;
+    if ticket.proxy.is_some() && (node.is_draining() || !node.replica_status().await.serving) {
+        return Err(HttpError::unavailable("this node takes no clients now"));
+    }
     let mut query = request.uri().query().unwrap_or_default().split('&');
     let carrier = query.find_map(|part| match part {
         worldkeep_transport::datagram::QUERY => Some(Carrier::Udp),
@@ -64,6 +69,7 @@ async fn hand_to_sessions(
         ticket,
         seat: seat.clone(),
         carrier,
+        datagram_address: node.config.clients.datagram_address,
     };
     thread.send(Letter::Local(ToSessions::Socket(Box::new(socket))));
     Ok(())

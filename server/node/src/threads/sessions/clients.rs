@@ -18,7 +18,7 @@ use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Clock, Moment};
 use worldkeep_sessions::{Shard, SharedFrame};
 use worldkeep_store::{Burst, CacheLine};
-use worldkeep_transport::datagram::{DATAGRAM_BYTES_MAX, Path};
+use worldkeep_transport::datagram::{DATAGRAM_BYTES_MAX, Path, write_address};
 
 use super::datagrams::{self, Datagrams, Output, Peer};
 use super::reading::Inbound;
@@ -143,6 +143,7 @@ impl Clients {
             ticket,
             seat,
             carrier,
+            datagram_address,
         } = new;
         let key = self.sockets.vacant_key();
         if let Err(error) = wire.register(&self.registry, Token(key)) {
@@ -152,7 +153,8 @@ impl Clients {
         let (path, keys) = datagrams
             .map(|(datagrams, carrier)| datagrams.open(clock.now, key, carrier))
             .unzip();
-        if let Some(keys) = keys {
+        if let Some(mut keys) = keys {
+            datagram_address.inspect(|&it| write_address(it, &mut keys));
             self.frame.clear();
             websocket::write_message(&mut self.frame, &keys);
             if wire.send(&self.frame, &mut self.scratch).is_err() {

@@ -58,6 +58,7 @@ pub(crate) struct NewSocket {
     pub seat: Seat,
     /// Set if the handshake agreed on a path for datagrams.
     pub carrier: Option<Carrier>,
+    pub datagram_address: Option<std::net::SocketAddr>,
 }
 
 /// Counts things of one kind, such as a thread's sockets: each holds a clone.

@@ -1,0 +1,128 @@
+//! Backups in S3-compatible storage. To the commands an object is a pipe, with a thread at its far end.
+
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::os::fd::OwnedFd;
+use std::path::Path;
+use std::sync::mpsc;
+use std::thread::{self, JoinHandle};
+
+use anyhow::{Context, Result, bail};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::{ClientConfigKey, MultipartUpload, ObjectStoreExt};
+use tokio::runtime::Runtime;
+
+use crate::terminal::{error_line, progress};
+
+/// An object has at most 10,000 parts, which some servers want to be of one size.
+const PART_BYTES: u64 = 32 << 20;
+/// Enough for a part at 1 Mbit/s.
+const REQUEST_TIME_MAX: &str = "300s";
+
+pub struct Object {
+    store: AmazonS3,
+    key: object_store::path::Path,
+    runtime: Runtime,
+}
+
+/// Stores nothing unless it is finished. Its pipe must be closed before it is finished or dropped.
+pub struct Upload {
+    keep: mpsc::Sender<bool>,
+    thread: Option<JoinHandle<Result<()>>>,
+}
+
+impl Object {
+    /// `None` unless the name is a URL such as `s3://BUCKET/KEY`.
+    pub fn named(name: &Path) -> Result<Option<Self>> {
+        let Some(name) = name.to_str().and_then(|it| it.strip_prefix("s3://")) else {
+            return Ok(None);
+        };
+        let is_whole = |&(bucket, key): &(&str, &str)| {
+            !bucket.is_empty() && !key.is_empty() && !key.starts_with('/') && !key.ends_with('/')
+        };
+        let (bucket, key) = (name.split_once('/').filter(is_whole))
+            .context("an object is named as s3://BUCKET/KEY")?;
+        _ = (*worldkeep_auth::tls::provider()).clone().install_default();
+        let timeout = AmazonS3ConfigKey::Client(ClientConfigKey::Timeout);
+        let store = AmazonS3Builder::from_env().with_config(timeout, REQUEST_TIME_MAX);
+        Ok(Some(Object {
+            store: store.with_bucket_name(bucket).build()?,
+            key: object_store::path::Path::parse(key)?,
+            runtime: (tokio::runtime::Builder::new_current_thread().enable_all()).build()?,
+        }))
+    }
+
+    /// If the transfer breaks off, it says why, and the pipe ends early.
+    pub fn download(self) -> Result<File> {
+        let size = self.wait_for(self.store.head(&self.key))?.size;
+        let (reader, mut writer) = io::pipe()?;
+        thread::spawn(move || {
+            for start in (0..size).step_by(PART_BYTES as usize) {
+                let range = start..size.min(start + PART_BYTES);
+                match self.wait_for(self.store.get_range(&self.key, range)) {
+                    Ok(part) if writer.write_all(&part).is_ok() => {}
+                    Ok(_) => return,
+                    Err(error) => return progress(&error_line(&error)),
+                }
+            }
+        });
+        Ok(OwnedFd::from(reader).into())
+    }
+
+    pub fn upload(self) -> Result<(Upload, File)> {
+        match self.runtime.block_on(self.store.head(&self.key)) {
+            Ok(_) => bail!("it exists, and a backup is never overwritten"),
+            Err(object_store::Error::NotFound { .. }) => {}
+            Err(error) => bail!("{error}"),
+        }
+        let mut parts = self.wait_for(self.store.put_multipart(&self.key))?;
+        let ((reader, writer), (keep, is_kept)) = (io::pipe()?, mpsc::channel());
+        let thread = Some(thread::spawn(move || {
+            let mut result = self.send_parts(reader, &mut *parts);
+            if result.is_ok() && is_kept.recv() == Ok(true) {
+                result = self.wait_for(parts.complete()).map(drop);
+                if result.is_ok() {
+                    return result;
+                }
+            }
+            _ = self.wait_for(parts.abort());
+            result
+        }));
+        Ok((Upload { keep, thread }, OwnedFd::from(writer).into()))
+    }
+
+    fn send_parts(&self, mut pipe: impl Read, parts: &mut dyn MultipartUpload) -> Result<()> {
+        loop {
+            let mut part = Vec::new();
+            if pipe.by_ref().take(PART_BYTES).read_to_end(&mut part)? == 0 {
+                return Ok(());
+            }
+            self.wait_for(parts.put_part(part.into()))?;
+        }
+    }
+
+    /// The library's errors already tell their causes, which would otherwise be printed twice.
+    fn wait_for<T>(&self, request: impl Future<Output = object_store::Result<T>>) -> Result<T> {
+        self.runtime.block_on(request).or_else(|it| bail!("{it}"))
+    }
+}
+
+impl Upload {
+    pub fn finish(mut self) -> Result<()> {
+        self.end(true)
+    }
+
+    fn end(&mut self, keep: bool) -> Result<()> {
+        _ = self.keep.send(keep);
+        (self.thread.take()).map_or(Ok(()), |it| it.join().expect("the upload does not panic"))
+    }
+}
+
+impl Drop for Upload {
+    fn drop(&mut self) {
+        // Its writer only saw the pipe break.
+        if let Err(error) = self.end(false) {
+            progress(&error_line(&error));
+        }
+    }
+}
