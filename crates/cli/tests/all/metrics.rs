@@ -99,13 +99,12 @@ fn the_players_delay_includes_the_time_for_which_frames_are_held() {
     let mut watcher = (world.connect(0, &world.cluster.player_token("bob"))).unwrap();
     watcher.subscribe("SELECT * FROM till").unwrap();
     let ann = world.player(0, "ann");
-    eventually(
-        "a second in which half the calls took 75 ms to be seen",
-        || {
-            ann.call("buy", json!(["stall"])).ok()?;
-            let history: Value = world.cluster.admin(0).get("/v1/admin/history").ok()?;
-            let last = history["samples"].as_array()?.last()?;
-            (last["delivery_seconds"]["p50"].as_f64()? >= 0.075).then_some(())
-        },
-    );
+    eventually("a second in which calls waited for the frame", || {
+        ann.call("buy", json!(["stall"])).ok()?;
+        let history: Value = world.cluster.admin(0).get("/v1/admin/history").ok()?;
+        let last = history["samples"].as_array()?.last()?;
+        // Calls come at all times of a hold, so half wait for half of it.
+        let delay = &last["delivery_seconds"];
+        (delay["p50"].as_f64()? >= 0.03 && delay["p99"].as_f64()? >= 0.075).then_some(())
+    });
 }

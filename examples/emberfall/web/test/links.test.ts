@@ -217,17 +217,20 @@ test("datagrams go past a proxy to the address that follows the node's keys", LI
   const proxy = Object.assign(await startRelay(node.url), { loss: 1 });
   t.after(proxy.stop);
   // This world's nodes give no address, so it is added here.
-  await page.evaluate((port) => {
-    const address = [...Array(10).fill(0), 255, 255, 127, 0, 0, 1, port >> 8, port & 255];
-    const data = Object.getOwnPropertyDescriptor(MessageEvent.prototype, "data");
-    Object.defineProperty(MessageEvent.prototype, "data", {
-      get() {
-        const bytes = new Uint8Array(data?.get?.call(this));
-        const hasKeys = bytes[0] === 0x80 && bytes[1] === 0;
-        return (hasKeys ? Uint8Array.of(...bytes, ...address) : bytes).buffer;
-      },
-    });
-  }, Number(new URL(node.url).port));
+  await page.evaluate(
+    (port) => {
+      const address = [...Array(10).fill(0), 255, 255, 127, 0, 0, 1, port >> 8, port & 255];
+      const data = Object.getOwnPropertyDescriptor(MessageEvent.prototype, "data");
+      Object.defineProperty(MessageEvent.prototype, "data", {
+        get() {
+          const bytes = new Uint8Array(data?.get?.call(this));
+          const hasKeys = bytes[0] === 0x80 && bytes[1] === 0;
+          return (hasKeys ? Uint8Array.of(...bytes, ...address) : bytes).buffer;
+        },
+      });
+    },
+    Number(new URL(node.url).port),
+  );
   const { onDatagrams, trade } = await join(page, [proxy.url], PATIENT);
   await onDatagrams();
   await trade(4);

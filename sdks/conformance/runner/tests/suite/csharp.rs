@@ -3,7 +3,7 @@
 use std::io::{BufRead, BufReader, Lines, Write};
 use std::process::{Child, ChildStdout, Command, Stdio};
 use std::time::Duration;
-use worldkeep_admin::{LocalCluster, LocalOptions, PublishOptions};
+use worldkeep_admin::{LocalCluster, LocalOptions, PublishOptions, Relay};
 use worldkeep_config::Encryption;
 
 struct Program {
@@ -114,6 +114,27 @@ fn calls_run_once_and_caches_stay_whole_over_tls_while_nodes_fail() {
         cluster.wait_until_serving().unwrap();
     }
     load.end();
+}
+
+#[test]
+#[ignore = "needs the C# tools"]
+fn datagrams_go_past_a_proxy_to_the_address_that_the_node_gives() {
+    let options = LocalOptions::for_tests()
+        .configure(|_, it| it.clients.datagram_address = Some(it.clients.listen));
+    let cluster = world_of("../module", options);
+    let proxy = Relay::start(cluster.address(0)).unwrap();
+    proxy.spoil_datagrams(100);
+    let mut adapter = Program::start("CSHARP_TESTS", &["adapter".into()]);
+    let mut input = adapter.child.stdin.take().unwrap();
+    let (node, token) = (proxy.address(), cluster.player_token("ann"));
+    let connect = format!(r#"{{"do": "connect", "nodes": ["ws://{node}"], "token": "{token}"}}"#);
+    writeln!(input, "{connect}").unwrap();
+    while !adapter.line().contains("snapshot") {}
+    assert!((0..3000).any(|_| {
+        std::thread::sleep(Duration::from_millis(20));
+        writeln!(input, r#"{{"do": "report"}}"#).unwrap();
+        adapter.line().parse::<serde_json::Value>().unwrap()["datagrams"] == true
+    }));
 }
 
 fn run(command: &str) {
