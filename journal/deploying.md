@@ -19,5 +19,5 @@ own address after the keys. It is sent only if it is set, so other worlds' messa
 **S3** is a pipe with a thread at its far end, so the backup's own code is unchanged. `object_store` brings some thirty crates, where `rusty-s3`
 brings few, but the latter leaves roles' credentials and retries to its caller. An object appears only once it is complete, so `--follow` is refused.
 
-**Testing.** No container engine was at hand. `deploy/tests/run` takes the commands and variables from the rendered chart and the Compose file,
+**Testing.** No container engine was at hand. `deploy/tests/rehearse` takes the commands and variables from the rendered chart and the Compose file,
 and runs them in network namespaces. That checks the settings and changing addresses, but not the image's build, probes, scheduling or volumes' owners.

@@ -1,4 +1,4 @@
-//! A node behind a proxy that it trusts. `deploy/test` does the like with HAProxy and nginx.
+//! A node behind a proxy that it trusts. `./test deploy` does the like with HAProxy and nginx.
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
