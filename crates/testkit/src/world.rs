@@ -5,7 +5,7 @@ use crate::stage::Stage;
 use crate::{LogLine, Refusal, TestPlayer};
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
-use worldkeep_client::protocol::consent;
+use worldkeep_client::protocol::{EditError, Replacement, TableRows, consent};
 use worldkeep_client::{CloseReason, Publish, Reason};
 use worldkeep_logic::{Level, Module};
 use worldkeep_schema::{Codec, Outcome, Row, Timestamp};
@@ -96,8 +96,17 @@ impl TestWorld {
 
     /// The error is the connect hook's.
     pub fn try_connect(&self, name: &str) -> Result<TestPlayer<'_>, String> {
+        self.try_connect_with_claims(name, &[])
+    }
+
+    /// With a token that has these claims, each a name and a text.
+    pub fn try_connect_with_claims(
+        &self,
+        name: &str,
+        claims: &[(&str, &str)],
+    ) -> Result<TestPlayer<'_>, String> {
         let mut stage = self.stage.borrow_mut();
-        let seat = stage.add_seat(&player_token(name));
+        let seat = stage.add_seat(&player_token(name, claims));
         match stage.seats[seat].client.stop_reason() {
             None => Ok(TestPlayer::new(self, seat)),
             Some(Reason::Node(CloseReason::Denied(reason))) => Err(reason.clone()),
@@ -167,6 +176,25 @@ impl TestWorld {
         let node = &mut self.stage.borrow_mut().node;
         self.timer_failures_seen.set(node.timer_failures());
         std::mem::take(&mut node.log)
+    }
+
+    /// As `worldkeep replace`: makes the tables hold just these rows, in one transaction. Returns the
+    /// report, or why it was refused.
+    pub fn replace(&self, tables: impl IntoIterator<Item = TableRows>) -> Result<String, String> {
+        let replacement = Replacement {
+            tables: tables.into_iter().collect(),
+            by: ADMIN_TOKEN.into(),
+            dry_run: false,
+        };
+        match (self
+            .admin()
+            .request(|client| client.replace_tables(replacement)))
+        .outcome
+        {
+            Some(Outcome::Committed { value, .. }) => Ok(decode::<(String, String)>(&value).1),
+            Some(Outcome::Rejected(error)) => Err(decode::<EditError>(&error).to_string()),
+            other => panic!("a replacement ended with {other:?}"),
+        }
     }
 
     /// Replaces the module and migrates the data. Returns the report, or why it was refused.

@@ -2,12 +2,16 @@
 
 mod faults;
 mod host;
+mod link;
+#[cfg(target_os = "linux")]
+mod receiving;
 mod relay;
 mod veth;
 mod watch;
 
 pub use faults::Schedule;
 pub use host::host;
+pub use link::{LinkOptions, link};
 
 use crate::bots::Transport;
 use crate::children::Child;
@@ -22,7 +26,7 @@ use std::path::PathBuf;
 use std::process::Command;
 use veth::Veth;
 use worldkeep_admin::{LocalCluster, LocalOptions};
-use worldkeep_config::{Encryption, NodeConfig, Peer, Peers};
+use worldkeep_config::{Encryption, NodeConfig, Peer, Peers, Xdp};
 
 const VOTERS: usize = 3;
 /// Of a process's limit on open files, a quarter but at most this many are not for players' sockets.
@@ -141,7 +145,7 @@ fn set_up(layout: &Layout, script: &Script) -> Result<Local> {
     let (server_cores, bot_cores) = match &layout.server_cpus {
         Some(cpus) => {
             let others = cpus.others().context("--server-cpus")?;
-            others.confine_this_thread()?;
+            others.confine(None)?;
             (cpus.count(), others.count())
         }
         None => (machine::cores().div_ceil(2), machine::cores().div_ceil(2)),
@@ -163,6 +167,9 @@ fn set_up(layout: &Layout, script: &Script) -> Result<Local> {
     let share = Share::of(server_cores, hosts, layout);
     let lay_veth = || Veth::lay(VOTERS + edges, share.threads);
     let veth = layout.veth.then(lay_veth).transpose()?;
+    if let Some(veth) = &veth {
+        veth.receive_on(&Cpus::allowed()?)?;
+    }
     let servers = start_servers(layout, edges, share, &switchboard)?;
     let cluster = &servers.cluster;
     let voter = |node: usize| {
@@ -177,6 +184,12 @@ fn set_up(layout: &Layout, script: &Script) -> Result<Local> {
         tls: cluster.config(0).peers.tls,
         ..Peers::default()
     };
+    let bot_threads =
+        (layout.bot_threads).unwrap_or(players.div_ceil(PLAYERS_PER_BOT_THREAD).min(bot_cores));
+    // Workers take equal shares, so each needs as many threads as the others.
+    let workers_min = (players * layout.transport.files_per_player()).div_ceil(sockets_max);
+    let workers = (workers_min..=bot_threads).find(|&count| bot_threads.is_multiple_of(count));
+    let workers = workers.unwrap_or(workers_min);
     let stage = Stage {
         nodes: cluster.urls(),
         peers,
@@ -185,22 +198,10 @@ fn set_up(layout: &Layout, script: &Script) -> Result<Local> {
         module: layout.module.clone(),
         directory: layout.directory.clone(),
         listener: conduct::listen_for_workers((cluster.address(0).ip(), 0).into())?,
-        workers: (players * layout.transport.files_per_player()).div_ceil(sockets_max) as u32,
+        workers: workers as u32,
     };
-    // Bots that share a core send their calls late, and that is scored against the servers.
-    let threads_max = bot_cores - bot_cores % (stage.workers as usize).min(bot_cores);
-    let bot_threads = layout
-        .bot_threads
-        .unwrap_or(players.div_ceil(PLAYERS_PER_BOT_THREAD).min(threads_max));
     let first_host = VOTERS - voter_hosts;
-    let start_worker = |_| {
-        start_worker(
-            layout,
-            &stage,
-            first_host,
-            bot_threads.div_ceil(stage.workers as usize),
-        )
-    };
+    let start_worker = |_| start_worker(layout, &stage, first_host, bot_threads.div_ceil(workers));
     let start_workers = || (0..stage.workers).map(start_worker).collect();
     let workers = match &veth {
         Some(veth) => veth.among_bots(start_workers)?,
@@ -236,8 +237,8 @@ fn start_servers(
         if veth {
             let clients = &mut config.clients;
             clients.listen.set_ip(Veth::address_of(node));
-            clients.connections_per_address_max = clients.connections_max;
-            clients.xdp = (transport == Transport::Xdp).then(|| Veth::xdp_of(node));
+            clients.connections_per_address_max = u16::MAX.into();
+            clients.xdp = (transport == Transport::Xdp).then(Xdp::default);
         }
         let Some(switchboard) = &relays else { return };
         for (voter, peer) in config
