@@ -96,15 +96,18 @@ fn the_players_delay_includes_the_time_for_which_frames_are_held() {
         config.clients.frames_per_second_max = Some(1);
         config.clients.frame_hold_max_ms = Some(100);
     }));
-    let mut watcher = (world.connect(0, &world.cluster.player_token("bob"))).unwrap();
-    watcher.subscribe("SELECT * FROM till").unwrap();
+    // However low the limit, each frame puts off the next by only a few milliseconds.
+    let _watchers = Vec::from_iter((0..60).map(|number| {
+        let token = world.cluster.player_token(&format!("watcher {number}"));
+        let mut watcher = world.connect(0, &token).unwrap();
+        watcher.subscribe("SELECT * FROM till").unwrap();
+        watcher
+    }));
     let ann = world.player(0, "ann");
     eventually("a second in which calls waited for the frame", || {
         ann.call("buy", json!(["stall"])).ok()?;
         let history: Value = world.cluster.admin(0).get("/v1/admin/history").ok()?;
         let last = history["samples"].as_array()?.last()?;
-        // Calls come at all times of a hold, so half wait for half of it.
-        let delay = &last["delivery_seconds"];
-        (delay["p50"].as_f64()? >= 0.03 && delay["p99"].as_f64()? >= 0.075).then_some(())
+        (last["delivery_seconds"]["p50"].as_f64()? >= 0.075).then_some(())
     });
 }

@@ -63,7 +63,7 @@ mod tests {
             let line = |it: &&str| ("x-forwarded-for".parse().unwrap(), it.parse().unwrap());
             client_in_header(&proxy, &lines.iter().map(line).collect()).map(|it| it.to_string())
         };
-        let forged = ["127.0.0.1", "é, 192.0.2.1:5, ::ffff:10.0.0.2"];
+        let forged = ["127.0.0.1", "junk, 192.0.2.1:5, ::ffff:10.0.0.2"];
         assert_eq!(client(&forged).unwrap(), "192.0.2.1");
         assert_eq!(client(&["[2001:db8::1]:5"]).unwrap(), "2001:db8::1");
         assert_eq!([client(&["192.0.2.1, unknown"]), client(&[])], [None, None]);
