@@ -95,7 +95,8 @@ fn delay_of_tick(event: &Event<'_>) -> Option<Duration> {
     let Event::Update(update) = event else {
         return None;
     };
-    assert!(update.cause == Cause::Transaction || update.changes.is_empty());
+    assert!(update.cause != Cause::Snapshot || update.changes.is_empty());
     let ran_at = SystemTime::UNIX_EPOCH + Duration::from_micros(update.time.0 as u64);
-    (!update.changes.is_empty()).then(|| ran_at.elapsed().unwrap_or_default())
+    (update.cause == Cause::Transaction && !update.changes.is_empty())
+        .then(|| ran_at.elapsed().unwrap_or_default())
 }

@@ -31,6 +31,6 @@ pub use authority::AuthorityStep;
 pub use clock::TokenClock;
 pub use keys::{AUTHORITY_CERTIFICATE_FILE, KeyError, WorldKeys, random_bytes};
 pub use token::{
-    Scope, Signer, admin_identity, claims_of, guest_subject, identity_of, player_identity,
+    Scope, Service, Signer, admin_identity, claims_of, guest_subject, identity_of, player_identity,
 };
 pub use verifier::{Holder, TokenError, Verifier};

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use jsonwebtoken::{EncodingKey, Header};
 use ring::digest;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use worldkeep_schema::Identity;
 
@@ -18,6 +18,7 @@ pub(crate) const GUEST_ISSUER: &str = "worldkeep:guest";
 pub(crate) const PROBE_ISSUER: &str = "worldkeep:probe";
 pub(crate) const ADMIN_ISSUER: &str = "worldkeep:admin";
 pub(crate) const READER_ISSUER: &str = "worldkeep:reader";
+pub(crate) const SERVICE_ISSUER: &str = "worldkeep:service";
 pub(crate) const METRICS_ISSUER: &str = "worldkeep:metrics";
 
 /// How much of its key's power a token has. Each scope includes those before it.
@@ -29,6 +30,14 @@ pub enum Scope {
     Metrics,
     Read,
     Full,
+}
+
+/// The claims of a service's token: the calls that it may make, and the tables that it may read.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default)]
+pub struct Service {
+    pub calls: Vec<String>,
+    pub tables: Vec<String>,
 }
 
 /// Mints tokens of one kind.
@@ -71,6 +80,15 @@ impl Signer {
             Scope::Full => ADMIN_ISSUER,
         };
         Ok(Self::new(issuer, &read_secret(keys, ADMIN_KEY_FILE)?))
+    }
+
+    /// Reads only `admin.key` from the directory `keys`.
+    pub fn for_service(keys: &Path, Service { calls, tables }: Service) -> Result<Self, KeyError> {
+        let lists = [("calls", calls), ("tables", tables)];
+        Ok(Self {
+            more_claims: Map::from_iter(lists.map(|(name, list)| (name.into(), list.into()))),
+            ..Self::new(SERVICE_ISSUER, &read_secret(keys, ADMIN_KEY_FILE)?)
+        })
     }
 
     /// Guests have an issuer of their own, so that no guest can share a player's identity.

@@ -13,7 +13,7 @@ use crate::oidc::{Provider, full_issuer};
 use crate::player_keys::PlayerKeys;
 use crate::token::{
     ADMIN_ISSUER, AUDIENCE, GUEST_ISSUER, METRICS_ISSUER, PLAYER_ISSUER, PROBE_ISSUER,
-    READER_ISSUER, Scope, identity_of,
+    READER_ISSUER, SERVICE_ISSUER, Scope, Service, identity_of,
 };
 use crate::{Signer, TokenClock, WorldKeys, crypto};
 
@@ -95,6 +95,8 @@ pub struct Holder {
     pub principal: Principal,
     pub scope: Scope,
     pub subject: String,
+    /// What a service may do as an administrator. Its `principal` is not one, so whoever overlooks this grants nothing.
+    pub service: Option<Service>,
 }
 
 #[derive(Deserialize)]
@@ -185,7 +187,7 @@ impl Verifier {
         match iss.as_str() {
             GUEST_ISSUER if !self.guests => Err(TokenError::NoGuests),
             PLAYER_ISSUER | GUEST_ISSUER => self.check_player(token, iss == GUEST_ISSUER).map(drop),
-            _ if admin => self.check_own(token, &self.admin_secret),
+            _ if admin || iss == SERVICE_ISSUER => self.check_own(token, &self.admin_secret),
             _ => self.check_foreign(&claims, token),
         }?;
         self.check_lifetime(token)?;
@@ -193,10 +195,13 @@ impl Verifier {
             return Err(TokenError::Malformed);
         }
         let identity = identity_of(iss, sub);
+        let service =
+            (iss == SERVICE_ISSUER).then(|| jsonwebtoken::dangerous::insecure_decode_claims(token));
         Ok(Holder {
             principal: Principal { identity, admin },
             scope,
             subject: claims.sub,
+            service: service.transpose()?,
         })
     }
 

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail};
 use clap::Args;
 use serde_json::Value;
 use worldkeep_admin::{Api, Fleet};
-use worldkeep_auth::{Scope, Signer};
+use worldkeep_auth::{Scope, Service, Signer};
 
 use crate::consent::{Consent, ask_at_terminal};
 use crate::target::{DEFAULT_KEYS, Target, ready_node};
@@ -214,6 +214,15 @@ pub struct Token {
     /// The same, but it may only read /metrics
     #[arg(long, group = "scope")]
     metrics: bool,
+    /// The same, but it may only make the calls and read the tables that are named
+    #[arg(long, group = "scope", requires = "subject")]
+    service: bool,
+    /// The calls that a service may make
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',', requires = "service", conflicts_with_all = ["admin", "read", "metrics"])]
+    calls: Vec<String>,
+    /// The tables that a service may query and subscribe to
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',', requires = "service", conflicts_with_all = ["admin", "read", "metrics"])]
+    tables: Vec<String>,
     /// How long it is valid
     #[arg(long, default_value_t = 24)]
     hours: u32,
@@ -231,6 +240,12 @@ impl Token {
             Token { admin: true, .. } => Signer::for_admins(&self.keys),
             Token { read: true, .. } => Signer::for_scope(&self.keys, Scope::Read),
             Token { metrics: true, .. } => Signer::for_scope(&self.keys, Scope::Metrics),
+            Token {
+                service: true,
+                calls,
+                tables,
+                ..
+            } => Signer::for_service(&self.keys, Service { calls, tables }),
             _ => Signer::for_players(&self.keys),
         }?;
         for claim in &self.claim {

@@ -189,6 +189,7 @@ impl Authenticator for Names {
         Ok(SignedIn {
             principal,
             new_token: None,
+            grant: None,
             claims: std::iter::from_fn(|| Some((parts.next()?.into(), parts.next()?.into())))
                 .collect(),
         })

@@ -9,15 +9,22 @@ use worldkeep_schema::{Schema, TableKind};
 /// A shard's time is on nobody's account, so in a larger change any mention of a name will do.
 const EXAMINED_BYTES_MAX: usize = 16 << 10;
 
-/// The kinds of the tables that a client can see, by their names in lower case.
 #[derive(Clone)]
-pub(crate) struct EventTables(Arc<BTreeMap<String, TableKind>>);
+pub(crate) struct EventTables {
+    /// As far as the client can see it.
+    pub schema: Arc<Schema>,
+    /// By the tables' names in lower case.
+    kinds: Arc<BTreeMap<String, TableKind>>,
+}
 
 impl EventTables {
     pub fn of(schema: &Schema) -> Self {
         let tables = schema.tables.iter();
         let kinds = tables.map(|table| (table.name.to_ascii_lowercase(), table.kind));
-        EventTables(Arc::new(kinds.collect()))
+        EventTables {
+            schema: Arc::new(schema.clone()),
+            kinds: Arc::new(kinds.collect()),
+        }
     }
 
     /// It is never wrongly false for a table that the schema has.
@@ -36,7 +43,7 @@ impl EventTables {
 
     /// An unknown table counts too, since a publish may add it before the query's turn.
     fn may_be_events(&self, name: &str, is_table: bool) -> bool {
-        (self.0.get(name)).map_or(is_table, |kind| *kind == TableKind::Events)
+        (self.kinds.get(name)).map_or(is_table, |kind| *kind == TableKind::Events)
     }
 
     fn is_mentioned_in(&self, text: &str) -> bool {

@@ -34,6 +34,7 @@ pub(crate) struct Greeting {
     pub principal: Principal,
     pub new_token: Option<String>,
     pub claims: Vec<(String, String)>,
+    pub grant: Option<std::sync::Arc<crate::Grant>>,
     /// When the connection began, and how much later its Hello came.
     pub accepted_at: Moment,
     pub came_after: Duration,

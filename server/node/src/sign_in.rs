@@ -5,12 +5,12 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use worldkeep_auth::{
-    Holder, Signer, TokenClock, TokenError, Verifier, WorldKeys, claims_of, guest_subject,
-    random_bytes,
+    Holder, Scope, Service, Signer, TokenClock, TokenError, Verifier, WorldKeys, claims_of,
+    guest_subject, random_bytes,
 };
 use worldkeep_config::SignIn;
 use worldkeep_metrics::{Counter, Metrics};
-use worldkeep_parts::{Authenticator, SignedIn};
+use worldkeep_parts::{Authenticator, Grant, SignedIn};
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Identity, Principal, Timestamp};
 
@@ -45,10 +45,6 @@ impl Doorkeeper {
 
     pub fn clock(&self) -> &TokenClock {
         self.verifier.clock()
-    }
-
-    pub fn verify(&self, token: &str) -> Result<Principal, CloseReason> {
-        self.verifier.verify(token).map_err(|it| self.refuse(it))
     }
 
     /// Also takes a limited token. The caller must enforce its scope.
@@ -101,6 +97,7 @@ impl Doorkeeper {
         Ok(SignedIn {
             principal,
             claims: claims_of(&token),
+            grant: None,
             new_token: Some(token),
         })
     }
@@ -111,6 +108,7 @@ impl Doorkeeper {
         Some(SignedIn {
             principal,
             claims: claims_of(&renewed),
+            grant: None,
             new_token: Some(renewed),
         })
     }
@@ -131,14 +129,27 @@ impl Authenticator for Doorkeeper {
         if token.is_empty() {
             return self.admit_guest();
         }
-        match self.renew_guest(token) {
-            Some(guest) => Ok(guest),
-            None => Ok(SignedIn {
-                principal: self.verify(token)?,
-                new_token: None,
-                claims: claims_of(token),
-            }),
+        if let Some(guest) = self.renew_guest(token) {
+            return Ok(guest);
         }
+        let Holder {
+            principal,
+            scope,
+            service,
+            ..
+        } = self.holder(token)?;
+        if scope != Scope::Full {
+            return Err(self.refuse(TokenError::Limited));
+        }
+        Ok(SignedIn {
+            principal: Principal {
+                admin: principal.admin || service.is_some(),
+                ..principal
+            },
+            new_token: None,
+            claims: claims_of(token),
+            grant: service.map(|Service { calls, tables }| Grant { calls, tables }.into()),
+        })
     }
 }
 
@@ -162,7 +173,7 @@ mod tests {
             Metrics::default(),
         );
         let token = (Signer::for_players(&path).unwrap()).sign("ann", GUEST_TOKEN_LIFETIME);
-        assert!(doorkeeper.verify(&token).is_ok());
+        assert!(doorkeeper.holder(&token).is_ok());
 
         // This machine's clock turns out to be two years behind.
         let own = Timestamp::from(SystemTime::now());
@@ -171,10 +182,10 @@ mod tests {
         let expired = CloseReason::Unauthenticated(TokenError::Expired.to_string());
         for (earliest, refusal) in [(own, in_doubt), (agreed, expired)] {
             doorkeeper.clock().set(move || earliest..=agreed);
-            assert_eq!(doorkeeper.verify(&token), Err(refusal));
+            assert_eq!(doorkeeper.holder(&token).err(), Some(refusal));
             let guest = doorkeeper.admit_guest().unwrap().new_token.unwrap();
             for fresh in [guest, doorkeeper.probe_token()] {
-                assert!(doorkeeper.verify(&fresh).is_ok());
+                assert!(doorkeeper.holder(&fresh).is_ok());
             }
         }
     }

@@ -52,3 +52,53 @@ fn a_limited_token_reads_what_it_may_and_changes_nothing() {
         offset
     );
 }
+
+#[test]
+fn a_service_makes_its_calls_and_reads_its_tables_and_does_nothing_else() {
+    let world = World::start(options());
+    let token = |grants: &[&str]| world.run(&[&["token", "billing", "--service"], grants].concat());
+    let (wide, narrow) = (token(&["--calls=hide", "--tables=secret"]), token(&[]));
+    let service = world.cluster.admin(0).with_token(wide.trim());
+    service.call("hide", json!([1, 1, "plans"])).unwrap();
+    let secrets = service.query("SELECT * FROM secret", json!({}));
+    assert_eq!(secrets.unwrap()["rows"][0]["text"], "plans");
+
+    assert_eq!(refusal(service.call("buy", json!(["a"]))).0, 403);
+    for query in [
+        "SELECT * FROM till",
+        "SELECT COUNT(*) FROM till",
+        "SELECT * FROM secret WHERE text IN (SELECT name FROM till)",
+        "SELECT * FROM $timers",
+    ] {
+        assert!(
+            world.cluster.admin(0).query(query, json!({})).is_ok(),
+            "{query}"
+        );
+        assert_eq!(refusal(service.query(query, json!({}))).0, 403, "{query}");
+    }
+    for path in posted_paths().iter().filter(|it| it.contains("/admin/")) {
+        assert_eq!(
+            refusal(service.change(path, &json!({}), "offset")).0,
+            403,
+            "{path}"
+        );
+    }
+    // The node has an idle session of the same identity by now.
+    let namesake = world.cluster.admin(0).with_token(narrow.trim());
+    assert_eq!(refusal(namesake.call("hide", json!([2, 1, "more"]))).0, 403);
+
+    let mut socket = world.connect(1, wide.trim()).unwrap();
+    socket.subscribe("SELECT * FROM secret").unwrap();
+    let publish = worldkeep_client::Publish {
+        module: Vec::new(),
+        allow_data_loss: false,
+        dry_run: true,
+    };
+    let refused = socket.publish(publish).unwrap_err().to_string();
+    assert!(refused.contains("not allowed"), "{refused}");
+    let denied = socket
+        .subscribe("SELECT * FROM till")
+        .unwrap_err()
+        .to_string();
+    assert!(denied.contains("this token's tables (secret)"), "{denied}");
+}

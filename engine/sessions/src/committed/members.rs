@@ -35,6 +35,7 @@ pub(super) struct Members {
 
 pub(super) struct Member {
     pub principal: Principal,
+    pub grant: Option<std::sync::Arc<crate::Grant>>,
     pub stage: Stage,
     pub has_queries: bool,
     /// A while after it last failed to catch up.
@@ -147,6 +148,7 @@ impl Members {
         let stage = Stage::Opening { connection };
         let member = Member {
             principal: greeting.principal,
+            grant: greeting.grant.clone(),
             stage,
             has_queries: false,
             doubted_until: Moment(0),

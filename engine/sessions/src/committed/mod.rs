@@ -195,6 +195,11 @@ impl Committed {
             },
             Question::Read(read) => {
                 if let Some(member) = self.members.get(viewer) {
+                    if let Some((grant, loaded)) = member.grant.as_ref().zip(self.loaded.as_ref())
+                        && let Err(reason) = grant.check_read(&read, loaded.world.schema())
+                    {
+                        return self.close(viewer, reason);
+                    }
                     (self.players).push(now, member.principal, viewer, Task::Read(read));
                 }
             }
@@ -288,6 +293,10 @@ impl Committed {
         let loaded = (self.loaded.as_ref().filter(|_| self.serving)).ok_or_else(not_serving)?;
         if (greeting.hello.resume.as_ref()).is_some_and(|resume| resume.world != loaded.id) {
             return Err(CloseReason::OtherWorld);
+        }
+        if let Some(grant) = &greeting.grant {
+            let queries = greeting.hello.queries.iter().map(|(_, query)| query);
+            grant.check(queries, loaded.world.schema())?;
         }
         if self.recent_logins.have_overtaken(greeting) {
             return Err(overtaken());

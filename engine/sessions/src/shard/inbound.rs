@@ -88,11 +88,13 @@ impl Shard {
         connection.is_viewer = true;
         connection.wants_short_parts = hello.features.has(Features::SHORT_PARTS);
         connection.admin = signed_in.principal.admin;
+        connection.grant = signed_in.grant.clone();
         let greeting = Greeting {
             hello,
             principal: signed_in.principal,
             new_token: signed_in.new_token,
             claims: signed_in.claims,
+            grant: signed_in.grant,
             accepted_at: connection.heard_at,
             came_after: clock.now.since(connection.heard_at),
         };
@@ -139,6 +141,9 @@ impl Shard {
                 // heavy callers cannot shut out the rest.
                 let has_room = self.uplink.pending_bytes < self.config.request_bytes_max
                     || (session.requests.is_idle() && bytes <= 1024);
+                if let Some(grant) = &connection.grant {
+                    request.action = grant.screen(request.action, &session.event_tables.schema);
+                }
                 request.action = screen(
                     request.action,
                     connection.admin,

@@ -90,6 +90,8 @@ pub struct SignedIn {
     pub new_token: Option<String>,
     /// For the game's hooks.
     pub claims: Vec<(String, String)>,
+    /// Set for a service.
+    pub grant: Option<Arc<crate::Grant>>,
 }
 
 #[derive(Default)]
@@ -159,6 +161,7 @@ struct Connection {
     /// Whether committed state knows this slot. It is not reused until it has been forgotten.
     is_viewer: bool,
     admin: bool,
+    grant: Option<Arc<crate::Grant>>,
     wants_short_parts: bool,
     /// The memory that its Hello takes until the Welcome.
     hello_bytes: usize,
@@ -290,7 +293,8 @@ impl Shard {
 
     /// The largest message that this connection may send now.
     pub fn message_bytes_max(&self, connection: ConnectionId) -> usize {
-        match self.connections[connection.0 as usize].admin {
+        let connection = &self.connections[connection.0 as usize];
+        match connection.admin && connection.grant.is_none() {
             true => ADMIN_MESSAGE_BYTES_MAX,
             false => MESSAGE_BYTES_MAX,
         }

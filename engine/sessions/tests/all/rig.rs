@@ -111,6 +111,7 @@ impl Authenticator for Numbers {
         Ok(SignedIn {
             principal,
             new_token: None,
+            grant: None,
             claims: Vec::new(),
         })
     }

@@ -71,6 +71,7 @@ impl Authenticator for Positions {
         Ok(SignedIn {
             principal: Principal { identity, admin },
             new_token: None,
+            grant: None,
             claims: Vec::new(),
         })
     }

@@ -87,6 +87,7 @@ fn sign_in(
         principal,
         scope,
         subject,
+        ..
     } = doorkeeper.holder(token)?;
     let ticket = request.extensions.get::<Arc<Ticket>>();
     if let Some(limit) = ticket.and_then(|ticket| ticket.over_limit.as_ref())

@@ -127,6 +127,7 @@ impl Authenticator for Tokens {
         Ok(SignedIn {
             principal,
             new_token: None,
+            grant: None,
             claims: Vec::new(),
         })
     }
