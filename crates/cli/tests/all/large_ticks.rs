@@ -78,7 +78,7 @@ fn the_largest_transaction_reaches_every_node_client_and_backup_and_survives_a_f
         "query",
         "SELECT round, COUNT(*) AS n FROM monster GROUP BY round",
     ]);
-    assert!(rounds.contains("100000"), "{rounds}");
+    assert!(rounds.contains(&MONSTERS.to_string()), "{rounds}");
 
     let export = [
         "export",
