@@ -63,7 +63,10 @@ fn a_service_makes_its_calls_and_reads_its_tables_and_does_nothing_else() {
     let secrets = service.query("SELECT * FROM secret", json!({}));
     assert_eq!(secrets.unwrap()["rows"][0]["text"], "plans");
 
-    assert_eq!(refusal(service.call("buy", json!(["a"]))).0, 403);
+    assert_eq!(
+        service.call("buy", json!(["a"])).unwrap()["code"],
+        "forbidden"
+    );
     for query in [
         "SELECT * FROM till",
         "SELECT COUNT(*) FROM till",
@@ -85,7 +88,10 @@ fn a_service_makes_its_calls_and_reads_its_tables_and_does_nothing_else() {
     }
     // The node has an idle session of the same identity by now.
     let namesake = world.cluster.admin(0).with_token(narrow.trim());
-    assert_eq!(refusal(namesake.call("hide", json!([2, 1, "more"]))).0, 403);
+    assert_eq!(
+        namesake.call("hide", json!([2, 1, "more"])).unwrap()["code"],
+        "forbidden"
+    );
 
     let mut socket = world.connect(1, wide.trim()).unwrap();
     socket.subscribe("SELECT * FROM secret").unwrap();

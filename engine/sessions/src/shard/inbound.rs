@@ -141,15 +141,15 @@ impl Shard {
                 // heavy callers cannot shut out the rest.
                 let has_room = self.uplink.pending_bytes < self.config.request_bytes_max
                     || (session.requests.is_idle() && bytes <= 1024);
-                if let Some(grant) = &connection.grant {
-                    request.action = grant.screen(request.action, &session.event_tables.schema);
-                }
                 request.action = screen(
                     request.action,
                     connection.admin,
                     has_room,
                     self.memory_limit,
                 )?;
+                if let Some(grant) = &connection.grant {
+                    request.action = grant.screen(request.action, &session.event_tables.schema);
+                }
                 self.status.requests += 1;
                 // A publish may take minutes, and no player waits for it.
                 if !matches!(request.action, worldkeep_protocol::Action::Publish(_)) {
