@@ -198,3 +198,21 @@ fn a_segment_that_cannot_end_for_lack_of_room_is_reported() {
     let done = run(&mut storage, vec![Job::CheckSpace]).unwrap();
     assert!(done.contains(&Done::SegmentEnded { index: 1 }), "{done:?}");
 }
+
+#[test]
+fn a_rushed_checkpoint_is_saved_in_far_fewer_operations() {
+    let [usual, rushed] = [None, Some(Job::RushCheckpoint)].map(|rush| {
+        let disk = MemoryDisk::default();
+        let mut storage = Storage::open(disk.clone(), SMALL).unwrap();
+        append(&mut storage, 1);
+        let mut jobs = checkpoint_jobs(Position { term: 1, index: 1 });
+        let chunks = (0..20).map(|n| Job::WriteChunk(vec![n; usize::from(n) * 66_000].into()));
+        jobs.splice(1..2, rush.into_iter().chain(chunks));
+        disk.fail_after(35);
+        run(&mut storage, jobs).ok()?;
+        disk.stop_failing();
+        Storage::open(disk, SMALL).unwrap().recovered.checkpoint
+    });
+    assert!(usual.is_none());
+    assert_eq!(rushed.unwrap().data_bytes, 190 * 66_000);
+}
