@@ -59,7 +59,22 @@ pub struct OtherReason {
     pub message: String,
 }
 
+const EXPIRED: &str = "Expired";
+
 impl Refusal {
+    /// For a call whose turn came after the time that its caller had set.
+    pub fn expired() -> Self {
+        Refusal::Other(Box::new(OtherReason {
+            name: EXPIRED.into(),
+            is_temporary: false,
+            message: "the call expired".into(),
+        }))
+    }
+
+    pub fn is_expired(&self) -> bool {
+        matches!(self, Refusal::Other(reason) if reason.name == EXPIRED)
+    }
+
     /// Its name in the HTTP API and in metrics.
     pub fn code(&self) -> &'static str {
         match self {
@@ -75,6 +90,7 @@ impl Refusal {
             Refusal::BadModule(_) => "bad_module",
             Refusal::DryRun(_) => "dry_run",
             Refusal::Other(reason) if reason.is_temporary => "unavailable",
+            Refusal::Other(_) if self.is_expired() => "expired",
             Refusal::Other(_) => "bad_request",
         }
     }

@@ -245,7 +245,12 @@ test("generated tables with awkward keys and names keep their rows", async (cont
 
   const odd = { id: Uint8Array.of(1), grid: [[null, -1n]], ["__proto__"]: 7n };
   const nine = Object.fromEntries(Array.from({ length: 9 }, (_, at) => [at, at]));
-  const enums = { flag: { tag: "First" }, debt: { tag: "Number" } };
+  const enums = {
+    mood: { tag: "Unknown" },
+    deed: { tag: "Unknown", value: { name: Uint8Array.of(1) } },
+    flag: { tag: "First" },
+    debt: { tag: "Number" },
+  };
   const whole = { ...odd, ...enums, maybe: [null], nine, loose: { since: 0n }, marker: undefined };
   socket.receive(new Frame(11, tables.option).snapshot(12, [whole]));
   assert.deepEqual([...client.cache.table(tables.option)], [whole]);
@@ -400,7 +405,7 @@ test("a call with 8-bit integers is converted for a world with wider ones", asyn
   const result = client.call(small, { tiles: Uint8Array.of(200) });
   await new Promise(setImmediate);
   const sent = socket.sent.at(-1);
-  assert(sent?.tag === "Request");
+  assert(sent?.tag === "Request" && sent.value.action.tag === "Call");
   assert.deepEqual(sent.value.action.value, { call: 7, arguments: Uint8Array.of(1, 200, 1) });
   const value = { offset: 10, value: Uint8Array.of(5) };
   socket.receive(new Frame(10).outcome(1, { tag: "Committed", value }));

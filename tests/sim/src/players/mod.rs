@@ -271,7 +271,7 @@ impl Simulation {
                 | Action::Edit(_)
                 | Action::Replace(_)
                 | Action::Statement { .. } => continue,
-                Action::Call { arguments, .. } => {
+                Action::Call { arguments, .. } | Action::ExpiringCall { arguments, .. } => {
                     let Play { serial, step } =
                         Codec::from_bytes(&arguments).expect("the only call");
                     Ask::Play {
