@@ -11,6 +11,7 @@ use hashbrown::HashMap;
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use worldkeep_query::Catalog;
+use worldkeep_schema::short::append;
 use worldkeep_schema::{ColumnMask, Offset, TableId, Timestamp};
 use worldkeep_state::Change;
 
@@ -139,12 +140,12 @@ impl History {
             tag: block.bytes.len() as u32,
         });
         block.bytes.push(tag.len() as u8);
-        block.bytes.extend_from_slice(tag);
+        append(&mut block.bytes, tag);
         changes.for_each(|change| {
             let start = block.bytes.len() as u32;
             let lengths = [change.old, change.new].map(|row| {
                 row.map_or(0, |row| {
-                    block.bytes.extend_from_slice(row);
+                    append(&mut block.bytes, row);
                     row.len() as u32 + 1
                 })
             });

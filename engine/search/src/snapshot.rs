@@ -9,7 +9,7 @@ use crate::{Lapses, Recall};
 use smallvec::SmallVec;
 use worldkeep_query::{AnchorRows, Catalog, Filter, Link, LinkTurn, Selection, Table};
 use worldkeep_schema::{ColumnMask, Offset, TableId, Timestamp};
-use worldkeep_state::World;
+use worldkeep_state::{Rows, World};
 
 /// The world at one offset. What it reads is incomplete once the budget is exhausted.
 #[derive(Clone, Copy)]
@@ -132,22 +132,35 @@ impl<'a, 'b> Snapshot<'a, 'b> {
         rows
     }
 
-    /// A hint that `filters` are about to be scanned. The look-ups come close together, so that the
-    /// processor can start one while it waits for another.
-    pub fn prefetch<'f>(self, filters: impl Iterator<Item = &'f Filter>) {
-        let hashed =
-            filters.filter(|it| it.guard.as_ref().is_none_or(|guard| guard.is_only_keys()));
-        let hashed = hashed.filter_map(|filter| {
+    /// Fetches the rows of those `filters` that a hash index finds. The look-ups come close together, so
+    /// that the processor can start one while it waits for another. Returns, for each filter, the stored
+    /// rows with its key.
+    pub fn prefetch<'f>(
+        self,
+        filters: impl Iterator<Item = Option<&'f Filter>>,
+    ) -> SmallVec<[Option<Rows<'a>>; 20]> {
+        let hashed = filters.map(|filter| {
+            let filter = filter.filter(|it| {
+                it.guard
+                    .as_ref()
+                    .is_none_or(|guard| guard.is_only_keys() && !self.has_lapsed(it))
+            })?;
             let table = self.catalog.table(filter.table);
             let ((index, key), stored) =
                 (table.hashed(filter.equal, &filter.key)?, self.stored(table));
-            Some((stored, index.filter(|&it| stored.has_index(it))?, key))
+            // A unique index has no row with a NULL.
+            let has_all =
+                |&it: &usize| stored.has_index(it) && filter.non_null(table) == filter.equal;
+            Some((stored, index.filter(has_all)?, key))
         });
-        let hashed: SmallVec<[_; 16]> = hashed.collect();
-        let found = (hashed.iter()).map(|(stored, index, key)| stored.lookup(*index, key));
-        for rows in &SmallVec::<[_; 16]>::from_iter(found) {
-            rows.prefetch(READ_AHEAD_ROWS);
-        }
+        let hashed: SmallVec<[_; 20]> = hashed.collect();
+        let found = hashed.iter().map(|it| {
+            it.as_ref()
+                .map(|(stored, index, key)| stored.lookup(*index, key))
+        });
+        let found = SmallVec::from_iter(found);
+        (found.iter().flatten()).for_each(|rows: &Rows| rows.prefetch(READ_AHEAD_ROWS));
+        found
     }
 
     #[inline]

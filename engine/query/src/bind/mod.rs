@@ -5,10 +5,12 @@ mod constants;
 mod domain;
 mod permits;
 mod step;
+mod window;
 
 pub(crate) use arguments::scalar_of;
 pub(crate) use constants::Constants;
 pub use permits::HiddenSearch;
+pub use window::Window;
 
 use crate::error::{Result, invalid, too_large};
 use crate::plan::{Anchor, Branch};
@@ -18,7 +20,6 @@ use arguments::Arguments;
 use domain::Domain;
 use permits::Permits;
 use smallvec::SmallVec;
-use std::hash::{DefaultHasher, Hash, Hasher};
 use std::rc::Rc;
 use step::{Conditions, Join, Purpose};
 use worldkeep_protocol::QueryError;
@@ -81,8 +82,8 @@ pub struct Bound {
     pub selections: Vec<Selection>,
     /// `LIMIT`, and the order in which it applies: the key's, if the query gave none.
     pub limit: Option<(usize, Order)>,
-    /// Stands for the values that it follows in visible rows. Zero if it reads no table with a rule.
-    pub fingerprint: u64,
+    /// Set if it asks only for the cells around a followed row. It is that of the last such row.
+    pub window: Option<Window>,
 }
 
 fn too_many_selections() -> QueryError {
@@ -120,6 +121,7 @@ impl Plan {
             )
         });
         let (mut selections, mut count) = (Vec::with_capacity(SELECTIONS_EXPECTED), 0);
+        let mut window = None;
         let purpose = Purpose::Rows {
             is_hidden: self.hides_rows(),
             is_sorted: limit.is_some() || self.order().is_some(),
@@ -131,6 +133,7 @@ impl Plan {
             count += binder
                 .select(conditions, purpose, |found| selections.push(found))?
                 .count();
+            window = binder.window();
             match count <= SELECTIONS_MAX {
                 true => Ok(()),
                 false => Err(too_many_selections()),
@@ -144,7 +147,7 @@ impl Plan {
         Ok(Bound {
             selections,
             limit,
-            fingerprint: binder.followed.as_ref().map_or(0, Hasher::finish),
+            window,
         })
     }
 }
@@ -179,7 +182,6 @@ struct Binder<'a, 'b, 'r> {
     permits: SmallVec<[BoundRule<'a>; 2]>,
     /// The current row of each anchor so far, with its source.
     rows: SmallVec<[(usize, &'a Table, &'r [u8]); 4]>,
-    followed: Option<DefaultHasher>,
     steps: usize,
     scratch: Vec<u8>,
 }
@@ -208,7 +210,6 @@ impl<'a, 'b, 'r> Binder<'a, 'b, 'r> {
             partners: Vec::new(),
             permits: SmallVec::new(),
             rows: SmallVec::new(),
-            followed: plan.has_rules().then(DefaultHasher::new),
             steps: 0,
             scratch: Vec::new(),
         }
@@ -315,10 +316,6 @@ impl<'a, 'b, 'r> Binder<'a, 'b, 'r> {
             .charge(rows.len() * STEPS_PER_ANCHOR_ROW, self.meter);
         if !is_sifted {
             rows.dedup_by_key(|row| table.key_of(row, used));
-        }
-        if let Some(followed) = &mut self.followed {
-            rows.len().hash(followed);
-            (rows.iter().flat_map(|row| table.values(row, used))).for_each(|v| followed.write(v));
         }
         Ok(rows)
     }

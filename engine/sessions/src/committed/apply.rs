@@ -10,8 +10,11 @@ use worldkeep_schema::{Offset, Outcome, Reader, RequestId, StreamId};
 use worldkeep_state::{Receipt, RecordError, Status, World};
 use worldkeep_views::Viewer;
 
-/// A release takes no further record past this share of what all together may hold.
-const RELEASES_MIN: usize = 16;
+/// A release takes no further record past this, which is a few hundred small commits. So the shards send
+/// the first of a long batch while the rest are applied.
+const RELEASE_BYTES: usize = 32 << 10;
+/// Reads get a turn once records have brought this share of what all releases together may hold.
+const TURNS_MIN: usize = 16;
 
 /// What the records held that one call took.
 #[derive(Clone, Copy, Debug, Default)]
@@ -32,10 +35,14 @@ impl Committed {
     /// passing it the rest.
     pub fn apply_while_room(&mut self, records: &[u8]) -> Result<Taken, RecordError> {
         self.releases.reclaim();
-        match self.is_backlogged() {
-            true => Ok(Taken::default()),
-            false => self.apply_up_to(records, self.config.release_bytes_max / RELEASES_MIN),
+        if self.is_backlogged() {
+            return Ok(Taken::default());
         }
+        let turn_bytes = self.config.release_bytes_max / TURNS_MIN;
+        let taken = self.apply_up_to(records, turn_bytes.min(RELEASE_BYTES))?;
+        let bytes = self.bytes_since_turn + self.releases.open.size();
+        self.is_amid_batch = taken.bytes < records.len() && bytes <= turn_bytes;
+        Ok(taken)
     }
 
     fn apply_up_to(&mut self, records: &[u8], release_bytes: usize) -> Result<Taken, RecordError> {

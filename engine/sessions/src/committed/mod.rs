@@ -68,6 +68,9 @@ pub struct Committed {
     world_time: (Timestamp, Moment),
     releases: Releases,
     applied: Applied,
+    /// What has been released since reads had their turn, and whether the next poll only adds to that.
+    bytes_since_turn: usize,
+    is_amid_batch: bool,
     filing_turns: u64,
     resumes: u64,
     snapshots: u64,
@@ -126,6 +129,8 @@ impl Committed {
             world_time: (Timestamp(0), Moment(0)),
             releases: Releases::default(),
             applied: Applied::default(),
+            bytes_since_turn: 0,
+            is_amid_batch: false,
             filing_turns: 0,
             resumes: 0,
             snapshots: 0,
@@ -228,13 +233,9 @@ impl Committed {
             self.world_time = (time, now);
         }
         self.releases.reclaim();
-        self.wake_trailing();
-        let is_filing = self
-            .world_mut()
-            .is_some_and(|it| it.file_rows(FILINGS_PER_TURN));
-        self.filing_turns = if is_filing { self.filing_turns + 1 } else { 0 };
-        if !self.is_backlogged() && self.filing_turns.is_multiple_of(FILING_TURNS_PER_READ) {
-            self.work_one_turn();
+        match std::mem::take(&mut self.is_amid_batch) {
+            true => self.bytes_since_turn += self.releases.open.size(),
+            false => self.file_or_read(),
         }
         let check_at = self.check_those_behind();
         let resend_at = self
@@ -246,10 +247,23 @@ impl Committed {
         if self.is_backlogged() {
             return Some(now + BACKLOG_RECHECK);
         }
-        let has_work = is_filing || self.players.waiting() > 0 || !self.lines.is_empty();
+        let has_work =
+            self.filing_turns > 0 || self.players.waiting() > 0 || !self.lines.is_empty();
         let work_at = [has_work.then_some(now), check_at, self.retries.next_due()];
         let work_at = work_at.into_iter().flatten().map(|due| due.max(now));
         resend_at.into_iter().chain(work_at).min()
+    }
+
+    fn file_or_read(&mut self) {
+        self.bytes_since_turn = 0;
+        self.wake_trailing();
+        let is_filing = self
+            .world_mut()
+            .is_some_and(|it| it.file_rows(FILINGS_PER_TURN));
+        self.filing_turns = if is_filing { self.filing_turns + 1 } else { 0 };
+        if !self.is_backlogged() && self.filing_turns.is_multiple_of(FILING_TURNS_PER_READ) {
+            self.work_one_turn();
+        }
     }
 
     pub fn status(&self) -> CommittedStatus {

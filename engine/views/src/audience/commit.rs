@@ -5,17 +5,17 @@ use super::matching::{Matched, Matching, report};
 use super::routing::{Hit, Router, merge};
 use super::shift::Shift;
 use super::subscription::distinct;
-use super::{Audience, TopicIds, WatcherId};
+use super::{Audience, TopicIds, Watcher, WatcherId};
 use crate::cause::Cause;
 use crate::deltas::{Sides, Span, Step, TopicId};
-use crate::topics::{GroupId, Role, Subject, Topics};
+use crate::topics::{Role, Topics};
 use crate::{Deltas, Eviction};
 use smallvec::SmallVec;
 use worldkeep_query::Catalog;
 use worldkeep_schema::TableId;
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 use worldkeep_search::{Budget, Lapses, Snapshot, work};
-use worldkeep_state::{Change, World};
+use worldkeep_state::Change;
 use worldkeep_store::{CacheLine, SlotId};
 
 /// A commit may always move views for this much work for each row that it writes. So each avatar that
@@ -27,7 +27,7 @@ const MOVE_WORK_MAX: usize = 25_000;
 type AnchorIds = SmallVec<[TopicId; 4]>;
 type Shifts = Vec<(WatcherId, Shift, Movers)>;
 /// The positions of a watcher's queries that were bound again.
-type Movers = SmallVec<[usize; 8]>;
+pub(super) type Movers = SmallVec<[usize; 8]>;
 /// Watchers, each with an anchor of its own that changed.
 type Disturbed = SmallVec<[(WatcherId, TopicId); 4]>;
 
@@ -42,21 +42,6 @@ impl Eviction {
 }
 
 impl Audience {
-    /// False only if the change cannot matter to any viewer. On one of many edges, most do not.
-    #[inline]
-    pub fn may_concern(&self, world: &World, catalog: &Catalog, change: &Change) -> bool {
-        let (interest, table) = (
-            self.topics.interest(change.table),
-            catalog.table(change.table),
-        );
-        let may_have = |&id: &GroupId| self.topics[id].may_have(world, table, change);
-        let is_followed = |id: &GroupId| self.topics[*id].is_followed_in(change) && may_have(id);
-        !(interest.linking.is_empty() && interest.listing.is_empty())
-            || interest.is_crowded()
-            || interest.selecting.iter().any(may_have)
-            || interest.anchors.iter().any(is_followed)
-    }
-
     /// `after` is the world that `changes` led to. Its budget is not used: each search, each view and
     /// each ranking that moves has one of its own.
     #[inline]
@@ -97,7 +82,10 @@ impl Audience {
         }
         self.work += router.searched.get();
         self.tried += router.tried.get();
-        let (overgrown, broken) = (self.count(after.catalog, &matched), router.broken.get_mut());
+        let (mut overgrown, broken) = (false, router.broken.get_mut());
+        for hit in &matched.hits {
+            overgrown |= self.count(after.catalog, &matched.rows[hit.row as usize], hit);
+        }
         let heeded = std::mem::replace(&mut self.heeded_verdicts, self.loads.verdicts);
         if overgrown || !broken.is_empty() || self.loads.verdicts > heeded {
             self.evict_broken(
@@ -250,11 +238,22 @@ impl Audience {
         deltas: &mut Deltas,
     ) -> Option<(WatcherId, Shift, Movers)> {
         let (id, budget) = (anchors[0].0, self.move_budget());
-        let watcher = &mut self.watchers[SlotId(id)];
-        for subscription in &watcher.subscriptions {
-            CacheLine::of(subscription).prefetch();
-            CacheLine::of(subscription).next().prefetch();
+        self.topics.prefetch_subject(anchors[0].1);
+        for subscription in &self.watchers[SlotId(id)].subscriptions {
+            let first = CacheLine::of(subscription);
+            [first, first.next(), first.next().next()]
+                .into_iter()
+                .for_each(|it| it.prefetch());
         }
+        if let [only] = *anchors
+            && let Some((shift, movers)) = self.slide(after.spending(&budget), only, deltas)
+        {
+            self.bindings += 1;
+            self.work += budget.spent();
+            self.count_move(id, &movers, budget.spent());
+            return (!shift.new.is_empty()).then_some((id, shift, movers));
+        }
+        let watcher = &mut self.watchers[SlotId(id)];
         let old = watcher.topics();
         // They arrive while the queries are bound.
         old.iter().for_each(|&topic| self.topics.prefetch(topic));
@@ -283,33 +282,34 @@ impl Audience {
         }
         let [old, new]: [TopicIds; 2] = [old, new].map(|held| self.watched(&held).collect());
         let shuffle = self.next_shuffle(after);
-        (old != new).then_some((id, Shift { old, new, shuffle }, movers))
+        (old != new).then_some((
+            id,
+            Shift {
+                old,
+                new,
+                shuffle,
+                has_all: true,
+            },
+            movers,
+        ))
     }
 
-    /// Keeps the selections' row counts, and drops their encoded rows. Returns whether one grew past the limit.
+    /// Keeps a selection's row count, and drops its encoded rows. Returns whether it grew past the limit.
     #[inline]
-    fn count(&mut self, catalog: &Catalog, matching: &Matched) -> bool {
-        let mut overgrown = false;
-        (matching.hits.iter()).for_each(|hit| self.topics.mark_changed(hit.topic));
-        let is_stored = |hit: &Hit| {
-            !catalog
-                .table(matching.rows[hit.row as usize].table)
-                .holds_events()
-        };
-        for hit in matching
-            .hits
-            .iter()
-            .filter(|hit| hit.sides != Sides::BOTH && is_stored(hit))
-        {
-            let topic = &mut self.topics[hit.topic];
-            if let Some(count) = &mut topic.row_count {
-                if let Subject::Selection(_) = topic.subject {
-                    *count = count.saturating_add_signed(hit.sides.growth());
-                }
-                overgrown |= *count as usize > self.limits.rows_max;
-            }
+    pub(super) fn count(&mut self, catalog: &Catalog, change: &Change, hit: &Hit) -> bool {
+        self.topics.mark_changed(hit.topic);
+        if hit.sides == Sides::BOTH || catalog.table(change.table).holds_events() {
+            return false;
         }
-        overgrown
+        let Some(mut count) = self.topics[hit.topic].row_count() else {
+            return false;
+        };
+        // A ranking has counted for itself.
+        if self.topics[hit.group].form.search.is_some() {
+            count = count.saturating_add_signed(hit.sides.growth());
+            self.topics.set_row_count(hit.topic, count);
+        }
+        count as usize > self.limits.rows_max
     }
 
     /// Evicts those for whom the matching is incomplete, or whose topics have too many rows.
@@ -329,7 +329,7 @@ impl Audience {
         };
         let rows_max = self.limits.rows_max;
         let is_overgrown = |topics: &Topics, id: TopicId| {
-            (topics[id].row_count).is_some_and(|count| count as usize > rows_max)
+            (topics[id].row_count()).is_some_and(|count| count as usize > rows_max)
         };
         let is_broken = |id: &TopicId| {
             let topic = &self.topics[*id];
@@ -383,13 +383,16 @@ impl Audience {
             }
             let budget = self.move_budget();
             if deltas.ops.len() > self.limits.deltas_bytes_max
-                || shift.least_work(after, &self.topics) > budget.left()
+                || shift.has_all && shift.least_work(after, &self.topics) > budget.left()
             {
                 self.evict(id, Eviction::Postponed, deltas);
                 continue;
             }
             let start = deltas.ops.len();
-            let (lapses, mut hits) = (Lapses::new(principal.identity), own_hits(shift, &by_topic));
+            let (lapses, mut hits) = (
+                Lapses::new(principal.identity),
+                own_hits(shift, &self.watchers[SlotId(id)], &by_topic),
+            );
             let own = after
                 .spending(&budget)
                 .minding(after.lapses.unwrap_or(&lapses));
@@ -406,7 +409,8 @@ impl Audience {
             self.work += budget.spent();
             self.tried += bytes / work::BYTES_PER_ROW;
             self.count_move(id, movers, budget.spent() + bytes / work::BYTES_PER_ROW);
-            if budget.is_exhausted() || self.check_size(principal, &shift.new, bytes).is_err() {
+            if budget.is_exhausted() || self.check_size(&self.watchers[SlotId(id)], bytes).is_err()
+            {
                 deltas.ops.truncate(start);
                 self.evict(id, Eviction::after(&budget), deltas);
             } else {
@@ -429,7 +433,7 @@ impl Audience {
 
     /// Encodes one row once for each choice of columns. A viewer has only one choice for a table.
     #[inline]
-    fn write_shared(
+    pub(super) fn write_shared(
         &self,
         catalog: &Catalog,
         change: &Change,
@@ -475,17 +479,24 @@ impl Audience {
 }
 
 /// The rows that the old topics had and that the new ones have.
-fn own_hits(shift: &Shift, by_topic: &[Hit]) -> Vec<Hit> {
+fn own_hits(shift: &Shift, watcher: &Watcher, by_topic: &[Hit]) -> Vec<Hit> {
+    let hits_on = |topic: TopicId| {
+        let from = &by_topic[by_topic.partition_point(|hit| hit.topic < topic)..];
+        from.iter().take_while(move |hit| hit.topic == topic)
+    };
     let mut own = Vec::new();
     for (topics, side) in [(&shift.old, Sides::BEFORE), (&shift.new, Sides::AFTER)] {
         for &topic in topics {
-            let from = &by_topic[by_topic.partition_point(|hit| hit.topic < topic)..];
-            let hits = from.iter().take_while(|hit| hit.topic == topic);
-            let on_side = hits.filter(|hit| hit.sides | side == hit.sides);
+            let on_side = hits_on(topic).filter(|hit| hit.sides | side == hit.sides);
             own.extend(on_side.map(|hit| Hit {
                 sides: side,
                 ..*hit
             }));
+        }
+    }
+    for subscription in watcher.subscriptions.iter().filter(|_| !shift.has_all) {
+        for &topic in &subscription.topics {
+            own.extend(hits_on(topic).filter(|_| !shift.new.contains(&topic)));
         }
     }
     own

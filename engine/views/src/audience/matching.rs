@@ -245,7 +245,7 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
         if topics[id].born == after.offset {
             return None;
         }
-        let count = topics[id].row_count?.saturating_add_signed(growth) as usize;
+        let count = topics[id].row_count()?.saturating_add_signed(growth) as usize;
         let changes = hits.iter().map(|hit| {
             let Change { old, new, .. } = self.rows[hit.row as usize];
             [
@@ -263,7 +263,7 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
         let crossed = moved.as_ref().map_or(0, |moved| moved.crossed.len());
         self.router
             .put_down_to(cause, work + crossed * work::UNWRITTEN_ROW);
-        topics[id].row_count = Some(limit.min(count + crossed) as u32);
+        topics.set_row_count(id, limit.min(count + crossed) as u32);
         let from = moved.and_then(|Move { from, crossed }| {
             self.add_unwritten(topics, table, crossed).then_some(from)
         });

@@ -3,12 +3,14 @@
 mod apart;
 mod commit;
 mod joining;
+mod keyed;
 mod loads;
 mod matching;
 mod overlaps;
 mod oversized;
 mod routing;
 mod shift;
+mod sliding;
 mod subscription;
 mod watcher;
 
@@ -52,8 +54,11 @@ pub(crate) struct Audience {
     /// How many of the loads' verdicts have been acted on.
     heeded_verdicts: u64,
     shuffles: u64,
-    /// Kept for its capacity.
+    /// Kept for their capacity.
     hits: Vec<Hit>,
+    look_ups: Vec<keyed::LookUp>,
+    cells: Vec<sliding::Cell>,
+    key: Vec<u8>,
 }
 
 type WatcherId = u32;
@@ -75,6 +80,9 @@ impl Audience {
             heeded_verdicts: 0,
             shuffles: 0,
             hits: Vec::new(),
+            look_ups: Vec::new(),
+            cells: Vec::new(),
+            key: Vec::new(),
         }
     }
 
@@ -102,6 +110,7 @@ impl Audience {
             old: self.staying(watcher),
             new: self.watched(&watcher.topics()).collect(),
             shuffle: self.next_shuffle(snapshot),
+            has_all: true,
         };
         let (budget, mut ops) = (snapshot.budget, Vec::new());
         budget.spend((shift.old.len() + shift.new.len()) * work::HELD_TOPIC);
@@ -109,7 +118,7 @@ impl Audience {
         shift.write_moved_rows(snapshot, &mut self.topics, (&[], None), out);
         budget.spend(ops.len() / work::BYTES_PER_ROW);
         budget.check()?;
-        self.check_size(watcher.principal, &shift.new, ops.len())?;
+        self.check_size(watcher, ops.len())?;
         Ok(ops)
     }
 
@@ -255,18 +264,22 @@ impl Audience {
     /// ways a row is visible.
     pub fn counted_rows(&self, principal: Principal, topic: TopicId) -> usize {
         let counts = principal.admin || !self.topics.group_of(topic).is_guarded;
-        usize::from(counts) * self.topics[topic].row_count.unwrap_or(0) as usize
+        usize::from(counts) * self.topics[topic].row_count().unwrap_or(0) as usize
     }
 
-    fn check_size(
-        &self,
-        principal: Principal,
-        watched: &[TopicId],
-        op_bytes: usize,
-    ) -> Result<(), QueryError> {
+    fn check_size(&self, watcher: &Watcher, op_bytes: usize) -> Result<(), QueryError> {
         at_most(op_bytes, SNAPSHOT_BYTES_MAX, "bytes at once")?;
-        let rows = watched.iter().map(|&it| self.counted_rows(principal, it));
-        at_most(rows.sum(), self.limits.rows_max_for(principal), "rows")
+        let rows_max = self.limits.rows_max_for(watcher.principal);
+        let topics: usize = watcher.subscriptions.iter().map(|it| it.topics.len()).sum();
+        // Counting would fetch every topic.
+        if topics * self.topics.largest_row_count() as usize <= rows_max {
+            return Ok(());
+        }
+        let rows = watcher
+            .topics()
+            .into_iter()
+            .map(|it| self.counted_rows(watcher.principal, it));
+        at_most(rows.sum(), rows_max, "rows")
     }
 }
 

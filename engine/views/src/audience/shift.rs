@@ -7,7 +7,8 @@ use crate::deltas::TopicId;
 use crate::topics::{ENCODED_BYTES_MAX, Field, Subject, Topics};
 use smallvec::SmallVec;
 use worldkeep_schema::TableId;
-use worldkeep_search::{Snapshot, conceal_order};
+use worldkeep_search::{Snapshot, conceal_order, work};
+use worldkeep_state::Rows;
 
 /// The rows of this many topics are fetched side by side, before any is read.
 const PREFETCHED_TOPICS_MAX: usize = 32;
@@ -18,6 +19,8 @@ pub(super) struct Shift {
     pub new: TopicIds,
     /// Draws the order in which topics are written. That of their ids would show which were made.
     pub shuffle: u64,
+    /// Otherwise it leaves out the topics that stay, of which none has a row of those that move.
+    pub has_all: bool,
 }
 
 /// What else may have the rows of a topic that moves.
@@ -59,12 +62,18 @@ impl Shift {
     ) {
         let bytes_max = out.len() + room;
         let mut known: SmallVec<[(TableId, Overlaps); 4]> = SmallVec::new();
-        let removed = lacking(&self.old, &self.new).map(|topic| (topic, false));
-        let added = lacking(&self.new, &self.old).map(|topic| (topic, true));
+        let removed = lacking(&self.old, &self.new).map(|topic| (false, self.turn_of(topic)));
+        let added = lacking(&self.new, &self.old).map(|topic| (true, self.turn_of(topic)));
         let mut moved: SmallVec<[_; PREFETCHED_TOPICS_MAX]> = removed.chain(added).collect();
-        prefetch(snapshot, topics, &moved);
-        moved.sort_unstable_by_key(|&(topic, added)| (added, self.turn_of(topic)));
-        for (topic, added) in moved {
+        moved.sort_unstable();
+        let mut found = prefetch(
+            snapshot,
+            topics,
+            &moved[..if apart.is_none() { moved.len() } else { 0 }],
+        )
+        .into_iter();
+        for (added, (_, topic)) in moved {
+            let found = found.next().flatten();
             let table = topics.group_of(topic).form.table;
             let position = known.iter().position(|(id, _)| *id == table);
             let position = position.unwrap_or_else(|| {
@@ -81,13 +90,20 @@ impl Shift {
             let is_alone = apart.is_none() && overlaps.are_none();
             if let Some(ops) = topics.encoded(topic, added).filter(|_| is_alone) {
                 out.extend_from_slice(ops);
+                topics.note_use_of_encoded(topic);
             } else {
                 let besides = Besides {
                     overlaps,
                     touched: rows_of(touched, table),
                     apart,
                 };
-                self.write_stored_rows(snapshot, topics, (topic, added), besides, (out, bytes_max));
+                self.write_stored_rows(
+                    snapshot,
+                    topics,
+                    (topic, added, found),
+                    besides,
+                    (out, bytes_max),
+                );
             }
             if snapshot.budget.is_exhausted() || out.len() > bytes_max {
                 return;
@@ -100,7 +116,7 @@ impl Shift {
         &self,
         snapshot: Snapshot<'a, '_>,
         topics: &mut Topics,
-        (topic, added): (TopicId, bool),
+        (topic, added, found): (TopicId, bool, Option<Rows<'a>>),
         Besides {
             overlaps,
             touched,
@@ -108,6 +124,7 @@ impl Shift {
         }: Besides<'a, '_>,
         (out, bytes_max): (&mut Vec<u8>, usize),
     ) {
+        let is_worth_keeping = topics.is_worth_encoding(topic);
         let group = topics.group_of(topic);
         let (table, encoder) = (snapshot.catalog.table(group.form.table), group.encoder());
         let write = |row, is_insert, out: &mut Vec<u8>| match is_insert {
@@ -132,7 +149,8 @@ impl Shift {
         let read = apart.and_then(|it| it.by_topic.get(&topic));
         let conceals = group.is_guarded;
         // A topic that nobody holds is about to be dropped, or may be one player's own rows.
-        let mut keeps = alone && topics[topic].holders > 0 && !table.holds_events();
+        let mut keeps =
+            alone && topics[topic].holders > 0 && !table.holds_events() && is_worth_keeping;
         let (start, mut count, mut kept) = (out.len(), 0, SmallVec::<[&[u8]; 64]>::new());
         let visit = |row: &'a [u8]| {
             count += 1;
@@ -162,6 +180,10 @@ impl Shift {
                 conceal_order(&mut rows);
                 rows.into_iter().all(visit);
             }
+        } else if let Some(mut rows) =
+            found.filter(|_| group.search().exact && snapshot.offset == snapshot.world.offset())
+        {
+            _ = snapshot.budget.spend(work::LOOKUP + rows.size_hint().0) && rows.all(visit);
         } else {
             for_each_row(snapshot, topics, topic, visit);
         }
@@ -178,23 +200,29 @@ impl Shift {
             }
             out.truncate(end);
         }
-        topics[topic].row_count = Some(read.map_or(count, |it| it.1));
+        topics.set_row_count(topic, read.map_or(count, |it| it.1));
     }
 }
 
-/// Asks for memory in rounds, so that the waits of all the topics overlap.
-fn prefetch(snapshot: Snapshot, topics: &Topics, moved: &[(TopicId, bool)]) {
-    let mut stored = SmallVec::<[TopicId; PREFETCHED_TOPICS_MAX]>::new();
-    for &(topic, added) in moved.iter().take(PREFETCHED_TOPICS_MAX) {
-        if !topics.prefetch_encoded(topic, added) {
-            topics.prefetch_subject(topic);
-            stored.push(topic);
-        }
-    }
-    snapshot.prefetch(stored.iter().filter_map(|&id| match &topics[id].subject {
+/// Asks for memory in rounds, so that the waits of all the topics overlap. Returns what [`Snapshot::prefetch`] does.
+fn prefetch<'a>(
+    snapshot: Snapshot<'a, '_>,
+    topics: &Topics,
+    moved: &[(bool, (u64, TopicId))],
+) -> impl IntoIterator<Item = Option<Rows<'a>>> + use<'a> {
+    let stored = moved
+        .iter()
+        .take(PREFETCHED_TOPICS_MAX)
+        .map(|&(added, (_, topic))| {
+            Some(topic)
+                .filter(|_| !topics.prefetch_encoded(topic, added))
+                .inspect(|_| topics.prefetch_subject(topic))
+        });
+    let stored = SmallVec::<[_; PREFETCHED_TOPICS_MAX]>::from_iter(stored);
+    snapshot.prefetch(stored.into_iter().map(|id| match &topics[id?].subject {
         Subject::Selection(selection) => Some(&selection.filter),
         Subject::Ranking(_) => None,
-    }));
+    }))
 }
 
 fn rows_of<'t, 'r>(

@@ -4,7 +4,7 @@ use super::TopicIds;
 use crate::anchors::WorstCase;
 use crate::deltas::TopicId;
 use crate::plans::{Plans, Prepared};
-use crate::topics::{Contest, Role, Topics};
+use crate::topics::{Contest, Role, Topics, sole_code};
 use hashbrown::HashSet;
 use smallvec::{Array, SmallVec};
 use std::cell::RefCell;
@@ -12,6 +12,7 @@ use std::sync::Arc;
 use worldkeep_protocol::{Query, QueryError, QueryId};
 use worldkeep_query::{
     AnchorRows, AnchorSelections, Anchors, Bound, Filter, Guard, HiddenSearch, Meter, Selection,
+    Window,
 };
 use worldkeep_schema::{Codec, ColumnMask, DecodeError, Identity, Principal, Reader, Value};
 use worldkeep_search::Snapshot;
@@ -40,6 +41,8 @@ pub(crate) struct Subscription {
     topic_count: u32,
     topic_bytes: u32,
     pub(super) move_work: usize,
+    /// Set if its topics are that window's cells, each known by its key alone, and the one row that it follows.
+    pub(super) window: Option<Window>,
 }
 
 /// Makes a topic of whatever a binding reads.
@@ -84,6 +87,7 @@ impl StandingQuery {
             topic_count: 0,
             topic_bytes: 0,
             move_work: 0,
+            window: None,
         })
     }
 
@@ -128,7 +132,7 @@ impl Subscription {
             worst_case: WorstCase::default(),
         };
         let bound = self.find_topics(&mut finder, viewer);
-        bound.map_err(|error| blame(self.query.id, error))?;
+        self.window = bound.map_err(|error| blame(self.query.id, error))?;
         self.topics = distinct(finder.found)[..].into();
         if !self.prepared.plan.has_rules() {
             finder.count = self.topics.len();
@@ -138,13 +142,32 @@ impl Subscription {
         Ok(())
     }
 
-    fn find_topics(&self, finder: &mut TopicFinder, viewer: Identity) -> Result<(), QueryError> {
+    fn find_topics(
+        &self,
+        finder: &mut TopicFinder,
+        viewer: Identity,
+    ) -> Result<Option<Window>, QueryError> {
         let (plan, snapshot) = (&self.prepared.plan, finder.snapshot);
         (snapshot.budget).spend(self.query.parameters.len() / DECODED_BYTES_PER_STEP);
         let Bound {
-            selections, limit, ..
+            selections,
+            limit,
+            window,
+            ..
         } = plan.bind(snapshot.catalog, &self.query.parameters(), viewer, finder)?;
         let (first, is_open) = (finder.found.len(), !plan.hides_rows());
+        let window = window.filter(|window| {
+            let is_cell =
+                |it: &Selection| it.filter.equal == window.columns() && sole_code(it).is_some();
+            let Selection { filter, links } = finder.topics[finder.found[0]].selection();
+            let [table, followed] =
+                [plan.table(), filter.table].map(|it| snapshot.catalog.table(it));
+            (first, links.len()) == (1, 0)
+                && followed.is_identified_by(filter.non_null(followed))
+                && table.is_public()
+                && !selections.is_empty()
+                && selections.iter().all(is_cell)
+        });
         match limit {
             None => finder.add_all(is_open, Role::Rows(plan.columns()), selections),
             Some((0, _)) => {}
@@ -161,7 +184,7 @@ impl Subscription {
                 finder.add_ranking(plan.columns(), contest);
             }
         }
-        snapshot.budget.check()
+        snapshot.budget.check().map(|()| window)
     }
 }
 

@@ -172,7 +172,7 @@ impl Comparison {
         }) = self.unread.last()
         {
             if audience.topics[topic].ranking().is_none() {
-                audience.topics[topic].row_count = Some(row_count);
+                audience.topics.set_row_count(topic, row_count);
             }
             self.counted_rows += audience.counted_rows(self.principal, topic);
         }

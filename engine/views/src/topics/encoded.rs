@@ -17,6 +17,8 @@ pub(super) struct Encoded {
     bytes: Box<[u8]>,
     inserts_end: u16,
     deletes_end: u16,
+    /// How often its rows have been read since a view last took them from here.
+    reads: u8,
 }
 
 /// Apart from the topics, so that a commit need not fetch one to mark it.
@@ -69,6 +71,19 @@ impl Topics {
         if let Some(word) = self.freshness.bits.get_mut(word) {
             *word &= !bit;
         }
+    }
+
+    #[inline]
+    pub fn note_use_of_encoded(&mut self, topic: TopicId) {
+        self[topic].encoded.reads = 0;
+    }
+
+    /// Counts a read of its rows. A topic that keeps changing before any view comes is kept ever more rarely.
+    #[inline]
+    pub fn is_worth_encoding(&mut self, topic: TopicId) -> bool {
+        let reads = &mut self[topic].encoded.reads;
+        *reads = reads.wrapping_add(1);
+        reads.is_power_of_two()
     }
 
     /// Does nothing if there is no room.

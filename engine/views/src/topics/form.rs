@@ -54,7 +54,7 @@ pub(crate) struct Join {
 
 /// Set if a short key is all that a selection asks of a row. Its group then knows it by this alone.
 #[inline]
-pub(super) fn sole_code(selection: &Selection) -> Option<u64> {
+pub(crate) fn sole_code(selection: &Selection) -> Option<u64> {
     short_code([&selection.filter.key[..]].into_iter()).filter(|_| is_exact(selection))
 }
 

@@ -4,10 +4,10 @@
 
 use super::GroupId;
 use super::form::{Form, Join, Role, Search};
-use super::index::{Fit, TopicIndex};
+use super::index::{Fit, TopicIndex, short_code_of_row};
 use super::permits::Permits;
 use crate::cause::Cause;
-use crate::deltas::TopicId;
+use crate::deltas::{Sides, TopicId};
 use crate::encoder::Encoder;
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
@@ -30,6 +30,8 @@ pub(crate) struct Group {
     pub is_guarded: bool,
     /// Whether a commit can take one of its topics from a viewer who may then not see its rows.
     pub can_close: bool,
+    /// Set if viewers get its topics' rows, and those ask nothing of a row but its values in these columns.
+    key_columns: Option<ColumnMask>,
     /// By the topics' own filters, or by their drivers'.
     index: TopicIndex,
     /// Its own and each link's, as they were when its topics were made.
@@ -107,6 +109,11 @@ impl Group {
         let mut gates =
             (search.map(|it| &it.gate).into_iter()).chain(links.iter().map(|it| &it.gate));
         Group {
+            key_columns: search
+                .filter(|it| {
+                    it.exact && it.gate.flag.is_none() && matches!(form.role, Role::Rows(_))
+                })
+                .map(|it| it.filing.equal),
             can_close: gates.any(|it| it.can_close()),
             is_guarded: !sides.clone().all(|(id, _)| catalog.table(id).is_public()),
             encoder: match form.role {
@@ -258,6 +265,37 @@ impl Group {
     #[inline]
     pub fn topic_with(&self, sole_code: u64) -> Option<TopicId> {
         self.index.only(sole_code)
+    }
+
+    /// Gives the codes of the topics that have a changed row, if they exist, and fetches their places.
+    /// Returns false instead if the row's key cannot tell.
+    #[inline]
+    pub fn for_each_code(
+        &self,
+        table: &Table,
+        change: &Change,
+        mut give: impl FnMut(u64, Sides),
+    ) -> bool {
+        let Some(columns) = self.key_columns else {
+            return false;
+        };
+        let mut give = |code, sides| {
+            self.prefetch(code);
+            give(code, sides);
+        };
+        let code = |row| short_code_of_row((table, row), columns);
+        if let (Some(_), Some(new), false) =
+            (change.old, change.new, change.columns.intersects(columns))
+        {
+            return code(new).map(|it| give(it, Sides::BOTH)).is_some();
+        }
+        let (old, new) = (change.old.map(code), change.new.map(code));
+        if old == Some(None) || new == Some(None) {
+            return false;
+        }
+        old.flatten().inspect(|&it| give(it, Sides::BEFORE));
+        new.flatten().inspect(|&it| give(it, Sides::AFTER));
+        true
     }
 
     /// Visits at least the topics whose indexed filter passes `row`, a row of that filter's table.

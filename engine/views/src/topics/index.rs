@@ -87,6 +87,22 @@ pub(super) fn short_code<'k>(values: impl Iterator<Item = &'k [u8]>) -> Option<u
     Some(code)
 }
 
+#[inline]
+pub(super) fn short_code_of_row((table, row): (&Table, &[u8]), columns: ColumnMask) -> Option<u64> {
+    let (mut values, mut left) = (table.layout().split(row), columns.0);
+    // Unlike `Table::values`, this shifts the mask by one place at a time, which takes two instructions.
+    short_code(std::iter::from_fn(|| {
+        while left != 0 {
+            let (value, is_wanted) = (values.next(), left & 1 == 1);
+            left >>= 1;
+            if is_wanted {
+                return value;
+            }
+        }
+        None
+    }))
+}
+
 impl Filing {
     pub fn of(filter: &Filter) -> Filing {
         let ends = |(column, [low, high]): (usize, [f64; 2])| (column, low > -FAR, high < FAR);
@@ -105,7 +121,7 @@ impl Filing {
 impl TopicIndex {
     #[inline]
     pub fn code_of_row(&self, (table, row): (&Table, &[u8]), columns: ColumnMask) -> u64 {
-        short_code(table.values(row, columns))
+        short_code_of_row((table, row), columns)
             .unwrap_or_else(|| self.code(&table.key_of(row, columns)))
     }
 

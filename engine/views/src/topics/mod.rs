@@ -13,7 +13,7 @@ mod permits;
 mod ranking;
 
 pub(crate) use encoded::ENCODED_BYTES_MAX;
-pub(crate) use form::Role;
+pub(crate) use form::{Role, sole_code};
 pub(crate) use group::Group;
 pub(crate) use index::Fit;
 pub(crate) use ranking::{Boundary, Contest, Field, Move, Ranking, Standing};
@@ -22,7 +22,7 @@ use crate::Limits;
 use crate::cause::Cause;
 use crate::deltas::TopicId;
 use encoded::{Encoded, Freshness};
-use form::{Form, sole_code};
+use form::Form;
 use hashbrown::{DefaultHashBuilder, HashMap};
 use smallvec::SmallVec;
 use std::hash::{BuildHasher, Hash};
@@ -40,8 +40,7 @@ pub(crate) struct Topics {
     hasher: DefaultHashBuilder,
     groups: Slab<Group>,
     forms: HashMap<Form, GroupId>,
-    /// The last one asked for. A binding asks for many topics of one group in a row.
-    recent_group: Option<GroupId>,
+    largest_row_count: u32,
     /// By table id.
     interests: Vec<Interest>,
     maybe_unheld: Vec<TopicId>,
@@ -62,7 +61,7 @@ pub(crate) struct GroupId(u32);
 pub(crate) struct Topic {
     pub group: GroupId,
     /// `None` until its rows are first read, and always for anchors and feeds.
-    pub row_count: Option<u32>,
+    row_count: Option<u32>,
     /// Whether changed rows and new bindings can find it.
     pub listed: bool,
     /// How many watchers hold it.
@@ -116,6 +115,11 @@ impl GroupId {
 
 impl Topic {
     #[inline]
+    pub fn row_count(&self) -> Option<u32> {
+        self.row_count
+    }
+
+    #[inline]
     pub fn selection(&self) -> &Selection {
         match &self.subject {
             Subject::Selection(selection) => selection,
@@ -148,6 +152,18 @@ impl Topics {
 
     pub fn len(&self) -> usize {
         self.topics.len()
+    }
+
+    #[inline]
+    pub fn set_row_count(&mut self, id: TopicId, count: u32) {
+        self[id].row_count = Some(count);
+        self.largest_row_count = self.largest_row_count.max(count);
+    }
+
+    /// That any topic has ever had.
+    #[inline]
+    pub fn largest_row_count(&self) -> u32 {
+        self.largest_row_count
     }
 
     pub fn group_count(&self) -> usize {
@@ -232,27 +248,30 @@ impl Topics {
 
     /// A hint that [`Topics::selection`] is about to be asked for this.
     #[inline]
-    pub fn foresee(&mut self, role: Role, selection: &Selection) {
+    pub fn foresee(&self, role: Role, selection: &Selection) {
         if let Some((group, code)) = self.by_key(role, selection) {
-            group.prefetch(code);
+            self[group].prefetch(code);
         }
     }
 
     pub fn selection(&mut self, snapshot: Snapshot, role: Role, selection: Selection) -> TopicId {
         let same = |subject: &Subject| matches!(subject, Subject::Selection(s) if *s == selection);
-        let hash = self.hash_unless_keyed(role, &selection);
-        let known = match hash {
-            Some(hash) => self.find(hash, role, same),
+        let keyed = self.by_key(role, &selection);
+        let known = match keyed {
+            Some((group, code)) => self[group].topic_with(code),
             None => {
-                (self.by_key(role, &selection)).and_then(|(group, code)| group.topic_with(code))
+                (self.hash_unless_keyed(role, &selection)).and_then(|it| self.find(it, role, same))
             }
         };
         if let Some(known) = known {
             self.prefetch(known);
             return known;
         }
-        let form = Form::of(role, &selection);
-        self.add(snapshot, form, Subject::Selection(selection))
+        let group = keyed.map_or_else(
+            || self.group_for(snapshot.catalog, Form::of(role, &selection)),
+            |it| it.0,
+        );
+        self.add(snapshot, group, Subject::Selection(selection))
     }
 
     /// Must be given each row that a commit writes or stops hiding, before any join is followed.
@@ -307,7 +326,7 @@ impl Topics {
         let (topic, role) = (&others[id], others.role(id));
         let (Some(ranking), Role::Rows(columns)) = (topic.ranking(), role) else {
             let copy = self.selection(snapshot, role, topic.selection().clone());
-            self[copy].row_count = self[copy].row_count.or(topic.row_count);
+            (self[copy].row_count.or(topic.row_count)).inspect(|&it| self.set_row_count(copy, it));
             return copy;
         };
         let mut contest = ranking.contest.clone();
@@ -335,8 +354,9 @@ impl Topics {
         };
         let feeds = contest.feeds.clone();
         let subject = Subject::Ranking(Box::new(Ranking { contest, standing }));
-        let topic = self.add(snapshot, form, subject);
-        self[topic].row_count = Some(row_count);
+        let group = self.group_for(snapshot.catalog, form);
+        let topic = self.add(snapshot, group, subject);
+        self.set_row_count(topic, row_count);
         (feeds.iter()).for_each(|&feed| self[feed].followers.push(topic.0));
         topic
     }
@@ -392,7 +412,7 @@ impl Topics {
 
     /// The group that knows `selection` by its key alone, if there is one, and that key's code.
     #[inline]
-    fn by_key(&mut self, role: Role, selection: &Selection) -> Option<(&Group, u64)> {
+    fn by_key(&self, role: Role, selection: &Selection) -> Option<(GroupId, u64)> {
         let (code, filter) = (sole_code(selection)?, &selection.filter);
         let fits = |Group { form, .. }: &Group| {
             (form.table, form.role) == (filter.table, role)
@@ -400,10 +420,15 @@ impl Topics {
                     s.exact && s.filing.equal == filter.equal && s.gate == *filter.gate()
                 })
         };
-        if !(self.recent_group).is_some_and(|id| self.groups.get(id.slot()).is_some_and(fits)) {
-            self.recent_group = self.forms.get(&Form::of(role, selection)).copied();
-        }
-        Some((&self[self.recent_group?], code))
+        let Interest {
+            anchors, selecting, ..
+        } = self.interest(filter.table);
+        // Trying a few is quicker than making a form.
+        let mut likely = selecting.iter().chain(anchors).take(8).copied();
+        let group = likely
+            .find(|&id| fits(&self[id]))
+            .or_else(|| self.forms.get(&Form::of(role, selection)).copied());
+        Some((group?, code))
     }
 
     fn hash_unless_keyed(&self, role: Role, selection: &Selection) -> Option<TopicHash> {
@@ -424,10 +449,8 @@ impl Topics {
         self.interned.find(&hash, is_it).map(|slot| TopicId(slot.0))
     }
 
-    fn add(&mut self, snapshot: Snapshot, form: Form, subject: Subject) -> TopicId {
+    fn add(&mut self, snapshot: Snapshot, group: GroupId, subject: Subject) -> TopicId {
         snapshot.budget.spend(work::TOPIC);
-        let known = self.forms.get(&form).copied();
-        let group = known.unwrap_or_else(|| self.add_group(snapshot.catalog, form));
         self.groups[group.slot()].topic_count += 1;
         let topic = TopicId(
             self.topics
@@ -505,7 +528,10 @@ impl Topics {
         }
     }
 
-    fn add_group(&mut self, catalog: &Catalog, form: Form) -> GroupId {
+    fn group_for(&mut self, catalog: &Catalog, form: Form) -> GroupId {
+        if let Some(&known) = self.forms.get(&form) {
+            return known;
+        }
         let group = GroupId(self.groups.insert(Group::new(catalog, form.clone())).0);
         self.for_each_list(&form, |groups| {
             if groups.last() != Some(&group) {

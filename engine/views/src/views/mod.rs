@@ -148,17 +148,19 @@ impl Views {
 
     #[inline]
     fn write_commit(&mut self, world: &World, applied: &Applied, deltas: &mut Deltas) {
-        self.remember(world, applied, changes_of(applied));
-        if self.audience.len() == 0 {
-            return self.audience.loads.begin_commit(world.time(), 0);
-        }
-        let (catalog, mut rows, mut concerns) = (&self.past.catalog, 0, false);
-        for change in changes_of(applied) {
-            rows += 1;
-            concerns = concerns || self.audience.may_concern(world, catalog, &change);
-        }
-        self.audience.loads.begin_commit(world.time(), rows);
-        if concerns {
+        let (audience, changes) = (&mut self.audience, changes_of(applied));
+        let rows = applied.changes().len() + applied.events().len();
+        let has_viewers = audience.len() > 0;
+        audience
+            .loads
+            .begin_commit(world.time(), usize::from(has_viewers) * rows);
+        let is_keyed =
+            has_viewers && audience.begin_keyed(world, &self.past.catalog, changes.clone());
+        // Meanwhile the memory for its look-ups arrives.
+        self.remember(world, applied, changes.clone());
+        if has_viewers
+            && !(is_keyed && self.audience.end_keyed(&self.past.catalog, changes, deltas))
+        {
             self.route(world, applied, deltas);
         }
     }

@@ -21,3 +21,4 @@ mod summaries;
 mod suspension;
 mod tables;
 mod timed_guesses;
+mod windows;

@@ -1,0 +1,168 @@
+//! A query for the cells around one row. When that row moves, they follow from it without another binding.
+
+use super::Binder;
+use crate::scalar::{Operator, integer_limits};
+use crate::tree::{Condition, Term};
+use crate::{Comparison, Filter, Key, Scalar, Table};
+use smallvec::SmallVec;
+use std::ops::RangeInclusive;
+use worldkeep_schema::ColumnMask;
+
+/// It lies wholly within its columns' types, so it has as many cells wherever it is.
+#[derive(Clone, Debug)]
+pub struct Window {
+    /// By column.
+    axes: SmallVec<[Axis; 2]>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Axis {
+    column: u8,
+    /// A column of the followed row, and its value.
+    followed: u8,
+    centre: i64,
+    /// Of the first cell and of the last, from the centre.
+    distances: [i16; 2],
+}
+
+impl Axis {
+    #[inline]
+    fn cells(&self) -> RangeInclusive<i128> {
+        let [low, high] = self
+            .distances
+            .map(|it| i128::from(self.centre) + i128::from(it));
+        low..=high
+    }
+}
+
+impl Window {
+    pub fn columns(&self) -> ColumnMask {
+        self.axes
+            .iter()
+            .map(|it| ColumnMask(1 << it.column))
+            .collect()
+    }
+
+    /// The one on `table` around `row`. `None` if that would reach past the end of a type.
+    #[inline]
+    pub fn around(&self, table: &Table, (followed, row): (&Table, &[u8])) -> Option<Window> {
+        let mut axes = SmallVec::<[Axis; 2]>::from_slice(&self.axes);
+        for axis in &mut axes {
+            axis.centre = followed
+                .value(row, axis.followed.into())
+                .as_integer()?
+                .try_into()
+                .ok()?;
+            let (least, greatest) = integer_limits(table.column_type(axis.column.into()))?;
+            (least <= *axis.cells().start() && *axis.cells().end() <= greatest).then_some(())?;
+        }
+        Some(Window { axes })
+    }
+
+    /// Gives the filter of each cell that `other` lacks. `key` is only lent as a buffer.
+    #[inline]
+    pub fn cells_outside(
+        &self,
+        other: &Window,
+        table: &Table,
+        key: &mut Vec<u8>,
+        mut give: impl FnMut(Filter),
+    ) {
+        let equal = self.columns();
+        key.clear();
+        complete((&self.axes, Some(&other.axes)), table, key, &mut |key| {
+            give(Filter {
+                equal,
+                key: Key::from_slice(key),
+                ..Filter::all(table.id())
+            })
+        });
+    }
+}
+
+/// `others` is `None` once the start of `key` lies outside the other window.
+fn complete(
+    (axes, others): (&[Axis], Option<&[Axis]>),
+    table: &Table,
+    key: &mut Vec<u8>,
+    give: &mut impl FnMut(&[u8]),
+) {
+    let ([axis, rest @ ..], length) = (axes, key.len()) else {
+        return give(key);
+    };
+    for cell in axis.cells() {
+        let others = others
+            .filter(|it| it[0].cells().contains(&cell))
+            .map(|it| &it[1..]);
+        if others.is_none_or(|it| !it.is_empty()) {
+            Scalar::Integer(cell).write(table.column_type(axis.column.into()), key);
+            complete((rest, others), table, key, give);
+            key.truncate(length);
+        }
+    }
+}
+
+impl Binder<'_, '_, '_> {
+    /// Around the row that it is following, if the whole query is one.
+    pub(super) fn window(&mut self) -> Option<Window> {
+        let ([branch], &[(_, followed, row)]) = (&self.plan.branches[..], &self.rows[..]) else {
+            return None;
+        };
+        let (step, plan) = (branch.target.as_ref()?, self.plan);
+        let others = branch.links.len() + branch.anchors[0].checks.len() + step.tests.len();
+        if others + plan.subqueries.len() > 0 || plan.has_rules() || plan.limit.is_some() {
+            return None;
+        }
+        let mut axes = SmallVec::new();
+        for conditions in step.conditions.chunk_by(|left, right| left.0 == right.0) {
+            let (mut source, mut low, mut high) = (None, i128::MIN, i128::MAX);
+            for (_, condition) in conditions {
+                let Condition::Compare(comparison, term) = condition else {
+                    return None;
+                };
+                let (column, distance) = self.as_distance(term)?;
+                (*source.get_or_insert(column) == column).then_some(())?;
+                match comparison {
+                    Comparison::Equal => (low, high) = (low.max(distance), high.min(distance)),
+                    Comparison::Greater => low = low.max(distance + 1),
+                    Comparison::GreaterOrEqual => low = low.max(distance),
+                    Comparison::Less => high = high.min(distance - 1),
+                    Comparison::LessOrEqual => high = high.min(distance),
+                    Comparison::NotEqual => return None,
+                }
+            }
+            integer_limits(followed.column_type(source?))?;
+            axes.push(Axis {
+                column: conditions[0].0.try_into().ok()?,
+                followed: source?.try_into().ok()?,
+                centre: 0,
+                distances: [low.try_into().ok()?, high.try_into().ok()?],
+            });
+        }
+        let window = Some(Window { axes }).filter(|it| !it.axes.is_empty())?;
+        window.around(self.catalog.table(step.table), (followed, row))
+    }
+
+    /// A term that is a followed column and a whole number.
+    fn as_distance(&mut self, term: &Term) -> Option<(usize, i128)> {
+        let parts = match term {
+            Term::Column(column) => return Some((column.position, 0)),
+            Term::Arithmetic(parts, _) => &**parts,
+            _ => return None,
+        };
+        let (Term::Column(column), operator, amount @ (Term::Constant(_) | Term::Parameter(_))) =
+            parts
+        else {
+            return None;
+        };
+        let Ok(Scalar::Integer(amount)) = self.value(amount) else {
+            return None;
+        };
+        let amount = i128::from(i16::try_from(amount).ok()?);
+        match operator {
+            Operator::Add => Some((column.position, amount)),
+            Operator::Subtract => Some((column.position, -amount)),
+            _ => None,
+        }
+    }
+}

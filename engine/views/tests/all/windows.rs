@@ -1,0 +1,74 @@
+//! Views of the cells around a row, which move without being bound again.
+
+use crate::row;
+use crate::stage::Stage;
+use crate::tables::{numbers, schema};
+use fastrand::Rng;
+use worldkeep_protocol::{Query, QueryId};
+
+fn around(table: &str, me: u32, radius: u32) -> Query {
+    let text = format!(
+        "SELECT t.* FROM {table} t JOIN hero me ON t.x BETWEEN me.x - :radius AND me.x + :radius \
+         AND t.y > me.y - 2 AND t.y < me.y + 3 WHERE me.id = :me"
+    );
+    Query::new(text).bind("me", me).bind("radius", radius)
+}
+
+fn stage() -> Stage {
+    Stage::new(schema(
+        ["hero", "orc"].map(|it| numbers(it, "id x y health").hashed("x y")),
+    ))
+}
+
+/// The walks reach the end of the type, cells with longer keys, and keys too long to be their own codes.
+#[test]
+fn a_window_has_the_rows_of_a_fresh_snapshot_wherever_it_moves() {
+    for corner in [0, 124, (1 << 21) - 4, u32::MAX - 7] {
+        let (mut stage, mut rng) = (stage(), Rng::with_seed(corner.into()));
+        let queries = |me| {
+            let overlapping = (me == 2).then(|| Query::new("SELECT * FROM orc WHERE health = 1"));
+            let all = ["hero", "orc"]
+                .map(|it| around(it, me, me))
+                .into_iter()
+                .chain(overlapping);
+            Vec::from_iter((0..).map(QueryId).zip(all))
+        };
+        (0..3).for_each(|me| _ = stage.connect(10 + me, &queries(me)));
+        let (from, mut resumed) = (stage.world.offset(), stage.caches[&11].clone());
+        for _ in 0..300 {
+            stage.commit(|writes| {
+                for _ in 0..rng.u8(1..6) {
+                    let (table, id) = if rng.bool() {
+                        ("hero", rng.u32(..5))
+                    } else {
+                        ("orc", rng.u32(..60))
+                    };
+                    let [x, y] = [(); 2].map(|()| corner + rng.u32(..8));
+                    writes.put(table, row![id, x, y, rng.u32(..3)]);
+                    if rng.u8(..20) == 0 {
+                        writes.delete(table, id);
+                    }
+                }
+            });
+            for me in 0..3 {
+                stage.connect(20, &queries(me));
+                assert_eq!(stage.disconnect(20).rows(), stage.caches[&(10 + me)].rows());
+            }
+        }
+        let replay = stage.resume(21, &queries(1), from).unwrap().unwrap();
+        replay
+            .transactions
+            .iter()
+            .for_each(|it| resumed.apply(&it.ops));
+        assert_eq!(resumed.rows(), stage.caches[&11].rows());
+    }
+}
+
+#[test]
+fn a_step_costs_by_the_edge_of_a_window_and_not_by_its_area() {
+    let mut stage = stage();
+    stage.put("hero", row![1, 1000, 1000, 0]);
+    stage.set(1, 0, around("orc", 1, 100)).unwrap();
+    let work = stage.work(|stage| stage.put("hero", row![1, 1001, 1000, 0]));
+    assert!(work < 400, "{work}");
+}
