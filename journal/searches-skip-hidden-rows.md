@@ -46,13 +46,7 @@ The test compares counts, so it cannot see what a cache or a hash table's size d
 
 The comparison with SQLite caught one wrong answer on the way: a followed row that took a banned value stayed followed.
 
-## What still shows
-
-Each has [a test that is expected to fail](bugs/a-guess-can-still-be-timed.md).
-
-- The 5 seconds. Without them, each client that falls behind while it changes zone would scan the zone that it left.
-- The commit that opens or closes a key tries both sides of the rows that it writes under it, because the topic is shared.
-- A join in a commit looks under each opened key only while a group has 16 at most. A look-up for each of 19,000 viewers would cost more than it hides.
+The 5 seconds, seed 1366 and four more cases were [mended later](bugs/a-guess-can-still-be-timed.md).
 
 ## Work at 600,000 rows
 

@@ -1,4 +1,4 @@
-# Open: a ban, or its end, slows the reads under way
+# A ban, or its end, slows the reads under way
 
 Found by a model that tested rules under a stream of bans.
 
@@ -36,13 +36,15 @@ That any large ban would show it: those rows linger, so the test bans 20 authors
 **Not explained.** After the second run, with no more writes, that query took 28 s under the rule `:viewer IN (SELECT who FROM me WHERE master) OR author NOT IN (...)`, and its player's next took 18 s.
 On a fresh world it takes 16 to 40 ms, master or not. Refiling may still have been behind, since it does each flip in turn, but nobody looked.
 
-**The mend to make.** None was built.
+**Mend.** The kind is a search for one row's partners that is long, for whatever reason. So the mend does not look at bans (`search/src/partners.rs`).
 
-1. Pass the unfiled rows once for each link of a read, in slices, and keep their joined values in `Known`, as `keys_with_partners` does. A search for one row's partners then asks the index and that set.
-   Each later flip adds its rows. Check that the work still tells nothing of hidden rows.
-2. Carry a line's overrun into its next turns, and give refiling a part of the time rather than 512 rows a turn. Refile a value once, however often it has flipped.
-3. Let a player have one job in each line, not one in each set, so that its short snapshots pass its long one. Each player can then hold the rows of five reads.
+- In a read that goes in slices, such a search stops after 1,024 rows of work and goes on in slices itself. No step is long, so lines and refiling get their turns.
+- Once a link's searches have cost as much as one pass over all its partners, that pass lists their values, and the rest of the read looks there.
+- A read that starts from the partners gives that up once its keys have passed more unfiled rows than one scan would.
+- A value is refiled only for its last flip.
 
-Lingering for longer would not help a ban that is lifted. Sending outcomes early would put them before their changes.
+Lingering for longer would not help a ban that is lifted. Letting small bans linger would widen what a clock can show. Sending outcomes early would put them before their changes.
 
-**Test.** `a_read_that_a_ban_overtakes_ends_in_good_time`, in the sessions' `stalls.rs`, is expected to fail. No test has a lifted ban, or the three things that spread the delay.
+**Left.** Each key in a query's own list still passes the unfiled rows once. A player's long reads still go one at a time. The run on real nodes was not repeated.
+
+**Test.** `a_read_that_a_ban_overtakes_ends_in_good_time`, in the sessions' `stalls.rs`.

@@ -1,6 +1,6 @@
 # A guess can still be timed
 
-**Partly mended.** **Found by** a model that tested [searches that skip hidden rows](../searches-skip-hidden-rows.md), by reading how rows linger.
+**Found by** a model that tested [searches that skip hidden rows](../searches-skip-hidden-rows.md), by reading how rows linger.
 The random test of equal work has too few rows for any to linger. The tests are in the views' `timed_guesses.rs`.
 
 When a ban hides 1,024 rows or more, they stay in the indexes for 10 seconds. That is safe only for values that were visible. Two kinds of later write were filed too,
@@ -11,17 +11,26 @@ and a right guess at one then took one more row of work than a wrong one.
 | A written row lingered if its commit flipped any value of any hint. | It lingers only if that commit hid its own value. |
 | The pass that refiles a flipped value's rows put back those that had been written since the flip. | A lingering value gets no pass until its time is up. That pass changed nothing else. |
 
-## Open
+## Six more cases
 
-Each of these has a test that is expected to fail.
+These were left at first, each for a reason of cost that had not been measured.
 
-| Case | Why it was left |
-| --- | --- |
-| A resume within 5 seconds of losing a permission | Each client that falls behind while it changes zone would scan the zone that it left. |
-| A row that is written by the commit that opens or closes its key | The topic is shared with those who keep the key. |
-| The same row lingers, if that commit hides 1,024 or more | A filter that lists a hint's values is read once more after that commit, and must find it. |
-| A row that one hint hid begins to linger under another, once the first shows it | A reader from between two flips may need it, and refiling does not know which came first. |
-| A join in a commit whose watchers hold over 16 keys | A look-up under each key costs as much as there are viewers. One player with 17 accounts can bring this about, so it is the worst. |
-| Seed 1366 of `equal_work.rs`, where its test is | It differs by one row of work in a resume, and by its trace shows no value. |
+| Case | Mend | What it costs |
+| --- | --- | --- |
+| A resume within 5 s of losing a permission | The binding had decided whether a permission had lapsed, so a loss *during* any long read was missed too. Now each search in the past asks the reader's `Lapses`, and a reading begins again when the answer changes. Gains and hints do not count. | A read across a loss passes all the rows under that table's keys, even those that were kept. |
+| A row that is written by the commit that opens or closes its key | The topics that come or go with the key are unlisted for that commit, and each is read at the one offset at which it is held (`audience/apart.rs`). Followed rows under a rule are tried after the rule's own. | One read at the offset before. |
+| That row lingers, or one that another hint stops hiding | No hidden row is ever filed. A value lingers only if all its rows are filed already. | A ban that follows a lifted one closely does not linger. |
+| A join whose watchers hold over 16 keys | It always looks under permits. Each small permit lists its rows' joined values, so 500 watchers take under 1,000 rows of work, and not a look-up each (`topics/permits.rs`). | Up to a million listed values. Under a remainder without keys, each watcher is searched until the column is revealed. |
+| Seed 1366: a kept order fetched its rows by primary key, and counted their later hidden writes | In the past it fetches them under the rule. | |
 
-These reasons were not measured.
+Three ways were reasoned about and dropped. Padding the work had failed five times. Dropping a hit after the look-up leaves the R-tree's time, which thousands of ranges can multiply.
+Leaving behind each viewer whose permission changes would do so at every tick of a game whose server moves the players.
+
+The test of equal work no longer waits 6 s before a resume, and writes rows in the commits that change permissions. That found two more cases.
+
+| Seed | Cause | Wrong guess |
+| --- | --- | --- |
+| 84 | A follower read a topic that it had just lost at the offset of the loss, where nothing more lapses, and so met later writes. | That it was 1366 again. |
+| 1039 | One commit closed a key and lifted a ban under it. It wrote none of those rows, but nobody had seen them. | That a player who gains a key can try rows which linger under it. That was another real case. Under a branch that can be gained, nothing lingers now, searches do not steer until hidden rows are out, and an index on the keys and the hint serves older readers. |
+
+What is left: under a branch that is open to all, lingering rows can be tried for 10 s, with the values that anybody could have read.

@@ -17,7 +17,7 @@ A read still waits for others of its own length, and those of over 10 s for each
 
 **Tests.** In the sessions' `long_reads.rs`: `a_slow_read_does_not_wait_for_the_end_of_far_slower_ones` and `a_short_read_waits_little_for_a_crowd_of_slow_ones`.
 
-## Still open: a slow view waits for a crowd that never catches up
+## A slow view waited for a crowd that never catches up
 
 **Cause.** A line serves its first four jobs until they end or move on, and a job that never catches up stays for all that the line allows, or until its 5 s are over.
 The walker's move of 20 ms needs the first two lines. Each of the 60 may take 100 ms there before it, which makes 6 s. By then the walker is given up on too, and waits for a snapshot behind theirs.
@@ -26,14 +26,15 @@ It never gets better, since `line_up` starts every job at no time used, so each 
 **The trial.** 6e4525c4 carried a viewer's time across its snapshots, and e539ac41 took that out again. In one run on real nodes the walker's outcomes took up to 5.8 s for the first 14 s, and then 90 to 410 ms.
 It failed a test of 11 s with such a crowd. It mends only the repeats: a crowd that has just come has used no time yet.
 
-**Test.** `a_slow_view_gets_its_part_beside_a_crowd_that_never_catches_up`, in the sessions' `stalls.rs`, is expected to fail. It slows the machine down, and has only the crowd's first 5 s, in the first line.
+**Test.** `a_slow_view_gets_its_part_beside_a_crowd_that_never_catches_up` is in the sessions' `stalls.rs`. It slows the machine down, and has only the crowd's first 5 s, in the first line.
 
 | One move's outcome | Alone | Beside 3 | Beside 12 |
 | --- | --- | --- | --- |
-| Today | 200 ms | 650 ms | 4,250 ms |
+| Before | 200 ms | 650 ms | 4,250 ms |
 | With the trial | 200 ms | 650 ms | 4,250 ms |
 | With 64 jobs under way in a line | 200 ms | 650 ms | 2,100 ms |
 
-**The mend to make.** It was not built. Send a job that is catching up to the back of its line after each commit that it finishes, if another waits. `go_on_with` already does that among one player's jobs,
-since little is lost there. That should give the walker an equal part, as the last row does, without more jobs holding rows. Then add the trial, so that a crowd which stays sinks to the slow lines,
-and test a run of 30 s. The cost to measure is in a storm of replays: with equal parts all may miss their 5 s, where now the first few catch up.
+**Mend.** After each commit, a job goes to the back of its line unless it has gained on the commits since it came under way. Sending all of them back would make every replay
+of a storm end late together. The trial is back in too, so that a crowd which stays sinks to the slow lines.
+
+Reads of over 10 s had no line to move on to, so four endless ones held the last for good. There a job now gives its place to one that has had under half its time, and begins again later.

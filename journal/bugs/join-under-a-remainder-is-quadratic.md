@@ -17,7 +17,6 @@ Those four queries now take 0.01 to 0.03 s.
 | Skip the link from which the read started | It does nothing for `NOT IN`, a second link, or two tables that both have remainders. |
 
 **Left.** The list lasts for one read. A commit that writes either table still passes the rule's rows for each watcher's link that it tries, until the game reveals the column.
-And each of a query's keys is still a search of its own. A join to zones of 50 kinds passed the units 50 times, in 0.2 s against 0.03 s, and so does a list of 50 values.
-That needs the keys to become one test at binding. `a_list_of_keys_passes_a_table_with_a_remainder_only_a_few_times` is expected to fail.
+A query's list on such a column now becomes one test at binding. But each key of a *joined* table is still a search of its own: a join to zones of 50 kinds passed the units 50 times, in 0.2 s against 0.03 s.
 
 **Test.** `a_join_passes_a_table_with_a_remainder_only_a_few_times`, in the views' `rule_indexes.rs`.

@@ -160,3 +160,32 @@ impl Lines {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use worldkeep_schema::Identity;
+
+    #[test]
+    fn four_endless_reads_give_way_to_a_far_shorter_one() {
+        let mut lines = Lines::default();
+        for (slot, seconds) in (0..).zip([100, 100, 100, 100, 10]) {
+            lines.add(Job {
+                viewer: Viewer { shard: 0, slot },
+                principal: Principal {
+                    identity: Identity([slot as u8; 16]),
+                    admin: false,
+                },
+                kind: Kind::Answer,
+                task: Task::Advance,
+                used: Duration::from_secs(seconds),
+                lag: None,
+            });
+        }
+        for _ in 0..20 {
+            let job = lines.take_next(LINES_PER_SET - 1).unwrap();
+            lines.put_back(job, LINES_PER_SET - 1);
+            assert!(lines.is_under_way(Viewer { shard: 0, slot: 4 }, Kind::Answer));
+        }
+    }
+}

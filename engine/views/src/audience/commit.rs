@@ -382,9 +382,7 @@ impl Audience {
                 continue;
             }
             let budget = self.move_budget();
-            if deltas.ops.len() > self.limits.deltas_bytes_max
-                || shift.has_all && shift.least_work(after, &self.topics) > budget.left()
-            {
+            if deltas.ops.len() > self.limits.deltas_bytes_max {
                 self.evict(id, Eviction::Postponed, deltas);
                 continue;
             }
@@ -399,7 +397,7 @@ impl Audience {
             let rows = apart.map(|it| it.read((own, &self.topics), shift, &mut hits));
             merge(&mut hits, 0);
             self.write_touched(after.catalog, &matching.rows, &hits, &mut deltas.ops);
-            shift.write_moved_rows(
+            let is_begun = shift.write_moved_rows(
                 own,
                 &mut self.topics,
                 (&touched, rows.as_ref().filter(|it| !it.by_topic.is_empty())),
@@ -409,7 +407,11 @@ impl Audience {
             self.work += budget.spent();
             self.tried += bytes / work::BYTES_PER_ROW;
             self.count_move(id, movers, budget.spent() + bytes / work::BYTES_PER_ROW);
-            if budget.is_exhausted() || self.check_size(&self.watchers[SlotId(id)], bytes).is_err()
+            if !is_begun {
+                deltas.ops.truncate(start);
+                self.evict(id, Eviction::Postponed, deltas);
+            } else if budget.is_exhausted()
+                || self.check_size(&self.watchers[SlotId(id)], bytes).is_err()
             {
                 deltas.ops.truncate(start);
                 self.evict(id, Eviction::after(&budget), deltas);

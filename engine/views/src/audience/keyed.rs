@@ -80,6 +80,9 @@ impl Audience {
         } in &self.look_ups
         {
             if let Some(topic) = self.topics[group].topic_with(code) {
+                if sides != Sides::BOTH {
+                    self.topics.prefetch(topic);
+                }
                 self.hits.push(Hit {
                     row,
                     topic,

@@ -115,7 +115,9 @@ impl Audience {
         let (budget, mut ops) = (snapshot.budget, Vec::new());
         budget.spend((shift.old.len() + shift.new.len()) * work::HELD_TOPIC);
         let out = (&mut ops, budget.bytes_max());
-        shift.write_moved_rows(snapshot, &mut self.topics, (&[], None), out);
+        if !shift.write_moved_rows(snapshot, &mut self.topics, (&[], None), out) {
+            budget.spend(budget.left() + 1);
+        }
         budget.spend(ops.len() / work::BYTES_PER_ROW);
         budget.check()?;
         self.check_size(watcher, ops.len())?;

@@ -23,6 +23,9 @@ pub(super) struct Shift {
     pub has_all: bool,
 }
 
+/// Whether a topic is added, and its turn.
+type Moved = (bool, (u64, TopicId));
+
 /// What else may have the rows of a topic that moves.
 struct Besides<'a, 'b> {
     overlaps: &'b Overlaps,
@@ -37,41 +40,37 @@ impl Shift {
         (turn, topic)
     }
 
-    /// The rows that it is sure to pass over, as far as that is known without reading.
-    pub fn least_work(&self, snapshot: Snapshot, topics: &Topics) -> usize {
-        let moved = lacking(&self.old, &self.new).chain(lacking(&self.new, &self.old));
-        let stored = moved.filter(|&it| topics.encoded(it, true).is_none());
-        let public = stored.filter(|&it| !topics.group_of(it).is_guarded);
-        let rows = |id: TopicId| match &topics[id].subject {
-            Subject::Selection(selection) => snapshot.least_rows_to_pass(selection),
-            Subject::Ranking(_) => 0,
-        };
-        public.map(rows).sum()
-    }
-
     /// Writes deletes and inserts, and counts the rows of the added topics. It leaves out the rows
     /// of `touched`, which is sorted. Every other row must be in the same topics as it was before,
     /// unless those are `apart`.
-    /// It gives up once it has written more than `room` bytes.
+    /// It gives up once it has written more than `room` bytes. It returns false, without beginning, if
+    /// the budget is sure to run out.
+    #[must_use]
     pub fn write_moved_rows<'a>(
         &self,
         snapshot: Snapshot<'a, '_>,
         topics: &mut Topics,
         (touched, apart): (&[(TableId, &[u8])], Option<&RowsApart<'a>>),
         (out, room): (&mut Vec<u8>, usize),
-    ) {
+    ) -> bool {
         let bytes_max = out.len() + room;
         let mut known: SmallVec<[(TableId, Overlaps); 4]> = SmallVec::new();
         let removed = lacking(&self.old, &self.new).map(|topic| (false, self.turn_of(topic)));
         let added = lacking(&self.new, &self.old).map(|topic| (true, self.turn_of(topic)));
         let mut moved: SmallVec<[_; PREFETCHED_TOPICS_MAX]> = removed.chain(added).collect();
         moved.sort_unstable();
-        let mut found = prefetch(
-            snapshot,
-            topics,
-            &moved[..if apart.is_none() { moved.len() } else { 0 }],
-        )
-        .into_iter();
+        let found = prefetch(snapshot, topics, if apart.is_none() { &moved } else { &[] });
+        let least_rows = |(position, &(added, (_, id))): (usize, &Moved)| match found.get(position)
+        {
+            _ if topics.group_of(id).is_guarded || topics.encoded(id, added).is_some() => 0,
+            Some(Some(rows)) if topics.group_of(id).search().exact => rows.size_hint().0,
+            _ if topics[id].ranking().is_some() => 0,
+            _ => snapshot.least_rows_to_pass(topics[id].selection()),
+        };
+        if moved.iter().enumerate().map(least_rows).sum::<usize>() > snapshot.budget.left() {
+            return false;
+        }
+        let mut found = found.into_iter();
         for (added, (_, topic)) in moved {
             let found = found.next().flatten();
             let table = topics.group_of(topic).form.table;
@@ -106,9 +105,10 @@ impl Shift {
                 );
             }
             if snapshot.budget.is_exhausted() || out.len() > bytes_max {
-                return;
+                break;
             }
         }
+        true
     }
 
     /// Reads one topic that is added or removed. If that ends in time, the topic keeps what was found.
@@ -208,8 +208,8 @@ impl Shift {
 fn prefetch<'a>(
     snapshot: Snapshot<'a, '_>,
     topics: &Topics,
-    moved: &[(bool, (u64, TopicId))],
-) -> impl IntoIterator<Item = Option<Rows<'a>>> + use<'a> {
+    moved: &[Moved],
+) -> SmallVec<[Option<Rows<'a>>; 20]> {
     let stored = moved
         .iter()
         .take(PREFETCHED_TOPICS_MAX)

@@ -5,6 +5,7 @@ use crate::stage::Stage;
 use crate::tables::{numbers, schema};
 use fastrand::Rng;
 use worldkeep_protocol::{Query, QueryId};
+use worldkeep_views::Limits;
 
 fn around(table: &str, me: u32, radius: u32) -> Query {
     let text = format!(
@@ -15,9 +16,15 @@ fn around(table: &str, me: u32, radius: u32) -> Query {
 }
 
 fn stage() -> Stage {
-    Stage::new(schema(
-        ["hero", "orc"].map(|it| numbers(it, "id x y health").hashed("x y")),
-    ))
+    let tables = ["hero", "orc"].map(|it| numbers(it, "id x y health").hashed("x y"));
+    let paced = false;
+    Stage::limited(
+        schema(tables),
+        Limits {
+            paced,
+            ..Limits::default()
+        },
+    )
 }
 
 /// The walks reach the end of the type, cells with longer keys, and keys too long to be their own codes.
