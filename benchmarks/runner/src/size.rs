@@ -17,7 +17,7 @@ use worldkeep_bench_items::{Item, UseItem};
 use worldkeep_client::schema::{CallId, Codec};
 use worldkeep_client::{Config, Event};
 use worldkeep_devtools::build_module;
-use worldkeep_state::{Cause, Undo};
+use worldkeep_state::{Cause, ImageLoader, Undo};
 
 pub const MILLIONS: u64 = 20;
 const EDGE: usize = 3;
@@ -56,12 +56,10 @@ pub fn run(millions: u64) -> Result<()> {
     };
     operator.back_up(&file)?;
     add_items(&file, rows)?;
-    (0..=EDGE).for_each(|node| operator.cluster.kill(node));
-    (0..EDGE).try_for_each(|node| operator.start_empty(node))?;
-    operator.cluster.restart(EDGE)?;
-    sleep(FOUNDING_WAIT);
-    operator.time("restore", |it| it.restore(&file))?;
+    operator.empty_all_voters()?;
+    operator.restore(&file)?;
     std::fs::remove_file(&file)?;
+    operator.cluster.restart(EDGE)?;
     operator.await_ready(EDGE)?;
 
     let (player, cluster) = (Player::default(), &mut operator.cluster);
@@ -84,7 +82,8 @@ pub fn run(millions: u64) -> Result<()> {
     let found = operator.cluster.admin(EDGE).query(audit, json!({}))?;
     let expected = json!([{ "uses": player.commits.into_inner(), "levels": rows }]);
     ensure!(found["rows"] == expected, "{found} is not {expected}");
-    Ok(())
+    operator.empty_all_voters()?;
+    operator.time("restore", |it| it.restore(&file))
 }
 
 /// Calls would take minutes to make so many rows.
@@ -92,8 +91,12 @@ fn add_items(backup: &Path, rows: u64) -> Result<()> {
     let reader = Reader::new(File::open(backup)?)?;
     let (world_id, mut world) = (reader.world_id(), reader.into_world());
     let table = world.schema().tables[0].id;
+    // The index is not in the image, and would only slow this down.
+    let mut loader = ImageLoader::new().for_images_only();
+    world.image().try_for_each(|chunk| loader.push(&chunk))?;
+    let (mut world, undo) = (loader.finish()?, &mut Undo::default());
     for first in (0..rows).step_by(10) {
-        let undo = &mut Undo::default();
+        undo.clear();
         let mut transaction = world.begin(undo);
         for id in first..first + 10 {
             let (owner, kind) = ((id / 30) as u32, (id % 500) as u16);
@@ -192,6 +195,13 @@ impl Operator {
             "{}",
             String::from_utf8_lossy(&output.stderr)
         );
+        Ok(())
+    }
+
+    fn empty_all_voters(&mut self) -> Result<()> {
+        (0..=EDGE).for_each(|node| self.cluster.kill(node));
+        (0..EDGE).try_for_each(|node| self.start_empty(node))?;
+        sleep(FOUNDING_WAIT);
         Ok(())
     }
 

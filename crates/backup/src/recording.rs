@@ -4,8 +4,13 @@
 //! gives a fresh image at no cost to them, and shows that all that is written will restore.
 
 use crate::{BackupError, Gap, Recorder};
+use std::sync::mpsc;
+use std::{io, thread};
 use worldkeep_schema::{Offset, WorldId};
 use worldkeep_state::{Applied, ImageLoader, World};
+
+/// That is 4 MiB. One sync of a whole image would hold up the log of a voter on the same disk.
+const CHUNKS_PER_SYNC: usize = 16;
 
 #[derive(Debug)]
 pub struct Recording {
@@ -36,7 +41,7 @@ impl Recording {
     /// Comes first, and again if the node must start over. An unfinished image is then abandoned.
     pub fn begin_image(&mut self, world: WorldId) {
         self.world_id = world;
-        self.loading = Some(ImageLoader::new());
+        self.loading = Some(ImageLoader::new().for_images_only());
     }
 
     pub fn chunk(&mut self, chunk: &[u8]) -> Result<(), BackupError> {
@@ -78,7 +83,20 @@ impl Recording {
 
     fn write_image(&mut self) -> Result<(), BackupError> {
         self.recorder.begin_image(self.world_id)?;
-        (self.world.image()).try_for_each(|chunk| self.recorder.chunk(&chunk))?;
+        // The disk works while the next chunks are made.
+        let (sender, chunks) = mpsc::sync_channel(CHUNKS_PER_SYNC);
+        let (mut image, recorder) = (self.world.image(), &mut self.recorder);
+        thread::scope(|scope| {
+            thread::Builder::new()
+                .spawn_scoped(scope, move || image.all(|it| sender.send(it).is_ok()))?;
+            for (chunk, count) in chunks.into_iter().zip(1usize..) {
+                recorder.chunk(&chunk)?;
+                if count.is_multiple_of(CHUNKS_PER_SYNC) {
+                    recorder.sync()?;
+                }
+            }
+            io::Result::Ok(())
+        })?;
         Ok(self.recorder.sync()?)
     }
 
@@ -87,7 +105,7 @@ impl Recording {
         self.first
     }
 
-    /// As of the latest record that was given.
+    /// As of the latest record that was given. Its rows cannot be read through secondary indexes.
     pub fn world(&self) -> &World {
         &self.world
     }

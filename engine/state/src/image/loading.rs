@@ -113,6 +113,7 @@ pub struct ImageLoader {
     world: Option<World>,
     gathered: Gathered,
     memory_bytes_max: Option<usize>,
+    is_for_images: bool,
     complete: bool,
 }
 
@@ -128,6 +129,14 @@ impl ImageLoader {
             memory_bytes_max: Some(memory_bytes_max),
             ..ImageLoader::default()
         }
+    }
+
+    /// Lets it leave out the game's indexes that check nothing. The world can then apply records and
+    /// give images, but no index of the game's may be read.
+    #[must_use]
+    pub fn for_images_only(mut self) -> Self {
+        self.is_for_images = true;
+        self
     }
 
     /// After an error the loader must be thrown away.
@@ -167,7 +176,7 @@ impl ImageLoader {
                 if reader.varint()? != world.checksum() {
                     return Err(ImageError::Checksum);
                 }
-                build_indexes(world, room)?;
+                build_indexes(world, room, self.is_for_images)?;
                 self.complete = true;
             }
             (other, _) => return Err(DecodeError::UnknownVariant(other.into()).into()),
@@ -215,7 +224,7 @@ fn check_room(world: &World, room: usize) -> Result<usize, ImageError> {
     (Some(world.memory_bytes()).filter(|&bytes| bytes <= room)).ok_or(ImageError::TooLarge(room))
 }
 
-fn build_indexes(world: &mut World, room: usize) -> Result<(), ImageError> {
+fn build_indexes(world: &mut World, room: usize, is_for_images: bool) -> Result<(), ImageError> {
     let bytes = check_room(world, room)?;
     let has_rows = |table: &&mut Table| !table.is_empty();
     in_each(
@@ -223,14 +232,22 @@ fn build_indexes(world: &mut World, room: usize) -> Result<(), ImageError> {
         bytes,
         Table::index_keys,
     )?;
-    // An index's size shows only once it is built, but one is never larger than the world is so far.
+    // An index's size shows only once it is built, but it never adds twice what the world takes so far.
     let most = world
         .store
         .tables()
         .map(Table::index_count)
         .max()
         .unwrap_or(0);
-    let at_once = (room / bytes.max(1)).min(most).max(1);
+    let sure_to_fit = (room - bytes) / (2 * bytes).max(1);
+    if is_for_images && sure_to_fit >= most {
+        let tables = world
+            .store
+            .tables_mut()
+            .filter(|it| !is_system(it.def().id));
+        tables.for_each(Table::keep_only_unique_indexes);
+    }
+    let at_once = sure_to_fit.min(most).max(1);
     for first in (0..most).step_by(at_once) {
         let tables = world.store.tables_mut().filter(has_rows);
         in_each(tables, bytes, |table| {

@@ -87,6 +87,11 @@ impl Table {
         Ok(())
     }
 
+    /// Until it is redefined, no position then names the index that it should.
+    pub fn keep_only_unique_indexes(&mut self) {
+        self.indexes.retain(|index| index.def.unique);
+    }
+
     /// The secondary ones, with the extra ones but without the added ones.
     pub fn index_count(&self) -> usize {
         self.indexes.len()

@@ -97,7 +97,7 @@ impl From<ImageError> for HttpError {
 /// An image that does not load would stop all three voters at every start.
 fn checked_image(parts: impl Iterator<Item = Bytes>, held: bool) -> Result<Vec<Bytes>, HttpError> {
     let room = BUDGET.get().map_or(u64::MAX, |it| it.restore_bytes_max());
-    let mut loader = ImageLoader::within(room as usize);
+    let mut loader = ImageLoader::within(room as usize).for_images_only();
     let (mut unread, mut is_empty) = (Vec::new(), true);
     for part in parts {
         is_empty &= part.is_empty();
