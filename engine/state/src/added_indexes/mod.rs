@@ -8,7 +8,7 @@ mod hints;
 
 pub use hints::HintLog;
 
-use crate::{Applied, Change, World};
+use crate::{Applied, Change, Published, World};
 use worldkeep_query::{Catalog, Flag, Hint, Path};
 use worldkeep_schema::{ColumnMask, Offset, TableId, Timestamp};
 use worldkeep_store::{SlotId, Store, Table};
@@ -42,7 +42,7 @@ impl World {
     pub fn keep_added_indexes(&mut self) {
         let mut added = Box::<AddedIndexes>::default();
         let (catalog, offset) = (Catalog::new(self.schema()), self.offset());
-        added.arrange(catalog, &mut self.store, (&[], offset));
+        added.arrange(catalog, &mut self.store, (&Published::default(), offset));
         for kept in &mut added.tables {
             let table = added.catalog.table(kept.id);
             let stored = self
@@ -83,7 +83,7 @@ impl World {
         };
         if let Some(published) = &applied.published {
             let catalog = Catalog::new(&self.catalog.schema);
-            added.arrange(catalog, &mut self.store, (&published.rewritten, offset));
+            added.arrange(catalog, &mut self.store, (published, offset));
         }
         if !added.tables.is_empty() {
             added.follow(&mut self.store, applied, (offset, self.position.time));
@@ -97,16 +97,19 @@ impl AddedIndexes {
         &mut self,
         catalog: Catalog,
         store: &mut Store,
-        (rewritten, offset): (&[TableId], Offset),
+        (published, offset): (&Published, Offset),
     ) {
         let old_catalog = std::mem::replace(&mut self.catalog, catalog);
         let mut old_tables = std::mem::take(&mut self.tables);
+        // Columns that are added after all others move no column of a path or a hint.
         let is_unaltered = |id| {
-            let columns = &self.catalog.table(id).definition().columns;
-            !rewritten.contains(&id)
-                && old_catalog
-                    .get(id)
-                    .is_some_and(|it| it.definition().columns == *columns)
+            let Some(old) = old_catalog.get(id).map(|it| &it.definition().columns) else {
+                return false;
+            };
+            let mut copied = published.kept_columns.iter();
+            self.catalog.table(id).definition().columns.starts_with(old)
+                && (!published.rewritten.contains(&id)
+                    || copied.any(|(table, names)| *table == id && names.len() == old.len()))
         };
         for table in self.catalog.tables() {
             let id = table.id();

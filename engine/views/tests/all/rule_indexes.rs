@@ -9,7 +9,7 @@ use std::time::Duration;
 use worldkeep_protocol::Query;
 use worldkeep_query::{Catalog, check_rules};
 use worldkeep_schema::{Codec, Reader, TableId, Type};
-use worldkeep_state::Migration;
+use worldkeep_state::{Fill, Migration};
 use worldkeep_views::Limits;
 
 const NOT_BANNED: &str = "author NOT IN (SELECT who FROM banned)";
@@ -340,4 +340,33 @@ fn caches_are_the_same_whether_or_not_rows_wait_to_be_refiled() {
         caches
     });
     assert_eq!(prompt.iter().zip(&delayed).position(|(a, b)| a != b), None);
+}
+
+#[test]
+fn a_rule_and_its_indexes_go_on_when_columns_are_added() {
+    let release = |columns, rule| {
+        let shout = numbers("shout", columns).hashed("zone").rule(rule);
+        schema([shout, numbers("banned", "who").private()])
+    };
+    let mut stage = Stage::new(release("id author zone", NOT_BANNED));
+    stage.fill("shout", 10_000, |n| row![n, n % 2, n / 10]);
+    stage.put("banned", row![1]);
+    stage.pass(Duration::from_secs(10));
+    stage.delays_filing = true;
+    for (columns, column, rule, is_rebuilt, shown) in [
+        ("id author zone loud", 3, NOT_BANNED, false, 5),
+        ("id mood author zone loud", 1, NOT_BANNED, true, 5),
+        ("id mood author zone loud seen", 5, "seen = 1", true, 10),
+    ] {
+        while stage.world.file_rows(1000) {}
+        let (mut migration, value) = (Migration::new(&release(columns, rule)), vec![1]);
+        let table = stage.world.table(TableId(0)).unwrap();
+        let names = table.def().columns.iter().map(|it| it.name.clone());
+        migration.keep_columns(TableId(0), names.collect());
+        migration.add_columns(table, vec![Fill { column, value }]);
+        stage.publish(migration, |_| {});
+        assert_eq!(stage.world.file_rows(0), is_rebuilt, "{columns}");
+        let found = stage.ask(1, "SELECT * FROM shout WHERE zone = 7 AND loud = 1");
+        assert_eq!(found.unwrap().len(), shown);
+    }
 }
