@@ -24,6 +24,7 @@ migration's size is that of the tables it rewrites, and that each node holds the
 rows at once.
 
 That price is now paid only for small tables and changed keys: see [migrations in steps](migrations-in-steps.md).
+An [added column](added-columns.md) logs no rows at all.
 
 One record of that size would hold up replication, so it goes in pieces of 256 KiB that do nothing until a last small
 record. A test fails over after each of a migration's batches and checks that it took effect whole or not at all.

@@ -1,0 +1,54 @@
+# Loading a world on many cores
+
+A model that tried the product as an operator found that a voter with 20 million small rows took 5 to 6 s to restart, and one with 80 million over
+a minute, while 20 cores were idle. Each of a voter's two copies was loaded on its own thread, a row at a time, with a cache miss for each index.
+
+## The floor
+
+A small row is 10 bytes in the checkpoint, 32 in its slot and 13 to 21 in the primary index. For 100 million that is 1 GB to read, and 10 GB of fresh pages
+for two copies. The disk gave 1.2 GB/s, and the kernel zeroes about 1 GB/s on each core of these virtual machines. So the floor is about 2 s.
+
+## What was built
+
+- **Rows go straight into their slots.** Chunks are gathered until each thread has 1 MiB. One pass checks and counts each, and a second copies it to its
+  place. Slots are in the image's order, as before, so the format stays and no result depends on the number of threads. Gathering the whole image first
+  would double an edge's memory for large rows.
+- **Each index is built afterwards, from parts that fit a core's cache.** Hash indexes deal their entries out by the hash's leading bits, which the segments
+  of the extendible hash already go by. Ordered ones deal by bounds from a sample, and sort each part. Duplicates are still found.
+- **The writer gets a copy** of what committed state has loaded, made page by page on all threads. It first gets the schema and the module, so that it compiles meanwhile.
+- **A checkpoint that is received is synced every 4 MiB**, and read back 1 MiB at a time. With `dd`, the disk wrote 155 MB/s at a sync every 256 KiB, 557 at 1 MiB,
+  779 at 4 MiB and 753 at 16. A voter's own checkpoints keep [the small pieces](log-segments.md), since commits wait behind those.
+- **`/ready` kept a refusal for 500 ms**, which was now up to a third of a restart. A node that is starting keeps it for 40.
+- **A large new index calls for a checkpoint**, since a replay builds it a row at a time.
+
+The loader alone, in ms, on 12 cores of a busy machine. The first two columns are single runs, and the others the range of three.
+
+| 4 million rows | Before | Now, on one thread | On 12 | The second copy |
+| --- | ---: | ---: | ---: | ---: |
+| Only a primary key | 774 | 263 | 86 to 100 | 12 to 24 |
+| The same in 200 tables | 520 | 360 | 62 to 82 | 14 to 23 |
+| A hash index of 100,000 scattered groups | 2,569 | 1,111 | 167 to 182 | 29 to 44 |
+| A unique index | 1,861 | 810 | 159 to 170 | 26 to 56 |
+| An ordered index, in random order | 4,387 | 1,951 | 472 to 1,242 | 81 to 138 |
+| 1 million rows of 200 bytes | 400 | 285 | 171 to 216 | 10 to 133 |
+
+So large rows gain least: their time was already that of copying and of page faults. In a profile of whole restarts, zeroing pages was 40% of the loader's time.
+
+## Only reasoned about
+
+- **Rayon.** Outside a pool of one's own it starts a global one, which the simulator and voters under `ulimit` must not have. Scoped threads that exist only
+  during a pass took 90 lines. They lower their own priority, and inherit their thread's name, by which `/health` sees that it works.
+- **Indexes in the checkpoint** would triple its size, and need the hashes' secret seeds on disk and in backups.
+- **More frequent checkpoints.** The log after a checkpoint may be as long as the checkpoint, and is replayed on one thread. That is now the larger
+  part of an unlucky restart. A quarter of the interval would write four times as much.
+
+The last step of an ordered index, filling the standard library's tree, is still on one thread for each index.
+
+## Backups
+
+A backup loads the world in the same way, but leaves out the indexes that check nothing. It once wrote its image and synced at the end. At 100 million rows
+that one sync held the calls of voters on the same disk for 207 ms. It now syncs every 4 MiB, while another thread makes the next chunks.
+
+## A wrong guess
+
+A restore was first timed at the start of the benchmark, where it took 7.7 s for 20 million rows and 33 s for 100. It is now timed last, as the operator's was.
