@@ -169,6 +169,7 @@ impl TableDeclaration {
             kind: self.kind,
             key: self.key.into(),
             indexes: indexes.collect(),
+            gone: Vec::new(),
             columns,
             visibility: match self.audience {
                 Audience::Private => Visibility::Private,
@@ -224,13 +225,10 @@ impl CallDeclaration {
     }
 
     fn define(&self, id: CallId) -> CallDef {
+        let parameters = fields_of((self.arguments)());
         CallDef {
-            id,
-            name: self.name.into(),
-            parameters: fields_of((self.arguments)()),
-            value: (self.value)(),
-            error: (self.error)(),
             access: self.access,
+            ..CallDef::new(id, self.name, parameters, (self.value)(), (self.error)())
         }
     }
 }

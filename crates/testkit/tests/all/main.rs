@@ -3,6 +3,7 @@ mod devices;
 mod game;
 mod jobs;
 mod large_ticks;
+mod older_clients;
 mod players;
 mod publishing;
 mod replacements;
