@@ -49,6 +49,13 @@ The last step of an ordered index, filling the standard library's tree, is still
 A backup loads the world in the same way, but leaves out the indexes that check nothing. It once wrote its image and synced at the end. At 100 million rows
 that one sync held the calls of voters on the same disk for 207 ms. It now syncs every 4 MiB, while another thread makes the next chunks.
 
-## A wrong guess
+## Whole nodes
 
-A restore was first timed at the start of the benchmark, where it took 7.7 s for 20 million rows and 33 s for 100. It is now timed last, as the operator's was.
+`./bench size` on 32 idle cores, one run, before the changes to backups. Its table has a hash index.
+
+| Seconds | A voter restarts | An empty voter | A new edge | A cold start | A backup | A restore |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| 20 million rows | 1.1 | 1.9 | 0.9 | 2.3 | 1.7 | 7.7 |
+| 100 million | 4.5 | 7.4 | | | 8.8 | 33 |
+
+A restore loads the world three times in a row: in the command, in the voter that checks it, and in all three voters. The second now leaves out the indexes that check nothing.
