@@ -17,7 +17,6 @@ use super::traffic::Traffic;
 const DATAGRAMS_PER_TURN: usize = 64;
 
 pub(super) struct Datagrams {
-    pub is_readable: bool,
     pub udp: Udp,
     path: Option<Path<()>>,
     /// The Hello goes as on a plain connection, since the node may not have answered yet.
@@ -57,7 +56,6 @@ impl Datagrams {
             traffic: Traffic::default(),
         };
         Ok(Box::new(Datagrams {
-            is_readable: false,
             udp,
             path: None,
             has_sent_hello: false,
@@ -97,8 +95,8 @@ impl Datagrams {
     #[inline]
     pub fn read(
         &mut self,
-        instant: Instant,
-        now: Moment,
+        (instant, now): (Instant, Moment),
+        is_readable: &mut bool,
         buffer: &mut [u8],
         deliver: &mut impl FnMut(&[u8]),
     ) -> io::Result<()> {
@@ -116,7 +114,7 @@ impl Datagrams {
             None => Ok(()),
         };
         for _ in 0..DATAGRAMS_PER_TURN {
-            if !self.is_readable {
+            if !*is_readable {
                 break;
             }
             match socket.recv(&mut buffer[..DATAGRAM_BYTES_MAX]) {
@@ -131,7 +129,7 @@ impl Datagrams {
                     }
                 }
                 // Any other error tells of one earlier datagram, which is as good as lost.
-                Err(error) => self.is_readable = error.kind() != ErrorKind::WouldBlock,
+                Err(error) => *is_readable = error.kind() != ErrorKind::WouldBlock,
             }
         }
         while let Some(mut datagram) = link

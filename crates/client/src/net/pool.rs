@@ -11,16 +11,14 @@ use super::{Conditions, SocketOptions, Traffic};
 use crate::{Changes, Client, Error, Event};
 use mio::{Events, Poll, Token};
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 use worldkeep_protocol::CLIENT_SILENCE_MAX;
-use worldkeep_schema::{Burst, Moment, Timestamp};
+use worldkeep_schema::{Burst, CacheLine, Moment, Timestamp};
 
 const INPUT_BYTES: usize = 64 << 10;
 /// Few enough that `poll` returns within about a millisecond under load.
 const EVENTS_PER_POLL: usize = 128;
-const PREFETCHED_CLIENTS: usize = 16;
 const LOOK_UP_RECHECK: Duration = Duration::from_millis(2);
 const WAKER: Token = Token(usize::MAX);
 
@@ -107,6 +105,7 @@ impl Pool {
             reading: true,
             queued: false,
             is_due: false,
+            handler_memory: Default::default(),
             backlog: None,
             setup: Box::new(Setup {
                 options,
@@ -179,6 +178,12 @@ impl Pool {
         let sockets = self.slots.iter().flatten().flat_map(|slot| &slot.socket);
         sockets.for_each(|socket| total += socket.traffic());
         total
+    }
+
+    /// A hint for large pools: the handler keeps this for the client, and does not move it. The
+    /// pool then has the processor fetch it before the client's events.
+    pub fn prefetch_for<T>(&mut self, id: ClientId, item: &T) {
+        self.touch(id).handler_memory = (CacheLine::of(item), size_of::<T>());
     }
 
     pub fn waker(&self) -> Waker {
@@ -271,13 +276,7 @@ impl Pool {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
             _ => self.read_clock(),
         }
-        let places = self.events.iter().map(|event| event.token().0 & !UDP_TOKEN);
-        let (slots, mut burst) = (places.filter_map(|at| self.slots.get(at)), Burst::default());
-        slots.clone().for_each(|slot| burst.add_whole(slot));
-        burst.fetch();
-        let sockets = slots.flatten().flat_map(|slot| &slot.socket);
-        sockets.for_each(|socket| socket.prefetch(&mut burst));
-        burst.fetch();
+        // Visiting every slot first lets the processor fetch them side by side.
         for event in &self.events {
             let at = event.token().0 & !UDP_TOKEN;
             if let Some(Some(slot)) = self.slots.get_mut(at)
@@ -320,26 +319,28 @@ impl Pool {
     }
 
     /// The kernel's work pushes a client out of the cache between two of its frames. Each step
-    /// needs the last one's memory, so each is taken for all these clients before the next.
-    fn prefetch(&mut self, positions: Range<usize>) {
-        let (batch, mut burst) = (&self.queue[positions], Burst::default());
-        for step in 0..Client::PREFETCH_STEPS {
-            for &at in batch {
-                let Some(slot) = &mut self.slots[at] else {
-                    continue;
-                };
-                slot.client.prefetch(step, &mut burst);
-            }
-            burst.fetch();
+    /// needs the last one's memory, so a client takes one for each that is served before it.
+    #[inline]
+    fn prefetch_after(&mut self, position: usize, burst: &mut Burst) {
+        let at = |ahead: usize| self.queue.get(position + ahead).copied();
+        if let Some(at) = at(Client::PREFETCH_STEPS + 1) {
+            burst.add_whole(&self.slots[at]);
+            self.timers.prefetch(at, burst);
         }
+        for step in 0..Client::PREFETCH_STEPS {
+            if let Some(at) = at(Client::PREFETCH_STEPS - step)
+                && let Some(slot) = &mut self.slots[at]
+            {
+                slot.prefetch(step, burst);
+            }
+        }
+        burst.fetch();
     }
 
     fn serve_queue(&mut self, handler: &mut impl FnMut(ClientId, &mut Client, Event<'_>)) {
-        let round = self.queue.len();
+        let (round, mut burst) = (self.queue.len(), Burst::default());
         for position in 0..round {
-            if position % PREFETCHED_CLIENTS == 0 && round > 1 {
-                self.prefetch(position..round.min(position + PREFETCHED_CLIENTS));
-            }
+            self.prefetch_after(position, &mut burst);
             let at = self.queue[position];
             self.serve(at, handler);
             if let Some(panic) = (self.slots[at].as_mut()).and_then(|slot| slot.client.take_panic())

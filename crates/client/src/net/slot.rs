@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 use std::time::Instant;
-use worldkeep_schema::Moment;
+use worldkeep_schema::{Burst, CacheLine, Moment};
 
 /// What all the slots of a pool use in turn.
 pub(super) struct Shared {
@@ -49,6 +49,7 @@ pub(super) struct Slot {
     pub queued: bool,
     /// Whether its timer has put it in that list.
     pub is_due: bool,
+    pub handler_memory: (CacheLine, usize),
     pub backlog: Option<Box<Backlog>>,
     pub setup: Box<Setup>,
 }
@@ -75,6 +76,15 @@ pub(super) struct Setup {
 }
 
 impl Slot {
+    #[inline]
+    pub fn prefetch(&mut self, step: usize, burst: &mut Burst) {
+        if let (0, Some(socket)) = (step, &self.socket) {
+            socket.prefetch(burst);
+            burst.add_span(self.handler_memory.0, self.handler_memory.1);
+        }
+        self.client.prefetch(step, burst);
+    }
+
     /// Reads what has arrived, and does all that the client then asks for.
     #[inline]
     pub fn serve(&mut self, token: Token, shared: &mut Shared, handler: &mut impl Handler) {

@@ -55,6 +55,7 @@ pub(crate) struct Socket {
     unsent: Vec<u8>,
     /// Readiness is edge-triggered, so it is remembered until a read uses it up.
     readable: bool,
+    has_datagrams: bool,
     /// The end of the stream is waiting, and no further event will announce it.
     ending: bool,
     connecting: bool,
@@ -91,6 +92,7 @@ impl Socket {
             link: None,
             unsent: Vec::new(),
             readable: false,
+            has_datagrams: false,
             ending: false,
             connecting: true,
             connect_by: None,
@@ -156,10 +158,8 @@ impl Socket {
     #[inline]
     pub fn note(&mut self, event: &mio::event::Event) {
         if event.token().0 & UDP_TOKEN != 0 {
-            return self
-                .datagrams
-                .iter_mut()
-                .for_each(|datagrams| datagrams.is_readable = true);
+            self.has_datagrams = true;
+            return;
         }
         self.ending |= event.is_read_closed() || event.is_error();
         self.readable |= event.is_readable() || self.ending;
@@ -168,20 +168,14 @@ impl Socket {
 
     /// Makes the next `read` ask the kernel, whatever the last events said.
     pub fn assume_readable(&mut self) {
-        self.datagrams
-            .iter_mut()
-            .for_each(|datagrams| datagrams.is_readable = true);
-        self.readable = true;
+        (self.readable, self.has_datagrams) = (true, true);
     }
 
     /// Whether `read` has work that no event will announce.
     pub fn has_input(&self) -> bool {
         let has_room = |link: &Link| link.inbound.room(&link.conditions) > 0;
         self.readable && self.link.as_deref().is_none_or(has_room)
-            || self
-                .datagrams
-                .as_ref()
-                .is_some_and(|datagrams| datagrams.is_readable)
+            || self.has_datagrams && self.datagrams.is_some()
     }
 
     /// When a shaped link next has something to hand over.
@@ -227,9 +221,12 @@ impl Socket {
         let Some(datagrams) = &mut self.datagrams else {
             return self.read_websocket(instant, buffer, sink);
         };
-        datagrams.read(instant, now, buffer, &mut |frame| {
-            sink(Incoming::Message(frame))
-        })?;
+        datagrams.read(
+            (instant, now),
+            &mut self.has_datagrams,
+            buffer,
+            &mut |frame| sink(Incoming::Message(frame)),
+        )?;
         if !self.readable && self.link.is_none() {
             return datagrams.check_websocket(false).map(|()| false);
         }

@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
-use worldkeep_schema::Moment;
+use worldkeep_schema::{Burst, Moment};
 
 const NEVER: Moment = Moment(u64::MAX);
 
@@ -40,6 +40,13 @@ impl Timers {
         if timer.due < timer.entry {
             timer.entry = timer.due;
             self.heap.push(Reverse((timer.due, slot)));
+        }
+    }
+
+    #[inline]
+    pub fn prefetch(&self, slot: usize, burst: &mut Burst) {
+        if let Some(timer) = self.by_slot.get(slot) {
+            burst.add_whole(timer);
         }
     }
 

@@ -83,19 +83,26 @@ impl Outgoing {
         self.kept_from..self.end()
     }
 
-    /// Where the next message will go, and where the first and last flights are. Zero for none.
+    /// Where the next message will go, and where the first, last and next flights are. Zero for none.
     #[inline]
-    pub fn addresses(&self) -> [usize; 4] {
+    pub fn addresses(&self) -> [usize; 6] {
         let of = |flight: Option<&Flight>| flight.map_or(0, |at| std::ptr::from_ref(at).addr());
         let end = match self.kept.capacity() {
-            0 => [0; 2],
-            _ => [0, 64].map(|further| self.kept.as_ptr_range().end.addr() + further),
+            0 => [0; 3],
+            _ => [0, 64, 128].map(|further| self.kept.as_ptr_range().end.addr() + further),
         };
+        let last = of(self.flights.back());
         [
             end[0],
             end[1],
+            end[2],
             of(self.flights.front()),
-            of(self.flights.back()),
+            last,
+            if last == 0 {
+                0
+            } else {
+                last + 2 * size_of::<Flight>() - 1
+            },
         ]
     }
 

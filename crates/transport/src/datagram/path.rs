@@ -166,7 +166,7 @@ impl<A: Copy + Eq> Path<A> {
     /// The memory outside this value that a packet will touch, for an owner that fetches it ahead.
     /// Zero stands for none.
     #[inline]
-    pub fn memory_apart(&self) -> [usize; 4] {
+    pub fn memory_apart(&self) -> [usize; 6] {
         self.outgoing.addresses()
     }
 

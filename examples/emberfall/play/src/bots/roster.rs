@@ -11,7 +11,7 @@ use std::net::Ipv4Addr;
 use std::ops::Range;
 use std::time::Duration;
 use worldkeep_client::{Change, Event, Pool, Update};
-use worldkeep_schema::{Burst, Timestamp};
+use worldkeep_schema::Timestamp;
 
 /// The system rounds a poll's timeout up to a millisecond, so shorter waits are naps.
 const NAP_MAX: Duration = Duration::from_micros(150);
@@ -68,6 +68,7 @@ impl Roster {
         options.websocket_only = !briefing.with_datagrams.contains(&bot.id);
         options.loopback_source = Some(Ipv4Addr::new(127, 0, 1, (bot.id % 250 + 1) as u8));
         let id = self.pool.add(bot.new_client(briefing)?, options)?;
+        self.pool.prefetch_for(id, bot);
         self.bot_of[id.0] = index as u32;
         (bot.client, bot.presence) = (Some(id), Presence::LoggingIn);
         Ok(())
@@ -78,7 +79,7 @@ impl Roster {
     pub fn serve(&mut self, wait: Duration, briefing: &Briefing) -> Result<bool> {
         let (scorer, clock) = (&mut self.scorer, &briefing.clock);
         let (mut served, mut woke) = (None, None);
-        let (began, mut burst) = (scorer.now, Burst::default());
+        let began = scorer.now;
         // On loopback the sender pays for waking a reader, which no server does for a real player.
         // So while frames come thick and fast, the bots nap between rounds instead of waiting.
         let whole_milliseconds = match scorer.now.since(self.heard_at) < BUSY_FOR {
@@ -92,8 +93,6 @@ impl Roster {
             if served.replace(id) != Some(id) {
                 scorer.now = clock.now();
                 woke.get_or_insert(scorer.now);
-                burst.add_whole(bot);
-                burst.fetch();
             }
             bot.handle(client, &event, scorer, briefing);
             match event {
