@@ -48,6 +48,14 @@ pub fn cpu_seconds() -> (f64, f64) {
     )
 }
 
+/// As [`Cpus::during`], if there are any.
+pub fn on<T>(cpus: Option<&Cpus>, start: impl FnOnce() -> Result<T>) -> Result<T> {
+    match cpus {
+        Some(cpus) => cpus.during(start),
+        None => start(),
+    }
+}
+
 /// CPUs by number, written as for `taskset`: `0-7,16`.
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub struct Cpus(BTreeSet<usize>);
@@ -72,7 +80,18 @@ impl FromStr for Cpus {
     }
 }
 
+impl std::fmt::Display for Cpus {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&Vec::from_iter(self.0.iter().map(usize::to_string)).join(","))
+    }
+}
+
 impl Cpus {
+    /// So many of them, after the first `skipped`.
+    pub fn part(&self, skipped: usize, count: usize) -> Self {
+        Self(self.0.iter().copied().skip(skipped).take(count).collect())
+    }
+
     pub fn count(&self) -> usize {
         self.0.len()
     }

@@ -12,6 +12,7 @@ mod squad;
 mod troubles;
 
 use crate::clock::{FollowingClock, Skew};
+use crate::machine::Cpus;
 use crate::plan::Plan;
 use crate::tally::Tally;
 use crate::timeline::Timeline;
@@ -76,6 +77,9 @@ pub struct WorkerOptions {
     /// By default, one for each core.
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
+    /// Runs one thread on each of these CPUs instead.
+    #[arg(long, value_name = "LIST", conflicts_with = "threads")]
+    cpus: Option<Cpus>,
     #[arg(
         long,
         value_name = "NAME",
@@ -238,16 +242,20 @@ impl<'a> Worker<'a> {
             plan,
         });
         let login_began = briefing.clock.now();
-        let threads = (options.threads.map_or_else(machine::cores, NonZero::get) as u32)
+        let cores = options
+            .cpus
+            .as_ref()
+            .map_or_else(machine::cores, Cpus::count);
+        let threads = (options.threads.map_or(cores, NonZero::get) as u32)
             .min(players)
             .max(1);
         let (news_sender, news) = mpsc::channel();
         let start = |thread| {
-            start_squad(
-                briefing.clone(),
-                piece(&share, thread, threads),
-                news_sender.clone(),
-            )
+            let cpu = (options.cpus.as_ref()).map(|cpus| cpus.part(thread as usize, 1));
+            let players = piece(&share, thread, threads);
+            machine::on(cpu.as_ref(), || {
+                start_squad(briefing.clone(), players, news_sender.clone())
+            })
         };
         let cues = (0..threads).map(start).collect::<Result<Vec<_>>>()?;
         if options.supervised {

@@ -16,7 +16,7 @@ pub use link::{LinkOptions, link};
 use crate::bots::Transport;
 use crate::children::Child;
 use crate::conduct::{self, Mischief, Played, Stage};
-use crate::machine::{self, Cpus};
+use crate::machine::{self, Cpus, on};
 use crate::wire::Script;
 use anyhow::{Context, Result};
 use clap::ValueEnum;
@@ -31,9 +31,15 @@ use worldkeep_config::{Encryption, NodeConfig, Peer, Peers, Xdp};
 const VOTERS: usize = 3;
 /// Of a process's limit on open files, a quarter but at most this many are not for players' sockets.
 const SPARE_FILES_MAX: u64 = 2000;
+/// What a node does not give to players.
+const NODE_FILES: u64 = 640;
+/// More sockets to one address would use up most of the ports.
 const OPEN_FILES_ASSUMED_MAX: u64 = 20_000;
 /// Few enough for a crowd, where each player hears of every call.
 const PLAYERS_PER_BOT_THREAD: usize = 150;
+/// In a run of this size, bots that wait behind the servers' threads would be scored against them.
+const DIVIDED_CORES_MIN: usize = 16;
+const DIVIDED_PLAYERS_PER_CORE: usize = 250;
 
 /// How to lay a run out on this machine. What is `None` is chosen to fit.
 #[derive(Clone, Debug, Default)]
@@ -93,11 +99,22 @@ impl Share {
     }
 }
 
-fn on<T>(cpus: Option<&Cpus>, start: impl FnOnce() -> Result<T>) -> Result<T> {
-    match cpus {
-        Some(cpus) => cpus.during(start),
-        None => start(),
+/// The servers' CPUs and the bots', if the two are kept apart.
+fn divide_cpus(layout: &Layout, players: usize) -> Result<Option<(Cpus, Cpus)>> {
+    if let Some(servers) = &layout.server_cpus {
+        return Ok(Some((
+            servers.clone(),
+            servers.others().context("--server-cpus")?,
+        )));
     }
+    let cores = machine::cores();
+    let is_full = cores >= DIVIDED_CORES_MIN && players >= DIVIDED_PLAYERS_PER_CORE * cores;
+    let Some(all) = Cpus::allowed().ok().filter(|_| is_full) else {
+        return Ok(None);
+    };
+    // The disk's interrupts tend to go to the first or the last, and are the servers' to pay for.
+    let bots = all.part(1, cores * 7 / 16);
+    Ok(Some((bots.others()?, bots)))
 }
 
 /// An empty world, and workers that wait for their coordinator.
@@ -142,14 +159,13 @@ fn set_up(layout: &Layout, script: &Script) -> Result<Local> {
     let players = script.workload()?.players as usize;
     let files = machine::open_files_max().min(OPEN_FILES_ASSUMED_MAX);
     let sockets_max = (files - (files / 4).min(SPARE_FILES_MAX)) as usize;
-    let (server_cores, bot_cores) = match &layout.server_cpus {
-        Some(cpus) => {
-            let others = cpus.others().context("--server-cpus")?;
-            others.confine(None)?;
-            (cpus.count(), others.count())
-        }
-        None => (machine::cores().div_ceil(2), machine::cores().div_ceil(2)),
-    };
+    let half = machine::cores().div_ceil(2);
+    let (server_cpus, bot_cpus) = divide_cpus(layout, players)?.unzip();
+    let server_cores = layout.server_cpus.as_ref().map_or(half, Cpus::count);
+    let bot_cores = bot_cpus.as_ref().map_or(half, Cpus::count);
+    if let Some(cpus) = bot_cpus.as_ref().filter(|_| layout.server_cpus.is_some()) {
+        cpus.confine(None)?;
+    }
     // With faults there is room for everyone even with one node down.
     let hosts_needed = players.div_ceil(sockets_max) + usize::from(layout.faults.is_some());
     let voter_hosts = if layout.edges_only { 0 } else { VOTERS };
@@ -157,9 +173,12 @@ fn set_up(layout: &Layout, script: &Script) -> Result<Local> {
         .edges
         .unwrap_or(hosts_needed.saturating_sub(voter_hosts));
     let hosts = voter_hosts + edges;
+    let room = machine::open_files_max()
+        .saturating_sub(NODE_FILES)
+        .min(u32::MAX.into()) as usize;
     anyhow::ensure!(
-        hosts >= players.div_ceil(sockets_max),
-        "{players} players need more --edges: a node holds {sockets_max}"
+        hosts * room >= players,
+        "{players} players need more --edges: a node has files for {room}"
     );
     eprintln!("Starting 3 voters and {edges} edges for {players} players.");
 
@@ -168,9 +187,9 @@ fn set_up(layout: &Layout, script: &Script) -> Result<Local> {
     let lay_veth = || Veth::lay(VOTERS + edges, share.threads);
     let veth = layout.veth.then(lay_veth).transpose()?;
     if let Some(veth) = &veth {
-        veth.receive_on(&Cpus::allowed()?)?;
+        veth.receive_on(&bot_cpus.clone().map_or_else(Cpus::allowed, Ok)?)?;
     }
-    let servers = start_servers(layout, edges, share, &switchboard)?;
+    let servers = start_servers(layout, edges, share, server_cpus, &switchboard)?;
     let cluster = &servers.cluster;
     let voter = |node: usize| {
         let config = cluster.config(node);
@@ -201,8 +220,15 @@ fn set_up(layout: &Layout, script: &Script) -> Result<Local> {
         workers: workers as u32,
     };
     let first_host = VOTERS - voter_hosts;
-    let start_worker = |_| start_worker(layout, &stage, first_host, bot_threads.div_ceil(workers));
-    let start_workers = || (0..stage.workers).map(start_worker).collect();
+    let start_worker = |number: usize| {
+        let threads = bot_threads.div_ceil(workers);
+        let placement = match bot_cpus.as_ref().filter(|_| threads * workers <= bot_cores) {
+            Some(cpus) => format!("--cpus={}", cpus.part(number * threads, threads)),
+            None => format!("--threads={threads}"),
+        };
+        start_worker(layout, &stage, first_host, &placement)
+    };
+    let start_workers = || (0..workers).map(start_worker).collect();
     let workers = match &veth {
         Some(veth) => veth.among_bots(start_workers)?,
         None => start_workers()?,
@@ -221,6 +247,7 @@ fn start_servers(
     layout: &Layout,
     edges: usize,
     share: Share,
+    cpus: Option<Cpus>,
     switchboard: &Switchboard,
 ) -> Result<Servers> {
     let relays = matches!(layout.faults, Some(Schedule::Seeded(_))).then(|| switchboard.clone());
@@ -260,7 +287,6 @@ fn start_servers(
         .directory(&layout.directory)
         .edges(edges)
         .threads(share.threads);
-    let cpus = layout.server_cpus.clone();
     let cluster = on(cpus.as_ref(), || {
         Ok(LocalCluster::start(options.configure(configure))?)
     })?;
@@ -271,7 +297,7 @@ fn start_worker(
     layout: &Layout,
     stage: &Stage,
     first_host: usize,
-    threads: usize,
+    placement: &str,
 ) -> Result<Child> {
     let mut command = Command::new(&layout.emberfall);
     command
@@ -280,12 +306,7 @@ fn start_worker(
         .arg("--keys")
         .arg(&stage.keys);
     command.args(["--coordinator", &stage.listener.local_addr()?.to_string()]);
-    command.args([
-        "--nodes",
-        &stage.nodes[first_host..].join(","),
-        "--threads",
-        &threads.to_string(),
-    ]);
+    command.args(["--nodes", &stage.nodes[first_host..].join(","), placement]);
     let transport = layout
         .transport
         .to_possible_value()
