@@ -10,6 +10,7 @@ use worldkeep_schema::{Codec, Moment};
 use worldkeep_transport::datagram::{Carriers, DATAGRAM_BYTES_MAX, KEYS_MARK, Keys, Path};
 
 use super::link::Link;
+use super::read_ahead::ReadAhead;
 use super::socket::{SocketOptions, encode_message};
 use super::traffic::Traffic;
 
@@ -96,16 +97,11 @@ impl Datagrams {
     pub fn read(
         &mut self,
         (instant, now): (Instant, Moment),
+        (slot, ahead): (usize, &mut ReadAhead),
         is_readable: &mut bool,
         buffer: &mut [u8],
         deliver: &mut impl FnMut(&[u8]),
     ) -> io::Result<()> {
-        let Udp {
-            socket,
-            node,
-            link,
-            traffic,
-        } = &mut self.udp;
         let mut take = |datagram: &mut [u8]| match &mut self.path {
             Some(path) => path
                 .receive_datagram(now, (), datagram, deliver)
@@ -113,28 +109,22 @@ impl Datagrams {
                 .map_err(io::Error::other),
             None => Ok(()),
         };
+        while let Some(datagram) = ahead.take(slot) {
+            take(datagram)?;
+        }
         for _ in 0..DATAGRAMS_PER_TURN {
-            if !*is_readable {
+            let Some(length) = self.udp.receive(is_readable, buffer) else {
                 break;
-            }
-            match socket.recv(&mut buffer[..DATAGRAM_BYTES_MAX]) {
-                Ok(length) => {
-                    traffic.count_datagram(length, node);
-                    match link {
-                        Some(link) => {
-                            link.inbound
-                                .push_datagram(instant, &link.conditions, &buffer[..length])
-                        }
-                        None => take(&mut buffer[..length])?,
-                    }
+            };
+            match &mut self.udp.link {
+                Some(link) => {
+                    (link.inbound).push_datagram(instant, &link.conditions, &buffer[..length])
                 }
-                // Any other error tells of one earlier datagram, which is as good as lost.
-                Err(error) => *is_readable = error.kind() != ErrorKind::WouldBlock,
+                None => take(&mut buffer[..length])?,
             }
         }
-        while let Some(mut datagram) = link
-            .as_mut()
-            .and_then(|link| link.inbound.pop(instant, &link.conditions))
+        while let Some(mut datagram) =
+            (self.udp.link.as_mut()).and_then(|link| link.inbound.pop(instant, &link.conditions))
         {
             take(&mut datagram)?;
         }
@@ -206,6 +196,21 @@ impl Datagrams {
 }
 
 impl Udp {
+    #[inline]
+    pub fn receive(&mut self, is_readable: &mut bool, buffer: &mut [u8]) -> Option<usize> {
+        match is_readable.then(|| self.socket.recv(&mut buffer[..DATAGRAM_BYTES_MAX]))? {
+            Ok(length) => {
+                self.traffic.count_datagram(length, &self.node);
+                Some(length)
+            }
+            Err(error) => {
+                // Any other error tells of one earlier datagram, which is as good as lost.
+                *is_readable = error.kind() != ErrorKind::WouldBlock;
+                None
+            }
+        }
+    }
+
     fn send(&mut self, datagram: &[u8]) {
         self.traffic.count_datagram(datagram.len(), &self.node);
         self.traffic.packets_sent += 1;
