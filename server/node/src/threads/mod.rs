@@ -1,7 +1,7 @@
 //! One thread for each part of the engine, and the mail between them.
 
 #[cfg(target_os = "linux")]
-mod placement;
+pub(crate) mod placement;
 pub(crate) mod replica;
 mod router;
 pub(crate) mod sessions;

@@ -1,34 +1,54 @@
-//! Gives a busy session thread a CPU to stay on.
+//! Gives each busy session thread a CPU of its own, and keeps light threads off those.
 //!
-//! Left to itself, the kernel lets two such threads share one CPU for a while as others idle, and
-//! the slowest thread decides what players see. No other thread is confined, and a quarter of the
-//! CPUs are never taken, so the writer and the log always have some.
+//! Left to itself, the kernel wakes threads on a busy CPU while others idle, and the slowest
+//! session thread decides what players see. Nothing starves by this: a quarter of the CPUs are
+//! never claimed, and any other thread that is busy, or waits for a CPU, may run anywhere.
 
+use std::collections::HashMap;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use worldkeep_net::FileUse;
-use worldkeep_schema::Moment;
 
 const PERIOD: Duration = Duration::from_millis(250);
-/// Shares of the time for which the thread ran or wanted to.
+/// Shares of the time for which a thread ran or wanted to.
 const BUSY: f32 = 0.6;
 const IDLE: f32 = 0.3;
-/// A thread that waits for more of the time shares its CPU with a program that takes no claims.
+/// A thread that waits for more of the time is worse off where it was put.
 const WAITING_MAX: f32 = 0.3;
-const REST_AFTER_WAITING: Duration = Duration::from_secs(10);
+const PERIODS_LEFT_ALONE: u8 = 20;
 
-/// Belongs to the thread that made it.
-pub(super) struct Placement {
-    /// Not if the process has only a quota of its CPUs, which others then use too.
-    may_claim: bool,
-    claim: Option<Claim>,
-    /// The CPU that it last had to leave, and when it may try another.
-    left: Option<(usize, Moment)>,
-    checked_at: Moment,
+pub(crate) fn spawn() -> std::io::Result<()> {
+    // A process with only a quota of its CPUs shares them with others that it cannot see.
+    if crate::process::cpu_count() < allowed().count() as usize {
+        return Ok(());
+    }
+    crate::process::spawn("placement", crate::process::Priority::High, || {
+        let (mut threads, mut looked_at) = (HashMap::<Pid, Thread>::new(), Instant::now());
+        loop {
+            let before = crate::process::cpu_time();
+            std::thread::sleep(PERIOD);
+            let is_busy = crate::process::cpu_time() - before > PERIOD.mul_f32(IDLE);
+            if is_busy || threads.values().any(|thread| thread.claim.is_some()) {
+                let passed = std::mem::replace(&mut looked_at, Instant::now()).elapsed();
+                place_all(&mut threads, passed);
+            }
+        }
+    })
+}
+
+#[derive(Default)]
+struct Thread {
+    has_sessions: bool,
     ran_and_waited: [Duration; 2],
+    claim: Option<Claim>,
+    /// The CPU that it last had to leave.
+    left: Option<usize>,
+    /// For so many periods the kernel places it.
+    left_alone: u8,
 }
 
 /// All nodes on a machine see its name, and the kernel frees that however the process ends.
@@ -37,62 +57,87 @@ struct Claim {
     _name: UnixDatagram,
 }
 
-impl Placement {
-    pub fn new() -> Self {
-        Placement {
-            may_claim: crate::process::cpu_count() >= allowed().count() as usize,
-            claim: None,
-            left: None,
-            checked_at: Moment(0),
-            ran_and_waited: Default::default(),
-        }
+fn place_all(threads: &mut HashMap<Pid, Thread>, passed: Duration) {
+    let has_claims = |threads: &HashMap<_, Thread>| threads.values().any(|it| it.claim.is_some());
+    let (allowed, had_claims) = (allowed(), has_claims(threads));
+    let claimable = claimable(&allowed);
+    let entries = std::fs::read_dir("/proc/self/task").into_iter().flatten();
+    let look = |entry: std::fs::DirEntry| {
+        let id = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)?;
+        let read = |name| std::fs::read_to_string(entry.path().join(name)).ok();
+        let text = read("schedstat")?;
+        let mut times = text
+            .split(' ')
+            .map(|it| it.parse().map(Duration::from_nanos));
+        let now = [times.next()?.ok()?, times.next()?.ok()?];
+        let mut thread = threads.remove(&id).unwrap_or_default();
+        thread.has_sessions = thread.has_sessions || read("comm")?.starts_with("sessions-");
+        let before = std::mem::replace(&mut thread.ran_and_waited, now);
+        let share = |at: usize| now[at].saturating_sub(before[at]).div_duration_f32(passed);
+        thread.judge(share(0), share(1), &claimable);
+        Some((id, thread))
+    };
+    *threads = entries.flatten().filter_map(look).collect();
+    let mut unclaimed = allowed;
+    if has_claims(threads) {
+        let claimed = claimable.iter().filter(|&&cpu| Claim::is_held(cpu));
+        claimed.for_each(|&cpu| unclaimed.unset(cpu));
+    } else if !had_claims {
+        return;
     }
-
-    #[inline]
-    pub fn tend(&mut self, now: Moment) {
-        if now.since(self.checked_at) >= PERIOD {
-            let passed = now.since(std::mem::replace(&mut self.checked_at, now));
-            let before = self.ran_and_waited;
-            self.ran_and_waited = ran_and_waited().unwrap_or(before);
-            let [ran, waited] = [0, 1].map(|at| {
-                (self.ran_and_waited[at].saturating_sub(before[at])).div_duration_f32(passed)
-            });
-            self.place(now, ran, waited);
-        }
+    for (&id, thread) in threads
+        .iter()
+        .filter(|(id, _)| **id != rustix::process::getpid())
+    {
+        _ = sched_setaffinity(Some(id), &thread.cpus(allowed, unclaimed));
     }
+}
 
-    fn place(&mut self, now: Moment, ran: f32, waited: f32) {
-        if let Some(claim) = &self.claim {
-            if waited > WAITING_MAX {
-                self.left = Some((claim.cpu, now + REST_AFTER_WAITING));
-            } else if ran + waited >= IDLE {
-                return;
+impl Thread {
+    fn judge(&mut self, ran: f32, waited: f32, claimable: &[usize]) {
+        self.left_alone = self.left_alone.saturating_sub(1);
+        let is_busy = ran + waited > BUSY;
+        if !self.has_sessions {
+            if is_busy || waited > WAITING_MAX {
+                self.left_alone = PERIODS_LEFT_ALONE;
             }
+        } else if let Some(shared) = self.claim.take_if(|_| waited > WAITING_MAX) {
+            (self.left, self.left_alone) = (Some(shared.cpu), PERIODS_LEFT_ALONE);
+        } else if ran + waited < IDLE {
             self.claim = None;
-            _ = sched_setaffinity(None, &allowed());
-        } else if self.may_claim
-            && ran + waited > BUSY
-            && self.left.is_none_or(|(_, until)| now >= until)
-        {
-            let mut cpus = claimable(&allowed());
-            cpus.sort_by_key(|&cpu| self.left.is_some_and(|(left, _)| cpu <= left));
-            self.claim = cpus
-                .into_iter()
-                .find_map(|cpu| Claim::take("worldkeep", cpu));
-            if let Some(claim) = &self.claim {
-                let mut only = CpuSet::new();
-                only.set(claim.cpu);
-                _ = sched_setaffinity(None, &only);
+        } else if is_busy && self.claim.is_none() && self.left_alone == 0 {
+            let mut cpus = claimable.to_vec();
+            cpus.sort_by_key(|&cpu| Some(cpu) <= self.left);
+            self.claim = cpus.into_iter().find_map(Claim::take);
+        }
+        self.claim.take_if(|claim| !claimable.contains(&claim.cpu));
+    }
+
+    fn cpus(&self, allowed: CpuSet, unclaimed: CpuSet) -> CpuSet {
+        match &self.claim {
+            Some(claim) => {
+                let mut own = CpuSet::new();
+                own.set(claim.cpu);
+                own
             }
+            None if self.has_sessions || self.left_alone > 0 => allowed,
+            None => unclaimed,
         }
     }
 }
 
 impl Claim {
-    fn take(among: &str, cpu: usize) -> Option<Self> {
-        let name = SocketAddr::from_abstract_name(format!("{among}/cpu/{cpu}")).ok()?;
-        let socket = UnixDatagram::bind_addr(&name).ok()?;
+    fn name(cpu: usize) -> SocketAddr {
+        SocketAddr::from_abstract_name(format!("worldkeep/cpu/{cpu}")).expect("the name is short")
+    }
+
+    fn take(cpu: usize) -> Option<Self> {
+        let socket = UnixDatagram::bind_addr(&Self::name(cpu)).ok()?;
         (FileUse::SpareClient.may_keep(&socket)).then_some(Claim { cpu, _name: socket })
+    }
+
+    fn is_held(cpu: usize) -> bool {
+        UnixDatagram::unbound().is_ok_and(|socket| socket.connect_addr(&Self::name(cpu)).is_ok())
     }
 }
 
@@ -109,15 +154,6 @@ fn claimable(allowed: &CpuSet) -> Vec<usize> {
     cpus.skip(1).take(count.saturating_sub(left)).collect()
 }
 
-/// For how long this thread has run, and has waited for a CPU.
-fn ran_and_waited() -> Option<[Duration; 2]> {
-    let text = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
-    let mut times = text
-        .split(' ')
-        .map(|nanos| nanos.parse().map(Duration::from_nanos));
-    Some([times.next()?.ok()?, times.next()?.ok()?])
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -131,23 +167,53 @@ mod tests {
         }
     }
 
-    #[test]
-    fn a_cpu_has_one_claim_at_a_time() {
-        let among = format!("worldkeep-test-{}", std::process::id());
-        let claims = [1, 1, 2].map(|cpu| Claim::take(&among, cpu));
-        assert_eq!(claims.each_ref().map(Option::is_some), [true, false, true]);
+    /// No machine has these, so no real node or other test claims them.
+    fn imagined_cpus(test: usize) -> [usize; 2] {
+        [0, 1].map(|cpu| (std::process::id() as usize * 100 + test) * 100 + cpu)
+    }
+
+    fn session_thread() -> Thread {
+        Thread {
+            has_sessions: true,
+            ..Thread::default()
+        }
     }
 
     #[test]
-    fn a_thread_leaves_a_cpu_that_it_has_to_share_or_does_not_need() {
-        for (ran, waited, stays) in [(0.9, 0.1, true), (0.5, 0.5, false), (0.1, 0.0, false)] {
-            let _name = UnixDatagram::unbound().unwrap();
-            let mut placement = Placement {
-                claim: Some(Claim { cpu: 1, _name }),
-                ..Placement::new()
-            };
-            (0..3).for_each(|_| placement.place(Moment(0), ran, waited));
-            assert_eq!(placement.claim.is_some(), stays);
+    fn busy_session_threads_take_one_cpu_each_while_there_are_any() {
+        let cpus = imagined_cpus(1);
+        let threads = [0.9, 0.5, 0.9, 0.9].map(|ran| {
+            let mut thread = session_thread();
+            thread.judge(ran, 0.0, &cpus);
+            thread
+        });
+        let claimed = threads.each_ref().map(|it| Some(it.claim.as_ref()?.cpu));
+        assert_eq!(claimed, [Some(cpus[0]), None, Some(cpus[1]), None]);
+        assert!(Claim::is_held(cpus[1]) && !Claim::is_held(cpus[1] + 1));
+    }
+
+    #[test]
+    fn a_session_thread_leaves_a_cpu_that_it_has_to_share_or_does_not_need() {
+        for (test, ran, waited, stays) in [
+            (2, 0.9, 0.1, true),
+            (3, 0.5, 0.5, false),
+            (4, 0.1, 0.0, false),
+        ] {
+            let (mut thread, cpus) = (session_thread(), imagined_cpus(test));
+            thread.judge(1.0, 0.0, &cpus);
+            (0..4).for_each(|_| thread.judge(ran, waited, &cpus));
+            assert_eq!(thread.claim.is_some(), stays);
+        }
+    }
+
+    #[test]
+    fn another_thread_runs_anywhere_once_it_is_busy_or_waits() {
+        let (all, few) = (allowed(), CpuSet::new());
+        for (ran, waited, expected) in [(0.3, 0.1, few), (0.7, 0.0, all), (0.1, 0.4, all)] {
+            let mut thread = Thread::default();
+            thread.judge(ran, waited, &[]);
+            thread.judge(0.0, 0.0, &[]);
+            assert_eq!(thread.cpus(all, few), expected);
         }
     }
 }

@@ -8,10 +8,12 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 /// The slack is the time for which frames are held, divided by this.
-const HOLD_DIVISOR: u32 = 8;
+const HOLD_DIVISOR: u32 = 6;
 /// A shorter sleep saves less than it costs.
-const SLACK_MIN: Duration = Duration::from_micros(500);
-const SLACK_MAX: Duration = Duration::from_millis(1);
+const SLACK_MIN: Duration = Duration::from_micros(600);
+const SLACK_MAX: Duration = Duration::from_millis(2);
+/// A call meets a session thread's rest twice: on its way in, and with its result.
+const SESSION_REST_MAX: Duration = Duration::from_millis(1);
 
 /// Each session thread's, in microseconds.
 pub(crate) struct Slack(Box<[AtomicU32]>);
@@ -21,12 +23,12 @@ impl Slack {
         Self((0..shards).map(|_| AtomicU32::new(0)).collect())
     }
 
-    /// Takes how long a shard's oldest frame has waited, and returns that shard's slack.
+    /// Takes how long a shard's oldest frame has waited, and returns how long its thread may rest.
     pub fn report(&self, shard: usize, hold: Duration) -> Duration {
         let slack = Some(hold / HOLD_DIVISOR).filter(|&slack| slack >= SLACK_MIN);
         let slack = slack.unwrap_or_default().min(SLACK_MAX);
         self.0[shard].store(slack.as_micros() as u32, Ordering::Relaxed);
-        slack
+        slack.min(SESSION_REST_MAX)
     }
 
     /// What all shards can spare.
@@ -43,10 +45,10 @@ mod tests {
     #[test]
     fn there_is_slack_only_while_every_shard_holds_frames() {
         let (slack, ms) = (Slack::new(2), Duration::from_millis);
-        assert_eq!(slack.report(0, ms(5000)), SLACK_MAX);
+        assert_eq!(slack.report(0, ms(5000)), SESSION_REST_MAX);
         assert_eq!(slack.common(), Duration::ZERO);
-        assert_eq!(slack.report(1, ms(4)), ms(1) / 2);
-        assert_eq!(slack.common(), ms(1) / 2);
+        assert_eq!(slack.report(1, ms(12)), ms(1));
+        assert_eq!(slack.common(), ms(2));
         assert_eq!(slack.report(1, ms(3)), Duration::ZERO);
         assert_eq!(slack.common(), Duration::ZERO);
     }

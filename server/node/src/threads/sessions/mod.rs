@@ -85,12 +85,8 @@ pub(crate) fn spawn(
     process::spawn(format!("sessions-{number}"), Priority::Normal, move || {
         let (mut letters, mut post) = (Vec::new(), Post::new());
         let mut ready = Events::with_capacity(EVENTS_PER_TURN);
-        #[cfg(target_os = "linux")]
-        let mut placement = super::placement::Placement::new();
         loop {
             let clock = clock::read();
-            #[cfg(target_os = "linux")]
-            placement.tend(clock.now);
             let paths = clients.tend_paths(clock.now, &mut part.sessions);
             let wakes = [
                 paths,
