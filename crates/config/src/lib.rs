@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 pub use check::{is_host_and_port, is_trustworthy_url};
 pub use sections::{Admin, Clients, Encryption, Log, LogFormat, Oidc, Peer, Peers, SignIn, Xdp};
 
+pub use sections::Proxy;
 pub use variables::Variables;
 
 /// Everything that one node needs to know to start.

@@ -88,11 +88,13 @@ impl Shard {
         connection.is_viewer = true;
         connection.wants_short_parts = hello.features.has(Features::SHORT_PARTS);
         connection.admin = signed_in.principal.admin;
+        connection.grant = signed_in.grant.clone();
         let greeting = Greeting {
             hello,
             principal: signed_in.principal,
             new_token: signed_in.new_token,
             claims: signed_in.claims,
+            grant: signed_in.grant,
             accepted_at: connection.heard_at,
             came_after: clock.now.since(connection.heard_at),
         };
@@ -145,6 +147,9 @@ impl Shard {
                     has_room,
                     self.memory_limit,
                 )?;
+                if let Some(grant) = &connection.grant {
+                    request.action = grant.screen(request.action, &session.event_tables.schema);
+                }
                 self.status.requests += 1;
                 // A publish may take minutes, and no player waits for it.
                 if !matches!(request.action, worldkeep_protocol::Action::Publish(_)) {
