@@ -9,7 +9,7 @@ that took two B-trees, two hash tables and two allocations for each, mostly out 
 read, and were gone again when it ran. So a queue made the writer slower than its load, and the queue stayed. Refusals went the same way,
 and took up nearly all of the time. I did not find out what made the first queue on those machines.
 
-**Measured** with `emberfall-writer-bench --queued --players 200000`, which delivers calls whether or not the writer keeps up. Loads
+**Measured** with `emberfall-writer-bench queued --players 200000`, which delivers calls whether or not the writer keeps up. Loads
 and speeds are shares of the rate without a queue, and a speed counts only the calls that ran. The machine's load average was 60 to 100,
 and the same build's rate without a queue varied from 273,000 to 452,000, so only large differences mean anything.
 

@@ -1,5 +1,7 @@
 # Where the writer's microsecond goes
 
+[A later round](wider-writer.md) replaced the rolling prefetching below.
+
 **Problem.** At 200,000 players the writer refused calls, and every node replays every record. Its benchmark also
 flattered it: calls came in one long piece, while a node gets a few at a time from each edge, and prefetching stopped at the
 end of each piece. The benchmark now sends pieces of five calls on average, for both builds below.

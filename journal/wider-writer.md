@@ -1,0 +1,78 @@
+# A wider writer, and cheaper replay
+
+**Problem.** Emberfall's mix was to commit 1.4 times as fast as in afed090d, and an edge's busiest thread was to take half as long for a commit.
+About 60% of that thread is replay. **Neither was reached.** [Ticks](wider-ticks.md) gained far more.
+
+Commit 6d884507 and afed090d ran in turn on an otherwise idle VM of 32 cores, whose host was shared. The first candidate run in a cluster was under `perf record`.
+Other changes to the nodes lie between the two commits, so only the first two rows are this work's alone.
+
+| Three runs | afed090d | 6d884507 | Medians |
+| --- | --- | --- | --- |
+| The writer alone in WebAssembly, thousands of calls a second | 534, 505, 331 | 471, 539, 583 | 1.07 times |
+| Replay alone | 1,614, 1,622, 1,514 | 1,949, 2,257, 2,106 | 1.30 times |
+| Three voters and an edge, thousands of commits a second | 329, 370, 280 | 301, 381, 389 | 1.16 times |
+| The primary's writer there, µs a commit | 3.02, 2.60, 3.50 | 3.30, 2.62, 2.56 | 0.87 |
+| A standby's writer, which only replays | 1.22, 1.19, 1.44 | 1.12, 1.00, 1.02 | 0.84 |
+| A standby's committed thread | 1.43, 1.39, 1.67 | 1.30, 2.10, 2.07 | **1.45; the cause was not found** |
+| The edge's committed thread, with 1,000 clients | 2.73, 2.64, 3.26 | 2.56, 2.36, 2.42 | 0.89 |
+
+The ranges of the writer's rows overlap. Side by side on a busy machine, changing cores every 60 ms, the writer alone took 2.39 µs against 2.73 before this work.
+
+## The benchmark
+
+`./bench width` joins a cluster as a follower and sends inputs as an edge does, so the nodes hold no code for it. Calls come in pieces of five.
+To run it on afed090d, copy in `examples/emberfall/bench/src`, `play/src/queries.rs`, the module's `field.rs` and `lib.rs`, and `Follower::send_inputs`. Add
+the benchmark's five new dependencies, drop the fields `claims` and `expires`, and write out `Publish::new`.
+
+## The floor
+
+Callgrind counted 14,200 instructions for a call and its replay after b9e3bd95, and 13,200 after d45a087b. The module's own were 2,400 before its share of that commit. At three
+a cycle the writer's floor is still about 0.9 µs, and these machines ran at nearer one. No function of ours had more than 500. On the busy machine a miss took about 230 ns.
+
+## What was tried
+
+Separate builds on the busy machine differed by a tenth from run to run, so small gains could not be told apart.
+
+| Change | Result |
+| --- | --- |
+| Fetch for a group of 64 in passes, not rolling. Replay takes the slots that were found. Streams are found by their ids' low bits (b103a44c) | Replay 993 ns to 737; in later pairs a tenth to a fifth less. The writer 3.64 µs to 3.27, in one pair |
+| A write takes the row that was read last (166efade) | That search was 4.4% of the writer. The same commit had the mistake below |
+| A patch written column by column, with no branch for one-byte values (b3ba7933) | Nothing: it took 400 instructions a row. Replaced in d45a087b |
+| The module's memory is looked up once, and reads and updates have a small frame (b9e3bd95) | 2.92 µs to 2.79 |
+| Short ways for keys of one number and for short rows; less indirection in the module; prefetches issued directly (d45a087b) | 7% fewer instructions. Replay took 5% less; the writer showed nothing |
+| Fetch the index line of a counter's next key at each insert (67bcc2e4) | Nothing, as once before. The samples moved to the prefetch. Removed in f76c610a |
+
+**A mistake hid the writer's gains.** The learner of key arguments was changed to compare an argument with the row that was read. After a call that deletes that row there is none, so crafting
+lost its prefetching. The profile showed twice the misses in the index. Going back to hashes (67bcc2e4) gave 2.59 µs to 2.39.
+
+## What each piece of prefetching is worth
+
+One build switched a piece off for eight rounds at a time, in turn, within one run. That cancels the machine's drift: a switch that
+does nothing read 96 to 107. These are times in percent, for three runs of the mix on one part alone. They were not repeated in a cluster.
+
+| Without | The writer | Replay |
+| --- | --- | --- |
+| all reading ahead | 160 to 162 | 285 to 315 |
+| the rows of a stream's last calls | 124 to 128 | |
+| the rows that arguments name | 102 to 107 | |
+| the inputs' own lines | 104 to 105 | |
+| the third pass, for a stream's outcomes | 108 to 111 | 128 to 134 |
+| gathering changes to indexes; in replay, fetching them | 110 to 113 | 124 to 130 |
+| guesses from a key's number | 100 to 102 | |
+| a counter's next key (deleted) | 99 to 100 | |
+| (groups of 32; of 16) | 100 to 102; 98 to 102 | 99 to 105; 107 to 117 |
+
+Rows over 30 bytes are now fetched in the third pass too. The mix has almost none, so that is not measured.
+
+## Only reasoned about
+
+- **Records that name slots.** Slots differ between nodes after a load or an undo. The index's share of replay is about an eighth.
+- **A second thread for streams, admission and encoding.** Those are about 13% of the writer's profile, and every call's lines would cross cores twice more.
+- **A thread that reads ahead of replay.** It would read indexes that the other changes, and would fill the wrong core's cache.
+- **A profile-guided build.** An ordinary `cargo install` could get it only from a committed profile.
+- **No hash index on the writer that logic never reads.** It is worth about 7% there, and is the next thing to try. The module's build would have to say which it reads.
+
+## Overload
+
+This was not changed. In one run of `emberfall-writer-bench queued`, the writer kept 102% of its speed at 120% load, and 56% at 200%.
+A group still ends at any input that is no call, so requests that nodes have turned into refusals make groups short in a surge.
