@@ -153,12 +153,17 @@ impl Type {
 
     /// Keeps only the names and types of fields, at any depth. No value changes its bytes.
     pub fn clear_attributes(&mut self) {
+        self.change_fields(|field| *field = Field::new(&field.name, field.ty.clone()));
+    }
+
+    /// Reaches variants too, at any depth.
+    pub fn change_fields(&mut self, change: fn(&mut Field)) {
         match self {
-            Type::Option(inner) | Type::List(inner) => inner.clear_attributes(),
+            Type::Option(inner) | Type::List(inner) => inner.change_fields(change),
             Type::Struct(inner) | Type::Enum(inner) => {
                 for field in &mut inner.fields {
-                    *field = Field::new(&field.name, field.ty.clone());
-                    field.ty.clear_attributes();
+                    change(field);
+                    field.ty.change_fields(change);
                 }
             }
             _ => {}

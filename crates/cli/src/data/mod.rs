@@ -76,7 +76,7 @@ impl FileOptions {
         let mut table = table.clone();
         for column in &mut table.columns {
             column.default = None;
-            column.ty.clear_attributes();
+            column.ty.change_fields(|field| field.default = None);
         }
         file::read(
             text,
