@@ -58,12 +58,12 @@ test("a visitor walks among the bots, gathers, and deals at a market that moves"
 test("a visitor sells to a bot and buys from one", async () => {
   const page = await visit("Bo");
   const [timberBefore, goldBefore] = [await timber(page), await gold(page)];
-  // Bots let some offers lapse, which returns the goods.
+  // Bots let some offers lapse, which returns the goods. The last test's hero may be leaving.
   do {
     await hasTimber(page, timberBefore);
     await page.evaluate(() => document.getElementById("news")?.replaceChildren());
     await page.getByRole("button", { name: "Offer" }).click();
-    await page.getByText(/paid you 30 gold|let your offer lapse/).waitFor();
+    await page.getByText(/paid you 30 gold|let your offer lapse|has walked away/).waitFor();
   } while ((await gold(page)) === goldBefore);
   assert.deepEqual([await timber(page), await gold(page)], [timberBefore - 3, goldBefore + 30]);
 
