@@ -40,3 +40,7 @@ An older world ignores a newer client's extra argument. Refusing unless it has i
 
 The plan runs the clients' own matching against the running schema. A wider number needs no consent, since it may only be room for later. `T` to `Option<T>` does. A renamed column breaks only the queries that name it, which the
 world does not know, so it needs consent if it is indexed and otherwise gets a note. Letting queries use former names was dropped: the views decide by a query's words whether a publish changes its rows.
+
+## Cost
+
+A client whose types match takes the same path as before. With other types, on a busy machine, the Rust cache applied changes at 43 to 52% of that rate, and TypeScript's at 68%. C#'s showed no loss.
