@@ -1,6 +1,7 @@
 //! What a transaction refuses, and what its record holds.
 
 use crate::history::{ACCOUNTS, CALL, EVENTS, Row, describe, schema, table};
+use std::collections::BTreeMap;
 use std::time::Duration;
 use worldkeep_schema::limits::{ROW_BYTES_MAX, TABLE_IDS_MAX, TRANSACTION_BYTES_MAX};
 use worldkeep_schema::{
@@ -16,14 +17,22 @@ fn row(id: u32, seat: u8, text_bytes: usize) -> Vec<u8> {
 
 /// Commits `write`, and replays its record on a copy.
 fn commit(world: &mut World, write: impl FnOnce(&mut Transaction<'_>)) -> Applied {
+    let (copy, applied) = commit_and_replay(world, write);
+    assert_eq!(describe(&copy), describe(world));
+    applied
+}
+
+fn commit_and_replay(
+    world: &mut World,
+    write: impl FnOnce(&mut Transaction<'_>),
+) -> (World, Applied) {
     let (mut copy, mut undo) = (world.clone(), Undo::default());
     let (mut batch, mut applied) = (Vec::new(), Applied::default());
     let mut transaction = world.begin(&mut undo);
     write(&mut transaction);
     transaction.commit(&Cause::Timer(CALL), &mut batch);
     copy.apply_batch(&batch, &mut applied).unwrap();
-    assert_eq!(describe(&copy), describe(world));
-    applied
+    (copy, applied)
 }
 
 #[test]
@@ -213,4 +222,65 @@ fn a_transaction_reads_its_own_writes_through_an_index_that_waits() {
     world.begin(&mut undo).insert(ACCOUNTS, &row(4)).unwrap();
     world.catch_up_indexes();
     assert_eq!(world.table(ACCOUNTS).unwrap().lookup(0, &[7]).count(), 3);
+}
+
+/// Long transactions on a large table, with their keys in runs, at random, repeated or absent.
+#[test]
+fn guessed_slots_and_repeated_writes_change_no_answer_and_no_record() {
+    let mut plain = schema();
+    (plain.tables[0].indexes.iter_mut()).for_each(|index| index.unique = false);
+    let (mut world, mut rng) = (World::with_schema(plain), fastrand::Rng::with_seed(1));
+    let mut model = BTreeMap::from_iter((0..6000).map(|id| (id, row(id, 0, 0))));
+    commit_and_replay(&mut world, |transaction| {
+        (model.values()).for_each(|row| transaction.insert(ACCOUNTS, row).unwrap());
+    });
+    for round in 0..24 {
+        let before = model.clone();
+        let (copy, applied) = commit_and_replay(&mut world, |transaction| {
+            let first = rng.u32(..6000);
+            for step in 0..400 {
+                let id = match round % 4 {
+                    0 => first + step,
+                    1 => first + 3 * step,
+                    2 => first + rng.u32(..20),
+                    _ => rng.u32(..6500),
+                };
+                let key = id.to_bytes();
+                if rng.u8(..4) > 0 {
+                    let expected = model.get(&id).map(Vec::as_slice);
+                    assert_eq!(transaction.get(ACCOUNTS, &key), Ok(expected));
+                }
+                let new = row(id, rng.u8(..3), [0, 1, rng.usize(..90)][rng.usize(..3)]);
+                match rng.u8(..16) {
+                    0 => assert_eq!(
+                        transaction.delete(ACCOUNTS, &key),
+                        Ok(model.remove(&id).is_some())
+                    ),
+                    1 => assert!(transaction.upsert(ACCOUNTS, &new[..new.len() - 1]).is_err()),
+                    2 if model.contains_key(&id) => {
+                        assert!(transaction.insert(ACCOUNTS, &new).is_err())
+                    }
+                    3 => [key.len() - 1, key.len() + 1]
+                        .into_iter()
+                        .for_each(|length| {
+                            assert_eq!(transaction.get(ACCOUNTS, &new[..length]), Ok(None));
+                        }),
+                    _ => {
+                        transaction.upsert(ACCOUNTS, &new).unwrap();
+                        model.insert(id, new);
+                    }
+                }
+            }
+        });
+        assert_eq!(copy.checksum(), world.checksum());
+        let replayed = copy.table(ACCOUNTS).unwrap();
+        assert_eq!(replayed.len(), model.len());
+        assert!(
+            model
+                .iter()
+                .all(|(id, row)| replayed.get(&id.to_bytes()) == Some(row))
+        );
+        let differing = (0..8000).filter(|id| before.get(id) != model.get(id));
+        assert_eq!(applied.changes().len(), differing.count());
+    }
 }
