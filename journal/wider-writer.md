@@ -16,6 +16,7 @@ Other changes to the nodes lie between the two commits, so only the first two ro
 | A standby's committed thread | 1.43, 1.39, 1.67 | 1.30, 2.10, 2.07 | **1.45; the cause was not found** |
 | The edge's committed thread, with 1,000 clients | 2.73, 2.64, 3.26 | 2.56, 2.36, 2.42 | 0.89 |
 
+One later run on a busy machine did not show that rise: a standby's committed thread took 0.98 µs, beside 0.82 for its writer.
 The ranges of the writer's rows overlap. Side by side on a busy machine, changing cores every 60 ms, the writer alone took 2.39 µs against 2.73 before this work.
 
 ## The benchmark
