@@ -23,7 +23,7 @@ export const primaryOf = (nodes) =>
     .filter(({ status }) => status.role === "primary")
     .sort((a, b) => b.status.term - a.status.term)[0];
 
-const nameOf = ({ url, status }) => (status?.id ? `voter ${status.id}` : new URL(url).host);
+const nameOf = ({ url, id }) => (id ? `voter ${id}` : new URL(url).host);
 
 export function showHealth(nodes) {
   const newest = newestOf(nodes)?.status;
@@ -85,7 +85,7 @@ function unaskedVoters(nodes) {
   const statuses = answering(nodes).map((node) => node.status);
   const { voters = [], primary } = newestOf(nodes)?.status ?? {};
   return voters
-    .filter(({ id }) => !statuses.some((status) => status.id === id))
+    .filter(({ id }) => !nodes.some((node) => node.id === id))
     .map(({ id, address }) => {
       const silences = statuses.flatMap((status) => status.voters.find((voter) => voter.id === id)?.silent_seconds ?? []);
       return { id, address, isPrimary: id === primary, silence: silences.length ? Math.min(...silences) : undefined };
@@ -106,7 +106,8 @@ function nodeRow(node, newest) {
   if (status) {
     cells.push(status.role, count(status.clients), count(newest.offset - status.offset));
     cells.push(before && count(node.rate((it) => it.frames_sent)), before && node.rate((it) => it.cpu_seconds).toFixed(2));
-    cells.push(bytes(status.rss_bytes), duration(Math.floor(status.uptime_seconds)), `${status.version}+${status.commit}`, url);
+    cells.push(bytes(status.rss_bytes), duration(Math.floor(status.uptime_seconds)), `${status.version}+${status.commit}`);
   }
+  cells[COLUMNS.length - 1] = url;
   return { key: url, cells, tone: troubles.length && "trouble" };
 }

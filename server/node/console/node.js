@@ -44,6 +44,8 @@ export class Node {
     // Rates need two samples of one process. Without them they are unknown, which is not 0.
     this.before = status.value && this.status?.boot === status.value.boot && this.status.serving ? this.status : undefined;
     Object.assign(this, { status: status.value, error: status.reason, unready: ready.reason });
+    // A voter keeps its name while it does not answer.
+    if (this.status) this.id = this.status.id;
     if (this.status) await Promise.allSettled([this.#readHistory(), this.status.id && this.#readLog()]);
   }
 

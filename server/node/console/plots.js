@@ -20,7 +20,7 @@ const PLOTS = [
   {
     id: "delay",
     title: "Players' delay",
-    note: "from a call's arrival to its watchers' frames, on the worst node",
+    note: "from a call's arrival to its last watcher's frame, on the worst node",
     unit: duration,
     least: 0.01,
     lines: [line("p99", (it) => it.delivery_seconds?.p99, most), line("p50", (it) => it.delivery_seconds?.p50), line("frames held", (it) => it.frame_hold_seconds, most)],
