@@ -1,5 +1,6 @@
 // Plots the samples that the nodes keep, with the timeline's events as dotted lines.
 
+import { answering } from "./health.js";
 import { clockTime, duration, element, percent, rough, showText } from "./text.js";
 
 const POINTS = 150;
@@ -10,6 +11,8 @@ const TICK_PIXELS_MIN = 60;
 const sum = (values) => values.reduce((total, value) => total + value);
 const mean = (values) => sum(values) / values.length;
 const most = (values) => Math.max(...values);
+/** A node that has restarted has forgotten its part. */
+const total = (values, nodes) => (values.length >= nodes ? sum(values) : undefined);
 const median = (values) => values.toSorted((a, b) => a - b)[(values.length - 1) >> 1];
 
 /** `overTime` joins one node's samples into a point, and `overNodes` joins the nodes. */
@@ -26,7 +29,7 @@ const PLOTS = [
     lines: [line("p99", (it) => it.delivery_seconds?.p99, most), line("p50", (it) => it.delivery_seconds?.p50), line("frames held", (it) => it.frame_hold_seconds, most)],
   },
   { id: "commits", title: "Commits a second", unit: rough, least: 2, lines: [line("", (it) => it.commits_per_second, mean, median)] },
-  { id: "clients", title: "Clients", unit: rough, least: 2, lines: [line("", (it) => it.clients, median, sum)] },
+  { id: "clients", title: "Clients", unit: rough, least: 2, lines: [line("in all", (it) => it.clients, median, total), line("fullest node", (it) => it.clients, median)] },
   {
     id: "round-trips",
     title: "Clients' round trips",
@@ -67,7 +70,7 @@ function pointsOf({ read, overTime, overNodes }, nodes, { start, step }) {
     for (const sample of samples) if (read(sample) != null) own[Math.floor((sample.time - start) / step)]?.push(read(sample));
     for (const [index, values] of own.entries()) if (values.length) points[index].push(overTime(values));
   }
-  return points.map((values) => (values.length ? overNodes(values) : undefined));
+  return points.map((values) => (values.length ? overNodes(values, answering(nodes).length) : undefined));
 }
 
 function roundUp(value) {
