@@ -23,8 +23,18 @@ fn errors_queries_and_refused_tokens_are_counted_without_what_players_wrote() {
     let world = World::start(options());
     let ann = world.player(0, "ann");
     ann.call("buy", json!(["s3cret"])).unwrap();
-    ann.call("buy", json!([""])).unwrap();
-    ann.call("crash", json!([])).unwrap();
+    // On a starved machine either may miss its deadline instead.
+    for (call, arguments, error) in [
+        ("buy", json!([""]), "name a till"),
+        ("crash", json!([]), "panicked"),
+    ] {
+        eventually(error, || {
+            ann.call(call, arguments.clone())
+                .ok()?
+                .to_string()
+                .find(error)
+        });
+    }
     for text in [
         "select * from till s3cret where s3cret.name in ('s3cret', 'b') and sales < 77 -- s3cret",
         "SELECT * FROM till \"x\" WHERE x.name IN ('c') AND sales < :s3cret",
