@@ -8,7 +8,7 @@ mod bulk;
 
 use crate::paged::Paged;
 use crate::small_bytes::SmallBytes;
-use crate::{Burst, CacheLine, KeyHash, Slab, SlotId, SlotIndex};
+use crate::{CacheLine, KeyHash, Slab, SlotId, SlotIndex};
 use smallvec::SmallVec;
 use worldkeep_schema::short::same;
 
@@ -49,9 +49,35 @@ pub(crate) enum Passage {
     OutOf(SlotId),
 }
 
-impl Passage {
-    /// How many lines deep [`Groups::want`] goes.
-    pub(crate) const DEPTH: u8 = 4;
+/// Coming changes to such indexes.
+#[derive(Default)]
+pub struct Refilings<'a>(pub(crate) SmallVec<[(&'a Groups, Passage); 128]>);
+
+impl Refilings<'_> {
+    /// Fetches the memory that they will touch.
+    pub fn fetch(&self) {
+        fetch(self.0.iter().copied());
+    }
+}
+
+/// Goes one line deeper in each pass, and reads those before it. Any passage is harmless.
+#[inline]
+fn fetch<'a>(passages: impl Iterator<Item = (&'a Groups, Passage)> + Clone) {
+    fetch_at::<0>(passages.clone());
+    fetch_at::<1>(passages.clone());
+    fetch_at::<2>(passages.clone());
+    fetch_at::<3>(passages);
+}
+
+#[inline]
+fn fetch_at<'a, const DEPTH: u8>(passages: impl Iterator<Item = (&'a Groups, Passage)>) {
+    for (groups, passage) in passages {
+        let line = match passage {
+            Passage::Into(hash) => groups.line_into(hash, DEPTH),
+            Passage::OutOf(slot) => groups.line_out_of(slot, DEPTH),
+        };
+        line.inspect(|line| line.prefetch());
+    }
 }
 
 impl Groups {
@@ -166,14 +192,8 @@ impl Groups {
         if self.postponed.is_empty() {
             return;
         }
-        let mut burst = Burst::default();
         let mut postponed = std::mem::take(&mut self.postponed);
-        for depth in 0..Passage::DEPTH {
-            for change in &postponed {
-                self.want(change.passage(), depth, &mut burst);
-            }
-            burst.fetch();
-        }
+        fetch(postponed.iter().map(|change| (&*self, change.passage())));
         for change in postponed.drain(..) {
             match change {
                 Change::Insert(slot, hash, key) => self.insert_hashed(&key, hash, slot),
@@ -183,17 +203,7 @@ impl Groups {
         self.postponed = postponed;
     }
 
-    /// Adds the lines at this depth, and reads those before them. Any passage is harmless.
-    #[inline]
-    pub(crate) fn want(&self, passage: Passage, depth: u8, burst: &mut Burst) {
-        let line = match passage {
-            Passage::Into(hash) => self.line_into(hash, depth),
-            Passage::OutOf(slot) => self.line_out_of(slot, depth, burst),
-        };
-        line.inspect(|&line| burst.add(line));
-    }
-
-    #[inline]
+    #[inline(always)]
     fn line_into(&self, hash: KeyHash, depth: u8) -> Option<CacheLine> {
         let group = || self.by_key.find_hashed(hash, |_| true);
         match depth {
@@ -204,15 +214,15 @@ impl Groups {
         }
     }
 
-    #[inline]
-    fn line_out_of(&self, slot: SlotId, depth: u8, burst: &mut Burst) -> Option<CacheLine> {
+    #[inline(always)]
+    fn line_out_of(&self, slot: SlotId, depth: u8) -> Option<CacheLine> {
         let place = self.places.get(slot)?;
         let members = || Some(&self.groups.get(place.0)?.members);
         match depth {
             0 => Some(CacheLine::of(place)),
             1 => Some(self.groups.line(place.0)),
             2 => {
-                burst.add(CacheLine::of(members()?.last()?));
+                CacheLine::of(members()?.last()?).prefetch();
                 members()?.get(place.1 as usize).map(CacheLine::of)
             }
             _ => self.places.get(*members()?.last()?).map(CacheLine::of),

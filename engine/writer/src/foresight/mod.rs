@@ -1,4 +1,4 @@
-//! Reads ahead in the queue, and fetches what the coming calls are likely to touch.
+//! Reads a group of calls ahead in the queue, and fetches what they are likely to touch.
 //!
 //! Which rows a call reads is up to the game, so the writer guesses: those that the same stream's
 //! latest calls read, and those that the call's arguments name. A wrong guess costs a few
@@ -11,32 +11,22 @@ use crate::intake::Intake;
 use crate::lines::Lines;
 use crate::turns::Payer;
 use arguments::KeyArguments;
+use smallvec::SmallVec;
 use trails::Trails;
 use worldkeep_schema::Reader;
 use worldkeep_state::{CacheLine, CallInput, Hints, Prefetcher, Transaction, World};
 
-/// Running this many calls takes longer than a cache miss.
-const CALLS_PER_STEP: usize = 8;
-/// A stream's place in the index, the stream, and then what it leads to.
-const STEPS: usize = 3;
+/// Other threads wrote the inputs, so about a group's worth of them is fetched too.
+const INPUT_LINES_AHEAD: usize = Prefetcher::GROUP / 2;
 
 #[derive(Default)]
 pub(crate) struct Foresight {
     trails: Trails,
     key_arguments: KeyArguments,
-    prefetcher: Prefetcher<()>,
     /// How many inputs have been scanned and not run.
     inputs_ahead: usize,
-    inputs_until_step: usize,
-    /// `None` once the scan has met anything but a call. It starts again behind that.
-    unscanned: Option<Place>,
-}
-
-#[derive(Clone, Copy)]
-struct Place {
-    /// 0 is the piece that is being run, and 1 the first in the queue.
-    piece: usize,
-    bytes_left: usize,
+    /// What they were scanned for.
+    will_run: bool,
 }
 
 /// The inputs that have not run.
@@ -51,62 +41,23 @@ pub(crate) struct Coming<'a> {
 }
 
 impl<'a> Coming<'a> {
-    #[inline]
-    fn piece(self, piece: usize) -> Option<&'a [u8]> {
-        match piece {
-            0 => Some(self.rest_of_piece),
-            _ => self.intake.get(piece - 1),
-        }
-    }
-
-    /// Moves `place` past the next input. `None` at the end, or if that is no call.
-    #[inline]
-    fn next_call(self, place: &mut Place) -> Option<CallInput<'a>> {
-        if place.bytes_left == 0 {
-            place.piece += 1;
-            place.bytes_left = self.piece(place.piece)?.len();
-            if let Some(line) = self.piece(place.piece + 1).map(CacheLine::of) {
-                line.prefetch();
-                line.next().prefetch();
-            }
-        }
-        let piece = self.piece(place.piece)?;
-        let mut reader = Reader::new(&piece[piece.len().checked_sub(place.bytes_left)?..]);
-        let call = CallInput::read(&mut reader).ok()?;
-        place.bytes_left = reader.rest().len();
-        call
+    fn pieces(self) -> impl Iterator<Item = &'a [u8]> {
+        std::iter::once(self.rest_of_piece).chain(self.intake.pieces())
     }
 }
 
 impl Foresight {
-    pub(crate) fn begin_slice(&mut self) {
-        self.inputs_ahead = 0;
-    }
-
-    pub(crate) fn begin_piece(&mut self) {
-        if let Some(place) = &mut self.unscanned {
-            place.piece = place.piece.saturating_sub(1);
-        }
-    }
-
     #[inline]
     pub(crate) fn before_input(&mut self, coming: Coming<'_>, world: &World) {
-        if self.inputs_ahead == 0 {
-            self.unscanned = Some(Place {
-                piece: 0,
-                bytes_left: coming.rest_of_piece.len(),
-            });
-            (0..STEPS).for_each(|_| self.step(coming, world));
-        } else if self.inputs_until_step == 0 {
-            self.step(coming, world);
+        if self.inputs_ahead == 0 || self.will_run != coming.will_run {
+            self.look(coming, world);
         }
         self.inputs_ahead = self.inputs_ahead.saturating_sub(1);
-        self.inputs_until_step -= 1;
     }
 
     #[inline]
     pub(crate) fn hints(&self, call: &CallInput<'_>) -> Hints {
-        self.trails.hints(call.stream)
+        self.trails.get(call.stream).copied().unwrap_or_default()
     }
 
     /// Takes a call that has just succeeded.
@@ -118,34 +69,47 @@ impl Foresight {
         });
     }
 
-    fn step(&mut self, coming: Coming<'_>, world: &World) {
-        self.inputs_until_step = CALLS_PER_STEP;
-        self.prefetcher.advance(
-            world,
-            |stream, burst| {
+    /// A group ends before anything but a call.
+    #[inline(never)]
+    fn look(&mut self, coming: Coming<'_>, world: &World) {
+        (self.inputs_ahead, self.will_run) = (0, coming.will_run);
+        let lines = coming.pieces().flat_map(|piece| piece.chunks(64));
+        (lines.take(INPUT_LINES_AHEAD)).for_each(|line| CacheLine::of(line).prefetch());
+        let mut prefetcher = Prefetcher::new(world);
+        let mut trails = SmallVec::<[&Hints; Prefetcher::GROUP]>::new();
+        'scan: for mut piece in coming.pieces().map(Reader::new) {
+            while !piece.is_empty() {
+                let Ok(Some(call)) = CallInput::read(&mut piece) else {
+                    break 'scan;
+                };
+                self.inputs_ahead += 1;
+                prefetcher.want_stream(call.stream);
                 if coming.will_run {
-                    self.trails.want_rows(stream.session().stream, world, burst);
+                    if let Some(trail) = self.trails.get(call.stream) {
+                        CacheLine::of(trail).prefetch();
+                        trails.push(trail);
+                    }
+                    (self.key_arguments).want_rows(world, &call, &mut prefetcher);
                 }
-                if let Some(lines) = coming.accounts {
-                    lines.want_account(Payer::Player(stream.owner()), burst);
+                if prefetcher.is_full() {
+                    break 'scan;
                 }
-            },
-            |_, _, ()| {},
-        );
-        while self.inputs_ahead < (STEPS + 1) * CALLS_PER_STEP
-            && let Some(place) = &mut self.unscanned
-        {
-            let Some(call) = coming.next_call(place) else {
-                self.unscanned = None;
-                break;
-            };
-            self.inputs_ahead += 1;
-            self.prefetcher.want_stream(world, call.stream);
-            if coming.will_run {
-                self.trails.want(call.stream, &mut self.prefetcher.burst);
-                (self.key_arguments).want_rows(world, &call, &mut self.prefetcher);
             }
         }
-        self.prefetcher.burst.fetch();
+        prefetcher.fetch_places();
+        for trail in &trails {
+            for place in *trail {
+                let Some(table) = world.store().table(place.table) else {
+                    break;
+                };
+                prefetcher.fetch_row(table, place.slot);
+            }
+        }
+        prefetcher.fetch_slots(|_| {});
+        prefetcher.fetch_contents(|stream| {
+            if let Some(lines) = coming.accounts {
+                lines.prefetch_account(Payer::Player(stream.owner()));
+            }
+        });
     }
 }
