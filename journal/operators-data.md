@@ -41,3 +41,8 @@ That has two costs. The answer's 16 MiB bound the table, at about three million 
 
 A `scope` claim would be ignored by a node that predates it, which would take the token for an administrator's. The check that sessions use
 refuses both new issuers, so a path takes one only by asking for it, and a reading token never has a session: the node reads for it.
+
+## Design tables
+
+A model that built a game wanted to swap its items and drops at once. An import keeps rows that are gone from the file, and comes in batches. The command could have read the tables and sent the difference, but
+a row that came in between would have stayed. So `replace` sends whole tables, and the writer finds the difference. That holds up calls, so it has a limit on rows.

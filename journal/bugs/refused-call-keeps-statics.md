@@ -11,3 +11,5 @@ Script: `refused-call-keeps-statics`. Found by a model that tested the writer an
 **Cost.** Each such refusal makes the next entry start a new instance, as a panic does. That was not timed.
 
 **Test.** `whatever_is_refused_for_memory_leaves_nothing_in_statics` in `crates/writer/tests/all/memory.rs`.
+
+**Since then.** A call that the game rejected kept its changes too. Both are now [undone](../statics.md), and no instance is reset.

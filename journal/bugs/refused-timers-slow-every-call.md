@@ -19,3 +19,5 @@ The retired instance goes after a second, so its statics cannot get an entry ref
 and so does each refused logout in a world that is far past its limit.
 
 **Tests.** `many_refusals_cost_few_instances_and_hold_up_no_call_that_fits` in `crates/writer/tests/all/memory.rs`, and `a_retired_instance_keeps_its_statics_to_itself` in `crates/logic/tests/all/sandbox.rs`.
+
+**Since then.** The host can [undo an entry's writes to statics](../statics.md), so the retired instance, its trials and both tests are gone.

@@ -1,0 +1,19 @@
+# Devices, claims and services
+
+**Problem.** A model that built a game could not keep an account to one device: `connect` ran only as a check for the second, and `end_sessions` threw out both. Its payment worker needed a token that could also publish.
+
+**Sessions.** A session's id is its stream's, which the log has already. Changing when `connect` commits would have broken every game that inserts an avatar there, so there is a new hook. For a first
+session the module runs both hooks in one entry. As two entries, a refusal by the second would have left what the first wrote to statics.
+
+| Where claims are | Trouble |
+| --- | --- |
+| Stored with each session | Every game would log and back up its players' addresses and names. |
+| In the primary's memory | A failover loses them while the sessions go on. |
+| Sent with each call | Hundreds of bytes on a call of ten. |
+| Sent with the login, for its hooks alone | Chosen, and the only one built. A game stores what its calls need. |
+
+A call over HTTP therefore cannot learn its token's claims, though `connect` can refuse it by them.
+
+**Services.** The node that holds the session screens its requests, and plans its queries against a schema that has only the granted tables. Picking table names out of the text would have needed a second
+parser that agrees with the first. Beyond that node a service is an administrator, so no record changed. For the same reason it shares the administrators' time: a share of its own needs a mark in the stored session.
+To the HTTP handlers it is no administrator, so a handler that knows nothing of services grants it nothing.

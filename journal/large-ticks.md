@@ -1,0 +1,41 @@
+# Large ticks, and ticks that fail
+
+**Problem.** A model that built an action game could move 12,000 monsters in a tick, and not 13,000. Twenty timers did the work, but then no tick was atomic. And one panic
+froze all monsters for a second.
+
+## Size
+
+A row counted whole, though the log and the clients get only the columns that differ. It now counts as its operation does, and never for more than before. That alone would let 256 KiB of changes touch
+gigabytes of wide rows, which the undo and each node's history keep whole. So whole rows have a second limit, of four times as much and at least 4 MiB.
+
+The ceiling of 8 MiB is half of what may wait for one client in a burst. The log, the feed and backups already took a migration's pieces, and needed no change. A test now follows 8 MiB through
+real nodes, a client, a backup and a failover.
+
+`end_sessions` told a publish from a call by its larger limit, and would have failed in every large tick. That was found by reading.
+
+## Time
+
+The writer took any work of over 20 ms for a standstill: it charged 20 ms, and after a second it let overdue timers go first. In a simulated run, a tick of 300 ms with a period of 100 ms then left players 7% of the
+time. Such a call is now charged in full and is no outage, and a timer that outlasts its period rests for as long as it ran. Players then get half. The rest is needed because callers wait for their outcomes, so
+their queue is soon empty; the charge alone was not measured.
+
+One run of `./bench ticks`, with three voters, an edge and 1,001 clients on 12 cores of a busy machine. The period is 100 ms, and times are p50 in ms.
+
+| Monsters | Ticks a second | From a tick's start to a player | A player's call |
+| --- | --- | --- | --- |
+| 1,000 | 9.9 | 13 | 6 |
+| 20,000 | 9.9 | 54 | 15 |
+| 100,000 | 3.8 | 302 | 255 |
+
+At first the client that watches every monster shared one thread with the other thousand, and at 100,000 a client was closed as lagging. With a thread for that one, none was.
+
+## Failures
+
+| Option | Result |
+| --- | --- |
+| No pause | [Tried earlier](bugs/failed-tick-drops-the-ticks-that-are-owed.md): an endless loop holds all players at every tick. |
+| An allowance of failed time for each call | Only reasoned about. A thousand timers that each fail once would use it up. |
+| Pauses that grow with each timer's failures in a row | Chosen. |
+
+The first version gave a timer no rest at all after its first failure. It then stayed among the healthy timers, and beside 3,000 such, a healthy one ran 0 of its 500 ticks. Now it gets a rest that ends at its
+next tick. That delays nothing, but makes it stand back.
