@@ -6,6 +6,7 @@ import {
   Client,
   type ConnectionError,
   type Found,
+  isExpired,
   type Parameter,
   type Query,
   QueryError,
@@ -42,6 +43,7 @@ type Command =
       name: string;
       arguments: unknown;
       label?: number;
+      expires_ms?: number;
       cancel?: true;
       save?: true;
       close?: true;
@@ -92,6 +94,8 @@ class Adapter {
     }
     client.on("schema", (schema) => {
       for (const { name, columns } of schema.tables) this.rowTypes.set(name, { struct: columns });
+      for (const { name, columns } of options.bindings ? [] : Object.values(tables))
+        this.rowTypes.set(name, { struct: columns });
     });
     client.on("update", ({ cause, offset, timeMs, tag, call, changes, lacksEvents }) => {
       print(cause, {
@@ -145,11 +149,10 @@ class Adapter {
       }
       case "call": {
         const call = this.call(command.name);
-        const pending = client.send(
-          call,
-          fromJson(call.signature[0], command.arguments),
-          command.label,
-        );
+        const pending = client.send(call, fromJson(call.signature[0], command.arguments), {
+          label: command.label,
+          expiresMs: command.expires_ms,
+        });
         this.pending.push(call);
         if (command.cancel) pending.cancel();
         if (command.save) void this.obey({ do: "save" });
@@ -199,6 +202,7 @@ function outcomeJson(found: Found<unknown, unknown>, call: CallDef | null): obje
   if (outcome === "committed")
     return { outcome, offset: found.offset, value: toJson(value, found.value) };
   if (outcome === "rejected") return { outcome, error: toJson(error, found.error) };
+  if (outcome === "refused" && isExpired(found)) return { outcome, refusal: "Expired" };
   return outcome === "refused" ? { outcome, refusal: found.refusal.tag } : { outcome };
 }
 
