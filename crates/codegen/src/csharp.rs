@@ -299,6 +299,7 @@ fn spell(names: &Names, ty: &Type) -> String {
         Type::Timestamp | Type::Duration | Type::Identity => format!("Sdk::{ty:?}"),
         Type::Option(inner) => format!("Sdk::Option<{}>", spell(names, inner)),
         Type::List(inner) => format!("{}[]", spell(names, inner)),
+        _ if let Some((element, _)) = ty.as_array() => format!("{}[]", spell(names, element)),
         Type::Struct(inner) => spell_tuple(names, &inner.fields),
         Type::Enum(_) => unreachable!("every enum has a name"),
     }
@@ -320,6 +321,9 @@ fn describe(names: &Names, ty: &Type) -> String {
     match ty {
         Type::Option(inner) => format!("Sdk::Codec.Option({})", describe(names, inner)),
         Type::List(inner) => format!("Sdk::Codec.List({})", describe(names, inner)),
+        _ if let Some((element, length)) = ty.as_array() => {
+            format!("Sdk::Codec.ArrayOf({}, {length})", describe(names, element))
+        }
         Type::Struct(inner) => describe_tuple(names, &inner.fields),
         scalar => format!("Sdk::Codec.{scalar:?}"),
     }

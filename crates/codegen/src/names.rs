@@ -7,7 +7,7 @@ use worldkeep_schema::{Access, CallDef, Field, Schema, TableDef, Type};
 /// Names that the generated code, in some language, needs for what they usually mean.
 const RESERVED: [&str; 6] = ["Option", "Record", "Self", "String", "Uint8Array", "Vec"];
 /// Longer tuples cannot be encoded without a struct of their own.
-const TUPLE_MAX: usize = 8;
+pub const TUPLE_MAX: usize = 8;
 
 pub struct Names<'a> {
     pub tables: Vec<(String, &'a TableDef)>,
@@ -89,6 +89,7 @@ impl<'a> Names<'a> {
         }
         let composite = match ty {
             Type::Option(inner) | Type::List(inner) => return self.visit(inner, place),
+            _ if let Some((element, _)) = ty.as_array() => return self.visit(element, place),
             Type::Struct(inner) => {
                 self.visit_fields(&inner.fields);
                 let is_plain_tuple = is_tuple(&inner.fields) && inner.fields.len() <= TUPLE_MAX;

@@ -179,6 +179,9 @@ fn spell(names: &Names, ty: &Type) -> String {
         Type::Duration => "std::time::Duration".into(),
         Type::Identity => "schema::Identity".into(),
         Type::Option(inner) => format!("Option<{}>", spell(names, inner)),
+        _ if let Some((element, length)) = ty.as_array() => {
+            format!("[{}; {length}]", spell(names, element))
+        }
         Type::List(inner) => format!("Vec<{}>", spell(names, inner)),
         Type::Struct(inner) => {
             let comma = if inner.fields.len() == 1 { "," } else { "" };

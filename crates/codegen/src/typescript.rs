@@ -1,7 +1,7 @@
 //! TypeScript bindings: a static type for everything, and the descriptions that the SDK decodes by.
 
 use crate::HEADER;
-use crate::names::{NamedType, Names};
+use crate::names::{NamedType, Names, TUPLE_MAX};
 use worldkeep_schema::{CallDef, Field, Schema, TableDef, Type};
 
 pub fn write(schema: &Schema) -> String {
@@ -196,7 +196,15 @@ fn spell(names: &Names, ty: &Type) -> String {
         },
         Type::List(inner) => match **inner {
             Type::Option(_) | Type::List(_) => format!("readonly ({})[]", spell(names, inner)),
+            _ if inner.as_array().is_some() => format!("readonly ({})[]", spell(names, inner)),
             _ => format!("readonly {}[]", spell(names, inner)),
+        },
+        _ if let Some((element, length)) = ty.as_array() => match length {
+            ..=TUPLE_MAX => format!(
+                "readonly [{}]",
+                vec![spell(names, element); length].join(", ")
+            ),
+            _ => format!("readonly ({})[]", spell(names, element)),
         },
         Type::Struct(inner) if inner.fields.is_empty() => "undefined".into(),
         Type::Struct(inner) => {
@@ -218,6 +226,9 @@ fn describe_anew(names: &Names, ty: &Type) -> String {
     match ty {
         Type::Option(inner) => format!("{{ option: {} }}", describe(names, inner)),
         Type::List(inner) => format!("{{ list: {} }}", describe(names, inner)),
+        _ if let Some((element, length)) = ty.as_array() => {
+            format!("worldkeep.array({}, {length})", describe(names, element))
+        }
         Type::Struct(inner) => format!("{{ struct: {} }}", describe_fields(names, &inner.fields)),
         Type::Enum(inner) => format!("{{ enum: {} }}", describe_fields(names, &inner.fields)),
         scalar => format!("\"{scalar}\""),

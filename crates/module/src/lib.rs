@@ -48,6 +48,8 @@ pub use instance::Instance;
 pub use messages::panic_text;
 pub use worldkeep_macros::{call, data, event, job, module, table};
 pub use worldkeep_schema as schema;
+#[cfg(feature = "glam")]
+pub use worldkeep_schema::glam;
 pub use worldkeep_schema::{Missed, Repeat};
 
 /// How a call ends. The error is a message, unless the call names a type of its own.

@@ -44,6 +44,19 @@ pub trait Codec: Sized {
     fn decode_list(reader: &mut Reader<'_>) -> Result<Vec<Self>, DecodeError> {
         read_list(reader, Self::decode)
     }
+
+    /// Lets `[u8; N]` be copied whole.
+    #[doc(hidden)]
+    #[inline]
+    fn encode_array<const N: usize>(array: &[Self; N], out: &mut Vec<u8>) {
+        array.iter().for_each(|element| element.encode(out));
+    }
+
+    #[doc(hidden)]
+    #[inline]
+    fn decode_array<const N: usize>(reader: &mut Reader<'_>) -> Result<[Self; N], DecodeError> {
+        crate::arrays::read_array(reader)
+    }
 }
 
 pub(crate) fn read_list<'a, T>(
@@ -164,6 +177,16 @@ fn unzigzag(value: u64) -> i64 {
 
 impl Codec for u8 {
     #[inline]
+    fn encode_array<const N: usize>(array: &[u8; N], out: &mut Vec<u8>) {
+        out.extend_from_slice(array);
+    }
+
+    #[inline]
+    fn decode_array<const N: usize>(reader: &mut Reader<'_>) -> Result<[u8; N], DecodeError> {
+        reader.array()
+    }
+
+    #[inline]
     fn encode(&self, out: &mut Vec<u8>) {
         out.push(*self);
     }
@@ -189,22 +212,6 @@ impl Codec for u8 {
 }
 
 /// Fixed-size bytes, with no length.
-impl<const N: usize> Codec for [u8; N] {
-    #[inline]
-    fn encode(&self, out: &mut Vec<u8>) {
-        out.extend_from_slice(self);
-    }
-
-    #[inline]
-    fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
-        reader.array()
-    }
-
-    fn is_exact() -> bool {
-        true
-    }
-}
-
 /// For a variant's number. No column has this type.
 impl Codec for i128 {
     fn encode(&self, out: &mut Vec<u8>) {

@@ -50,6 +50,9 @@ impl Value {
             (Value::List(values), Type::List(element)) => {
                 values.iter().map(|value| value.to_json(element)).collect()
             }
+            (Value::Struct(values), _) if let Some((element, _)) = ty.as_array() => {
+                values.iter().map(|value| value.to_json(element)).collect()
+            }
             (Value::Struct(values), Type::Struct(inner)) => (inner.fields.iter().zip(values))
                 .map(|(field, value)| (field.name.clone(), value.to_json(&field.ty)))
                 .collect(),
@@ -84,6 +87,9 @@ impl Value {
                 .map(|(position, item)| part_from_json(position, item, element))
                 .collect::<Result<_, _>>()
                 .map(Value::List),
+            (_, Json::Array(items)) if ty.as_array().is_some_and(|it| it.1 != items.len()) => {
+                Err(mismatch())
+            }
             (Type::Struct(inner), Json::Array(items))
                 if let Some(rest) = inner.fields.get(items.len()..)
                     && rest.iter().all(|field| field.stand_in().is_some()) =>

@@ -7,6 +7,7 @@
 extern crate self as worldkeep_schema;
 
 mod allowance;
+mod arrays;
 mod attributes;
 mod cache_line;
 mod codec;
@@ -26,6 +27,8 @@ mod typed;
 mod types;
 mod validate;
 mod value;
+#[cfg(feature = "glam")]
+mod vectors;
 mod versions;
 mod widening;
 
@@ -38,6 +41,8 @@ pub use codec::{Codec, write_bytes, write_varint};
 pub use definition::{
     Access, CallDef, IndexDef, IndexKind, Schema, TableDef, TableKind, Visibility,
 };
+#[cfg(feature = "glam")]
+pub use glam;
 pub use ids::{CallId, Identity, Offset, Principal, RequestId, StreamId, TableId, WorldId};
 #[cfg(feature = "json")]
 pub use json::JsonError;

@@ -2,6 +2,8 @@
 
 /// How deeply structs, enums, options and lists may nest.
 pub const TYPE_DEPTH_MAX: usize = 16;
+/// A schema lists each element.
+pub const ARRAY_LENGTH_MAX: usize = 1024;
 pub const COLUMNS_MAX: usize = 128;
 pub const INDEXES_MAX: usize = 16;
 /// A module's table ids stay below this; the engine's own tables start here.

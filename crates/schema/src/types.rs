@@ -254,6 +254,9 @@ impl fmt::Display for Type {
         };
         match self {
             Type::Option(inner) => write!(f, "option<{}>", shown(inner)),
+            _ if let Some((element, length)) = self.as_array() => {
+                write!(f, "[{}; {length}]", shown(element))
+            }
             Type::List(inner) => write!(f, "list<{}>", shown(inner)),
             Type::Struct(inner) | Type::Enum(inner) if !inner.name.is_empty() && !is_full => {
                 f.write_str(&inner.name)

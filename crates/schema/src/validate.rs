@@ -1,6 +1,8 @@
 //! Checks a schema that a module described, and names what is wrong with it.
 
-use crate::limits::{COLUMNS_MAX, INDEXES_MAX, NAME_BYTES_MAX, TABLE_IDS_MAX, TYPE_DEPTH_MAX};
+use crate::limits::{
+    ARRAY_LENGTH_MAX, COLUMNS_MAX, INDEXES_MAX, NAME_BYTES_MAX, TABLE_IDS_MAX, TYPE_DEPTH_MAX,
+};
 use crate::{CallDef, Field, IndexKind, Schema, TableDef, TableKind, Type};
 use std::collections::BTreeSet;
 use std::fmt::Display;
@@ -105,6 +107,15 @@ fn check_type(ty: &Type, depth: usize) -> Checked {
     at_most("levels of nesting", depth, TYPE_DEPTH_MAX)?;
     match ty {
         Type::List(element) => require(!element.is_empty(), "a list's elements must hold data")?,
+        _ if let Some((element, length)) = ty.as_array() => {
+            at_most("elements of an array", length, ARRAY_LENGTH_MAX)?;
+            require(!element.is_empty(), "an array's elements must hold data")?;
+            require(
+                *ty == Type::array(element, length),
+                "an array's elements must be alike",
+            )?;
+            return check_type(element, depth + 1);
+        }
         Type::Struct(inner) | Type::Enum(inner) => {
             if !inner.name.is_empty() {
                 check_names("type", [&inner.name].into_iter())?;

@@ -355,3 +355,16 @@ fn a_definition_has_attributes_only_if_it_needs_them_and_unknown_ones_are_passed
         }
     }
 }
+
+#[test]
+fn an_array_is_its_elements_and_no_other_number_of_them() {
+    let (grid, ty) = ([[1u16, 300], [0, 7]], <[[u16; 2]; 2]>::ty());
+    let bytes = grid.to_bytes();
+    assert_eq!(bytes, [1, 0xac, 2, 0, 7]);
+    assert_eq!(
+        (Codec::from_bytes(&bytes), ty.check(&bytes)),
+        (Ok(grid), Ok(()))
+    );
+    assert!(<[[u16; 2]; 2]>::from_bytes(&bytes[..4]).is_err() && ty.check(&bytes[..4]).is_err());
+    assert_eq!(ty.to_string(), "[[u16; 2]; 2]");
+}

@@ -19,9 +19,9 @@ impl Grant {
     pub(crate) fn screen(&self, action: Action, schema: &Schema) -> Action {
         let is_granted = match action {
             Action::Refuse(_) => true,
-            Action::Call { call, .. } => {
-                let mut granted = self.calls.iter().filter_map(|name| schema.call_named(name));
-                granted.any(|it| it.id == call)
+            Action::Call { call, .. } | Action::ExpiringCall { call, .. } => {
+                let granted = self.calls.iter().filter_map(|name| schema.call_named(name));
+                granted.flat_map(|it| it.versions()).any(|it| it.id == call)
             }
             _ => false,
         };

@@ -140,6 +140,7 @@ namespace Worldkeep.Tests
             Add(Tables.Receipt);
             Add(Tables.Note);
             Add(Tables.Sample);
+            Add(Tables.Troop);
             Add(Tables.Pet);
         }
 
@@ -148,6 +149,7 @@ namespace Worldkeep.Tests
             foreach (var (name, view) in new[]
             {
                 View(Calls.Open), View(Calls.Remove), View(Calls.Relocate), View(Calls.Transfer), View(Calls.Crash),
+                View(Calls.Post), View(Calls.March),
                 View(Calls.WriteNote), View(Calls.Keep), View(Calls.Reset), View(Calls.ThrowOut), View(Calls.Appraise),
                 View(Calls.Train),
             }) calls.Add(name, view);

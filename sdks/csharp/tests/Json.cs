@@ -105,6 +105,7 @@ namespace Worldkeep.Tests
             TypeKind.Option =>
                 new Option<object>(ToDynamic(type.Inner, type.Inner.Kind == TypeKind.Option ? ((object[])json)[0] : json)),
             TypeKind.List => ((object[])json).Select(item => ToDynamic(type.Inner, item)).ToArray(),
+            TypeKind.Struct when type.IsArray => ((object[])json).Select(item => ToDynamic(type.Fields[0].Type, item)).ToArray(),
             TypeKind.Struct =>
                 new DynamicRow(type, type.Fields.Select(field => ToDynamic(field.Type, ((JsonObject)json)[field.Name])).ToArray()),
             _ => ToVariant(type, json is string name ? new KeyValuePair<string, object>(name, null) : ((JsonObject)json).Single()),

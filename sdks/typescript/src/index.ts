@@ -20,4 +20,4 @@ export type { CloseReason, Refusal, RequestId, Schema } from "./protocol.js";
 export { type Parameter, type Query, sql, Typed } from "./query.js";
 export type { Socket, Status } from "./session.js";
 export type { Duration, Field, Identity, Timestamp, Type } from "./types.js";
-export { field, isUnknown, type UnknownVariant } from "./types.js";
+export { array, field, isUnknown, type UnknownVariant } from "./types.js";

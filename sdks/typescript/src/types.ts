@@ -34,7 +34,7 @@ export type Type =
   | Scalar
   | { readonly option: Type }
   | { readonly list: Type }
-  | { readonly struct: readonly Field[] }
+  | { readonly struct: readonly Field[]; readonly isArray?: true }
   | { readonly enum: readonly Field[] };
 
 /** 32 hexadecimal digits. */
@@ -60,6 +60,11 @@ export function field(name: string, type: Type, versions: FieldVersions): Field 
   return Object.assign([name, type] as const, versions);
 }
 
+/** For generated code. On the wire an array is a struct of numbered fields. */
+export function array(element: Type, length: number): Type {
+  return { struct: Array.from({ length }, (_, at) => [String(at), element]), isArray: true };
+}
+
 export function isOption(type: Type): type is { readonly option: Type } {
   return typeof type === "object" && "option" in type;
 }
@@ -74,6 +79,7 @@ export function codecFor(type: Type): c.Codec<unknown> {
   if ("list" in type) return c.list(codecFor(type.list));
   if ("enum" in type)
     return c.onlyFields(["tag", "value", "unknown"], c.union(codecsFor(type.enum), true));
+  if (type.isArray) return c.tuple(...type.struct.map(([, element]) => codecFor(element)));
   if (type.struct.length === 0) return c.unit;
   return c.onlyFields(
     type.struct.map(([name]) => name),
@@ -148,12 +154,9 @@ export const fieldsCodec: c.Codec<readonly Field[]> = c.list(
     was: [3, c.option(c.string)],
   }),
 );
-/** A struct's or an enum's own name matters only to generated code. */
-const composite = c.mapped(
-  c.tuple(nameCodec, fieldsCodec),
-  ([, fields]) => fields,
-  (fields) => ["", fields] as const,
-);
+/** Any other name of a struct or an enum matters only to generated code. */
+const ARRAY_NAME = "[]";
+const composite = c.tuple(nameCodec, fieldsCodec);
 
 export const typeCodec: c.Codec<Type> = c.mapped(
   c.union([
@@ -163,9 +166,19 @@ export const typeCodec: c.Codec<Type> = c.mapped(
     ["struct", composite],
     ["enum", composite],
   ]),
-  ({ tag, value }) => (value === undefined ? tag : { [tag]: value }) as Type,
+  ({ tag, value }): Type => {
+    if (tag !== "struct" && tag !== "enum") {
+      return (value === undefined ? tag : { [tag]: value }) as Type;
+    }
+    const [name, fields] = value as c.ValueOf<typeof composite>;
+    if (tag === "enum") return { enum: fields };
+    return name === ARRAY_NAME ? { struct: fields, isArray: true } : { struct: fields };
+  },
   (type) => {
-    const [tag, value] = typeof type === "string" ? [type] : (Object.entries(type)[0] ?? [""]);
-    return { tag, value };
+    if (typeof type === "string") return { tag: type };
+    if ("option" in type) return { tag: "option", value: type.option };
+    if ("list" in type) return { tag: "list", value: type.list };
+    if ("enum" in type) return { tag: "enum", value: ["", type.enum] };
+    return { tag: "struct", value: [type.isArray ? ARRAY_NAME : "", type.struct] };
   },
 );

@@ -43,6 +43,7 @@ function mapParts(
 ): unknown {
   if ("list" in type) return (whole as unknown[]).map((item) => convert(type.list, item));
   if ("struct" in type) {
+    if (type.isArray) return type.struct.map(([, ty], at) => convert(ty, (whole as unknown[])[at]));
     const parts = Object.entries((whole ?? {}) as Parts);
     return Object.fromEntries(
       parts.map(([name, part]) => [name, convert(typeOf(type.struct, name), part)]),

@@ -1,3 +1,4 @@
+mod arrays;
 mod derived;
 mod devices;
 mod game;

@@ -134,7 +134,8 @@ fn is_given_by_position(value: &Value, ty: &Type) -> bool {
 /// Whether these are the elements of one value, and not values of their own.
 fn is_one_list(items: &[Value], kind: &Kind) -> bool {
     let is_value = |item| !matches!(scalar_of(item, kind), None | Some(Scalar::Null));
-    matches!(kind, Kind::Typed(Type::List(_))) && !items.iter().all(is_value)
+    matches!(kind, Kind::Typed(ty) if matches!(ty, Type::List(_)) || ty.as_array().is_some())
+        && !items.iter().all(is_value)
 }
 
 /// Strings also stand for identities, in hexadecimal, and for enum variants without a payload.
@@ -197,6 +198,10 @@ fn resolved(value: &Value, ty: &Type) -> Option<Value> {
         {
             let items = bytes.iter().map(|&byte| Value::Unsigned(byte.into()));
             Value::List(items.collect())
+        }
+        (Value::List(items), _) if let Some((element, _)) = ty.as_array() => {
+            let parts = items.iter().map(|item| resolved_part(item, element));
+            Value::Struct(parts.collect::<Option<_>>()?)
         }
         (Value::List(items), Type::Bytes) => {
             let bytes = items.iter().map(|item| item.as_integer()?.try_into().ok());

@@ -4,9 +4,12 @@
 #[path = "../../module/src/common.rs"]
 mod common;
 mod pets;
+#[path = "../../module/src/troops.rs"]
+mod troops;
 
 pub use common::*;
 pub use pets::*;
+pub use troops::*;
 use worldkeep_module::prelude::*;
 
 #[table(public)]
@@ -47,6 +50,6 @@ pub fn entitle(cx: &Context, id: u32, name: String) -> Result<()> {
 }
 
 module! {
-    tables: [Title, Account, Receipt, Note, Sample, Pet],
-    calls: [Entitle, Open, Remove, Relocate, Transfer, Crash, WriteNote, Keep, Reset, ThrowOut, Appraise, Train],
+    tables: [Title, Account, Receipt, Note, Sample, Pet, Troop],
+    calls: [Entitle, Open, Remove, Relocate, Transfer, Crash, WriteNote, Keep, Reset, ThrowOut, Appraise, Train, Post, March],
 }

@@ -2,9 +2,11 @@
 
 mod common;
 mod pets;
+mod troops;
 
 pub use common::*;
 pub use pets::*;
+pub use troops::*;
 use worldkeep_module::prelude::*;
 
 #[table(public)]
@@ -22,6 +24,6 @@ pub fn open(cx: &Context, id: u32, gold: i64, zone: u16) {
 }
 
 module! {
-    tables: [Account, Receipt, Note, Sample, Pet],
-    calls: [Open, Remove, Relocate, Transfer, Crash, WriteNote, Keep, Reset, ThrowOut, Appraise, Train],
+    tables: [Account, Receipt, Note, Sample, Pet, Troop],
+    calls: [Open, Remove, Relocate, Transfer, Crash, WriteNote, Keep, Reset, ThrowOut, Appraise, Train, Post, March],
 }

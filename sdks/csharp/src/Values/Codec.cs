@@ -162,6 +162,23 @@ namespace Worldkeep
             },
             element.IsMapped);
 
+        /// <summary>An array that always has this length.</summary>
+        public static Codec<T[]> ArrayOf<T>(Codec<T> element, int length) => new Codec<T[]>(
+            new WireType(TypeKind.Struct, WireType.ArrayName, Enumerable.Range(0, length).Select(at => (at.ToString(), element.Type))),
+            reader =>
+            {
+                var items = new T[length];
+                for (int at = 0; at < length; at++) items[at] = element.Read(reader);
+                return items;
+            },
+            (writer, items) =>
+            {
+                if (Writer.Required(items).Length != length)
+                    throw new ArgumentException($"expected an array of {length}, found one of {items.Length}");
+                foreach (T item in items) element.Write(writer, item);
+            },
+            element.IsMapped);
+
         public static Codec<T> Struct<T>(string name, params Field<T>[] fields) where T : struct =>
             Record(name, () => default, fields);
 

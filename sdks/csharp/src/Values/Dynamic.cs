@@ -65,6 +65,7 @@ namespace Worldkeep
             TypeKind.Identity => Boxed(Codec.Identity),
             TypeKind.Option => Boxed(Codec.Option(CodecOf(type.Inner))),
             TypeKind.List => Boxed(Codec.List(CodecOf(type.Inner))),
+            TypeKind.Struct when type.IsArray => Boxed(Codec.ArrayOf(CodecOf(type.Fields[0].Type), type.Fields.Count)),
             TypeKind.Struct => Boxed(Codec.Record(type.Name, () => DynamicRow.Empty(type), DynamicRow.FieldsOf(type))),
             _ => Codec.Union(type.Name, type.Fields.Select(variant => Variant(variant.Name, variant.Type)).Append(Unknown).ToArray()),
         };

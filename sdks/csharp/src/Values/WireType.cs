@@ -14,6 +14,7 @@ namespace Worldkeep
     /// <summary>The type of a column, an argument or a result, as a schema describes it.</summary>
     public sealed class WireType
     {
+        internal const string ArrayName = "[]";
         private const int NestingMax = 64;
         private static readonly WireType ByteType = new WireType(TypeKind.U8);
 
@@ -38,6 +39,9 @@ namespace Worldkeep
 
         /// <summary>The same as <see cref="Fields"/>, with their attributes.</summary>
         internal Member[] Members { get; } = Array.Empty<Member>();
+
+        /// <summary>On the wire an array is a struct of numbered fields.</summary>
+        public bool IsArray => Name == ArrayName && Members.Length > 0;
 
         internal bool IsEmpty => Kind == TypeKind.Struct && Array.TrueForAll(Members, it => it.Type.IsEmpty);
 

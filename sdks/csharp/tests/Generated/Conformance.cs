@@ -39,6 +39,13 @@ namespace Bindings
         public byte Luck;
     }
 
+    public partial struct Troop
+    {
+        public uint Id;
+        public float[] At;
+        public Sdk::Option<Game::Gear> Gear;
+    }
+
     public partial struct Open
     {
         public uint Id;
@@ -94,6 +101,19 @@ namespace Bindings
         public uint Id;
         public Game::Traits Traits;
         public byte Luck;
+    }
+
+    public partial struct Post
+    {
+        public uint Id;
+        public float[] At;
+        public Sdk::Option<Game::Gear> Gear;
+    }
+
+    public partial struct March
+    {
+        public uint Count;
+        public float[] At;
     }
 
     public abstract partial class Shape
@@ -158,6 +178,36 @@ namespace Bindings
         public ushort Fire;
         public ushort Frost;
         public Game::Temper Temper;
+    }
+
+    public partial struct IVec2
+    {
+        public int X;
+        public int Y;
+    }
+
+    public partial struct Vec3
+    {
+        public float X;
+        public float Y;
+        public float Z;
+    }
+
+    public partial struct Quat
+    {
+        public float X;
+        public float Y;
+        public float Z;
+        public float W;
+    }
+
+    public partial struct Gear
+    {
+        public Sdk::Option<ushort>[] Slots;
+        public byte[][] Grid;
+        public Game::IVec2[][] Path;
+        public Game::Vec3 Velocity;
+        public Game::Quat Facing;
     }
 
     public abstract partial class Denial
@@ -240,6 +290,28 @@ namespace Bindings
             Sdk::Codec.U16.Field("fire", (ref Game::Traits it) => ref it.Fire),
             Sdk::Codec.U16.Field("frost", (ref Game::Traits it) => ref it.Frost),
             Game::Codecs.Temper.Field("temper", (ref Game::Traits it) => ref it.Temper));
+        public static readonly Sdk::Codec<Game::IVec2> IVec2 = Sdk::Codec.Struct<Game::IVec2>(
+            "IVec2",
+            Sdk::Codec.I32.Field("x", (ref Game::IVec2 it) => ref it.X),
+            Sdk::Codec.I32.Field("y", (ref Game::IVec2 it) => ref it.Y));
+        public static readonly Sdk::Codec<Game::Vec3> Vec3 = Sdk::Codec.Struct<Game::Vec3>(
+            "Vec3",
+            Sdk::Codec.F32.Field("x", (ref Game::Vec3 it) => ref it.X),
+            Sdk::Codec.F32.Field("y", (ref Game::Vec3 it) => ref it.Y),
+            Sdk::Codec.F32.Field("z", (ref Game::Vec3 it) => ref it.Z));
+        public static readonly Sdk::Codec<Game::Quat> Quat = Sdk::Codec.Struct<Game::Quat>(
+            "Quat",
+            Sdk::Codec.F32.Field("x", (ref Game::Quat it) => ref it.X),
+            Sdk::Codec.F32.Field("y", (ref Game::Quat it) => ref it.Y),
+            Sdk::Codec.F32.Field("z", (ref Game::Quat it) => ref it.Z),
+            Sdk::Codec.F32.Field("w", (ref Game::Quat it) => ref it.W));
+        public static readonly Sdk::Codec<Game::Gear> Gear = Sdk::Codec.Struct<Game::Gear>(
+            "Gear",
+            Sdk::Codec.ArrayOf(Sdk::Codec.Option(Sdk::Codec.U16), 2).Field("slots", (ref Game::Gear it) => ref it.Slots),
+            Sdk::Codec.ArrayOf(Sdk::Codec.ArrayOf(Sdk::Codec.U8, 2), 3).Field("grid", (ref Game::Gear it) => ref it.Grid),
+            Sdk::Codec.List(Sdk::Codec.ArrayOf(Game::Codecs.IVec2, 1)).Field("path", (ref Game::Gear it) => ref it.Path),
+            Game::Codecs.Vec3.Field("velocity", (ref Game::Gear it) => ref it.Velocity),
+            Game::Codecs.Quat.Field("facing", (ref Game::Gear it) => ref it.Facing));
         public static readonly Sdk::Codec<Game::Denial> Denial = Sdk::Codec.Union(
             "Denial",
             Sdk::Codec.Record(
@@ -308,7 +380,14 @@ namespace Bindings
             Sdk::Codec.U32.Field("id", (ref Game::Pet it) => ref it.Id),
             Game::Codecs.Traits.Field("traits", (ref Game::Pet it) => ref it.Traits),
             Sdk::Codec.U8.Field("luck", (ref Game::Pet it) => ref it.Luck, encodedDefault: new byte[] { 7 }));
-        public static readonly Sdk::TableDef[] All = { Account, Receipt, Note, Sample, Pet };
+        public static readonly Sdk::TableDef<Game::Troop, uint> Troop = new(
+            "troop",
+            Sdk::Codec.U32,
+            new string[] { "id" },
+            Sdk::Codec.U32.Field("id", (ref Game::Troop it) => ref it.Id),
+            Sdk::Codec.ArrayOf(Sdk::Codec.F32, 3).Field("at", (ref Game::Troop it) => ref it.At),
+            Sdk::Codec.Option(Game::Codecs.Gear).Field("gear", (ref Game::Troop it) => ref it.Gear));
+        public static readonly Sdk::TableDef[] All = { Account, Receipt, Note, Sample, Pet, Troop };
     }
 
     public static class Calls
@@ -398,5 +477,22 @@ namespace Bindings
                 Sdk::Codec.U8.Field("luck", (ref Game::Train it) => ref it.Luck, encodedDefault: new byte[] { 7 })),
             Game::Codecs.Traits,
             Game::Codecs.Excuse);
+        public static readonly Sdk::CallDef<Game::Post, float[], string> Post = new(
+            "post",
+            Sdk::Codec.Struct<Game::Post>(
+                "",
+                Sdk::Codec.U32.Field("id", (ref Game::Post it) => ref it.Id),
+                Sdk::Codec.ArrayOf(Sdk::Codec.F32, 3).Field("at", (ref Game::Post it) => ref it.At),
+                Sdk::Codec.Option(Game::Codecs.Gear).Field("gear", (ref Game::Post it) => ref it.Gear)),
+            Sdk::Codec.ArrayOf(Sdk::Codec.F32, 3),
+            Sdk::Codec.String);
+        public static readonly Sdk::CallDef<Game::March, Sdk::Unit, string> March = new(
+            "march",
+            Sdk::Codec.Struct<Game::March>(
+                "",
+                Sdk::Codec.U32.Field("count", (ref Game::March it) => ref it.Count),
+                Sdk::Codec.ArrayOf(Sdk::Codec.F32, 3).Field("at", (ref Game::March it) => ref it.At)),
+            Sdk::Codec.Unit,
+            Sdk::Codec.String);
     }
 }

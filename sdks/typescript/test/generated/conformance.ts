@@ -31,6 +31,12 @@ export interface Pet {
   readonly luck: number;
 }
 
+export interface Troop {
+  readonly id: number;
+  readonly at: readonly [number, number, number];
+  readonly gear: Gear | null;
+}
+
 export interface Open {
   readonly id: number;
   readonly gold: bigint;
@@ -79,6 +85,17 @@ export interface Train {
   readonly luck: number;
 }
 
+export interface Post {
+  readonly id: number;
+  readonly at: readonly [number, number, number];
+  readonly gear: Gear | null;
+}
+
+export interface March {
+  readonly count: number;
+  readonly at: readonly [number, number, number];
+}
+
 export type Shape =
   | { readonly tag: "Empty" }
   | { readonly tag: "Label"; readonly value: string }
@@ -116,6 +133,40 @@ export interface Traits {
 }
 
 const typeTraits: worldkeep.Type = { struct: [["fire", "u16"], ["frost", "u16"], ["temper", typeTemper]] };
+
+export interface IVec2 {
+  readonly x: number;
+  readonly y: number;
+}
+
+const typeIVec2: worldkeep.Type = { struct: [["x", "i32"], ["y", "i32"]] };
+
+export interface Vec3 {
+  readonly x: number;
+  readonly y: number;
+  readonly z: number;
+}
+
+const typeVec3: worldkeep.Type = { struct: [["x", "f32"], ["y", "f32"], ["z", "f32"]] };
+
+export interface Quat {
+  readonly x: number;
+  readonly y: number;
+  readonly z: number;
+  readonly w: number;
+}
+
+const typeQuat: worldkeep.Type = { struct: [["x", "f32"], ["y", "f32"], ["z", "f32"], ["w", "f32"]] };
+
+export interface Gear {
+  readonly slots: readonly [number | null, number | null];
+  readonly grid: readonly [readonly [number, number], readonly [number, number], readonly [number, number]];
+  readonly path: readonly (readonly [IVec2])[];
+  readonly velocity: Vec3;
+  readonly facing: Quat;
+}
+
+const typeGear: worldkeep.Type = { struct: [["slots", worldkeep.array({ option: "u16" }, 2)], ["grid", worldkeep.array(worldkeep.array("u8", 2), 3)], ["path", { list: worldkeep.array(typeIVec2, 1) }], ["velocity", typeVec3], ["facing", typeQuat]] };
 
 export type Denial =
   | { readonly tag: "NoAccount" }
@@ -166,6 +217,12 @@ export const tables = {
     [["id", "u32"], ["traits", typeTraits], worldkeep.field("luck", "u8", { default: [7] })],
     ["id"],
     function (row: Pet) { this.id = row.id; this.traits = row.traits; this.luck = row.luck; },
+  ),
+  troop: new worldkeep.TableDef<Troop, number>(
+    "troop",
+    [["id", "u32"], ["at", worldkeep.array("f32", 3)], ["gear", { option: typeGear }]],
+    ["id"],
+    function (row: Troop) { this.id = row.id; this.at = row.at; this.gear = row.gear; },
   ),
 };
 
@@ -235,6 +292,18 @@ export const calls = {
     [["id", "u32"], ["traits", typeTraits], worldkeep.field("luck", "u8", { default: [7] })],
     typeTraits,
     typeExcuse,
+  ),
+  post: new worldkeep.CallDef<Post, readonly [number, number, number], string>(
+    "post",
+    [["id", "u32"], ["at", worldkeep.array("f32", 3)], ["gear", { option: typeGear }]],
+    worldkeep.array("f32", 3),
+    "string",
+  ),
+  march: new worldkeep.CallDef<March, undefined, string>(
+    "march",
+    [["count", "u32"], ["at", worldkeep.array("f32", 3)]],
+    { struct: [] },
+    "string",
   ),
 };
 

@@ -206,3 +206,21 @@ fn a_replacement_must_give_every_field() {
         assert!(error.contains("`gem` is missing"), "{error}");
     }
 }
+
+#[test]
+fn an_array_is_read_as_it_is_exported_and_only_at_its_own_length() {
+    use worldkeep_schema::{Codec, Typed};
+    let ty = <[i32; 3]>::ty();
+    let read = |text: &str| {
+        let mut json = worldkeep_admin::read_json(text.as_bytes()).unwrap();
+        Spelling::default().rewrite(&mut json, &ty).unwrap();
+        Value::from_json(&json, &ty).map(|value| value.to_json(&ty))
+    };
+    let exported = ty.json_of(&[1, -2, 3].to_bytes());
+    assert_eq!(exported.to_string(), "[1,-2,3]");
+    assert_eq!(read("[1, -2.0, 3]"), Ok(exported));
+    assert_eq!(
+        read("[1, 2]").unwrap_err().0,
+        "expected [i32; 3], found [1,2]"
+    );
+}

@@ -13,6 +13,7 @@ pub fn with_tables(config: worldkeep_client::Config) -> worldkeep_client::Config
         .table::<Note>()
         .table::<Sample>()
         .table::<Pet>()
+        .table::<Troop>()
 }
 
 #[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed, schema::Row)]
@@ -58,6 +59,15 @@ pub struct Pet {
     pub traits: Traits,
     #[worldkeep(encoded_default = b"\x07")]
     pub luck: u8,
+}
+
+#[derive(Clone, Debug, PartialEq, schema::Codec, schema::Typed, schema::Row)]
+#[row(table = "troop")]
+pub struct Troop {
+    #[key]
+    pub id: u32,
+    pub at: [f32; 3],
+    pub gear: Option<Gear>,
 }
 
 #[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
@@ -190,6 +200,31 @@ impl schema::Call for Train {
     type Error = Excuse;
 }
 
+#[derive(Clone, Debug, PartialEq, schema::Codec, schema::Typed)]
+pub struct Post {
+    pub id: u32,
+    pub at: [f32; 3],
+    pub gear: Option<Gear>,
+}
+
+impl schema::Call for Post {
+    const NAME: &'static str = "post";
+    type Value = [f32; 3];
+    type Error = String;
+}
+
+#[derive(Clone, Debug, PartialEq, schema::Codec, schema::Typed)]
+pub struct March {
+    pub count: u32,
+    pub at: [f32; 3],
+}
+
+impl schema::Call for March {
+    const NAME: &'static str = "march";
+    type Value = ();
+    type Error = String;
+}
+
 #[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
 #[repr(i32)]
 pub enum Shape {
@@ -231,6 +266,36 @@ pub struct Traits {
     pub fire: u16,
     pub frost: u16,
     pub temper: Temper,
+}
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
+pub struct IVec2 {
+    pub x: i32,
+    pub y: i32,
+}
+
+#[derive(Clone, Debug, PartialEq, schema::Codec, schema::Typed)]
+pub struct Vec3 {
+    pub x: f32,
+    pub y: f32,
+    pub z: f32,
+}
+
+#[derive(Clone, Debug, PartialEq, schema::Codec, schema::Typed)]
+pub struct Quat {
+    pub x: f32,
+    pub y: f32,
+    pub z: f32,
+    pub w: f32,
+}
+
+#[derive(Clone, Debug, PartialEq, schema::Codec, schema::Typed)]
+pub struct Gear {
+    pub slots: [Option<u16>; 2],
+    pub grid: [[u8; 2]; 3],
+    pub path: Vec<[IVec2; 1]>,
+    pub velocity: Vec3,
+    pub facing: Quat,
 }
 
 #[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]

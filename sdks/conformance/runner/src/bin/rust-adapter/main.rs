@@ -5,7 +5,9 @@ mod bindings;
 mod report;
 
 use anyhow::{Context, Result, bail};
-use bindings::{Appraise, Crash, Keep, Open, Relocate, Remove, Reset, Train, Transfer, WriteNote};
+use bindings::{
+    Appraise, Crash, Keep, March, Open, Post, Relocate, Remove, Reset, Train, Transfer, WriteNote,
+};
 use report::{AccountGold, Reporter};
 use serde_json::Value as Json;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -184,6 +186,8 @@ fn call_typed(client: &mut Client, command: &Json) -> Result<Ticket> {
         WriteNote::NAME => call::<WriteNote>(client, command),
         Appraise::NAME => call::<Appraise>(client, command),
         Train::NAME => call::<Train>(client, command),
+        Post::NAME => call::<Post>(client, command),
+        March::NAME => call::<March>(client, command),
         Keep::NAME => call::<Keep>(client, command),
         Reset::NAME => call::<Reset>(client, command),
         other => bail!("the bindings have no call `{other}`"),

@@ -1,6 +1,6 @@
 //! Prints a client's events and state as JSON lines.
 
-use crate::bindings::{Account, Note, Pet, Receipt, Sample, Train};
+use crate::bindings::{Account, Note, Pet, Receipt, Sample, Train, Troop};
 use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
 use worldkeep_client::protocol::CloseReason;
@@ -138,6 +138,7 @@ fn update_json(update: &Update<'_>) -> Json {
         changes_of(update.changes, typed::<AccountGold>),
         changes_of(update.changes, typed::<Note>),
         changes_of(update.changes, typed::<Sample>),
+        changes_of(update.changes, typed::<Troop>),
         changes_of(update.changes, typed::<Pet>),
         changes_of(update.changes, dynamic),
     ];
@@ -170,7 +171,8 @@ pub fn state(client: &Client, uses_datagrams: bool) {
         .chain(cache.table::<AccountGold>().iter().map(typed))
         .chain(cache.table::<Note>().iter().map(typed))
         .chain(cache.table::<Pet>().iter().map(typed))
-        .chain(cache.table::<Sample>().iter().map(typed));
+        .chain(cache.table::<Sample>().iter().map(typed))
+        .chain(cache.table::<Troop>().iter().map(typed));
     let mut tables = BTreeMap::<_, Vec<_>>::new();
     rows.for_each(|(table, row)| tables.entry(table).or_default().push(row));
     let identity = client.identity().map(|identity| identity.to_string());
