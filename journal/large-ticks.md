@@ -39,3 +39,8 @@ At first the client that watches every monster shared one thread with the other 
 
 The first version gave a timer no rest at all after its first failure. It then stayed among the healthy timers, and beside 3,000 such, a healthy one ran 0 of its 500 ticks. Now it gets a rest that ends at its
 next tick. That delays nothing, but makes it stand back.
+
+## Clients
+
+With 100,000 rows on a starved machine, the Rust and C# conformance adapters were closed as lagging; by reading, they spent over 3 s on one transaction while the next waited. A client with more than 1 MiB waiting
+had those 3 s, and any other 30. So one large tick was enough to cost a client its patience. Towards that bound it now counts as an ordinary one. The 16 MiB still count all bytes.

@@ -6,6 +6,7 @@
 use super::{ConnectionId, Phase, Shard};
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::Moment;
+use worldkeep_schema::limits::TRANSACTION_BYTES_MAX;
 
 impl Shard {
     /// Seals the frames that have overflowed. Call it between transactions.
@@ -44,14 +45,24 @@ impl Shard {
             + blocked.map_or(0, |blocked| blocked.live_bytes);
         // Another frame may fill before the next check.
         let by_next_check = waiting + config.frame_bytes();
-        connection.burst_since = (by_next_check > config.outbox_bytes_max)
-            .then(|| connection.burst_since.unwrap_or(now));
-        let is_lagging = connection.burst_since.is_some_and(|since| {
-            stalled_for > config.burst_stall_max
-                || now.since(since) > config.stall_max
-                || by_next_check > config.burst_bytes_max
+        // A client that is one large tick behind is no slower than one that is a small one behind.
+        let frames = (blocked.map(|it| it.live_bytes).into_iter())
+            .chain(connection.sealed.live_sizes())
+            .chain([self.frames[slot].len(), config.frame_bytes()]);
+        let mut lag = frames.scan(0, |sum, bytes| {
+            *sum += bytes.min(config.frame_bytes() + TRANSACTION_BYTES_MAX);
+            Some(*sum)
         });
-        if is_lagging || stalled_for > config.stall_max {
+        let is_burst =
+            by_next_check > config.outbox_bytes_max && lag.any(|it| it > config.outbox_bytes_max);
+        connection.burst_since = is_burst.then(|| connection.burst_since.unwrap_or(now));
+        let is_lagging = connection.burst_since.is_some_and(|since| {
+            stalled_for > config.burst_stall_max || now.since(since) > config.stall_max
+        });
+        if is_lagging
+            || stalled_for > config.stall_max
+            || by_next_check > config.burst_bytes_max.max(config.outbox_bytes_max)
+        {
             return Err(CloseReason::Lagging);
         }
         self.sweep.note_outbox(waiting);

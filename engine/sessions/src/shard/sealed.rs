@@ -40,6 +40,10 @@ impl SealedFrames {
         self.live_bytes
     }
 
+    pub fn live_sizes(&self) -> impl Iterator<Item = usize> {
+        self.frames.iter().map(SealedFrame::live_bytes)
+    }
+
     /// Their memory, without what is shared.
     pub fn own_bytes(&self) -> usize {
         self.own_bytes

@@ -39,9 +39,25 @@ fn disconnect(cx: &Context) -> Result<()> {
     Ok(())
 }
 
+#[call]
+pub fn start_tick(cx: &Context) {
+    cx.after(Duration::ZERO, &Tick {});
+}
+
+#[call(timer, writes_mib = 8)]
+fn tick(cx: &Context) {
+    let text = vec![cx.random() as u8; 60_000];
+    (0..100).for_each(|id| {
+        cx.upsert(&Note {
+            id,
+            text: text.clone(),
+        })
+    });
+}
+
 module! {
     tables: [Note, Online],
-    calls: [Write, Fill],
+    calls: [Write, Fill, StartTick, Tick],
     connect: connect,
     disconnect: disconnect,
 }

@@ -148,6 +148,21 @@ fn a_burst_is_bounded_in_size_in_length_and_by_a_stall() {
 }
 
 #[test]
+fn a_large_tick_costs_no_reader_its_patience() {
+    let mut rig = Rig::new(Config::default());
+    let (author, reader) = (rig.join(hello(1, &[])), rig.join(hello(2, &[NOTES])));
+    rig.wire(reader).stalled = true;
+    let call = rig.world().schema().call_named("start_tick").unwrap().id;
+    let arguments = Vec::new();
+    rig.request(author, worldkeep_protocol::Action::Call { call, arguments });
+    rig.run_ms(20_000);
+    rig.unstall(reader);
+    rig.run_ms(100);
+    let heard = rig.heard(reader);
+    assert_eq!((heard.transactions.len(), heard.close_reason()), (1, None));
+}
+
+#[test]
 fn a_burst_in_one_release_drops_nobody() {
     let mut rig = Rig::new(Config::default());
     let (author, watchers) = (rig.join(hello(1, &[])), watchers(&mut rig, 10));

@@ -1,4 +1,4 @@
-//! Arrays and vectors as columns, and transactions that are larger than an outbox.
+//! Arrays and vectors as columns, and large transactions.
 
 use worldkeep_module::glam::{IVec2, Quat, Vec3};
 use worldkeep_module::prelude::*;
