@@ -39,12 +39,7 @@ fn disconnect(cx: &Context) -> Result<()> {
     Ok(())
 }
 
-#[call]
-pub fn start_tick(cx: &Context) {
-    cx.after(Duration::ZERO, &Tick {});
-}
-
-#[call(timer, writes_mib = 8)]
+#[call(admin, writes_mib = 8)]
 fn tick(cx: &Context) {
     let text = vec![cx.random() as u8; 60_000];
     (0..100).for_each(|id| {
@@ -57,7 +52,7 @@ fn tick(cx: &Context) {
 
 module! {
     tables: [Note, Online],
-    calls: [Write, Fill, StartTick, Tick],
+    calls: [Write, Fill, Tick],
     connect: connect,
     disconnect: disconnect,
 }

@@ -150,9 +150,9 @@ fn a_burst_is_bounded_in_size_in_length_and_by_a_stall() {
 #[test]
 fn a_large_tick_costs_no_reader_its_patience() {
     let mut rig = Rig::new(Config::default());
-    let (author, reader) = (rig.join(hello(1, &[])), rig.join(hello(2, &[NOTES])));
+    let (author, reader) = (rig.join(hello(0, &[])), rig.join(hello(2, &[NOTES])));
     rig.wire(reader).stalled = true;
-    let call = rig.world().schema().call_named("start_tick").unwrap().id;
+    let call = rig.world().schema().call_named("tick").unwrap().id;
     let arguments = Vec::new();
     rig.request(author, worldkeep_protocol::Action::Call { call, arguments });
     rig.run_ms(20_000);
