@@ -1,10 +1,11 @@
 //! A timer moves every monster ten times a second, in one transaction, while players watch and call.
 
-use crate::figures::{report, report_percentiles};
+use crate::figures::{report, report_percentiles, report_time};
 use crate::world::{World, check, connect};
 use anyhow::{Result, ensure};
 use std::time::{Duration, Instant, SystemTime};
 use worldkeep_bench_herd::{Monster, Spawn, Start, Wave, ZONES};
+use worldkeep_client::protocol::{Replacement, TableRows};
 use worldkeep_client::{
     Cause, Client, ClientId, Config, Connection, Event, Pool, SocketOptions, Status,
 };
@@ -24,6 +25,7 @@ fn with_monsters(count: u32) -> Result<()> {
     let edge = world.cluster.add_edge()?;
     world.cluster.wait_until_serving()?;
     let mut administrator = connect(world.administrator())?;
+    time_replacements(&mut administrator, count)?;
     administrator.call(&Spawn { count })?;
     world.cluster.wait_until_agreed()?;
     let urls = world.cluster.urls();
@@ -46,6 +48,24 @@ fn with_monsters(count: u32) -> Result<()> {
         play(&name, &mut pool, &players)?;
         overseer.join().expect("the watcher of all monsters failed")
     })
+}
+
+/// Fills the table, as `worldkeep replace` would, and empties it again.
+fn time_replacements(administrator: &mut Connection, count: u32) -> Result<()> {
+    for (name, rows) in [("fill", count), ("empty", 0)] {
+        let replacement = Replacement {
+            tables: vec![TableRows::of((0..rows).map(Monster::new))],
+            by: "admin".into(),
+            dry_run: false,
+        };
+        let started = Instant::now();
+        administrator.client_mut().replace_tables(replacement)?;
+        while administrator.client().pending_calls() > 0 {
+            administrator.poll(CALL_GAP, |_, event| check(&event))?;
+        }
+        report_time(&format!("ticks/{count}/replace/{name}"), started.elapsed());
+    }
+    Ok(())
 }
 
 fn play(name: &str, pool: &mut Pool, players: &[ClientId]) -> Result<()> {

@@ -43,7 +43,8 @@ pub fn fail(cx: &Context, nonce: u64, how: u64) -> Result<u64> {
     match how {
         0 => reject!("as asked"),
         1 => panic!("a hidden row"),
-        2 => write_rows(cx, 0..5, 60_000, nonce),
+        // No call commits these rows, so they count whole.
+        2 => write_rows(cx, 100..105, 60_000, nonce),
         3 => drop(black_box(Vec::<u8>::with_capacity(65 << 20))),
         4 => (0..2).for_each(|_| {
             cx.insert(&Scratch {
