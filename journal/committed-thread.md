@@ -13,7 +13,7 @@ An earlier profile had put replay at 60% of the thread, but that was with few vi
 | A window of cells slides (`sliding.rs`) | Binding three queries, sorting and fetching all the viewer's topics twice, and 36 changes to its loads that cancelled out |
 | A move looks each cell up once | It did so three times, and twice chose an index for it |
 | A cell that keeps changing is encoded ahead ever more rarely | Both its inserts and its deletes were written at every read, and were stale before the next |
-| A release ends at 32 KiB, even inside a batch | The first commit of a backlog waited for the last |
+| A release of 32 KiB takes no further batch | The first commit of a backlog waited for the last |
 
 They were timed together, and not each by itself. These are runs of 8 s on 32 cores with the bots, in turn.
 
@@ -22,6 +22,8 @@ They were timed together, and not each by itself. These are runs of 8 s on 32 co
 | The busiest committed thread | 97%, 94% | 62%, 61% |
 | p99, ms | 154, 66 | 27, 33 |
 | A third pair, in which the machine waited 114 and 36 s for its host | half the calls did not commit | 65%, 434 ms |
+
+In those runs a release also ended inside a batch. That was taken out: the simulator, which gives a slow thread one turn for each batch, then fell 2 s behind in a surge.
 
 On a busy machine, the views' own benchmark varied by two times between runs, and showed no difference. The time for each commit on an edge with 1,000 clients was not measured again.
 

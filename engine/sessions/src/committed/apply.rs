@@ -10,8 +10,8 @@ use worldkeep_schema::{Offset, Outcome, Reader, RequestId, StreamId};
 use worldkeep_state::{Receipt, RecordError, Status, World};
 use worldkeep_views::Viewer;
 
-/// A release takes no further record past this, which is a few hundred small commits. So the shards send
-/// the first of a long batch while the rest are applied.
+/// A release takes no further batch past this, which is a few hundred small commits. So the shards send
+/// the first of a backlog while the rest are applied.
 const RELEASE_BYTES: usize = 32 << 10;
 /// Reads get a turn once records have brought this share of what all releases together may hold.
 const TURNS_MIN: usize = 16;
@@ -39,9 +39,12 @@ impl Committed {
             return Ok(Taken::default());
         }
         let turn_bytes = self.config.release_bytes_max / TURNS_MIN;
-        let taken = self.apply_up_to(records, turn_bytes.min(RELEASE_BYTES))?;
+        let taken = match self.releases.open.size() > RELEASE_BYTES {
+            true => Taken::default(),
+            false => self.apply_up_to(records, turn_bytes)?,
+        };
         let bytes = self.bytes_since_turn + self.releases.open.size();
-        self.is_amid_batch = taken.bytes < records.len() && bytes <= turn_bytes;
+        self.is_amid_backlog = taken.bytes < records.len() && bytes <= turn_bytes;
         Ok(taken)
     }
 

@@ -70,7 +70,7 @@ pub struct Committed {
     applied: Applied,
     /// What has been released since reads had their turn, and whether the next poll only adds to that.
     bytes_since_turn: usize,
-    is_amid_batch: bool,
+    is_amid_backlog: bool,
     filing_turns: u64,
     resumes: u64,
     snapshots: u64,
@@ -130,7 +130,7 @@ impl Committed {
             releases: Releases::default(),
             applied: Applied::default(),
             bytes_since_turn: 0,
-            is_amid_batch: false,
+            is_amid_backlog: false,
             filing_turns: 0,
             resumes: 0,
             snapshots: 0,
@@ -238,7 +238,7 @@ impl Committed {
             self.world_time = (time, now);
         }
         self.releases.reclaim();
-        match std::mem::take(&mut self.is_amid_batch) {
+        match std::mem::take(&mut self.is_amid_backlog) {
             true => self.bytes_since_turn += self.releases.open.size(),
             false => self.file_or_read(),
         }
