@@ -39,9 +39,20 @@ fn disconnect(cx: &Context) -> Result<()> {
     Ok(())
 }
 
+#[call(admin, writes_mib = 8)]
+fn tick(cx: &Context) {
+    let text = vec![cx.random() as u8; 60_000];
+    (0..100).for_each(|id| {
+        cx.upsert(&Note {
+            id,
+            text: text.clone(),
+        })
+    });
+}
+
 module! {
     tables: [Note, Online],
-    calls: [Write, Fill],
+    calls: [Write, Fill, Tick],
     connect: connect,
     disconnect: disconnect,
 }
