@@ -27,9 +27,13 @@ make a call whose outcome a game could not take. The fault was in the API: only 
 
 That left a game which awaits a saved `call` in the ordinary way: it heard of that call again after a reload.
 
-**The ordinary way, mended.** The language does part the second program from the others: `await` reads only the promise's `constructor`, and `Promise.all` reads that and then calls `then`. A value that
-the game's own code has been given now counts as had if the game saves within the next 32 microtasks, or acknowledges at any time. The third program keeps its outcome unless other code does one of those before
-the `Promise.all` ends. That risk is new, and is the one that C# and Rust have for any code that is handed a result and has not recorded it. The first two options below were each too coarse alone.
+**A mend that lost outcomes.** The language does part the second program from the others: `await` reads only the promise's `constructor`, and `Promise.all` reads that and then calls `then`.
+Commit 4439feab therefore counted an awaited value as had if the game saved within the next 32 microtasks, or acknowledged at any time. The third program then lost its outcome whenever other code
+did either, and the manual tells a game to acknowledge regularly. A model that tested it took it out again, and restored the three tests that it had changed.
+
+A finer form was weighed, and not built. Two microtasks that queue themselves again, one on each side of the delivery, enclose exactly the code that a value has set going, so other code's saves would not count.
+But a helper that saves and then returns the value to a `Promise.all` is inside them, and so is a queue that starts and saves the next purchase. A repeat has the same request ID, so a game can
+pass over it. A loss it cannot see. The repeat therefore stays.
 
 | Other option | Trouble |
 | --- | --- |
@@ -37,5 +41,4 @@ the `Promise.all` ends. That risk is new, and is the one that C# and Rust have f
 | Count a `save()` in the microtask that follows the promise | It misses a game that awaits through a helper, and loses the outcome of one that saves its next call before it records this one |
 | Report such outcomes by another event after a restart | A game that listens only for `finished` would lose them |
 
-**Tests.** "saves keep ... values that a ... had beside a stopped call", and "a reload does not report a call that a bare `await` has had". Both had been expected to fail. Three tests that expected an awaited value
-to stay in saves were changed.
+**Tests.** "a reload reports a value that waits in `Promise.all`" fails with that commit's mend. Two tests of a bare `await` are expected to fail.

@@ -21,7 +21,7 @@ import { CLIENT_HEARTBEAT_MS, REQUESTS_IN_FLIGHT_MAX } from "./protocol.js";
 import { type Intent, type Saved, writeSave } from "./saved.js";
 import type { Answer, Questions, Subscriptions } from "./subscriptions.js";
 import { isSamePlayer } from "./token.js";
-import { Watched, watchWaiters } from "./watched.js";
+import { Watched } from "./watched.js";
 
 /** No module has this call, so the world refuses it, and that refusal is the request's fence. */
 const NO_SUCH_CALL = 0xffff_ffff;
@@ -46,8 +46,6 @@ const ROOM_FOR_RESULTS = 480 << 10;
 const RESULT_BYTES_MAX = 16 << 10;
 /** A world that is short of memory holds a request until earlier outcomes are acknowledged. */
 const STALL_MS = 1000;
-/** How many `async` functions may hand a value up to the code that records it and saves. */
-const HANDOVERS_MAX = 32;
 const TEMPORARY: readonly wire.Refusal["tag"][] = [
   "Overloaded",
   "OverBudget",
@@ -107,8 +105,6 @@ class Pending implements PendingCall {
   restored = false;
   /** Its promise has passed the outcome on, though perhaps only to another promise. */
   awaited = false;
-  /** The program's own code has been given its value or its error: only just, or a while ago. */
-  received: "now" | "earlier" | null = null;
   /** `null` if the world has no version that it fits. */
   target: Target | null = null;
   /** By the nodes' clock, in microseconds. It is a `performance.now()` until one has told its time. */
@@ -390,18 +386,6 @@ export class Calls {
     const isKept = (call: Pending) => (call.sequence ?? 0) > this.acknowledged;
     this.acknowledged = Math.max(this.acknowledged, this.lastBeforeUnseen(isKept));
     this.forgettable = this.lastBeforeUnseen((call) => call.mustBeTaken);
-    // The last save may still hold these, so only the next acknowledgement covers them.
-    this.handOverReceived(() => true);
-  }
-
-  /**
-   * Code that has awaited a value may only have passed it on, to a `Promise.all` that still waits. So
-   * it counts as had once the program saves on getting it, or acknowledges.
-   */
-  private handOverReceived(counts: (call: Pending) => boolean): void {
-    for (const [finished, call] of this.unseen) {
-      if (call.received && counts(call)) this.handOver(finished);
-    }
   }
 
   /** How long after the last request or acknowledgement an acknowledgement is due. */
@@ -434,26 +418,18 @@ export class Calls {
     this.unseen.delete(finished);
   }
 
-  /** The value of a call that has just been pushed, or a `CallError`. */
+  /**
+   * The value of a call that has just been pushed, or a `CallError`. A bare value cannot show that
+   * it was read, so the program says that by `handOverResult`.
+   */
   resultOf<V, E>(pushed: PendingCall<V, E>): Promise<V> {
     const call = pushed as PendingCall as Pending;
     const result = call.done.promise.then(({ request, outcome }) => {
       if (outcome.kind !== "committed") throw new CallError(request, outcome);
       return outcome.value as V;
     });
-    if (this.manualAcknowledge) this.watchResult(result, call);
+    if (this.manualAcknowledge) this.results.set(result, call);
     return result;
-  }
-
-  private watchResult(result: Promise<unknown>, call: Pending): void {
-    this.results.set(result, call);
-    const hasWaiter = watchWaiters(result, () => call.done.promise.then(noteReceipt, () => {}));
-    const noteReceipt = async () => {
-      if (!hasWaiter() || !(call.wasSaved || call.label)) return;
-      [call.received, call.awaited] = ["now", true];
-      for (let left = HANDOVERS_MAX; left > 0; left--) await null;
-      call.received = "earlier";
-    };
   }
 
   handOverResult(result: Promise<unknown>): void {
@@ -546,7 +522,6 @@ export class Calls {
   }
 
   save(history: wire.HistoryMark | null): string {
-    this.handOverReceived((call) => call.received === "now");
     for (const call of this.pending) {
       call.wasSavedUnsent ||= !call.mayHaveRun;
       if (call.sequence) call.savedOn ??= Date.now();
