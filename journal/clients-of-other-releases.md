@@ -27,7 +27,8 @@ A new variant in generated code would break every exhaustive `match` in Rust, an
 - TypeScript's value has the real name and a flag, and the static type leaves it out. C#'s enums hold any number anyway, and its classes get one more subclass.
 - Rust needs a variant, so the game marks one, or asks the generator for it. Without one, the row leaves the cache while it has the variant. Stopping, as before, would have made each new variant need consent.
 
-A key must stay unique. A table for rows that are listed but cannot be looked up was considered. It would have doubled undo and the comparison of snapshots in three SDKs, so a row whose key does not convert back is left out.
+A key must stay unique. A table for rows that are listed but cannot be looked up was considered. It would have doubled undo and the comparison of snapshots in three SDKs, so a row whose key does not convert back was left out.
+Both ways of leaving rows out [were later removed](bugs/a-cache-lacks-a-later-releases-rows.md).
 
 ## When a default would lie
 
@@ -35,6 +36,7 @@ A key must stay unique. A table for rows that are listed but cannot be looked up
 Listing every dropped name would have stopped new clients at each rollback. So a field is gone only if it was in the first release and declared no default, or was renamed, or a conversion took it.
 
 An older world ignores a newer client's extra argument. Refusing unless it has its default would be safer for a limit on a price, but then a client could not ship before its module.
+That choice [was reversed](bugs/an-older-world-drops-an-argument.md).
 
 ## Consent
 

@@ -402,6 +402,11 @@ impl Calls {
         self.change(ticket, |call| call.prediction = Some(prediction))
     }
 
+    /// A snapshot comes before the outcomes of the calls that it shows, so it may show any that were sent.
+    pub fn drop_sent_predictions(&mut self) {
+        (self.pending.iter_mut().take(self.sent)).for_each(|call| call.prediction = None);
+    }
+
     /// In the order of their calls.
     pub fn predictions(&self) -> impl Iterator<Item = &Prediction> {
         self.pending.iter().flat_map(|call| &call.prediction)

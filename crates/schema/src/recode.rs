@@ -25,6 +25,10 @@ pub enum Recode {
     },
     /// By old variant: its name, and its new number and payload unless it is gone.
     Enum(Vec<(String, Option<(u64, Recode)>)>),
+    /// Passes over the payload of a variant that becomes the `#[unknown]` one.
+    Unknown(Type),
+    /// A [`Recode::Struct`] that fails unless each field that it drops has its default.
+    DropsDefaults(Box<Recode>),
 }
 
 /// Where a field of a new struct comes from.
@@ -69,8 +73,10 @@ impl Recode {
     pub fn children(&self) -> Vec<&Recode> {
         use Recode::*;
         match self {
-            Copy(_) | Number { .. } => Vec::new(),
-            Wrap(inner) | Unwrap(inner) | Option(inner) | List(inner) => vec![inner],
+            Copy(_) | Number { .. } | Unknown(_) => Vec::new(),
+            Wrap(inner) | Unwrap(inner) | Option(inner) | List(inner) | DropsDefaults(inner) => {
+                vec![inner]
+            }
             Struct { new, .. } => Vec::from_iter(new.iter().filter_map(|source| match source {
                 Source::Old(_, inner) => Some(inner),
                 Source::Constant(_) => None,
@@ -103,6 +109,7 @@ impl Recode {
     pub fn is_lossy(&self) -> bool {
         self.contains(&|it| match it {
             Recode::Number { from, to, rounds } => *rounds || !from.is_integer() && to.is_integer(),
+            Recode::Unknown(_) => true,
             _ => it.dropped_fields().iter().any(|field| !field.ty.is_empty()),
         })
     }
@@ -159,6 +166,26 @@ impl Recode {
                 let (number, payload) = successor.as_ref().ok_or_else(gone)?;
                 write_varint(out, *number);
                 payload.apply(old, out)?;
+            }
+            Recode::Unknown(payload) => payload.skip(old)?,
+            Recode::DropsDefaults(inner) => {
+                inner.check_dropped(old.clone())?;
+                inner.apply(old, out)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn check_dropped(&self, mut value: Reader<'_>) -> Result<(), RecodeError> {
+        let Recode::Struct { old, .. } = self else {
+            return Ok(());
+        };
+        let dropped = self.dropped_fields();
+        for field in old {
+            let bytes = value.span(|value| field.ty.skip(value))?;
+            if dropped.contains(&field) && bytes != field.stand_in().unwrap_or_default() {
+                let problem = "the world lacks it, and it does not have its default";
+                return Err(RecodeError::DoesNotFit(problem.into()).within(field));
             }
         }
         Ok(())

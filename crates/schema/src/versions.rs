@@ -13,7 +13,7 @@ pub enum Crossing<'a> {
     /// A client reads the world's value. It may lack no counterpart for a field with one of these
     /// names, since a default would then hide that the field was dropped or not selected.
     Reading(&'a [String]),
-    /// A client sends its own value. The names are as for reading.
+    /// A client sends its own value, of which only defaults may be left out. The names are as for reading.
     Sending(&'a [String]),
 }
 
@@ -59,8 +59,12 @@ impl Crossing<'_> {
             },
             _ => return Err(format!("{from} does not become {to} by itself")),
         };
+        let is_sent = matches!(self, Crossing::Sending(_));
         Ok(match keeps_bytes(&recode) {
             true => Recode::Copy(from.clone()),
+            false if is_sent && !recode.dropped_fields().is_empty() => {
+                Recode::DropsDefaults(Box::new(recode))
+            }
             false => recode,
         })
     }
@@ -87,7 +91,7 @@ impl Crossing<'_> {
     fn variants(self, from: &[Field], to: &[Field]) -> Result<Recode, String> {
         let unknown = (to.iter()).position(|it| it.is_unknown && matches!(self, Self::Reading(_)));
         let mut variants = Vec::from_iter(from.iter().map(|variant| {
-            let stand_in = unknown.map(|at| (at as u64, pass_over(&variant.ty)));
+            let stand_in = unknown.map(|at| (at as u64, Recode::Unknown(variant.ty.clone())));
             (variant.name.clone(), stand_in)
         }));
         for ((number, variant), found) in (0..).zip(to).zip(self.matches(from, to)?) {

@@ -176,7 +176,7 @@ namespace Worldkeep.Tests
                     if (command.Get("close") is true) client.Close();
                     break;
                 case "lookup": CallNamed((string)command["name"]).LookUp(RequestId.Parse((string)command["request"])); break;
-                case "publish": client.Publish(Hex.Parse((string)command["module"])); break;
+                case "publish": client.Publish(Hex.Parse((string)command["module"]), new[] { (string)command["consent"] }); break;
                 case "token": client.Token = (string)command["token"]; break;
                 case "answer": tokenRequests.Dequeue().SetResult((string)command["token"]); break;
                 case "save":

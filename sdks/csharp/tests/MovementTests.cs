@@ -32,6 +32,17 @@ namespace Worldkeep.Tests
             Check.Equal("1:80 1:480 1:480 1:490,2:100", string.Join(" ", seen));
         }
 
+        public static void ASnapshotThatMayShowACallEndsItsPrediction()
+        {
+            var node = Live();
+            void Pay(Predicted rows) => rows.Table(Tables.Account).Update(1, (ref Account row) => row.Gold -= 10);
+            node.Client.Call(Calls.Transfer, new Transfer(), predict: Pay);
+            node.Poll();
+            node.Block(2, "account", Tables.Account.Row.Type, FakeNode.Inserts(Tables.Account.Row, new[] { new Account { Id = 1, Gold = 90 } }));
+            node.Poll();
+            Check.Equal(90, node.Client.Predicted().Table(Tables.Account).Rows.Single().Gold);
+        }
+
         public static void ARowGlidesBetweenItsVersions()
         {
             var node = Live();

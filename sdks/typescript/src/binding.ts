@@ -64,7 +64,7 @@ export class Binding {
   /** Set if that is not the world's. */
   private keyRecodes: { readonly toProgram: Recode; readonly toWorld: Recode } | null = null;
   /** Whether there can be rows that the program's key cannot tell apart. */
-  leavesRowsOut = false;
+  checksKeys = false;
   /** Where each column of the last row read starts, and where that row ends. */
   private readonly bounds: Int32Array;
   private readonly rowType: string;
@@ -113,7 +113,7 @@ export class Binding {
       toProgram: new Crossing("reading", gone).recode(worlds, ours),
       toWorld: new Crossing("sending", gone).recode(ours, worlds),
     }));
-    this.leavesRowsOut = this.keyRecodes.toProgram.isLossy === true;
+    this.checksKeys = this.keyRecodes.toProgram.isLossy === true;
   }
 
   /** Whether the key comes back from the program's type as it was. */
@@ -150,12 +150,6 @@ export class Binding {
       else codec.read(reader);
     }
     return span(reader.bytes, start, reader.position);
-  }
-
-  /** For a row that is left out. */
-  skipUpdate(isSplice: boolean, reader: Reader): void {
-    if (isSplice) spliceToPatch(reader, this.columns.length, () => null);
-    else this.patch(this.empty, reader);
   }
 
   readRow(reader: Reader): Row {

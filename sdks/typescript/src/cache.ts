@@ -8,7 +8,7 @@
 import { Reader } from "./binary.js";
 import { Binding, type Row } from "./binding.js";
 import type { TableDef } from "./definitions.js";
-import { broken } from "./errors.js";
+import { broken, incompatible } from "./errors.js";
 import { type Block, Item, type Shape } from "./protocol.js";
 import { RowMap } from "./rows.js";
 import { SPLICED } from "./splice.js";
@@ -111,21 +111,17 @@ class Store {
     if (kind === Item.Insert) {
       const row = binding.readRow(reader);
       const key = binding.keyOfLastRow(reader);
-      if (binding.leavesRowsOut && !binding.holds(key)) return;
+      if (binding.checksKeys && !binding.holds(key)) {
+        throw incompatible(`the bindings cannot hold the whole key of a row in \`${table}\``);
+      }
       if (!map.add(key, row)) {
         throw broken(`an insert of a row that is cached, in \`${table}\``);
       }
       note(changes, { table, old: null, new: row });
       return;
     }
-    const key = binding.readKey(reader);
-    const place = map.find(key);
-    if (place < 0) {
-      const isLeftOut = binding.leavesRowsOut && !binding.holds(key);
-      if (!isLeftOut) throw broken(`a change to a row that is not cached, in \`${table}\``);
-      if (kind === Item.Update) binding.skipUpdate(isSplice, reader);
-      return;
-    }
+    const place = map.find(binding.readKey(reader));
+    if (place < 0) throw broken(`a change to a row that is not cached, in \`${table}\``);
     const old = map.rows[place] as Row;
     if (kind === Item.Delete) {
       map.remove(place);

@@ -352,6 +352,11 @@ export class Calls {
     for (const call of this.pending) this.adapt(call);
   }
 
+  /** A snapshot comes before the outcomes of the calls that it shows, so it may show any that were sent. */
+  dropSentPredictions(): void {
+    for (const call of this.pending.slice(0, this.sent)) call.prediction = undefined;
+  }
+
   /** In the order of their calls. */
   get predictions(): Prediction[] {
     return this.pending.flatMap((call) => call.prediction ?? []);

@@ -266,6 +266,7 @@ export class FrameReader {
     const lacksEvents = hasGap || subscriptions.blockMayBeOvertaken(reset);
     cache.offset = this.announced = offset;
     if (reset) {
+      this.state.calls.dropSentPredictions();
       this.phase = "live";
       this.state.resumable = true;
     }

@@ -1,6 +1,6 @@
 /** Converts values between the world's version of a type and the program's, as `docs/protocol.md` says. */
 
-import { DecodeError, Reader, Writer } from "./binary.js";
+import { DecodeError, Reader, toHex, Writer } from "./binary.js";
 import * as c from "./codec.js";
 import { codecFor, type Field, isOption, type Type } from "./types.js";
 
@@ -86,7 +86,7 @@ export class Crossing {
     if (isOption(from) && isOption(to)) {
       return repeated((reader) => Number(c.bool.read(reader)), this.recode(from.option, to.option));
     }
-    if (isEmpty(to)) return passOver(from);
+    if (isEmpty(to)) return this.drop(["0", from]);
     if (isOption(to)) {
       return isEmpty(from) && !isEmpty(to.option)
         ? { apply: (_, writer) => writer.byte(0) }
@@ -114,7 +114,7 @@ export class Crossing {
       return { apply: (_, writer) => writer.raw(bytes) } as Recode;
     });
     const isInOrder = from.length === to.length && found.every((old, at) => old === at);
-    const skipped = from.map(([, type]) => passOver(type));
+    const skipped = from.map((it, at) => (found.includes(at) ? passOver(it[1]) : this.drop(it)));
     const starts = new Int32Array(from.length);
     return {
       isCopy: isInOrder && parts.every((part) => part.isCopy),
@@ -166,6 +166,22 @@ export class Crossing {
         const worlds = to.findIndex((it) => it[0] === name && isEmpty(it[1]));
         if (worlds < 0) noVariant(name);
         writer.number(worlds);
+      },
+    };
+  }
+
+  /** Only its default may be left out of what is sent. */
+  private drop(field: Field): Recode {
+    const skip = passOver(field[1]);
+    if (this.direction === "reading") return skip;
+    const expected = toHex(standIn(field) ?? new Uint8Array());
+    return {
+      ...skip,
+      apply(reader, writer) {
+        const start = reader.position;
+        skip.apply(reader, writer);
+        if (toHex(reader.bytes.subarray(start, reader.position)) === expected) return;
+        throw new DecodeError(`the world lacks \`${field[0]}\`, and it does not have its default`);
       },
     };
   }

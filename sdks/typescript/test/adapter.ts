@@ -50,7 +50,7 @@ type Command =
     }
   | { do: "lookup"; request: RequestId; name: string }
   | { do: "token" | "answer"; token: string }
-  | { do: "publish"; module: string }
+  | { do: "publish"; module: string; consent: string }
   | { do: "save" | "report" | "acknowledge" | "reconnect" | "close" };
 
 class Adapter {
@@ -164,7 +164,9 @@ class Adapter {
       }
       case "publish":
         this.pending.push(null);
-        await client.publish(Buffer.from(command.module, "hex"));
+        await client.publish(Buffer.from(command.module, "hex"), {
+          allowDataLoss: [command.consent],
+        });
         return;
       case "token":
         client.token = command.token;

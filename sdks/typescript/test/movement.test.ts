@@ -39,6 +39,17 @@ test("a prediction lies above the cache until its call's outcome", async (contex
   assert.deepEqual([...seen, gold()], [480, 480, 490]);
 });
 
+test("a snapshot that may show a call ends its prediction", async (context) => {
+  const { socket, client } = await live(context);
+  const predict: Prediction = (rows) =>
+    rows.table(heroes).update(1, (it) => ({ gold: it.gold - 10 }));
+  client.send(pay, {}, { predict });
+  await new Promise(setImmediate);
+  client.send(pay, {}, { predict });
+  socket.receive(new Frame(10).snapshot(11, [hero(1, 90)]));
+  assert.deepEqual([...client.predicted().table(heroes)], [hero(1, 80)]);
+});
+
 test("a row glides between its versions, and sets off shortly before its first step", async (context) => {
   const { socket, client, rows } = await live(context);
   const glide = new Interpolator(client, heroes, 20);

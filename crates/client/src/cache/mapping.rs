@@ -16,8 +16,8 @@ pub(super) struct Mapping {
     columns: Vec<Option<(usize, Option<Recode>)>>,
     /// A one-off query needs none.
     keys: Option<KeyRecodes>,
-    /// Whether there can be rows that the row type cannot hold, or cannot tell apart.
-    pub leaves_rows_out: bool,
+    /// Whether there can be rows that the row type's key cannot tell apart.
+    checks_keys: bool,
     scratch: Cell<Vec<u8>>,
 }
 
@@ -51,8 +51,7 @@ impl Mapping {
         };
         Ok((!is_same).then(|| Mapping {
             layout: shape.layout(),
-            leaves_rows_out: row.lacks_a_variant()
-                || keys.as_ref().is_some_and(|it| it.to_client.is_lossy()),
+            checks_keys: keys.as_ref().is_some_and(|it| it.to_client.is_lossy()),
             row,
             columns,
             keys,
@@ -65,25 +64,30 @@ impl Mapping {
         (self.columns.iter().flatten()).all(|(_, back)| back.is_some())
     }
 
-    /// `None` if the row has a variant that `R` lacks.
-    pub fn read_row<R: Row>(&self, reader: &mut Reader<'_>) -> Result<Option<R>, Reason> {
+    pub fn read_row<R: Row>(&self, reader: &mut Reader<'_>) -> Result<R, Reason> {
+        if let Some(keys) = self.keys.as_ref().filter(|_| self.checks_keys) {
+            let mut worlds = Vec::new();
+            (self.layout).write_key(self.layout.read_row(&mut reader.clone())?, &mut worlds);
+            let own = keys.to_client.convert(&worlds);
+            if own.and_then(|own| keys.to_world.convert(&own)) != Ok(worlds) {
+                return Err(does_not_fit::<R>("the row type cannot hold its whole key"));
+            }
+        }
         self.read::<R, _>(&self.row, reader, R::from_bytes)
+    }
+
+    /// `None` if it has a variant that `R` lacks.
+    pub fn read_event<R: Row>(&self, reader: &mut Reader<'_>) -> Result<Option<R>, Reason> {
+        self.read_if_known::<R, _>(&self.row, reader, R::from_bytes)
     }
 
     pub fn convert_row<R: Row>(&self, row: &[u8]) -> Result<Vec<u8>, Reason> {
         self.row.convert(row).map_err(does_not_fit::<R>)
     }
 
-    /// `None` if `R` cannot hold the key, or cannot tell it from another.
-    pub fn read_key<R: Row>(&self, reader: &mut Reader<'_>) -> Result<Option<R::Key>, Reason> {
+    pub fn read_key<R: Row>(&self, reader: &mut Reader<'_>) -> Result<R::Key, Reason> {
         let keys = self.keys.as_ref().expect("a cached table has a key");
-        let worlds = self.layout.read_key(reader)?;
-        let decode = |own: &[u8]| {
-            let is_whole =
-                !self.leaves_rows_out || keys.to_world.convert(own).as_deref() == Ok(worlds);
-            is_whole.then(|| R::Key::from_bytes(own)).transpose()
-        };
-        Ok((self.read::<R, _>(&keys.to_client, &mut Reader::new(worlds), decode)?).flatten())
+        self.read::<R, _>(&keys.to_client, reader, R::Key::from_bytes)
     }
 
     pub fn patch<R: Row>(&self, row: &mut R, reader: &mut Reader<'_>) -> Result<bool, Reason> {
@@ -95,7 +99,8 @@ impl Mapping {
                 && let Source::Old(_, recode) = &new[*field]
             {
                 let decode = |own: &[u8]| row.decode_column(*field, &mut Reader::new(own));
-                touched |= self.read::<R, _>(recode, reader, decode)?.is_some();
+                self.read::<R, _>(recode, reader, decode)?;
+                touched = true;
             } else {
                 self.layout.column_type(column).skip(reader)?;
             }
@@ -116,6 +121,18 @@ impl Mapping {
 
     #[inline]
     fn read<R: Row, T>(
+        &self,
+        recode: &Recode,
+        reader: &mut Reader<'_>,
+        decode: impl FnOnce(&[u8]) -> Result<T, DecodeError>,
+    ) -> Result<T, Reason> {
+        let unknown =
+            || does_not_fit::<R>("its variant is new, and the enum has no #[unknown] one");
+        (self.read_if_known::<R, T>(recode, reader, decode)?).ok_or_else(unknown)
+    }
+
+    #[inline]
+    fn read_if_known<R: Row, T>(
         &self,
         recode: &Recode,
         reader: &mut Reader<'_>,

@@ -24,15 +24,9 @@ pub(super) trait Binding: 'static {
     fn key(row: &Self::Row) -> Self::Key;
     fn read_row(&self, reader: &mut Reader<'_>) -> Result<Self::Row, Reason>;
     fn read_key(&self, reader: &mut Reader<'_>) -> Result<Self::Key, Reason>;
-    /// Whether there can be rows that `Row` cannot hold. Only the `try_` methods may then be used.
-    fn leaves_rows_out(&self) -> bool {
-        false
-    }
-    fn try_read_row(&self, reader: &mut Reader<'_>) -> Result<Option<Self::Row>, Reason> {
+    /// `None` if `Row` cannot hold it.
+    fn read_event(&self, reader: &mut Reader<'_>) -> Result<Option<Self::Row>, Reason> {
         self.read_row(reader).map(Some)
-    }
-    fn try_read_key(&self, reader: &mut Reader<'_>) -> Result<Option<Self::Key>, Reason> {
-        self.read_key(reader).map(Some)
     }
     /// Returns whether the patch touched a column that the row has.
     fn patch(&self, row: &mut Self::Row, reader: &mut Reader<'_>) -> Result<bool, Reason>;
@@ -134,8 +128,7 @@ impl<B: Binding> Store<B> {
     pub fn new(binding: B, shape: &TableShape) -> Self {
         Store {
             rows: HashTable::new(),
-            encodings: (!binding.is_exact() || binding.leaves_rows_out())
-                .then(|| Box::new(Encodings::new(shape))),
+            encodings: (!binding.is_exact()).then(|| Box::new(Encodings::new(shape))),
             binding,
             list_hint: 0,
             middle: 0,
@@ -215,37 +208,6 @@ impl<B: Binding> Store<B> {
         Ok(Some(Change::Update { old, new }))
     }
 
-    pub fn left_out(&self) -> usize {
-        (self.encodings.as_ref()).map_or(0, |it| it.by_key.len().saturating_sub(self.rows.len()))
-    }
-
-    /// Changes the world's row, and then reads it whole. To the program, a row comes and goes as its
-    /// type can or cannot hold it.
-    #[cold]
-    fn apply_leaving_out(
-        &mut self,
-        operation: Operation,
-        body: &mut Reader<'_>,
-    ) -> Result<Option<Change<B::Row>>, Reason> {
-        let encodings = self.encodings.as_mut().expect("it leaves rows out");
-        let key = encodings.key_in(operation, body.clone())?;
-        encodings.apply(operation, body)?;
-        let Some(own_key) = self.binding.try_read_key(&mut Reader::new(&key))? else {
-            return Ok(None);
-        };
-        let read = |row: &Vec<u8>| self.binding.try_read_row(&mut Reader::new(row));
-        let new = encodings.by_key.get(&key).map_or(Ok(None), read)?;
-        let old = self.take(&own_key);
-        if let Some(new) = &new {
-            self.insert(new.clone());
-        }
-        Ok(match (old, new) {
-            (Some(old), Some(new)) if !B::has_own_codec() && B::same(&old, &new) => None,
-            (Some(old), Some(new)) => Some(Change::Update { old, new }),
-            (old, new) => old.map(Change::Delete).or(new.map(Change::Insert)),
-        })
-    }
-
     fn bucket_of(&self, key: &B::Key) -> Option<usize> {
         (self.rows).find_bucket_index(hash(key), |row| B::key(row) == *key)
     }
@@ -256,7 +218,7 @@ impl<B: Binding> Store<B> {
             return HashMap::default();
         };
         let source = |(key, row): (&Vec<u8>, &Vec<u8>)| {
-            let key = self.binding.try_read_key(&mut Reader::new(key)).ok()?;
+            let key = self.binding.read_key(&mut Reader::new(key)).ok();
             let key = key.filter(|key| !encodings.undone.contains(&hash(key)))?;
             Some((self.bucket_of(&key)?, self.binding.source(row).ok()?))
         };
@@ -315,15 +277,10 @@ impl<B: Binding<Row: Send> + Send> AnyStore for Store<B> {
         let (start, list) = (body.rest(), changes.list_mut(&mut self.list_hint));
         match operation {
             Operation::Event => {
-                match self.binding.try_read_row(body)? {
+                match self.binding.read_event(body)? {
                     Some(event) => list.events.push(event),
                     None => changes.lacks_events = true,
                 }
-                return Ok(());
-            }
-            _ if self.binding.leaves_rows_out() => {
-                list.changes
-                    .extend(self.apply_leaving_out(operation, body)?);
                 return Ok(());
             }
             Operation::Insert => {

@@ -34,11 +34,6 @@ impl<'a, R: Row> Table<'a, R> {
     pub fn is_empty(&self) -> bool {
         self.len() == 0
     }
-
-    /// How many more rows the queries select, which only a later version of `R` could hold.
-    pub fn left_out(&self) -> usize {
-        self.0.map_or(0, Store::left_out)
-    }
 }
 
 type Bind = fn(&TableShape) -> Result<Box<dyn AnyStore>, Reason>;
@@ -73,12 +68,8 @@ pub(crate) fn decode_rows<R: Row>(
     rows: &[DynamicRow],
 ) -> Result<Vec<R>, Reason> {
     let table = TypedTable::<R>::new(shape, false)?;
-    let decode = |row: &DynamicRow| {
-        table
-            .try_read_row(&mut Reader::new(row.bytes()))
-            .transpose()
-    };
-    rows.iter().filter_map(decode).collect()
+    let decode = |row: &DynamicRow| table.read_row(&mut Reader::new(row.bytes()));
+    rows.iter().map(decode).collect()
 }
 
 pub(super) struct TypedTable<R> {
@@ -114,8 +105,6 @@ fn read_own<R: Row, T>(
     })
 }
 
-const LEFT_OUT: &str = "a table that leaves rows out is read by the `try_` methods";
-
 impl<R: Row> Binding for TypedTable<R> {
     type Row = R;
     type Key = R::Key;
@@ -135,7 +124,7 @@ impl<R: Row> Binding for TypedTable<R> {
             None => read_own::<R, _>(reader, R::decode, |layout, it| {
                 layout.read_row(it).map(drop)
             }),
-            Some(mapping) => Ok(mapping.read_row(reader)?.expect(LEFT_OUT)),
+            Some(mapping) => mapping.read_row(reader),
         }
     }
 
@@ -145,26 +134,14 @@ impl<R: Row> Binding for TypedTable<R> {
             None => read_own::<R, _>(reader, R::Key::decode, |layout, it| {
                 layout.read_key(it).map(drop)
             }),
-            Some(mapping) => Ok(mapping.read_key::<R>(reader)?.expect(LEFT_OUT)),
+            Some(mapping) => mapping.read_key::<R>(reader),
         }
     }
 
-    #[inline]
-    fn leaves_rows_out(&self) -> bool {
-        self.mapping.as_ref().is_some_and(|it| it.leaves_rows_out)
-    }
-
-    fn try_read_row(&self, reader: &mut Reader<'_>) -> Result<Option<R>, Reason> {
+    fn read_event(&self, reader: &mut Reader<'_>) -> Result<Option<R>, Reason> {
         match &self.mapping {
             None => self.read_row(reader).map(Some),
-            Some(mapping) => mapping.read_row(reader),
-        }
-    }
-
-    fn try_read_key(&self, reader: &mut Reader<'_>) -> Result<Option<R::Key>, Reason> {
-        match &self.mapping {
-            None => self.read_key(reader).map(Some),
-            Some(mapping) => mapping.read_key::<R>(reader),
+            Some(mapping) => mapping.read_event(reader),
         }
     }
 

@@ -207,6 +207,7 @@ impl Client {
         self.rest.watches_events = shapes.iter().any(|shape| shape.kind == TableKind::Events);
         let (causes, left_out) = self.rest.queries.block_applied(reset)?;
         if reset {
+            self.rest.calls.drop_sent_predictions();
             self.go_live(now);
         }
         for cause in causes {

@@ -30,6 +30,25 @@ fn a_prediction_lies_above_the_cache_until_its_calls_outcome() {
 }
 
 #[test]
+fn a_snapshot_that_may_show_a_call_ends_its_prediction() {
+    let mut harness = Harness::live(config());
+    for _ in 0..2 {
+        // The second call stays unsent.
+        harness.sent();
+        let call = harness.client.call(&Pay { amount: 10 }).unwrap();
+        (harness.client).predict(call, |rows| rows.update(&1, |it: &mut Hero| it.gold -= 10));
+    }
+    let rows = Frame::default().insert(&heroes(), &hero(1, 90));
+    let frame = Frame::from(10).block(11, true, &[heroes()], rows);
+    (harness.client).received(
+        harness.now,
+        &frame.0,
+        &mut |_: &mut Client, _: Event<'_>| {},
+    );
+    assert_eq!(harness.client.predicted().rows::<Hero>(), [hero(1, 80)]);
+}
+
+#[test]
 fn a_row_glides_between_its_versions() {
     let (mut harness, mut glide) = (Harness::live(config()), Interpolator::<Hero>::new(20 * MS));
     let mut record = |_: &mut Client, event: Event<'_>| {

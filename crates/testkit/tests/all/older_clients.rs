@@ -170,11 +170,80 @@ fn a_publish_that_stops_clients_needs_consent_though_it_destroys_nothing() {
 fn taking_an_addition_back_stops_no_client() {
     let world = TestWorld::new(&first::MODULE);
     world.publish(&titled::MODULE).unwrap();
-    world.publish(&first::MODULE).unwrap();
-    let (ann, stats, _note) = (world.connect("ann"), equip(1).stats, Some(1));
-    ann.call(titled::Equip { stats, _note }).unwrap();
+    let report = world.publish(&first::MODULE).unwrap();
+    assert!(report.contains("note` has its default"), "{report}");
+    let ann = world.connect("ann");
+    let outcomes = [Some(1), None].map(|_note| {
+        let stats = equip(1).stats;
+        ann.call(titled::Equip { stats, _note })
+    });
+    let refused = Err(CallError::Refused(Refusal::UnknownCall));
+    assert_eq!(outcomes, [refused, Ok(first::Mood::Calm)]);
     let heroes = ann.query::<titled::Hero>("SELECT * FROM hero").unwrap();
     assert_eq!((heroes[0].guild, &heroes[0].title), (Some(4), &None));
+}
+
+macro_rules! stable {
+    ($name:ident, [$($breeds:tt)*], { $($columns:tt)* }, ($($parameters:tt)*)) => {
+        mod $name {
+            use worldkeep_module::prelude::*;
+            #[data] pub enum Breed { $($breeds)* }
+            #[table(public)] pub struct Horse { #[key] pub id: u8, pub breed: Breed, $($columns)* }
+            #[call] pub fn feed(cx: &Context, breed: Breed, $($parameters)*) { info!(cx, "{breed:?}"); }
+            module! { tables: [Horse], calls: [Feed] }
+        }
+    };
+}
+
+#[test]
+fn rows_that_older_clients_could_not_hold_need_consent() {
+    stable!(ponies, [Pony], {}, ());
+    stable!(mules, [Pony, Mule], {}, ());
+    stable!(realms, [Pony], { #[key] #[default] pub realm: u8 }, ());
+    stable!(
+        marked,
+        [
+            Pony,
+            #[unknown]
+            Other
+        ],
+        {},
+        ()
+    );
+    stable!(
+        marked_mules,
+        [
+            Pony,
+            Mule,
+            #[unknown]
+            Other
+        ],
+        {},
+        ()
+    );
+    let world = TestWorld::new(&ponies::MODULE);
+    for (module, cause) in [(&mules::MODULE, "`Mule`"), (&realms::MODULE, "keys")] {
+        let refusal = world.publish(module).unwrap_err();
+        assert!(
+            refusal.contains(cause) && refusal.contains("=clients:horse"),
+            "{refusal}"
+        );
+    }
+    world.publish(&marked::MODULE).unwrap();
+    world.publish(&marked_mules::MODULE).unwrap();
+}
+
+#[test]
+fn the_plan_says_what_stops_the_clients_of_the_release_before_last() {
+    stable!(one, [Pony], { pub age: u8 }, ());
+    stable!(two, [Pony], { #[was("age")] pub years: u8 }, (#[default] _oats: u8));
+    stable!(three, [Pony], { pub years: u8 }, (_oats: u8));
+    let world = TestWorld::new(&one::MODULE);
+    let notes = [&two::MODULE, &three::MODULE].map(|module| {
+        let report = world.publish(module).unwrap();
+        report.matches("clients from before").count()
+    });
+    assert_eq!(notes, [0, 2]);
 }
 
 #[test]

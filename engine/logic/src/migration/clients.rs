@@ -8,7 +8,8 @@ use super::Plan;
 use super::remembered::Fact;
 use std::collections::{BTreeMap, BTreeSet};
 use worldkeep_schema::{
-    Access, CallDef, CallId, Crossing, Field, KeyRecodes, Recode, TableDef, Type, Visibility,
+    Access, CallDef, CallId, Crossing, Field, KeyRecodes, Recode, TableDef, TableKind, Type,
+    Visibility,
 };
 use worldkeep_state::World;
 
@@ -22,14 +23,12 @@ pub(super) fn plan_tables(world: &World, plan: &mut Plan) {
             let is_converted =
                 (plan.rewrites.get(&old.id)).is_some_and(|it| it.source(0).is_none());
             let rows = [old.row_type(), plan.schema.tables[at].row_type()];
-            let gone = names_gone(
-                world,
-                plan,
-                &format!("table {}", old.id),
-                &rows,
-                is_converted,
-            );
+            let owner = format!("table {}", old.id);
+            let gone = names_gone(world, plan, &owner, &rows, is_converted);
             plan.schema.tables[at].gone = merged(&old.gone, gone);
+            if old.visibility != Visibility::Private {
+                note_forgotten(world, plan, (&owner, &old.name), &rows);
+            }
         }
         if old.visibility == Visibility::Private {
             continue;
@@ -75,12 +74,32 @@ fn check_table(old: &TableDef, new: &TableDef, plan: &mut Plan) -> Result<(), St
             "older clients read `{name}` while its numbers fit their types"
         ));
     }
-    if keys.to_client.is_lossy() || keys.to_client.lacks_a_variant() {
-        plan.note(format!(
-            "older clients get only the rows of `{name}` whose keys their types can hold"
-        ));
+    if keys.to_client.is_lossy() {
+        return Err("their types cannot hold all of its keys".into());
     }
-    Ok(())
+    // An event that a client cannot read is reported as missing, and stops nothing.
+    match unreadable_variant(&rows, &new.row_type()).filter(|_| new.kind == TableKind::Rows) {
+        None => Ok(()),
+        Some(variant) => Err(format!(
+            "those in Rust stop at a row with `{variant}`, unless their enum has an #[unknown] variant"
+        )),
+    }
+}
+
+/// A variant that `recode` has no way for. A new `#[unknown]` is not meant for rows, so it does not count.
+fn unreadable_variant<'a>(recode: &'a Recode, from: &Type) -> Option<&'a str> {
+    if let Recode::Enum(variants) = recode
+        && let Some((name, _)) =
+            (variants.iter()).find(|(name, way)| way.is_none() && !marks_unknown(from, name))
+    {
+        return Some(name);
+    }
+    (recode.children().into_iter()).find_map(|inner| unreadable_variant(inner, from))
+}
+
+fn marks_unknown(ty: &Type, name: &str) -> bool {
+    matches!(ty, Type::Enum(inner) if inner.fields.iter().any(|it| it.is_unknown && it.name == name))
+        || (ty.children().into_iter()).any(|inner| marks_unknown(inner, name))
 }
 
 /// `successor` is the id of what the call becomes.
@@ -94,7 +113,11 @@ pub(super) fn plan_call(world: &World, old: &CallDef, successor: Option<CallId>,
             Type::enumeration("", parts.map(|(name, ty)| Field::new(name, ty)).collect())
         };
         let types = [old, &plan.schema.calls[at]].map(whole);
-        let gone = names_gone(world, plan, &format!("call {name}"), &types, false);
+        let owner = format!("call {name}");
+        let gone = names_gone(world, plan, &owner, &types, false);
+        if old.access == Access::Anyone {
+            note_forgotten(world, plan, (&owner, name), &types);
+        }
         let new = &mut plan.schema.calls[at];
         new.gone = merged(&old.gone, gone);
         new.former = former_signatures(old, new);
@@ -106,18 +129,59 @@ pub(super) fn plan_call(world: &World, old: &CallDef, successor: Option<CallId>,
     let checked = match reached.filter(|new| Some(new.id) == successor) {
         None => Err("it is gone".into()),
         Some(new) if new.access != Access::Anyone => Err("it is not for players".into()),
-        Some(new) => (new.recodes_for(&old.signature()))
-            .and_then(|recodes| recodes.iter().try_for_each(check_usual_values_fit)),
+        Some(new) => (new.recodes_for(&old.signature())).and_then(|recodes| {
+            (recodes.iter().try_for_each(check_usual_values_fit)).map(|()| recodes)
+        }),
     };
     match checked {
-        Ok(()) if successor == Some(old.id) => {}
-        Ok(()) => plan.note(format!("older clients can still call `{name}`")),
+        Ok(_) if successor == Some(old.id) => {}
+        Ok([arguments, ..]) => plan.note(match dropped_field(&arguments) {
+            None => format!("older clients can still call `{name}`"),
+            Some(Field { name: field, .. }) => {
+                format!(
+                    "older clients' calls of `{name}` are refused unless `{field}` has its default"
+                )
+            }
+        }),
         Err(problem) => {
             plan.stop_clients(
                 name,
                 format!("older clients cannot call `{name}`: {problem}"),
             );
         }
+    }
+}
+
+fn dropped_field(recode: &Recode) -> Option<&Field> {
+    let inner = || recode.children().into_iter().find_map(dropped_field);
+    recode.dropped_fields().pop().or_else(inner)
+}
+
+/// Clients of the releases before the running one go by the former names and the defaults that it has.
+/// The world cannot tell whether any of them still play, so this needs no consent.
+fn note_forgotten(world: &World, plan: &mut Plan, (owner, name): (&str, &str), types: &[Type; 2]) {
+    let [old, new] = types.each_ref().map(|ty| fields_by_path(ty, owner));
+    for (path, field) in &old {
+        let parent = path.strip_suffix(&field.name).unwrap_or_default();
+        let is_heir = |(at, it): &(&String, &&Field)| {
+            at.strip_suffix(&it.name) == Some(parent) && it.answers_to(&field.name)
+        };
+        let Some((_, heir)) = new.get_key_value(path).or_else(|| new.iter().find(is_heir)) else {
+            continue;
+        };
+        let is_sent = path.starts_with(&format!("call {name}.arguments."));
+        let has_lost_default = field.stand_in().is_some() && heir.stand_in().is_none();
+        let event = if field.was.as_ref().is_some_and(|was| !heir.answers_to(was)) {
+            "renamed"
+        } else if is_sent && has_lost_default && added(path).is_remembered(world) {
+            "added"
+        } else {
+            continue;
+        };
+        plan.note(format!(
+            "clients from before `{}` was {event} can no longer use `{name}`",
+            field.name
+        ));
     }
 }
 
@@ -161,14 +225,9 @@ fn names_gone(
     types: &[Type; 2],
     is_converted: bool,
 ) -> Vec<String> {
-    let [old, new] = types.each_ref().map(|ty| {
-        let mut fields = BTreeMap::new();
-        list_fields(ty, owner, &mut fields);
-        fields
-    });
-    let added = |path: &String| Fact::new("added ", path.as_bytes());
+    let [old, new] = types.each_ref().map(|ty| fields_by_path(ty, owner));
     let additions = new.keys().filter(|path| !old.contains_key(*path));
-    plan.to_remember.extend(additions.map(added));
+    plan.to_remember.extend(additions.map(|path| added(path)));
     let lost = old.iter().filter(|(path, field)| {
         let is_renamed = || (new.values()).any(|it| it.was.as_ref() == Some(&field.name));
         let is_original = || field.default.is_none() && !added(path).is_remembered(world);
@@ -177,7 +236,17 @@ fn names_gone(
     lost.map(|(_, field)| field.name.clone()).collect()
 }
 
-/// The fields of structs at any depth, by their paths.
+fn added(path: &str) -> Fact {
+    Fact::new("added ", path.as_bytes())
+}
+
+/// The fields of structs at any depth.
+fn fields_by_path<'a>(ty: &'a Type, owner: &str) -> BTreeMap<String, &'a Field> {
+    let mut fields = BTreeMap::new();
+    list_fields(ty, owner, &mut fields);
+    fields
+}
+
 fn list_fields<'a>(ty: &'a Type, path: &str, fields: &mut BTreeMap<String, &'a Field>) {
     let (Type::Struct(inner) | Type::Enum(inner)) = ty else {
         return (ty.children().into_iter()).for_each(|child| list_fields(child, path, fields));

@@ -250,6 +250,7 @@ fn start_of(schema: &Schema, job: Subject) -> Option<Place> {
 fn keeps_order(recode: &Recode) -> bool {
     match recode {
         Recode::Copy(_) | Recode::Number { .. } => true,
+        Recode::Unknown(_) | Recode::DropsDefaults(_) => false,
         Recode::Wrap(inner)
         | Recode::Unwrap(inner)
         | Recode::Option(inner)

@@ -51,8 +51,8 @@ fn line(random: &mut Rng) -> Vec<String> {
 fn name_unknown_variants(recode: &mut Recode, from: &Type) {
     let parts = from.children();
     match recode {
-        Recode::Copy(_) | Recode::Number { .. } => {}
-        Recode::Wrap(inner) => name_unknown_variants(inner, from),
+        Recode::Copy(_) | Recode::Number { .. } | Recode::Unknown(_) => {}
+        Recode::Wrap(inner) | Recode::DropsDefaults(inner) => name_unknown_variants(inner, from),
         Recode::Unwrap(inner) | Recode::Option(inner) | Recode::List(inner) => {
             (parts.into_iter()).for_each(|part| name_unknown_variants(inner, part));
         }

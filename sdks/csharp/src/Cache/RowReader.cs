@@ -99,16 +99,16 @@ namespace Worldkeep
             if (there.IsLossy) lossyKey = (there, back);
         }
 
-        /// <summary>Whether the key of the operation that comes next would come back from the row type as it was.</summary>
-        public bool HoldsKey(ItemKind kind, Reader reader)
+        /// <summary>Whether the key of the row that comes next would come back from the row type as it was.</summary>
+        public bool HoldsKey(Reader reader)
         {
-            if (lossyKey.There == null || kind == ItemKind.Event) return true;
+            if (lossyKey.There == null) return true;
             var ahead = scratch.Over(reader.Buffer, reader.Position, reader.Left);
             old.Clear();
             for (int at = 0; at < columns.Length; at++)
             {
                 if (Array.IndexOf(shape.Key, at) >= 0) columns[at].Type.Copy(ahead, old);
-                else if (kind == ItemKind.Insert) columns[at].Type.Skip(ahead);
+                else columns[at].Type.Skip(ahead);
             }
             try
             {

@@ -62,11 +62,12 @@ namespace Worldkeep
         public override bool Decode(ItemKind kind, bool isSplice, Reader reader)
         {
             var operation = new Operation { Kind = kind };
-            bool isHeld = decoder.HoldsKey(kind, reader);
+            if (kind == ItemKind.Insert && !decoder.HoldsKey(reader))
+                throw Ending.Incompatible($"the bindings cannot hold the whole key of a row in `{Shape.Name}`");
             operation.Row = kind == ItemKind.Insert ? decoder.ReadRow(reader, ref operation.Originals)
                 : kind == ItemKind.Event ? decoder.ReadRow(reader) : decoder.ReadKey(reader);
             if (kind != ItemKind.Event) operation.Key = decoder.KeyOf(ref operation.Row);
-            if (filling != null && kind != ItemKind.Event && isHeld)
+            if (filling != null && kind != ItemKind.Event)
             {
                 int count = filling.Count;
                 filling.Put(operation.Key, operation.Row, operation.Originals);
@@ -87,8 +88,8 @@ namespace Worldkeep
                 operation.Changed = decoder.ReadPatch(reader, ref operation.Row, ref operation.Originals);
                 if (operation.Changed.IsEmpty) return false;
             }
-            if (isHeld) operations.Enqueue(operation);
-            return isHeld;
+            operations.Enqueue(operation);
+            return true;
         }
 
         public override void Stage(Table untyped, int count)

@@ -200,6 +200,12 @@ namespace Worldkeep
             for (int at = 0; at < pending.Count; at++) pending[at].Prediction?.Invoke(rows);
         }
 
+        /// <summary>A snapshot comes before the outcomes of the calls that it shows, so it may show any that were sent.</summary>
+        public void DropSentPredictions()
+        {
+            for (int at = 0; at < sent; at++) pending[at].Prediction = null;
+        }
+
         public void Push(Request request)
         {
             request.Owner = identity;

@@ -76,7 +76,11 @@ namespace Worldkeep
             bool lacksEvents = block.IsSnapshot && watchesEvents && !block.HasAllEvents || Subscriptions.MayBeOvertaken(block);
             watchesEvents = Array.Exists(block.Shapes, shape => shape.HoldsEvents);
             Cache.Commit(block.Offset, block);
-            if (block.IsSnapshot) GoLive();
+            if (block.IsSnapshot)
+            {
+                Requests.DropSentPredictions();
+                GoLive();
+            }
             var (leftOut, restored) = Subscriptions.BlockApplied(block);
             client.RaiseUpdated(new Update(block.IsSnapshot ? UpdateCause.Snapshot : UpdateCause.Queries, block.Offset, block.Millis,
                 Array.Empty<byte>(), null, lacksEvents));

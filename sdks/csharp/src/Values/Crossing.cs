@@ -63,7 +63,7 @@ namespace Worldkeep
             if (from.Kind == to.Kind && to.Kind == TypeKind.Struct) return Fields(from.Members, to.Members);
             if (from.Kind == to.Kind && to.Kind == TypeKind.Enum) return Variants(from.Members, to.Members);
             if (from.Kind == to.Kind && to.Kind == TypeKind.Option) return Repeated(from, Recode(from.Inner, to.Inner));
-            if (to.IsEmpty) return PassOver(from);
+            if (to.IsEmpty) return Drop(new Member("0", from));
             if (to.Kind == TypeKind.Option)
             {
                 return from.IsEmpty && !to.Inner.IsEmpty
@@ -83,13 +83,14 @@ namespace Worldkeep
             CheckUnmatched(isReading ? to : from, isReading ? from : to);
             int[] found = Matches(from, to), starts = new int[from.Length];
             var parts = to.Select((field, at) => found[at] < 0 ? StandIn(field) : Part(from[found[at]], field)).ToArray();
+            var skipped = from.Select((field, at) => found.Contains(at) ? PassOver(field.Type) : Drop(field)).ToArray();
             bool isInOrder = found.SequenceEqual(Enumerable.Range(0, from.Length));
             void Apply(Reader reader, Writer writer)
             {
                 for (int at = 0; at < from.Length && !isInOrder; at++)
                 {
                     starts[at] = reader.Position;
-                    Skip(from[at].Type, reader);
+                    skipped[at].Apply(reader, writer);
                 }
                 int end = reader.Position;
                 for (int at = 0; at < parts.Length; at++)
@@ -166,6 +167,21 @@ namespace Worldkeep
         private void Skip(WireType type, Reader reader) => type.Skip(reader, mayBeUnknown: !isReading);
 
         private Recode PassOver(WireType type) => new Recode((reader, _) => Skip(type, reader), isLossy: !type.IsEmpty);
+
+        /// <summary>Only its default may be left out of what is sent.</summary>
+        private Recode Drop(Member field)
+        {
+            if (isReading) return PassOver(field.Type);
+            var (expected, given) = (new Writer().Raw(field.StandIn ?? Array.Empty<byte>()), new Writer());
+            void Apply(Reader reader, Writer _)
+            {
+                int start = reader.Position;
+                Skip(field.Type, reader);
+                if (!given.Clear().Raw(reader.Buffer, start, reader.Position - start).HasSameBytes(expected))
+                    throw new DecodeException($"the world lacks `{field.Name}`, and it does not have its default");
+            }
+            return new Recode(Apply, isLossy: !field.Type.IsEmpty);
+        }
 
         private static Recode After(Action<Reader, Writer> first, Recode inner, bool isCopy = false) =>
             new Recode(first + inner.Apply, isCopy, inner.IsLossy);

@@ -148,11 +148,8 @@ fn obey(
         }
         "publish" => {
             let module = hex::decode(text(&command["module"])?)?;
-            client.publish(Publish {
-                module,
-                allow_data_loss: false,
-                dry_run: false,
-            })?;
+            let consent = vec![text(&command["consent"])?.into()];
+            client.publish_with_consent(Publish::new(module), consent)?;
         }
         "save" => report::saved(client),
         "report" => report::state(client, uses_datagrams),
