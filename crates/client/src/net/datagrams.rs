@@ -12,7 +12,6 @@ use worldkeep_transport::datagram::{
 };
 
 use super::link::Link;
-use super::read_ahead::ReadAhead;
 use super::socket::{SocketOptions, encode_message};
 use super::traffic::Traffic;
 
@@ -102,11 +101,16 @@ impl Datagrams {
     pub fn read(
         &mut self,
         (instant, now): (Instant, Moment),
-        (slot, ahead): (usize, &mut ReadAhead),
         is_readable: &mut bool,
         buffer: &mut [u8],
         deliver: &mut impl FnMut(&[u8]),
     ) -> io::Result<()> {
+        let Udp {
+            socket,
+            node,
+            link,
+            traffic,
+        } = &mut self.udp;
         let mut take = |datagram: &mut [u8]| match &mut self.path {
             Some(path) => path
                 .receive_datagram(now, (), datagram, deliver)
@@ -114,22 +118,28 @@ impl Datagrams {
                 .map_err(io::Error::other),
             None => Ok(()),
         };
-        while let Some(datagram) = ahead.take(slot) {
-            take(datagram)?;
-        }
         for _ in 0..DATAGRAMS_PER_TURN {
-            let Some(length) = self.udp.receive(is_readable, buffer) else {
+            if !*is_readable {
                 break;
-            };
-            match &mut self.udp.link {
-                Some(link) => {
-                    (link.inbound).push_datagram(instant, &link.conditions, &buffer[..length])
+            }
+            match socket.recv(&mut buffer[..DATAGRAM_BYTES_MAX]) {
+                Ok(length) => {
+                    traffic.count_datagram(length, node);
+                    match link {
+                        Some(link) => {
+                            link.inbound
+                                .push_datagram(instant, &link.conditions, &buffer[..length])
+                        }
+                        None => take(&mut buffer[..length])?,
+                    }
                 }
-                None => take(&mut buffer[..length])?,
+                // Any other error tells of one earlier datagram, which is as good as lost.
+                Err(error) => *is_readable = error.kind() != ErrorKind::WouldBlock,
             }
         }
-        while let Some(mut datagram) =
-            (self.udp.link.as_mut()).and_then(|link| link.inbound.pop(instant, &link.conditions))
+        while let Some(mut datagram) = link
+            .as_mut()
+            .and_then(|link| link.inbound.pop(instant, &link.conditions))
         {
             take(&mut datagram)?;
         }
@@ -201,21 +211,6 @@ impl Datagrams {
 }
 
 impl Udp {
-    #[inline]
-    pub fn receive(&mut self, is_readable: &mut bool, buffer: &mut [u8]) -> Option<usize> {
-        match is_readable.then(|| self.socket.recv(&mut buffer[..DATAGRAM_BYTES_MAX]))? {
-            Ok(length) => {
-                self.traffic.count_datagram(length, &self.node);
-                Some(length)
-            }
-            Err(error) => {
-                // Any other error tells of one earlier datagram, which is as good as lost.
-                *is_readable = error.kind() != ErrorKind::WouldBlock;
-                None
-            }
-        }
-    }
-
     fn send(&mut self, datagram: &[u8]) {
         self.traffic.count_datagram(datagram.len(), &self.node);
         self.traffic.packets_sent += 1;

@@ -5,7 +5,6 @@ mod datagrams;
 mod endpoint;
 mod link;
 mod pool;
-mod read_ahead;
 mod slot;
 mod socket;
 mod timers;

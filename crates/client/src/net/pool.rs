@@ -19,7 +19,6 @@ use worldkeep_schema::{Burst, CacheLine, Moment, Timestamp};
 const INPUT_BYTES: usize = 64 << 10;
 /// Few enough that `poll` returns within about a millisecond under load.
 const EVENTS_PER_POLL: usize = 128;
-const CLIENTS_READ_AHEAD: usize = 32;
 const LOOK_UP_RECHECK: Duration = Duration::from_millis(2);
 const WAKER: Token = Token(usize::MAX);
 
@@ -63,8 +62,6 @@ impl Pool {
             registry: poll.registry().try_clone()?,
             resolvers: Vec::new(),
             input: vec![0; INPUT_BYTES].into(),
-            read_ahead: Default::default(),
-            slot: 0,
             output: Vec::new(),
             datagram: Vec::new(),
             past_traffic: Traffic::default(),
@@ -340,37 +337,15 @@ impl Pool {
         burst.fetch();
     }
 
-    fn read_ahead(&mut self, positions: std::ops::Range<usize>, burst: &mut Burst) {
-        for &at in &self.queue[positions] {
-            if let Some(slot) = &mut self.slots[at]
-                && let (Some(socket), true, None) = (&mut slot.socket, slot.reading, &slot.backlog)
-                && !slot.client.is_interrupted()
-            {
-                socket.prefetch(burst);
-                burst.fetch();
-                socket.read_ahead(at, &mut self.shared.read_ahead);
-            }
-        }
-    }
-
     fn serve_queue(&mut self, handler: &mut impl FnMut(ClientId, &mut Client, Event<'_>)) {
         let (round, mut burst) = (self.queue.len(), Burst::default());
         for position in 0..round {
-            if position % CLIENTS_READ_AHEAD == 0 && round > 1 && self.shared.deadline.is_none() {
-                self.read_ahead(
-                    position..round.min(position + CLIENTS_READ_AHEAD),
-                    &mut burst,
-                );
-            }
             self.prefetch_after(position, &mut burst);
             let at = self.queue[position];
-            self.shared.slot = at;
             self.serve(at, handler);
-            while self.shared.read_ahead.take(at).is_some() {}
             if let Some(panic) = (self.slots[at].as_mut()).and_then(|slot| slot.client.take_panic())
             {
                 self.queue.drain(..=position);
-                self.shared.read_ahead.clear();
                 self.shared.deadline = None;
                 std::panic::resume_unwind(panic);
             }

@@ -2,7 +2,6 @@
 
 use super::datagrams::Turn;
 use super::endpoint::Resolver;
-use super::read_ahead::ReadAhead;
 use super::socket::{self, Socket, SocketOptions};
 use super::traffic::Traffic;
 use super::websocket::Incoming;
@@ -19,9 +18,6 @@ pub(super) struct Shared {
     pub registry: Registry,
     pub resolvers: Vec<Resolver>,
     pub input: Box<[u8]>,
-    pub read_ahead: ReadAhead,
-    /// The slot that is being served.
-    pub slot: usize,
     pub output: Vec<u8>,
     pub datagram: Vec<u8>,
     /// Of the connections that have ended.
@@ -194,29 +190,20 @@ impl Slot {
         };
         let Shared {
             input,
-            read_ahead,
-            slot,
             output,
             changes,
             instant,
             now,
             ..
         } = shared;
-        let ahead = (*slot, read_ahead);
-        let heard = socket.read(
-            *instant,
-            *now,
-            ahead,
-            input,
-            &mut |incoming| match incoming {
-                Incoming::Message(frame) => take(client, frame, changes),
-                Incoming::Ping(ping) => socket::encode_pong(ping, output),
-                Incoming::Opened => {
-                    setup.opened = setup.dialled.take();
-                    client.connected(*now);
-                }
-            },
-        )?;
+        let heard = socket.read(*instant, *now, input, &mut |incoming| match incoming {
+            Incoming::Message(frame) => take(client, frame, changes),
+            Incoming::Ping(ping) => socket::encode_pong(ping, output),
+            Incoming::Opened => {
+                setup.opened = setup.dialled.take();
+                client.connected(*now);
+            }
+        })?;
         if heard {
             client.heard(*now);
         }

@@ -14,7 +14,6 @@ use worldkeep_schema::{Burst, Moment};
 use super::datagrams::{Datagrams, Turn};
 use super::endpoint::Endpoint;
 use super::link::{Conditions, Link};
-use super::read_ahead::ReadAhead;
 use super::tls::{Tls, Trust};
 use super::traffic::Traffic;
 use super::websocket::{self, Decoder, Incoming};
@@ -209,16 +208,6 @@ impl Socket {
         }
     }
 
-    #[inline]
-    pub fn read_ahead(&mut self, slot: usize, ahead: &mut ReadAhead) {
-        if let (Some(datagrams), None, true) = (&mut self.datagrams, &self.link, self.has_datagrams)
-        {
-            ahead.fill(slot, |room| {
-                datagrams.udp.receive(&mut self.has_datagrams, room)
-            });
-        }
-    }
-
     /// Hands `sink` what has arrived. Returns whether the WebSocket had any byte, even part of a
     /// message. Datagrams count only if they complete one, or a dead WebSocket would go unnoticed.
     #[inline]
@@ -226,7 +215,6 @@ impl Socket {
         &mut self,
         instant: Instant,
         now: Moment,
-        ahead: (usize, &mut ReadAhead),
         buffer: &mut [u8],
         sink: &mut impl FnMut(Incoming),
     ) -> io::Result<bool> {
@@ -235,7 +223,6 @@ impl Socket {
         };
         datagrams.read(
             (instant, now),
-            ahead,
             &mut self.has_datagrams,
             buffer,
             &mut |frame| sink(Incoming::Message(frame)),
