@@ -56,3 +56,22 @@ suspects were the rests and the feed's rounds. But halving the rounds changed no
 edges' hold. The voters' metrics showed [a gap between syncs](primary-placement.md#finding-a-ration) of 4 to 5 ms on disks that needed
 none, which the primary and a standby each waited for. The first mend (76f8211) left gaps of 4 to 7 ms in the next run, set by single stalls.
 No call was traced hop by hop.
+
+## A second pass
+
+These are µs for each frame in single runs of 7 s, with 40,000 players on an idle 32-core EPYC of family 25, by `scripts/frame-cost.py`. On loopback they
+include the receiver's half.
+
+| | Session threads | Bots |
+| --- | --- | --- |
+| afed090d | 10.9 | 11.8 |
+| `sendmmsg` on a socket that no poll watches, [fewer acknowledgements](acknowledgements.md), and the client's prefetching and rounds | 9.4, 9.5 | 9.1, 9.3 |
+| Also "don't fragment", prefetching one step for each client served, and [placed threads](runner-layout.md) | 8.9, 9.2 | 8.8, 9.0 |
+
+An earlier trial had each by itself: `sendmmsg` 0.94 times for sessions; acknowledgements 0.97 for sessions and 0.88 for bots; prefetching 0.92 and rounds 0.95 for bots.
+"Don't fragment" took the IP ID's 2% out of the profile. It leaves a link with an MTU under 1,228 to the WebSocket.
+
+Reading the datagrams of 32 clients before serving any (b74847aa) gave 10.73 against 10.77 on a disturbed host, and was removed.
+
+Three quarters of a session thread is now the kernel. The most for one function is a tenth, where the receiver's `epoll` is told. AF_XDP showed no gain:
+4.5 and 5.1 µs against afed090d's 4.6, all in overloaded runs on the link that spares the receiver's half.

@@ -144,3 +144,29 @@ have only WebSockets.
 times as much, so 1,000 players were held for 6 ms, and their p99 at 2% loss rose from 42 to between 48 and 59. With bots that poll in
 step it rose from 54 to 70, probably because their delays passed for a queue. Now a thread's first 10,000 frames a second leave
 at once, and no delay is answered below that rate.
+
+## A hold that no player can see
+
+A share of each thread's time made 8,000 players take 8.2 cores for a p99 of 11.9 ms, and the more threads there were, the more it spent. It is gone, with the
+measuring of a frame's cost. A node now writes 40,000 frames a second at once, and any more when their first transaction is 14 ms old. Counting from the
+transaction lets a slow commit shorten the hold. Own results go first, but one frame in eight is a held one.
+
+These are single runs of 7 s, with 8,000 players on an idle 32-core EPYC of family 25.
+
+| Hold | Rests: sessions; writer | Cores: sessions; all | p99; own p50 (ms) |
+| --- | --- | --- | --- |
+| afed090d | | 5.2; 8.2 | 11.9; 2.2 |
+| 8 ms | none | 4.6; 8.3 | 12.0; 1.8 |
+| 12 ms | none | 4.4; 8.1 | 16.2; 1.8 |
+| 12 ms | 1 ms; none | 3.3; 6.5 | 18.2; 2.9 |
+| 12 ms | none; 1 ms | 3.8; 6.0 | 16.8; 2.4 |
+| Until 14 ms old | 1; 1 | 3.1; 5.1 | 18.8; 3.9 |
+| The same | 2; 2 | 3.2; 4.8 | 19.6; 5.5 |
+| The same, kept; the host took 2.7 cores | 1; 2 | 3.7; 5.5 | 22.7; 6.2 |
+| The same, with all servers on 4 CPUs | 1; 2 | 2.2; 3.2 | 25.2; 4.7 |
+
+The guess was that a longer hold would save the cores, and that the rests could go. But the hold alone saved nothing: waking threads costs more than the frames.
+So the rests stay, while frames are held. The aim of 4 cores at 20 ms was missed.
+
+Congestion control now drops each round trip that began or ended while its thread stood still for 4 ms. In the peak's runs on loopback, with up to 4.8 cores
+taken by the host, twelve threads took two steps in all.

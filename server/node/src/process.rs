@@ -56,38 +56,6 @@ fn set_priority(priority: Priority) {
     if cfg!(target_os = "linux") {
         _ = rustix::process::nice(step);
     }
-    #[cfg(target_os = "linux")]
-    if step < 0 {
-        ask_for_short_turns();
-    }
-}
-
-/// Since Linux 6.12, a thread that wakes displaces one with longer turns. It needs no privilege.
-#[cfg(target_os = "linux")]
-fn ask_for_short_turns() {
-    const TURN_NANOS: u64 = 300_000;
-    // SAFETY: zero suits each field, and the kernel reads and writes no more than the given size.
-    unsafe {
-        let mut settings: libc::sched_attr = std::mem::zeroed();
-        let size = size_of_val(&settings);
-        if libc::syscall(libc::SYS_sched_getattr, 0, &raw mut settings, size, 0) == 0 {
-            settings.sched_runtime = TURN_NANOS;
-            libc::syscall(libc::SYS_sched_setattr, 0, &raw const settings, 0);
-        }
-    }
-}
-
-/// Lets the process load a world on many cores, without taking any from a node that is serving.
-pub fn allow_parallel_loading() {
-    static NICENESS: OnceLock<i32> = OnceLock::new();
-    NICENESS.get_or_init(|| rustix::process::getpriority_process(None).unwrap_or(0) + 5);
-    let affordable = least_memory_limit().map_or(u64::MAX, |limit| limit / LIMIT_BYTES_PER_HELPER);
-    let count = (cpu_count().min(LOADING_THREADS_MAX) - 1).min(affordable as usize);
-    worldkeep_state::parallel::allow_helpers(count, || {
-        if cfg!(target_os = "linux") {
-            _ = rustix::process::setpriority_process(None, *NICENESS.wait());
-        }
-    });
 }
 
 /// But for one that only [refuses a query](worldkeep_query::contain_panic).

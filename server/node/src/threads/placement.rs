@@ -81,7 +81,11 @@ fn place_all(threads: &mut HashMap<Pid, Thread>, passed: Duration) {
     let mut unclaimed = allowed;
     if has_claims(threads) {
         let claimed = claimable.iter().filter(|&&cpu| Claim::is_held(cpu));
-        claimed.for_each(|&cpu| unclaimed.unset(cpu));
+        let claimed = Vec::from_iter(claimed);
+        // Otherwise CPUs are short, and a session thread may be among the light ones.
+        if claimed.len() < claimable.len() {
+            claimed.into_iter().for_each(|&cpu| unclaimed.unset(cpu));
+        }
     } else if !had_claims {
         return;
     }
@@ -98,7 +102,7 @@ impl Thread {
         self.left_alone = self.left_alone.saturating_sub(1);
         let is_busy = ran + waited > BUSY;
         if !self.has_sessions {
-            if is_busy || waited > WAITING_MAX {
+            if ran > BUSY || waited > WAITING_MAX {
                 self.left_alone = PERIODS_LEFT_ALONE;
             }
         } else if let Some(shared) = self.claim.take_if(|_| waited > WAITING_MAX) {

@@ -1,8 +1,8 @@
 //! `emberfall link`: gives other programs the link of `./run --veth`, so that they can be compared.
 
-use super::veth::Veth;
+use super::veth::{self, Veth};
 use crate::children::{self, Child};
-use crate::machine::Cpus;
+use crate::machine::{self, Cpus};
 use anyhow::{Context, Result, ensure};
 use std::process::Command;
 use std::time::Duration;
@@ -23,14 +23,19 @@ pub struct LinkOptions {
 /// Returns whether the command succeeded.
 pub fn link(options: &LinkOptions) -> Result<bool> {
     let bot_cpus = options.server_cpus.others().context("--server-cpus")?;
+    let (bot_cpus, receiving_cpus) = veth::divide(&bot_cpus);
     let start = || Child::spawn(Command::new(&options.command[0]).args(&options.command[1..]));
     let Some(server) = &options.server else {
-        let mut run = start()?;
-        wait_for_pairs(&mut run)?.receive_on(&bot_cpus)?;
+        let rest = receiving_cpus
+            .others()
+            .ok()
+            .filter(|_| bot_cpus != receiving_cpus);
+        let mut run = machine::on(rest.as_ref(), start)?;
+        wait_for_pairs(&mut run)?.receive_on(&receiving_cpus)?;
         return Ok(run.wait()?.success());
     };
     let veth = Veth::lay(1, options.server_cpus.count())?;
-    veth.receive_on(&bot_cpus)?;
+    veth.receive_on(&receiving_cpus)?;
     let mut shell = Command::new("sh");
     shell.args(["-c", &format!("exec env {server}")]);
     let _server = options.server_cpus.during(|| Child::spawn(&mut shell))?;

@@ -161,6 +161,10 @@ fn set_up(layout: &Layout, script: &Script) -> Result<Local> {
     let sockets_max = (files - (files / 4).min(SPARE_FILES_MAX)) as usize;
     let half = machine::cores().div_ceil(2);
     let (server_cpus, bot_cpus) = divide_cpus(layout, players)?.unzip();
+    let (bot_cpus, receiving_cpus) = match layout.veth {
+        true => bot_cpus.as_ref().map(veth::divide).unzip(),
+        false => (bot_cpus, None),
+    };
     let server_cores = layout.server_cpus.as_ref().map_or(half, Cpus::count);
     let bot_cores = bot_cpus.as_ref().map_or(half, Cpus::count);
     if let Some(cpus) = bot_cpus.as_ref().filter(|_| layout.server_cpus.is_some()) {
@@ -187,7 +191,7 @@ fn set_up(layout: &Layout, script: &Script) -> Result<Local> {
     let lay_veth = || Veth::lay(VOTERS + edges, share.threads);
     let veth = layout.veth.then(lay_veth).transpose()?;
     if let Some(veth) = &veth {
-        veth.receive_on(&bot_cpus.clone().map_or_else(Cpus::allowed, Ok)?)?;
+        veth.receive_on(&receiving_cpus.map_or_else(Cpus::allowed, Ok)?)?;
     }
     let servers = start_servers(layout, edges, share, server_cpus, &switchboard)?;
     let cluster = &servers.cluster;

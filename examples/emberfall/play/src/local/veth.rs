@@ -3,6 +3,7 @@
 //! AF_XDP needs a device with queues, which loopback is not. The namespaces have no names, so they
 //! end with the run's processes.
 
+use crate::machine::Cpus;
 use anyhow::{Context, Result, ensure};
 use std::fs::File;
 use std::net::{IpAddr, Ipv4Addr};
@@ -73,9 +74,17 @@ impl Veth {
     }
 
     #[cfg(not(target_os = "linux"))]
-    pub fn receive_on(&self, _: &crate::machine::Cpus) -> Result<()> {
+    pub fn receive_on(&self, _: &Cpus) -> Result<()> {
         Ok(())
     }
+}
+
+/// Divides the bots' CPUs into those for their own threads and those for receiving, which would
+/// starve a bot on the same CPU.
+pub fn divide(cpus: &Cpus) -> (Cpus, Cpus) {
+    let receiving = cpus.count().div_ceil(4);
+    let own = cpus.count() - receiving;
+    (cpus.part(0, own.max(1)), cpus.part(own, receiving))
 }
 
 /// This side's ends of the pairs.
