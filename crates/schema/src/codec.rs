@@ -44,6 +44,19 @@ pub trait Codec: Sized {
     fn decode_list(reader: &mut Reader<'_>) -> Result<Vec<Self>, DecodeError> {
         read_list(reader, Self::decode)
     }
+
+    /// Lets `[u8; N]` be copied whole.
+    #[doc(hidden)]
+    #[inline]
+    fn encode_array<const N: usize>(array: &[Self; N], out: &mut Vec<u8>) {
+        array.iter().for_each(|element| element.encode(out));
+    }
+
+    #[doc(hidden)]
+    #[inline]
+    fn decode_array<const N: usize>(reader: &mut Reader<'_>) -> Result<[Self; N], DecodeError> {
+        crate::arrays::read_array(reader)
+    }
 }
 
 pub(crate) fn read_list<'a, T>(
@@ -62,11 +75,18 @@ pub(crate) fn read_list<'a, T>(
     })
 }
 
-#[inline]
+#[inline(always)]
 pub fn write_varint(out: &mut Vec<u8>, value: u64) {
     match value {
         ..0x80 => out.push(value as u8),
-        0x80..0x4000 => out.extend_from_slice(&[value as u8 | 0x80, (value >> 7) as u8]),
+        _ => write_wide_varint(out, value),
+    }
+}
+
+#[inline]
+fn write_wide_varint(out: &mut Vec<u8>, value: u64) {
+    match value {
+        ..0x4000 => out.extend_from_slice(&[value as u8 | 0x80, (value >> 7) as u8]),
         0x4000..0x20_0000 => out.extend_from_slice(&[
             value as u8 | 0x80,
             (value >> 7) as u8 | 0x80,
@@ -164,6 +184,16 @@ fn unzigzag(value: u64) -> i64 {
 
 impl Codec for u8 {
     #[inline]
+    fn encode_array<const N: usize>(array: &[u8; N], out: &mut Vec<u8>) {
+        out.extend_from_slice(array);
+    }
+
+    #[inline]
+    fn decode_array<const N: usize>(reader: &mut Reader<'_>) -> Result<[u8; N], DecodeError> {
+        reader.array()
+    }
+
+    #[inline]
     fn encode(&self, out: &mut Vec<u8>) {
         out.push(*self);
     }
@@ -189,22 +219,6 @@ impl Codec for u8 {
 }
 
 /// Fixed-size bytes, with no length.
-impl<const N: usize> Codec for [u8; N] {
-    #[inline]
-    fn encode(&self, out: &mut Vec<u8>) {
-        out.extend_from_slice(self);
-    }
-
-    #[inline]
-    fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
-        reader.array()
-    }
-
-    fn is_exact() -> bool {
-        true
-    }
-}
-
 /// For a variant's number. No column has this type.
 impl Codec for i128 {
     fn encode(&self, out: &mut Vec<u8>) {

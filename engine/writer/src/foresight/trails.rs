@@ -2,7 +2,7 @@
 //! ones, such as the player's own.
 
 use worldkeep_schema::{StreamId, TableId};
-use worldkeep_state::{Burst, CacheLine, Found, Hints, RowPlace, World};
+use worldkeep_state::{Found, Hints, RowPlace};
 
 const PAGE_TRAILS: usize = 1 << 11;
 /// 32 MiB in all. With more streams in use than fit, some overwrite each other's.
@@ -34,8 +34,9 @@ fn new_page() -> Box<[Trail; PAGE_TRAILS]> {
 
 impl Trails {
     #[inline]
-    pub(super) fn hints(&self, stream: StreamId) -> Hints {
-        self.get(stream).copied().unwrap_or_default().0
+    pub(super) fn get(&self, stream: StreamId) -> Option<&Hints> {
+        let (page, position) = place_of(stream);
+        Some(&self.0[page].as_ref()?[position].0)
     }
 
     /// Adds the rows that a call read, unless its arguments name rows of their table. Older rows
@@ -69,26 +70,5 @@ impl Trails {
                 count += 1;
             }
         }
-    }
-
-    #[inline]
-    pub(super) fn want(&self, stream: StreamId, burst: &mut Burst) {
-        (self.get(stream)).inspect(|&trail| burst.add(CacheLine::of(trail)));
-    }
-
-    /// Reads the trail, so it comes some time after [`Trails::want`].
-    #[inline]
-    pub(super) fn want_rows(&self, stream: StreamId, world: &World, burst: &mut Burst) {
-        for RowPlace { table, slot } in self.hints(stream) {
-            if let Some(table) = world.store().table(table) {
-                burst.add(table.row_line(slot));
-            }
-        }
-    }
-
-    #[inline]
-    fn get(&self, stream: StreamId) -> Option<&Trail> {
-        let (page, position) = place_of(stream);
-        Some(&self.0[page].as_ref()?[position])
     }
 }
