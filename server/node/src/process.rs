@@ -58,6 +58,19 @@ fn set_priority(priority: Priority) {
     }
 }
 
+/// Lets the process load a world on many cores, without taking any from a node that is serving.
+pub fn allow_parallel_loading() {
+    static NICENESS: OnceLock<i32> = OnceLock::new();
+    NICENESS.get_or_init(|| rustix::process::getpriority_process(None).unwrap_or(0) + 5);
+    let affordable = least_memory_limit().map_or(u64::MAX, |limit| limit / LIMIT_BYTES_PER_HELPER);
+    let count = (cpu_count().min(LOADING_THREADS_MAX) - 1).min(affordable as usize);
+    worldkeep_state::parallel::allow_helpers(count, || {
+        if cfg!(target_os = "linux") {
+            _ = rustix::process::setpriority_process(None, *NICENESS.wait());
+        }
+    });
+}
+
 /// But for one that only [refuses a query](worldkeep_query::contain_panic).
 pub(crate) fn end_on_any_panic() {
     let report = std::panic::take_hook();
