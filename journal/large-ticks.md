@@ -44,3 +44,4 @@ next tick. That delays nothing, but makes it stand back.
 
 With 100,000 rows on a starved machine, the Rust and C# conformance adapters were closed as lagging; by reading, they spent over 3 s on one transaction while the next waited. A client with more than 1 MiB waiting
 had those 3 s, and any other 30. So one large tick was enough to cost a client its patience. Towards that bound it now counts as an ordinary one. The 16 MiB still count all bytes.
+All three SDKs then passed with 100,000 rows, though on a less loaded machine. The committed scenario has 25,000, to stay far from its deadline in a debug build.
