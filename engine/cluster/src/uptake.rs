@@ -97,10 +97,13 @@ impl Reporter {
         std::mem::take(&mut self.waiting)
     }
 
+    pub fn is_due(&self, cx: &mut Context) -> bool {
+        !self.waiting.is_empty() && cx.is_due(self.waiting_since + cx.tuning.report_interval)
+    }
+
     /// Takes what waits, if a packet is leaving anyway or it has waited long enough.
     pub fn take_due(&mut self, cx: &mut Context, is_packet_leaving: bool) -> Vec<Progress> {
-        let is_due = !self.waiting.is_empty()
-            && (is_packet_leaving || cx.is_due(self.waiting_since + cx.tuning.report_interval));
+        let is_due = is_packet_leaving || self.is_due(cx);
         if is_due { self.take() } else { Vec::new() }
     }
 }

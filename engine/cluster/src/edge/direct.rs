@@ -15,16 +15,16 @@ pub(super) struct Direct {
     primary: Option<Peer>,
     uplink: Uplink,
     next_ask: Moment,
+    /// Bundles that have yet to go the main way, and when the first of them left by this one.
+    unrepeated: Vec<Bundle>,
+    unrepeated_since: Moment,
 }
 
 impl Direct {
     /// `None` if there is no primary, or if it is one of the edge's sources.
     pub fn set_primary(&mut self, primary: Option<Peer>) {
         if self.primary != primary {
-            *self = Self {
-                primary,
-                ..Self::default()
-            };
+            (self.primary, self.uplink) = (primary, Uplink::default());
         }
     }
 
@@ -37,10 +37,30 @@ impl Direct {
         (self.primary).filter(|it| cx.is_recent(cx.peers.heard_at(*it), 2 * cx.tuning.patience()))
     }
 
-    /// Returns whether the link took it.
-    pub fn send_copy(&mut self, cx: &mut Context, bundle: &Bundle) -> bool {
-        let primary = (self.reached_primary(cx)).filter(|_| self.uplink.takes_copy(cx, bundle));
-        primary.map(|it| self.send(cx, it, bundle)).is_some()
+    /// Sends the first bundles for which the link has room, and returns the rest.
+    pub fn send_copies(&mut self, cx: &mut Context, bundles: Vec<Bundle>) -> Vec<Bundle> {
+        let mut bundles = bundles.into_iter().peekable();
+        while let Some(primary) = self.reached_primary(cx)
+            && let Some(bundle) = bundles.next_if(|it| self.uplink.takes_copy(cx, it))
+        {
+            self.send(cx, primary, &bundle);
+            if self.unrepeated.is_empty() {
+                self.unrepeated_since = cx.now;
+            }
+            self.unrepeated.push(bundle);
+        }
+        bundles.collect()
+    }
+
+    /// The main way would seldom be first with them, so they wait for a packet that goes anyway.
+    pub fn take_repeats(&mut self, cx: &mut Context, is_packet_leaving: bool) -> Vec<Bundle> {
+        let is_due = !self.unrepeated.is_empty()
+            && (is_packet_leaving || cx.is_due(self.unrepeated_since + cx.tuning.report_interval));
+        if is_due {
+            std::mem::take(&mut self.unrepeated)
+        } else {
+            Vec::new()
+        }
     }
 
     /// A lost receipt would leave the link without room for good.

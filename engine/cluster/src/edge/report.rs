@@ -49,8 +49,10 @@ impl Edge {
         let source = self.upstream.source(main).expect("it is the main one");
         let arrived_by_main = source.arrived();
         let (interval, room) = (source.call_interval(), source.uplink.room(cx));
-        let Due { bundles, mut parts } = self.inputs.take_due(cx, main, interval, room);
-        let progress = self.reporter.take_due(cx, !bundles.is_empty());
+        let Due {
+            mut bundles,
+            mut parts,
+        } = self.inputs.take_due(cx, main, interval, room);
         let report = Report {
             end,
             arrived_by_main,
@@ -61,11 +63,16 @@ impl Edge {
             wants_copy: self.reporter.has_clients() || self.feed.children() > 0,
             ..Report::default()
         };
-        self.direct
-            .set_primary(self.upstream.primary_beyond_sources());
+        (self.direct).set_primary(self.upstream.primary_beyond_sources());
         self.direct.ask_if_full(cx);
-        let go_direct = |bundle| report.wants_copy && self.direct.send_copy(cx, bundle);
-        let went_direct = Vec::from_iter(bundles.iter().map(go_direct));
+        if report.wants_copy {
+            bundles = self.direct.send_copies(cx, bundles);
+        }
+        let mut is_packet_leaving =
+            !(bundles.is_empty() && parts.is_empty()) || self.reporter.is_due(cx);
+        let repeats = self.direct.take_repeats(cx, is_packet_leaving);
+        is_packet_leaving |= !repeats.is_empty();
+        let progress = self.reporter.take_due(cx, is_packet_leaving);
         let (released_bytes, no_calls) = (self.release.emitted_bytes(), &Bundle::default());
         for source in self.upstream.sources() {
             let is_main = source.peer == main;
@@ -73,9 +80,8 @@ impl Edge {
             // The second source too must first show that it has this edge's history.
             let takes_calls = is_main || (report.wants_copy && source.beacon.is_some());
             let mut has_reported = false;
-            for (bundle, went_direct) in bundles.iter().zip(&went_direct) {
-                if is_main || (takes_calls && !went_direct && source.uplink.takes_copy(cx, bundle))
-                {
+            for bundle in repeats.iter().filter(|_| is_main).chain(&bundles) {
+                if is_main || (takes_calls && source.uplink.takes_copy(cx, bundle)) {
                     source.report(cx, report, released_bytes, bundle);
                     has_reported = true;
                 }
@@ -93,7 +99,7 @@ impl Edge {
                 send_progress(cx, source.peer, progress.clone());
             }
             let has_news =
-                has_progress || (takes_calls && !bundles.is_empty() && source.lacks_news(cx));
+                has_progress || (takes_calls && is_packet_leaving && source.lacks_news(cx));
             if !has_reported && (has_news || source.is_owed_report(cx, released_bytes)) {
                 source.report(cx, report, released_bytes, no_calls);
             }
