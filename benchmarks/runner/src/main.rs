@@ -5,6 +5,8 @@
 mod abuse;
 mod features;
 mod figures;
+mod size;
+mod ticks;
 mod transfers;
 mod world;
 
@@ -16,7 +18,12 @@ fn main() -> Result<()> {
     for name in &names {
         match name.as_str() {
             "transfers" => transfers::throughput()?,
+            "ticks" => ticks::run()?,
             "sdks" => transfers::through_each_sdk()?,
+            "size" => size::run(size::MILLIONS)?,
+            name if let Some(millions) = name.strip_prefix("size/") => {
+                size::run(millions.parse()?)?
+            }
             "features" => wanted_features.extend(features::names()),
             name if features::names().any(|known| known == name) => wanted_features.push(name),
             "abuse" => wanted_abuses.extend(abuse::names()),

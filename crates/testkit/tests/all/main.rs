@@ -1,9 +1,11 @@
 mod derived;
+mod devices;
 mod game;
 mod jobs;
 mod large_ticks;
 mod players;
 mod publishing;
+mod replacements;
 mod scans;
 mod time;
 mod unique_none;

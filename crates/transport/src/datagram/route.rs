@@ -44,10 +44,12 @@ impl Prober {
         self.due
     }
 
-    pub fn probed(&mut self, now: Moment) {
+    /// Returns whether it is the first since the last answer.
+    pub fn probed(&mut self, now: Moment) -> bool {
         self.only_probe = (self.gap == PROBE_GAP_FIRST).then_some(now);
         self.due = now + self.gap;
         self.gap = (2 * self.gap).min(PROBE_GAP_MAX);
+        self.only_probe.is_some()
     }
 
     /// Returns the round trip, if it can be told.
@@ -130,14 +132,18 @@ impl<A: Copy + Eq> Challenger<A> {
     /// The challenge to send, its address, and the size of the packet that asked for it.
     pub fn take_owed(&mut self, now: Moment) -> Option<([u8; 8], A, usize)> {
         let (address, bytes) = self.owed.take()?;
-        self.challenges_made += 1;
-        let value = unguessable(&self.secret, self.challenges_made);
+        let value = self.draw();
         self.open = Some(Challenge {
             address,
             value,
             sent_at: now,
         });
         Some((value, address, bytes))
+    }
+
+    pub fn draw(&mut self) -> [u8; 8] {
+        self.challenges_made += 1;
+        unguessable(&self.secret, self.challenges_made)
     }
 
     /// The round trip, if this proves the address.

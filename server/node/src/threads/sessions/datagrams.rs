@@ -9,7 +9,7 @@ use bytes::Buf;
 use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
 use worldkeep_auth::random_bytes;
-use worldkeep_net::{Scratch, Wire, XdpSender, websocket};
+use worldkeep_net::{Scratch, UdpSender, Wire, XdpSender, websocket};
 use worldkeep_schema::{Codec, Moment};
 use worldkeep_transport::datagram::{Carriers, DATAGRAM_BYTES_MAX, KEYS_MARK, Keys, Path, PathId};
 
@@ -47,13 +47,14 @@ pub(crate) struct DatagramCounts {
 pub(crate) struct Ports {
     pub socket: UdpSocket,
     pub tunnels: Tunnels,
-    /// Sends in the socket's place.
+    /// Sends in the socket's place, to the clients that it is known to reach.
     pub xdp: Option<XdpSender>,
 }
 
 pub(super) struct Datagrams {
     counts: Arc<DatagramCounts>,
     ports: Ports,
+    sender: UdpSender,
     thread: u8,
     pub is_readable: bool,
     /// Whether the packet budget has room for copies that leave alone.
@@ -85,6 +86,7 @@ impl Datagrams {
         registry.register(&mut ports.socket, TOKEN, Interest::READABLE)?;
         Ok(Self {
             counts,
+            sender: UdpSender::open(ports.socket.local_addr()?)?,
             ports,
             thread: thread as u8,
             is_readable: false,
@@ -150,6 +152,7 @@ impl Datagrams {
 
     /// Sends the datagrams that wait for others to join them.
     pub fn flush(&mut self) {
+        self.sender.flush();
         self.ports.xdp.iter_mut().for_each(XdpSender::flush);
     }
 
@@ -167,6 +170,7 @@ impl Datagrams {
             datagrams: self,
             wire,
             scratch,
+            by_xdp: client.path.shortcut(),
             result: Ok(()),
         };
         act(&mut client.path, &mut output);
@@ -174,6 +178,13 @@ impl Datagrams {
         if wake.is_some_and(|wake| wake <= now) {
             client.path.poll(now, has_room, &mut output);
             wake = client.path.next_wake(has_room);
+        }
+        if let Some(xdp) = &output.datagrams.ports.xdp
+            && let Some(to @ Peer::Udp(address)) = client.path.shortcut_to_try(now)
+            && xdp.knows_way_to(address)
+        {
+            output.by_xdp = Some(to);
+            client.path.try_shortcut(now, &mut output);
         }
         let result = output.result;
         if client.path.uses_datagrams() != client.counted_in.is_some() && !client.uncount() {
@@ -203,6 +214,7 @@ pub(super) struct Output<'a> {
     datagrams: &'a mut Datagrams,
     wire: &'a mut Wire,
     scratch: &'a mut Scratch,
+    by_xdp: Option<Peer>,
     result: io::Result<()>,
 }
 
@@ -224,12 +236,20 @@ impl Carriers<Peer> for Output<'_> {
     #[inline]
     fn send_datagram(&mut self, to: Peer) {
         self.datagrams.counts.sent.fetch_add(1, Ordering::Relaxed);
-        let (datagram, ports) = (&self.datagrams.outgoing, &mut self.datagrams.ports);
-        match (to, &mut ports.xdp) {
-            (Peer::Udp(SocketAddr::V4(address)), Some(xdp)) => xdp.send(datagram, address),
-            // A datagram that the kernel refuses is one more that is lost.
-            (Peer::Udp(address), _) => _ = ports.socket.send_to(datagram, address),
-            (Peer::Tunnel(tunnel), _) => ports.tunnels.send(tunnel, datagram),
+        let Datagrams {
+            outgoing,
+            ports,
+            sender,
+            ..
+        } = self.datagrams;
+        match to {
+            Peer::Udp(address) => {
+                let xdp = ports.xdp.as_mut().filter(|_| self.by_xdp == Some(to));
+                if !xdp.is_some_and(|xdp| xdp.send(outgoing, address)) {
+                    sender.send(outgoing, address);
+                }
+            }
+            Peer::Tunnel(tunnel) => ports.tunnels.send(tunnel, outgoing),
         }
     }
 
