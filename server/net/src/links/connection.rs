@@ -11,6 +11,7 @@ use worldkeep_cluster::{Event, Lane, MESSAGE_BYTES_MAX, Peer};
 use worldkeep_schema::Moment;
 use worldkeep_transport::datagram::{LINK_SIGN_OF_LIFE, LinkCarriers, LinkPath};
 
+use super::congestion;
 use super::handshake::{Proved, Run};
 use super::udp::UdpSockets;
 use crate::{Scratch, Wire};
@@ -21,9 +22,6 @@ const QUIET_MAX: Duration = Duration::from_millis(400);
 pub(super) const SILENCE_MAX: Duration = Duration::from_secs(2);
 /// Past this, further messages are dropped. Replication's own windows are well below it.
 const QUEUED_BYTES_MAX: usize = 48 << 20;
-/// CUBIC cannot carry a feed over a long link that loses anything. BBR can, but all but stops for
-/// 200 ms once its measure of the link is 10 s old. Started afresh, it never is.
-const BBR_RESTART_PERIOD: Duration = Duration::from_secs(5);
 
 pub(super) struct Connection {
     pub peer: Peer,
@@ -44,8 +42,8 @@ pub(super) struct Connection {
     /// These two are of TCP alone, which must work for datagrams to fall back on.
     heard_at: Instant,
     written_at: Instant,
-    /// `None` on a control lane, and where the system does not allow BBR.
-    bbr_started_at: Option<Instant>,
+    /// Of the congestion control. `None` on a control lane, and where the system does not allow BBR.
+    next_choice: Option<Instant>,
 }
 
 impl Connection {
@@ -75,7 +73,7 @@ impl Connection {
         }
         let has_bbr = lane == Lane::Bulk && wire.control_congestion("bbr").is_ok();
         Self {
-            bbr_started_at: has_bbr.then_some(now),
+            next_choice: has_bbr.then_some(now),
             peer,
             run,
             lane,
@@ -119,13 +117,11 @@ impl Connection {
         scratch: &mut Scratch,
         udp: &mut UdpSockets,
     ) -> io::Result<Option<Duration>> {
-        if self
-            .bbr_started_at
-            .is_some_and(|at| now - at >= BBR_RESTART_PERIOD)
-        {
-            self.wire.control_congestion("reno")?;
-            self.wire.control_congestion("bbr")?;
-            self.bbr_started_at = Some(now);
+        if self.next_choice.is_some_and(|at| now >= at) {
+            let (round_trip, _) = self.wire.round_trip_and_loss().unwrap_or_default();
+            let (names, next) = congestion::choose(now, round_trip);
+            (names.iter()).try_for_each(|name| self.wire.control_congestion(name))?;
+            self.next_choice = Some(next);
         }
         let time = self.path_time(now);
         let mut carriers = Carriers {
@@ -289,18 +285,36 @@ mod tests {
 
     #[test]
     fn a_control_lane_does_not_back_off_while_its_link_stalls() {
+        let socket = socket_after_a_write(Lane::Control);
+        assert!(socket.tcp_thin_linear_timeouts().unwrap());
+        assert!(socket.tcp_congestion().unwrap().starts_with(b"reno"));
+    }
+
+    #[test]
+    fn a_short_bulk_lane_is_not_paced() {
+        // A starved machine can make one handshake look long.
+        let is_reno = |_| {
+            socket_after_a_write(Lane::Bulk)
+                .tcp_congestion()
+                .unwrap()
+                .starts_with(b"reno")
+        };
+        assert!((0..100).any(is_reno));
+    }
+
+    fn socket_after_a_write(lane: Lane) -> socket2::Socket {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let proved = Proved {
             peer: VoterId(1).into(),
             run: Run::default(),
-            lane: Lane::Control,
+            lane,
             wire: Wire::new(socket.try_clone().unwrap(), None),
             keys: super::super::handshake::draw_keys(),
         };
-        let _connection = Connection::new(Instant::now(), proved, None, None);
-        let socket = socket2::SockRef::from(&socket);
-        assert!(socket.tcp_thin_linear_timeouts().unwrap());
-        assert!(socket.tcp_congestion().unwrap().starts_with(b"reno"));
+        let now = Instant::now();
+        let mut connection = Connection::new(now, proved, None, None);
+        (connection.write(now, &mut Scratch::new(1), &mut UdpSockets::new())).unwrap();
+        socket.into()
     }
 }
