@@ -10,10 +10,6 @@ pub const VOTERS: usize = 3;
 
 const MIB: usize = 1 << 20;
 
-/// Calls that follow others to a peer more closely than this share a message. Each one
-/// costs a packet and wakes a thread or two, which is then worth more than the wait.
-pub(crate) const MESSAGE_GAP_MIN: Duration = Duration::from_micros(250);
-
 /// Names a voter. The operator chooses it, and gives a replacement machine a higher one.
 #[derive(Clone, Copy, Debug, Codec, Eq, Hash, Ord, PartialEq, PartialOrd)]
 pub struct VoterId(pub u32);
@@ -87,7 +83,7 @@ pub struct Tuning {
     /// do. A relay that stalls holds up all below it, so a thousand edges fit in two levels.
     pub fanout: usize,
     /// How many feed messages a node sends in a second, to all its edges together. Second copies
-    /// may take as many again, and those edges may send as many with their calls.
+    /// may take as many again. The primary gets about as many messages of calls.
     pub feed_messages_per_second: u32,
     /// The longest that a node keeps word of its progress, to pass it upward with calls.
     pub report_interval: Duration,

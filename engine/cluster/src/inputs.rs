@@ -11,6 +11,7 @@ use worldkeep_schema::limits::LARGE_REQUEST_BYTES_MIN;
 
 use crate::context::Context;
 use crate::first_copies::FirstCopies;
+use crate::pace::Pace;
 use crate::parts::{Incoming, Outgoing};
 use crate::wire::{Label, Part};
 use crate::{Effect, Peer};
@@ -28,7 +29,7 @@ pub(crate) struct Inputs {
     is_full: bool,
     /// When the sessions may next be told so.
     next_word_of_full: Moment,
-    sent_at: Option<Moment>,
+    pace: Pace,
     /// Since when some have been waiting for room, without a break.
     held_since: Option<Moment>,
     bundles_sent: u64,
@@ -174,14 +175,12 @@ impl Inputs {
         cx.emit(Effect::RouteChanged);
     }
 
-    /// Takes what waits, unless the last was taken under `interval` ago. The last piece that is
+    /// Takes what waits, about once in each `interval` at most. The last piece that is
     /// taken may go past `room`.
     pub fn take_due(&mut self, cx: &mut Context, to: Peer, interval: Duration, room: usize) -> Due {
         self.expire_parts(cx);
         let mut due = Due::default();
-        if (self.waiting.is_empty() && self.outgoing.is_empty())
-            || self.sent_at.is_some_and(|at| !cx.is_due(at + interval))
-        {
+        if (self.waiting.is_empty() && self.outgoing.is_empty()) || !self.pace.is_due(cx) {
             return due;
         }
         let part_bytes = (room / 4)
@@ -189,7 +188,6 @@ impl Inputs {
             .max(PART_BYTES_MIN);
         let (mut total, mut bundle_bytes) = (0, 0);
         while total < room {
-            self.sent_at = Some(cx.now);
             if let Some(large) = self.waiting.pop_front_if(|it| it.is_large) {
                 self.outgoing.push(cx, large.inputs);
             } else if (self.parts_ahead == 0 || self.waiting.is_empty())
@@ -216,6 +214,9 @@ impl Inputs {
             } else {
                 break;
             }
+        }
+        if total > 0 {
+            self.pace.take_turn(cx.now, interval);
         }
         self.held_since = (!self.waiting.is_empty()).then(|| self.held_since.unwrap_or(cx.now));
         due

@@ -65,6 +65,7 @@ impl Edge {
         };
         (self.direct).set_primary(self.upstream.primary_beyond_sources());
         self.direct.ask_if_full(cx);
+        let has_calls = !bundles.is_empty();
         if report.wants_copy {
             bundles = self.direct.send_copies(cx, bundles);
         }
@@ -98,8 +99,7 @@ impl Edge {
             if has_progress {
                 send_progress(cx, source.peer, progress.clone());
             }
-            let has_news =
-                has_progress || (takes_calls && is_packet_leaving && source.lacks_news(cx));
+            let has_news = has_progress || (takes_calls && has_calls && source.lacks_news(cx));
             if !has_reported && (has_news || source.is_owed_report(cx, released_bytes)) {
                 source.report(cx, report, released_bytes, no_calls);
             }

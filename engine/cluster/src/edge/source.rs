@@ -5,9 +5,9 @@ use std::time::Duration;
 use worldkeep_schema::Moment;
 
 use crate::Peer;
-use crate::config::MESSAGE_GAP_MIN;
 use crate::context::Context;
 use crate::inputs::Bundle;
+use crate::pace::INTERVAL_MIN;
 use crate::uplink::Uplink;
 use crate::wire::{Beacon, Message, Payload, Report};
 
@@ -110,10 +110,10 @@ impl Source {
         self.arrived_bytes += bytes;
     }
 
-    /// The least time between two messages of calls. The voters can take in as many as they may send.
+    /// The time between two messages of calls. The primary gets those of both standbys' edges.
     pub fn call_interval(&self) -> Duration {
         let round = self.beacon.as_ref().map_or(0, |beacon| beacon.round_micros);
-        Duration::from_micros(round.into()).clamp(MESSAGE_GAP_MIN, CALL_INTERVAL_MAX)
+        (2 * Duration::from_micros(round.into())).clamp(INTERVAL_MIN, CALL_INTERVAL_MAX)
     }
 
     /// Whether it has had no report for long enough to think that the main source is late.

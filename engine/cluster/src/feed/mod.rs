@@ -16,6 +16,7 @@ use worldkeep_schema::Moment;
 
 use crate::context::Context;
 use crate::log::{Log, Read, weight};
+use crate::pace::Pace;
 use crate::wire::{self, Beacon, Message, Payload, Place, Report};
 use crate::{EdgeId, Lane};
 use flight::Flight;
@@ -27,8 +28,8 @@ const BAND: Duration = Duration::from_millis(10);
 #[derive(Default)]
 pub(crate) struct Feed {
     children: BTreeMap<EdgeId, Child>,
-    next_round: Moment,
-    /// The time from the last round to that one.
+    rounds: Pace,
+    /// The time between two of them under load.
     round: Duration,
     /// How far the last round went.
     fed: u64,
@@ -214,12 +215,13 @@ impl Feed {
             .is_none_or(|oldest| cx.is_due(oldest + cx.tuning.heartbeat));
         let has_news = |child: &Child| !child.is_behind && child.wants_entries(cx, durable);
         let is_round =
-            owes_beacon || (self.children.values().any(has_news) && cx.is_due(self.next_round));
+            owes_beacon || (self.children.values().any(has_news) && self.rounds.is_due(cx));
         if is_round {
             let (own, copies) = (self.children(), self.second_copies(cx));
             let turns = own.max((own + copies).div_ceil(2));
             self.round = Duration::from_secs(turns as u64) / cx.tuning.feed_messages_per_second;
-            (self.next_round, self.fed) = (cx.now + self.round, durable);
+            self.rounds.take_turn(cx.now, self.round);
+            self.fed = durable;
         }
         let mut parcel = None;
         self.children.retain(|edge, child| {

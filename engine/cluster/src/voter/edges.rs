@@ -5,9 +5,9 @@ use worldkeep_schema::Moment;
 
 use super::consensus::{Consensus, Contact};
 use super::{Phase, Voter};
-use crate::config::MESSAGE_GAP_MIN;
 use crate::context::Context;
 use crate::inputs::Due;
+use crate::pace::INTERVAL_MIN;
 use crate::roster::{Roster, Seat};
 use crate::trace::Station;
 use crate::uplink::{Uplink, send_receipt};
@@ -57,7 +57,7 @@ impl Voter {
 
     fn send_to_primary(&mut self, cx: &mut Context, primary: Peer) {
         let room = self.uplink.room(cx);
-        let Due { bundles, parts } = self.inputs.take_due(cx, primary, MESSAGE_GAP_MIN, room);
+        let Due { bundles, parts } = self.inputs.take_due(cx, primary, INTERVAL_MIN, room);
         let is_sending = !(bundles.is_empty() && parts.is_empty());
         for bundle in bundles {
             self.uplink.count(bundle.bytes());

@@ -4,7 +4,6 @@
 //! released. So a proposal of this term was made on top of exactly the log that precedes it.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use bytes::Bytes;
 use worldkeep_log::Position;
@@ -17,11 +16,10 @@ use super::seat_change::SeatChange;
 use super::store::Store;
 use crate::batch::Packer;
 use crate::context::Context;
+use crate::pace::{INTERVAL_MIN, Pace};
 use crate::roster::Seat;
 use crate::wire::{Health, Place, Raft};
 use crate::{Effect, VOTERS};
-
-const GATHERING_MAX: Duration = Duration::from_millis(1);
 
 pub(super) struct Primary {
     pub term: u64,
@@ -31,7 +29,7 @@ pub(super) struct Primary {
     elected_at: Moment,
     duty: Duty,
     packer: Packer,
-    next_append: Moment,
+    appends: Pace,
     pub seat_change: SeatChange,
     /// The index and size of each entry that is not durable yet.
     in_flight: VecDeque<(u64, usize)>,
@@ -105,7 +103,7 @@ impl Primary {
             elected_at: cx.now,
             duty: Duty::Waiting,
             packer: Packer::default(),
-            next_append: cx.now,
+            appends: Pace::default(),
             seat_change: SeatChange::None,
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
@@ -186,8 +184,7 @@ impl Primary {
     fn is_append_due(&self, cx: &mut Context, store: &Store) -> bool {
         // On a disk that all but hangs, a sync that waited for another would look like a hang.
         let is_working = store.waited(cx).max(store.last_sync_took()) < cx.tuning.heartbeat;
-        (store.is_all_synced() && store.is_sync_due(cx))
-            || (is_working && cx.is_due(self.next_append))
+        (store.is_all_synced() && store.is_sync_due(cx)) || (is_working && self.appends.is_due(cx))
     }
 
     pub fn append_proposals(&mut self, cx: &mut Context, store: &mut Store, library: &mut Library) {
@@ -210,7 +207,7 @@ impl Primary {
             library.append(cx, store, kind, data);
             self.in_flight.push_back((store.log.end().index, bytes));
             self.in_flight_bytes += bytes;
-            self.next_append = cx.now + GATHERING_MAX;
+            self.appends.take_turn(cx.now, INTERVAL_MIN);
         }
     }
 
