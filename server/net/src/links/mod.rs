@@ -7,6 +7,7 @@
 //! Two processes with one name each get a link, and every message for that name. Only the replicas
 //! can tell which of them is meant, and neither must be able to break the other's link.
 
+mod congestion;
 mod connection;
 mod connector;
 mod handshake;
