@@ -82,8 +82,8 @@ pub struct Tuning {
     /// The same for an edge. Newcomers go to the smallest branch, so no edge feeds many until all
     /// do. A relay that stalls holds up all below it, so a thousand edges fit in two levels.
     pub fanout: usize,
-    /// How many feed messages a node sends in a second, to all its edges together. Second copies
-    /// may take as many again. The primary gets about as many messages of calls.
+    /// How many feed messages a node sends in a second, to all its edges together and with
+    /// second copies. The primary gets about as many messages of calls.
     pub feed_messages_per_second: u32,
     /// The longest that a node keeps word of its progress, to pass it upward with calls.
     pub report_interval: Duration,

@@ -29,6 +29,7 @@ struct Link {
     /// Each with the time at which it was measured.
     round_trips: VecDeque<(Moment, Duration)>,
     shortest: Option<Duration>,
+    median: Option<Duration>,
     arriving_at: Option<Moment>,
     is_in_message: bool,
     heard_at: Option<Moment>,
@@ -38,6 +39,11 @@ impl Peers {
     /// The shortest of the last seconds, so it is the link's length and leaves out its queues.
     pub fn round_trip(&self, peer: impl Into<Peer>) -> Option<Duration> {
         self.links.get(&peer.into())?.shortest
+    }
+
+    /// With the waits that busy machines usually add.
+    pub fn usual_round_trip(&self, peer: impl Into<Peer>) -> Option<Duration> {
+        self.links.get(&peer.into())?.median
     }
 
     /// The longest of the last seconds, so it includes queues and hiccups.
@@ -122,6 +128,7 @@ pub(crate) fn ping_if_due(cx: &mut Context, peer: Peer) {
                 pinged_at: now,
                 round_trips: VecDeque::new(),
                 shortest: None,
+                median: None,
                 arriving_at: None,
                 is_in_message: false,
                 heard_at: None,
@@ -143,7 +150,9 @@ fn measure(cx: &mut Context, peer: Peer, question: TimeQuestion) {
     {
         link.round_trips.retain(|(at, _)| now.since(*at) < MEMORY);
         link.round_trips.push_back((now, took));
-        link.shortest = link.round_trips.iter().map(|(_, took)| *took).min();
+        let mut times = Vec::from_iter(link.round_trips.iter().map(|(_, took)| *took));
+        times.sort_unstable();
+        (link.shortest, link.median) = (Some(times[0]), Some(times[(times.len() - 1) / 2]));
         if let Peer::Voter(_) = peer {
             cx.peers.find_crowded_voter(now, cx.tuning.voter_fanout);
         }

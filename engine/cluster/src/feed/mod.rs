@@ -217,8 +217,7 @@ impl Feed {
         let is_round =
             owes_beacon || (self.children.values().any(has_news) && self.rounds.is_due(cx));
         if is_round {
-            let (own, copies) = (self.children(), self.second_copies(cx));
-            let turns = own.max((own + copies).div_ceil(2));
+            let turns = self.children() + self.second_copies(cx);
             self.round = Duration::from_secs(turns as u64) / cx.tuning.feed_messages_per_second;
             self.rounds.take_turn(cx.now, self.round);
             self.fed = durable;

@@ -60,7 +60,7 @@ impl SecondCopy {
         let round_trip = |cx: &Context| cx.peers.round_trip(edge).unwrap_or_default();
         self.awaited.take_if(|(index, _)| *index <= arrived);
         if self.awaited.is_none() && arrived < durable {
-            let allowed = round_trip(cx) + round + LATE_MIN;
+            let allowed = cx.peers.usual_round_trip(edge).unwrap_or_default() + round + LATE_MIN;
             self.awaited = Some((durable, cx.now + allowed));
         }
         // An edge may keep its report for a while, so silence takes longer to count.
