@@ -402,6 +402,10 @@ impl Voter {
             {
                 Ok(())
             }
+            // Another voter has won, so waiting would only keep out the operator's next command.
+            Awaited::Successor { term, .. } if contact.is_some_and(|now| now.term > *term) => {
+                Err(CommandError::TimedOut)
+            }
             _ if cx.now >= pending.deadline => Err(CommandError::TimedOut),
             _ => return,
         };

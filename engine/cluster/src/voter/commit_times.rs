@@ -222,9 +222,11 @@ impl CommitTimes {
     pub fn is_stalled_beside(&self, cx: &Context, store: &Store, seat: Seat) -> bool {
         let link = &self.links[seat.0];
         link.checkup(cx).is_some_and(|checkup| {
-            // A job may wait for two syncs. Twice the last one would take a single stall for a pace.
+            // A job may wait for two syncs, and equal disks vary by as much as a third one. A multiple
+            // of the last would take a single stall for a pace.
             let [last, before] = link.last_syncs_micros.map(u64::from);
-            let theirs = Duration::from_micros(last + before.max(checkup.sync_micros.into()));
+            let other = before.max(checkup.sync_micros.into());
+            let theirs = Duration::from_micros(last + other + last.min(other));
             store.waited(cx) > cx.tuning.disk_stall_max + theirs
         })
     }

@@ -49,6 +49,7 @@ impl Waiver {
 pub(crate) struct Word {
     /// They end at a commit that it has only heard of, or are empty.
     commits: Landmarks,
+    disputed: Place,
     waiver: Option<Waiver>,
     has_heard_edges: bool,
 }
@@ -66,6 +67,9 @@ pub(super) struct Hearsay {
     /// That of the last word that was at odds with this voter's commits. When a third voter passes
     /// it on, it may not reach back far enough to show that.
     foreign_term: u64,
+    /// The furthest commit that it has given up for a fork that it still sees. Those whom it has told
+    /// of that commit must hear this too, since its holder may stop before they can ask.
+    disputed: Position,
     /// Held until this voter knows of a commit that was made after it.
     waiver: Option<Waiver>,
     /// The latest word that it has silenced, and that may be of a commit since.
@@ -190,6 +194,7 @@ impl Hearsay {
         let commits = self.missing(store).map(|_| self.commits.clone());
         Word {
             commits: commits.unwrap_or_default(),
+            disputed: Place(self.disputed),
             waiver: self.waiver,
             has_heard_edges: self.has_heard_edges,
         }
@@ -201,6 +206,7 @@ impl Voter {
         let (hearsay, committed) = (&mut self.hearsay, answer.committed.0);
         let Word {
             commits,
+            disputed,
             waiver,
             has_heard_edges,
         } = answer.word.clone();
@@ -217,7 +223,7 @@ impl Voter {
         hearsay.hear(&self.store, answer.outline.ending_at(committed));
         if is_from_holder {
             hearsay.note_lost_data(answer.lost_through.0);
-            if hearsay.is_at_odds_with(committed) {
+            if hearsay.is_at_odds_with(committed) || hearsay.commits.last() == disputed.0 {
                 hearsay.give_up();
             }
             if answer.end.0 >= hearsay.commits.last() {
@@ -303,11 +309,17 @@ impl Voter {
         }
         self.heed_unproved_edge(cx);
         self.pass_on_unproved_edge(cx);
+        let is_forked = matches!(&self.phase, Phase::Recovering(it) if it.has_found_fork());
+        if !is_forked {
+            self.hearsay.disputed = Position::default();
+        }
         let Some(commit) = self.hearsay.missing(&self.store) else {
             return;
         };
         // Of two histories, an operator says which stays, by moving a disk aside.
-        let is_forked = matches!(&self.phase, Phase::Recovering(it) if it.has_found_fork());
+        if is_forked {
+            self.hearsay.disputed = self.hearsay.disputed.max(commit);
+        }
         if is_forked || self.hearsay.is_at_odds_with(self.store.committed()) {
             return self.hearsay.give_up();
         }

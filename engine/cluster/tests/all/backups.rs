@@ -152,6 +152,8 @@ fn an_edge_can_start_from_the_oldest_checkpoint() {
     let mut cluster = Cluster::new(1, tiny(), 0);
     cluster.run_loaded(ms(3_000));
     cluster.settle();
+    // A checkpoint that is still being written would take the place of the oldest in mid-download.
+    cluster.run(ms(100));
     let newest = cluster
         .roles()
         .map(|voter| cluster.status(voter).checkpoint.unwrap().index);
