@@ -9,6 +9,7 @@
 mod added_columns;
 mod calls;
 mod chained_jobs;
+mod clients;
 mod conversions;
 mod memory;
 mod names;
@@ -102,6 +103,7 @@ pub fn plan(
     };
     tables::plan(world, running, module, &mut plan)?;
     (plan.to_remember).extend(conversions::facts(module, &plan.schema));
+    clients::plan_tables(world, &mut plan);
     calls::plan(world, running, module, &mut plan)?;
     plan.rule_indexes = RuleIndexes::of(&plan.schema);
     visibility::note_searches(world.schema(), &mut plan);
