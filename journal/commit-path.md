@@ -9,3 +9,4 @@ afed090d: 3 voters of 6 cores, 20 edges of 4, 20 machines of bots and a coordina
 The first answer was no gain at all, with 1.9 ms for each link where an idle round trip can take 1. So a second round asks what the links cost by themselves,
 and how much of the rest is BBR's pacing, the number of packets, and waking threads.
 A third asks whether surges and stalling edges do no worse than before, which has only ever shown there, and a last one gives the figures.
+That one also asks why a surge made a third fewer commits than under afed090d.

@@ -21,4 +21,4 @@ and a record that was alone and late then sets the delay at once. These are the 
 **Left.** Most calls of the first second or two are still refused. Until the way has run empty nothing tells a longer one from a narrower one, and guessing "longer" is what
 dropped clients in [an earlier trial](longer-link-passes-for-full.md).
 
-**Tests.** `refusals_end_while_disks_that_have_grown_slower_stay_so`, among the surges, fails without the mend. `disks_that_grow_slower_get_nobody_refused_while_there_is_room` is still expected to fail.
+**Tests.** `refusals_end_while_disks_that_have_grown_slower_stay_so`, among the surges, fails without the mend. Since [the window keeps its peak](../commit-path.md#the-window), none are refused at 120 ms. `disks_that_grow_much_slower_get_nobody_refused_while_there_is_room`, at 200 ms, is still expected to fail.
