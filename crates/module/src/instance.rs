@@ -28,21 +28,22 @@ impl Instance {
         let mut input = Reader::new(input);
         reply.clear();
         match Entry::decode(&mut input).expect("the host names an entry") {
-            Entry::Call(position) => {
-                let cx = Context::new(header(&mut input), host, &mut self.buffers);
-                (module.calls[position as usize].run)(&cx, input.rest(), reply);
-                self.buffers.add_tag(reply);
-            }
-            Entry::Hook(wanted) => {
-                let mut cx = Context::new(header(&mut input), host, &mut self.buffers);
-                let also_connects = bool::decode(&mut input).unwrap_or_default();
-                cx.claims = input.rest();
-                let run = |wanted| {
-                    let hook = module.hooks.iter().find(|&&(hook, _)| hook == wanted);
-                    hook.map_or(Ok(()), |(_, run)| run(&cx))
-                };
-                let first = also_connects.then_some(Hook::Connect);
-                write_reply(first.into_iter().chain([wanted]).try_for_each(run), reply);
+            // With one place that reads the header, the compiler reads it in line.
+            entry @ (Entry::Call(_) | Entry::Hook(_)) => {
+                let header = Header::decode(&mut input).expect("the host sends a header");
+                let mut cx = Context::new(header, host, &mut self.buffers);
+                if let Entry::Call(position) = entry {
+                    (module.calls[position as usize].run)(&cx, input.rest(), reply);
+                } else if let Entry::Hook(wanted) = entry {
+                    let also_connects = bool::decode(&mut input).unwrap_or_default();
+                    cx.claims = input.rest();
+                    let run = |wanted| {
+                        let hook = module.hooks.iter().find(|&&(hook, _)| hook == wanted);
+                        hook.map_or(Ok(()), |(_, run)| run(&cx))
+                    };
+                    let first = also_connects.then_some(Hook::Connect);
+                    write_reply(first.into_iter().chain([wanted]).try_for_each(run), reply);
+                }
                 self.buffers.add_tag(reply);
             }
             Entry::Convert(position) => {
@@ -56,9 +57,4 @@ impl Instance {
         }
         reply
     }
-}
-
-#[inline(always)]
-fn header(input: &mut Reader<'_>) -> Header {
-    Header::decode(input).expect("the host sends a header")
 }

@@ -164,7 +164,8 @@ impl<'a> CallInput<'a> {
         if reader.byte()? != REQUEST_VARIANT {
             return Ok(None);
         }
-        let (stream, epoch, sequence, acknowledged) = Codec::decode(reader)?;
+        let (stream, epoch) = (StreamId(reader.varint()?), reader.varint()?);
+        let (sequence, acknowledged) = (reader.varint()?, reader.varint()?);
         let (mark, weight) = (reader.varint()?, reader.byte()?);
         let variant = reader.byte()?;
         if !matches!(variant, CALL_VARIANT | EXPIRING_CALL_VARIANT) {

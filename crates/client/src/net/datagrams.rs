@@ -12,6 +12,7 @@ use worldkeep_transport::datagram::{
 };
 
 use super::link::Link;
+use super::read_ahead::ReadAhead;
 use super::socket::{SocketOptions, encode_message};
 use super::traffic::Traffic;
 
@@ -19,7 +20,6 @@ use super::traffic::Traffic;
 const DATAGRAMS_PER_TURN: usize = 64;
 
 pub(super) struct Datagrams {
-    pub is_readable: bool,
     pub udp: Udp,
     path: Option<Path<()>>,
     /// The Hello goes as on a plain connection, since the node may not have answered yet.
@@ -59,7 +59,6 @@ impl Datagrams {
             traffic: Traffic::default(),
         };
         Ok(Box::new(Datagrams {
-            is_readable: false,
             udp,
             path: None,
             has_sent_hello: false,
@@ -102,17 +101,12 @@ impl Datagrams {
     #[inline]
     pub fn read(
         &mut self,
-        instant: Instant,
-        now: Moment,
+        (instant, now): (Instant, Moment),
+        (slot, ahead): (usize, &mut ReadAhead),
+        is_readable: &mut bool,
         buffer: &mut [u8],
         deliver: &mut impl FnMut(&[u8]),
     ) -> io::Result<()> {
-        let Udp {
-            socket,
-            node,
-            link,
-            traffic,
-        } = &mut self.udp;
         let mut take = |datagram: &mut [u8]| match &mut self.path {
             Some(path) => path
                 .receive_datagram(now, (), datagram, deliver)
@@ -120,28 +114,22 @@ impl Datagrams {
                 .map_err(io::Error::other),
             None => Ok(()),
         };
+        while let Some(datagram) = ahead.take(slot) {
+            take(datagram)?;
+        }
         for _ in 0..DATAGRAMS_PER_TURN {
-            if !self.is_readable {
+            let Some(length) = self.udp.receive(is_readable, buffer) else {
                 break;
-            }
-            match socket.recv(&mut buffer[..DATAGRAM_BYTES_MAX]) {
-                Ok(length) => {
-                    traffic.count_datagram(length, node);
-                    match link {
-                        Some(link) => {
-                            link.inbound
-                                .push_datagram(instant, &link.conditions, &buffer[..length])
-                        }
-                        None => take(&mut buffer[..length])?,
-                    }
+            };
+            match &mut self.udp.link {
+                Some(link) => {
+                    (link.inbound).push_datagram(instant, &link.conditions, &buffer[..length])
                 }
-                // Any other error tells of one earlier datagram, which is as good as lost.
-                Err(error) => self.is_readable = error.kind() != ErrorKind::WouldBlock,
+                None => take(&mut buffer[..length])?,
             }
         }
-        while let Some(mut datagram) = link
-            .as_mut()
-            .and_then(|link| link.inbound.pop(instant, &link.conditions))
+        while let Some(mut datagram) =
+            (self.udp.link.as_mut()).and_then(|link| link.inbound.pop(instant, &link.conditions))
         {
             take(&mut datagram)?;
         }
@@ -213,6 +201,21 @@ impl Datagrams {
 }
 
 impl Udp {
+    #[inline]
+    pub fn receive(&mut self, is_readable: &mut bool, buffer: &mut [u8]) -> Option<usize> {
+        match is_readable.then(|| self.socket.recv(&mut buffer[..DATAGRAM_BYTES_MAX]))? {
+            Ok(length) => {
+                self.traffic.count_datagram(length, &self.node);
+                Some(length)
+            }
+            Err(error) => {
+                // Any other error tells of one earlier datagram, which is as good as lost.
+                *is_readable = error.kind() != ErrorKind::WouldBlock;
+                None
+            }
+        }
+    }
+
     fn send(&mut self, datagram: &[u8]) {
         self.traffic.count_datagram(datagram.len(), &self.node);
         self.traffic.packets_sent += 1;

@@ -2,6 +2,7 @@
 
 use super::datagrams::Turn;
 use super::endpoint::Resolver;
+use super::read_ahead::ReadAhead;
 use super::socket::{self, Socket, SocketOptions};
 use super::traffic::Traffic;
 use super::websocket::Incoming;
@@ -11,13 +12,16 @@ use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 use std::time::Instant;
-use worldkeep_schema::Moment;
+use worldkeep_schema::{Burst, CacheLine, Moment};
 
 /// What all the slots of a pool use in turn.
 pub(super) struct Shared {
     pub registry: Registry,
     pub resolvers: Vec<Resolver>,
     pub input: Box<[u8]>,
+    pub read_ahead: ReadAhead,
+    /// The slot that is being served.
+    pub slot: usize,
     pub output: Vec<u8>,
     pub datagram: Vec<u8>,
     /// Of the connections that have ended.
@@ -49,6 +53,7 @@ pub(super) struct Slot {
     pub queued: bool,
     /// Whether its timer has put it in that list.
     pub is_due: bool,
+    pub handler_memory: (CacheLine, usize),
     pub backlog: Option<Box<Backlog>>,
     pub setup: Box<Setup>,
 }
@@ -75,6 +80,15 @@ pub(super) struct Setup {
 }
 
 impl Slot {
+    #[inline]
+    pub fn prefetch(&mut self, step: usize, burst: &mut Burst) {
+        if let (0, Some(socket)) = (step, &self.socket) {
+            socket.prefetch(burst);
+            burst.add_span(self.handler_memory.0, self.handler_memory.1);
+        }
+        self.client.prefetch(step, burst);
+    }
+
     /// Reads what has arrived, and does all that the client then asks for.
     #[inline]
     pub fn serve(&mut self, token: Token, shared: &mut Shared, handler: &mut impl Handler) {
@@ -180,20 +194,29 @@ impl Slot {
         };
         let Shared {
             input,
+            read_ahead,
+            slot,
             output,
             changes,
             instant,
             now,
             ..
         } = shared;
-        let heard = socket.read(*instant, *now, input, &mut |incoming| match incoming {
-            Incoming::Message(frame) => take(client, frame, changes),
-            Incoming::Ping(ping) => socket::encode_pong(ping, output),
-            Incoming::Opened => {
-                setup.opened = setup.dialled.take();
-                client.connected(*now);
-            }
-        })?;
+        let ahead = (*slot, read_ahead);
+        let heard = socket.read(
+            *instant,
+            *now,
+            ahead,
+            input,
+            &mut |incoming| match incoming {
+                Incoming::Message(frame) => take(client, frame, changes),
+                Incoming::Ping(ping) => socket::encode_pong(ping, output),
+                Incoming::Opened => {
+                    setup.opened = setup.dialled.take();
+                    client.connected(*now);
+                }
+            },
+        )?;
         if heard {
             client.heard(*now);
         }

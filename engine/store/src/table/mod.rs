@@ -10,12 +10,12 @@ pub use fills::{AddedColumns, Fill};
 pub use loading::LoadError;
 pub use redefinition::IndexProgress;
 
-use crate::groups::Passage;
+use crate::groups::{Passage, Refilings};
 use crate::index::{Index, Indexed};
 use crate::paged::PAGE_LENGTH;
 use crate::small_bytes::SmallBytes;
 use crate::spare::Spare;
-use crate::{Burst, CacheLine, CaptureId, KeyHash, Rows, Slab, SlotId, SlotIndex};
+use crate::{CacheLine, CaptureId, KeyHash, Rows, Slab, SlotId, SlotIndex};
 use added::Added;
 use fills::Fills;
 use lengths::Lengths;
@@ -47,19 +47,6 @@ pub struct Table {
     fills: Fills,
     lengths: Lengths,
     scratch: Vec<u8>,
-}
-
-/// A coming change to a secondary index, whose memory is being fetched a line at a time.
-#[derive(Clone, Copy, Debug)]
-pub struct Refiling {
-    index: u8,
-    depth: u8,
-    passage: Passage,
-}
-
-impl Refiling {
-    /// How many lines there are, each found through the one before.
-    pub const DEPTH: u8 = Passage::DEPTH;
 }
 
 fn columns_of<'a>(indexes: impl Iterator<Item = &'a IndexDef>) -> ColumnMask {
@@ -191,6 +178,17 @@ impl Table {
         self.by_key.line(hash)
     }
 
+    /// That of a key which is one unsigned number.
+    #[inline]
+    pub fn hash_of_number(&self, mut number: u64) -> KeyHash {
+        let (mut key, mut length) = (0_u128, 0);
+        while number >= 0x80 {
+            key |= u128::from(number as u8 | 0x80) << (8 * length);
+            (number, length) = (number >> 7, length + 1);
+        }
+        self.hash(&(key | u128::from(number) << (8 * length)).to_le_bytes()[..=length])
+    }
+
     /// The first row whose key has this hash. It reads only the index.
     #[inline]
     pub fn likely_slot(&self, hash: KeyHash) -> Option<SlotId> {
@@ -202,43 +200,45 @@ impl Table {
         self.rows.line(slot)
     }
 
-    /// Shows what the hash indexes must do to take out the row in `slot` and put in `row`.
+    /// A long row lies outside its slot, which this reads.
     #[inline]
-    pub fn foresee(
-        &self,
+    pub fn prefetch_long_row(&self, slot: SlotId) {
+        if self.has_long_rows()
+            && let Some(row) = self.row_if_any(slot)
+        {
+            // The processor follows a longer row by itself.
+            CacheLine::of(row).prefetch();
+            CacheLine::of(row).next().prefetch();
+        }
+    }
+
+    #[inline]
+    pub fn has_long_rows(&self) -> bool {
+        self.lengths.heap_bytes > 0
+    }
+
+    /// Adds what the hash indexes must do to take out the row in `slot` and put in `row`.
+    #[inline]
+    pub fn foresee<'a>(
+        &'a self,
         slot: Option<SlotId>,
         row: Option<&[u8]>,
         changed: ColumnMask,
         key: &mut Vec<u8>,
-        mut visit: impl FnMut(Refiling),
+        refilings: &mut Refilings<'a>,
     ) {
-        for (index, position) in self.indexes.iter().zip(0..=u8::MAX) {
+        for index in &self.indexes {
             let Some(groups) = index.groups().filter(|_| index.mask.intersects(changed)) else {
                 continue;
             };
-            let into = row.map(|row| {
+            if let Some(slot) = slot {
+                refilings.0.push((groups, Passage::OutOf(slot)));
+            }
+            if let Some(row) = row {
                 index.write_key(&self.layout, row, key);
-                Passage::Into(groups.hash(key))
-            });
-            for passage in slot.map(Passage::OutOf).into_iter().chain(into) {
-                visit(Refiling {
-                    index: position,
-                    depth: 0,
-                    passage,
-                });
+                refilings.0.push((groups, Passage::Into(groups.hash(key))));
             }
         }
-    }
-
-    /// Adds the next lines, and returns whether more will follow from them.
-    #[inline]
-    pub fn want_refiling(&self, refiling: &mut Refiling, burst: &mut Burst) -> bool {
-        let index = self.indexes.get(usize::from(refiling.index));
-        if let Some(groups) = index.and_then(Index::groups) {
-            groups.want(refiling.passage, refiling.depth, burst);
-        }
-        refiling.depth += 1;
-        refiling.depth < Refiling::DEPTH
     }
 
     #[inline]
@@ -249,6 +249,13 @@ impl Table {
     #[inline]
     pub fn row_if_any(&self, slot: SlotId) -> Option<&[u8]> {
         self.rows.get(slot).map(|row| &row[..])
+    }
+
+    /// Tries a slot in which the key's row may be. Any slot is harmless.
+    #[inline(always)]
+    pub fn row_with_key(&self, slot: SlotId, key: &[u8]) -> Option<&[u8]> {
+        let row = &self.rows.get(slot)?[..];
+        self.layout.has_key(row, key).then_some(row)
     }
 
     /// Every row, in an order that may differ between replicas.
@@ -337,14 +344,30 @@ impl Table {
     }
 
     /// `changed` must hold every indexed column in which the rows differ. The key stays the same.
-    #[inline]
+    #[inline(always)]
     pub fn replace(&mut self, slot: SlotId, row: &[u8], changed: ColumnMask) {
-        let refiles = changed.intersects(self.indexed_mask) || !self.spares.is_empty();
-        self.note_write(row);
-        if refiles {
-            self.unfile(slot, changed);
+        let mut added = self.added.iter();
+        let is_plain = !changed.intersects(self.indexed_mask)
+            && self.spares.is_empty()
+            && self.written_keys.is_none()
+            && !added.any(|it| it.index.mask.intersects(changed));
+        match is_plain {
+            true => self.overwrite(slot, row),
+            false => self.replace_and_refile(slot, row, changed),
         }
+    }
+
+    fn replace_and_refile(&mut self, slot: SlotId, row: &[u8], changed: ColumnMask) {
+        self.note_write(row);
+        self.unfile(slot, changed);
         self.update_added(slot, changed, Index::remove);
+        self.overwrite(slot, row);
+        self.update_added(slot, changed, Index::insert);
+        self.file(slot, changed);
+    }
+
+    #[inline]
+    fn overwrite(&mut self, slot: SlotId, row: &[u8]) {
         let stored = &mut self.rows[slot];
         self.row_sum = self
             .row_sum
@@ -355,10 +378,6 @@ impl Table {
             self.lengths.add(row.len());
         }
         stored.set(row);
-        self.update_added(slot, changed, Index::insert);
-        if refiles {
-            self.file(slot, changed);
-        }
     }
 
     /// Other rows may move to lower slots.
