@@ -1,5 +1,8 @@
 # A shorter way from a call to its result
 
+On separate machines an own result took 19 ms at the peak and 12 at light load, and calls were refused while the writer had room. The floor is five links
+(client, primary, standby, edge, client) and one sync. With the idle round trips of about 2 ms and the syncs of about 1 ms that we measured there, that is 6 ms.
+
 ## The question for separate machines
 
 One machine has no links to speak of, and there the session threads decide. So only separate machines can tell whether an own result now takes
@@ -10,3 +13,71 @@ The first answer was no gain at all, with 1.9 ms for each link where an idle rou
 and how much of the rest is BBR's pacing, the number of packets, and waking threads.
 A third asks whether surges and stalling edges do no worse than before, which has only ever shown there, and a last one gives the figures.
 That one also asks why a surge made a third fewer commits than under afed090d.
+
+## What they answered
+
+Each figure is one run of 5 to 12 s with TLS and an MTU of 1,500, and every audit was clean. The rounds had different machines, so only a row compares. Their traffic goes
+through tunnels that use the nodes' own cores. Figures are an own result's p50 and p99 in ms.
+
+| Round | Build | Load | afed090d | The build |
+| --- | --- | --- | --- | --- |
+| 1 | 45f0658d | 2,600 players; the two had different primaries | 11.5, 37 | 12.4, 45 |
+| | | the peak | 16.0, 42 | 16.5, 42 |
+| 2 | 9a79b44d without BBR | 2,600 players | 9.8, 19 | 8.1, 17 |
+| | and with 250 µs of gathering | the peak | 16.5, 32 | 15.5, 49 |
+| 3 | 3e51a462 | the peak | 19.7, 39 | 20.7, 62 |
+| 4 | 3e51a462 | 2,600 players | 11.0, 27 | 8.7, 23 |
+| | | the peak | 21.0, 43 | 16.3, 111 |
+| | | `action.toml` | 22.1, 53 | 24.7, 66 |
+
+So light load gained about 2 ms and is 2 to 2.7 above its floor. **The peak gained little, and its tail was worse in three rounds of four.** Of its 16.3 ms, the three links between nodes
+took 5.8 and the client's two about as much, which is twice their idle time. The nodes' own part was 5.6. So half the time is out of reach on that network.
+The tail is not explained. The slowest traced calls mostly took under 50 ms inside the nodes, and a few edges made most of it. A build from before these changes had it too, in its one run.
+
+| Also | afed090d | 3e51a462 |
+| --- | --- | --- |
+| Commits a second in `surge.toml`, rounds 3 and 4 | 154,000; 158,000 | 106,000; 153,000 |
+| Calls refused in `action.toml` while each edge stops for 100 ms a second | none | none |
+
+We blamed the 106,000 on the primary's extra packets, but a third as many gave 144,000 in round 4. The build from before these changes made 179,000 there.
+
+## Each change by itself
+
+"Simulated" is `latency_through_edges` at 60,000 calls a second: 20 edges, links of 0.9 ms and syncs of 1 ms. It is the p50 inside the nodes.
+
+| Change | Simulated | Separate machines | Kept |
+| --- | --- | --- | --- |
+| A copy of calls goes straight to the primary | 7.08 to 6.04 ms; the primary gets 27,000 messages, not 12,000 | light: 8.9 to 8.1 | yes |
+| 16,000 messages of feed a second, not 8,000 | 7.08 to 6.18 | peak: 17.9 at 5,000, and 16.5 | yes |
+| No pace for the feed | 5.13 to 4.79 | peak: 15.5 to 16.3 | no |
+| No gathering of entries | 5.17 to 5.18, with four times the messages | light: 8.1 to 7.5; peak: 17.5, against 15.5 with 250 µs | 500 µs, and none while entries are few |
+| Reno on short links, not BBR | | `action.toml`: 28.9 to 25.9; peak: 16.1 to 15.5 | yes |
+| No second copies of the feed | | peak: 20.7 to 16.9, and p99.9 149 to 56 | see below |
+| Threads spin for 0.7 ms before they sleep | | light: 8.1 both ways | no |
+
+Packets cost so much there that deleting the paces lost. One rule now serves calls, entries and the feed: three messages may leave at once, and then one in each interval.
+Exact timeouts were not measured alone; without them every such interval was a millisecond. Nor was letting the main way's copy of calls wait for a report.
+
+Second copies hide a paused standby, so they stay. Our reading is that a busy edge looked late by its link's shortest round trip, and was sent twice the packets for it. Lateness now goes
+by the median round trip, and copies count towards the pace. That came after the last round, and is not measured.
+
+A direct copy counts only if it is the edge's next bundle. After one gap the quicker way would stay ahead of the gap for good, so the primary keeps early copies until the main way fills it.
+
+Overlapping syncs was not built. A call waits 1.8 ms at light load for syncs of 1.06, so it could gain 0.7 at most.
+
+## The window
+
+The writer's window was what the nodes had applied in the last 50 ms, so each stall closed it. It now keeps its peak for one to two seconds. In the surges' rig, with a writer that is
+nine tenths busy and stalls of up to 100 and 150 ms, refusals fell from 40,757 and 46,532 to none. In narrow disks' and feeds' surges p99 rose by up to 14 ms of about 300.
+
+At first slower disks then had 28,000 calls refused, since the way no longer ran empty to be measured. Dropping the peak at any late sync left 13,000. It is now ignored for a second after a sync of 100 ms.
+
+## The gap between syncs
+
+Two close stalls of a shared disk set a gap for two minutes, and each later stall counted the paced syncs and widened it. A gap now needs three stretches with about as many syncs each, and is on trial
+until the stalls have stopped with it and come back without it. One long stall still suffices, unless the disk has just done far more. In ten simulated minutes, three kinds of other
+stalls gave a mean gap of 14 to 45 µs, and three rations cost 10 to 13 stalls.
+
+## Not done
+
+The seven controllers of overload are all still there.
