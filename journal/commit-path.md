@@ -72,6 +72,12 @@ nine tenths busy and stalls of up to 100 and 150 ms, refusals fell from 40,757 a
 
 At first slower disks then had 28,000 calls refused, since the way no longer ran empty to be measured. Dropping the peak at any late sync left 13,000. It is now ignored for a second after a sync of 100 ms.
 
+The peak is ignored too while the nodes are 400 ms behind. At e799e0c2 the simulator's seed 9000000011, with narrow views, had a p99 of 5.0 s in its surge and did not recover in time. It had 4.0 s
+with no peak at all and 4.2 s with this rule, and passed both ways. So the peak only added to an older overrun, whose cause was not traced.
+
+In 108 more surges, 25 of the 66 without faults had outcomes later than 500 ms, against 31 before. One, seed 9000000064, fails: after a narrow feed its p99 is 26 ms, not 20. Our guess is that the direct copy is still
+resting, as any copy does after a queue, so that calls cross one more link.
+
 ## The gap between syncs
 
 Two close stalls of a shared disk set a gap for two minutes, and each later stall counted the paced syncs and widened it. A gap now needs three stretches with about as many syncs each, and is on trial

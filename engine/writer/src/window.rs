@@ -14,6 +14,8 @@ const QUEUE_TIME: Duration = Duration::from_millis(50);
 /// The most that the way has carried counts for between one and two of these. Nodes that stand still
 /// for a moment are no slower for it, and a busy writer could not make up for waiting on them.
 const PEAK_PERIOD: Duration = Duration::from_secs(1);
+/// Nodes that are further behind than this are slow, and the peak would add to their backlog.
+const BRIEF_MAX: Duration = Duration::from_millis(400);
 const BYTES_MIN: u64 = 16 << 10;
 /// So little is no queue to speak of.
 const ALONE_BYTES: u64 = 4 << 10;
@@ -250,7 +252,8 @@ impl Window {
         let lately = self.applied_since(now - (QUEUE_TIME + 2 * delay));
         // Disks that have grown slower must run empty, so that the way's delay is measured anew.
         let is_unsynced = |it: &Slice| it.end > self.durable && now.since(it.at) > STANDSTILL;
-        if self.on_the_way.front().is_some_and(is_unsynced) {
+        let is_far_behind = |it: &Slice| now.since(it.at) > 2 * delay + BRIEF_MAX;
+        if (self.on_the_way.front()).is_some_and(|it| is_unsynced(it) || is_far_behind(it)) {
             self.peak.ignored_until = now + PEAK_PERIOD;
         }
         let peak = self.peak.including(now, lately);
