@@ -149,7 +149,12 @@ fn obey(
         "publish" => {
             let module = hex::decode(text(&command["module"])?)?;
             let consent = vec![text(&command["consent"])?.into()];
-            client.publish_with_consent(Publish::new(module), consent)?;
+            let publish = Publish {
+                module,
+                allow_data_loss: false,
+                dry_run: false,
+            };
+            client.publish_with_consent(publish, consent)?;
         }
         "save" => report::saved(client),
         "report" => report::state(client, uses_datagrams),
