@@ -59,11 +59,19 @@ test("a visitor sells to a bot and buys from one", async () => {
   const page = await visit("Bo");
   const [timberBefore, goldBefore] = [await timber(page), await gold(page)];
   // Bots let some offers lapse, which returns the goods. The last test's hero may be leaving.
+  const departures = new Set<string>();
   do {
     await hasTimber(page, timberBefore);
-    await page.evaluate(() => document.getElementById("news")?.replaceChildren());
+    await page.evaluate(() => {
+      for (const id of ["news", "partner"]) document.getElementById(id)?.replaceChildren();
+    });
+    // Once a hero has walked away, offers go to nobody until the panel has named the next.
+    await page.locator("#partner", { hasText: /with|has left/ }).waitFor();
     await page.getByRole("button", { name: "Offer" }).click();
-    await page.getByText(/paid you 30 gold|let your offer lapse|has walked away/).waitFor();
+    const answer = /paid you 30 gold|let your offer lapse|has walked away/;
+    const news = await page.getByText(answer).innerText();
+    assert.ok(!departures.has(news), "a hero who had left was named again");
+    if (news.includes("walked away")) departures.add(news);
   } while ((await gold(page)) === goldBefore);
   assert.deepEqual([await timber(page), await gold(page)], [timberBefore - 3, goldBefore + 30]);
 
