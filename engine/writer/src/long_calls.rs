@@ -14,12 +14,19 @@ impl Writer {
     /// Comes after the call has been charged as any other. Returns its time, if it was long.
     #[inline]
     pub(crate) fn charge_if_long(&mut self, kind: Kind, took: Duration) -> Option<Duration> {
+        let own = self.allow_for_long_call(took)?;
+        self.lead.turns.charge_kind(kind, own - WORK_MAX);
+        Some(own)
+    }
+
+    /// Keeps the last call from counting as an outage. Returns its time, if it was long.
+    #[inline]
+    pub(crate) fn allow_for_long_call(&mut self, took: Duration) -> Option<Duration> {
         if took <= WORK_MAX || self.time_allowed() <= limits::CALL.time {
             return None;
         }
         // Committing or undoing it comes on top of its deadline.
         let own = took.min(2 * self.time_allowed());
-        self.lead.turns.charge_kind(kind, own - WORK_MAX);
         self.lead.timers_checked_at = self.lead.timers_checked_at + own;
         Some(own)
     }

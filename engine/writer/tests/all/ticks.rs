@@ -13,6 +13,7 @@ pub mod game {
     #[table]
     pub struct Note {
         #[key]
+        #[unique(ordered)]
         pub id: u64,
         pub text: String,
     }
@@ -47,7 +48,22 @@ pub mod game {
         );
     }
 
-    module! { tables: [Note], calls: [Work, Tick, Start] }
+    #[job(Note::ID, rows = 1, deadline_ms = 1000)]
+    pub fn ponder(cx: &Context, _note: Note) -> Result<()> {
+        spend(Duration::from_millis(1100));
+        let (time, failing) = (Duration::from_millis(900), 0);
+        (0..12).for_each(|_| _ = cx.after(Duration::ZERO, &Tick { time, failing }));
+        Ok(())
+    }
+
+    #[call]
+    pub fn start_job(cx: &Context) {
+        let (id, text) = (u64::MAX, String::new());
+        cx.insert(&Note { id, text });
+        cx.after(Duration::from_millis(10), &Ponder::start());
+    }
+
+    module! { tables: [Note], calls: [Work, Tick, Start, Ponder, StartJob] }
 }
 
 fn new_game() -> (Rig, Client) {
@@ -129,4 +145,12 @@ fn an_administrators_long_calls_keep_to_their_share() {
         rig.poll();
     }
     assert!(rig.clock.now.0 < 1_000_000, "{:?}", rig.clock.now);
+}
+
+#[test]
+fn a_long_step_is_no_outage_after_which_all_timers_go_first() {
+    let (mut rig, mut admin) = new_game();
+    rig.ask(&mut admin, rig.call("start_job", ()));
+    let share = share_of_players(&mut rig);
+    assert!((0.3..0.6).contains(&share), "{share}");
 }
