@@ -11,6 +11,7 @@ use crate::Writer;
 use crate::admission::{admit_stream, is_newcomer};
 use crate::shares::Kind;
 use crate::turns::{Payer, Turn};
+use endings::Untold;
 use hooks::When;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -42,6 +43,7 @@ pub(crate) struct Sessions {
     hearing: (Timestamp, u64),
     /// When each recent backlog of timers ended, and for how long nobody could come back before that.
     backlogs: Vec<(Timestamp, Duration)>,
+    untold: BTreeMap<StreamId, Untold>,
     sweep_position: u32,
     sweep_due: Moment,
 }
@@ -195,6 +197,8 @@ impl Writer {
                 let Some(mut session) = self.session_at(stream, epoch) else {
                     return Ok(());
                 };
+                // Its node held it after all, and has passed the reason on.
+                self.lead.sessions.untold.remove(&stream);
                 session.status = match session.status {
                     Status::Attached if !clean => Status::Lingering(self.ledger.time),
                     Status::Attached | Status::Lingering(_) if clean => {
@@ -250,6 +254,15 @@ impl Writer {
         if !principal.admin && world.is_held() {
             let reason = "the world is held after a restore, until an administrator opens it";
             return Err(CloseReason::Unavailable(reason.into()));
+        }
+        if presence
+            && let Some(reason) = stream.and_then(|id| {
+                self.lead
+                    .sessions
+                    .take_reason(id, principal.identity, attachment)
+            })
+        {
+            return Err(CloseReason::Denied(reason));
         }
         if let Some(repeated) = world.stream_attached_as(attachment) {
             // Recording it again changes nothing, and repeats a receipt that may have been missed.
@@ -353,6 +366,7 @@ impl Writer {
         if finished {
             let clock = sessions.lease_clock;
             sessions.leases.retain(|_, heard| clock - *heard < grace);
+            sessions.forget_reasons(grace);
         }
     }
 

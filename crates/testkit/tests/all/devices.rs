@@ -86,6 +86,21 @@ fn a_new_session_ends_the_old_one_and_the_player_stays_online() {
 }
 
 #[test]
+fn an_old_device_that_was_between_connections_does_not_throw_out_the_new_one() {
+    let world = TestWorld::new(&MODULE);
+    let on = |platform| world.try_connect_with_claims("ada", &[("platform", platform)]);
+    let phone = on("phone").unwrap();
+    phone.drop_connection();
+    let desktop = on("desktop").unwrap();
+    phone.reconnect();
+    assert_eq!(phone.denial().as_deref(), Some("you signed in elsewhere"));
+    assert_eq!(desktop.call(Platform {}), Ok("desktop".into()));
+    // Now its player asks for it.
+    phone.reconnect();
+    assert_eq!(phone.call(Platform {}), Ok("phone".into()));
+}
+
+#[test]
 fn a_session_that_either_hook_turns_away_changes_nothing() {
     let world = TestWorld::new(&MODULE);
     let connect = |claims| world.try_connect_with_claims("ada", claims);

@@ -1,11 +1,57 @@
 //! Ends the sessions that game logic has asked to end.
 
+use super::Sessions;
 use super::hooks::When;
 use crate::Writer;
 use crate::shares::Kind;
+use std::time::Duration;
 use worldkeep_protocol::CloseReason;
-use worldkeep_schema::StreamId;
-use worldkeep_state::{Cause, Ending, Session, Status};
+use worldkeep_schema::{Identity, StreamId, Timestamp};
+use worldkeep_state::{Attachment, Cause, Ending, Session, Status};
+
+/// Why a session was ended while its client was between connections. Otherwise the client would start
+/// it anew by itself, and the game would take that for a new sign-in.
+pub(super) struct Untold {
+    owner: Identity,
+    reason: String,
+    since: Timestamp,
+    told: Option<Attachment>,
+}
+
+impl Sessions {
+    /// One connection is told, however often its node asks. If the client then makes another, its
+    /// program has asked it to.
+    pub(super) fn take_reason(
+        &mut self,
+        stream: StreamId,
+        asker: Identity,
+        attachment: Attachment,
+    ) -> Option<String> {
+        let untold = (self.untold.get_mut(&stream)).filter(|it| it.owner == asker)?;
+        (*untold.told.get_or_insert(attachment) == attachment).then(|| untold.reason.clone())
+    }
+
+    pub(super) fn forget_reasons(&mut self, grace: Duration) {
+        let mut untold = std::mem::take(&mut self.untold);
+        untold.retain(|_, it| self.time_to_return(it.since) < grace);
+        self.untold = untold;
+    }
+
+    fn keep_reason_if_away(&mut self, session: &Session, reason: &str, now: Timestamp) {
+        // After a failover, the sessions of the node that died still count as attached.
+        let is_connected = session.status == Status::Attached
+            && self.leases.contains_key(&session.attachment.node_boot);
+        if session.presence && !is_connected {
+            let untold = Untold {
+                owner: session.owner,
+                reason: reason.into(),
+                since: now,
+                told: None,
+            };
+            self.untold.insert(session.stream, untold);
+        }
+    }
+}
 
 impl Writer {
     /// Must follow any logic before the next call runs, and before the batch is closed. So the
@@ -39,6 +85,7 @@ impl Writer {
             let denial = CloseReason::Denied(reason.clone());
             self.ledger
                 .record(&Cause::OpenRefused(session.attachment, denial));
+            (self.lead.sessions).keep_reason_if_away(&session, &reason, self.ledger.time);
             let status = Status::Ended(self.ledger.time);
             let ended = self.change_session(Session { status, ..session }, &[], When::Now);
             assert!(ended.is_ok(), "a hook may run");

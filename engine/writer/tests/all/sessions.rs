@@ -196,6 +196,29 @@ fn a_call_that_commits_ends_all_of_a_players_sessions_before_their_next_call() {
 }
 
 #[test]
+fn a_client_whose_session_was_ended_during_a_failover_is_told_once_if_it_is_soon_back() {
+    for (seconds_away, is_told) in [(5, true), (15, false)] {
+        let (mut rig, mut admin) = Rig::new();
+        let away = rig.open(1, true);
+        rig.node_lives = false;
+        rig.fail_over(0);
+        let kick = rig.call("kick", (identity(1), "cheating".to_owned()));
+        rig.ask(&mut admin, kick);
+        rig.run_seconds(seconds_away);
+        let to_stranger = rig.reopen(2, true, &away).err();
+        assert_eq!(to_stranger, Some(CloseReason::StreamGone));
+        if is_told {
+            let open = rig.open_input(1, true, Some(away.stream));
+            for _copy in 0..2 {
+                let denial = CloseReason::Denied("cheating".into());
+                assert_eq!(rig.try_open(&open).err(), Some(denial));
+            }
+        }
+        rig.reopen(1, true, &away).unwrap();
+    }
+}
+
+#[test]
 fn each_hook_of_a_check_may_write_as_much_as_it_may_alone() {
     let (mut rig, _) = Rig::new();
     rig.open(crate::games::first::HOARDER, true);
