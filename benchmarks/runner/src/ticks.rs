@@ -7,7 +7,8 @@ use std::time::{Duration, Instant, SystemTime};
 use worldkeep_bench_herd::{Monster, Spawn, Start, Wave, ZONES};
 use worldkeep_client::protocol::{Replacement, TableRows};
 use worldkeep_client::{
-    Cause, Client, ClientId, Config, Connection, Event, Pool, SocketOptions, Status,
+    Cause, Client, ClientId, CloseReason, Config, Connection, Event, Pool, Reason, SocketOptions,
+    Status,
 };
 
 const RUN: Duration = Duration::from_secs(10);
@@ -70,20 +71,26 @@ fn time_replacements(administrator: &mut Connection, count: u32) -> Result<()> {
 
 fn play(name: &str, pool: &mut Pool, players: &[ClientId]) -> Result<()> {
     let (started, mut called) = (Instant::now(), 0);
-    let (mut waits, mut delays) = (Vec::new(), Vec::new());
+    let (mut waits, mut delays, mut arrivals) = (Vec::new(), Vec::new(), Vec::new());
     while started.elapsed() < RUN {
         while CALL_GAP * called < started.elapsed() {
             let player = pool.client_mut(players[called as usize % players.len()]);
             player.call_labelled(&Wave {}, called.into())?;
             called += 1;
         }
-        pool.poll(CALL_GAP, |_, _, event| {
-            delays.extend(delay_of_tick(&event));
+        pool.poll(CALL_GAP, |player, _, event| {
+            if let Some(delay) = delay_of_tick(&event) {
+                delays.push(delay);
+                arrivals.extend((player == players[0]).then(Instant::now));
+            }
             if let Event::Finished(call) = event {
                 waits.push(started.elapsed() - CALL_GAP * call.label as u32);
             }
         })?;
     }
+    report(name, arrivals.len() as f64 / RUN.as_secs_f64(), "ticks/s");
+    let gaps = arrivals.windows(2).map(|two| two[1] - two[0]);
+    report_time(&format!("{name}/longest_gap"), gaps.max().unwrap_or(RUN));
     report_percentiles(&format!("{name}/to_players"), delays);
     report_percentiles(&format!("{name}/calls"), waits);
     Ok(())
@@ -92,9 +99,17 @@ fn play(name: &str, pool: &mut Pool, players: &[ClientId]) -> Result<()> {
 fn oversee(name: &str, mut watcher: Connection, mut administrator: Connection) -> Result<()> {
     watcher.subscribe("SELECT * FROM monster")?;
     administrator.call(&Start {})?;
-    let (started, mut delays) = (Instant::now(), Vec::new());
-    while started.elapsed() < RUN {
-        watcher.poll(CALL_GAP, |_, event| delays.extend(delay_of_tick(&event)))?;
+    let (started, mut delays, mut has_lagged) = (Instant::now(), Vec::new(), false);
+    while started.elapsed() < RUN && !has_lagged {
+        watcher.poll(CALL_GAP, |_, event| match event {
+            _ if has_lagged => {}
+            // The world waits for no client, and can change rows faster than one thread caches them.
+            Event::Disconnected {
+                reason: Reason::Node(CloseReason::Lagging),
+                ..
+            } => has_lagged = true,
+            _ => delays.extend(delay_of_tick(&event)),
+        })?;
     }
     let (mut all, rounds) = (
         watcher.cache().table::<Monster>().iter(),
@@ -104,7 +119,11 @@ fn oversee(name: &str, mut watcher: Connection, mut administrator: Connection) -
         all.all(|monster| monster.round == rounds),
         "a tick did not arrive whole"
     );
-    report(name, f64::from(rounds) / RUN.as_secs_f64(), "ticks/s");
+    report(
+        &format!("{name}/to_watcher_of_all/dropped"),
+        has_lagged.into(),
+        "clients",
+    );
     report_percentiles(&format!("{name}/to_watcher_of_all"), delays);
     Ok(())
 }
