@@ -15,5 +15,5 @@ session the module runs both hooks in one entry. As two entries, a refusal by th
 A call over HTTP therefore cannot learn its token's claims, though `connect` can refuse it by them.
 
 **Services.** The node that holds the session screens its requests, and plans its queries against a schema that has only the granted tables. Picking table names out of the text would have needed a second
-parser that agrees with the first. Beyond that node a service is an administrator, so no record changed. For the same reason it shares the administrators' time: a share of its own needs a mark in the stored session.
+parser that agrees with the first. Beyond that node a service is an administrator, so no record changed. At first it also shared the administrators' time, until its identity [got a mark](bugs/service-passes-for-an-administrator.md).
 To the HTTP handlers it is no administrator, so a handler that knows nothing of services grants it nothing.

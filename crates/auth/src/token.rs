@@ -191,7 +191,7 @@ pub fn guest_subject(clock: &TokenClock) -> String {
 }
 
 /// The first 16 bytes of SHA-256 over the issuer, a zero byte and the subject. A guest's also
-/// shows the time that its subject starts with.
+/// shows the time that its subject starts with, and a service's has a mark.
 pub fn identity_of(issuer: &str, subject: &str) -> Identity {
     let mut hash = digest::Context::new(&digest::SHA256);
     for part in [issuer.as_bytes(), &[0], subject.as_bytes()] {
@@ -199,6 +199,9 @@ pub fn identity_of(issuer: &str, subject: &str) -> Identity {
     }
     let hash = hash.finish();
     let identity = Identity(*hash.as_ref().first_chunk().expect("SHA-256 is long enough"));
+    if issuer == SERVICE_ISSUER {
+        return identity.into_service();
+    }
     let admitted = subject.split_once('-').filter(|_| issuer == GUEST_ISSUER);
     let admitted = admitted.and_then(|(seconds, _)| seconds.parse().ok());
     admitted.map_or(identity, |seconds| identity.into_guest(seconds))
@@ -207,6 +210,12 @@ pub fn identity_of(issuer: &str, subject: &str) -> Identity {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_services_identity_has_its_mark() {
+        assert!(identity_of(SERVICE_ISSUER, "billing").has_service_mark());
+        assert!(!identity_of(ADMIN_ISSUER, "billing").has_service_mark());
+    }
 
     #[test]
     fn a_renewal_lengthens_a_token_and_never_shortens_it() {

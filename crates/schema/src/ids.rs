@@ -68,6 +68,7 @@ opaque_id! {
 
 /// One identity in 2^32 has this by chance, and is then rationed as a guest is.
 const GUEST_MARK: [u8; 4] = *b"gues";
+const SERVICE_MARK: [u8; 4] = *b"serv";
 
 impl Identity {
     /// Replaces the second half with a mark and the time, in seconds since 1970, at which a guest
@@ -77,6 +78,19 @@ impl Identity {
         self.0[8..12].copy_from_slice(&GUEST_MARK);
         self.0[12..].copy_from_slice(&admitted_seconds.to_be_bytes());
         self
+    }
+
+    /// Puts a mark where a guest has its own. To the log a service is an administrator, and this tells
+    /// the two apart.
+    #[must_use]
+    pub fn into_service(mut self) -> Identity {
+        self.0[8..12].copy_from_slice(&SERVICE_MARK);
+        self
+    }
+
+    /// A player's may have the mark by chance, so this must grant nothing.
+    pub fn has_service_mark(self) -> bool {
+        self.0[8..12] == SERVICE_MARK
     }
 
     /// When this guest was first admitted. `None` for anyone who has signed in.

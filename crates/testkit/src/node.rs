@@ -10,8 +10,8 @@ use worldkeep_client::CloseReason;
 use worldkeep_logic::{CompileError, Compiler, LogLine, Logic, NativeCompiler};
 use worldkeep_schema::{Clock, Codec, Identity, Moment, Principal, Timestamp, WorldId};
 use worldkeep_sessions::{
-    Authenticator, Committed, CommittedOutput, Config, Shard, ShardOutput, SignedIn, Sockets,
-    ViewsConfig,
+    Authenticator, Committed, CommittedOutput, Config, Grant, Shard, ShardOutput, SignedIn,
+    Sockets, ViewsConfig,
 };
 use worldkeep_state::{Input, World};
 use worldkeep_writer::{Effect, Writer, WriterConfig};
@@ -20,6 +20,7 @@ const BOOT: u64 = 1;
 const TERM: u64 = 1;
 const TURN: Duration = Duration::from_millis(1);
 pub(crate) const ADMIN_TOKEN: &str = "admin";
+const SERVICE: &str = "service ";
 
 pub(crate) struct Node {
     writer: Writer,
@@ -172,6 +173,15 @@ pub(crate) fn player_token(name: &str, claims: &[(&str, &str)]) -> String {
     format!("player {name}{}", String::from_iter(claims))
 }
 
+/// Zeros part its name and its two lists.
+pub(crate) fn service_token(name: &str, calls: &[&str], tables: &[&str]) -> String {
+    format!("{SERVICE}{name}\0{}\0{}", calls.join(","), tables.join(","))
+}
+
+pub(crate) fn is_of_player(token: &str) -> bool {
+    token != ADMIN_TOKEN && !token.starts_with(SERVICE)
+}
+
 pub(crate) fn identity_of(token: &str) -> Identity {
     Identity(xxhash_rust::xxh3::xxh3_128(token.as_bytes()).to_le_bytes())
 }
@@ -184,12 +194,18 @@ impl Authenticator for Names {
         let mut parts = token.split('\0');
         let principal = Principal {
             identity: identity_of(parts.next().unwrap_or_default()),
-            admin: token == ADMIN_TOKEN,
+            admin: !is_of_player(token),
         };
+        let mut list =
+            || Vec::from_iter(parts.next().unwrap_or_default().split(',').map(Into::into));
+        let grant = token.starts_with(SERVICE).then(|| Grant {
+            calls: list(),
+            tables: list(),
+        });
         Ok(SignedIn {
             principal,
             new_token: None,
-            grant: None,
+            grant: grant.map(Arc::new),
             claims: std::iter::from_fn(|| Some((parts.next()?.into(), parts.next()?.into())))
                 .collect(),
         })

@@ -1,7 +1,7 @@
 //! The node, its clients, and the wires between them.
 
 use crate::Options;
-use crate::node::{ADMIN_TOKEN, Node};
+use crate::node::{Node, is_of_player};
 use std::collections::BTreeMap;
 use worldkeep_client::{
     Client, Config, DynamicRow, Effect, Event, Finished, QueryError, QueryRows, Status, Ticket,
@@ -64,7 +64,7 @@ impl Stage {
 
     pub fn add_seat(&mut self, token: &str) -> usize {
         let mut config = Config::new(["test"]).token(token);
-        config.presence = token != ADMIN_TOKEN;
+        config.presence = is_of_player(token);
         config.seed = Some(self.seats.len() as u64);
         self.seats.push(Seat {
             client: Client::new(config),

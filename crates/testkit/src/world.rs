@@ -1,6 +1,6 @@
 //! The world as a test sees it: all of its rows, its clock and its module.
 
-use crate::node::{ADMIN_TOKEN, player_token};
+use crate::node::{ADMIN_TOKEN, player_token, service_token};
 use crate::stage::Stage;
 use crate::{LogLine, Refusal, TestPlayer};
 use std::cell::{Cell, RefCell};
@@ -117,6 +117,13 @@ impl TestWorld {
     /// A session that may make administrators' calls and read every row. It runs no hooks.
     pub fn admin(&self) -> TestPlayer<'_> {
         TestPlayer::new(self, ADMIN_SEAT)
+    }
+
+    /// A session as with the token of `worldkeep token NAME --service`. It runs no hooks.
+    pub fn service(&self, name: &str, calls: &[&str], tables: &[&str]) -> TestPlayer<'_> {
+        let token = service_token(name, calls, tables);
+        let seat = self.stage.borrow_mut().add_seat(&token);
+        TestPlayer::new(self, seat)
     }
 
     /// All of a table, whoever may see it, in the order of its keys.

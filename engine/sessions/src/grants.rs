@@ -20,7 +20,10 @@ impl Grant {
         let is_granted = match action {
             Action::Refuse(_) => true,
             Action::Call { call, .. } | Action::ExpiringCall { call, .. } => {
-                let granted = self.calls.iter().filter_map(|name| schema.call_named(name));
+                let granted = self
+                    .calls
+                    .iter()
+                    .filter_map(|name| schema.call_known_as(name));
                 granted.flat_map(|it| it.versions()).any(|it| it.id == call)
             }
             _ => false,

@@ -296,6 +296,7 @@ pub(crate) fn owner_of(session: &Session) -> Principal {
 #[inline]
 fn payer_of(sender: Principal, stream: StreamId) -> Payer {
     match sender.admin {
+        true if sender.identity.has_service_mark() => Payer::Service(sender.identity),
         true => Payer::Administrator(stream),
         false => Payer::Player(sender.identity),
     }

@@ -251,7 +251,8 @@ impl Writer {
         seen: Seen,
     ) -> Result<Session, CloseReason> {
         let world = &self.ledger.world;
-        if !principal.admin && world.is_held() {
+        let may_mend = principal.admin && !principal.identity.has_service_mark();
+        if !may_mend && world.is_held() {
             let reason = "the world is held after a restore, until an administrator opens it";
             return Err(CloseReason::Unavailable(reason.into()));
         }

@@ -26,15 +26,17 @@ pub(crate) enum Kind {
     /// The connect hook, as a check of a session that has not ended. An HTTP call may wait for it.
     Rechecks,
     Administrators,
+    Services,
     /// Players' calls, and the reading of all inputs.
     Players,
 }
 
-pub(crate) const KINDS: [Kind; 5] = [
+pub(crate) const KINDS: [Kind; 6] = [
     Kind::Timers,
     Kind::Logins,
     Kind::Rechecks,
     Kind::Administrators,
+    Kind::Services,
     Kind::Players,
 ];
 
@@ -47,7 +49,7 @@ impl Default for Shares {
     fn default() -> Self {
         Shares {
             // Logins and imports can wait, whereas a player's call that waits is refused.
-            accounts: [1, 2, 2, 4, 1].map(account),
+            accounts: [1, 2, 2, 4, 4, 1].map(account),
             clock: Moment(0),
         }
     }

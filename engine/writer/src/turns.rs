@@ -36,6 +36,7 @@ pub(crate) enum Payer {
     Player(Identity),
     /// Administrators share an identity, and one's import should not hold up another's command.
     Administrator(StreamId),
+    Service(Identity),
     /// `None` for all new guests together, since anyone can make any number of them.
     Login(Option<Identity>),
     Recheck(Identity),
@@ -54,9 +55,10 @@ impl Payer {
     #[inline]
     pub(crate) fn number(self) -> u128 {
         match self {
-            Payer::Player(who) | Payer::Login(Some(who)) | Payer::Recheck(who) => {
-                u128::from_le_bytes(who.0)
-            }
+            Payer::Player(who)
+            | Payer::Service(who)
+            | Payer::Login(Some(who))
+            | Payer::Recheck(who) => u128::from_le_bytes(who.0),
             Payer::Administrator(stream) => stream.0.into(),
             Payer::Login(None) => 0,
         }
@@ -67,6 +69,7 @@ impl Payer {
         match self {
             Payer::Player(_) => Kind::Players,
             Payer::Administrator(_) => Kind::Administrators,
+            Payer::Service(_) => Kind::Services,
             Payer::Login(_) => Kind::Logins,
             Payer::Recheck(_) => Kind::Rechecks,
         }
@@ -185,7 +188,7 @@ impl Writer {
                 Kind::Timers => self.timers_are_due(),
                 Kind::Logins => self.sweep_is_due(),
                 Kind::Players => !self.lead.intake.is_empty(),
-                Kind::Rechecks | Kind::Administrators => false,
+                Kind::Rechecks | Kind::Administrators | Kind::Services => false,
             }
     }
 
@@ -198,7 +201,7 @@ impl Writer {
                 }
                 self.serve_lines(kind);
             }
-            Kind::Rechecks | Kind::Administrators => self.serve_lines(kind),
+            Kind::Rechecks | Kind::Administrators | Kind::Services => self.serve_lines(kind),
             Kind::Players => self.take_players_turn(),
         }
     }

@@ -9,5 +9,6 @@ mod players;
 mod publishing;
 mod replacements;
 mod scans;
+mod services;
 mod time;
 mod unique_none;

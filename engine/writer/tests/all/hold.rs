@@ -1,4 +1,4 @@
-use crate::rig::{ADMIN, Rig, millis};
+use crate::rig::{ADMIN, Rig, SERVICE, millis};
 use std::time::Duration;
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::Outcome;
@@ -24,8 +24,8 @@ fn a_held_world_serves_administrators_alone_and_runs_no_logic_of_its_own() {
     let mut rig = held();
     for _ in 0..2 {
         rig.run_seconds(30);
-        for presence in [true, false] {
-            let open = rig.open_input(2, presence, None);
+        for (player, presence) in [(2, true), (2, false), (SERVICE, false)] {
+            let open = rig.open_input(player, presence, None);
             assert!(matches!(
                 rig.try_open(&open),
                 Err(CloseReason::Unavailable(_))

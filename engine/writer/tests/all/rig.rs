@@ -39,8 +39,14 @@ pub fn millis(count: u64) -> Duration {
     Duration::from_millis(count)
 }
 
+pub const SERVICE: u16 = u16::MAX;
+
 pub fn identity(player: u16) -> Identity {
-    Identity(u128::from(player).to_le_bytes())
+    let identity = Identity(u128::from(player).to_le_bytes());
+    match player {
+        SERVICE => identity.into_service(),
+        _ => identity,
+    }
 }
 
 /// The games here have no shipped clients, so it consents to stopping those.
@@ -292,7 +298,7 @@ impl Rig {
         Input::Open {
             attachment,
             identity: identity(player),
-            admin: player == ADMIN,
+            admin: matches!(player, ADMIN | SERVICE),
             presence,
             stream,
             claims: Vec::new(),

@@ -1,6 +1,6 @@
 //! Ticks that are long, or that fail. All times are simulated.
 
-use crate::rig::{ADMIN, Client, Rig, millis, publish};
+use crate::rig::{ADMIN, Client, Rig, SERVICE, millis, publish};
 use std::time::Duration;
 use worldkeep_protocol::Action;
 use worldkeep_schema::Outcome;
@@ -153,4 +153,22 @@ fn a_long_step_is_no_outage_after_which_all_timers_go_first() {
     rig.ask(&mut admin, rig.call("start_job", ()));
     let share = share_of_players(&mut rig);
     assert!((0.3..0.6).contains(&share), "{share}");
+}
+
+#[test]
+fn a_service_with_many_streams_holds_up_no_administrator() {
+    let (mut rig, mut admin) = new_game();
+    let mut streams = [(); 200].map(|()| rig.open(SERVICE, false));
+    for stream in &mut streams {
+        rig.start(stream, rig.call("work", millis(10)));
+    }
+    let (began, request) = (
+        rig.clock.now,
+        rig.start(&mut admin, rig.call("work", millis(1))),
+    );
+    while !rig.outcomes.contains_key(&request) {
+        rig.poll();
+    }
+    let waited = rig.clock.now.since(began);
+    assert!(waited < millis(50), "{waited:?}");
 }
