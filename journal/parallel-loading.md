@@ -59,3 +59,16 @@ that one sync held the calls of voters on the same disk for 207 ms. It now syncs
 | 100 million | 4.5 | 7.4 | | | 8.8 | 33 |
 
 A restore loads the world three times in a row: in the command, in the voter that checks it, and in all three voters. The second now leaves out the indexes that check nothing.
+
+Against the last release in turn, on 32 idle cores, with 20 million rows, no secondary index, 300 players, and a fresh checkpoint:
+
+| Seconds | afed090d | Now | Ratio of the medians |
+| --- | --- | --- | ---: |
+| A voter restarts | 3.27, 3.28, 3.26 | 0.86, 0.80, 0.80 | 4.1 |
+| A new edge | 3.12, 3.13, 3.12 | 0.59, 0.68, 0.65 | 4.8 |
+| An empty voter | 4.14, 4.16, 4.65 | 1.40, 1.41, 1.34 | 2.97 |
+| A cold start | 5.90, 6.47, 5.87 | 1.53, 1.73, 1.66 | 3.6 |
+| A restore | 10.69, 11.09, 10.73 | 3.79, 3.82, 3.88 | 2.8 |
+| A backup | 5.76, 3.65, 3.50 | 0.83, 0.88, 0.90 | 4.1 |
+
+The aim was 3 times, and 4 for a backup. A restore and an empty voter fall short. Both save a checkpoint before they load it; loading it as it arrives is untried.
