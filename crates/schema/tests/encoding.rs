@@ -355,3 +355,79 @@ fn a_definition_has_attributes_only_if_it_needs_them_and_unknown_ones_are_passed
         }
     }
 }
+
+/// Short rows of small values have their own ways through patches and keys.
+#[test]
+fn patches_and_keys_of_random_layouts_agree_with_reading_each_value() {
+    use Type::*;
+    let types = [
+        U8,
+        I8,
+        U16,
+        U32,
+        I64,
+        Bool,
+        F32,
+        String,
+        Option(Box::new(U8)),
+        Type::unit(),
+    ];
+    let mut rng = fastrand::Rng::with_seed(5);
+    let byte =
+        |rng: &mut fastrand::Rng| [0, 0, 1, 1, 2, 4, 0x7f, 0x80, 0x81, 0xff][rng.usize(..10)];
+    for _ in 0..20_000 {
+        let count = [rng.usize(1..9), rng.usize(1..40)][rng.usize(..2)];
+        let columns = Vec::from_iter(
+            (0..count)
+                .map(|_| worldkeep_schema::Field::new("c", rng.choice(&types).unwrap().clone())),
+        );
+        let (layout, mut old) = (RowLayout::new(&columns, &[0]), Vec::new());
+        for column in &columns {
+            let mut draws = std::iter::repeat_with(|| [(); 10].map(|()| byte(&mut rng)));
+            let value = |bytes: [u8; 10]| {
+                Reader::new(&bytes)
+                    .span(|it| column.ty.skip(it))
+                    .ok()
+                    .map(Vec::from)
+            };
+            old.extend(draws.find_map(value).unwrap());
+        }
+        let new = Vec::from_iter(old.iter().map(|&it| {
+            if rng.usize(..old.len()) < 2 {
+                byte(&mut rng)
+            } else {
+                it
+            }
+        }));
+        let key = &new[..rng.usize(..=new.len().min(5))];
+        assert_eq!(layout.has_key(&old, key), key == layout.column(&old, 0));
+        assert_eq!(
+            layout.read_key(&mut Reader::new(key)),
+            Reader::new(key).span(|it| columns[0].ty.skip(it))
+        );
+
+        let (mut patch, mut patched) = (vec![9], vec![9]);
+        let written = layout.check_and_write_patch(&old, &new, &mut patch);
+        let checked = Type::structure("", columns).check(&new);
+        assert_eq!(layout.check(&new), checked);
+        assert_eq!(written, checked.map(|()| layout.changed(&old, &new)));
+        if written.is_ok() {
+            let mut reader = Reader::new(&patch[1..]);
+            assert_eq!(layout.apply_patch(&old, &mut reader, &mut patched), written);
+            assert_eq!((&patched[1..], reader.finish()), (&new[..], Ok(())));
+        }
+    }
+}
+
+#[test]
+fn an_array_is_its_elements_and_no_other_number_of_them() {
+    let (grid, ty) = ([[1u16, 300], [0, 7]], <[[u16; 2]; 2]>::ty());
+    let bytes = grid.to_bytes();
+    assert_eq!(bytes, [1, 0xac, 2, 0, 7]);
+    assert_eq!(
+        (Codec::from_bytes(&bytes), ty.check(&bytes)),
+        (Ok(grid), Ok(()))
+    );
+    assert!(<[[u16; 2]; 2]>::from_bytes(&bytes[..4]).is_err() && ty.check(&bytes[..4]).is_err());
+    assert_eq!(ty.to_string(), "[[u16; 2]; 2]");
+}

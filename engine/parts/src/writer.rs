@@ -7,7 +7,8 @@ use crate::{Config, Mail, Part, Post, ToReplica, ToWriter};
 use worldkeep_cluster::Event;
 use worldkeep_schema::{Clock, Moment, Timestamp};
 use worldkeep_state::World;
-use worldkeep_writer::{CallCost, Effect, Stats, TimerErrors, Writer};
+use worldkeep_views::Views;
+use worldkeep_writer::{CallCost, Effect, Stats, TimerErrors, Writer, WriterConfig};
 
 pub struct WriterPart {
     writer: Writer,
@@ -23,7 +24,10 @@ pub struct WriterPart {
 impl WriterPart {
     pub(crate) fn new(config: &Config) -> Self {
         WriterPart {
-            writer: Writer::new(config.writer.clone()),
+            writer: Writer::new(WriterConfig {
+                edit_of: Views::edit_of,
+                ..config.writer.clone()
+            }),
             inbox: WriterInbox::default(),
             lacks_module: false,
             lacks_world: false,

@@ -1,10 +1,13 @@
 //! Finds a transaction's rows by key. It first tries the slots in which they are likely to be,
 //! which spares hashing the key and a cache miss in the index. A wrong hint changes nothing.
 
+use crate::cursor::Cursor;
 use worldkeep_schema::TableId;
 use worldkeep_store::{KeyHash, SlotId, Table};
 
 const READS_NOTED_MAX: usize = 8;
+/// Tables whose ids differ by this share a cursor. It is prime, since the engine's ids are round.
+const CURSORS: usize = 31;
 
 /// Where a row once was.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -32,6 +35,8 @@ pub struct Found {
     /// A bit for each hint that a read has used.
     hints_used: u8,
     reads: Vec<(RowPlace, KeyHash)>,
+    /// They outlive the transaction, since a sweep may go on in the next.
+    cursors: [Cursor; CURSORS],
 }
 
 impl Found {
@@ -55,47 +60,52 @@ impl Found {
         self.reads.clear();
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn read<'a>(&mut self, table: &'a Table, key: &[u8]) -> Option<&'a [u8]> {
+        let id = table.def().id;
+        let cursor = &mut self.cursors[usize::from(id.0) % CURSORS];
         for (bit, hint) in self.hints.iter().enumerate() {
-            if let Some(row) = hint.row(table, key) {
+            if hint.table == id
+                && let Some(row) = cursor.move_to(hint.slot, table, key)
+            {
                 self.hints_used |= 1 << bit;
                 return Some(row);
             }
         }
         let hash = table.hash(key);
-        let (slot, row) = table.find_row(key, hash)?;
+        let row = cursor.find(table, key, hash)?;
         if self.reads.len() < READS_NOTED_MAX {
-            let table = table.def().id;
-            self.reads.push((RowPlace { table, slot }, hash));
+            self.reads.push((
+                RowPlace {
+                    table: id,
+                    slot: cursor.slot,
+                },
+                hash,
+            ));
         }
         Some(row)
     }
 
-    /// A row that is written has mostly been read before.
-    #[inline]
-    pub(crate) fn to_write<'a>(&self, table: &'a Table, key: &[u8]) -> Option<(SlotId, &'a [u8])> {
-        for (place, _) in &self.reads {
-            if let Some(row) = place.row(table, key) {
-                return Some((place.slot, row));
-            }
-        }
-        for place in &self.hints {
-            if let Some(row) = place.row(table, key) {
-                return Some((place.slot, row));
-            }
-        }
-        table.find_row(key, table.hash(key))
-    }
-}
-
-impl RowPlace {
+    /// A row that is written is mostly the one of its table that was read last.
     #[inline(always)]
-    fn row<'a>(self, table: &'a Table, key: &[u8]) -> Option<&'a [u8]> {
-        if self.table != table.def().id {
-            return None;
+    pub(crate) fn for_write<'a>(
+        &mut self,
+        table: &'a Table,
+        key: &[u8],
+    ) -> Option<(SlotId, &'a [u8])> {
+        let slot = self.cursors[usize::from(table.def().id.0) % CURSORS].slot;
+        match table.row_with_key(slot, key) {
+            Some(row) => Some((slot, row)),
+            None => self.other_for_write(table, key),
         }
-        let row = table.row_if_any(self.slot)?;
-        table.layout().has_key(row, key).then_some(row)
+    }
+
+    fn other_for_write<'a>(&mut self, table: &'a Table, key: &[u8]) -> Option<(SlotId, &'a [u8])> {
+        let id = table.def().id;
+        let cursor = &mut self.cursors[usize::from(id.0) % CURSORS];
+        let mut hints = self.hints.iter().filter(|hint| hint.table == id);
+        let row = (hints.find_map(|hint| cursor.move_to(hint.slot, table, key)))
+            .or_else(|| cursor.find(table, key, table.hash(key)))?;
+        Some((cursor.slot, row))
     }
 }

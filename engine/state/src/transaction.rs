@@ -198,7 +198,7 @@ impl Transaction<'_> {
     }
 
     /// Keeps the changes, takes the next offset, and appends the record to `out`.
-    #[inline]
+    #[inline(always)]
     pub fn commit(mut self, cause: &Cause<'_>, out: &mut Vec<u8>) {
         self.finish(cause, true, out);
         self.world.position.offset = self.offset();
@@ -210,7 +210,7 @@ impl Transaction<'_> {
         self.finish(cause, false, out);
     }
 
-    #[inline]
+    #[inline(always)]
     fn finish(&mut self, cause: &Cause<'_>, takes_offset: bool, out: &mut Vec<u8>) {
         cause.write(&self.world.terms, takes_offset, out);
         self.keep_changes(out);
@@ -221,9 +221,7 @@ impl Transaction<'_> {
 
     #[inline]
     pub(crate) fn keep_changes(&mut self, out: &mut Vec<u8>) {
-        self.world
-            .pending
-            .write_operations(&self.world.store, self.undo, out);
+        self.world.pending.write_operations(out);
         self.rollback = None;
         let pending = &mut self.world.pending;
         if !pending.endings.is_empty() {
@@ -250,7 +248,7 @@ impl Transaction<'_> {
         pending.sizes.before_write(table);
         let key = table.layout().checked_key(row, key);
         let key = key.map_err(|error| bad_row(table, error))?;
-        let (slot, old) = pending.found.to_write(table, key).unzip();
+        let (slot, old) = pending.found.for_write(table, key).unzip();
         let changed = pending.draft(table, key, old, Some(row));
         let changed = changed.map_err(|error| bad_row(table, error))?;
         match (old, exists) {
@@ -279,7 +277,7 @@ impl Transaction<'_> {
         } = &mut *self.world;
         let table = table_to_write(store, id, postponed);
         pending.sizes.before_write(table);
-        let Some((slot, old)) = pending.found.to_write(table, key) else {
+        let Some((slot, old)) = pending.found.for_write(table, key) else {
             return Ok(false);
         };
         let old = Some(old);

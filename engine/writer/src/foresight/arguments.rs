@@ -47,13 +47,18 @@ impl KeyArguments {
     }
 
     #[inline]
-    pub(super) fn want_rows(&self, world: &World, call: &CallInput<'_>, out: &mut Prefetcher<()>) {
+    pub(super) fn want_rows<'w>(
+        &self,
+        world: &'w World,
+        call: &CallInput<'_>,
+        out: &mut Prefetcher<'w>,
+    ) {
         let habit = self.0.get(call.call.0 as usize);
         if let Some(Habit { keys, .. }) = habit.filter(|habit| !habit.keys.is_empty()) {
             for_each_value(world, call, |path, value| {
                 let tables = keys.iter().filter(|key| key.0 == path);
                 for table in tables.filter_map(|key| world.table(key.1)) {
-                    out.want_row(table, value, ());
+                    out.want_key(table, value);
                 }
             });
         }
@@ -75,6 +80,7 @@ impl Habit {
         for_each_value(world, call, |path, value| {
             for &(read, hash) in transaction.found().unhinted_reads() {
                 let (key, table) = ((path, read.table), world.table(read.table));
+                // By the hash, since the call may have deleted the row.
                 let is_named = table.is_some_and(|table| table.hash(value) == hash);
                 if is_named && self.keys.len() < KEYS_MAX && !self.keys.contains(&key) {
                     self.keys.push(key);
