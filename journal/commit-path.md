@@ -14,6 +14,10 @@ and how much of the rest is BBR's pacing, the number of packets, and waking thre
 A third asks whether surges and stalling edges do no worse than before, which has only ever shown there, and a last one gives the figures.
 That one also asks why a surge made a third fewer commits than under afed090d.
 
+Those rounds left the peak's p99 worse than afed090d's. In their reports the median machine of bots has the same p99 under both builds, and one or two machines make the tail, mostly
+in the first seconds. So a fifth round asks whether today's build still has that tail, and whether it is a queue in the network between an edge and its bots, or a stall of either machine.
+It times that network beside the game. It needs all 20 edges, since only about one pair of machines in ten shows it.
+
 ## What they answered
 
 Each figure is one run of 5 to 12 s with TLS and an MTU of 1,500, and every audit was clean. The rounds had different machines, so only a row compares. Their traffic goes
