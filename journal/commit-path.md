@@ -36,7 +36,7 @@ through tunnels that use the nodes' own cores. Figures are an own result's p50 a
 
 So light load gained about 2 ms and is 2 to 2.7 above its floor. **The peak gained little, and its tail was worse in three rounds of four.** Of its 16.3 ms, the three links between nodes
 took 5.8 and the client's two about as much, which is twice their idle time. The nodes' own part was 5.6. So half the time is out of reach on that network.
-The tail is not explained. The slowest traced calls mostly took under 50 ms inside the nodes, and a few edges made most of it. A build from before these changes had it too, in its one run.
+[The fifth round](#the-fifth-round) explains the tail. The slowest traced calls mostly took under 50 ms inside the nodes, and a few edges made most of it. A build from before these changes had it too, in its one run.
 
 | Also | afed090d | 3e51a462 |
 | --- | --- | --- |
@@ -44,6 +44,28 @@ The tail is not explained. The slowest traced calls mostly took under 50 ms insi
 | Calls refused in `action.toml` while each edge stops for 100 ms a second | none | none |
 
 We blamed the 106,000 on the primary's extra packets, but a third as many gave 144,000 in round 4. The build from before these changes made 179,000 there.
+
+### The fifth round
+
+The layout was the same, with runs of 8 s in turn and clean audits. Each cell is one run: an own result's p50, and the worst class's p99, in ms.
+
+| Load | afed090d | 1eaf504e | With [fresher round trips](bugs/full-network-is-noticed-late.md) |
+| --- | --- | --- | --- |
+| The peak | 23.4, 54 | 15.9, 61 | 17.8, 50 |
+| | 17.7, 89 | 20.9, 61 | 16.4, 55 |
+| | 27.9, 59 | 20.4, 187 | 24.6, 67 |
+| `action.toml` | 21.6, 115 | 22.1, 55 | 34.3, 193 |
+| | 25.6, 63 | | 21.6, 63 |
+| With 20,000 players: commits a second; refused | 222,000; 25% | | 273,000; 6.6% |
+
+**The tail is a queue in the network between an edge and its bots.** In the run with 187 ms, a bare UDP echo between one such pair took 160 to 200 ms for the first 2.5 s, and 20 after. Neither machine
+stood still for more than 8 ms, and the slowest traced calls took 30 inside the nodes. All classes are late alike, so the new reads, which we suspected, are not the cause. The tunnels there pass about as many packets
+as an edge sends, and fewer while the host takes CPU. afed090d meets the same queue, as in its run with 115 ms.
+
+The p50 follows the CPU that the host takes from the primary: 1.3 to 1.5 cores in the three runs with 24.6, 27.9 and 34.3 ms. So these runs show no clear gain in it. The primary spends about 2.0 cores in the kernel,
+where afed090d's spent 0.8 to 1.3. We take that for the cost of a packet from every edge.
+
+With 20,000 players the writer is the limit. Calls wait 73 ms for it, and its thread runs for 79% of the time. The edges' committed threads are at most 62% busy.
 
 ## Each change by itself
 

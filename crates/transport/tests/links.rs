@@ -283,6 +283,33 @@ impl Rig {
     }
 }
 
+/// How long ago each packet had left when the node heard of its delay, and that delay, in ms.
+fn delays_heard(rig: &mut Rig, seconds: u64) -> Vec<(u128, u128)> {
+    let hear = |_| {
+        rig.play_ms(1);
+        let (sent_at, delay) = rig.ends[NODE].path.take_delay()?;
+        Some((rig.now().since(sent_at).as_millis(), delay.as_millis()))
+    };
+    (0..seconds * 1000).filter_map(hear).collect()
+}
+
+#[test]
+fn a_node_hears_of_recent_delays_though_acknowledgements_are_rare() {
+    let mut heard = delays_heard(&mut Rig::new(GOOD, 1), 100);
+    heard.sort_unstable();
+    let (age, _) = heard[heard.len() * 9 / 10];
+    assert!(heard.len() > 100 && age < 130, "{} {age}", heard.len());
+}
+
+#[test]
+fn a_node_hears_of_a_delay_that_outlasts_several_timed_packets() {
+    let mut rig = Rig::new(GOOD, 1);
+    delays_heard(&mut rig, 10);
+    rig.link.delay_ms += 250;
+    let heard = delays_heard(&mut rig, 4);
+    assert!(heard.iter().any(|(_, delay)| *delay > 450), "{heard:?}");
+}
+
 #[test]
 fn a_clean_link_costs_one_packet_a_frame_and_few_acknowledgements() {
     let mut rig = Rig::new(GOOD, 1);

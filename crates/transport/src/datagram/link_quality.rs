@@ -29,13 +29,19 @@ const PAUSE_FORGOTTEN: Duration = Duration::from_secs(10);
 const JAM: Duration = millis(300);
 const MIN_PERIOD: Duration = Duration::from_secs(30);
 const TIMING_PERIOD: Duration = millis(200);
+const RETIMING_PERIOD: Duration = millis(80);
+const TIMED_KEPT: usize = 4;
 const TIMING_PATIENCE: Duration = millis(1500);
 const ROUND_TRIP_FIRST: Duration = millis(100);
 
 pub(crate) struct LinkQuality {
-    /// The timed packet that has not been answered: the low bits of its number.
-    timed: Option<u16>,
+    /// The timed packets that await an answer, newest first: the low bits of each one's number, and
+    /// when it left.
+    timed: [(u16, Moment); TIMED_KEPT],
+    timed_count: usize,
     timed_at: Moment,
+    /// The last answer took so long that its packet was no longer among them.
+    has_missed_answer: bool,
     /// When the last packet to be answered had left, and how long it was queued. It is taken once.
     pub delay: Option<(Moment, Duration)>,
     round_trip: Duration,
@@ -62,8 +68,10 @@ pub(crate) struct LinkQuality {
 impl LinkQuality {
     pub fn new() -> Self {
         LinkQuality {
-            timed: None,
+            timed: Default::default(),
+            timed_count: 0,
             timed_at: Moment(0),
+            has_missed_answer: false,
             delay: None,
             round_trip: ROUND_TRIP_FIRST,
             deviation: ROUND_TRIP_FIRST / 4,
@@ -132,25 +140,37 @@ impl LinkQuality {
     }
 
     /// Whether the packet that is about to leave should be timed.
+    ///
+    /// The peer answers the latest timed packet with its next acknowledgement. If those are rare,
+    /// more are timed meanwhile, or the answer would tell of the link as it was a second ago.
     #[inline]
-    pub fn times(&mut self, now: Moment, number: u64) -> bool {
-        let period = if self.timed.is_some() {
-            TIMING_PATIENCE
-        } else {
+    pub fn times(&mut self, now: Moment, number: u64, ack_period: Duration) -> bool {
+        let period = if self.timed_count == 0 {
             TIMING_PERIOD
+        } else if ack_period > TIMING_PERIOD && !self.has_missed_answer {
+            self.round_trip.clamp(RETIMING_PERIOD, TIMING_PATIENCE)
+        } else {
+            TIMING_PATIENCE
         };
         let is_due = now.since(self.timed_at) >= period || number == 1;
         if is_due {
-            (self.timed, self.timed_at) = (Some(number as u16), now);
+            self.timed.rotate_right(1);
+            (self.timed[0], self.timed_at) = ((number as u16, now), now);
+            self.timed_count = TIMED_KEPT.min(self.timed_count + 1);
         }
         is_due
     }
 
     pub fn hear_timing(&mut self, now: Moment, (number, held_ms): (u16, u16)) {
-        if self.timed.take_if(|timed| *timed == number).is_some() {
-            let sample = (now.since(self.timed_at)).saturating_sub(millis(held_ms.into()));
+        let awaited = &self.timed[..self.timed_count];
+        let answered = awaited.iter().position(|(timed, _)| *timed == number);
+        self.has_missed_answer = answered.is_none();
+        if let Some(newer_count) = answered {
+            let sent_at = self.timed[newer_count].1;
+            self.timed_count = newer_count;
+            let sample = now.since(sent_at).saturating_sub(millis(held_ms.into()));
             self.hear_round_trip(now, sample);
-            self.delay = Some((self.timed_at, sample - self.round_trip_min));
+            self.delay = Some((sent_at, sample - self.round_trip_min));
         }
     }
 

@@ -392,7 +392,8 @@ impl<A: Copy + Eq> Path<A> {
         to: A,
         carriers: &mut impl Carriers<A>,
     ) {
-        let is_timed = self.quality.times(now, self.sealer.packets_sealed() + 1);
+        let number = self.sealer.packets_sealed() + 1;
+        let is_timed = (self.quality).times(now, number, self.policies().0.ack_period);
         let packet = Packet {
             wants_ack,
             is_timed,
