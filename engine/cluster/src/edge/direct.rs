@@ -63,6 +63,11 @@ impl Direct {
         }
     }
 
+    /// For when the sessions are going to send their calls again.
+    pub fn discard_repeats(&mut self) {
+        self.unrepeated.clear();
+    }
+
     /// A lost receipt would leave the link without room for good.
     pub fn ask_if_full(&mut self, cx: &mut Context) {
         if let Some(primary) = self.reached_primary(cx)

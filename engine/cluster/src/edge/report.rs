@@ -35,6 +35,11 @@ impl Edge {
 
     /// The acknowledgement rides with the rest, or goes alone when it is due.
     pub(super) fn report(&mut self, cx: &mut Context, current: bool) {
+        if !self.upstream.has_announced_route() {
+            // The source has yet to show that it has this edge's history.
+            self.inputs.discard();
+            self.direct.discard_repeats();
+        }
         let (Some(main), Some(released)) = (self.upstream.main(), self.release.released()) else {
             self.reporter.take();
             return self.inputs.discard();
@@ -42,10 +47,6 @@ impl Edge {
         let end = self.log.end().index;
         (self.reporter).fed_at(cx.peers.arriving_at(main).unwrap_or_default());
         self.reporter.advance(cx, &self.release, end);
-        if !self.upstream.has_announced_route() {
-            // The source has yet to show that it has this edge's history.
-            self.inputs.discard();
-        }
         let source = self.upstream.source(main).expect("it is the main one");
         let arrived_by_main = source.arrived();
         let (interval, room) = (source.call_interval(), source.uplink.room(cx));

@@ -1,9 +1,10 @@
 //! All three disks go back to a snapshot and a copy of the erased history turns up.
 
-use worldkeep_cluster::{Command, ErasedEntries, Fatal, Role, Tuning};
+use worldkeep_cluster::{Command, ErasedEntries, Event, Fatal, Role, Tuning, VoterId};
 use worldkeep_log::MemoryDisk;
 
 use crate::harness::{Cluster, FIRST_EDGE, Referee, ms, tiny};
+use crate::links::give_clients;
 
 const VOTERS: [u32; 3] = [1, 2, 3];
 
@@ -52,6 +53,31 @@ fn an_edge_stops_rather_than_join_two_histories() {
             cluster.machine(FIRST_EDGE).fatal,
             Some(Fatal::HistoryChanged)
         );
+    }
+}
+
+/// The edge is paused just after a call has gone straight to the primary.
+#[test]
+fn an_edges_call_in_the_erased_history_does_not_run_in_the_new_one() {
+    for seed in 0..8 {
+        let mut cluster = Cluster::new(seed, Tuning::default(), 1);
+        let put_back = snapshot_all(&mut cluster);
+        give_clients(&mut cluster, &[FIRST_EDGE]);
+        cluster.run(ms(5_000));
+        cluster.submit(FIRST_EDGE, 10);
+        cluster.run(ms(1));
+        cluster.pause(FIRST_EDGE, cluster.now + ms(5_000));
+
+        restart_voters(&mut cluster, put_back);
+        // A real link cannot reach a voter's next run before the edge has heard that it broke.
+        for event in VOTERS.map(|voter| Event::LinkDown(VoterId(voter).into())) {
+            let now = cluster.now;
+            cluster.process(FIRST_EDGE).replica.handle(now, event);
+        }
+        let records = cluster.referee.records();
+        cluster.machine(FIRST_EDGE).may_stop = true;
+        cluster.run(ms(10_000));
+        assert_eq!(cluster.referee.records(), records, "seed {seed}");
     }
 }
 
