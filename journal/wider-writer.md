@@ -39,7 +39,7 @@ Separate builds on the busy machine differed by a tenth from run to run, so smal
 | Fetch for a group of 64 in passes, not rolling. Replay takes the slots that were found. Streams are found by their ids' low bits (b103a44c) | Replay 993 ns to 737; in later pairs a tenth to a fifth less. The writer 3.64 µs to 3.27, in one pair |
 | A write takes the row that was read last (166efade) | That search was 4.4% of the writer. The same commit had the mistake below |
 | A patch written column by column, with no branch for one-byte values (b3ba7933) | Nothing: it took 400 instructions a row. Replaced in d45a087b |
-| The module's memory is looked up once, and reads and updates have a small frame (b9e3bd95) | 2.92 µs to 2.79 |
+| The module's memory is looked up once, and reads and updates have a small frame (b9e3bd95) | 2.92 µs to 2.79. The first was [unsound, and is gone](bugs/a-kept-pointer-into-a-modules-memory.md) |
 | Short ways for keys of one number and for short rows; less indirection in the module; prefetches issued directly (d45a087b) | 7% fewer instructions. Replay took 5% less; the writer showed nothing |
 | Fetch the index line of a counter's next key at each insert (67bcc2e4) | Nothing, as once before. The samples moved to the prefetch. Removed in f76c610a |
 

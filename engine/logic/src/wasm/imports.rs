@@ -4,7 +4,7 @@ use super::journal::{self, Journal};
 use super::meter::Meter;
 use crate::bridge::{Bridge, Fault};
 use std::ptr::NonNull;
-use wasmtime::{AsContextMut, Caller, Engine, Linker, Memory, StoreContextMut};
+use wasmtime::{Caller, Engine, Linker, Memory};
 use worldkeep_module::abi::{Op, Subject, names};
 use worldkeep_schema::short;
 
@@ -115,26 +115,10 @@ fn serve_journal(
     served.unwrap_or_else(|| Err(Fault::Other(format!("there is no request {op}")).into()))
 }
 
-/// Asking wasmtime for the memory each time takes as long as a request for a row.
-#[inline(always)]
-pub(super) fn split(
-    store: &mut impl AsContextMut<Data = Guest>,
-) -> Result<(&mut [u8], &mut Guest), Fault> {
-    let mut store = store.as_context_mut();
-    let mut memory = match store.data().meter.known_memory {
-        Some(memory) => memory,
-        None => look_up_memory(&mut store)?,
-    };
-    // SAFETY: the memory stays where it is until the meter has allowed it to grow, and forgotten it.
-    // It and the guest are apart, and belong to the store, which stays borrowed exclusively.
-    Ok(unsafe { (memory.as_mut(), NonNull::from(store.data_mut()).as_mut()) })
-}
-
-#[cold]
-fn look_up_memory(store: &mut StoreContextMut<'_, Guest>) -> Result<NonNull<[u8]>, Fault> {
-    let memory = store.data().memory.ok_or_else(too_early)?;
-    let (memory, guest) = memory.data_and_store_mut(store);
-    Ok(*guest.meter.known_memory.insert(memory.into()))
+#[inline]
+fn split<'a>(caller: &'a mut Caller<'_, Guest>) -> Result<(&'a mut [u8], &'a mut Guest), Fault> {
+    let memory = caller.data().memory.ok_or_else(too_early)?;
+    Ok(memory.data_and_store_mut(caller))
 }
 
 #[inline]

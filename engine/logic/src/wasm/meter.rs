@@ -7,7 +7,6 @@ use super::ticker::{Demand, Ticker};
 use crate::bridge::Fault;
 use crate::limits::{Limits, PAST_DEADLINE};
 use rustix::time::{ClockId, clock_gettime};
-use std::ptr::NonNull;
 use std::time::Duration;
 use wasmtime::{ResourceLimiter, UpdateDeadline};
 
@@ -19,12 +18,7 @@ pub(super) struct Meter {
     /// The thread's CPU time at this entry's first tick.
     ticking: Option<(Duration, Demand)>,
     memory_bytes: usize,
-    /// The module's memory, if it has not grown since it was looked up. Growth may move it.
-    pub known_memory: Option<NonNull<[u8]>>,
 }
-
-// SAFETY: the memory that it knows belongs to the store that holds the meter.
-unsafe impl Send for Meter {}
 
 impl Meter {
     pub fn new(ticker: Ticker, limits: &Limits) -> Self {
@@ -33,7 +27,6 @@ impl Meter {
             limits: *limits,
             ticking: None,
             memory_bytes: 0,
-            known_memory: None,
         }
     }
 
@@ -78,7 +71,6 @@ impl ResourceLimiter for Meter {
         desired: usize,
         _: Option<usize>,
     ) -> wasmtime::Result<bool> {
-        self.known_memory = None;
         if desired > self.limits.memory_bytes {
             let limit = self.limits.memory_bytes >> 20;
             return Err(Fault::Other(format!(

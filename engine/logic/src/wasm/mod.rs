@@ -19,7 +19,7 @@ use journal::Journal;
 use meter::Meter;
 use rustix::process::{Resource, getrlimit};
 use ticker::Ticker;
-use wasmtime::{Config, Engine, InstancePre, Linker, Module, Store, Trap, TypedFunc};
+use wasmtime::{Config, Engine, InstancePre, Linker, Memory, Module, Store, Trap, TypedFunc};
 use worldkeep_module::abi::names;
 
 /// Enough for the input of most calls.
@@ -167,9 +167,9 @@ impl Runtime for Wasm {
             (self.instance).take_if(|it| journal::with(&mut it.store, Journal::undo).is_none());
             fault_from(error)
         })?;
-        let instance = self.instance.as_mut().expect("it has just run");
+        let instance = self.instance.as_ref().expect("it has just run");
         let (address, length) = ((reply >> 32) as u32, reply as u32);
-        imports::slice(imports::split(&mut instance.store)?.0, address, length)
+        imports::slice(instance.memory.data(&instance.store), address, length)
     }
 }
 
@@ -194,6 +194,7 @@ impl Wasm {
 
 struct Instance {
     store: Store<Guest>,
+    memory: Memory,
     reserve: TypedFunc<u32, u32>,
     enter: TypedFunc<u32, u64>,
     input_address: u32,
@@ -218,6 +219,7 @@ impl Instance {
             reserve: instance.get_typed_func(&mut store, names::RESERVE)?,
             enter: instance.get_typed_func(&mut store, names::ENTER)?,
             store,
+            memory,
             input_address: 0,
             input_capacity: 0,
         })
@@ -233,7 +235,7 @@ impl Instance {
         }
         // No entry reads another's input, so this needs no undoing.
         imports::copy_in(
-            imports::split(&mut self.store)?.0,
+            self.memory.data_mut(&mut self.store),
             self.input_address,
             input,
         )?;

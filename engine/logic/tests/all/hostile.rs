@@ -150,6 +150,33 @@ fn a_bad_request_or_reply_fails_the_call() {
     }
 }
 
+#[test]
+fn a_request_and_a_reply_may_use_memory_that_the_call_has_just_added() {
+    let count = |output: &str| {
+        let start = [Op::Count as u32, 0, 0, 0, 0].map(|it| format!("(i32.const {it})"));
+        format!(
+            "(drop (call $request {} {output} (i32.const 9)))",
+            start.join(" ")
+        )
+    };
+    let body = format!(
+        "{} (local.set 0 (i32.shl (memory.grow (i32.const 1)) (i32.const 16))) {}
+         (i64.or (i64.shl (i64.extend_i32_u (local.get 0)) (i64.const 32)) (i64.const 2))",
+        count("(i32.const 9000)"),
+        count("(i32.add (local.get 0) (i32.const 1))"),
+    );
+    let mut rig = Rig::new(forge(&probe::MODULE.describe(), &body, "").unwrap());
+    for id in 1..4u32 {
+        rig.insert([probe::Account {
+            id: id as _,
+            name: id.to_string(),
+            guild: None,
+            gold: 0,
+        }]);
+        assert_eq!(rig.call(CountCalls {}).ok(), Some(id));
+    }
+}
+
 /// Each request is followed by a trap, so the rig checks that whatever it did was undone.
 #[test]
 fn random_requests_never_panic_the_host() {
