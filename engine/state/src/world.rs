@@ -262,9 +262,12 @@ impl World {
     }
 
     /// Writes a record that changes no row and takes no offset.
-    #[inline]
+    #[inline(always)]
     pub fn record(&mut self, cause: &Cause<'_>, undo: &mut Undo, out: &mut Vec<u8>) {
-        self.begin(undo).record(cause, out);
+        undo.start.get_or_insert(self.position);
+        cause.write(&self.terms, false, out);
+        worldkeep_schema::write_varint(out, crate::record::op::END);
+        (self.apply_cause(cause, Some(undo))).expect("the writer's own record");
     }
 
     /// Shared by the primary, which passes its undo, and by replay.

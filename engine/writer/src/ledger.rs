@@ -51,20 +51,29 @@ impl Ledger {
     /// A transaction, and the batch that its record belongs in.
     #[inline]
     pub(crate) fn begin(&mut self) -> (Transaction<'_>, &mut Vec<u8>) {
+        self.before_record();
+        (self.world.begin(&mut self.undo), &mut self.batch)
+    }
+
+    #[inline(always)]
+    fn before_record(&mut self) {
         if self.batch.len() >= BATCH_BYTES && !self.keeps_batch_open && !self.world.has_endings() {
             self.close();
         }
         if self.world.time() != self.time {
-            self.world
-                .record(&Cause::Time(self.time), &mut self.undo, &mut self.batch);
+            self.record_time();
         }
-        (self.world.begin(&mut self.undo), &mut self.batch)
+    }
+
+    #[inline(never)]
+    fn record_time(&mut self) {
+        (self.world).record(&Cause::Time(self.time), &mut self.undo, &mut self.batch);
     }
 
     #[inline]
     pub(crate) fn record(&mut self, cause: &Cause<'_>) {
-        let (transaction, batch) = self.begin();
-        transaction.record(cause, batch);
+        self.before_record();
+        self.world.record(cause, &mut self.undo, &mut self.batch);
     }
 
     /// Commits changes that were made under an undo of their own, in a batch of their own.

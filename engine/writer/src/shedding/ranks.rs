@@ -6,7 +6,8 @@ const SAMPLE: usize = 64;
 
 /// The [ranks](crate::lines::Lines::rank) of the latest calls.
 pub(super) struct Ranks {
-    latest: [Moment; SAMPLE],
+    /// Every x86-64 can compare several floats at once, but not integers of this width.
+    latest: [f64; SAMPLE],
     next: usize,
 }
 
@@ -14,7 +15,7 @@ impl Default for Ranks {
     fn default() -> Self {
         Ranks {
             // Until it is known who calls, nobody counts as heavy.
-            latest: [Moment(u64::MAX); SAMPLE],
+            latest: [f64::INFINITY; SAMPLE],
             next: 0,
         }
     }
@@ -24,6 +25,7 @@ impl Ranks {
     /// Notes a call's rank, and returns the share of the latest calls that had a worse one.
     #[inline]
     pub(super) fn share_behind(&mut self, rank: Moment) -> f32 {
+        let rank = rank.0 as f64;
         let behind = self.latest.iter().filter(|&&other| other > rank).count();
         self.latest[self.next] = rank;
         self.next = (self.next + 1) % SAMPLE;
