@@ -59,13 +59,21 @@ impl Cursor {
         Some(row)
     }
 
+    /// It makes no guess while `plain_searches` lasts.
     #[inline(always)]
     pub(crate) fn find<'a>(
         &mut self,
         table: &'a Table,
         key: &[u8],
         hash: KeyHash,
+        plain_searches: &mut u8,
     ) -> Option<&'a [u8]> {
+        if *plain_searches > 0 {
+            *plain_searches -= 1;
+            let (slot, row) = table.find_row(key, hash)?;
+            self.slot = slot;
+            return Some(row);
+        }
         if self.sweep.is_earned() {
             for stride in 1..STRIDE_MAX + 1 {
                 if let Some(row) =

@@ -31,9 +31,11 @@ pub type Hints = [RowPlace; 4];
 
 #[derive(Debug, Default)]
 pub struct Found {
-    pub(crate) hints: Hints,
+    hints: Hints,
     /// A bit for each hint that a read has used.
     hints_used: u8,
+    /// How many more searches go straight to the index.
+    plain_searches: u8,
     reads: Vec<(RowPlace, KeyHash)>,
     /// They outlive the transaction, since a sweep may go on in the next.
     cursors: [Cursor; CURSORS],
@@ -54,9 +56,16 @@ impl Found {
         })
     }
 
+    /// Whoever gives hints has fetched the first rows and their lines of the index. A right guess
+    /// would spare those nothing, and a wrong one waits for a row that is not wanted.
+    #[inline]
+    pub(crate) fn hint(&mut self, hints: Hints) {
+        (self.hints, self.plain_searches) = (hints, READS_NOTED_MAX as u8);
+    }
+
     #[inline]
     pub(crate) fn clear(&mut self) {
-        (self.hints, self.hints_used) = Default::default();
+        (self.hints, self.hints_used, self.plain_searches) = Default::default();
         self.reads.clear();
     }
 
@@ -73,7 +82,7 @@ impl Found {
             }
         }
         let hash = table.hash(key);
-        let row = cursor.find(table, key, hash)?;
+        let row = cursor.find(table, key, hash, &mut self.plain_searches)?;
         if self.reads.len() < READS_NOTED_MAX {
             self.reads.push((
                 RowPlace {
@@ -105,7 +114,7 @@ impl Found {
         let cursor = &mut self.cursors[usize::from(id.0) % CURSORS];
         let mut hints = self.hints.iter().filter(|hint| hint.table == id);
         let row = (hints.find_map(|hint| cursor.move_to(hint.slot, table, key)))
-            .or_else(|| cursor.find(table, key, table.hash(key)))?;
+            .or_else(|| cursor.find(table, key, table.hash(key), &mut self.plain_searches))?;
         Some((cursor.slot, row))
     }
 }

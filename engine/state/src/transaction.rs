@@ -116,7 +116,7 @@ impl Transaction<'_> {
     /// Comes before the first read.
     #[inline]
     pub fn hint(&mut self, hints: Hints) {
-        self.world.pending.found.hints = hints;
+        self.world.pending.found.hint(hints);
     }
 
     /// Which rows [`Transaction::get`] has found, and how.
