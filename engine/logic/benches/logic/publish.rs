@@ -84,7 +84,7 @@ fn build() -> Vec<u8> {
     let manifest = format!(
         "package = {{ name = 'large', edition = '2024' }}
          lib.path = 'lib.rs'
-         dependencies.worldkeep-module.path = '{}/../module'
+         dependencies.worldkeep-module.path = '{}/../../crates/module'
          [workspace]",
         env!("CARGO_MANIFEST_DIR")
     );
