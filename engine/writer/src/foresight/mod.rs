@@ -13,13 +13,11 @@ use crate::turns::Payer;
 use arguments::KeyArguments;
 use smallvec::SmallVec;
 use trails::Trails;
-use worldkeep_schema::{Codec, Reader, StreamId};
-use worldkeep_state::{CacheLine, CallInput, Hints, Input, Prefetcher, Transaction, World};
+use worldkeep_schema::Reader;
+use worldkeep_state::{CacheLine, CallInput, Hints, Prefetcher, Transaction, World};
 
 /// Other threads wrote the inputs, so about a group's worth of them is fetched too.
 const INPUT_LINES_AHEAD: usize = Prefetcher::GROUP / 2;
-/// Enough for a node's refusal or an acknowledgement, which come among the calls in a surge.
-const OTHER_INPUT_BYTES_MAX: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Foresight {
@@ -71,7 +69,7 @@ impl Foresight {
         });
     }
 
-    /// A group ends before a long input that is no call.
+    /// A group ends before anything but a call.
     #[inline(never)]
     fn look(&mut self, coming: Coming<'_>, world: &World) {
         (self.inputs_ahead, self.will_run) = (0, coming.will_run);
@@ -81,17 +79,8 @@ impl Foresight {
         let mut trails = SmallVec::<[&Hints; Prefetcher::GROUP]>::new();
         'scan: for mut piece in coming.pieces().map(Reader::new) {
             while !piece.is_empty() {
-                if prefetcher.is_full() {
-                    break 'scan;
-                }
-                let start = piece.rest();
                 let Ok(Some(call)) = CallInput::read(&mut piece) else {
-                    let Some(length) = want_stream_of_other(start, &mut prefetcher) else {
-                        break 'scan;
-                    };
-                    self.inputs_ahead += 1;
-                    piece = Reader::new(&start[length..]);
-                    continue;
+                    break 'scan;
                 };
                 self.inputs_ahead += 1;
                 prefetcher.want_stream(call.stream);
@@ -101,6 +90,9 @@ impl Foresight {
                         trails.push(trail);
                     }
                     (self.key_arguments).want_rows(world, &call, &mut prefetcher);
+                }
+                if prefetcher.is_full() {
+                    break 'scan;
                 }
             }
         }
@@ -120,17 +112,4 @@ impl Foresight {
             }
         });
     }
-}
-
-/// Takes the bytes from an input that is no call on. Returns its length, if it is short.
-#[inline(never)]
-fn want_stream_of_other(bytes: &[u8], prefetcher: &mut Prefetcher<'_>) -> Option<usize> {
-    let start = bytes.get(..OTHER_INPUT_BYTES_MAX).unwrap_or(bytes);
-    let mut reader = Reader::new(start);
-    // One that names no stream takes a place too, so that the group has an end.
-    prefetcher.want_stream(match Input::decode(&mut reader).ok()? {
-        Input::Request { stream, .. } | Input::Acknowledge { stream, .. } => stream,
-        _ => StreamId(0),
-    });
-    Some(reader.read_since(start).len())
 }
