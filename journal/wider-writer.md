@@ -75,5 +75,18 @@ Rows over 30 bytes are now fetched in the third pass too. The mix has almost non
 
 ## Overload
 
-This was not changed. In one run of `emberfall-writer-bench queued`, the writer kept 102% of its speed at 120% load, and 56% at 200%.
-A group still ends at any input that is no call, so requests that nodes have turned into refusals make groups short in a surge.
+Offered 200% of its rate, the writer kept 56% of its speed in one run of `emberfall-writer-bench queued`, and 51% in another. By the samples of the second, a refusal took about 0.7 µs
+and a call 2.8. That is the quarter that [it took before](queued-writer.md). The profile is flat: a refusal fetches about six lines, for its stream, its outcomes and its sender's account,
+and is a record like any other. **Refusing was not made cheap.** One run after the changes below read 88%, but it also read 143% at 120% load, so its baseline was slow and it shows nothing.
+
+We had guessed that refusals were what slowed a surge. So a shortened `surge.toml` was played by 10,000 real clients, with the writer made to share its CPU until it refused a third of the calls.
+The functions that only sift and refuse had under 2% of its samples, since nodes soon limit the callers. The largest of our own, at 10%, was the one that [guesses slots](wider-ticks.md). Two fifths of that was in
+reading guessed slots and their distances, though a call's rows have mostly been fetched by then.
+
+| Change | Result |
+| --- | --- |
+| A call's first eight searches make no guess (9aaa04d3) | With the guesses, the surge's mix took 103, 103, 104 and 103% of the time, and the usual one 105, 106, 105 and 100%. Two runs with acknowledgements added read 100 and 99 |
+| A refusal begins no transaction, and ranks are compared as floats (57125bc2) | About a third fewer samples in those two places, which had 7% at 200% load. No whole run could show it |
+| A group goes on past nodes' refusals and acknowledgements (d0e48bc9) | The real surge had no sample in such inputs. With one to every ten calls, going without took 104 and 100%. Removed in eb688933 |
+
+The percentages come from a switch within one run, as above. One that did nothing read 98 to 106.

@@ -3,7 +3,7 @@
 use crate::added_indexes::AddedIndexes;
 use crate::image::Images;
 use crate::publish::{Catalog, Staged};
-use crate::record::mismatch;
+use crate::record::{mismatch, op};
 use crate::streams::Streams;
 use crate::terms::{Terms, skipped_streams};
 use crate::timers::Watch;
@@ -13,7 +13,7 @@ use crate::{Attachment, Cause, Module, RecordError, Stream, Undo, system};
 use std::sync::Arc;
 use worldkeep_schema::{
     CallDef, CallId, Codec, DecodeError, Field, Identity, Offset, Reader, Refusal, RequestId,
-    Schema, StreamId, TableId, Timestamp,
+    Schema, StreamId, TableId, Timestamp, write_varint,
 };
 use worldkeep_store::{SlotId, Store, Table};
 use xxhash_rust::xxh3::xxh3_64;
@@ -266,7 +266,7 @@ impl World {
     pub fn record(&mut self, cause: &Cause<'_>, undo: &mut Undo, out: &mut Vec<u8>) {
         undo.start.get_or_insert(self.position);
         cause.write(&self.terms, false, out);
-        worldkeep_schema::write_varint(out, crate::record::op::END);
+        write_varint(out, op::END);
         (self.apply_cause(cause, Some(undo))).expect("the writer's own record");
     }
 
