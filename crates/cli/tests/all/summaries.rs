@@ -77,3 +77,30 @@ fn an_administrator_sums_more_than_an_answer_can_hold() {
     let found = admin.query(text, json!({ "least": 10 })).unwrap();
     assert_eq!(found["rows"], json!([{ "n": 993, "sum": 499_461 }]));
 }
+
+#[test]
+fn large_sums_that_wait_their_turn_outlast_a_publish() {
+    let modules = ["grid", "grid-next"].map(guild::build);
+    let world = World::without_module(options());
+    let admin = world.cluster.admin(0);
+    admin.publish(&modules[0], Default::default()).unwrap();
+    world.run(&["edit", "INSERT INTO hero (id, gold) VALUES (1, 7)"]);
+    for first in (0..300).step_by(3) {
+        let rows = [0, 1, 2].map(|n| format!("({}, :item)", first + n));
+        let edit = json!({
+            "statement": format!("INSERT INTO chest (id, item) VALUES {}", rows.join(", ")),
+            "parameters": { "item": "x".repeat(60_000) },
+        });
+        admin.change("/v1/admin/edit", &edit, "offset").unwrap();
+    }
+    std::thread::scope(|scope| {
+        let publish = scope.spawn(|| admin.publish(&modules[1], Default::default()).unwrap());
+        let keep_summing = || {
+            while !publish.is_finished() {
+                let found = admin.query("SELECT COUNT(item) AS n FROM chest", json!({}));
+                assert_eq!(found.unwrap()["rows"], json!([{ "n": 300 }]));
+            }
+        };
+        std::thread::scope(|scope| (0..6).for_each(|_| _ = scope.spawn(keep_summing)));
+    });
+}

@@ -112,28 +112,29 @@ async fn read(
     asked @ (query, summary): (&Query, Option<&Summary>),
     age: Duration,
 ) -> Result<Result<Found, HttpError>, HttpError> {
-    let mut plain = Box::pin(read_plain(gateway, caller, asked, age));
-    let Some(summary) = summary.filter(|_| caller.principal.admin) else {
-        return plain.await;
-    };
-    let early = match tokio::time::timeout(SCAN_AFTER, &mut plain).await {
-        Ok(Ok(Err(refusal))) if refusal.body["code"] == "query_too_large" => Some(refusal),
-        Ok(result) => return result,
-        Err(_) => None,
-    };
-    let planned = scans::plan(&gateway.node, (query, summary), caller.principal.identity);
-    match (planned.await?, early) {
-        (None, Some(refusal)) => Ok(Err(refusal)),
-        (None, None) => plain.await,
-        (Some(scan), _) => {
-            drop(plain);
-            let session = session_to_read(gateway, caller, age).await?;
-            gateway.pool.put(caller, None, session);
-            let rows = scan.run(&gateway.node).await?;
-            Ok(Ok(Found {
+    loop {
+        let session = session_to_read(gateway, caller, age).await?;
+        let mut plain = Box::pin(read_plain(gateway, caller, asked, session));
+        let Some(summary) = summary.filter(|_| caller.principal.admin) else {
+            return plain.await;
+        };
+        let early = match tokio::time::timeout(SCAN_AFTER, &mut plain).await {
+            Ok(Ok(Err(refusal))) if refusal.body["code"] == "query_too_large" => Some(refusal),
+            Ok(result) => return result,
+            Err(_) => None,
+        };
+        let planned = scans::plan(&gateway.node, (query, summary), caller.principal.identity);
+        let scan = match (planned.await?, early) {
+            (None, Some(refusal)) => return Ok(Err(refusal)),
+            (None, None) => return plain.await,
+            (Some(scan), _) => scan,
+        };
+        drop(plain);
+        if let Some(rows) = scan.run(&gateway.node).await? {
+            return Ok(Ok(Found {
                 rows,
                 is_folded: true,
-            }))
+            }));
         }
     }
 }
@@ -142,9 +143,8 @@ async fn read_plain(
     gateway: &Gateway,
     caller: &Caller,
     (query, summary): (&Query, Option<&Summary>),
-    age: Duration,
+    mut session: Lease,
 ) -> Result<Result<Found, HttpError>, HttpError> {
-    let mut session = session_to_read(gateway, caller, age).await?;
     let for_schema = |schema: &Schema| Query {
         text: summary.map_or_else(|| query.text.clone(), |it| it.rows_query(schema)),
         parameters: query.parameters.clone(),

@@ -64,7 +64,8 @@ pub(super) async fn plan(
 }
 
 impl Planned {
-    pub async fn run(self, node: &Node) -> Result<Rows, HttpError> {
+    /// `None` if a publish has changed the tables before its turn.
+    pub async fn run(self, node: &Node) -> Result<Option<Rows>, HttpError> {
         let _turn = TURN.lock().await;
         let (Planned { mut scan, schema }, id) = (self, ImageId::unused());
         let (table, _image) = (scan.table(), OpenImage(node, id));
@@ -74,8 +75,9 @@ impl Planned {
                 world.offset()
             })
         };
-        let offset = (in_world(node, begin).await?)
-            .ok_or_else(|| HttpError::unavailable("a publish has just changed the tables"))?;
+        let Some(offset) = in_world(node, begin).await? else {
+            return Ok(None);
+        };
         let read = || in_world(node, move |world| world.table_image_slice(id, SLICE_BYTES));
         let mut next = Some(read());
         while let Some(slice) = next {
@@ -84,7 +86,7 @@ impl Planned {
             let add = move || contain_panic(|| scan.add(&rows)).map(|()| scan);
             scan = (tokio::task::spawn_blocking(add).await).expect("a panic ends the process")?;
         }
-        let finish = move || contain_panic(|| scan.finish(offset));
+        let finish = move || contain_panic(|| scan.finish(offset).map(Some));
         Ok((tokio::task::spawn_blocking(finish).await).expect("a panic ends the process")?)
     }
 }
