@@ -37,7 +37,7 @@ So large rows gain least: their time was already that of copying and of page fau
 ## Only reasoned about
 
 - **Rayon.** Outside a pool of one's own it starts a global one, which the simulator and voters under `ulimit` must not have. Scoped threads that exist only
-  during a pass took 90 lines. They lower their own priority, and inherit their thread's name, by which `/health` sees that it works.
+  during a pass took 90 lines. They have [an ordinary priority](bugs/a-start-waits-for-low-priority-work.md), and inherit their thread's name, by which `/health` sees that it works.
 - **Indexes in the checkpoint** would triple its size, and need the hashes' secret seeds on disk and in backups.
 - **More frequent checkpoints.** The log after a checkpoint may be as long as the checkpoint, and is replayed on one thread. That is now the larger
   part of an unlucky restart. A quarter of the interval would write four times as much.

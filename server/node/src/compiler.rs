@@ -4,13 +4,15 @@ use std::io::{self, Read, Write};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, ChildStdin, ChildStdout, ExitCode, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use worldkeep_logic::{CompileError, Compiler, Logic, WasmCompiler};
 
-use crate::{Program, memory, process};
+use crate::process::{self, Priority};
+use crate::{Program, memory};
 
 /// The program must answer this, and the two arguments after it, with [`compile_for_node`].
 pub const COMPILE_COMMAND: &str = "compile-for-node";
@@ -35,6 +37,7 @@ pub(crate) struct ConfinedCompiler {
     program: Program,
     wasm: WasmCompiler,
     new_bytes_max: u64,
+    has_run: AtomicBool,
 }
 
 impl ConfinedCompiler {
@@ -46,6 +49,7 @@ impl ConfinedCompiler {
             program,
             wasm,
             new_bytes_max,
+            has_run: AtomicBool::new(false),
         })
     }
 
@@ -54,13 +58,20 @@ impl ConfinedCompiler {
         module: &[u8],
         bytes_max: u64,
         time_max: Duration,
+        priority: Priority,
     ) -> Result<Box<dyn Logic>, CompileError> {
+        // The module that a starting voter finds staged in its log is most likely in force by now.
+        let priority = match self.has_run.swap(true, Ordering::Relaxed) {
+            true => priority,
+            false => Priority::High,
+        };
         let machine_code = run_compiler(
             &self.program,
             self.wasm.spares_addresses(),
             module,
             bytes_max,
             time_max,
+            priority,
         )
         .map_err(|error| {
             CompileError::Host(format!("this voter could not run its compiler: {error}"))
@@ -72,7 +83,7 @@ impl ConfinedCompiler {
 
 impl Compiler for ConfinedCompiler {
     fn compile(&self, module: &[u8]) -> Result<Box<dyn Logic>, CompileError> {
-        let compiled = self.compile_within(module, self.new_bytes_max, NEW_TIME_MAX);
+        let compiled = self.compile_within(module, self.new_bytes_max, NEW_TIME_MAX, Priority::Low);
         if let Err(CompileError::Host(error)) = &compiled {
             tracing::error!("cannot compile a new module: {error}");
         }
@@ -83,7 +94,9 @@ impl Compiler for ConfinedCompiler {
         let mut tries = 1;
         loop {
             let bytes_max = memory::unused_bytes().max(self.new_bytes_max);
-            let compiled = self.compile_within(module, bytes_max, IN_FORCE_TIME_MAX);
+            // This voter is not ready until then, and after a cold start all calls wait.
+            let compiled =
+                self.compile_within(module, bytes_max, IN_FORCE_TIME_MAX, Priority::High);
             if let Err(error) = &compiled {
                 tracing::error!(tries, "cannot compile the world's module: {error}");
             }
@@ -98,7 +111,16 @@ impl Compiler for ConfinedCompiler {
 
 /// Fails if this process cannot run a compiler and hear its verdict, whatever that is.
 pub fn check_compiler() -> io::Result<()> {
-    run_compiler(&Program::this()?, false, &[], u64::MAX, NEW_TIME_MAX).map(drop)
+    let program = Program::this()?;
+    run_compiler(
+        &program,
+        false,
+        &[],
+        u64::MAX,
+        NEW_TIME_MAX,
+        Priority::Normal,
+    )
+    .map(drop)
 }
 
 fn run_compiler(
@@ -107,6 +129,7 @@ fn run_compiler(
     module: &[u8],
     bytes_max: u64,
     time_max: Duration,
+    priority: Priority,
 ) -> io::Result<Result<Vec<u8>, CompileError>> {
     let mut child = program
         .twin()
@@ -125,6 +148,7 @@ fn run_compiler(
         .stdout(Stdio::piped())
         .stderr(Stdio::null())
         .spawn()?;
+    process::set_priority(Some(&child), priority);
     let pipes = child.stdin.take().zip(child.stdout.take());
     let output = std::thread::scope(|scope| {
         let (send, output) = mpsc::channel();

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
-use std::sync::OnceLock;
+use std::process::Child;
 use std::time::Duration;
 
-use rustix::process::{Resource, Rlimit};
+use rustix::process::{Pid, Resource, Rlimit, getpid, getpriority_process, setpriority_process};
 use rustix::time::ClockId;
 use worldkeep_logic::WasmCompiler;
 
@@ -17,6 +17,8 @@ const REPORT_TIME_MAX: Duration = Duration::from_secs(3);
 const LOADING_THREADS_MAX: usize = 16;
 /// A limit on data or addresses counts what each thread reserves, so a low one affords none.
 const LIMIT_BYTES_PER_HELPER: u64 = 4 << 30;
+/// Nor may helpers take the last threads, while the node still starts its own.
+const LIMIT_THREADS_PER_HELPER: u64 = 64;
 
 /// How a thread competes for a busy CPU. Where the process may not raise priorities, all are equal.
 #[derive(Clone, Copy)]
@@ -39,34 +41,41 @@ pub(crate) fn spawn(
     // Any part may have a module to run. Only the pages that a thread touches cost memory.
     let thread = thread.stack_size(WasmCompiler::THREAD_STACK_BYTES);
     thread.spawn(move || {
-        set_priority(priority);
+        set_priority(None, priority);
         work();
     })?;
     Ok(())
 }
 
-/// Only Linux gives each thread a niceness of its own.
-fn set_priority(priority: Priority) {
+/// Of a child, or else of this thread. Only Linux gives each thread a niceness of its own.
+pub(crate) fn set_priority(child: Option<&Child>, priority: Priority) {
     let step = match priority {
         Priority::Urgent => -10,
         Priority::High => -5,
         Priority::Normal => 0,
         Priority::Low => 2,
     };
-    if cfg!(target_os = "linux") {
-        _ = rustix::process::nice(step);
+    if cfg!(target_os = "linux")
+        && let Ok(of_main_thread) = getpriority_process(Some(getpid()))
+    {
+        _ = setpriority_process(child.map(Pid::from_child), of_main_thread + step);
     }
 }
 
-/// Lets the process load a world on many cores, without taking any from a node that is serving.
+/// Lets the process load a world on many cores.
 pub fn allow_parallel_loading() {
-    static NICENESS: OnceLock<i32> = OnceLock::new();
-    NICENESS.get_or_init(|| rustix::process::getpriority_process(None).unwrap_or(0) + 5);
-    let affordable = least_memory_limit().map_or(u64::MAX, |limit| limit / LIMIT_BYTES_PER_HELPER);
-    let count = (cpu_count().min(LOADING_THREADS_MAX) - 1).min(affordable as usize);
-    worldkeep_state::parallel::allow_helpers(count, || {
-        if cfg!(target_os = "linux") {
-            _ = rustix::process::setpriority_process(None, *NICENESS.wait());
+    let threads_max = rustix::process::getrlimit(Resource::Nproc).current;
+    let affordable = [
+        least_memory_limit().map(|limit| limit / LIMIT_BYTES_PER_HELPER),
+        threads_max.map(|limit| limit / LIMIT_THREADS_PER_HELPER),
+    ];
+    let wanted = cpu_count().min(LOADING_THREADS_MAX) as u64 - 1;
+    let count = affordable.into_iter().flatten().fold(wanted, u64::min);
+    // A helper starts with its thread's priority, and gives up only what is above the normal one.
+    // Each pass waits for its slowest helper, so less would make loading on busy cores far slower.
+    worldkeep_state::parallel::allow_helpers(count as usize, || {
+        if getpriority_process(None).ok() < getpriority_process(Some(getpid())).ok() {
+            set_priority(None, Priority::Normal);
         }
     });
 }

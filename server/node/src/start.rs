@@ -356,7 +356,13 @@ fn spawn_parts(
             &router,
         )?;
         threads::spawn_writer(voter.writer, &router)?;
-        threads::spawn("compiler", Priority::Low, voter.compiler, compiler, &router)?;
+        threads::spawn(
+            "compiler",
+            Priority::Normal,
+            voter.compiler,
+            compiler,
+            &router,
+        )?;
     }
     threads::spawn(
         "committed",

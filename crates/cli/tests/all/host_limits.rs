@@ -513,3 +513,30 @@ fn a_restarted_voter_is_ready_only_once_it_could_lead() {
     eventually("readiness", || voter.get_bytes("/ready").ok());
     assert!(!voter.status().unwrap().lacks_logic);
 }
+
+/// The process's parent and its niceness.
+#[cfg(target_os = "linux")]
+fn parent_and_niceness(process: &std::path::Path) -> Option<(u32, i32)> {
+    let stat = fs::read_to_string(process.join("stat")).ok()?;
+    let fields = Vec::from_iter(stat.rsplit_once(") ")?.1.split(' '));
+    Some((fields[1].parse().ok()?, fields[16].parse().ok()?))
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn the_compiler_that_a_starting_voter_waits_for_has_no_lower_priority() {
+    let mut world = World::start(options());
+    let standby = (world.cluster.primary().unwrap() + 1) % 3;
+    world.cluster.restart(standby).unwrap();
+    let (pid, of_compiler) = eventually("a running compiler", || {
+        let status = world.cluster.admin(standby).status().ok()?;
+        if status.serving && !status.lacks_logic {
+            world.cluster.restart(standby).unwrap();
+        }
+        let processes = fs::read_dir("/proc").unwrap().flatten();
+        (processes.filter_map(|it| parent_and_niceness(&it.path())))
+            .find(|&(parent, _)| Some(parent) == world.cluster.pid(standby))
+    });
+    let (_, of_node) = parent_and_niceness(format!("/proc/{pid}").as_ref()).unwrap();
+    assert!(of_compiler <= of_node, "{of_compiler} against {of_node}");
+}
