@@ -2,7 +2,8 @@
 
 use crate::Writer;
 use crate::timer_errors::rejection_in_words;
-use std::collections::BTreeMap;
+use hashbrown::HashMap;
+use std::cell::Cell;
 use worldkeep_logic::limits::PAST_DEADLINE;
 use worldkeep_schema::{CallId, Codec, Outcome, Reader, Refusal, Type, Value};
 
@@ -11,24 +12,26 @@ const TEXTS_MAX: usize = 8;
 const EXAMPLE_BYTES_MAX: usize = 300;
 
 /// How often one call has ended in one way on this writer.
-#[derive(Clone, Debug, Eq, PartialEq)]
+#[derive(Clone, Debug, Eq, Ord, PartialEq, PartialOrd)]
 pub struct CallErrors {
     /// Empty for a request that was no call of the module's, or that its own node refused.
     pub call: String,
     pub outcome: &'static str,
     /// One of a few names, so it holds no player's values.
     pub reason: String,
-    /// The latest of them in words, which may.
+    /// A recent one in words, which may.
     pub example: String,
     pub count: u64,
 }
 
 #[derive(Default)]
-pub(crate) struct ErrorCounts(BTreeMap<Option<CallId>, Vec<Count>>);
+pub(crate) struct ErrorCounts(HashMap<Option<CallId>, Vec<Count>>);
 
 struct Count {
     reason: Reason,
-    latest: Outcome,
+    example: Outcome,
+    /// Only then is it replaced, so that a surge of errors copies and compares no texts.
+    was_shown: Cell<bool>,
     count: u64,
 }
 
@@ -70,21 +73,28 @@ impl Writer {
         };
         let id = call.map(|it| it.id);
         let counts = self.error_counts.0.entry(id).or_default();
-        let texts = counts.iter().filter(|it| it.reason == Reason::Text);
-        if reason == Reason::Text && texts.filter(|it| it.latest != *outcome).count() >= TEXTS_MAX {
-            reason = Reason::FurtherTexts;
+        if reason == Reason::Text {
+            let texts = counts.iter().filter(|it| it.reason == Reason::Text);
+            if texts.filter(|it| it.example != *outcome).count() >= TEXTS_MAX {
+                reason = Reason::FurtherTexts;
+            }
         }
         let is_same = |it: &&mut Count| {
-            it.reason == reason && (reason != Reason::Text || it.latest == *outcome)
+            it.reason == reason && (reason != Reason::Text || it.example == *outcome)
         };
-        match counts.iter_mut().find(is_same) {
-            Some(known) if known.latest == *outcome => known.count += 1,
-            Some(known) => (known.latest, known.count) = (outcome.clone(), known.count + 1),
-            None => counts.push(Count {
+        let Some(known) = counts.iter_mut().find(is_same) else {
+            counts.push(Count {
                 reason,
-                latest: outcome.clone(),
+                example: outcome.clone(),
+                was_shown: Cell::new(false),
                 count: 1,
-            }),
+            });
+            // Refusals come when the writer has the least time to look for them.
+            return counts.sort_by_key(|it| !matches!(it.reason, Reason::Refused(_)));
+        };
+        known.count += 1;
+        if known.was_shown.take() {
+            known.example = outcome.clone();
         }
     }
 
@@ -99,13 +109,15 @@ impl Writer {
             };
             all.extend(counts.iter().map(|it| it.in_words(call, ty)));
         }
+        all.sort_unstable();
         all
     }
 }
 
 impl Count {
     fn in_words(&self, call: &str, ty: &Type) -> CallErrors {
-        let (outcome, mut example, variant) = match &self.latest {
+        self.was_shown.set(true);
+        let (outcome, mut example, variant) = match &self.example {
             Outcome::Rejected(it) => ("rejected", rejection_in_words(ty, it), variant_of(ty, it)),
             Outcome::Failed(problem) => ("failed", problem.clone(), None),
             Outcome::Refused(refusal) => ("refused", refusal.to_string(), None),
