@@ -36,25 +36,22 @@ pub(crate) fn pem_blocks(text: &str) -> Vec<&str> {
 }
 
 impl AuthorityStep {
-    /// Rewrites the files in `directory`. Taking a step again changes nothing.
-    pub fn take(self, directory: &Path) -> Result<(), KeyError> {
+    /// Rewrites the files in `directory`, and says whether it did. Taking a step again changes nothing.
+    pub fn take(self, directory: &Path) -> Result<bool, KeyError> {
         let all = WorldKeys::load(directory)?;
         PeerTls::new(&all)?;
         let keys = pem_blocks(&all.authority_key);
-        let newest = *(pem_blocks(&all.authority_certificate).last()).expect("one was just used");
-        let with_newest_alone = WorldKeys {
+        let certificates = pem_blocks(&all.authority_certificate);
+        let newest = *certificates.last().expect("one was just used");
+        let signer_with_newest = WorldKeys {
+            authority_key: keys[0].to_owned(),
             authority_certificate: newest.to_owned(),
             ..all.clone()
         };
-        let has_switched = PeerTls::new(&with_newest_alone).is_ok();
+        let has_switched = PeerTls::new(&signer_with_newest).is_ok();
         let write = |name, blocks: &[&str]| replace(&directory.join(name), &blocks.join("\n"));
-        let too_soon = |step| {
-            Err(KeyError::malformed(
-                directory,
-                format!("`{step}` comes first"),
-            ))
-        };
-        // The certificates are written first, so that a step which breaks off can be taken again.
+        let too_soon = |step| KeyError::malformed(directory, format!("`{step}` comes first"));
+        // No key is ever without its certificate, so a step that breaks off can be taken again.
         match (self, &keys[..], has_switched) {
             (Self::Add, &[old], _) => {
                 let (key, certificate) = tls::new_authority()?;
@@ -62,17 +59,18 @@ impl AuthorityStep {
                     AUTHORITY_CERTIFICATE_FILE,
                     &[&all.authority_certificate, &certificate],
                 )?;
-                write(AUTHORITY_KEY_FILE, &[old, key.trim()])
+                write(AUTHORITY_KEY_FILE, &[old, key.trim()])?;
             }
-            (Self::Switch, [_], _) => too_soon("add"),
-            (Self::Switch, &[old, .., new], false) => write(AUTHORITY_KEY_FILE, &[new, old]),
-            (Self::Finish, [_, _, ..], false) => too_soon("switch"),
-            (Self::Finish, &[new, _, ..], true) => {
+            (Self::Switch, [_], _) => return Err(too_soon("add")),
+            (Self::Switch, &[old, .., new], false) => write(AUTHORITY_KEY_FILE, &[new, old])?,
+            (Self::Finish, [_, _, ..], false) => return Err(too_soon("switch")),
+            (Self::Finish, &[new, ..], true) if certificates.len() > 1 => {
+                write(AUTHORITY_KEY_FILE, &[new])?;
                 write(AUTHORITY_CERTIFICATE_FILE, &[newest])?;
-                write(AUTHORITY_KEY_FILE, &[new])
             }
-            _ => Ok(()),
+            _ => return Ok(false),
         }
+        Ok(true)
     }
 }
 
@@ -106,8 +104,8 @@ mod tests {
         let mut last = first.clone();
         for (step, too_soon) in [(Add, Some(Switch)), (Switch, Some(Finish)), (Finish, None)] {
             assert!(too_soon.is_none_or(|it| it.take(&directory).is_err()));
-            let [next, again] = [(); 2].map(|()| {
-                step.take(&directory).unwrap();
+            let [next, again] = [true, false].map(|changes| {
+                assert_eq!(step.take(&directory).unwrap(), changes);
                 WorldKeys::load(&directory).unwrap()
             });
             assert_eq!(next.authority_key, again.authority_key);
@@ -116,5 +114,40 @@ mod tests {
         }
         assert!(!knows(&last, &first));
         assert!(!(last.authority_certificate).contains(&first.authority_certificate));
+    }
+
+    #[test]
+    fn files_that_were_copied_in_part_are_refused_before_the_switch_shuts_their_node_out() {
+        let directory = tempfile::tempdir().unwrap();
+        let directory = directory.path().join("keys");
+        let first = WorldKeys::create(&directory).unwrap();
+        assert!(!Finish.take(&directory).unwrap() && Add.take(&directory).unwrap());
+        let added = WorldKeys::load(&directory).unwrap();
+        let (keys, certificates) = (&added.authority_key[..], &added.authority_certificate[..]);
+        for (key, certificate, problem) in [
+            (
+                keys,
+                &first.authority_certificate[..],
+                "does not belong to ca.key",
+            ),
+            (
+                &keys[..keys.len() - 99],
+                certificates,
+                "ca.key: is cut short",
+            ),
+            (
+                keys,
+                &certificates[..certificates.len() - 99],
+                "ca.pem: is cut short",
+            ),
+        ] {
+            let copied = WorldKeys {
+                authority_key: key.to_owned(),
+                authority_certificate: certificate.to_owned(),
+                ..added.clone()
+            };
+            let error = PeerTls::new(&copied).err().expect(problem).to_string();
+            assert!(error.contains(problem), "{error}");
+        }
     }
 }

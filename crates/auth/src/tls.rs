@@ -25,7 +25,7 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use worldkeep_config::Clients;
 
 use crate::authority::pem_blocks;
-use crate::keys::read_text;
+use crate::keys::{AUTHORITY_KEY_FILE, read_text};
 use crate::{AUTHORITY_CERTIFICATE_FILE, KeyError, WorldKeys};
 
 const PEER_NAME: &str = "peer.worldkeep.invalid";
@@ -77,6 +77,8 @@ impl PeerTls {
     pub fn new(keys: &WorldKeys) -> Result<Self, KeyError> {
         let bad_authority =
             |problem: String| KeyError::malformed(AUTHORITY_CERTIFICATE_FILE, problem);
+        check_whole(AUTHORITY_KEY_FILE, &keys.authority_key)?;
+        check_whole(AUTHORITY_CERTIFICATE_FILE, &keys.authority_certificate)?;
         let mut roots = RootCertStore::empty();
         for root in CertificateDer::pem_slice_iter(keys.authority_certificate.as_bytes()) {
             roots.add(root.map_err(|error| bad_authority(error.to_string()))?)?;
@@ -88,10 +90,18 @@ impl PeerTls {
             ExtendedKeyUsagePurpose::ServerAuth,
             ExtendedKeyUsagePurpose::ClientAuth,
         ];
-        let (chain, key) = issue(keys, vec![PEER_NAME.to_owned()], purposes)?;
         let verifier = verifier.map_err(|error| bad_authority(error.to_string()))?;
-        (verifier.verify_client_cert(&chain[0], &[], PeerTime::get()))
-            .map_err(|error| bad_authority(format!("does not belong to ca.key: {error}")))?;
+        let issue_checked = |authority_key: &str| {
+            let issued = issue(authority_key, vec![PEER_NAME.to_owned()], purposes.clone())?;
+            (verifier.verify_client_cert(&issued.0[0], &[], PeerTime::get()))
+                .map_err(|error| bad_authority(format!("does not belong to ca.key: {error}")))
+                .map(|_| issued)
+        };
+        let (chain, key) = issue_checked(&keys.authority_key)?;
+        // Other nodes may sign with these.
+        for further in pem_blocks(&keys.authority_key).into_iter().skip(1) {
+            issue_checked(further)?;
+        }
         let mut accept = ServerConfig::builder_with_details(provider(), Arc::new(PeerTime))
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier)
@@ -125,7 +135,11 @@ impl ClientTls {
         let names = Vec::from_iter(names.map(|name| name.trim_end_matches('.').to_owned()));
         let local = ["localhost", "127.0.0.1", &clients.listen.ip().to_string()].map(str::to_owned);
         let all_names = [&names[..], &local].concat();
-        let issued = issue(keys, all_names, vec![ExtendedKeyUsagePurpose::ServerAuth])?;
+        let issued = issue(
+            &keys.authority_key,
+            all_names,
+            vec![ExtendedKeyUsagePurpose::ServerAuth],
+        )?;
         let certify = |(chain, key)| CertifiedKey::from_der(chain, key, &provider()).map(Arc::new);
         let issued = certify(issued)?;
         let usual = match (&clients.certificate, &clients.private_key) {
@@ -273,8 +287,16 @@ pub fn read_certificates(file: &Path) -> Result<Vec<CertificateDer<'static>>, Ke
 /// pasted together often have it after a byte-order mark, an indent or the previous END.
 fn read_pem(file: &Path) -> Result<String, KeyError> {
     let text = read_text(file)?.replace('\u{feff}', "");
+    check_whole(file, &text)?;
     let text = text.replace("-----BEGIN", "\n-----BEGIN");
     Ok(text.lines().flat_map(|line| [line.trim(), "\n"]).collect())
+}
+
+fn check_whole(file: impl Into<PathBuf>, pem: &str) -> Result<(), KeyError> {
+    match pem.rfind("-----BEGIN") > pem.rfind("-----END") {
+        true => Err(KeyError::malformed(file, "is cut short")),
+        false => Ok(()),
+    }
 }
 
 /// The key and the certificate of a new authority, as PEM.
@@ -300,12 +322,13 @@ fn authority_params() -> CertificateParams {
     params
 }
 
+/// Signs with the first of the keys.
 fn issue(
-    keys: &WorldKeys,
+    authority_keys: &str,
     names: Vec<String>,
     purposes: Vec<ExtendedKeyUsagePurpose>,
 ) -> Result<Credentials, KeyError> {
-    let authority_key = KeyPair::from_pem(pem_blocks(&keys.authority_key).first().unwrap_or(&""))
+    let authority_key = KeyPair::from_pem(pem_blocks(authority_keys).first().unwrap_or(&""))
         .map_err(|error| KeyError::malformed("ca.key", error))?;
     let mut params = CertificateParams::new(names)?;
     params.distinguished_name = common_name("Worldkeep node");

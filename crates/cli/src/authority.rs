@@ -36,7 +36,12 @@ impl Authority {
             Step::Switch => (AuthorityStep::Switch, "Then go on with `finish`."),
             Step::Finish => (AuthorityStep::Finish, "The old authority is then shut out."),
         };
-        step.take(&self.keys)?;
+        if !step.take(&self.keys)? {
+            show!(
+                "Nothing was changed, since the files are already as this step leaves them. A change begins with `add`, and ends with `finish`."
+            );
+            return Ok(());
+        }
         show!("Copy ca.key and ca.pem to every node, and run `worldkeep rolling-restart`. {then}");
         Ok(())
     }
