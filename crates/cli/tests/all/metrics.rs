@@ -36,8 +36,8 @@ fn errors_queries_and_refused_tokens_are_counted_without_what_players_wrote() {
         });
     }
     for text in [
-        "select * from till s3cret where s3cret.name in ('s3cret', 'b') and sales < 77 -- s3cret",
-        "SELECT * FROM till \"x\" WHERE x.name IN ('c') AND sales < :s3cret",
+        "select * from till s3cret where s3cret.name in ('s3cret', 'b') and sales < -77 -- s3cret",
+        "\u{feff}SELECT * FROM till \"x\" WHERE x.name IN ('c') AND sales < :s3cret",
     ] {
         ann.query(text, json!({ "s3cret": 5 })).unwrap();
     }

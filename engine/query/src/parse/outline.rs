@@ -24,7 +24,19 @@ impl Catalog {
             columns.map(|it| it.name.as_str()).chain([table.name()])
         }));
         let (mut outline, mut aliases) = (String::new(), Vec::new());
+        let mut follows_operand = false;
         for token in &tokens {
+            // Its sign is part of a value.
+            if *token == Token::Minus && !follows_operand {
+                continue;
+            }
+            follows_operand = match token {
+                Token::Word(word) => word.keyword == Keyword::NoKeyword,
+                _ => matches!(
+                    token,
+                    Token::Number(..) | Token::Placeholder(_) | Token::RParen
+                ),
+            };
             let piece = match token {
                 Token::Word(word) => match (word.keyword, &word.value) {
                     (Keyword::TRUE | Keyword::FALSE, _) => VALUE.to_owned(),

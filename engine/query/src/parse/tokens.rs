@@ -63,7 +63,7 @@ pub fn parse<T>(
     }
     let mut parser = Parser::new(&Plain)
         .with_recursion_limit(NESTING_MAX)
-        .with_tokens_with_locations(tokens(text.trim_start_matches('\u{feff}'))?);
+        .with_tokens_with_locations(tokens(text)?);
     let parsed = rule(&mut parser).and_then(|parsed| {
         let _ = parser.consume_token(&Token::SemiColon);
         match parser.next_token() {
@@ -116,7 +116,7 @@ pub fn possible_event_sources(text: &str) -> Vec<String> {
     // Each pair of parentheses has clauses of its own, and a comma precedes a table only in `FROM`.
     let (mut is_in_from, mut outer) = (false, Vec::new());
     let (mut names, mut is_table, mut follows_order) = (Vec::new(), false, false);
-    for next in tokens(text.trim_start_matches('\u{feff}')).unwrap_or_default() {
+    for next in tokens(text).unwrap_or_default() {
         let keyword = match &next.token {
             Token::Word(word) => word.keyword,
             _ => Keyword::NoKeyword,
@@ -143,6 +143,7 @@ pub fn possible_event_sources(text: &str) -> Vec<String> {
 }
 
 pub(super) fn tokens(text: &str) -> Result<Vec<TokenWithSpan>> {
+    let text = text.trim_start_matches('\u{feff}');
     let all = Tokenizer::new(&Plain, text).tokenize_with_location();
     let mut kept: Vec<TokenWithSpan> = Vec::new();
     for mut next in all.map_err(|error| invalid(format!("syntax error: {error}")))? {
