@@ -50,6 +50,14 @@ tests:
           - exp_labels: { job: worldkeep, call: buy, reason: panic, severity: warning }
             exp_annotations: { summary: "The call buy fails by a panic. The module's log says where." }
 
+  - name: a call that fails only once is told of, for a while
+    interval: 30s
+    input_series:
+      - { series: 'worldkeep_call_errors_total{job="worldkeep", call="buy", outcome="failed", reason="panic"}', values: _x20 1x40 }
+    promql_expr_test:
+      - { expr: count(ALERTS), eval_time: 12m, exp_samples: [{ labels: "{}", value: 1 }] }
+      - { expr: count(ALERTS), eval_time: 20m, exp_samples: [] }
+
   - name: a voter with every trouble
     interval: 30s
     input_series:

@@ -15,7 +15,12 @@ groups:
         annotations:
           summary: "Calls are refused as {{ $labels.reason }}."
       - alert: WorldkeepCallsFail
-        expr: sum by (job, call, reason) (rate(worldkeep_call_errors_total{outcome="failed"}[5m])) > 0
+        # A call's first failure makes a new series, in which `rate` sees no rise.
+        expr: >-
+          sum by (job, call, reason) (
+            rate(worldkeep_call_errors_total{outcome="failed"}[5m]) > 0
+            or worldkeep_call_errors_total{outcome="failed"} unless last_over_time(worldkeep_call_errors_total[1h] offset 5m)
+          )
         labels: { severity: warning }
         annotations:
           summary: "The call {{ $labels.call }} fails by a {{ $labels.reason }}. The module's log says where."
