@@ -250,6 +250,16 @@ fn a_bad_image_founds_nothing() {
 }
 
 #[test]
+fn several_foundings_at_once_all_succeed_and_make_one_world() {
+    let world = World::without_module(options().unfounded());
+    let answers = std::thread::scope(|scope| {
+        let founders = [(); 4].map(|()| scope.spawn(|| world.run(&["found"])));
+        founders.map(|it| it.join().unwrap()).concat()
+    });
+    assert_eq!(answers.matches("founded world").count(), 1, "{answers}");
+}
+
+#[test]
 fn founding_names_a_missing_voter_and_lapses_with_its_command() {
     let mut world = World::without_module(options().unfounded());
     (0..3).for_each(|node| world.cluster.kill(node));

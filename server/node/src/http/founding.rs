@@ -46,6 +46,7 @@ pub(super) async fn found(
     // A node that holds a world has no room for another. It refuses below.
     let can_found = status.world.is_none() && status.role != Role::Edge;
     let image = read_image(body, can_found.then_some(held)).await?;
+    let world = WorldId(worldkeep_auth::random_bytes());
     // The replica would wait too, but would still found the world after the caller had given up.
     loop {
         let status = gateway.node.replica_status().await;
@@ -53,16 +54,25 @@ pub(super) async fn found(
             return Err(CommandError::AlreadyFounded.into());
         }
         if status.awaits_founding() || status.role == Role::Edge {
-            break;
+            let image = image.clone();
+            match gateway
+                .node
+                .router
+                .command(Command::Found { world, image })
+                .await
+            {
+                // Another founding is under way, and how that ends decides the answer. Two voters
+                // can refuse each other, so they must not try again in step.
+                Err(CommandError::Busy) => {
+                    let [pause] = worldkeep_auth::random_bytes();
+                    tokio::time::sleep(Duration::from_millis(pause.into())).await;
+                }
+                Err(error) => return Err(error.into()),
+                Ok(_) => break,
+            }
         }
         tokio::time::sleep(FOUNDING_CHECK_PERIOD).await;
     }
-    let world = WorldId(worldkeep_auth::random_bytes());
-    gateway
-        .node
-        .router
-        .command(Command::Found { world, image })
-        .await?;
     tracing::info!(%world, "founded a world");
     Json::ok(json!({ "world": world.to_string() }))
 }
