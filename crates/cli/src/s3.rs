@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::mpsc;
 use std::thread::{self, JoinHandle};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::{ClientConfigKey, MultipartUpload, ObjectStoreExt};
 use tokio::runtime::Runtime;
@@ -23,6 +23,7 @@ pub struct Object {
     store: AmazonS3,
     key: object_store::path::Path,
     runtime: Runtime,
+    has_access_key: bool,
 }
 
 /// Stores nothing unless it is finished. Its pipe must be closed before it is finished or dropped.
@@ -46,6 +47,9 @@ impl Object {
         let timeout = AmazonS3ConfigKey::Client(ClientConfigKey::Timeout);
         let store = AmazonS3Builder::from_env().with_config(timeout, REQUEST_TIME_MAX);
         Ok(Some(Object {
+            has_access_key: store
+                .get_config_value(&AmazonS3ConfigKey::AccessKeyId)
+                .is_some(),
             store: store.with_bucket_name(bucket).build()?,
             key: object_store::path::Path::parse(key)?,
             runtime: (tokio::runtime::Builder::new_current_thread().enable_all()).build()?,
@@ -54,7 +58,9 @@ impl Object {
 
     /// If the transfer breaks off, it says why, and the pipe ends early.
     pub fn download(self) -> Result<File> {
-        let size = self.wait_for(self.store.head(&self.key))?.size;
+        let size = self
+            .size()?
+            .context("the object or its bucket was not found")?;
         let (reader, mut writer) = io::pipe()?;
         thread::spawn(move || {
             for start in (0..size).step_by(PART_BYTES as usize) {
@@ -70,17 +76,15 @@ impl Object {
     }
 
     pub fn upload(self) -> Result<(Upload, File)> {
-        match self.runtime.block_on(self.store.head(&self.key)) {
-            Ok(_) => bail!("it exists, and a backup is never overwritten"),
-            Err(object_store::Error::NotFound { .. }) => {}
-            Err(error) => bail!("{error}"),
-        }
+        self.check_absent()?;
         let mut parts = self.wait_for(self.store.put_multipart(&self.key))?;
         let ((reader, writer), (keep, is_kept)) = (io::pipe()?, mpsc::channel());
         let thread = Some(thread::spawn(move || {
             let mut result = self.send_parts(reader, &mut *parts);
             if result.is_ok() && is_kept.recv() == Ok(true) {
-                result = self.wait_for(parts.complete()).map(drop);
+                // Another backup of this name may have ended meanwhile.
+                result =
+                    (self.check_absent()).and_then(|()| self.wait_for(parts.complete()).map(drop));
                 if result.is_ok() {
                     return result;
                 }
@@ -89,6 +93,26 @@ impl Object {
             result
         }));
         Ok((Upload { keep, thread }, OwnedFd::from(writer).into()))
+    }
+
+    /// `None` if there is no such object.
+    fn size(&self) -> Result<Option<u64>> {
+        match self.runtime.block_on(self.store.head(&self.key)) {
+            Ok(found) => Ok(Some(found.size)),
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            Err(error) if self.has_access_key => bail!("{error}"),
+            Err(error) => {
+                bail!("AWS_ACCESS_KEY_ID is not set, so this machine's role was tried: {error}")
+            }
+        }
+    }
+
+    fn check_absent(&self) -> Result<()> {
+        ensure!(
+            self.size()?.is_none(),
+            "it exists, and a backup is never overwritten"
+        );
+        Ok(())
     }
 
     fn send_parts(&self, mut pipe: impl Read, parts: &mut dyn MultipartUpload) -> Result<()> {
