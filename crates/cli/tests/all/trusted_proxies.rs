@@ -54,3 +54,20 @@ fn clients_are_counted_by_their_own_addresses_and_a_draining_node_lets_the_proxy
     }
     assert_eq!(status(2, "192.0.2.1", "/health"), "400");
 }
+
+#[test]
+fn a_draining_node_closes_a_connection_that_a_balancer_would_keep_sending_it() {
+    let world = World::without_module(options());
+    let admin = world.cluster.admin(0);
+    admin.post::<Value>("/v1/admin/drain", &json!({})).unwrap();
+    let token = world.cluster.player_token("ann");
+    let head = eventually("the drain to begin", || {
+        let mut socket = TcpStream::connect(world.cluster.address(0)).unwrap();
+        let request = format!("GET /v1/schema HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n");
+        socket.write_all(request.as_bytes()).unwrap();
+        let lines = BufReader::new(socket).lines().map_while(Result::ok);
+        let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+        head.first()?.contains("503").then_some(head)
+    });
+    assert!(head.contains(&"connection: close".into()), "{head:?}");
+}

@@ -185,7 +185,7 @@ async fn serve_connection(
     routes: Router,
     room: NodeRoom,
 ) {
-    let (closing, admission) = (&node.http_closing, &node.admission);
+    let (node, closing, admission) = (&node, &node.http_closing, &node.admission);
     let proxy = node.config.clients.proxy.as_ref().filter(|_| is_proxy);
     let ticket_for = |client, connection: &Arc<Ticket>| match client {
         Some(client) => {
@@ -232,9 +232,11 @@ async fn serve_connection(
                     return Ok(HttpError::from(CloseReason::OverLimit(limit)).into_response());
                 };
                 let (Ok(mut answer), _) = (answer.await, room);
-                let is_over_limit = ticket.over_limit.is_some();
-                // Its caller's next connection may find a place. This one would be refused for good.
-                if is_over_limit && answer.status() != StatusCode::SWITCHING_PROTOCOLS {
+                let is_turned_away = ticket.over_limit.is_some()
+                    || (answer.status() == StatusCode::SERVICE_UNAVAILABLE && node.is_draining());
+                // Its caller's next connection may find a place, or a balancer may bring it to
+                // another node. This one would be refused for good.
+                if is_turned_away && answer.status() != StatusCode::SWITCHING_PROTOCOLS {
                     (answer.headers_mut())
                         .insert(header::CONNECTION, HeaderValue::from_static("close"));
                 }
