@@ -148,11 +148,13 @@ fn obey(
         }
         "publish" => {
             let module = hex::decode(text(&command["module"])?)?;
-            client.publish(Publish {
+            let consent = vec![text(&command["consent"])?.into()];
+            let publish = Publish {
                 module,
                 allow_data_loss: false,
                 dry_run: false,
-            })?;
+            };
+            client.publish_with_consent(publish, consent)?;
         }
         "save" => report::saved(client),
         "report" => report::state(client, uses_datagrams),
