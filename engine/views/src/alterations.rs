@@ -2,6 +2,7 @@
 
 use crate::plans::Prepared;
 use hashbrown::HashMap;
+use std::collections::BTreeSet;
 use worldkeep_query::{Catalog, Table};
 use worldkeep_schema::{Field, TableDef, TableId, Visibility};
 use worldkeep_state::Published;
@@ -86,9 +87,16 @@ impl<'c> Alterations<'c> {
     }
 }
 
-/// Indexes decide only how fast a query is answered.
+/// Bindings and searches of the past rely on what is unique. Other indexes decide only their speed.
 fn reads_alike(old: &TableDef, new: &TableDef) -> bool {
-    is_same_but_for_columns(old, new) && old.columns == new.columns
+    is_same_but_for_columns(old, new)
+        && old.columns == new.columns
+        && unique_keys_of(old) == unique_keys_of(new)
+}
+
+fn unique_keys_of(table: &TableDef) -> BTreeSet<&[u16]> {
+    let unique = table.indexes.iter().filter(|it| it.unique);
+    unique.map(|it| &it.columns[..]).collect()
 }
 
 fn is_same_but_for_columns(old: &TableDef, new: &TableDef) -> bool {

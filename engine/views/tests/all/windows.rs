@@ -5,6 +5,7 @@ use crate::stage::Stage;
 use crate::tables::{numbers, schema};
 use fastrand::Rng;
 use worldkeep_protocol::{Query, QueryId};
+use worldkeep_state::Migration;
 use worldkeep_views::Limits;
 
 fn around(table: &str, me: u32, radius: u32) -> Query {
@@ -78,4 +79,40 @@ fn a_step_costs_by_the_edge_of_a_window_and_not_by_its_area() {
     stage.set(1, 0, around("orc", 1, 100)).unwrap();
     let work = stage.work(|stage| stage.put("hero", row![1, 1001, 1000, 0]));
     assert!(work < 400, "{work}");
+}
+
+/// A publish that only changes indexes binds no query again.
+#[test]
+fn a_window_follows_every_row_when_a_publish_changes_what_is_unique() {
+    let tables = |unique| {
+        let mut hero = numbers("hero", "id owner x").hashed("owner");
+        hero.0.indexes[0].unique = unique;
+        schema([hero, numbers("orc", "id x").hashed("x")])
+    };
+    // With no work to spare, the viewer is behind during the publish.
+    for commit_work_max in [Limits::default().commit_work_max, 0] {
+        let limits = Limits {
+            commit_work_max,
+            ..Limits::default()
+        };
+        let mut stage = Stage::limited(tables(true), limits);
+        stage.fill("orc", 9, |n| row![n, n]);
+        stage.put("hero", row![1, 7, 1]);
+        let text = "SELECT o.* FROM orc o JOIN hero me ON o.x = me.x WHERE me.owner = 7";
+        stage.set(1, 0, text).unwrap();
+        let assert_fresh = |stage: &mut Stage, count| {
+            stage.settle(1, |_| {});
+            stage.set(2, 0, text).unwrap();
+            assert_eq!(stage.disconnect(2).rows(), stage.caches[&1].rows());
+            assert_eq!(stage.caches[&1].rows().len(), count);
+        };
+        stage.publish(Migration::new(&tables(false)), |_| {});
+        stage.put("hero", row![2, 7, 5]);
+        assert_fresh(&mut stage, 2);
+        stage.put("hero", row![2, 7, 6]);
+        stage.commit(|writes| writes.delete("hero", 1));
+        stage.publish(Migration::new(&tables(true)), |_| {});
+        stage.put("hero", row![2, 7, 8]);
+        assert_fresh(&mut stage, 1);
+    }
 }
