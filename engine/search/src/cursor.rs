@@ -115,11 +115,12 @@ impl Cursor {
         }
         let (mut sought, mut met) = (snapshot.seek_without_links(&self.filter), Vec::new());
         sought.has_passed_links = self.has_passed_links;
+        let is_by_unique_key = matches!(rest, Rest::Group { index: None, .. });
         if rest.read((sought.table, sought.stored), count, &mut met) {
             self.rests.pop();
         }
         let mut sieve = Sieve::new(snapshot, (&sought, None), (&self.filter, links));
-        sieve.known = std::mem::take(known);
+        (sieve.known, sieve.is_by_unique_key) = (std::mem::take(known), is_by_unique_key);
         for row in met {
             match written.has(sought.table, row) {
                 true => _ = snapshot.budget.spend(1),

@@ -89,7 +89,9 @@ impl<'a: 'f, 'f> Scan<'a, 'f> {
         if unfiled.iter().map(Stored::least_count).sum::<usize>() > self.budget.left() {
             self.budget.spend(self.budget.left() + 1);
         }
+        let is_by_unique_key = self.sieve.is_by_unique_key;
         for rows in unfiled {
+            self.sieve.is_by_unique_key = matches!(rows, Stored::One(_));
             for row in rows.take_while(|_| !self.budget.is_exhausted()) {
                 if !self.rewritten.contains_key(row) && self.sieve.passes(row, false) {
                     self.rewritten.insert(row, true);
@@ -97,6 +99,7 @@ impl<'a: 'f, 'f> Scan<'a, 'f> {
                 }
             }
         }
+        self.sieve.is_by_unique_key = is_by_unique_key;
     }
 }
 

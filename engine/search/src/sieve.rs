@@ -17,8 +17,8 @@ pub(crate) struct Sieve<'a, 'f> {
     has_passed_links: bool,
     /// Whether the rule asks more than a key.
     has_rule_tests: bool,
-    /// For a row that the rule hides, or that lacks the key.
-    work_to_pass: usize,
+    /// If so, a row that the rule hides, or that lacks the key, costs as little as a missing one.
+    pub is_by_unique_key: bool,
     pub known: Known,
 }
 
@@ -38,7 +38,7 @@ impl<'a, 'f> Sieve<'a, 'f> {
             links,
             has_passed_links: sought.has_passed_links,
             has_rule_tests: guard.is_some_and(|it| !it.is_only_keys()),
-            work_to_pass: usize::from(!route.is_some_and(|it| it.merit.unique)),
+            is_by_unique_key: route.is_some_and(|it| it.merit.unique),
             known: Known::default(),
         }
     }
@@ -49,7 +49,7 @@ impl<'a, 'f> Sieve<'a, 'f> {
         let (table, budget) = (self.table, self.snapshot.budget);
         let is_shown = has_key && !self.has_rule_tests || self.shows(row);
         if !(is_shown && (has_key || self.filter.matches_key(table, row))) {
-            budget.spend(self.work_to_pass);
+            budget.spend(usize::from(!self.is_by_unique_key));
             return false;
         }
         budget.spend(self.tested.work(row))

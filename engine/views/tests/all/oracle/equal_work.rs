@@ -355,3 +355,8 @@ fn hidden_writes_change_no_work_of_a_resumed_ranking() {
 fn a_commit_that_closes_a_key_tries_no_row_that_it_stops_hiding_there() {
     play(1039, &mut Tally::new());
 }
+
+#[test]
+fn a_row_that_a_ban_has_just_hidden_costs_as_a_missing_one_by_its_primary_key() {
+    play(710_555, &mut Tally::new());
+}
