@@ -13,7 +13,7 @@ use worldkeep_schema::short::append;
 use worldkeep_schema::{ColumnMask, DecodeError, Identity, Offset, Refusal, TableId, TableKind};
 use worldkeep_store::{Store, Table};
 
-const MORE: &str = "a timer or an administrator's call can declare more with `writes_mib`";
+const MORE: &str = "a timer or an administrator's call can declare up to 8 MiB with `writes_mib`";
 
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
 pub enum TransactionError {

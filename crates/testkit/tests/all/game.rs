@@ -73,7 +73,8 @@ pub fn ban(cx: &Context, player: Identity) {
 #[call(timer)]
 pub fn ring(cx: &Context) {
     let due = cx.timer().expect("only timers ring").due;
-    assert!(due.0 % 1_000_000 != 300_000, "the bell sticks");
+    let sticks = (300_000..305_000).contains(&(due.0 % 1_000_000));
+    assert!(!sticks, "the bell sticks");
     cx.insert(&Strike { due, ran: cx.now() });
 }
 

@@ -69,6 +69,23 @@ fn missed_ticks_are_skipped_or_caught_up_without_drift() {
 }
 
 #[test]
+fn the_clock_moves_on_while_a_timer_rests_after_failed_ticks() {
+    let world = TestWorld::new(&MODULE);
+    let (period, catch_up) = (Duration::from_millis(1), true);
+    world.admin().call(Wind { period, catch_up }).unwrap();
+    world.advance(Duration::from_millis(1700));
+    let millis =
+        |time: worldkeep_schema::Timestamp| time.since(Options::default().start).as_millis();
+    let ran = Vec::from_iter(world.rows::<Strike>().iter().map(|it| millis(it.ran)));
+    // Five ticks fail from 300 ms on. The rests end at 1,611 ms, and the ticks from 1,300 ms on fail too.
+    assert_eq!(
+        ran,
+        Vec::from_iter((1..300).chain((305..1300).map(|_| 1611)))
+    );
+    assert!(world.take_log()[0].text.contains("the bell sticks"));
+}
+
+#[test]
 fn the_ticks_after_a_failed_one_run_on_time() {
     let world = TestWorld::new(&MODULE);
     let (period, catch_up) = (Duration::from_millis(100), true);
