@@ -7,6 +7,6 @@ Found by a model that tested declared deadlines on real nodes.
 **Cause.** A declared long call is no outage, but only ticks and requests were excused. A retry and a job's step take another way. After one of those the writer
 had not looked at its timers for a second, and so fired all that were due before any call.
 
-**The fix.** Steps are excused by the same function. No other option was tried.
+**The fix.** Steps are excused by the same function. No other option was tried. With [one more mend](call-waits-for-two-long-ticks.md), the longest wait became 3.1 s.
 
 **Test.** `a_long_step_is_no_outage_after_which_all_timers_go_first` in `engine/writer/tests/all/ticks.rs`.

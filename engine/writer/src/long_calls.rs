@@ -35,16 +35,26 @@ impl Writer {
     /// would then wait for one. So its timer rests for as long as it ran.
     #[inline]
     pub(crate) fn end_tick(&mut self, id: u64, took: Duration) {
-        if let Some(own) = self.charge_if_long(Kind::Timers, took)
-            && let Some(Timer {
-                due,
-                repeat: Some(repeat),
-                ..
-            }) = self.world().timer(id)
+        let Some(own) = self.charge_if_long(Kind::Timers, took) else {
+            return;
+        };
+        self.lead.has_run_long_tick = true;
+        if let Some(Timer {
+            due,
+            repeat: Some(repeat),
+            ..
+        }) = self.world().timer(id)
             && own >= repeat.period
         {
             (self.lead.rests).begin(Tick { due, id }, due.max(self.ledger.time + 2 * own));
         }
+    }
+
+    /// Records leave when a slice ends, so the calls that have waited for one long tick would wait for
+    /// the next too. It is true only once for each, or a stream of calls could keep timers waiting.
+    #[inline]
+    pub(crate) fn timers_wait_for_next_slice(&mut self) -> bool {
+        !self.spent().is_zero() && std::mem::take(&mut self.lead.has_run_long_tick)
     }
 
     /// To the last call.

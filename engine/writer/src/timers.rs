@@ -80,6 +80,9 @@ impl Writer {
     }
 
     pub(crate) fn fire_timers(&mut self) {
+        if self.timers_wait_for_next_slice() {
+            return;
+        }
         for _ in 0..SLICE_TIMERS_MAX {
             let Some((timer, has_rested)) = self.next_timer() else {
                 return;

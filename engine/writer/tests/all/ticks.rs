@@ -172,3 +172,22 @@ fn a_service_with_many_streams_holds_up_no_administrator() {
     let waited = rig.clock.now.since(began);
     assert!(waited < millis(50), "{waited:?}");
 }
+
+#[test]
+fn a_call_that_runs_between_two_long_ticks_is_logged_before_the_second() {
+    let (mut rig, mut admin) = new_game();
+    let mut player = rig.open(2, false);
+    for _ in 0..2 {
+        rig.ask(&mut admin, rig.call("start", (millis(60), 0u64, false)));
+    }
+    rig.pass(millis(100));
+    while rig.primary.stats().timers_fired == 0 {
+        rig.poll();
+    }
+    let work = rig.call("work", Duration::from_micros(10));
+    let request = rig.start(&mut player, work);
+    while !rig.outcomes.contains_key(&request) {
+        rig.poll();
+    }
+    assert_eq!(rig.primary.stats().timers_fired, 1);
+}
