@@ -11,7 +11,6 @@ use super::ticker::{Demand, Ticker};
 use crate::bridge::Fault;
 use crate::limits::{Limits, PAST_DEADLINE};
 use rustix::time::{ClockId, clock_gettime};
-use std::ptr::NonNull;
 use std::time::Duration;
 use wasmtime::{ResourceLimiter, UpdateDeadline};
 
@@ -26,8 +25,6 @@ pub(super) struct Meter {
     /// From this entry's first tick on.
     ticking: Option<Ticking>,
     memory_bytes: usize,
-    /// The module's memory, if it has not grown since it was looked up. Growth may move it.
-    pub known_memory: Option<NonNull<[u8]>>,
 }
 
 struct Ticking {
@@ -37,9 +34,6 @@ struct Ticking {
     _demand: Demand,
 }
 
-// SAFETY: the memory that it knows belongs to the store that holds the meter.
-unsafe impl Send for Meter {}
-
 impl Meter {
     pub fn new(ticker: Ticker, limits: &Limits) -> Self {
         Meter {
@@ -47,7 +41,6 @@ impl Meter {
             limits: *limits,
             ticking: None,
             memory_bytes: 0,
-            known_memory: None,
         }
     }
 
@@ -99,7 +92,6 @@ impl ResourceLimiter for Meter {
         desired: usize,
         _: Option<usize>,
     ) -> wasmtime::Result<bool> {
-        self.known_memory = None;
         if desired > self.limits.memory_bytes {
             let limit = self.limits.memory_bytes >> 20;
             return Err(Fault::Other(format!(
