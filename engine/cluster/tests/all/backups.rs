@@ -171,6 +171,21 @@ fn an_edge_can_start_from_the_oldest_checkpoint() {
     assert_eq!(cluster.status(FIRST_EDGE).counters.restores, 1);
 }
 
+/// It may then need a second try, but must not settle for the newest.
+#[test]
+fn an_edge_starts_from_an_older_checkpoint_though_one_is_being_written() {
+    for seed in 0..6 {
+        let mut cluster = Cluster::new(seed, tiny(), 0);
+        cluster.run_loaded(ms(3_000));
+        cluster.settle();
+        let start = start_reader(&mut cluster);
+        let newest = newest_checkpoints(&cluster);
+        assert!(newest.iter().all(|&it| start < it), "{start} in {newest:?}");
+        cluster.settle();
+        assert!(cluster.status(FIRST_EDGE).counters.restores <= 2);
+    }
+}
+
 /// Starts an edge that wants the past, and returns the index of its first image.
 fn start_reader(cluster: &mut Cluster) -> u64 {
     cluster.start(FIRST_EDGE);
