@@ -72,9 +72,12 @@ impl TimeSpent {
                 let thread = (after.role.name(), name.clone());
                 *self.threads.entry(thread).or_default() += share(*seconds);
             }
-            self.writer_held_for_disks += share(status.writer_held_for_disks_seconds);
-            self.writer_held_for_nodes += share(status.writer_held_for_nodes_seconds);
         }
+        let share = |seconds: fn(&Status) -> f64| {
+            (seconds(after) - seconds(before)).max(0.0) / phase.as_secs_f64()
+        };
+        self.writer_held_for_disks += share(|it| it.writer_held_for_disks_seconds);
+        self.writer_held_for_nodes += share(|it| it.writer_held_for_nodes_seconds);
     }
 }
 
