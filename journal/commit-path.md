@@ -101,14 +101,31 @@ At first slower disks then had 28,000 calls refused, since the way no longer ran
 The peak is ignored too while the nodes are 400 ms behind. At e799e0c2 the simulator's seed 9000000011, with narrow views, had a p99 of 5.0 s in its surge and did not recover in time. It had 4.0 s
 with no peak at all and 4.2 s with this rule, and passed both ways. So the peak only added to an older overrun, whose cause was not traced.
 
-In 108 more surges, 25 of the 66 without faults had outcomes later than 500 ms, against 31 before. One, seed 9000000064, fails: after a narrow feed its p99 is 26 ms, not 20. Our guess is that the direct copy is still
-resting, as any copy does after a queue, so that calls cross one more link.
+In 108 more surges, 25 of the 66 without faults had outcomes later than 500 ms, against 31 before. One, seed 9000000064, fails: after a narrow feed its p99 is 26 ms, not 20. We guessed that the direct copy was still
+resting, as any copy does after a queue. But ending every rest changed nothing in the run, and the surge is not the cause. In 43 further seconds of that seed, a second's p99 was 17 to 26 ms with the surge,
+and 18 to 26 with none. The check compares one such second with two, so it can fail by chance. It is unchanged.
 
 ## The gap between syncs
 
 Two close stalls of a shared disk set a gap for two minutes, and each later stall counted the paced syncs and widened it. A gap now needs three stretches with about as many syncs each, and is on trial
 until the stalls have stopped with it and come back without it. One long stall still suffices, unless the disk has just done far more. In ten simulated minutes, three kinds of other
 stalls gave a mean gap of 14 to 45 µs, and three rations cost 10 to 13 stalls.
+
+## Faults on real nodes
+
+Three voters and two edges each had a network namespace, on a busy machine, beside the same under afed090d. Bots on the edges made 3,000 calls a second, or 12,000 in the first two rows. Every audit was clean.
+Each figure is the p99 to an outcome, in ms, in one phase of 4 to 8 s.
+
+| Fault | afed090d | Now |
+| --- | --- | --- |
+| Only the edges' link to the primary is cut: both ways; one way | 226; 41 | 187; 112 |
+| That link has 200 kbit/s; a round trip of 200 ms; 10% loss | 49; 71; 51 | 57; 78; 46 |
+| The primary is killed; paused; cut off from the standbys but not from the edges | 83; 244; 211 | 74; 193; 173 |
+| Disks allow 20 syncs in 100 ms, three phases | 60, 67, 58 | 55, 64, 58 |
+| The voters' round trip jumps to 40 ms; then they lose 1% too | 334, with 346 refused; 257 | 438, with 259 refused; 180 |
+| Each voter has 1.5 Mbit/s for its edges | 97 | 73 |
+
+Phases without a fault took from 28 to 782 ms, so only large differences would show.
 
 ## Not done
 
