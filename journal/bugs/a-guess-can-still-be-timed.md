@@ -26,12 +26,13 @@ These were left at first, each for a reason of cost that had not been measured.
 Three ways were reasoned about and dropped. Padding the work had failed five times. Dropping a hit after the look-up leaves the R-tree's time, which thousands of ranges can multiply.
 Leaving behind each viewer whose permission changes would do so at every tick of a game whose server moves the players.
 
-The test of equal work no longer waits 6 s before a resume, and writes rows in the commits that change permissions. That found three more cases.
+The test of equal work no longer waits 6 s before a resume, and writes rows in the commits that change permissions. That found four more cases.
 
 | Seed | Cause | Wrong guess |
 | --- | --- | --- |
 | 84 | A follower read a topic that it had just lost at the offset of the loss, where nothing more lapses, and so met later writes. | That it was 1366 again. |
 | 1039 | One commit closed a key and lifted a ban under it. It wrote none of those rows, but nobody had seen them. | That a player who gains a key can try rows which linger under it. That was another real case. Under a branch that can be gained, nothing lingers now, searches do not steer until hidden rows are out, and an index on the keys and the hint serves older readers. |
 | 710555 | Where that index is the primary key, a row that a ban had just hidden cost one row of work, and a missing one nothing. Now both cost nothing. | |
+| 712234 | A joined table's filter lists the bans of its binding. A follower looked ahead with it past a later ban, and visited each commit whose hidden value matched the player's guess. It now tries the bans of that commit first. | That it was the count of writes to one row, which is no secret. |
 
 What is left: under a branch that is open to all, lingering rows can be tried for 10 s, with the values that anybody could have read.

@@ -135,6 +135,11 @@ fn matters(
     ((filter, links), has_lapsed): ((&Filter, &[Link]), bool),
     row: &[u8],
 ) -> bool {
+    let (gate, table) = (filter.gate(), at.catalog.table(filter.table));
+    // The filter knows nothing of the bans since it was bound.
+    if gate.lists_hints && !at.passes_hints(gate, (table, row)) {
+        return false;
+    }
     match has_lapsed {
         // The commit may lie past the end of the permission.
         true => at.permits(filter, row),

@@ -360,3 +360,8 @@ fn a_commit_that_closes_a_key_tries_no_row_that_it_stops_hiding_there() {
 fn a_row_that_a_ban_has_just_hidden_costs_as_a_missing_one_by_its_primary_key() {
     play(710_555, &mut Tally::new());
 }
+
+#[test]
+fn a_resumed_join_tries_no_value_that_was_written_after_a_ban() {
+    play(712_234, &mut Tally::new());
+}
