@@ -90,3 +90,8 @@ reading guessed slots and their distances, though a call's rows have mostly been
 | A group goes on past nodes' refusals and acknowledgements (d0e48bc9) | The real surge had no sample in such inputs. With one to every ten calls, going without took 104 and 100%. Removed in eb688933 |
 
 The percentages come from a switch within one run, as above. One that did nothing read 98 to 106.
+
+## What it costs a publish
+
+The module of 350 tables was compiled four ways at once on one CPU. It took 5.9 s of CPU time in afed090d, and 6.4 s now. Without d45a087b's inlining of requests it took 6.3, so that stays.
+With the rewriting that undoes statics it took 9.5 s. A module gets that if it has statics, or if `worldkeep` did not build it. On a busy machine, real nodes published it so in 9.3 and 12.8 s, against afed090d's 5.3 and 5.4.
