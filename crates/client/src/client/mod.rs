@@ -26,7 +26,7 @@ use crate::token::{Renewal, is_same_player};
 use crate::{Cache, Changes, Config, Error, Event, Predicted, Publish, Reason, Saved, Ticket};
 use drive::{Phase, Session};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use worldkeep_protocol::{
     Action, Block, ClientMessage, HistoryMark, Parts, QUERIES_BYTES_MAX, Query, QueryChange,
     QueryError, QueryId,
@@ -75,6 +75,8 @@ struct Rest {
     reason: Reason,
     last_ticket: u64,
     used_at: Moment,
+    /// One time on both clocks, if the driver goes by the system's.
+    system_clock: Option<(Moment, Instant)>,
     changes: Changes,
     nodes: Arc<[String]>,
     token: String,
@@ -111,6 +113,7 @@ impl Client {
         let rest = Rest {
             last_ticket: calls.len() as u64,
             used_at: Moment(0),
+            system_clock: None,
             calls,
             queries: Queries::default(),
             questions: Questions::default(),
@@ -341,7 +344,11 @@ impl Client {
         call: &C,
         patience: Duration,
     ) -> Result<Ticket, Error> {
-        let (ticket, now) = (self.call(call)?, self.now());
+        let (ticket, mut now) = (self.call(call)?, self.now());
+        // In a handler, the time that the driver told is as old as the poll.
+        if let Some((moment, instant)) = self.rest.system_clock {
+            now = now.max(moment + instant.elapsed());
+        }
         let mut expiry = Expiry::After(now, patience);
         if let Some(time) = self.server_time(now) {
             expiry.fix(now, time);
@@ -487,6 +494,11 @@ impl Client {
     /// The latest time that the driver has told.
     fn now(&self) -> Moment {
         self.rest.used_at.max(self.session.heard_at)
+    }
+
+    #[cfg(feature = "net")]
+    pub(crate) fn use_system_clock(&mut self, now: Moment, instant: Instant) {
+        self.rest.system_clock = Some((now, instant));
     }
 
     pub(crate) fn calls_mut(&mut self) -> &mut Calls {

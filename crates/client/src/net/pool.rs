@@ -86,7 +86,7 @@ impl Pool {
     }
 
     /// Takes a new client, which connects at the next poll.
-    pub fn add(&mut self, client: Client, options: SocketOptions) -> Result<ClientId, Error> {
+    pub fn add(&mut self, mut client: Client, options: SocketOptions) -> Result<ClientId, Error> {
         let resolvers = client
             .nodes()
             .iter()
@@ -99,6 +99,7 @@ impl Pool {
             self.slots.push(None);
             self.slots.len() - 1
         }));
+        client.use_system_clock(Moment(0) + self.slept, self.started);
         self.slots[id.0] = Some(Slot {
             client,
             socket: None,
@@ -392,6 +393,9 @@ impl Pool {
         // A shorter step may be a correction of the clock, and has cost no client its connection.
         if uncounted > CLIENT_SILENCE_MAX {
             self.slept += uncounted;
+            for slot in self.slots.iter_mut().flatten() {
+                (slot.client).use_system_clock(Moment(0) + self.slept, self.started);
+            }
         }
         (self.shared.instant, self.wall) = (instant, wall);
         self.shared.now = Moment(0) + (instant - self.started + self.slept);

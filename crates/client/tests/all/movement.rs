@@ -4,7 +4,7 @@ use crate::frames::Frame;
 use crate::harness::{Harness, Hero, Pay, config, hero, heroes};
 use std::time::Duration;
 use worldkeep_client::schema::{Codec, Outcome, Timestamp};
-use worldkeep_client::{Client, Event, Interpolator, Saved};
+use worldkeep_client::{Client, Event, Interpolator, Pool, Saved, SocketOptions};
 
 const MS: Duration = Duration::from_millis(1);
 
@@ -75,6 +75,18 @@ fn a_saved_call_keeps_its_expiry() {
     let mut config = config();
     config.saved = Some(saved);
     assert_eq!(Harness::live(config).sent(), first.sent());
+}
+
+#[test]
+fn patience_counts_from_the_call_however_long_ago_the_pool_told_the_time() {
+    let (mut pool, client) = (Pool::new().unwrap(), Harness::live(config()).client);
+    let id = pool.add(client, SocketOptions::default()).unwrap();
+    let client = pool.client_mut(id);
+    std::thread::sleep(100 * MS);
+    client.call_within(&Pay { amount: 1 }, 250 * MS).unwrap();
+    let saved = client.save().unwrap();
+    let expires = saved.requests[0].call.as_ref().unwrap().expires;
+    assert!(expires >= Some(Timestamp(350_000)), "{expires:?}");
 }
 
 #[test]
