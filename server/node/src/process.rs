@@ -32,14 +32,24 @@ pub(crate) enum Priority {
     Low,
 }
 
+/// Any part may have a module to run, which needs a large stack.
 pub(crate) fn spawn(
     name: impl Into<String>,
     priority: Priority,
     work: impl FnOnce() + Send + 'static,
 ) -> io::Result<()> {
+    spawn_with_stack(name, priority, WasmCompiler::THREAD_STACK_BYTES, work)
+}
+
+/// Only the pages that a thread touches cost memory, but a limit on data counts them all.
+pub(crate) fn spawn_with_stack(
+    name: impl Into<String>,
+    priority: Priority,
+    stack_bytes: usize,
+    work: impl FnOnce() + Send + 'static,
+) -> io::Result<()> {
     let thread = std::thread::Builder::new().name(name.into());
-    // Any part may have a module to run. Only the pages that a thread touches cost memory.
-    let thread = thread.stack_size(WasmCompiler::THREAD_STACK_BYTES);
+    let thread = thread.stack_size(stack_bytes);
     thread.spawn(move || {
         set_priority(None, priority);
         work();
