@@ -45,13 +45,15 @@ struct Thread {
     has_sessions: bool,
     ran_and_waited: [Duration; 2],
     claim: Option<Claim>,
-    /// The CPU that it last had to leave.
-    left: Option<usize>,
+    /// Where it last ran.
+    cpu: Option<usize>,
+    /// Whether it has had to leave a CPU that it had claimed.
+    has_shared: bool,
     /// For so many periods the kernel places it.
     left_alone: u8,
 }
 
-/// All nodes on a machine see its name, and the kernel frees that however the process ends.
+/// All nodes in a network namespace see its name, which the kernel frees however the process ends.
 struct Claim {
     cpu: usize,
     _name: UnixDatagram,
@@ -72,6 +74,9 @@ fn place_all(threads: &mut HashMap<Pid, Thread>, passed: Duration) {
         let now = [times.next()?.ok()?, times.next()?.ok()?];
         let mut thread = threads.remove(&id).unwrap_or_default();
         thread.has_sessions = thread.has_sessions || read("comm")?.starts_with("sessions-");
+        if thread.has_sessions {
+            thread.cpu = last_cpu(&read("stat")?);
+        }
         let before = std::mem::replace(&mut thread.ran_and_waited, now);
         let share = |at: usize| now[at].saturating_sub(before[at]).div_duration_f32(passed);
         thread.judge(share(0), share(1), &claimable);
@@ -105,14 +110,16 @@ impl Thread {
             if ran > BUSY || waited > WAITING_MAX {
                 self.left_alone = PERIODS_LEFT_ALONE;
             }
-        } else if let Some(shared) = self.claim.take_if(|_| waited > WAITING_MAX) {
-            (self.left, self.left_alone) = (Some(shared.cpu), PERIODS_LEFT_ALONE);
+        } else if self.claim.take_if(|_| waited > WAITING_MAX).is_some() {
+            (self.has_shared, self.left_alone) = (true, PERIODS_LEFT_ALONE);
         } else if ran + waited < IDLE {
             self.claim = None;
         } else if is_busy && self.claim.is_none() && self.left_alone == 0 {
-            let mut cpus = claimable.to_vec();
-            cpus.sort_by_key(|&cpu| Some(cpu) <= self.left);
-            self.claim = cpus.into_iter().find_map(Claim::take);
+            // The kernel also knows of busy threads whose claims this node cannot see, as in other
+            // containers. So its choice comes first, and no other is tried once one proved wrong.
+            let present = self.cpu.filter(|cpu| claimable.contains(cpu));
+            let others = claimable.iter().copied().filter(|_| !self.has_shared);
+            self.claim = present.into_iter().chain(others).find_map(Claim::take);
         }
         self.claim.take_if(|claim| !claimable.contains(&claim.cpu));
     }
@@ -143,6 +150,11 @@ impl Claim {
     fn is_held(cpu: usize) -> bool {
         UnixDatagram::unbound().is_ok_and(|socket| socket.connect_addr(&Self::name(cpu)).is_ok())
     }
+}
+
+/// The 39th field of a thread's `stat`. The second is its name, which may hold anything.
+fn last_cpu(stat: &str) -> Option<usize> {
+    stat.rsplit_once(") ")?.1.split(' ').nth(36)?.parse().ok()
 }
 
 /// Those of the main thread, which is never confined.
@@ -208,6 +220,36 @@ mod tests {
             (0..4).for_each(|_| thread.judge(ran, waited, &cpus));
             assert_eq!(thread.claim.is_some(), stays);
         }
+    }
+
+    #[test]
+    fn a_session_thread_is_not_moved_onto_one_whose_claim_it_cannot_see() {
+        let (mut thread, cpus @ [unseen, free]) = (session_thread(), imagined_cpus(5));
+        let mut periods_shared = |put_on| {
+            (thread.claim, thread.cpu) = (None, put_on);
+            let is_shared = |_: &u8| {
+                let is_shared = thread.claim.as_ref().is_some_and(|it| it.cpu == unseen);
+                let waited = if is_shared { 0.5 } else { 0.0 };
+                thread.judge(1.0 - waited, waited, &cpus);
+                is_shared
+            };
+            (0..100).filter(is_shared).count()
+        };
+        let counts = [Some(free), None, None, Some(free)].map(&mut periods_shared);
+        assert_eq!(counts, [0, 1, 0, 0]);
+        assert_eq!(thread.claim.map(|claim| claim.cpu), Some(free));
+    }
+
+    #[test]
+    fn the_cpu_of_a_thread_is_read() {
+        let read = || {
+            let (cpu, mut only) = (rustix::thread::sched_getcpu(), CpuSet::new());
+            only.set(cpu);
+            sched_setaffinity(None, &only).unwrap();
+            let stat = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+            assert_eq!(last_cpu(&stat), Some(cpu));
+        };
+        std::thread::spawn(read).join().unwrap();
     }
 
     #[test]
