@@ -85,7 +85,7 @@ impl XdpSender {
             completion_count: PACKETS,
         };
         let sizes = sizes.build().map_err(io::Error::other)?;
-        let mut socket = XdpSocketBuilder::new().map_err(io::Error::other)?;
+        let mut socket = XdpSocketBuilder::new().map_err(cause_of)?;
         let (rings, flags) = (socket.build_wakable_rings(&memory, sizes)).map_err(cause_of)?;
         Ok(XdpSender {
             port: device.port,
@@ -164,7 +164,9 @@ fn is_busy(error: &io::Error) -> bool {
 
 fn cause_of(error: SocketError) -> io::Error {
     match error {
-        SocketError::Bind(cause) | SocketError::SetSockOpt { inner: cause, .. } => cause,
+        SocketError::SocketCreation(cause)
+        | SocketError::Bind(cause)
+        | SocketError::SetSockOpt { inner: cause, .. } => cause,
         other => io::Error::other(other),
     }
 }
