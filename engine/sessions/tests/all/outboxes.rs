@@ -50,11 +50,12 @@ fn over_the_budget_frames_grow_and_none_waits_past_the_limit() {
 #[test]
 fn few_frames_leave_at_once_and_many_wait_no_longer_than_a_player_can_see() {
     // 1,000 frames a second for each watcher would show each transaction at once.
-    for (count, frames_expected) in [
-        (9, 990..1001),
-        (30, 270..340),
-        (100, 85..100),
-        (700, 60..80),
+    // A watcher's place in the queue moves its count by up to a quarter, so the mean is checked too.
+    for (count, frames_expected, mean_expected) in [
+        (9, 990..1001, 990..1001),
+        (30, 225..375, 280..320),
+        (100, 68..113, 85..100),
+        (700, 66..80, 66..76),
     ] {
         let mut rig = Rig::new(Config {
             frames_at_once_per_second: 10_000,
@@ -67,13 +68,18 @@ fn few_frames_leave_at_once_and_many_wait_no_longer_than_a_player_can_see() {
             assert_eq!(rig.heard(author).outcomes.len(), number);
         }
         rig.run_ms(15);
-        let mut frames = 0;
+        let mut total = 0;
         for &watcher in &watchers {
             assert_eq!(rig.heard(watcher).transactions.len(), 1000);
-            frames += rig.wire(watcher).frames.len() - 2;
+            let frames = rig.wire(watcher).frames.len() - 2;
+            total += frames;
+            assert!(frames_expected.contains(&frames), "{frames} for {count}");
         }
-        let mean = frames / watchers.len();
-        assert!(frames_expected.contains(&mean), "{mean} frames for {count}");
+        let mean = total / watchers.len();
+        assert!(
+            mean_expected.contains(&mean),
+            "a mean of {mean} for {count}"
+        );
     }
 }
 
