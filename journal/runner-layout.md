@@ -24,7 +24,7 @@ and with the bots off it no squad stood out. With only 4 CPUs left, the committe
 
 ## What a node does
 
-A busy session thread claims a CPU, by a name that all nodes on the machine see, and leaves it if it has to wait there. Light threads keep off claimed CPUs. That is lifted for
+A busy session thread claims [the CPU that it is on](bugs/nodes-in-containers-claim-the-same-cpus.md), by a name that other nodes see, and leaves it if it has to wait there. Light threads keep off claimed CPUs. That is lifted for
 a thread that is busy or waits, and for all if no CPU is left to claim. The last rule follows a run on 4 CPUs that took 35 ms against 25, and has not been measured itself.
 
 Turns of 300 µs for the commit path's threads (a3453af5) showed no clear gain on 32 cores, and were in both of the worst runs on 4. They were removed. The last three rows had them.
@@ -39,7 +39,30 @@ These change the runner, and not the servers. Scoring is as it was.
   The servers' half of the bots' packets also runs on the bots' CPUs, as on loopback. `emberfall link` gives other programs the same link.
   At first those threads shared CPUs with the bots, who then sent 16 to 59 ms late with 36,000 players. That run has not been repeated.
 
+## Against afed090d
+
+These runs were made in turn on one 32-core EPYC of family 25, with phases of 12 s, while the host took 0.1 cores at most. Each version had its own runner and bots.
+
+| p99 (ms) | afed090d | Now |
+| --- | --- | --- |
+| `peak.toml`, by phase | 50.2, 54.5, 50.2, 59.6 | 30.1, 31.4, 33.8, 33.8 |
+| The same again | 44.3, 56.1, 50.2, 50.7 | 30.1, 29.7, 34.0, 45.3 |
+| `action.toml` | 124.9 | 21.4 |
+
+The host matters more than any layout. On another machine, steady play took 32.5 ms with nothing taken, and the peak's phases 48 to 55 with 1.3 to 2 cores taken.
+
+Pinning does not account for the gain. The layout was switched from outside every two seconds of one run, and the later second of each two was scored:
+
+| p99 of each such second (ms) | afed090d, 14 bot threads | Now |
+| --- | --- | --- |
+| Nothing pinned | 40, 38, 36 | 31, 32, 29, 33 |
+| Bots pinned, and the servers off their CPUs | 40, 41, 40 | 31, 34, 34, 32 |
+| Session threads pinned too | 151, 326, 309, not traced | 32, 30, 33, 31 |
+
+Nor does the nodes' own placement show on a quiet host: 30.5 ms without it, and 31.6 with it. It has not been compared on a busy one. If it gains nothing there, it should go.
+
 ## What is left
 
-`peak.toml` took 51, 69, 58 and 58 ms by phase, where the aim was 35. Just before, afed090d took 134, 144, 87 and 96, but the host was busier then. All twelve session threads are
-saturated, and the bots need as many cores again.
+At the peak a call's own result takes 5 ms, and the other players' frames wait about 19. The classes other than own results are within 2 ms of each other. All twelve
+session threads are saturated, the bots take 11.3 cores, and all other threads 2.6. Fifteen session threads and thirteen for the bots wrote 6% more frames, but took
+41 ms, since the session threads then waited for CPUs. The worst seconds are those in which a phase begins or ends, or slow readers come back.
