@@ -48,3 +48,6 @@ Lingering for longer would not help a ban that is lifted. Letting small bans lin
 **Left.** Each key in a query's own list still passes the unfiled rows once. A player's long reads still go one at a time. The run on real nodes was not repeated.
 
 **Test.** `a_read_that_a_ban_overtakes_ends_in_good_time`, in the sessions' `stalls.rs`.
+
+A model that tested this on real nodes set and lifted a ban of 200,000 rows for 25 s, beside 18 watchers with nine kinds of query. At one change a second, no watcher's call took over 0.9 s.
+At four a second, on a busier machine, they waited up to 7 s, and each had its query suspended. Other players' calls took 60 ms at most in both runs.
