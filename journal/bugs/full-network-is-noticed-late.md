@@ -14,6 +14,10 @@ a packet that is forgotten, the node waits for the next answer as before.
 The peak's p99 was then 50, 55 and 67 ms, against 61, 61 and 187 in turn. Three runs on shared hosts do not prove that gain. We also suspected the rule that drops round trips during a thread's stalls.
 One run without it had 62 ms, so it stays.
 
+The mend's first form also made Rust clients take late answers to packets that they had given up. The traces that hold the three SDKs together failed on that, and such packets are forgotten again.
+The figures above are of the first form.
+
 **Left.** A queue still builds up in the first second. In `action.toml`, whose clients answer with every call, one stood for over a second, and p99 was 193 ms in one run of two. afed090d had such a run too, with 115.
+With 3,000 players on a link of 105 Mbit/s, p99 was 171 to 403 ms against afed090d's 73 to 186. That was a debug build against a release one, on a loaded machine, and was not traced.
 
 **Tests.** `a_node_hears_of_recent_delays_though_acknowledgements_are_rare` fails without the mend.

@@ -154,6 +154,10 @@ impl LinkQuality {
         };
         let is_due = now.since(self.timed_at) >= period || number == 1;
         if is_due {
+            // Packets that have been given up are forgotten, as in the other SDKs.
+            if period == TIMING_PATIENCE {
+                self.timed_count = 0;
+            }
             self.timed.rotate_right(1);
             (self.timed[0], self.timed_at) = ((number as u16, now), now);
             self.timed_count = TIMED_KEPT.min(self.timed_count + 1);
