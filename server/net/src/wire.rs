@@ -137,6 +137,24 @@ impl Wire {
     /// TCP's own estimate, and the share of its packets that it has had to repeat. Only Linux tells.
     #[cfg(target_os = "linux")]
     pub fn round_trip_and_loss(&self) -> Option<(Duration, f32)> {
+        let info = self.tcp_info()?;
+        let loss = info.tcpi_total_retrans as f32 / info.tcpi_data_segs_out.max(1) as f32;
+        Some((Duration::from_micros(info.tcpi_rtt.into()), loss.min(1.0)))
+    }
+
+    /// Of the last five minutes.
+    #[cfg(target_os = "linux")]
+    pub fn least_round_trip(&self) -> Option<Duration> {
+        Some(Duration::from_micros(self.tcp_info()?.tcpi_min_rtt.into()))
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    pub fn least_round_trip(&self) -> Option<Duration> {
+        None
+    }
+
+    #[cfg(target_os = "linux")]
+    fn tcp_info(&self) -> Option<libc::tcp_info> {
         use std::os::fd::AsRawFd;
         let (socket, mut length) = (self.socket.as_raw_fd(), size_of::<libc::tcp_info>() as _);
         // SAFETY: the struct has only integers, and the kernel writes no more than `length` of it.
@@ -146,8 +164,7 @@ impl Wire {
             let result = libc::getsockopt(socket, libc::SOL_TCP, libc::TCP_INFO, into, &mut length);
             (result, info)
         };
-        let loss = info.tcpi_total_retrans as f32 / info.tcpi_data_segs_out.max(1) as f32;
-        (result == 0).then(|| (Duration::from_micros(info.tcpi_rtt.into()), loss.min(1.0)))
+        (result == 0).then_some(info)
     }
 
     #[cfg(not(target_os = "linux"))]

@@ -11,9 +11,28 @@ const CHECK_PERIOD: Duration = Duration::from_secs(1);
 const BBR_RESTART_PERIOD: Duration = Duration::from_secs(5);
 
 /// The algorithms to set, in this order, and when to choose again. Every process may use Reno.
-pub(super) fn choose(now: Instant, round_trip: Duration) -> (&'static [&'static str], Instant) {
+pub(super) fn choose(
+    now: Instant,
+    round_trip: Duration,
+    least_round_trip: Duration,
+) -> (&'static [&'static str], Instant) {
     match round_trip < LONG_MIN {
         true => (&["reno"], now + CHECK_PERIOD),
+        // A fresh BBR sizes its window by the least round trip, even if the link has since grown longer.
+        false if round_trip > 2 * least_round_trip => (&["bbr"], now + CHECK_PERIOD),
         false => (&["reno", "bbr"], now + BBR_RESTART_PERIOD),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bbr_is_left_to_measure_a_link_that_has_grown_longer() {
+        let ms = Duration::from_millis;
+        let names = |least| choose(Instant::now(), ms(30), ms(least)).0;
+        assert_eq!(names(1), ["bbr"]);
+        assert_eq!(names(25), ["reno", "bbr"]);
     }
 }

@@ -119,7 +119,8 @@ impl Connection {
     ) -> io::Result<Option<Duration>> {
         if self.next_choice.is_some_and(|at| now >= at) {
             let (round_trip, _) = self.wire.round_trip_and_loss().unwrap_or_default();
-            let (names, next) = congestion::choose(now, round_trip);
+            let least = self.wire.least_round_trip().unwrap_or_default();
+            let (names, next) = congestion::choose(now, round_trip, least);
             (names.iter()).try_for_each(|name| self.wire.control_congestion(name))?;
             self.next_choice = Some(next);
         }
