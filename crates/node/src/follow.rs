@@ -83,6 +83,10 @@ impl Follower {
         self.stalled_for = Some(Duration::ZERO);
     }
 
+    pub fn send_inputs(&mut self, inputs: bytes::Bytes) {
+        self.replica.handle(clock::now(), Event::Inputs(inputs));
+    }
+
     /// How long it has been catching up without progress. Batches are none until the voters have
     /// said where they are to end.
     pub fn stalled_for(&self) -> Duration {

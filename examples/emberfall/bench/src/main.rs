@@ -1,4 +1,4 @@
-//! Times the writer alone, on Emberfall's standard world and mix, with no disk and no network.
+//! Times the writer and replay on Emberfall's standard world and mix, and on ticks.
 //!
 //! A rehearsal chooses each call from the world as it then is, as a bot would from its cache. The
 //! timed runs feed the same encoded inputs to a writer that starts from the same world. They cover
@@ -6,17 +6,21 @@
 //! Inputs come in pieces of a few calls, as they do from many nodes. Times are that thread's CPU
 //! time. Each figure is one line of JSON.
 
+mod cluster;
 mod queued;
 mod script;
 mod seed;
 mod stage;
+mod ticks;
+mod watchers;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use clap::Parser;
+use clap::{Parser, ValueEnum};
 use emberfall::plan::Plan;
 use emberfall::workload::Workload;
 use rustix::time::{ClockId, clock_gettime};
+use seed::StageSeeding;
 use stage::Stage;
 use std::time::Duration;
 use worldkeep_logic::{Compiler, Logic, NativeCompiler, WasmCompiler, native_module};
@@ -30,35 +34,73 @@ const IMAGE_SLICE_BYTES: usize = 64 << 10;
 
 #[derive(Parser)]
 struct Options {
+    #[arg(default_value = "calls")]
+    benchmark: Benchmark,
     /// The world has 75 rows for each.
     #[arg(long, default_value_t = 40_000)]
     players: u32,
-    /// Of simulated time, each with 300,000 calls and 10,000 timers.
+    /// In the world of the ticks.
+    #[arg(long, default_value_t = 250_000)]
+    monsters: u32,
+    // It gains nothing, and shows the worst case. It is off since a new table is in order. Use it after a
+    // change to how rows are found. See journal/wider-ticks.md.
+    /// Inserts those monsters in a random order, as in a table whose slots have all been reused.
+    #[arg(long)]
+    shuffled: bool,
+    /// So many of the players watch on the edge, as real clients.
+    #[arg(long, default_value_t = 1000)]
+    clients: u32,
+    /// Each stands for 300,000 calls and 10,000 timers, or for ticks that move 500,000 rows.
     #[arg(long, default_value_t = 10)]
     seconds: u32,
-    /// The median run is reported.
+    /// Of a part alone. The median is reported.
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
     runs: u32,
     /// Chooses another world and other calls.
     #[arg(long)]
     seed: Option<u64>,
-    // Shows a writer that slows down under a backlog, which the plain run missed; it gains no speed. Off by
-    // default, since the plain run gives the writer's own rate. Use it after a change to queueing or
-    // refusals. See journal/queued-writer.md.
-    /// Times a writer that has a queue instead.
-    #[arg(long)]
-    queued: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Benchmark {
+    /// The mix of calls, on the writer alone and then on replay alone.
+    Calls,
+    /// The same on a writer that has a queue.
+    Queued,
+    /// Timers that move many rows, on the writer alone and then on replay alone.
+    Ticks,
+    /// The mix, through three voters to an edge's clients.
+    ClusterCalls,
+    /// The timers, likewise.
+    ClusterTicks,
 }
 
 fn main() -> Result<()> {
     let options = Options::parse();
-    let plan = Plan::new(Workload::parse(
+    let mut plan = Plan::new(Workload::parse(
         WORKLOAD,
         Some(options.players),
         options.seed,
     )?);
+    if let Benchmark::Ticks | Benchmark::ClusterTicks = options.benchmark {
+        plan.realm.monsters = options.monsters;
+    }
+    match options.benchmark {
+        Benchmark::Calls | Benchmark::Queued => time_calls(&plan, &options),
+        Benchmark::Ticks => ticks::time_alone(&plan, &options),
+        Benchmark::ClusterCalls => cluster::time_calls(&plan, &options),
+        Benchmark::ClusterTicks => cluster::time_ticks(&plan, &options),
+    }
+}
+
+fn time_calls(plan: &Plan, options: &Options) -> Result<()> {
     let resident = resident_bytes()?;
-    let (mut stage, slowest_insert) = seed::seed(&plan)?;
+    let mut seeding = StageSeeding::begin()?;
+    seed::standard_world(&mut seeding, plan)?;
+    let StageSeeding {
+        mut stage,
+        slowest: slowest_insert,
+    } = seeding;
     let mut start = stage.world().clone();
     let rows = start.row_count() as f64;
     let both_copies = (resident_bytes()? - resident) as f64;
@@ -74,7 +116,7 @@ fn main() -> Result<()> {
         "ms",
     );
 
-    let script = script::rehearse(&plan, &mut stage, options.seconds)?;
+    let script = script::rehearse(plan, &mut stage, options.seconds)?;
     let log = stage.into_log();
     let calls = script.calls as f64;
     report(
@@ -89,7 +131,7 @@ fn main() -> Result<()> {
     );
 
     let (module, compiler) = (emberfall::build_module()?, WasmCompiler::new()?);
-    if options.queued {
+    if options.benchmark == Benchmark::Queued {
         let new_stage = || Ok(Stage::new(start.clone(), compiler.compile(&module)?));
         return (0..options.runs).try_for_each(|_| queued::run(&new_stage, &script));
     }
@@ -107,9 +149,7 @@ fn main() -> Result<()> {
         laps.push(on_thread(name, || time_replay(&mut world, &log))?);
     }
     for (name, mut laps) in runs {
-        laps.sort_by_key(|laps| laps.total);
-        let rate = calls / laps[laps.len() / 2].total.as_secs_f64();
-        report(name, rate, "calls/s");
+        report(name, calls / median_seconds(&mut laps), "calls/s");
         let slowest = laps.iter().map(|laps| laps.slowest).max();
         let slowest = slowest.unwrap_or_default().as_secs_f64() * 1e3;
         report(&format!("{name}/slowest-round"), slowest, "ms");
@@ -138,6 +178,11 @@ impl Laps {
         (self.total, self.slowest) = (self.total + time, self.slowest.max(time));
         result
     }
+}
+
+fn median_seconds(runs: &mut [Laps]) -> f64 {
+    runs.sort_by_key(|laps| laps.total);
+    runs[runs.len() / 2].total.as_secs_f64()
 }
 
 fn native_logic() -> Result<Box<dyn Logic>> {

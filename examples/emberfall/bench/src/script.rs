@@ -1,7 +1,7 @@
 //! Chooses the calls, by the workload's mix and each player's rate.
 
-use crate::seed::{ADMIN, stream_of};
-use crate::stage::{ROUND, Stage};
+use crate::seed::{admin_call, stream_of};
+use crate::stage::{ROUND, Stage, write_call};
 use anyhow::Result;
 use bytes::Bytes;
 use emberfall::plan::{GUILD_BANK, MARKET_PRICE, NODE_AMOUNT, Plan};
@@ -10,10 +10,10 @@ use emberfall_module::*;
 use fastrand::Rng;
 use std::collections::BTreeMap;
 use std::time::Duration;
-use worldkeep_schema::{Call, Codec, Row};
-use worldkeep_state::Table;
+use worldkeep_schema::{Call, Codec, Row, StreamId, Timestamp};
+use worldkeep_state::{Table, World};
 
-const CALLS_PER_ROUND: u64 = 300;
+pub const CALLS_PER_ROUND: u64 = 300;
 /// The chance that a call is the last of its piece.
 const PIECE_ENDS: f64 = 0.2;
 const TIMERS_PER_SECOND: f64 = 10_000.0;
@@ -22,6 +22,7 @@ const FIRST_INDEX: usize = 0;
 const BY_BUYER: usize = 1;
 
 pub struct Script {
+    /// The first only starts the timers.
     pub rounds: Vec<Vec<Bytes>>,
     pub calls: u64,
     pub rejected: u64,
@@ -38,15 +39,9 @@ pub fn rehearse(plan: &Plan, stage: &mut Stage, seconds: u32) -> Result<Script> 
     let weights = running_sums(kinds.iter().map(|(_, weight)| *weight));
     stage.keep_log();
 
-    let (from, mut inputs) = (stage.world().time(), Vec::new());
-    let patrol = Patrol {
-        from,
-        until: from + duration,
-        per_second: TIMERS_PER_SECOND,
-        monsters: 1,
-    };
-    stage.write_call(*ADMIN, 0, &StartRoaming { patrol }, &mut inputs);
-    let mut rounds = Vec::new();
+    let first = vec![start_timers(stage.world(), stage.world().time(), duration)];
+    stage.play(&first)?;
+    let (mut rounds, mut inputs) = (vec![first], Vec::new());
     for _ in 0..duration.as_millis() / ROUND.as_millis() {
         let (mut unsent, mut round) = (BTreeMap::new(), Vec::new());
         for call in 1..=CALLS_PER_ROUND {
@@ -63,6 +58,7 @@ pub fn rehearse(plan: &Plan, stage: &mut Stage, seconds: u32) -> Result<Script> 
                 stage,
                 rng: &mut rng,
                 me,
+                stream: stream_of(stage.world(), me),
                 ahead,
                 inputs: &mut inputs,
             };
@@ -77,10 +73,20 @@ pub fn rehearse(plan: &Plan, stage: &mut Stage, seconds: u32) -> Result<Script> 
         rounds.push(round);
     }
     Ok(Script {
-        calls: 1 + rounds.len() as u64 * CALLS_PER_ROUND,
+        calls: 1 + (rounds.len() as u64 - 1) * CALLS_PER_ROUND,
         rounds,
         rejected: stage.stats().rejected,
     })
+}
+
+pub fn start_timers(world: &World, from: Timestamp, lasts: Duration) -> Bytes {
+    let patrol = Patrol {
+        from,
+        until: from + lasts,
+        per_second: TIMERS_PER_SECOND,
+        monsters: 1,
+    };
+    admin_call(world, 0, &StartRoaming { patrol })
 }
 
 fn running_sums(weights: impl Iterator<Item = f64>) -> Vec<f64> {
@@ -104,6 +110,7 @@ struct Turn<'a> {
     stage: &'a Stage,
     rng: &'a mut Rng,
     me: u32,
+    stream: StreamId,
     ahead: u64,
     inputs: &'a mut Vec<u8>,
 }
@@ -213,8 +220,13 @@ impl<'a> Turn<'a> {
     }
 
     fn send(&mut self, call: &impl Call) -> Option<()> {
-        self.stage
-            .write_call(stream_of(self.me), self.ahead, call, self.inputs);
+        write_call(
+            self.stage.world(),
+            self.stream,
+            self.ahead,
+            call,
+            self.inputs,
+        );
         Some(())
     }
 

@@ -1,129 +1,166 @@
-//! Publishes the game, fills its world and logs every player in, all through the writer.
+//! Fills a world and logs its players in, all through a writer.
 
-use crate::stage::{NODE_BOOT, Stage, TERM};
+use crate::stage::{NODE_BOOT, Stage, write_call};
 use crate::{native_logic, timed};
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use emberfall::plan::Plan;
 use emberfall_module::*;
-use std::sync::LazyLock;
 use std::time::Duration;
+use worldkeep_auth::player_identity;
 use worldkeep_protocol::{Action, Publish};
 use worldkeep_schema::{Call, Codec, Identity, StreamId};
-use worldkeep_state::{Attachment, Cause, Input, Seen, Undo, World};
+use worldkeep_state::{Attachment, Input, Seen, World};
 
-/// The first stream of the stage's term.
-pub static ADMIN: LazyLock<StreamId> = LazyLock::new(|| {
-    let mut world = World::new();
-    world.record(&Cause::Term(TERM), &mut Undo::default(), &mut Vec::new());
-    world.next_stream()
-});
 const ROWS_PER_CALL: usize = 1000;
+const CALLS_AT_ONCE: u64 = 32;
+const LOGINS_AT_ONCE: usize = 200;
 
-/// Streams are issued in the order of the logins.
-pub fn stream_of(player: u32) -> StreamId {
-    StreamId(ADMIN.0 + 1 + u64::from(player))
+/// A writer, whether alone or in a cluster.
+pub trait Host {
+    fn world(&self) -> &World;
+
+    /// Returns once each of these inputs has its receipt.
+    fn run(&mut self, inputs: &[Bytes]) -> Result<()>;
 }
 
-fn identity(stream: StreamId) -> Identity {
-    Identity(fastrand::Rng::with_seed(stream.0).u128(..).to_le_bytes())
+/// The administrator's number among the players.
+const ADMIN: u32 = u32::MAX;
+
+fn attachment(player: u32) -> Attachment {
+    Attachment {
+        node_boot: NODE_BOOT,
+        connection: player.into(),
+    }
 }
 
-fn open(stream: StreamId, world: &World) -> Bytes {
-    let (attachment, admin) = (
-        Attachment {
-            node_boot: NODE_BOOT,
-            connection: stream.0,
-        },
-        stream == *ADMIN,
-    );
-    Input::Open {
-        attachment,
-        identity: identity(stream),
-        admin,
-        presence: !admin,
+pub fn stream_of(world: &World, player: u32) -> StreamId {
+    let stream = world.stream_attached_as(attachment(player));
+    stream.expect("the player has logged in").session().stream
+}
+
+pub fn log_in_admin(host: &mut impl Host) -> Result<()> {
+    host.run(&[open(host.world(), ADMIN)])
+}
+
+pub fn admin_call(world: &World, ahead: u64, call: &impl Call) -> Bytes {
+    let mut input = Vec::new();
+    write_call(world, stream_of(world, ADMIN), ahead, call, &mut input);
+    input.into()
+}
+
+pub struct StageSeeding {
+    pub stage: Stage,
+    /// The longest that one input took.
+    pub slowest: Duration,
+}
+
+impl StageSeeding {
+    /// Publishes the game in a new world.
+    pub fn begin() -> Result<Self> {
+        let mut seeding = StageSeeding {
+            stage: Stage::new(World::new(), native_logic()?),
+            slowest: Duration::ZERO,
+        };
+        log_in_admin(&mut seeding)?;
+        let publish = Input::Request {
+            stream: stream_of(seeding.world(), ADMIN),
+            epoch: 1,
+            sequence: 1,
+            acknowledged: 0,
+            mark: 1,
+            weight: 1,
+            action: Action::Publish(Publish { module: Vec::new(), allow_data_loss: false, dry_run: false }),
+        };
+        seeding.stage.play(&[publish.to_bytes().into()])?;
+        Ok(seeding)
+    }
+}
+
+impl Host for StageSeeding {
+    fn world(&self) -> &World {
+        self.stage.world()
+    }
+
+    fn run(&mut self, inputs: &[Bytes]) -> Result<()> {
+        inputs.chunks(1).try_for_each(|input| {
+            let (played, time) = timed(|| self.stage.play(input));
+            self.slowest = self.slowest.max(time);
+            played
+        })
+    }
+}
+
+/// The subject of a player's token.
+pub fn subject(player: u32) -> String {
+    format!("player{player}")
+}
+
+fn identity(player: u32) -> Identity {
+    player_identity(&subject(player))
+}
+
+fn open(world: &World, player: u32) -> Bytes {
+    let open = Input::Open {
+        attachment: attachment(player),
+        identity: identity(player),
+        admin: player == ADMIN,
+        presence: player != ADMIN,
         stream: None,
         seen: Seen::of(world, None),
-    }
-    .to_bytes()
-    .into()
+    };
+    open.to_bytes().into()
 }
 
-/// Also returns the longest that one call took to insert its rows.
-pub fn seed(plan: &Plan) -> Result<(Stage, Duration)> {
-    let mut stage = Stage::new(World::new(), native_logic()?);
-    let action = Action::Publish(Publish {
-        module: Vec::new(),
-        allow_data_loss: false,
-        dry_run: false,
-    });
-    stage.play(&[open(*ADMIN, stage.world())])?;
-    stage.play(&[Input::Request {
-        stream: *ADMIN,
-        epoch: 1,
-        sequence: 1,
-        acknowledged: 0,
-        mark: 1,
-        weight: 1,
-        action,
-    }
-    .to_bytes()
-    .into()])?;
-    administer(
-        &mut stage,
-        &SeedRealm {
-            realm: plan.realm.clone(),
-        },
-    )?;
+pub fn standard_world(host: &mut impl Host, plan: &Plan) -> Result<()> {
+    insert(host, plan.characters(), |rows| SeedCharacters { rows })?;
+    insert(host, plan.guilds(), |rows| SeedGuilds { rows })?;
+    insert(host, plan.markets(), |rows| SeedMarkets { rows })?;
+    insert(host, plan.nodes(), |rows| SeedNodes { rows })?;
+    insert(host, plan.items(), |rows| SeedItems { rows })?;
+    field(host, plan, plan.monsters().collect(), plan.workload.players)
+}
+
+/// The map with these monsters, and the first so many players online.
+pub fn field(host: &mut impl Host, plan: &Plan, monsters: Vec<Monster>, online: u32) -> Result<()> {
+    let realm = plan.realm.clone();
+    host.run(&[admin_call(host.world(), 0, &SeedRealm { realm })])?;
     let players = (0..).zip(&plan.players).map(|(character, player)| Player {
-        identity: identity(stream_of(character)),
+        identity: identity(character),
         character,
         left_at: player.start,
     });
-    let slowest = [
-        insert(&mut stage, players, |rows| SeedPlayers { rows })?,
-        insert(&mut stage, plan.characters(), |rows| SeedCharacters {
-            rows,
-        })?,
-        insert(&mut stage, plan.guilds(), |rows| SeedGuilds { rows })?,
-        insert(&mut stage, plan.markets(), |rows| SeedMarkets { rows })?,
-        insert(&mut stage, plan.monsters(), |rows| SeedMonsters { rows })?,
-        insert(&mut stage, plan.nodes(), |rows| SeedNodes { rows })?,
-        insert(&mut stage, plan.items(), |rows| SeedItems { rows })?,
-    ];
-    (0..plan.workload.players)
-        .try_for_each(|player| stage.play(&[open(stream_of(player), stage.world())]))?;
+    insert(host, players, |rows| SeedPlayers { rows })?;
+    insert(host, monsters.into_iter(), |rows| SeedMonsters { rows })?;
+    for first in (0..online).step_by(LOGINS_AT_ONCE) {
+        let players = (first..online).take(LOGINS_AT_ONCE);
+        host.run(&Vec::from_iter(players.map(|it| open(host.world(), it))))?;
+    }
     ensure!(
-        stage.world().online_count() == plan.players.len(),
+        host.world().online_count() == online as usize,
         "some logins failed"
     );
-    Ok((stage, slowest.into_iter().max().unwrap_or_default()))
+    Ok(())
 }
 
 fn insert<R, C: Call>(
-    stage: &mut Stage,
-    mut rows: impl Iterator<Item = R>,
+    host: &mut impl Host,
+    rows: impl Iterator<Item = R>,
     call: fn(Vec<R>) -> C,
-) -> Result<Duration> {
-    let mut slowest = Duration::ZERO;
-    loop {
-        let chunk: Vec<R> = rows.by_ref().take(ROWS_PER_CALL).collect();
-        if chunk.is_empty() {
-            return Ok(slowest);
-        }
-        slowest = slowest.max(administer(stage, &call(chunk))?);
+) -> Result<()> {
+    let (mut rows, mut count) = (rows.peekable(), host.world().row_count());
+    while rows.peek().is_some() {
+        let calls = (0..CALLS_AT_ONCE).map(|ahead| {
+            let chunk: Vec<R> = rows.by_ref().take(ROWS_PER_CALL).collect();
+            count += chunk.len();
+            admin_call(host.world(), ahead, &call(chunk))
+        });
+        host.run(&Vec::from_iter(calls))?;
     }
-}
-
-fn administer<C: Call>(stage: &mut Stage, call: &C) -> Result<Duration> {
-    let (mut inputs, committed) = (Vec::new(), stage.stats().committed);
-    stage.write_call(*ADMIN, 0, call, &mut inputs);
-    let (played, time) = timed(|| stage.play(&[inputs.into()]));
-    played?;
     ensure!(
-        stage.stats().committed > committed,
+        host.world().row_count() == count,
         "{} did not commit",
         C::NAME
     );
-    Ok(time)
+    Ok(())
 }

@@ -10,7 +10,7 @@ use worldkeep_writer::{Effect, Stats, Writer, WriterConfig};
 
 pub const NODE_BOOT: u64 = 1;
 pub const ROUND: Duration = Duration::from_millis(1);
-pub const TERM: u64 = 1;
+const TERM: u64 = 1;
 
 pub struct Stage {
     writer: Writer,
@@ -63,6 +63,15 @@ impl Stage {
         Ok(())
     }
 
+    /// As [`Stage::play`], for a round that writes more than the writer may run ahead by.
+    pub fn play_and_confirm(&mut self, piece: Bytes) -> Result<()> {
+        self.deliver(&[piece])?;
+        while self.poll() {
+            self.confirm()?;
+        }
+        Ok(())
+    }
+
     /// The world's time does not pass with it, but with the rounds.
     pub fn pass(&mut self, time: Duration) {
         self.clock.now = self.clock.now + time;
@@ -111,38 +120,36 @@ impl Stage {
         }
         more
     }
+}
 
-    /// Appends a call that acknowledges all before it. `ahead` of the stream's calls are unsent.
-    pub fn write_call<C: Call>(
-        &self,
-        stream: StreamId,
-        ahead: u64,
-        call: &C,
-        inputs: &mut Vec<u8>,
-    ) {
-        let acknowledged = self
-            .world()
-            .stream(stream)
-            .expect("an open stream")
-            .next_sequence()
-            - 1;
-        let id = self
-            .world()
-            .schema()
-            .call_named(C::NAME)
-            .expect("a call of the game")
-            .id;
-        let (sequence, arguments) = (acknowledged + 1 + ahead, &call.to_bytes());
-        CallInput {
-            stream,
-            epoch: 1,
-            sequence,
-            acknowledged,
-            mark: 1,
-            weight: 1,
-            call: id,
-            arguments,
-        }
-        .encode(inputs);
+/// Appends a call that acknowledges all before it. `ahead` of the stream's calls are unsent.
+pub fn write_call<C: Call>(
+    world: &World,
+    stream: StreamId,
+    ahead: u64,
+    call: &C,
+    inputs: &mut Vec<u8>,
+) {
+    let acknowledged = world
+        .stream(stream)
+        .expect("an open stream")
+        .next_sequence()
+        - 1;
+    let id = world
+        .schema()
+        .call_named(C::NAME)
+        .expect("a call of the game")
+        .id;
+    let (sequence, arguments) = (acknowledged + 1 + ahead, &call.to_bytes());
+    CallInput {
+        stream,
+        epoch: 1,
+        sequence,
+        acknowledged,
+        mark: 1,
+        weight: 1,
+        call: id,
+        arguments,
     }
+    .encode(inputs);
 }

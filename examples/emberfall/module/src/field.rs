@@ -1,7 +1,8 @@
 //! What happens on the map: walking, fighting, and monsters that roam.
 
-use crate::{Avatar, Monster, Place, Stamp, Stride, begin, realm};
+use crate::{Avatar, Monster, Place, Realm, Stamp, Stride, begin, realm};
 use std::time::Duration;
+use worldkeep_module::Handler;
 use worldkeep_module::prelude::*;
 
 /// The most bodies that one transaction may hit or move.
@@ -84,41 +85,70 @@ impl Patrol {
         self.from + Duration::from_micros((turn as f64 * 1e6 / self.per_second) as u64)
     }
 
-    fn schedule(self, cx: &Context, turn: u64) {
+    fn schedule<C: Handler>(self, cx: &Context, turn: u64, call: fn(Patrol, u64) -> C) {
         if self.due(turn) < self.until {
-            cx.at(self.due(turn), &Roam { patrol: self, turn });
+            cx.at(self.due(turn), &call(self, turn));
         }
+    }
+
+    fn start<C: Handler>(self, cx: &Context, call: fn(Patrol, u64) -> C) -> Result<()> {
+        ensure!(
+            self.monsters <= PATROL_MONSTERS_MAX,
+            "too many monsters for one transaction"
+        );
+        (0..self.chains()).for_each(|turn| self.schedule(cx, turn, call));
+        Ok(())
     }
 }
 
 #[call(admin)]
 pub fn start_roaming(cx: &Context, patrol: Patrol) -> Result<()> {
-    ensure!(
-        patrol.monsters <= PATROL_MONSTERS_MAX,
-        "too many monsters for one transaction"
-    );
-    (0..patrol.chains()).for_each(|turn| patrol.schedule(cx, turn));
-    Ok(())
+    patrol.start(cx, |patrol, turn| Roam { patrol, turn })
 }
 
+/// Moves monsters with consecutive ids.
 #[call(timer)]
 pub fn roam(cx: &Context, patrol: Patrol, turn: u64) -> Result<()> {
     let realm = crate::begin_timer(cx)?;
-    patrol.schedule(cx, turn + patrol.chains());
+    patrol.schedule(cx, turn + patrol.chains(), |patrol, turn| Roam {
+        patrol,
+        turn,
+    });
     let first = cx.random_below(realm.monsters.max(1).into()) as u32;
-    for index in 0..patrol.monsters.min(realm.monsters) {
-        let monster = cx.require::<Monster>(&((first + index) % realm.monsters))?;
-        let choice = cx.random_below(1 << 16);
-        let mut headings = (choice..choice + 24).map(Stride::heading);
-        let on_map = |stride| {
-            monster
-                .place()
-                .after(stride)
-                .filter(|to| realm.contains(*to))
-        };
-        if let Some(place) = headings.find_map(on_map) {
-            cx.update(&monster.moved_to(place));
-        }
+    (0..patrol.monsters.min(realm.monsters))
+        .try_for_each(|index| move_monster(cx, &realm, (first + index) % realm.monsters))
+}
+
+#[call(admin)]
+pub fn start_straying(cx: &Context, patrol: Patrol) -> Result<()> {
+    patrol.start(cx, |patrol, turn| Stray { patrol, turn })
+}
+
+/// Moves monsters that are each drawn at random.
+#[call(timer)]
+pub fn stray(cx: &Context, patrol: Patrol, turn: u64) -> Result<()> {
+    let realm = crate::begin_timer(cx)?;
+    patrol.schedule(cx, turn + patrol.chains(), |patrol, turn| Stray {
+        patrol,
+        turn,
+    });
+    (0..patrol.monsters.min(realm.monsters))
+        .try_for_each(|_| move_monster(cx, &realm, cx.random_below(realm.monsters.into()) as u32))
+}
+
+#[inline(always)]
+fn move_monster(cx: &Context, realm: &Realm, id: u32) -> Result<()> {
+    let monster = cx.require::<Monster>(&id)?;
+    let choice = cx.random_below(1 << 16);
+    let mut headings = (choice..choice + 24).map(Stride::heading);
+    let on_map = |stride| {
+        monster
+            .place()
+            .after(stride)
+            .filter(|to| realm.contains(*to))
+    };
+    if let Some(place) = headings.find_map(on_map) {
+        cx.update(&monster.moved_to(place));
     }
     Ok(())
 }

@@ -26,7 +26,7 @@ module! {
         Walk, Attack, Gather, Combine, Split, Propose, Accept, Deal, Bank, Failing, Teleport,
         Expire, Roam, StartRoaming, ReadClock, SetSkew,
         SeedRealm, SeedPlayers, SeedCharacters, SeedItems, SeedNodes, SeedMonsters, SeedGuilds,
-        SeedMarkets, Merge,
+        SeedMarkets, Merge, Stray, StartStraying,
     ],
     connect: enter,
     disconnect: leave,

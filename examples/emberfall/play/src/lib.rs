@@ -15,6 +15,8 @@ mod latency;
 pub mod local;
 pub mod machine;
 pub mod plan;
+mod queries;
+pub use queries::subscribe;
 mod random;
 mod report;
 mod tally;

@@ -1,0 +1,43 @@
+//! What a player watches.
+
+use crate::plan::Plan;
+use worldkeep_client::{Client, Query};
+
+pub fn subscribe(client: &mut Client, plan: &Plan, player: u32) -> anyhow::Result<()> {
+    for table in ["avatar", "monster", "node"] {
+        let text = format!(
+            "SELECT t.* FROM {table} t JOIN avatar me \
+                 ON t.cell_x BETWEEN me.cell_x - :radius AND me.cell_x + :radius \
+                 AND t.cell_y BETWEEN me.cell_y - :radius AND me.cell_y + :radius WHERE me.id = :me"
+        );
+        client.subscribe(
+            Query::new(text)
+                .bind("radius", plan.realm.view_radius)
+                .bind("me", player),
+        )?;
+    }
+    for text in [
+        "SELECT * FROM character WHERE id = :me",
+        "SELECT c.* FROM character c JOIN character me ON c.guild = me.guild WHERE me.id = :me",
+        "SELECT g.* FROM guild g JOIN character me ON g.id = me.guild WHERE me.id = :me",
+        "SELECT * FROM item WHERE owner = :me",
+        "SELECT * FROM offer WHERE seller = :me OR buyer = :me",
+    ] {
+        client.subscribe(Query::new(text).bind("me", player))?;
+    }
+    let markets = &plan.players[player as usize].markets;
+    let names: Vec<_> = (0..markets.len())
+        .map(|index| format!(":m{index}"))
+        .collect();
+    let query = Query::new(format!(
+        "SELECT * FROM market WHERE id IN ({})",
+        names.join(", ")
+    ));
+    client.subscribe(
+        names
+            .iter()
+            .zip(markets)
+            .fold(query, |query, (name, id)| query.bind(&name[1..], *id)),
+    )?;
+    Ok(())
+}
