@@ -95,3 +95,15 @@ The percentages come from a switch within one run, as above. One that did nothin
 
 The module of 350 tables was compiled four ways at once on one CPU. It took 5.9 s of CPU time in afed090d, and 6.4 s now. Without d45a087b's inlining of requests it took 6.3, so that stays.
 With the rewriting that undoes statics it took 9.5 s. A module gets that if it has statics, or if `worldkeep` did not build it. On a busy machine, real nodes published it so in 9.3 and 12.8 s, against afed090d's 5.3 and 5.4.
+
+## With the later work on the views and the commit path
+
+Three runs each in turn on a quiet machine of 32 cores, through three voters and an edge with 1,000 clients. Calls ran for 6 s and ticks for 2 s.
+
+| | afed090d | 8a7ae4e5 |
+| --- | --- | --- |
+| Thousand commits a second | 331, 340, 334 | 473, 348, 417 |
+| The edge's committed thread, µs a commit | 2.83, 2.85, 2.87 | 1.69, 1.87, 1.64 |
+| A standby's, whose rise is not explained | 1.37, 2.33, 1.41 | 1.69, 2.19, 1.90 |
+
+Ticks of 10, 500 and 5,000 rows had 1.27, 1.62 and 1.59 times the median rate in key order, and 1.54, 1.66 and 1.74 times at random.
