@@ -158,6 +158,11 @@ impl QueryRows {
         })
     }
 
+    /// `None` unless the query is a `COUNT(*)`.
+    pub fn count(&self) -> Option<u64> {
+        self.rows.first()?.as_count()
+    }
+
     /// The rows as `R`, matching columns by name.
     pub fn decode<R: Row>(&self) -> Result<Vec<R>, Reason> {
         decode_rows(&self.shape, &self.rows)

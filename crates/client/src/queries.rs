@@ -88,13 +88,14 @@ impl Queries {
     pub fn push(
         &mut self,
         ticket: Ticket,
-        change: QueryChange,
+        mut change: QueryChange,
         must_wait: bool,
     ) -> Result<(), Error> {
         for (id, query) in &change.set {
             check_depth(Some(*id), query)?;
             check_named(*id, query)?;
         }
+        self.number_lists(&mut change.set);
         let own_bytes = change.to_bytes().len();
         Error::check_size("the queries", own_bytes, QUERIES_BYTES_MAX)?;
         let only_drops = change.set.is_empty();
@@ -114,6 +115,28 @@ impl Queries {
             self.collapse_last();
         }
         Ok(())
+    }
+
+    /// A list keeps its number, so that a replacement brings only the rows that differ. No other gets it
+    /// until its drop has been answered.
+    fn number_lists(&self, set: &mut [(QueryId, Query)]) {
+        if set.iter().all(|(_, query)| query.list.is_none()) {
+            return;
+        }
+        let pending = self.changes.iter().flat_map(|it| &it.change.set);
+        let all = self
+            .standing()
+            .chain(pending.map(|(id, query)| (*id, query)));
+        let numbers = BTreeMap::from_iter(all.filter_map(|(id, it)| Some((id, it.list?))));
+        let taken = BTreeSet::from_iter(numbers.values());
+        let mut free = (0..u16::MAX).filter(|it| !taken.contains(it));
+        for (id, query) in set.iter_mut().filter(|it| it.1.list.is_some()) {
+            query.list = numbers
+                .get(id)
+                .copied()
+                .or_else(|| free.next())
+                .or(Some(u16::MAX));
+        }
     }
 
     /// As if every change is accepted. After a refusal they may be too large after all, and a node

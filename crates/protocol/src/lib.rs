@@ -24,7 +24,9 @@ pub use features::Features;
 pub use history::HistoryMark;
 pub use millis::Millis;
 pub use parts::Parts;
-pub use query::{Query, QueryChange, QueryError, QueryErrorKind, QueryId, Rows, TableShape};
+pub use query::{
+    FIRST_LIST_SHAPE, Query, QueryChange, QueryError, QueryErrorKind, QueryId, Rows, TableShape,
+};
 pub use replacement::{Replacement, TableRows};
 pub use server::{Block, CloseReason, Found, Origin, ServerMessage, Welcome};
 

@@ -8,11 +8,24 @@ use worldkeep_schema::{
 #[derive(Clone, Copy, Debug, Codec, Eq, Hash, Ord, PartialEq, PartialOrd)]
 pub struct QueryId(pub u32);
 
+impl QueryId {
+    /// The name of its shape, if it is a [list](Query::list).
+    pub fn list_name(self) -> String {
+        format!("list {}", self.0)
+    }
+}
+
+/// A list's shape has this id, plus its number.
+pub const FIRST_LIST_SHAPE: u16 = 1 << 15;
+
 #[derive(Clone, Debug, Codec, PartialEq)]
 pub struct Query {
     pub text: String,
     /// Named without the colon.
     pub parameters: Vec<(String, Value)>,
+    /// Set for a [list](Query::list). The client numbers its lists, as low as it can, since equal
+    /// lists with equal numbers share their work at a node.
+    pub list: Option<u16>,
 }
 
 impl Query {
@@ -20,6 +33,15 @@ impl Query {
         Query {
             text: text.into(),
             parameters: Vec::new(),
+            list: None,
+        }
+    }
+
+    /// A subscription that keeps its own rows, with its own columns and order, apart from the tables.
+    pub fn list(text: impl Into<String>) -> Self {
+        Query {
+            list: Some(0),
+            ..Query::new(text)
         }
     }
 
@@ -87,6 +109,9 @@ pub struct TableShape {
     /// Those of [`TableDef::gone`], and the names of the columns that were not chosen.
     #[codec(attribute = 1)]
     pub gone: Vec<String>,
+    /// A list's: positions in `columns`, and whether each descends.
+    #[codec(attribute = 2)]
+    pub order: Vec<(u16, bool)>,
 }
 
 impl TableShape {
@@ -99,6 +124,7 @@ impl TableShape {
             columns: table.columns.clone(),
             key: table.key.clone(),
             gone: table.gone.clone(),
+            order: Vec::new(),
         }
     }
 

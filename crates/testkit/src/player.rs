@@ -103,6 +103,40 @@ impl<'w> TestPlayer<'w> {
         self.seat().inbox.refused_query.take().map_or(Ok(id), Err)
     }
 
+    /// As for another page of a list. Panics if it is refused.
+    #[track_caller]
+    pub fn replace_query(&self, id: QueryId, query: impl Into<Query>) {
+        self.seat().inbox.refused_query = None;
+        self.exchange(|client| client.replace_query(id, query));
+        if let Some(error) = self.seat().inbox.refused_query.take() {
+            panic!("the query was refused: {error}");
+        }
+    }
+
+    /// The rows of a subscription to a [`Query::list`], in its order.
+    #[track_caller]
+    pub fn list<R: Row>(&self, query: QueryId) -> Vec<R> {
+        let seat = self.seat();
+        let list = seat
+            .client
+            .cache()
+            .list(query)
+            .expect("the query is no list, or is not being served");
+        typed(list.dynamic_rows().into_iter().cloned().collect())
+    }
+
+    /// The value of a list that is a `COUNT(*)`.
+    #[track_caller]
+    pub fn count(&self, query: QueryId) -> u64 {
+        let count = self
+            .seat()
+            .client
+            .cache()
+            .list(query)
+            .and_then(|it| it.count());
+        count.expect("the query is no count, or is not being served")
+    }
+
     #[track_caller]
     pub fn unsubscribe(&self, query: QueryId) {
         self.exchange(|client| client.unsubscribe(query));

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use worldkeep_protocol::TableShape;
 use worldkeep_schema::limits::FIRST_ADDED_INDEX;
 use worldkeep_schema::{
-    ColumnMask, IndexDef, IndexKind, Reader, RowLayout, Schema, SchemaError, TableDef, TableId,
-    TableKind, Type, Visibility,
+    ColumnMask, Field, IndexDef, IndexKind, Reader, RowLayout, Schema, SchemaError, TableDef,
+    TableId, TableKind, Type, Visibility,
 };
 
 /// For one table. A rule that wants more is as safe, but some of its searches are slower.
@@ -388,10 +388,20 @@ impl Table {
         TableShape {
             gone: left_out.chain(&self.definition.gone).cloned().collect(),
             table: self.id(),
+            order: Vec::new(),
             name: self.name().to_owned(),
             kind: self.definition.kind,
             key: (0..chosen.len() as u16).filter(in_key).collect(),
             columns: (chosen.iter().map(|&n| self.definition.columns[n].clone())).collect(),
+        }
+    }
+
+    /// That of a count of its rows, which is one row without a key.
+    pub fn count_shape(&self, column: &str) -> TableShape {
+        TableShape {
+            columns: vec![Field::new(column, Type::U64)],
+            gone: Vec::new(),
+            ..self.shape(ColumnMask(0))
         }
     }
 

@@ -96,6 +96,7 @@ impl<'c> EditStatement<'c> {
             table,
             kind,
             rows_query: Some(Query {
+                list: None,
                 text: format!("SELECT * FROM \"{name}\" WHERE {condition} LIMIT {limit}"),
                 parameters: query.parameters.clone(),
             }),
@@ -320,6 +321,7 @@ impl Assignment {
             Term::Constant(constant) => constant.0.clone(),
             Term::Parameter(position) => self.arguments[*position].clone(),
             Term::Column(named) => column(named.position),
+            Term::Field(named, path) => path.of(&column(named.position)),
             Term::Arithmetic(parts, _) => {
                 let side = |term| self.evaluate(term, is_exact, column);
                 return side(&parts.0)?.apply(parts.1, side(&parts.2)?);

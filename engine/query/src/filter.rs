@@ -2,6 +2,8 @@
 //!
 //! They are kept in one normal form, so that two viewers who want the same rows get equal values.
 
+use crate::field_path::FieldPath;
+use crate::pattern::Pattern;
 use crate::{Comparison, Flag, Guard, Scalar, Table};
 use smallvec::SmallVec;
 use std::ops::{Bound, RangeBounds};
@@ -70,17 +72,44 @@ pub enum Test {
         comparison: Comparison,
         right: usize,
     },
+    /// The same where a side is a field.
+    Fields {
+        sides: [(usize, Arc<FieldPath>); 2],
+        comparison: Comparison,
+    },
+    Like {
+        column: usize,
+        pattern: Arc<Pattern>,
+        negated: bool,
+    },
+    /// A test of one column, made on this field of it instead.
+    Inside(Arc<FieldPath>, Box<Test>),
 }
 
 impl Test {
     #[inline]
     pub(crate) fn passes(&self, table: &Table, row: &[u8]) -> bool {
-        self.holds(|column| table.value(row, column))
+        match self {
+            Test::Inside(path, test) => test.holds(|it| path.read(table.layout().column(row, it))),
+            _ => self.holds(|column| table.value(row, column)),
+        }
     }
 
     #[inline]
-    fn holds(&self, value: impl Fn(usize) -> Scalar) -> bool {
+    pub(crate) fn holds(&self, value: impl Fn(usize) -> Scalar) -> bool {
         match self {
+            Test::Inside(path, test) => {
+                test.holds(&(|it| path.of(&value(it))) as &dyn Fn(usize) -> Scalar)
+            }
+            Test::Fields { sides, comparison } => {
+                let [left, right] = sides.each_ref().map(|(at, path)| path.of(&value(*at)));
+                comparison.holds(&left, &right)
+            }
+            Test::Like {
+                column,
+                pattern,
+                negated,
+            } => (value(*column).as_text()).is_some_and(|it| pattern.matches(it) != *negated),
             Test::Within { column, low, high } => {
                 (low.as_ref(), high.as_ref()).contains(&value(*column))
             }
@@ -94,6 +123,16 @@ impl Test {
         }
     }
 
+    /// How many comparisons take as long, on a long value.
+    #[inline]
+    fn weight(&self) -> usize {
+        match self {
+            Test::Like { .. } => 16,
+            Test::Inside(_, test) => test.weight(),
+            _ => 1,
+        }
+    }
+
     pub fn range(&self) -> Option<(usize, &Bound<Scalar>, &Bound<Scalar>)> {
         match self {
             Test::Within { column, low, high } => Some((*column, low, high)),
@@ -101,7 +140,7 @@ impl Test {
         }
     }
 
-    fn bytes(&self) -> usize {
+    pub(crate) fn bytes(&self) -> usize {
         let bound = |bound: &Bound<Scalar>| match bound {
             Bound::Included(value) | Bound::Excluded(value) => value.bytes(),
             Bound::Unbounded => 0,
@@ -112,7 +151,9 @@ impl Test {
                 Test::NoneOf { values, .. } | Test::OneOf { values, .. } => {
                     values.iter().map(Scalar::bytes).sum()
                 }
-                Test::Columns { .. } => 0,
+                Test::Columns { .. } | Test::Fields { .. } => 0,
+                Test::Like { pattern, .. } => pattern.bytes(),
+                Test::Inside(_, test) => test.bytes(),
             }
     }
 
@@ -120,7 +161,10 @@ impl Test {
         match *self {
             Test::Within { column, .. }
             | Test::NoneOf { column, .. }
+            | Test::Like { column, .. }
             | Test::OneOf { column, .. } => ColumnMask(1 << column),
+            Test::Inside(_, ref test) => test.columns(),
+            Test::Fields { ref sides, .. } => ColumnMask(1 << sides[0].0 | 1 << sides[1].0),
             Test::Columns { left, right, .. } => ColumnMask(1 << left | 1 << right),
         }
     }
@@ -189,8 +233,8 @@ impl Filter {
     #[inline]
     pub fn work(&self, row: &[u8]) -> usize {
         const BYTES_PER_ROW: usize = 256;
-        let tests = self.tests.len();
-        1 + tests / 3 + tests * row.len() / BYTES_PER_ROW
+        let (tests, passes) = (self.tests.len(), self.tests.iter().map(Test::weight));
+        1 + tests / 3 + passes.sum::<usize>() * row.len() / BYTES_PER_ROW
     }
 
     /// Roughly the memory that its tests take.

@@ -25,6 +25,10 @@ impl Order {
         Order(columns.into())
     }
 
+    pub fn by_key(table: &Table) -> Order {
+        Order::new(table, &[])
+    }
+
     pub fn columns(&self) -> &[SortColumn] {
         &self.0
     }

@@ -13,6 +13,7 @@
 
 use crate::conjunction::{ATOMS_MAX, multiply_out, size};
 use crate::error::{Result, unsupported};
+use crate::field_path::FieldPath;
 use crate::rule::Rule;
 use crate::scalar::{is_float, present_type};
 use crate::tree::{Atom, Body, Condition, Parameter, Set, Statement, Term};
@@ -30,6 +31,7 @@ pub struct Plan {
     columns: ColumnMask,
     tables_read: Vec<TableId>,
     order: Option<Order>,
+    count: Option<String>,
     atoms: usize,
     reader: Reader,
     hides_rows: bool,
@@ -160,6 +162,7 @@ impl Plan {
             rules,
             order: ordered.then(|| Order::new(catalog.table(table), &statement.order)),
             limit: statement.limit,
+            count: statement.count,
             branches,
             subqueries,
             parameters: statement.parameters,
@@ -255,6 +258,12 @@ impl Plan {
 
     pub fn order(&self) -> Option<&Order> {
         self.order.as_ref()
+    }
+
+    /// Set if it returns only how many rows there are: the name of that column.
+    #[inline]
+    pub fn count(&self) -> Option<&str> {
+        self.count.as_deref()
     }
 
     /// Roughly the memory that it takes, if its text was `text_length` bytes long.
@@ -496,8 +505,7 @@ impl<'a> Planner<'a> {
     /// Whether a filter on `source` can hold `condition` on one of its columns.
     fn is_filter(&self, source: usize, condition: &Condition) -> bool {
         condition.operand().is_none_or(|term| {
-            term.sources() & !self.known == 0
-                || matches!(term, Term::Column(c) if c.source == source)
+            term.sources() & !self.known == 0 || term.column_in(source).is_some()
         })
     }
 
@@ -521,6 +529,7 @@ impl<'a> Planner<'a> {
                         right: right.position,
                     });
                 }
+                _ if let Some(test) = self.test_of_fields(source, atom) => tests.push(test),
                 Some(about) if self.is_filter(source, &about.1) => conditions.push(about),
                 _ => checks.push(atom.clone()),
             }
@@ -532,6 +541,26 @@ impl<'a> Planner<'a> {
             tests,
         };
         (step, checks)
+    }
+
+    fn test_of_fields(&self, source: usize, atom: &Atom) -> Option<Test> {
+        let Condition::Compare(comparison, right) = &atom.condition else {
+            return None;
+        };
+        let side = |term: &Term| {
+            let column = term.column_in(source)?;
+            Some(match term {
+                Term::Field(_, path) => (column, path.clone()),
+                _ => (
+                    column,
+                    FieldPath::new(self.tables[source].column_type(column)).into(),
+                ),
+            })
+        };
+        Some(Test::Fields {
+            sides: [side(&atom.subject)?, side(right)?],
+            comparison: *comparison,
+        })
     }
 
     fn filter_step(&mut self, source: usize) -> Result<Step> {

@@ -108,6 +108,18 @@ impl Scalar {
         }
     }
 
+    pub(crate) fn text(text: &str) -> Scalar {
+        Scalar::read_present(&Type::String, &text.to_owned().to_bytes())
+    }
+
+    /// For a value of a string's type. `None` if it is NULL.
+    pub(crate) fn as_text(&self) -> Option<&str> {
+        let Scalar::Other { bytes, key_length } = self else {
+            return None;
+        };
+        Reader::new(&bytes[*key_length as usize..]).str().ok()
+    }
+
     /// Appends the bytes of a column that equals this value. Returns false if no value of `ty`
     /// does; discard `out` then. Floats have no single encoding, so `ty` must not be one.
     pub(crate) fn write(&self, ty: &Type, out: &mut Vec<u8>) -> bool {
@@ -143,6 +155,11 @@ impl Scalar {
             number => assert!(number.write(ty, &mut plain), "bounds fit their column"),
         }
         (ty.write_ordered(&mut Reader::new(&plain), out)).expect("a valid value");
+    }
+
+    /// Whether [`Scalar::write_bound`] writes this very value.
+    pub fn is_exact_bound(&self, ty: &Type) -> bool {
+        !self.is_null() && (!is_float(present_type(ty)) || Scalar::Float(self.as_float()) == *self)
     }
 
     /// A place on a line, which never decreases as the value grows. Unequal values may share one.

@@ -10,7 +10,7 @@ use sqlparser::ast::Ident;
 use sqlparser::tokenizer::Token;
 use std::collections::BTreeMap;
 use worldkeep_protocol::{Rows, TableShape};
-use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
+use worldkeep_schema::limits::{QUERY_BYTES_MAX, SNAPSHOT_BYTES_MAX};
 use worldkeep_schema::{Codec, Field, Offset, Reader, RowLayout, Schema, Type};
 
 const GROUPS_MAX: usize = 100_000;
@@ -304,6 +304,22 @@ impl Summary {
                 "a summary's ORDER BY takes what it selects, with ASC or DESC",
             )),
         }
+    }
+
+    /// Set if it is only a count of stored rows: a query that gives it without them.
+    pub fn count_query(&self, schema: &Schema) -> Option<String> {
+        let table = find_named(self.table.as_ref()?, schema.tables.iter(), |it| &it.name)?;
+        let [
+            Output {
+                name, column: None, ..
+            },
+        ] = &self.outputs[..]
+        else {
+            return None;
+        };
+        (self.groups.is_empty() && self.limit > 0 && !table.key.is_empty())
+            .then(|| format!("SELECT COUNT(*) AS \"{name}\" FROM {}", self.source))
+            .filter(|it| it.len() <= QUERY_BYTES_MAX)
     }
 
     /// The plain query whose answer [`Summary::fold`] takes. `schema` only helps to ask for less.

@@ -1,9 +1,11 @@
 //! A query after its names and types are resolved and its `NOT`s pushed down.
 
+use crate::field_path::FieldPath;
 use crate::scalar::{Operator, is_float, present_type};
 use crate::{Comparison, Scalar, SortColumn};
 use std::collections::BTreeSet;
 use std::fmt;
+use std::sync::Arc;
 use worldkeep_schema::{ColumnMask, TableId, Type};
 
 pub(crate) struct Statement {
@@ -13,6 +15,8 @@ pub(crate) struct Statement {
     pub columns: ColumnMask,
     pub order: Vec<SortColumn>,
     pub limit: Option<Term>,
+    /// Set if it selects `COUNT(*)`: the name of that column.
+    pub count: Option<String>,
     /// Each may use only those before it.
     pub subqueries: Vec<Subquery>,
     pub parameters: Vec<Parameter>,
@@ -70,14 +74,27 @@ pub(crate) struct Atom {
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Condition {
     Compare(Comparison, Term),
-    Null { negated: bool },
-    In { set: Set, negated: bool },
+    Null {
+        negated: bool,
+    },
+    In {
+        set: Set,
+        negated: bool,
+    },
+    /// The pattern is its parts joined. They mention no column.
+    Like {
+        parts: Arc<[Term]>,
+        escape: Option<char>,
+        negated: bool,
+    },
+    /// One on this field of the subject.
+    Inside(Arc<FieldPath>, Box<Condition>),
 }
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Set {
     /// These mention no column.
-    List(std::sync::Arc<[Term]>),
+    List(Arc<[Term]>),
     Subquery(usize),
 }
 
@@ -87,7 +104,8 @@ pub(crate) enum Term {
     Parameter(usize),
     Viewer,
     Column(Column),
-    Arithmetic(std::sync::Arc<(Term, Operator, Term)>, Overflow),
+    Field(Column, Arc<FieldPath>),
+    Arithmetic(Arc<(Term, Operator, Term)>, Overflow),
 }
 
 /// What arithmetic does with a result that no number can hold.
@@ -141,12 +159,20 @@ impl Term {
 
     pub fn for_each_column(&self, each: &mut impl FnMut(Column)) {
         match self {
-            Term::Column(column) => each(*column),
+            Term::Column(column) | Term::Field(column, _) => each(*column),
             Term::Arithmetic(parts, _) => {
                 parts.0.for_each_column(each);
                 parts.2.for_each_column(each);
             }
             _ => {}
+        }
+    }
+
+    /// The column of `source` that it is, or is a field of.
+    pub fn column_in(&self, source: usize) -> Option<usize> {
+        match self {
+            Term::Column(it) | Term::Field(it, _) if it.source == source => Some(it.position),
+            _ => None,
         }
     }
 
@@ -182,15 +208,25 @@ impl Condition {
         match self {
             Condition::Compare(_, term) => term.is_constant(),
             Condition::Null { .. } => true,
+            Condition::Like { parts, .. } => parts.iter().all(Term::is_constant),
+            Condition::Inside(_, inner) => inner.is_constant(),
             Condition::In { set, .. } => {
                 matches!(set, Set::List(terms) if terms.iter().all(Term::is_constant))
             }
         }
     }
 
+    /// What it asks of its subject, or of a field of that.
+    pub fn inner(&self) -> &Condition {
+        match self {
+            Condition::Inside(_, inner) => inner,
+            _ => self,
+        }
+    }
+
     pub fn has_subquery(&self) -> bool {
         matches!(
-            self,
+            self.inner(),
             Condition::In {
                 set: Set::Subquery(_),
                 ..
@@ -199,7 +235,7 @@ impl Condition {
     }
 
     pub fn operand(&self) -> Option<&Term> {
-        match self {
+        match self.inner() {
             Condition::Compare(_, term) => Some(term),
             _ => None,
         }
@@ -217,17 +253,17 @@ impl Atom {
 
     /// This atom as a condition on a column of `source`, if one stands alone on either side.
     pub fn about(&self, source: usize) -> Option<(usize, Condition)> {
-        match (&self.subject, &self.condition) {
-            (Term::Column(column), condition) if column.source == source => {
-                Some((column.position, condition.clone()))
-            }
-            (other, Condition::Compare(comparison, Term::Column(column)))
-                if column.source == source =>
-            {
-                let mirrored = Condition::Compare(comparison.mirrored(), other.clone());
-                Some((column.position, mirrored))
-            }
-            _ => None,
-        }
+        let (subject, condition) = match &self.condition {
+            Condition::Compare(comparison, other) if self.subject.column_in(source).is_none() => (
+                other,
+                Condition::Compare(comparison.mirrored(), self.subject.clone()),
+            ),
+            condition => (&self.subject, condition.clone()),
+        };
+        let condition = match subject {
+            Term::Field(_, path) => Condition::Inside(path.clone(), Box::new(condition)),
+            _ => condition,
+        };
+        Some((subject.column_in(source)?, condition))
     }
 }

@@ -11,7 +11,7 @@ use crate::scan::Scan;
 use crate::stored::{Stored, write_sort_key};
 use smallvec::SmallVec;
 use std::mem::take;
-use worldkeep_query::{Filter, Link, LinkTurn, Order, Path, Selection, SortColumn, Table, Test};
+use worldkeep_query::{Filter, Link, LinkTurn, Order, Path, Selection, SortColumn, Table};
 
 /// Fewer rows are not worth cutting down before the end.
 const UNCUT_ROWS_MAX: usize = 256;
@@ -238,19 +238,10 @@ impl<'a> Snapshot<'a, '_> {
             self.seek_without_links(&selection.filter),
         );
         let is_direct = |Walk { route, ties, .. }: Walk| {
-            let ranged = route
-                .path
-                .and_then(|it| it.columns.get(route.merit.known_columns));
-            let flag = route.path.and_then(|it| it.flag.as_deref());
-            let is_filed = |test: &Test| {
-                test.range()
-                    .is_some_and(|range| ranged == Some(&(range.0 as u16)))
-                    || flag.is_some_and(|flag| flag.tests.contains(test))
-            };
-            let is_hint = |link| flag.is_some() && filter.turn_of(link) == LinkTurn::AsHint;
+            let is_hint = |link| route.is_flagged() && filter.turn_of(link) == LinkTurn::AsHint;
             ties.are_complete
                 && sought.has_whole_key(route)
-                && filter.tests.iter().all(is_filed)
+                && sought.has_all_tests(route)
                 && selection.links.iter().all(is_hint)
         };
         sought.best().merit.unique || Walk::best(&sought, order).is_some_and(is_direct)

@@ -3,6 +3,7 @@
 //! An attempt that comes to a long search is thrown away. The search is done in steps, and the next
 //! attempt is given its rows.
 
+use crate::counting::Counting;
 use crate::sifting::{PackedRows, Sifting};
 use crate::{Budget, SharedSearch, Snapshot};
 use hashbrown::HashMap;
@@ -19,14 +20,24 @@ pub struct Search {
     pub first: Option<(Order, usize)>,
 }
 
-/// With the columns that are used, if one row for each set of their values is enough.
-type Wanted = (Search, Option<ColumnMask>);
+#[derive(Clone, Eq, Hash, PartialEq)]
+enum Wanted {
+    /// With the columns that are used, if one row for each set of their values is enough.
+    Rows(Search, Option<ColumnMask>),
+    Count(Search),
+}
+
+enum UnderWay {
+    Rows(SharedSearch, Option<ColumnMask>, Sifting),
+    Count(Counting),
+}
 
 /// The long searches of one piece of work, all at one offset.
 #[derive(Default)]
 pub struct Recall {
+    /// A count is one row, which is that number.
     found: HashMap<Wanted, PackedRows>,
-    under_way: Option<Box<(SharedSearch, Option<ColumnMask>, Sifting)>>,
+    under_way: Option<Box<(Wanted, UnderWay)>>,
     /// How much more the present attempt may search by itself.
     left: Cell<usize>,
     /// The first search that it went on without, which makes its outcome void.
@@ -36,7 +47,10 @@ pub struct Recall {
 impl Recall {
     /// Of the rows that the present search holds.
     pub fn bytes(&self) -> usize {
-        self.under_way.as_ref().map_or(0, |it| it.0.bytes())
+        self.under_way.as_ref().map_or(0, |it| match &it.1 {
+            UnderWay::Rows(search, ..) => search.bytes(),
+            UnderWay::Count(counting) => counting.bytes,
+        })
     }
 
     /// Makes an attempt, which may search for `work`, or takes a step of the search that the last one
@@ -47,22 +61,47 @@ impl Recall {
         work: usize,
         attempt: impl FnOnce(Snapshot) -> T,
     ) -> Option<T> {
-        let Some((search, used, sifting)) = self.under_way.as_deref_mut() else {
+        let Some((wanted, under_way)) = self.under_way.as_deref_mut() else {
             self.left.set(work);
             let recall = Some(&*self);
             let result = attempt(Snapshot { recall, ..snapshot });
-            let begin = |(search, used)| (SharedSearch::new(search), used, Sifting::default());
-            self.under_way = self.wanted.take().map(begin).map(Box::new);
+            self.under_way = self
+                .wanted
+                .take()
+                .map(|it| Box::new((it.clone(), UnderWay::new(it))));
             return self.under_way.is_none().then_some(result);
         };
-        if search.step(snapshot, work)
-            && (0..ROWS_SIFTED_PER_STEP).any(|_| sifting.step(snapshot, search, *used))
-        {
-            let rows = std::mem::take(&mut sifting.rows);
-            self.found.insert((search.search().clone(), *used), rows);
+        if let Some(rows) = under_way.step(snapshot, work) {
+            self.found.insert(wanted.clone(), rows);
             self.under_way = None;
         }
         None
+    }
+}
+
+impl UnderWay {
+    fn new(wanted: Wanted) -> UnderWay {
+        match wanted {
+            Wanted::Rows(search, used) => {
+                UnderWay::Rows(SharedSearch::new(search), used, Sifting::default())
+            }
+            Wanted::Count(search) => UnderWay::Count(Counting::new(search)),
+        }
+    }
+
+    fn step(&mut self, snapshot: Snapshot, work: usize) -> Option<PackedRows> {
+        match self {
+            UnderWay::Rows(search, used, sifting) => {
+                let is_done = search.step(snapshot, work)
+                    && (0..ROWS_SIFTED_PER_STEP).any(|_| sifting.step(snapshot, search, *used));
+                is_done.then(|| std::mem::take(&mut sifting.rows))
+            }
+            UnderWay::Count(counting) => counting.step(snapshot, work).map(|count| {
+                let mut rows = PackedRows::default();
+                rows.push(&count.to_le_bytes());
+                rows
+            }),
+        }
     }
 }
 
@@ -75,7 +114,21 @@ impl<'a> Snapshot<'a, '_> {
         search: impl Fn() -> Search,
         read: impl FnOnce(Snapshot<'a, '_>, Option<&[&'a [u8]]>) -> T,
     ) -> Option<T> {
-        self.recall_or_read(|| (search(), None), read)
+        self.recall_or_read(|| Wanted::Rows(search(), None), read)
+    }
+
+    /// How many rows any of `selections` has. `None` as for [`Snapshot::search`].
+    pub fn count(self, selections: &[Selection]) -> Option<usize> {
+        let search = || {
+            Wanted::Count(Search {
+                selections: selections.to_vec(),
+                first: None,
+            })
+        };
+        self.recall_or_read(search, |snapshot, found| match found {
+            Some(rows) => usize::from_le_bytes(rows[0].try_into().expect("a count")),
+            None => snapshot.count_at_once(selections),
+        })
     }
 
     #[inline]
@@ -116,7 +169,7 @@ impl<'a> Snapshot<'a, '_> {
             first: None,
         };
         let rows = self.recall_or_read(
-            || (search(), Some(used)),
+            || Wanted::Rows(search(), Some(used)),
             |snapshot, found| {
                 found.map_or_else(|| snapshot.rows_of(selections), AnchorRows::from_slice)
             },

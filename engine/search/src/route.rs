@@ -5,7 +5,7 @@
 //! unique key is the exception: its one row is looked up, and counts as missing if it is hidden.
 
 use crate::Snapshot;
-use crate::stored::{KeyRange, Stored, write_sort_key};
+use crate::stored::{KeyRange, Stored, step_prefix, write_sort_key};
 use std::ops::Bound::{self, Excluded, Included};
 use worldkeep_query::{Filter, Guard, HashKey, Link, Path, Scalar, Table, Test};
 use worldkeep_schema::ColumnMask;
@@ -150,7 +150,8 @@ impl<'a> Sought<'a, '_> {
             }
         };
         let known_columns = path.known_prefix(self.equal & steered);
-        let ranged = next(known_columns).is_some_and(|it| self.range_on(it, steered).is_some());
+        let ranged = (self.sorted_by(path, known_columns))
+            .is_some_and(|it| self.range_on(it, steered).is_some());
         let merit = Merit {
             unique,
             is_led_by_rule: guard
@@ -165,6 +166,17 @@ impl<'a> Sought<'a, '_> {
             steered,
             merit,
         })
+    }
+
+    /// The column by which an index sorts the rows that agree in its `known` first ones. Ties go by the key.
+    #[inline]
+    pub fn sorted_by(&self, path: &Path, known: usize) -> Option<u16> {
+        let tie = || self.table.definition().key.first().filter(|_| !path.unique);
+        path.columns
+            .get(known)
+            .or_else(tie)
+            .copied()
+            .filter(|_| path.ordered)
     }
 
     /// Whether the rule asks nothing else of `column`.
@@ -226,6 +238,63 @@ impl<'a> Sought<'a, '_> {
         route.merit.known_columns == self.equal.count()
     }
 
+    /// Whether the filter has no test that `route` has not applied.
+    pub fn has_all_tests(&self, route: Route) -> bool {
+        let ranged = route
+            .path
+            .and_then(|it| self.sorted_by(it, route.merit.known_columns));
+        let flag = route.path.and_then(|it| it.flag.as_deref());
+        self.filter.tests.iter().all(|test| {
+            test.range()
+                .is_some_and(|range| ranged == Some(range.0 as u16))
+                || flag.is_some_and(|flag| flag.tests.contains(test))
+        })
+    }
+
+    /// Whether every row that `route` meets passes the filter, whose rule has no remainder.
+    pub fn is_exact(&self, route: Route) -> bool {
+        let has_exact_ends = |(column, low, high)| {
+            [low, high]
+                .into_iter()
+                .all(|end: &Bound<Scalar>| match end {
+                    Excluded(Scalar::Null) | Bound::Unbounded => true,
+                    Included(it) | Excluded(it) => {
+                        it.is_exact_bound(self.table.column_type(column))
+                    }
+                })
+        };
+        // No prefix lies past the greatest key, or before the least.
+        let can_step = |(column, low, high)| {
+            [(low, 0xff), (high, 0)]
+                .into_iter()
+                .all(|(end, last): (&Bound<Scalar>, u8)| {
+                    let (Excluded(value), mut key) = (end, Vec::new()) else {
+                        return true;
+                    };
+                    value.write_bound(self.table.column_type(column), &mut key);
+                    value.is_null() || key.iter().any(|&it| it != last)
+                })
+        };
+        !route.merit.unique
+            && route.merit.is_led_by_rule
+            && (route.path.is_none() || route.steered == ColumnMask::ALL)
+            && self.has_whole_key(route)
+            && self.has_all_tests(route)
+            && self
+                .filter
+                .ranges()
+                .all(|it| has_exact_ends(it) && can_step(it))
+    }
+
+    /// How many rows `route` meets. It reads none.
+    pub fn count(&self, route: Route) -> usize {
+        match self.open(route) {
+            Stored::Ranged(rows, _) => rows.count(),
+            Stored::All(_) => self.stored.len(),
+            hashed => hashed.least_count(),
+        }
+    }
+
     #[inline]
     pub fn key(&self, hashed: &Path) -> HashKey {
         hashed.key_of(self.table, self.filter.equal, &self.filter.key)
@@ -233,19 +302,23 @@ impl<'a> Sought<'a, '_> {
 
     pub fn range(&self, route: Route) -> KeyRange {
         let (table, path) = (self.table, route.path.expect("an ordered index"));
-        let (known, rest) = path.columns.split_at(route.merit.known_columns);
+        let known = &path.columns[..route.merit.known_columns];
         let mut low = Vec::new();
         for &column in known {
             let value = self.filter.value_of(table, column.into());
             write_sort_key(table, column, value.expect("a known column"), &mut low);
         }
         let mut high = low.clone();
-        if let Some(&column) = rest.first()
+        if let Some(column) = self.sorted_by(path, known.len())
             && let Some([from, to]) = self.range_on(column, route.steered)
         {
-            for (bound, key) in [(from, &mut low), (to, &mut high)] {
+            let ty = table.column_type(column.into());
+            for (bound, key, inward) in [(from, &mut low, 1), (to, &mut high, -1)] {
                 if let Included(value) | Excluded(value) = bound {
-                    value.write_bound(table.column_type(column.into()), key);
+                    value.write_bound(ty, key);
+                    if matches!(bound, Excluded(_)) && value.is_exact_bound(ty) {
+                        step_prefix(key, inward);
+                    }
                 }
             }
         }

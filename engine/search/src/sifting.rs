@@ -20,7 +20,7 @@ pub(crate) struct Sifting {
 }
 
 impl PackedRows {
-    fn push(&mut self, row: &[u8]) {
+    pub fn push(&mut self, row: &[u8]) {
         self.bytes.extend_from_slice(row);
         self.ends.push(self.bytes.len());
     }

@@ -96,6 +96,16 @@ pub(crate) fn write_sort_key(table: &Table, column: u16, value: &[u8], out: &mut
     (ty.write_ordered(&mut Reader::new(value), out)).expect("a valid value");
 }
 
+/// Makes it the next prefix of its length, or the one before, if there is one.
+pub(crate) fn step_prefix(prefix: &mut [u8], step: i8) {
+    if let Some(at) = prefix
+        .iter()
+        .rposition(|it| it.checked_add_signed(step).is_some())
+    {
+        (prefix[at..].iter_mut()).for_each(|it| *it = it.wrapping_add_signed(step));
+    }
+}
+
 impl KeyRange {
     /// Leaves out the keys that a scan in this direction meets before `prefix`.
     pub fn start_at(&mut self, prefix: Vec<u8>, descending: bool) {

@@ -4,7 +4,7 @@ use crate::plans::Prepared;
 use hashbrown::HashMap;
 use std::collections::BTreeSet;
 use worldkeep_query::{Catalog, Table};
-use worldkeep_schema::{Field, TableDef, TableId, Visibility};
+use worldkeep_schema::{ColumnMask, Field, TableDef, TableId, Visibility};
 use worldkeep_state::Published;
 
 /// The tables that queries cannot go on reading as they were planned.
@@ -48,7 +48,7 @@ impl<'c> Alterations<'c> {
         added.chain(self.tables.keys().copied()).collect()
     }
 
-    pub fn effect_on(&self, Prepared { text, plan, .. }: &Prepared) -> Effect {
+    pub fn effect_on(&self, Prepared { text, plan, .. }: &Prepared, columns: ColumnMask) -> Effect {
         let read = plan.tables_read().iter();
         let altered = Vec::from_iter(read.clone().filter_map(|table| self.tables.get(table)));
         if altered.is_empty() {
@@ -70,8 +70,9 @@ impl<'c> Alterations<'c> {
             return Effect::OtherRows;
         }
         let (old, new) = (self.old.table(plan.table()), self.new.table(plan.table()));
-        let chosen = old.shape(plan.columns()).columns;
-        let takes_all = plan.columns() == old.all_columns() && text.contains('*');
+        let chosen = old.shape(columns).columns;
+        let takes_all =
+            plan.columns() == old.all_columns() && text.contains('*') && plan.count().is_none();
         let changed = self
             .tables
             .get(&plan.table())

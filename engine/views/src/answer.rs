@@ -1,11 +1,11 @@
 //! Answers a one-off query at one offset, in short steps, while commits go on.
 
-use crate::Limits;
 use crate::anchors::{FollowedOnce, check_followed};
 use crate::encoder::Encoder;
 use crate::gathered::Gathered;
 use crate::limits::{KEPT_BYTES_MAX, at_most, outlasted_history};
 use crate::plans::Prepared;
+use crate::{Limits, once};
 use std::sync::Arc;
 use worldkeep_protocol::{Query, QueryError, Rows};
 use worldkeep_query::{Bound, Order, Plan, Table};
@@ -26,7 +26,7 @@ enum Stage {
     Binding(Box<Recall>),
     Reading(Box<Reading>),
     /// The rows that are left, and the answer so far.
-    Joining(Gathered, Rows),
+    Joining(Gathered, Box<Rows>),
 }
 
 struct Reading {
@@ -85,11 +85,17 @@ impl Answer {
             Stage::Binding(recall) => {
                 let bound = recall.step(snapshot, limits.step_work(), |snapshot| {
                     let anchors = &mut FollowedOnce::new(snapshot);
-                    plan.bind(catalog, &query.parameters, self.principal.identity, anchors)
+                    let bound =
+                        plan.bind(catalog, &query.parameters, self.principal.identity, anchors);
+                    bound.map(|it| (plan.count().map(|_| once::count(snapshot, plan, &it)), it))
                 });
                 check_followed(recall.bytes())?;
-                if let Some(bound) = bound {
-                    self.stage = Stage::Reading(Box::new(Reading::new(table, plan, bound?)));
+                match bound.transpose()? {
+                    Some((Some(count), _)) => return Ok(Some(count)),
+                    Some((None, bound)) => {
+                        self.stage = Stage::Reading(Box::new(Reading::new(table, plan, bound)))
+                    }
+                    None => {}
                 }
             }
             Stage::Reading(reading) => {
@@ -105,7 +111,7 @@ impl Answer {
                         count: count as u64,
                         rows: Vec::with_capacity(reading.gathered.bytes()),
                     };
-                    self.stage = Stage::Joining(std::mem::take(&mut reading.gathered), rows);
+                    self.stage = Stage::Joining(std::mem::take(&mut reading.gathered), rows.into());
                 }
             }
             Stage::Joining(left, answer) => {
@@ -113,7 +119,7 @@ impl Answer {
                     let rows = std::mem::take(&mut answer.rows);
                     return Ok(Some(Rows {
                         rows,
-                        ..answer.clone()
+                        ..Rows::clone(answer)
                     }));
                 };
                 snapshot.budget.spend(1 + more.len() / work::BYTES_PER_ROW);

@@ -4,12 +4,21 @@ use crate::deltas::Sides;
 use std::borrow::Cow;
 use worldkeep_protocol::ops;
 use worldkeep_query::Table;
-use worldkeep_schema::{ColumnMask, RowLayout};
+use worldkeep_schema::{Codec, ColumnMask, RowLayout, TableId};
 use worldkeep_state::Change;
 
 const SPLICED_UPDATE_BYTES_MIN: usize = 256;
 
+/// Where a topic's rows go in a client's cache.
+#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
+pub(crate) struct Output {
+    /// The table's own id, or a list's.
+    pub shape: TableId,
+    pub columns: ColumnMask,
+}
+
 pub(crate) struct Encoder {
+    shape: TableId,
     columns: ColumnMask,
     /// Set unless all columns are chosen.
     narrowed: Option<RowLayout>,
@@ -17,15 +26,43 @@ pub(crate) struct Encoder {
 
 impl Encoder {
     pub fn new(table: &Table, columns: ColumnMask) -> Encoder {
+        Encoder::to(
+            table,
+            Output {
+                shape: table.id(),
+                columns,
+            },
+        )
+    }
+
+    pub fn of_count(table: &Table, shape: TableId) -> Encoder {
         Encoder {
+            shape,
+            columns: ColumnMask(0),
+            narrowed: Some(table.count_shape("").layout()),
+        }
+    }
+
+    pub fn to(table: &Table, Output { shape, columns }: Output) -> Encoder {
+        Encoder {
+            shape,
             columns,
             narrowed: (columns != table.all_columns()).then(|| table.shape(columns).layout()),
         }
     }
 
     #[inline]
-    pub fn columns(&self) -> ColumnMask {
-        self.columns
+    pub fn output(&self) -> Output {
+        Output {
+            shape: self.shape,
+            columns: self.columns,
+        }
+    }
+
+    /// Takes a cache from one count to another.
+    pub fn write_count(&self, table: &Table, counts: [Option<u32>; 2], out: &mut Vec<u8>) {
+        let rows = counts.map(|it| Some(it?.to_bytes()));
+        self.write_narrowed(table, rows.each_ref().map(Option::as_deref), out);
     }
 
     /// Writes what a viewer needs who has the row on `sides`, which may be nothing.
@@ -39,7 +76,7 @@ impl Encoder {
             }
             (Some(old), None) => self.write_delete(table, old, out),
             (None, Some(new)) if table.holds_events() => {
-                ops::write_event(out, table.id(), &self.narrow(table, new));
+                ops::write_event(out, self.shape, &self.narrow(table, new));
             }
             (None, Some(new)) => self.write_insert(table, new, out),
             _ => {}
@@ -50,8 +87,8 @@ impl Encoder {
     pub fn write_narrowed(&self, table: &Table, images: [Option<&[u8]>; 2], out: &mut Vec<u8>) {
         match images {
             [Some(old), Some(new)] => self.write_update(table, old, new, out),
-            [Some(old), None] => ops::write_delete(out, table.id(), self.layout(table), old),
-            [None, Some(new)] => ops::write_insert(out, table.id(), new),
+            [Some(old), None] => ops::write_delete(out, self.shape, self.layout(table), old),
+            [None, Some(new)] => ops::write_insert(out, self.shape, new),
             [None, None] => {}
         }
     }
@@ -60,10 +97,10 @@ impl Encoder {
     #[inline]
     fn write_update(&self, table: &Table, old: &[u8], new: &[u8], out: &mut Vec<u8>) {
         let start = out.len();
-        ops::write_update(out, table.id(), self.layout(table), old, new);
+        ops::write_update(out, self.shape, self.layout(table), old, new);
         let update = start..out.len();
         if update.len() >= SPLICED_UPDATE_BYTES_MIN {
-            ops::write_splice(out, table.id(), self.layout(table), old, new);
+            ops::write_splice(out, self.shape, self.layout(table), old, new);
             match out.len() - update.end > update.len() / 2 {
                 true => out.truncate(update.end),
                 false => drop(out.drain(update)),
@@ -78,13 +115,13 @@ impl Encoder {
 
     #[inline]
     pub fn write_insert(&self, table: &Table, row: &[u8], out: &mut Vec<u8>) {
-        ops::write_insert(out, table.id(), &self.narrow(table, row));
+        ops::write_insert(out, self.shape, &self.narrow(table, row));
     }
 
     /// The key is always chosen, so it has the same bytes in any shape.
     #[inline]
     pub fn write_delete(&self, table: &Table, row: &[u8], out: &mut Vec<u8>) {
-        ops::write_delete(out, table.id(), table.layout(), row);
+        ops::write_delete(out, self.shape, table.layout(), row);
     }
 
     #[inline]

@@ -130,6 +130,7 @@ pub(crate) fn answer(
                 .collect(),
             key: vec![0],
             gone: Vec::new(),
+            order: Vec::new(),
         },
         count: lines.len() as u64,
         rows,
@@ -328,9 +329,9 @@ impl<'a, 'b> Notes<'a, 'b> {
             .and_then(|it| it.flag.as_deref())
             .map(Flag::columns)
             .unwrap_or_default();
-        let narrowed = path
-            .zip(reach)
-            .map(|(path, reach)| ColumnMask::of(&path.columns[..reach]));
+        let narrowed = path.zip(reach).map(|(path, reach)| {
+            ColumnMask::of(&[&path.columns[..], &table.definition().key].concat()[..reach])
+        });
         let narrows = |column: usize| narrowed.is_some_and(|it| it.contains(column));
         let ranged = filter
             .ranges()

@@ -5,10 +5,21 @@ use crate::encoder::Encoder;
 use crate::limits::at_most;
 use hashbrown::HashSet;
 use worldkeep_protocol::{Query, QueryError, Rows};
-use worldkeep_query::Plan;
-use worldkeep_schema::Identity;
+use worldkeep_query::{Bound, Plan};
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
+use worldkeep_schema::{Codec, Identity};
 use worldkeep_search::{Snapshot, Start, work};
+
+/// It is void if the snapshot's budget runs out, or if its recall has yet to count.
+pub(crate) fn count(snapshot: Snapshot, plan: &Plan, bound: &Bound) -> Rows {
+    let table = snapshot.catalog.table(plan.table());
+    Rows {
+        offset: snapshot.offset,
+        shape: table.count_shape(plan.count().expect("a count")),
+        count: 1,
+        rows: (snapshot.count(&bound.selections).unwrap_or(0) as u64).to_bytes(),
+    }
+}
 
 pub(crate) fn answer(
     snapshot: Snapshot,
@@ -23,6 +34,10 @@ pub(crate) fn answer(
         viewer,
         &mut FollowedOnce::new(snapshot),
     )?;
+    if plan.count().is_some() {
+        let rows = count(snapshot, plan, &bound);
+        return snapshot.budget.check().map(|()| rows);
+    }
     let limit = (bound.limit.as_ref()).map_or(usize::MAX, |(limit, _)| *limit);
     let table = catalog.table(plan.table());
     let (encoder, mut rows, mut count) = (Encoder::new(table, plan.columns()), Vec::new(), 0);

@@ -29,7 +29,10 @@ pub(crate) fn answer(
         ..snapshot
     };
     let rows = once::answer(with_timers, (&plan, query), principal.identity)?;
-    Ok(with_typed_arguments(snapshot.world, rows))
+    Ok(match plan.count() {
+        None => with_typed_arguments(snapshot.world, rows),
+        Some(_) => rows,
+    })
 }
 
 /// It is made for each query, so that the catalog which all others use stays small, and no

@@ -168,7 +168,18 @@ namespace Worldkeep.Tests
                     break;
                 case "query":
                     var asked = ToQuery(command["query"]);
-                    TableNamed(Regex.Match(asked.Text, @"FROM (\w+)").Groups[1].Value).Ask(asked);
+                    if (asked.Text.Contains("COUNT")) Answer("rows", client.Query(asked), it => new JsonObject { ["rows"] = it.Rows.Select(NumbersOf) });
+                    else TableNamed(Regex.Match(asked.Text, @"FROM (\w+)").Groups[1].Value).Ask(asked);
+                    break;
+                case "list":
+                    uint list = Convert.ToUInt32(command["query"]);
+                    Print("list", new JsonObject
+                    {
+                        ["rows"] = command.Get("as") == null
+                            ? client.Cache.List(list).Select(NumbersOf)
+                            : client.Cache.List(list, Purses).Select(row => Json.From(Purses.Row, row)),
+                        ["count"] = client.Cache.Count(list),
+                    });
                     break;
                 case "call":
                     CallNamed((string)command["name"]).Make(command);
@@ -200,7 +211,15 @@ namespace Worldkeep.Tests
 
         private TableView TableNamed(string name) => tables.TryGetValue(name, out var view)
             ? view
-            : View(client.Cache.Dynamic(name), row => Json.From(Dynamic.CodecOf(row.Type), row), client.Query);
+            : View(client.Cache.Dynamic(name), row => name.StartsWith("list ") ? NumbersOf(row) : Json.From(Dynamic.CodecOf(row.Type), row),
+                client.Query);
+
+        private static object NumbersOf(DynamicRow row)
+        {
+            var numbers = new JsonObject();
+            foreach (var column in row.Type.Members.Where(it => it.Type.IsNumber)) numbers[column.Name] = Convert.ToDecimal(row[column.Name]);
+            return numbers;
+        }
 
         private static TableView View<TRow>(Table<TRow> table, Func<TRow, object> show, Func<Query, Pending<QueryRows<TRow>>> ask)
             where TRow : struct => new TableView
@@ -261,7 +280,8 @@ namespace Worldkeep.Tests
 
         private static Query ToQuery(object json) => json is not JsonObject query
             ? (string)json
-            : ((JsonObject)query["parameters"]).Aggregate(new Query((string)query["text"]),
+            : (query.Get("parameters") as JsonObject ?? new JsonObject()).Aggregate(
+                query.Get("list") is true ? Query.List((string)query["text"]) : new Query((string)query["text"]),
                 (bound, parameter) => parameter.Value switch
             {
                 string text => bound.Bind(parameter.Key, text),

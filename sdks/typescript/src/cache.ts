@@ -9,6 +9,7 @@ import { Reader } from "./binary.js";
 import { Binding, type Row } from "./binding.js";
 import type { TableDef } from "./definitions.js";
 import { broken, incompatible } from "./errors.js";
+import { listName, SortedRows } from "./list.js";
 import { type Block, Item, type Shape } from "./protocol.js";
 import { RowMap } from "./rows.js";
 import { SPLICED } from "./splice.js";
@@ -39,6 +40,12 @@ export class Changes {
     return all;
   }
 
+  /** The changes to one `list`, in the world's own types. */
+  ofList(query: number): readonly Change[] {
+  const name = listName(query);
+  return this.all.filter((change) => change.table === name);
+  }
+
   events<R>(table: TableDef<R>): R[] {
     return this.allEvents.flatMap((event) => (event.table === table.name ? [event.row as R] : []));
   }
@@ -66,6 +73,13 @@ export interface Cache {
   tableNames(): string[];
   table<R, K>(table: TableDef<R, K>): Table<R, K>;
   table(name: string): Table;
+  /**
+   * The rows of a `list`, in its order. It is the same array until they change, and is empty unless the
+   * query is being served. If that selects only some columns, `pick` those of the table.
+   */
+  list<R = Row>(query: number, table?: TableDef<R>): readonly R[];
+  /** The value of a `list` that is a `COUNT(*)`, if it is being served. */
+  count(query: number): number | null;
 }
 
 /** An integer of any width can be written from a number, but only one of 64 bits from a bigint. */
@@ -81,11 +95,13 @@ const ROWS_PER_STEP = 128;
 /** A block with less to read and to compare takes about a millisecond, and is not worth a copy. */
 const UNPAUSED_BYTES_MAX = 16 << 10;
 const UNPAUSED_ROWS_MAX = 1024;
+const NO_ROWS: readonly Row[] = Object.freeze([]);
 
 class Store {
   readonly name: string;
   readonly shapeText: string;
   readonly holdsEvents: boolean;
+  readonly sorted: SortedRows;
 
   constructor(
     readonly binding: Binding,
@@ -94,6 +110,7 @@ class Store {
     this.name = binding.shape.name;
     this.shapeText = JSON.stringify(binding.shape);
     this.holdsEvents = binding.shape.kind.tag === "Events";
+    this.sorted = new SortedRows(binding.shape);
   }
 
   get(key: unknown): Row | undefined {
@@ -104,6 +121,7 @@ class Store {
   /** On an error the rows are as they were. */
   apply(kind: number, isSplice: boolean, reader: Reader, changes: Changes): void {
     const { name: table, binding, map } = this;
+    this.sorted.isStale = true;
     if (kind === Item.Event) {
       changes.allEvents.push({ table, row: binding.readRow(reader) });
       return;
@@ -214,6 +232,17 @@ export class RowCache implements Cache {
       get: (key) => this.byName.get(name)?.get(key) as R | undefined,
       [Symbol.iterator]: () => rows().slice().values(),
     };
+  }
+
+  list<R>(query: number, table?: TableDef<R>): readonly R[] {
+  const store = this.byName.get(listName(query));
+  return (store?.sorted.read(store.map.rows, table) ?? NO_ROWS) as readonly R[];
+  }
+
+  count(query: number): number | null {
+  const store = this.byName.get(listName(query));
+  const row = store?.binding.shape.key.length === 0 && store.map.rows[0];
+  return row ? Number(Object.values(row)[0]) : null;
   }
 
   apply(

@@ -23,7 +23,12 @@ export type Parameter =
 
 /** Parameters are named without their colon. */
 export type Query =
-  string | { readonly text: string; readonly parameters: Readonly<Record<string, Parameter>> };
+  string | { readonly text: string; readonly parameters: Readonly<Record<string, Parameter>>; readonly isList?: boolean };
+
+  /** A subscription that keeps its own rows, with its own columns and order, apart from the tables. */
+  export function list(query: Query): Query {
+  return { ...(typeof query === "string" ? { text: query, parameters: {} } : query), isList: true };
+  }
 
 /** Makes each `${value}` a parameter, so no value is ever read as SQL. */
 export function sql(parts: TemplateStringsArray, ...values: readonly Parameter[]): Query {
@@ -38,14 +43,14 @@ export function sql(parts: TemplateStringsArray, ...values: readonly Parameter[]
 
 /** Shares nothing with `query`, since it is sent again after each reconnect. */
 export function toWire(query: Query): WireQuery {
-  if (typeof query === "string") return { text: query, parameters: [] };
+  if (typeof query === "string") return { text: query, parameters: [], list: null };
   const named = Object.entries(query.parameters);
   const parameters = named.map(([name, given]): [string, WireValue] => {
     const value = guess(given, name);
     if (fits(value, PARAMETER_DEPTH_MAX)) return [name, value];
     throw new RangeError(`the parameter :${name} is nested more than ${PARAMETER_DEPTH_MAX} deep`);
   });
-  return { text: query.text, parameters };
+  return { text: query.text, parameters, list: query.isList ? 0 : null };
 }
 
 function fits({ tag, value }: WireValue, room: number): boolean {

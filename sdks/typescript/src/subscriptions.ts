@@ -76,7 +76,8 @@ export class Subscriptions {
   }
 
   /** A change that has to wait for a connection takes the place of one that it makes pointless. */
-  push(change: wire.WireChange, mustWait: boolean): Promise<number> {
+  push({ drop, set }: wire.WireChange, mustWait: boolean): Promise<number> {
+  const change = { drop, set: this.numberLists(set) };
     const bytes = encode(wire.clientMessage, { tag: "Change", value: change }).length;
     checkSize("the change", bytes);
     if (change.set.length > 0) {
@@ -88,6 +89,23 @@ export class Subscriptions {
     if (mustWait) this.collapseInto(pending);
     this.changes.push(pending);
     return done.promise;
+  }
+
+  /**
+   * A list keeps its number, so that a replacement brings only the rows that differ. No other gets it
+   * until its drop has been answered.
+   */
+  private numberLists(set: wire.WireChange["set"]): wire.WireChange["set"] {
+  if (set.every(([, { list }]) => list === null)) return set;
+  const all = [...this.standing, ...this.changes.flatMap(({ change }) => change.set)];
+  const numbers = new Map(all.flatMap(([id, { list }]) => (list === null ? [] : [[id, list] as const])));
+  const taken = new Set(numbers.values());
+  let free = 0;
+  return set.map(([id, query]) => {
+  if (query.list === null) return [id, query];
+  while (taken.has(free)) free++;
+  return [id, { ...query, list: numbers.get(id) ?? free++ }];
+  });
   }
 
   /**

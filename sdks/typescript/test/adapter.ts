@@ -34,10 +34,11 @@ interface Options {
 }
 
 type JsonParameter = number | string | { identity: string } | { u64: string } | { numbers: number };
-type JsonQuery = string | { text: string; parameters: Record<string, JsonParameter> };
+type JsonQuery = string | { text: string; parameters?: Record<string, JsonParameter>; list?: true };
 type Command =
   | { do: "change"; drop?: number[]; set?: Record<string, JsonQuery> }
   | { do: "query"; query: JsonQuery }
+  | { do: "list"; query: number; as?: "account" }
   | {
       do: "call";
       name: string;
@@ -147,6 +148,10 @@ class Adapter {
         });
         return print("rows", await client.query(toQuery(query)).then(show, refusal));
       }
+      case "list": {
+      const rows = command.as ? client.cache.list(command.query, tables.account.pick("id", "gold")).map((row) => this.row("account", row)) : client.cache.list(command.query).map(numbersOf);
+      return print("list", { rows, count: client.cache.count(command.query) });
+      }
       case "call": {
         const call = this.call(command.name);
         const pending = client.send(call, fromJson(call.signature[0], command.arguments), {
@@ -194,8 +199,15 @@ class Adapter {
   }
 
   private row(table: string, row: Row | null): unknown {
+    if (row && (table.startsWith("list ") || "count(*)" in row)) return numbersOf(row);
     return row && toJson(this.rowTypes.get(table) as Type, row);
   }
+}
+
+/** Of a list's row, which has no type of the schema's. */
+function numbersOf(row: Row): object {
+const numbers = Object.entries(row).filter(([, it]) => typeof it === "number" || typeof it === "bigint");
+return Object.fromEntries(numbers.map(([name, it]) => [name, Number(it)]));
 }
 
 function outcomeJson(found: Found<unknown, unknown>, call: CallDef | null): object {
@@ -215,11 +227,11 @@ function toQuery(query: JsonQuery): Query {
     if ("numbers" in json) return Array.from({ length: json.numbers }, (_, at) => 1000 + at);
     return "u64" in json ? BigInt(json.u64) : new Typed("identity", json.identity);
   };
-  const parameters = Object.entries(query.parameters).map(([name, json]) => [
+  const parameters = Object.entries(query.parameters ?? {}).map(([name, json]) => [
     name,
     parameter(json),
   ]);
-  return { text: query.text, parameters: Object.fromEntries(parameters) };
+  return { text: query.text, parameters: Object.fromEntries(parameters), isList: query.list ?? false };
 }
 
 function refusal(error: unknown): object {

@@ -26,7 +26,7 @@ test("replacements that wait for a connection collapse into the last", async (co
   await new Promise(setImmediate);
   assert.deepEqual(
     socket.sent.flatMap((sent) => (sent.tag === "Change" ? sent.value.set : [])),
-    [0, 1].map((id) => [id, { text: "at 99", parameters: [] }]),
+    [0, 1].map((id) => [id, { text: "at 99", parameters: [], list: null }]),
   );
   for (const _ of [0, 1]) socket.receive(new Frame(10).block());
   assert.deepEqual(new Set(await Promise.all(moves)), new Set([10]));

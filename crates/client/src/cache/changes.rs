@@ -4,6 +4,7 @@
 use super::DynamicRow;
 use std::any::{Any, TypeId};
 use std::fmt;
+use worldkeep_protocol::QueryId;
 
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub enum Change<R> {
@@ -114,7 +115,15 @@ impl Changes {
         self.list().map_or(&[], |list| &list.events)
     }
 
-    /// The changes to all tables that have no row type.
+    /// The changes to one [list](crate::Query::list).
+    pub fn of_list(&self, query: QueryId) -> impl Iterator<Item = &Change<DynamicRow>> {
+        let name = query.list_name();
+        self.dynamic()
+            .iter()
+            .filter(move |it| it.row().table() == name)
+    }
+
+    /// The changes to all lists, and to all tables that have no row type.
     pub fn dynamic(&self) -> &[Change<DynamicRow>] {
         self.of()
     }

@@ -5,7 +5,7 @@ use crate::Reason;
 use std::fmt;
 use std::sync::Arc;
 use worldkeep_protocol::{TableShape, splice};
-use worldkeep_schema::{Crossing, Reader, RowLayout, Type, Value};
+use worldkeep_schema::{Codec, Crossing, Reader, RowLayout, Type, Value};
 
 /// A row that carries its shape. It is checked when it arrives and decoded when it is read.
 #[derive(Clone)]
@@ -45,6 +45,29 @@ impl DynamicRow {
         let columns = self.shape().columns.iter();
         let pairs = columns.zip(self.table.layout().split(&self.bytes));
         pairs.map(|(field, bytes)| read(&field.ty, bytes)).collect()
+    }
+
+    /// Bytes that sort as its list's rows do.
+    pub(super) fn sort_key(&self) -> Vec<u8> {
+        let mut key = Vec::new();
+        for &(column, descends) in &self.shape().order {
+            let start = key.len();
+            self.table
+                .layout()
+                .write_ordered(&self.bytes, &[column], &mut key);
+            key[start..]
+                .iter_mut()
+                .filter(|_| descends)
+                .for_each(|it| *it = !*it);
+        }
+        key
+    }
+
+    /// No other stored row lacks a key.
+    pub(crate) fn as_count(&self) -> Option<u64> {
+        u64::from_bytes(&self.bytes)
+            .ok()
+            .filter(|_| self.shape().key.is_empty())
     }
 
     /// The whole row as a struct, with its type.

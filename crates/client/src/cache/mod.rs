@@ -6,6 +6,7 @@
 mod changes;
 mod dynamic;
 mod encodings;
+mod list;
 mod mapping;
 mod staging;
 mod store;
@@ -14,6 +15,7 @@ mod typed;
 pub use changes::{Change, Changes};
 pub use dynamic::DynamicRow;
 pub(crate) use dynamic::DynamicTable;
+pub use list::List;
 pub(crate) use staging::Staging;
 pub use typed::Table;
 pub(crate) use typed::{RowTypes, decode_rows};
@@ -22,8 +24,8 @@ use crate::Reason;
 use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use store::{AnyStore, Operation, Store};
-use worldkeep_protocol::TableShape;
 use worldkeep_protocol::ops::Item;
+use worldkeep_protocol::{QueryId, TableShape};
 use worldkeep_schema::{Codec, Offset, Reader, Row, TableId, limits};
 
 /// A table is worth fetching ahead if one frame in this many changes it.
@@ -58,9 +60,19 @@ impl Cache {
 
     /// The rows of a table that has no row type, in no particular order.
     pub fn dynamic(&self, table: &str) -> impl Iterator<Item = &DynamicRow> {
-        let mut stores = self.dynamic_stores();
-        let store = stores.find(|store| store.binding.shape().name == table);
-        store.into_iter().flat_map(|store| store.rows.iter())
+        self.dynamic_store(table)
+            .into_iter()
+            .flat_map(|store| store.rows.iter())
+    }
+
+    /// `None` unless the query is a [list](crate::Query::list), and is being served.
+    pub fn list(&self, query: QueryId) -> Option<List<'_>> {
+        self.dynamic_store(&query.list_name()).map(List)
+    }
+
+    fn dynamic_store(&self, name: &str) -> Option<&Store<DynamicTable>> {
+        self.dynamic_stores()
+            .find(|store| store.binding.shape().name == name)
     }
 
     /// The rows of all tables that have no row type.
@@ -184,9 +196,11 @@ fn panicked(shape: &[u8], panic: &(dyn Any + Send)) -> Reason {
 /// `RowLayout` trusts its shape, and this one came over the network.
 fn check_shape(shape: &TableShape) -> Result<(), Reason> {
     let columns = shape.columns.len();
+    let sorted = shape.order.iter().map(|it| &it.0);
     let key_exists = shape
         .key
         .iter()
+        .chain(sorted)
         .all(|&column| usize::from(column) < columns);
     match key_exists && columns <= limits::COLUMNS_MAX {
         true => Ok(()),

@@ -63,13 +63,13 @@ impl RowTypes {
     }
 }
 
-pub(crate) fn decode_rows<R: Row>(
+pub(crate) fn decode_rows<'r, R: Row>(
     shape: &TableShape,
-    rows: &[DynamicRow],
+    rows: impl IntoIterator<Item = &'r DynamicRow>,
 ) -> Result<Vec<R>, Reason> {
     let table = TypedTable::<R>::new(shape, false)?;
     let decode = |row: &DynamicRow| table.read_row(&mut Reader::new(row.bytes()));
-    rows.iter().map(decode).collect()
+    rows.into_iter().map(decode).collect()
 }
 
 pub(super) struct TypedTable<R> {

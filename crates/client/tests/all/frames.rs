@@ -11,6 +11,7 @@ pub fn shape<R: Row>(table: u16) -> TableShape {
     TableShape {
         table: TableId(table),
         name: R::TABLE.into(),
+        order: Vec::new(),
         kind: TableKind::Rows,
         columns: R::columns(),
         key: R::KEY.into(),

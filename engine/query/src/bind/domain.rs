@@ -1,11 +1,14 @@
 //! The values that a column may take, and the filters that a table's domains make together.
 
+use crate::field_path::FieldPath;
+use crate::pattern::Pattern;
 use crate::scalar::{integer_limits, is_float, present_type};
 use crate::{Comparison, Filter, Key, Path, Scalar, Table, Test};
 use smallvec::{SmallVec, smallvec};
 use std::collections::BTreeSet;
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 use std::ops::RangeBounds;
+use std::sync::Arc;
 use worldkeep_schema::{ColumnMask, Type};
 
 /// The most cells of a window that only a hash index can find.
@@ -24,11 +27,16 @@ pub(super) struct Domain {
     low: Bound<Scalar>,
     high: Bound<Scalar>,
     excluded: BTreeSet<Scalar>,
+    /// Of its fields, or of a pattern.
+    tests: Vec<Test>,
+    column: usize,
 }
 
 impl Domain {
-    pub fn everything() -> Domain {
+    pub fn everything(column: usize) -> Domain {
         Domain {
+            column,
+            tests: Vec::new(),
             listed: None,
             is_one_test: false,
             low: Unbounded,
@@ -41,6 +49,41 @@ impl Domain {
         (self.listed.as_ref()).is_none_or(|listed| listed.binary_search(value).is_ok())
             && (self.low.as_ref(), self.high.as_ref()).contains(value)
             && !self.excluded.contains(value)
+            && self.tests.iter().all(|it| it.holds(|_| value.clone()))
+    }
+
+    /// `None` is NULL.
+    pub fn like(&mut self, pattern: Option<Pattern>, negated: bool) {
+        let Some(pattern) = pattern else {
+            return self.keep_only(Values::new());
+        };
+        if !negated && pattern.has_prefix() {
+            let (low, high) = pattern.range();
+            self.raise(low);
+            self.lower(high);
+        }
+        match negated || !pattern.is_range() {
+            true => self.tests.push(Test::Like {
+                column: self.column,
+                pattern: Arc::new(pattern),
+                negated,
+            }),
+            false => self.not_null(),
+        }
+    }
+
+    pub fn for_field(&self) -> Domain {
+        Domain::everything(self.column)
+    }
+
+    pub fn narrow_field(&mut self, path: &Arc<FieldPath>, field: &Domain) {
+        (self.tests).extend(
+            as_tests(self.column, field).map(|it| Test::Inside(path.clone(), Box::new(it))),
+        );
+    }
+
+    fn test_bytes(&self) -> usize {
+        self.tests.iter().map(Test::bytes).sum()
     }
 
     pub fn compare(&mut self, comparison: Comparison, value: Scalar) {
@@ -91,6 +134,7 @@ impl Domain {
             self.lower(other.high.clone());
         }
         self.excluded.extend(other.excluded.iter().cloned());
+        self.tests.extend_from_slice(&other.tests);
         if let Some(listed) = &other.listed {
             self.keep_only(listed.clone());
         }
@@ -209,7 +253,7 @@ impl Domains<'_> {
     pub fn of(&mut self, column: usize) -> &mut Domain {
         let position = self.columns.partition_point(|(other, _)| *other < column);
         if (self.columns.get(position)).is_none_or(|(other, _)| *other != column) {
-            self.columns.push((column, Domain::everything()));
+            self.columns.push((column, Domain::everything(column)));
             self.columns[position..].rotate_right(1);
         }
         &mut self.columns[position].1
@@ -240,7 +284,7 @@ impl Domains<'_> {
             .iter()
             .map(|(column, domain)| match domain.keys() {
                 Some(_) => usize::from(is_float(present_type(self.table.column_type(*column)))),
-                None => 1 + usize::from(!domain.excluded.is_empty()),
+                None => 1 + usize::from(!domain.excluded.is_empty()) + domain.tests.len(),
             });
         tests.sum()
     }
@@ -253,7 +297,8 @@ impl Domains<'_> {
                 .filter_map(bound_value);
             (domain.listed.iter().flatten().chain(bounds)).chain(&domain.excluded)
         });
-        values.map(Scalar::bytes).sum::<usize>() / size_of::<Scalar>()
+        let tests = self.columns.iter().map(|it| it.1.test_bytes());
+        values.map(Scalar::bytes).chain(tests).sum::<usize>() / size_of::<Scalar>()
     }
 
     /// Admits the values of `others` too. All must only list values, of one column at most.
@@ -328,6 +373,7 @@ impl Domains<'_> {
                     .chain(&domain.excluded)
                     .map(Scalar::bytes)
                     .sum::<usize>();
+                bytes += domain.test_bytes();
             }
         }
         (count, bytes)
@@ -451,5 +497,8 @@ fn range_tests(column: usize, domain: &Domain) -> impl Iterator<Item = Test> {
         column,
         values: domain.excluded.iter().cloned().collect(),
     });
-    within.into_iter().chain(none_of)
+    within
+        .into_iter()
+        .chain(none_of)
+        .chain(domain.tests.iter().cloned())
 }

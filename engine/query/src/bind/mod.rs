@@ -13,6 +13,7 @@ pub use permits::HiddenSearch;
 pub use window::Window;
 
 use crate::error::{Result, invalid, too_large};
+use crate::pattern::Pattern;
 use crate::plan::{Anchor, Branch};
 use crate::tree::{Atom, Condition, Overflow, Set, Term};
 use crate::{Catalog, Order, Plan, Scalar, Selection, Table};
@@ -328,7 +329,7 @@ impl<'a, 'b, 'r> Binder<'a, 'b, 'r> {
                     self.yields(subquery, subject)? != negated
                 }
                 _ => {
-                    let mut domain = Domain::everything();
+                    let mut domain = Domain::everything(0);
                     self.narrow(&mut domain, &atom.condition)?;
                     domain.admits(&subject)
                 }
@@ -380,6 +381,23 @@ impl<'a, 'b, 'r> Binder<'a, 'b, 'r> {
             Condition::Compare(comparison, term) => domain.compare(*comparison, self.value(term)?),
             Condition::Null { negated: false } => domain.null(),
             Condition::Null { negated: true } => domain.not_null(),
+            Condition::Like {
+                parts,
+                escape,
+                negated,
+            } => {
+                let parts = self.list(parts)?;
+                let text: Option<String> = parts.iter().map(Scalar::as_text).collect();
+                domain.like(
+                    text.map(|it| Pattern::new(&it, *escape)).transpose()?,
+                    *negated,
+                );
+            }
+            Condition::Inside(path, inner) => {
+                let mut field = domain.for_field();
+                self.narrow(&mut field, inner)?;
+                domain.narrow_field(path, &field);
+            }
             Condition::In { set, negated } => {
                 let listed;
                 let values = match set {
@@ -427,6 +445,7 @@ impl<'a, 'b, 'r> Binder<'a, 'b, 'r> {
                 let (_, table, row) = anchor.expect("anchors come before their uses");
                 table.value(row, column.position)
             }
+            Term::Field(column, path) => path.of(&self.value(&Term::Column(*column))?),
             Term::Arithmetic(parts, overflow) => {
                 let (left, right) = (self.value(&parts.0)?, self.value(&parts.2)?);
                 (left.apply(parts.1, &right))

@@ -34,16 +34,20 @@ struct Resolver<'c> {
     /// The sources of the body that is being resolved.
     joined: Vec<TableId>,
     depth: usize,
+    patterns: usize,
 }
 
 pub(crate) fn query(catalog: &Catalog, text: &str, admin: bool) -> Result<Statement> {
     check_comments(text)?;
-    let query = tokens::parse(text, |parser| parser.parse_query())?;
+    let (query, count) = tokens::parse_query(text)?;
     let mut resolver = Resolver::new(catalog);
     let select = select_of(&query)?;
     let (scope, body) =
         resolver.body(select, if admin { Author::Admin } else { Author::Player })?;
-    let (target, columns) = scope.projection(select)?;
+    let (target, columns) = match count {
+        Some(_) => (0, counted_table(&query, &scope)?.key_columns()),
+        None => scope.projection(select)?,
+    };
     let order = scope.order(query.order_by.as_ref(), target)?;
     let limit = resolver.limit(query.limit_clause.as_ref(), &scope)?;
     scope.check_events(Some(target))?;
@@ -59,10 +63,23 @@ pub(crate) fn query(catalog: &Catalog, text: &str, admin: bool) -> Result<Statem
         columns,
         order,
         limit,
+        count,
         subqueries: resolver.subqueries,
         parameters: resolver.parameters,
         quoted_names: resolver.quoted_names,
     })
+}
+
+fn counted_table<'c>(query: &ast::Query, scope: &Scope<'c>) -> Result<&'c Table> {
+    Err(unsupported(match &scope.sources[..] {
+        _ if query.order_by.is_some() || query.limit_clause.is_some() => {
+            "a count cannot have ORDER BY or LIMIT"
+        }
+        [only] if only.table.holds_events() => "events are not kept, so they cannot be counted",
+        [only] => return Ok(only.table),
+        // A query has each row once, where SQL would count it once for each partner.
+        _ => "a count reads one table; use IN or EXISTS for the others",
+    }))
 }
 
 /// The rule of `table` as a query for the rows that it shows, and the columns after its `REVEALING`.
@@ -76,7 +93,7 @@ pub(crate) fn rule(
     })?;
     let (scope, mut revealed) = (scope_of(table, Author::Rule), ColumnMask(0));
     for name in names {
-        let (column, _) = scope.column(&Expr::Identifier(name))?.expect("a name");
+        let column = scope.column(&Expr::Identifier(name))?.expect("a name");
         revealed |= ColumnMask(1 << column.position);
     }
     let mut resolver = Resolver::new(catalog);
@@ -91,6 +108,7 @@ pub(crate) fn rule(
         columns: table.all_columns(),
         order: Vec::new(),
         limit: None,
+        count: None,
         subqueries: resolver.subqueries,
         parameters: Vec::new(),
         quoted_names: BTreeSet::new(),
@@ -173,6 +191,7 @@ impl<'c> Resolver<'c> {
             quoted_names: BTreeSet::new(),
             joined: Vec::new(),
             depth: 0,
+            patterns: 0,
         }
     }
 

@@ -43,6 +43,11 @@ impl Catalog {
                     (Keyword::NoKeyword, name) => {
                         match names.iter().find(|it| it.eq_ignore_ascii_case(name)) {
                             Some(known) => known.to_string(),
+                            None if outline == "SELECT"
+                                && tokens.get(2) == Some(&Token::LParen) =>
+                            {
+                                "COUNT".to_owned()
+                            }
                             // Planning has found a field of that name.
                             None if outline.ends_with('.') => name.to_lowercase(),
                             None => format!("t{}", number_of(name, &mut aliases)),

@@ -1,11 +1,25 @@
 //! Resolves conditions, pushing every `NOT` down to the comparisons.
 
+use super::term::{literal_of, unnested};
 use super::{Resolver, Scope};
-use crate::error::{Result, invalid, unsupported};
+use crate::error::{Result, invalid, too_large, unsupported};
+use crate::pattern::Pattern;
 use crate::tree::{Atom, Condition, Kind, Predicate, Set, Term};
 use crate::{Comparison, Scalar};
 use sqlparser::ast::{self, BinaryOperator, Expr, InTarget, SelectItem, UnaryOperator};
 use worldkeep_schema::Type;
+
+/// Comparing two rows makes about half the square of this in conditions.
+const ROW_VALUES_MAX: usize = 16;
+/// One row is tried against all of them without a pause.
+const PATTERNS_MAX: usize = 16;
+
+fn values_of(row: &Expr) -> Option<&[Expr]> {
+    match unnested(row) {
+        Expr::Tuple(values) => Some(values),
+        _ => None,
+    }
+}
 
 fn atom(subject: Term, condition: Condition) -> Predicate {
     Predicate::Atom(Atom { subject, condition })
@@ -85,6 +99,18 @@ impl<'c> Resolver<'c> {
                 let below = self.compare(expr, (Comparison::LessOrEqual, negate), high, scope)?;
                 Ok(combine(!negate, vec![above, below]))
             }
+            Expr::Like {
+                negated,
+                expr,
+                pattern,
+                escape_char,
+                ..
+            } => self.like(
+                expr,
+                (pattern, escape_char.as_deref()),
+                negate != *negated,
+                scope,
+            ),
             Expr::IsNull(subject) | Expr::IsNotNull(subject) => {
                 let negated = negate != matches!(expression, Expr::IsNotNull(_));
                 let kind = scope.kind([&**subject])?.unwrap_or(Kind::Any);
@@ -126,17 +152,103 @@ impl<'c> Resolver<'c> {
         right: &Expr,
         scope: &Scope<'c>,
     ) -> Result<Predicate> {
-        let kind = scope.kind([left, right])?.unwrap_or(Kind::Number);
         let comparison = if negate {
             comparison.negated()
         } else {
             comparison
         };
+        match [left, right].map(values_of) {
+            [None, None] => {}
+            [Some(left), Some(right)] if left.len() == right.len() => {
+                return self.compare_rows(left, comparison, right, scope);
+            }
+            _ => {
+                return Err(invalid(format!(
+                    "`{left}` and `{right}` must have as many values, to be compared"
+                )));
+            }
+        }
+        let kind = scope.kind([left, right])?.unwrap_or(Kind::Number);
         let (left, right) = (
             self.term(left, &kind, scope)?,
             self.term(right, &kind, scope)?,
         );
         Ok(atom(left, Condition::Compare(comparison, right)))
+    }
+
+    /// The first values that differ decide.
+    fn compare_rows(
+        &mut self,
+        left: &[Expr],
+        comparison: Comparison,
+        right: &[Expr],
+        scope: &Scope<'c>,
+    ) -> Result<Predicate> {
+        use Comparison::*;
+        if left.len() > ROW_VALUES_MAX || left.iter().any(|it| values_of(it).is_some()) {
+            return Err(too_large(format!(
+                "a row in a comparison may have {ROW_VALUES_MAX} values, and no row among them"
+            )));
+        }
+        if let ([left], [right]) = (left, right) {
+            return self.compare(left, (comparison, false), right, scope);
+        }
+        let rest = self.compare_rows(&left[1..], comparison, &right[1..], scope)?;
+        let mut first = |comparison| self.compare(&left[0], (comparison, false), &right[0], scope);
+        let strict = match comparison {
+            Equal => return Ok(Predicate::All(vec![first(Equal)?, rest])),
+            NotEqual => return Ok(Predicate::Any(vec![first(NotEqual)?, rest])),
+            Less | LessOrEqual => Less,
+            Greater | GreaterOrEqual => Greater,
+        };
+        Ok(Predicate::Any(vec![
+            first(strict)?,
+            Predicate::All(vec![first(Equal)?, rest]),
+        ]))
+    }
+
+    fn like(
+        &mut self,
+        subject: &Expr,
+        (pattern, escape): (&Expr, Option<&Expr>),
+        negated: bool,
+        scope: &Scope<'c>,
+    ) -> Result<Predicate> {
+        self.patterns += 1;
+        if self.patterns > PATTERNS_MAX {
+            return Err(too_large(format!(
+                "the query has over {PATTERNS_MAX} LIKEs"
+            )));
+        }
+        let escape = match escape.map(literal_of) {
+            None => None,
+            Some(Some(ast::Value::SingleQuotedString(it))) if let Ok(letter) = it.parse() => {
+                Some(letter)
+            }
+            _ => return Err(invalid("ESCAPE takes one character in quotes")),
+        };
+        let text = Kind::Typed(Type::String);
+        let parts = chain(unnested(pattern), &BinaryOperator::StringConcat).into_iter();
+        let parts: Vec<Term> = parts
+            .map(|it| self.term(it, &text, scope))
+            .collect::<Result<_>>()?;
+        if parts.iter().any(|it| it.sources() != 0) {
+            return Err(unsupported("a LIKE pattern cannot depend on a column"));
+        }
+        // A rule must fail when it is published, and not when it is bound.
+        let literals = parts.iter().map(|part| match part {
+            Term::Constant(it) => it.0.as_text(),
+            _ => None,
+        });
+        if let Some(literal) = literals.collect::<Option<String>>() {
+            Pattern::new(&literal, escape)?;
+        }
+        let condition = Condition::Like {
+            parts: parts.into(),
+            escape,
+            negated,
+        };
+        Ok(atom(self.term(subject, &text, scope)?, condition))
     }
 
     /// Items that mention a column become comparisons of their own.
@@ -147,6 +259,13 @@ impl<'c> Resolver<'c> {
         negated: bool,
         scope: &Scope<'c>,
     ) -> Result<Predicate> {
+        if values_of(subject).is_some() {
+            let equals = |item| self.compare(subject, (Comparison::Equal, negated), item, scope);
+            return Ok(combine(
+                negated,
+                items.iter().map(equals).collect::<Result<_>>()?,
+            ));
+        }
         let kind = (scope.kind(std::iter::once(subject).chain(items))?).unwrap_or(Kind::Number);
         let subject = self.term(subject, &kind, scope)?;
         let comparison = if negated {

@@ -3,10 +3,11 @@
 //! To a player, a private table looks exactly like one that does not exist.
 
 use crate::error::{Result, invalid, too_large, unsupported};
-use crate::tree::Column;
+use crate::field_path::{FieldPath, fields_of};
+use crate::tree::{Column, Term};
 use crate::{Catalog, SortColumn, Table};
 use sqlparser::ast::{self, Expr, Ident, SelectItem};
-use worldkeep_schema::{ColumnMask, TableId, Visibility};
+use worldkeep_schema::{ColumnMask, TableId, Type, Visibility};
 
 const SOURCES_MAX: usize = 16;
 const ONE_TABLE: &str = "a query returns columns of one table; write `SELECT alias.*`";
@@ -51,6 +52,27 @@ fn single_name(name: &ast::ObjectName) -> Result<&Ident> {
         [ast::ObjectNamePart::Identifier(name)] => Ok(name),
         _ => Err(invalid(format!("there is no table `{name}`"))),
     }
+}
+
+fn column_among<'c>(sources: &[Source<'c>], name: &Ident) -> Option<Result<(Column, &'c Type)>> {
+    let mut found = sources.iter().filter_map(|source| {
+        let columns = source.table.definition().columns.iter().enumerate();
+        let (position, field) = find_named(name, columns, |(_, field)| &field.name)?;
+        Some((
+            Column {
+                source: source.position,
+                position,
+            },
+            &field.ty,
+        ))
+    });
+    let first = found.next()?;
+    Some(match found.next() {
+        None => Ok(first),
+        Some(_) => Err(invalid(format!(
+            "`{name}` is in several tables; write `alias.{name}`"
+        ))),
+    })
 }
 
 impl<'c> Scope<'c> {
@@ -106,37 +128,57 @@ impl<'c> Scope<'c> {
         find_named(alias, self.sources.iter(), |source| &source.alias)
     }
 
-    /// The column that `expression` names, with its table, or `None` if it is no name.
-    pub fn column(&self, expression: &Expr) -> Result<Option<(Column, &'c Table)>> {
-        let (sources, name) = match expression {
-            Expr::Identifier(name) => (Vec::from_iter(&self.sources), name),
-            Expr::CompoundIdentifier(parts) => match &parts[..] {
-                [alias, name] => (Vec::from_iter(self.source_named(alias)), name),
-                _ => return Err(unsupported("a query cannot look inside a column")),
-            },
+    /// The column that `expression` names, or `None` if it is no name.
+    pub fn column(&self, expression: &Expr) -> Result<Option<Column>> {
+        match self.named(expression)? {
+            Some((Term::Column(column), _)) => Ok(Some(column)),
+            Some(_) => Err(unsupported(format!(
+                "`{expression}` is a field, which only a condition can name"
+            ))),
+            None => Ok(None),
+        }
+    }
+
+    /// The same for a column or a field, with its type.
+    pub fn named(&self, expression: &Expr) -> Result<Option<(Term, Type)>> {
+        let names = match expression {
+            Expr::Identifier(name) => std::slice::from_ref(name),
+            Expr::CompoundIdentifier(names) => &names[..],
             _ => return Ok(None),
         };
-        let mut found = sources.iter().filter_map(|source| {
-            let columns = source.table.definition().columns.iter().enumerate();
-            let (position, _) = find_named(name, columns, |(_, field)| &field.name)?;
-            let column = Column {
-                source: source.position,
-                position,
+        let scopes = std::iter::successors(Some(self), |it| it.outer.as_deref());
+        let aliased = scopes.clone().find_map(|it| it.source_named(&names[0]));
+        let (found, fields) = match aliased.filter(|_| names.len() > 1) {
+            Some(source) => (
+                column_among(std::slice::from_ref(source), &names[1]),
+                &names[2..],
+            ),
+            None => (
+                { scopes }.find_map(|it| column_among(&it.sources, &names[0])),
+                &names[1..],
+            ),
+        };
+        let missing = || invalid(format!("there is no column `{expression}`"));
+        let (column, ty) = found.ok_or_else(missing)??;
+        let mut path = FieldPath::new(ty);
+        for name in fields {
+            let found = find_named(name, fields_of(path.ty()).iter().enumerate(), |it| {
+                &it.1.name
+            });
+            let missing = || {
+                invalid(format!(
+                    "in `{expression}`, {} has no field `{name}`",
+                    path.ty()
+                ))
             };
-            Some((column, source.table))
-        });
-        match (found.next(), found.next()) {
-            (Some(only), None) => Ok(Some(only)),
-            (None, _) => match &self.outer {
-                Some(outer) if sources.is_empty() || matches!(expression, Expr::Identifier(_)) => {
-                    outer.column(expression)
-                }
-                _ => Err(invalid(format!("there is no column `{expression}`"))),
-            },
-            _ => Err(invalid(format!(
-                "`{name}` is in several tables; write `alias.{name}`"
-            ))),
+            let (step, _) = found.ok_or_else(missing)?;
+            path.steps.push(step);
         }
+        let ty = path.ty().clone();
+        Ok(Some(match fields {
+            [] => (Term::Column(column), ty),
+            _ => (Term::Field(column, path.into()), ty),
+        }))
     }
 
     /// The one source that `select` chooses from, and the chosen columns with its key.
@@ -174,7 +216,7 @@ impl<'c> Scope<'c> {
             ) => (self.source_named(single_name(alias)?).map(whole))
                 .ok_or_else(|| invalid(format!("there is no table `{alias}` in FROM"))),
             SelectItem::UnnamedExpr(expression) => {
-                let (column, _) = self.column(expression)?.ok_or_else(not_a_column)?;
+                let column = self.column(expression)?.ok_or_else(not_a_column)?;
                 Ok((column.source, ColumnMask(1 << column.position)))
             }
             _ => Err(not_a_column()),
@@ -189,7 +231,7 @@ impl<'c> Scope<'c> {
             Some(_) => return Err(refusal()),
         };
         let sort_column = |item: &ast::OrderByExpr| match self.column(&item.expr)? {
-            Some((column, _)) if column.source == target => Ok(SortColumn {
+            Some(column) if column.source == target => Ok(SortColumn {
                 column: column.position as u16,
                 descending: item.options.sort == Some(ast::OrderBySort::Desc),
             }),

@@ -24,14 +24,14 @@ fn operator_of(operator: &BinaryOperator) -> Option<Operator> {
     })
 }
 
-fn unnested(mut expression: &Expr) -> &Expr {
+pub(super) fn unnested(mut expression: &Expr) -> &Expr {
     while let Expr::Nested(inner) = expression {
         expression = inner;
     }
     expression
 }
 
-fn literal_of(expression: &Expr) -> Option<&ast::Value> {
+pub(super) fn literal_of(expression: &Expr) -> Option<&ast::Value> {
     match unnested(expression) {
         Expr::Value(literal) => Some(&literal.value),
         _ => None,
@@ -71,8 +71,8 @@ impl Scope<'_> {
     ) -> Result<Option<Kind>> {
         let mut suggested = None;
         for expression in expressions.into_iter().map(unnested) {
-            if let Some((column, table)) = self.column(expression)? {
-                return Ok(Some(Kind::of(table.column_type(column.position))));
+            if let Some((_, ty)) = self.named(expression)? {
+                return Ok(Some(Kind::of(&ty)));
             }
             let ty = match literal_of(expression) {
                 Some(ast::Value::Placeholder(name)) if name == VIEWER => {
@@ -98,15 +98,15 @@ impl<'c> Resolver<'c> {
         scope: &Scope<'c>,
     ) -> Result<Term> {
         let expression = unnested(expression);
-        if let Some((column, table)) = scope.column(expression)? {
-            let found = Kind::of(table.column_type(column.position));
+        if let Some((named, ty)) = scope.named(expression)? {
+            let found = Kind::of(&ty);
             if matches!(&found, Kind::Typed(ty) if ty.contains(&is_float)) {
                 return Err(unsupported(format!(
-                    "`{expression}` has floats inside it, so it cannot be tested"
+                    "`{expression}` has floats inside it, so it cannot be tested; test its fields"
                 )));
             }
             expect(kind, &found, expression)?;
-            return Ok(Term::Column(column));
+            return Ok(named);
         }
         if let Some(ast::Value::SingleQuotedString(text)) = literal_of(expression) {
             self.quoted_names.extend(names_after_colons(text));

@@ -5,6 +5,7 @@
 //! or `value`, and the parser never starts on constructs that make it backtrack.
 
 use crate::error::{Result, invalid, too_large, unsupported};
+use sqlparser::ast::Query;
 use sqlparser::dialect::Dialect;
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
@@ -16,15 +17,15 @@ const NESTING_MAX: usize = 48;
 #[rustfmt::skip]
 const KEYWORDS: &[&str] = &[
     "AND", "AS", "ASC", "BETWEEN", "BY", "CROSS", "DESC", "DISTINCT", "EXISTS", "FALSE", "FROM",
-    "IN", "INNER", "IS", "JOIN", "LIMIT", "NOT", "NULL", "ON", "OR", "ORDER", "SELECT", "TRUE",
-    "WHERE",
+    "IN", "INNER", "IS", "JOIN", "LIKE", "LIMIT", "NOT", "NULL", "ON", "OR", "ORDER", "SELECT",
+    "TRUE", "WHERE",
 ];
 
 /// Taken for names, these could give a query another meaning, or at best a puzzling error.
 #[rustfmt::skip]
 const REFUSED: &[&str] = &[
     "ALL", "ANTI", "ASOF", "CASE", "COLLATE", "DELETE", "EXCEPT", "FULL", "GROUP", "HAVING", "ILIKE",
-    "INSERT", "INTERSECT", "LEFT", "LIKE", "NATURAL", "NULLS", "OFFSET", "OUTER", "RIGHT", "SEMI",
+    "INSERT", "INTERSECT", "LEFT", "NATURAL", "NULLS", "OFFSET", "OUTER", "RIGHT", "SEMI",
     "UNION", "UPDATE", "USING", "WITH",
 ];
 
@@ -50,10 +51,49 @@ impl Dialect for Plain {
     }
 }
 
+type Parsed<T> = std::result::Result<T, ParserError>;
+
 /// Parses the whole of `text` with `rule`.
-pub fn parse<T>(
+pub fn parse<T>(text: &str, rule: impl FnOnce(&mut Parser<'static>) -> Parsed<T>) -> Result<T> {
+    parse_edited(text, Ok, rule)
+}
+
+/// A query for `COUNT(*)` comes as one for `*`, with the name of its column.
+pub fn parse_query(text: &str) -> Result<(Box<Query>, Option<String>)> {
+    let mut name = None;
+    let take_count = |mut tokens: Vec<TokenWithSpan>| {
+        use Token::{LParen, Mul, RParen};
+        let start = Vec::from_iter(tokens.iter().take(8).map(|it| &it.token));
+        let [_, function, LParen, rest @ ..] = &start[..] else {
+            return Ok(tokens);
+        };
+        let is = |token: &Token, wanted| matches!(token, Token::Word(it) if it.keyword == wanted);
+        let (column, end) = match rest {
+            _ if !is_count(function) => return Ok(tokens),
+            [Mul, RParen, from, ..] if is(from, Keyword::FROM) => ("count(*)", 5),
+            [Mul, RParen, word, Token::Word(alias), from]
+                if is(word, Keyword::AS) && is(from, Keyword::FROM) && alias.value != "#" =>
+            {
+                (&alias.value[..], 7)
+            }
+            _ => {
+                return Err(unsupported(
+                    "outside a summary over HTTP, COUNT must be `SELECT COUNT(*) FROM`, with nothing else selected",
+                ));
+            }
+        };
+        name = Some(column.to_owned());
+        tokens.splice(1..end, [TokenWithSpan::wrap(Mul)]);
+        Ok(tokens)
+    };
+    let query = parse_edited(text, take_count, Parser::parse_query)?;
+    Ok((query, name))
+}
+
+fn parse_edited<T>(
     text: &str,
-    rule: impl FnOnce(&mut Parser<'static>) -> std::result::Result<T, ParserError>,
+    edit: impl FnOnce(Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>>,
+    rule: impl FnOnce(&mut Parser<'static>) -> Parsed<T>,
 ) -> Result<T> {
     if text.len() > QUERY_BYTES_MAX {
         let length = text.len();
@@ -63,7 +103,7 @@ pub fn parse<T>(
     }
     let mut parser = Parser::new(&Plain)
         .with_recursion_limit(NESTING_MAX)
-        .with_tokens_with_locations(tokens(text)?);
+        .with_tokens_with_locations(edit(tokens(text)?)?);
     let parsed = rule(&mut parser).and_then(|parsed| {
         let _ = parser.consume_token(&Token::SemiColon);
         match parser.next_token() {
@@ -147,6 +187,7 @@ pub(super) fn tokens(text: &str) -> Result<Vec<TokenWithSpan>> {
     let all = Tokenizer::new(&Plain, text).tokenize_with_location();
     let mut kept: Vec<TokenWithSpan> = Vec::new();
     for mut next in all.map_err(|error| invalid(format!("syntax error: {error}")))? {
+        let is_first_item = kept.len() == 2;
         match (kept.last_mut().map(|last| &mut last.token), &mut next.token) {
             (_, Token::Whitespace(_)) => continue,
             (Some(last @ Token::Colon), Token::Word(word)) => {
@@ -161,7 +202,13 @@ pub(super) fn tokens(text: &str) -> Result<Vec<TokenWithSpan>> {
             {
                 next.token = Token::make_word(name, None);
             }
+            // Elsewhere it is a name.
+            (
+                Some(Token::SingleQuotedString(_) | Token::Placeholder(_) | Token::RParen),
+                Token::Word(word),
+            ) if word.keyword == Keyword::ESCAPE => {}
             (_, Token::Word(word)) => screen_word(word)?,
+            (Some(last), Token::LParen) if is_first_item && is_count(last) => {}
             (Some(Token::Word(name)), Token::LParen) if name.keyword == Keyword::NoKeyword => {
                 return Err(unsupported(format!(
                     "functions such as `{name}` are not supported, but for the results of a summary over HTTP"
@@ -172,6 +219,10 @@ pub(super) fn tokens(text: &str) -> Result<Vec<TokenWithSpan>> {
         kept.push(next);
     }
     Ok(kept)
+}
+
+fn is_count(token: &Token) -> bool {
+    matches!(token, Token::Word(it) if it.quote_style.is_none() && it.value.eq_ignore_ascii_case("count"))
 }
 
 fn screen_word(word: &mut Word) -> Result<()> {
@@ -192,7 +243,7 @@ fn screen_sign(sign: &Token) -> Result<()> {
     use Token::*;
     match sign {
         Number(_, false) | SingleQuotedString(_) | HexStringLiteral(_) => Ok(()),
-        Eq | Neq | Lt | LtEq | Gt | GtEq | Plus | Minus | Mul | Div | Mod => Ok(()),
+        Eq | Neq | Lt | LtEq | Gt | GtEq | Plus | Minus | Mul | Div | Mod | StringConcat => Ok(()),
         LParen | RParen | Comma | Period | Colon | SemiColon => Ok(()),
         Placeholder(_) | AtSign => Err(unsupported("parameters are written as `:name`")),
         _ => Err(unsupported(format!("`{sign}` is not supported"))),

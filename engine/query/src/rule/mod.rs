@@ -121,7 +121,7 @@ fn tables_under_not(plan: &Plan) -> BTreeSet<TableId> {
             if let Condition::In {
                 set: Set::Subquery(subquery),
                 negated,
-            } = *condition
+            } = *condition.inner()
                 && seen.insert((subquery, is_negated || negated))
             {
                 let branches = plan.subqueries[subquery].branches.iter();

@@ -256,9 +256,8 @@ fn a_variant_may_be_given_only_by_name() {
     let mut rig = Rig::new(Config::default());
     rig.publish(native_module(&armoury::first::MODULE).to_vec());
     let sword = Value::Enum(0, Box::new(Value::Struct(Vec::new())));
-    let asking = |kind: &Value| Query {
-        text: "SELECT * FROM item WHERE kind = :kind".into(),
-        parameters: vec![("kind".into(), kind.clone())],
+    let asking = |kind: &Value| {
+        Query::new("SELECT * FROM item WHERE kind = :kind").bind("kind", kind.clone())
     };
     let greeting = |kind| Hello {
         queries: vec![(QueryId(0), asking(kind))],

@@ -174,7 +174,7 @@ impl<'a> Apart<'a> {
         for ((held, sides, snapshot), positions) in both.into_iter().zip(positions) {
             for &topic in held
                 .iter()
-                .filter(|it| self.topics.binary_search(it).is_ok())
+                .filter(|&it| self.topics.binary_search(it).is_ok() && !topics.role(*it).is_count())
             {
                 let (group, (rows, count)) = (
                     topics[topic].group,

@@ -1,6 +1,7 @@
 //! One transaction: binds again the viewers whose anchors it changed, and writes the operations.
 
 use super::apart::Apart;
+use super::counts::write_counts;
 use super::matching::{Matched, Matching, report};
 use super::routing::{Hit, Router, merge};
 use super::shift::Shift;
@@ -111,6 +112,12 @@ impl Audience {
         for hits in (matched.hits).chunk_by_mut(|left, right| left.row == right.row) {
             let change = &matched.rows[hits[0].row as usize];
             self.write_shared(after.catalog, change, hits, deltas);
+        }
+        for &(topic, _) in &matched.counts {
+            let write =
+                |out: &mut Vec<u8>| write_counts(&self.topics, [&[topic]; 2], &matched.counts, out);
+            let op = Span::extending(&mut deltas.ops, write);
+            deltas.steps.push(Step::Row { topic, op });
         }
         self.hits = matched.hits;
         self.hits.clear();
@@ -328,9 +335,7 @@ impl Audience {
             is_incomplete || !topic.listed
         };
         let rows_max = self.limits.rows_max;
-        let is_overgrown = |topics: &Topics, id: TopicId| {
-            (topics[id].row_count()).is_some_and(|count| count as usize > rows_max)
-        };
+        let is_overgrown = |topics: &Topics, id: TopicId| topics.sent_rows(id) > rows_max;
         let is_broken = |id: &TopicId| {
             let topic = &self.topics[*id];
             is_incomplete(id)
@@ -396,7 +401,15 @@ impl Audience {
                 .minding(after.lapses.unwrap_or(&lapses));
             let rows = apart.map(|it| it.read((own, &self.topics), shift, &mut hits));
             merge(&mut hits, 0);
-            self.write_touched(after.catalog, &matching.rows, &hits, &mut deltas.ops);
+            self.write_touched(after.catalog, &matching.rows, &mut hits, &mut deltas.ops);
+            let mut counts =
+                |held| write_counts(&self.topics, held, &matching.counts, &mut deltas.ops);
+            if shift.has_all {
+                counts([&shift.old, &shift.new]);
+            } else if !matching.counts.is_empty() {
+                (self.watchers[SlotId(id)].subscriptions.iter())
+                    .for_each(|it| counts([&it.topics; 2]));
+            }
             let is_begun = shift.write_moved_rows(
                 own,
                 &mut self.topics,
@@ -422,8 +435,16 @@ impl Audience {
         }
     }
 
-    fn write_touched(&self, catalog: &Catalog, rows: &[Change], hits: &[Hit], out: &mut Vec<u8>) {
-        for hits in hits.chunk_by(|left, right| left.row == right.row) {
+    fn write_touched(
+        &self,
+        catalog: &Catalog,
+        rows: &[Change],
+        hits: &mut [Hit],
+        out: &mut Vec<u8>,
+    ) {
+        let place = |hit: &Hit| (hit.row, self.topics[hit.group].form.role.shape());
+        hits.sort_unstable_by_key(place);
+        for hits in hits.chunk_by(|left, right| place(left) == place(right)) {
             let change = &rows[hits[0].row as usize];
             let sides = hits
                 .iter()
@@ -433,7 +454,7 @@ impl Audience {
         }
     }
 
-    /// Encodes one row once for each choice of columns. A viewer has only one choice for a table.
+    /// Encodes one row once for each shape and choice of columns. A viewer has only one choice for a shape.
     #[inline]
     pub(super) fn write_shared(
         &self,
@@ -445,10 +466,12 @@ impl Audience {
         let table = catalog.table(change.table);
         let encoder = |hit: &Hit| self.topics[hit.group].encoder();
         if hits.len() > 1 {
-            hits.sort_unstable_by_key(|hit| (encoder(hit).columns().0, hit.topic));
+            hits.sort_unstable_by_key(|hit| {
+                let output = encoder(hit).output();
+                (output.shape, output.columns.0, hit.topic)
+            });
         }
-        for hits in hits.chunk_by(|left, right| encoder(left).columns() == encoder(right).columns())
-        {
+        for hits in hits.chunk_by(|left, right| encoder(left).output() == encoder(right).output()) {
             let mut encode = |sides| {
                 let (encoder, ops) = (encoder(&hits[0]), &mut deltas.ops);
                 Span::extending(ops, |out| encoder.write_change(table, change, sides, out))

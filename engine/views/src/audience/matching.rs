@@ -3,6 +3,7 @@
 //! The affected rows are those that it wrote, those joined to them through a link, and those that
 //! a ranking's boundary passes over. No other row enters or leaves any topic.
 
+use super::counts::ChangedCounts;
 use super::joining::Joins;
 use super::loads::Loads;
 use super::routing::{Hit, LONG_SEARCHES_MAX, Router, merge};
@@ -38,12 +39,14 @@ pub(super) struct Matching<'a, 'b, 'r> {
     /// Kept for its capacity.
     sort_key: RefCell<Vec<u8>>,
     pub joins: Joins,
+    counts: ChangedCounts,
 }
 
 /// What is left of a [`Matching`] once it has run.
 pub(super) struct Matched<'a> {
     pub rows: SmallVec<[Change<'a>; 4]>,
     pub hits: Vec<Hit>,
+    pub counts: ChangedCounts,
 }
 
 impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
@@ -60,6 +63,7 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
             keeps_all: false,
             sort_key: RefCell::default(),
             joins: Joins::default(),
+            counts: Vec::new(),
         }
     }
 
@@ -78,8 +82,8 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
         if linked || self.feeds_hit {
             self.follow(topics, changes, limits);
         }
-        let (rows, hits) = (self.rows, self.hits);
-        Matched { rows, hits }
+        let (rows, hits, counts) = (self.rows, self.hits, self.counts);
+        Matched { rows, hits, counts }
     }
 
     /// Adds the rows that the changes reach through links and rankings.
@@ -173,7 +177,9 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
                 self.report(topics);
             }
         }
-        let ranked = self.ranking_hits(topics).into_iter().map(|hit| {
+        let mut ranked = self.ranking_hits(topics);
+        ranked.retain(|hit| !topics[hit.group].form.role.is_count());
+        let ranked = ranked.into_iter().map(|hit| {
             let moved = boundaries_before.binary_search_by_key(&hit.topic, |(topic, _)| *topic);
             let before = moved.ok().map(|position| &boundaries_before[position].1);
             let sides = self.within(topics, hit, before);
@@ -246,6 +252,12 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
             return None;
         }
         let count = topics[id].row_count()?.saturating_add_signed(growth) as usize;
+        if topics.role(id).is_count() {
+            self.counts
+                .extend((growth != 0).then_some((id, topics[id].row_count()?)));
+            topics.set_count(id, count as u32);
+            return None;
+        }
         let changes = hits.iter().map(|hit| {
             let Change { old, new, .. } = self.rows[hit.row as usize];
             [

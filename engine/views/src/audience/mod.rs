@@ -2,6 +2,7 @@
 
 mod apart;
 mod commit;
+mod counts;
 mod joining;
 mod keyed;
 mod loads;
@@ -23,7 +24,7 @@ pub(crate) use watcher::{Watcher, check_ids};
 use crate::alterations::{Alterations, Effect};
 use crate::deltas::TopicId;
 use crate::limits::at_most;
-use crate::topics::{Role, Topics};
+use crate::topics::Topics;
 use crate::{Deltas, Eviction, Limits, Viewer};
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
@@ -34,6 +35,7 @@ use smallvec::SmallVec;
 use std::sync::Arc;
 use subscription::distinct;
 use worldkeep_protocol::QueryError;
+use worldkeep_query::Catalog;
 use worldkeep_schema::Principal;
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 use worldkeep_search::{Snapshot, work};
@@ -107,7 +109,7 @@ impl Audience {
         watcher: &Watcher,
     ) -> Result<Vec<u8>, QueryError> {
         let shift = Shift {
-            old: self.staying(watcher),
+            old: self.staying(watcher, snapshot.catalog),
             new: self.watched(&watcher.topics()).collect(),
             shuffle: self.next_shuffle(snapshot),
             has_all: true,
@@ -118,6 +120,7 @@ impl Audience {
         if !shift.write_moved_rows(snapshot, &mut self.topics, (&[], None), out) {
             budget.spend(budget.left() + 1);
         }
+        counts::write_counts(&self.topics, [&shift.old, &shift.new], &[], &mut ops);
         budget.spend(ops.len() / work::BYTES_PER_ROW);
         budget.check()?;
         self.check_size(watcher, ops.len())?;
@@ -126,16 +129,21 @@ impl Audience {
 
     /// The viewer's present topics whose rows its client keeps on changing to the queries of `watcher`.
     /// It drops a table that goes, or changes its shape, by itself.
-    pub fn staying(&self, watcher: &Watcher) -> TopicIds {
+    pub fn staying(&self, watcher: &Watcher, catalog: &Catalog) -> TopicIds {
         if !self.by_viewer.contains_key(&watcher.viewer) {
             return TopicIds::new();
         }
-        let (mut topics, columns) = (self.watcher(watcher.viewer).topics(), watcher.columns());
-        topics.retain(|topic| {
-            let form = &self.topics.group_of(*topic).form;
-            columns.get(&form.table).map(|&it| Role::Rows(it)) == Some(form.role)
-        });
-        topics
+        let new = watcher.by_shape();
+        let stays = |old: &&Subscription| {
+            new.get(&old.shape_id())
+                .is_some_and(|it| it.has_shape_of(old, catalog))
+        };
+        let staying = self
+            .watcher(watcher.viewer)
+            .subscriptions
+            .iter()
+            .filter(stays);
+        distinct(staying.flat_map(|it| self.watched(&it.topics)).collect())
     }
 
     /// Adds a watcher that was bound here, or replaces the one for its viewer.
@@ -196,8 +204,8 @@ impl Audience {
         let mut known = HashMap::new();
         for id in self.watchers_with(|_| true) {
             let effects = self.watchers[SlotId(id)].subscriptions.iter().map(|it| {
-                let plan = known.entry(Arc::as_ptr(&it.prepared));
-                *plan.or_insert_with(|| alterations.effect_on(&it.prepared))
+                let plan = known.entry((Arc::as_ptr(&it.prepared), it.columns()));
+                *plan.or_insert_with(|| alterations.effect_on(&it.prepared, it.columns()))
             });
             match effects.max() {
                 None | Some(Effect::None) => {}
@@ -259,14 +267,14 @@ impl Audience {
 
     /// Those of `topics` whose rows viewers get.
     pub fn watched(&self, topics: &[TopicId]) -> impl Iterator<Item = TopicId> {
-        (topics.iter().copied()).filter(|&topic| matches!(self.topics.role(topic), Role::Rows(_)))
+        (topics.iter().copied()).filter(|&topic| self.topics.role(topic).shape().is_some())
     }
 
     /// What a topic adds to a client's rows. A sum over a rule's branches would show in how many
     /// ways a row is visible.
     pub fn counted_rows(&self, principal: Principal, topic: TopicId) -> usize {
         let counts = principal.admin || !self.topics.group_of(topic).is_guarded;
-        usize::from(counts) * self.topics[topic].row_count().unwrap_or(0) as usize
+        usize::from(counts) * self.topics.sent_rows(topic)
     }
 
     fn check_size(&self, watcher: &Watcher, op_bytes: usize) -> Result<(), QueryError> {

@@ -1,4 +1,4 @@
-//! Tells which of a viewer's topics on one table have a row.
+//! Tells which of a viewer's topics in one shape have a row.
 
 use crate::deltas::TopicId;
 use crate::topics::{Fit, GroupId, Subject, Topics};
@@ -19,14 +19,14 @@ pub(crate) struct Overlaps {
 }
 
 impl Overlaps {
-    /// Takes those of `held` that are on `table`.
+    /// Takes those of `held` that go to `shape`.
     #[inline]
-    pub fn new(topics: &Topics, table: TableId, held: impl Iterator<Item = TopicId>) -> Overlaps {
+    pub fn new(topics: &Topics, shape: TableId, held: impl Iterator<Item = TopicId>) -> Overlaps {
         let mut overlaps = Overlaps::default();
         for topic in held {
             let group = topics[topic].group;
             let form = &topics[group].form;
-            if form.table != table || overlaps.exact.contains(&group) {
+            if form.role.shape() != Some(shape) || overlaps.exact.contains(&group) {
                 continue;
             }
             match form.search.as_ref().is_some_and(|search| search.exact) {

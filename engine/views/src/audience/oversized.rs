@@ -10,6 +10,7 @@ use crate::{Deltas, Eviction, Limits};
 use foldhash::fast::FixedState;
 use hashbrown::{HashMap, HashSet};
 use worldkeep_query::Catalog;
+use worldkeep_schema::TableId;
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 use worldkeep_state::Change;
 use worldkeep_store::SlotId;
@@ -23,8 +24,7 @@ impl Matched<'_> {
         // A row is encoded for each choice of columns, and a group's topics have the same.
         let by_group = (self.hits).chunk_by(|a, b| (a.row, a.group) == (b.row, b.group));
         let encoded = by_group.map(|hits| bytes_of(&self.rows[hits[0].row as usize]));
-        self.rows.iter().map(bytes_of).sum::<usize>() > SNAPSHOT_BYTES_MAX / 2
-            || encoded.sum::<usize>() > limits.deltas_bytes_max / 2
+        encoded.sum::<usize>() > SNAPSHOT_BYTES_MAX.min(limits.deltas_bytes_max) / 2
     }
 }
 
@@ -41,10 +41,11 @@ struct TopicSize {
     bytes: usize,
     /// Each row's position among the affected rows, and its bytes.
     rows: Vec<(u32, u32)>,
+    shape: TableId,
 }
 
 impl Sizes {
-    /// Whether a viewer of `topics` would get too much. It gets each row once.
+    /// Whether a viewer of `topics` would get too much. It gets each row once in each shape.
     fn are_too_large(&self, topics: &[TopicId]) -> bool {
         let sizes = topics.iter().map(|topic| &self.by_topic[topic]);
         if sizes.clone().map(|size| size.bytes).sum::<usize>() <= SNAPSHOT_BYTES_MAX {
@@ -54,10 +55,12 @@ impl Sizes {
         if sizes.clone().any(|size| size.bytes > SNAPSHOT_BYTES_MAX) {
             return true;
         }
-        let mut by_row = HashMap::<u32, u32, FixedState>::default();
-        for &(row, bytes) in sizes.flat_map(|size| &size.rows) {
-            let longest = by_row.entry(row).or_default();
-            *longest = bytes.max(*longest);
+        let mut by_row = HashMap::<_, u32, FixedState>::default();
+        for size in sizes {
+            for &(row, bytes) in &size.rows {
+                let longest = by_row.entry((size.shape, row)).or_default();
+                *longest = bytes.max(*longest);
+            }
         }
         let bytes = by_row.into_values().map(|bytes| bytes as usize);
         bytes.sum::<usize>() > SNAPSHOT_BYTES_MAX
@@ -108,7 +111,8 @@ impl Audience {
                     size.bytes = SNAPSHOT_BYTES_MAX + 1;
                     continue;
                 }
-                let form = (encoder.columns(), hit.sides);
+                let form = (encoder.output(), hit.sides);
+                size.shape = form.0.shape;
                 let known = forms.iter().find(|(other, _)| *other == form);
                 let bytes = known.map(|it| it.1).unwrap_or_else(|| {
                     op.clear();

@@ -58,6 +58,9 @@ impl Shift {
         let removed = lacking(&self.old, &self.new).map(|topic| (false, self.turn_of(topic)));
         let added = lacking(&self.new, &self.old).map(|topic| (true, self.turn_of(topic)));
         let mut moved: SmallVec<[_; PREFETCHED_TOPICS_MAX]> = removed.chain(added).collect();
+        if topics.has_counts() {
+            moved.retain(|it: &mut Moved| !topics.role(it.1.1).is_count());
+        }
         moved.sort_unstable();
         let found = prefetch(snapshot, topics, if apart.is_none() { &moved } else { &[] });
         let least_rows = |(position, &(added, (_, id))): (usize, &Moved)| match found.get(position)
@@ -74,7 +77,8 @@ impl Shift {
         for (added, (_, topic)) in moved {
             let found = found.next().flatten();
             let table = topics.group_of(topic).form.table;
-            let position = known.iter().position(|(id, _)| *id == table);
+            let shape = topics.role(topic).shape().expect("it is watched");
+            let position = known.iter().position(|(id, _)| *id == shape);
             let position = position.unwrap_or_else(|| {
                 let held = self
                     .old
@@ -82,7 +86,11 @@ impl Shift {
                     .copied()
                     .chain(lacking(&self.new, &self.old));
                 let held = held.filter(|id| apart.is_none_or(|it| !it.by_topic.contains_key(id)));
-                known.push((table, Overlaps::new(topics, table, held)));
+                // A client with hundreds of lists would otherwise pass all its topics for each, uncounted.
+                snapshot
+                    .budget
+                    .spend(usize::from(shape != table) * (self.old.len() + self.new.len()) / 8);
+                known.push((shape, Overlaps::new(topics, shape, held)));
                 known.len() - 1
             });
             let overlaps = &known[position].1;
@@ -143,7 +151,8 @@ impl Shift {
         let (alone, own_group) = (apart.is_none() && overlaps.are_none(), topics[topic].group);
         let is_reported = |row| {
             let others = apart.and_then(|it| it.topics_of.get(&(table.id(), row)));
-            others.is_some_and(|it| it.iter().copied().any(reports))
+            let reports_here = |&it: &TopicId| topics.role(it) == group.form.role && reports(it);
+            others.is_some_and(|it| it.iter().any(reports_here))
                 || overlaps.any(snapshot, topics, (table, row, Some(own_group)), reports)
         };
         let read = apart.and_then(|it| it.by_topic.get(&topic));

@@ -89,10 +89,10 @@ impl Audience {
             .filter(|it| it.1.topics.contains(&anchor))
         {
             let (old, plan) = (it.window.as_ref()?, &it.prepared.plan);
-            // Another query on its table may have some of the same rows.
+            // Another query in its shape may have some of the same rows.
             (queries
                 .iter()
-                .filter(|it| it.prepared.plan.table() == plan.table())
+                .filter(|other| other.shape_id() == it.shape_id())
                 .count()
                 == 1)
                 .then_some(())?;
@@ -103,10 +103,7 @@ impl Audience {
                     after.scan(filter).next()?,
                 ));
             }
-            let (table, role) = (
-                after.catalog.table(plan.table()),
-                Role::Rows(plan.columns()),
-            );
+            let (table, role) = (after.catalog.table(plan.table()), it.role());
             let new = old.around(table, followed?)?;
             for (window, other, is_added) in [(old, &new, false), (&new, old, true)] {
                 window.cells_outside(other, table, &mut self.key, |filter| {

@@ -3,18 +3,23 @@
 use super::TopicIds;
 use crate::anchors::WorstCase;
 use crate::deltas::TopicId;
+use crate::encoder::Output;
 use crate::plans::{Plans, Prepared};
 use crate::topics::{Contest, Role, Topics, sole_code};
 use hashbrown::HashSet;
 use smallvec::{Array, SmallVec};
 use std::cell::RefCell;
 use std::sync::Arc;
-use worldkeep_protocol::{Query, QueryError, QueryId};
-use worldkeep_query::{
-    AnchorRows, AnchorSelections, Anchors, Bound, Filter, Guard, HiddenSearch, Meter, Selection,
-    Window,
+use worldkeep_protocol::{
+    FIRST_LIST_SHAPE, Query, QueryError, QueryErrorKind, QueryId, TableShape,
 };
-use worldkeep_schema::{Codec, ColumnMask, DecodeError, Identity, Principal, Reader, Value};
+use worldkeep_query::{
+    AnchorRows, AnchorSelections, Anchors, Bound, Catalog, Filter, Guard, HiddenSearch, Meter,
+    Order, Selection, Window,
+};
+use worldkeep_schema::{
+    Codec, ColumnMask, DecodeError, Identity, Principal, Reader, TableId, Value,
+};
 use worldkeep_search::Snapshot;
 
 /// The places of this many topics are fetched side by side, before any is looked up.
@@ -27,6 +32,8 @@ const DECODED_BYTES_PER_STEP: usize = 16;
 pub(crate) struct StandingQuery {
     pub id: QueryId,
     pub text: Arc<str>,
+    /// Its number, if it is a list.
+    pub list: Option<u16>,
     /// Encoded, which is their smallest form.
     parameters: SmallVec<[u8; 24]>,
 }
@@ -59,6 +66,7 @@ impl StandingQuery {
     pub fn new((id, query): &(QueryId, Query)) -> StandingQuery {
         StandingQuery {
             id: *id,
+            list: query.list,
             text: query.text[..].into(),
             parameters: query.parameters.to_bytes()[..].into(),
         }
@@ -77,6 +85,22 @@ impl StandingQuery {
             snapshot.budget,
         );
         let prepared = prepared.map_err(|error| blame(self.id, error))?;
+        let (plan, kind) = (&prepared.plan, QueryErrorKind::Unsupported);
+        let problem = match self.list {
+            None => plan
+                .count()
+                .map(|_| "COUNT(*) is no row of a table, so subscribe to it as a list"),
+            Some(FIRST_LIST_SHAPE..) => Some("a list's number must be below 32768"),
+            Some(_) => (snapshot.catalog.table(plan.table()).holds_events())
+                .then_some("events are not kept, so they cannot be a list"),
+        };
+        if let Some(reason) = problem {
+            return Err(QueryError {
+                query: Some(self.id),
+                kind,
+                reason: reason.to_owned(),
+            });
+        }
         Ok(Subscription {
             query: StandingQuery {
                 text: prepared.text.clone(),
@@ -106,6 +130,79 @@ impl StandingQuery {
 }
 
 impl Subscription {
+    /// That of the topics which its viewer gets.
+    #[inline]
+    pub fn role(&self) -> Role {
+        match self.prepared.plan.count() {
+            Some(_) => Role::Count(self.shape_id()),
+            None => Role::Rows(Output {
+                shape: self.shape_id(),
+                columns: self.columns(),
+            }),
+        }
+    }
+
+    #[inline]
+    pub fn shape_id(&self) -> TableId {
+        (self.query.list).map_or(self.prepared.plan.table(), |it| {
+            TableId(FIRST_LIST_SHAPE + it)
+        })
+    }
+
+    /// A list also has those that its client sorts it by.
+    #[inline]
+    pub fn columns(&self) -> ColumnMask {
+        let sorted = self.list_order().into_iter().flat_map(Order::columns);
+        self.prepared.plan.columns() | sorted.map(|it| ColumnMask(1 << it.column)).collect()
+    }
+
+    #[inline]
+    fn list_order(&self) -> Option<&Order> {
+        self.query.list.and(self.prepared.plan.order())
+    }
+
+    /// For two with one [id](Subscription::shape_id).
+    pub fn has_shape_of(&self, other: &Subscription, catalog: &Catalog) -> bool {
+        match self.query.list {
+            None => self.columns() == other.columns(),
+            Some(_) => {
+                self.query.id == other.query.id
+                    && (Arc::ptr_eq(&self.prepared, &other.prepared)
+                        || self.shape(catalog) == other.shape(catalog))
+            }
+        }
+    }
+
+    pub fn shape(&self, catalog: &Catalog) -> TableShape {
+        let (plan, columns) = (&self.prepared.plan, self.columns());
+        let table = catalog.table(plan.table());
+        let shape = match plan.count() {
+            _ if self.query.list.is_none() => return table.shape(columns),
+            Some(name) => table.count_shape(name),
+            None => {
+                let order = plan
+                    .order()
+                    .cloned()
+                    .unwrap_or_else(|| Order::by_key(table));
+                let place =
+                    |column: u16| ColumnMask(columns.0 & ((1 << column) - 1)).count() as u16;
+                let order = order
+                    .columns()
+                    .iter()
+                    .map(|it| (place(it.column), it.descending));
+                TableShape {
+                    order: order.collect(),
+                    ..table.shape(columns)
+                }
+            }
+        };
+        TableShape {
+            table: self.shape_id(),
+            name: self.query.id.list_name(),
+            ..shape
+        }
+    }
+
     pub fn held_bytes(&self) -> usize {
         self.prepared.bytes() + self.query.parameters.len() + self.topic_bytes as usize
     }
@@ -162,14 +259,20 @@ impl Subscription {
             let Selection { filter, links } = finder.topics[finder.found[0]].selection();
             let [table, followed] =
                 [plan.table(), filter.table].map(|it| snapshot.catalog.table(it));
-            (first, links.len()) == (1, 0)
+            (first, links.len(), plan.count()) == (1, 0, None)
                 && followed.is_identified_by(filter.non_null(followed))
                 && table.is_public()
                 && !selections.is_empty()
                 && selections.iter().all(is_cell)
         });
-        match limit {
-            None => finder.add_all(is_open, Role::Rows(plan.columns()), selections),
+        let unlimited = |_| {
+            (
+                usize::MAX,
+                Order::by_key(snapshot.catalog.table(plan.table())),
+            )
+        };
+        match limit.or(plan.count().map(unlimited)) {
+            None => finder.add_all(is_open, self.role(), selections),
             Some((0, _)) => {}
             Some((limit, order)) => {
                 finder.add_all(is_open, Role::Feed, selections);
@@ -181,7 +284,7 @@ impl Subscription {
                     limit,
                 };
                 snapshot.budget.check()?;
-                finder.add_ranking(plan.columns(), contest);
+                finder.add_ranking(self.role(), contest);
             }
         }
         snapshot.budget.check().map(|()| window)
@@ -211,14 +314,18 @@ impl TopicFinder<'_, '_, '_> {
         }
     }
 
-    fn add_ranking(&mut self, columns: ColumnMask, contest: Contest) {
-        if let Some(known) = self.topics.known_ranking(columns, &contest) {
+    fn add_ranking(&mut self, role: Role, contest: Contest) {
+        if let Some(known) = self.topics.known_ranking(role, &contest) {
             return self.found.push(known);
+        } else if role.is_count() {
+            return self
+                .found
+                .extend(self.topics.count(self.snapshot, role, contest));
         }
         let topics = RefCell::new(&mut *self.topics);
         let search = || topics.borrow().search_for(&contest);
         let ranking = self.snapshot.search(search, |snapshot, found| {
-            (topics.borrow_mut()).ranking(snapshot, (columns, contest.clone()), found)
+            (topics.borrow_mut()).ranking(snapshot, (role, contest.clone()), found)
         });
         self.found.extend(ranking.flatten());
     }

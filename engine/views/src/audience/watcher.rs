@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use worldkeep_protocol::{QUERIES_BYTES_MAX, QueryError, QueryErrorKind, QueryId, TableShape};
 use worldkeep_query::Catalog;
 use worldkeep_schema::limits::QUERIES_MAX;
-use worldkeep_schema::{ColumnMask, Identity, Principal, TableId};
+use worldkeep_schema::{Identity, Principal, TableId};
 
 /// Its topics are those of one audience.
 #[derive(Clone)]
@@ -79,16 +79,23 @@ impl Watcher {
         catalog: &Catalog,
         limits: &Limits,
     ) -> Result<(), QueryError> {
-        let (id, plan) = (subscription.query.id, &subscription.prepared.plan);
-        let mut others = self.subscriptions.iter().map(|it| &it.prepared.plan);
-        if others.any(|other| other.table() == plan.table() && other.columns() != plan.columns()) {
+        let (id, shape) = (subscription.query.id, subscription.shape_id());
+        let mut others = self
+            .subscriptions
+            .iter()
+            .filter(|it| it.shape_id() == shape);
+        if others.any(|other| !other.has_shape_of(&subscription, catalog)) {
+            let reason = match subscription.query.list {
+                Some(number) => format!("two lists have the number {number}"),
+                None => format!(
+                    "all of a client's queries on `{}` must choose the same columns, unless they are lists",
+                    catalog.table(shape).name()
+                ),
+            };
             return Err(QueryError {
                 query: Some(id),
                 kind: QueryErrorKind::Unsupported,
-                reason: format!(
-                    "all of a client's queries on `{}` must choose the same columns",
-                    catalog.table(plan.table()).name()
-                ),
+                reason,
             });
         }
         self.subscriptions.push(subscription);
@@ -129,15 +136,19 @@ impl Watcher {
         distinct(topics)
     }
 
-    /// The columns that it gets of each table.
-    pub fn columns(&self) -> BTreeMap<TableId, ColumnMask> {
-        let plans = self.subscriptions.iter().map(|it| &it.prepared.plan);
-        plans.map(|it| (it.table(), it.columns())).collect()
+    /// One query for each of its shapes.
+    pub fn by_shape(&self) -> BTreeMap<TableId, &Subscription> {
+        self.subscriptions
+            .iter()
+            .map(|it| (it.shape_id(), it))
+            .collect()
     }
 
     pub fn shapes(&self, catalog: &Catalog) -> Vec<TableShape> {
-        let shape = |(table, columns)| catalog.table(table).shape(columns);
-        self.columns().into_iter().map(shape).collect()
+        self.by_shape()
+            .values()
+            .map(|it| it.shape(catalog))
+            .collect()
     }
 }
 

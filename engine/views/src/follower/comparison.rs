@@ -4,18 +4,18 @@
 //! nothing of where rows are stored. A topic that has the same rows in both is *steady*, and is not read.
 
 use super::Slice;
-use crate::audience::{Audience, Overlaps, TopicIds, Watcher, for_each_row};
+use crate::audience::{Audience, Overlaps, Subscription, TopicIds, Watcher, for_each_row};
 use crate::deltas::{Sides, TopicId};
 use crate::encoder::Encoder;
 use crate::gathered::Gathered;
 use crate::limits::{KEPT_BYTES_MAX, at_most};
-use crate::topics::{Subject, Topics};
+use crate::topics::{Role, Subject, Topics};
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use worldkeep_protocol::{QueryError, QueryId};
 use worldkeep_query::Key;
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
-use worldkeep_schema::{Offset, Principal, TableId};
+use worldkeep_schema::{Codec, Offset, Principal, TableId};
 use worldkeep_search::{Budget, Search, SharedSearch, Snapshot, primary_key, work};
 
 const BEFORE: usize = 0;
@@ -25,6 +25,7 @@ const EVENTS_PER_STEP: usize = 1024;
 pub(super) struct Comparison {
     offsets: [Offset; 2],
     principal: Principal,
+    /// By shape.
     tables: BTreeMap<TableId, ComparedTable>,
     /// Sorted. The second view's topics on events count as such.
     steady: TopicIds,
@@ -32,7 +33,7 @@ pub(super) struct Comparison {
     unread: Vec<Unread>,
     /// Its search, if that is too long for a step, and how many more rows it may give.
     search: Option<(SharedSearch, usize)>,
-    /// By their tables and keys, with the viewer's columns.
+    /// By their shapes and keys, with the viewer's columns.
     rows: [Gathered; 2],
     /// Of the second view, toward the limit on a client's rows.
     counted_rows: usize,
@@ -44,6 +45,7 @@ pub(super) struct Comparison {
 }
 
 struct ComparedTable {
+    table: TableId,
     encoder: Encoder,
     /// `None` if it has no steady topic.
     steady: Option<Overlaps>,
@@ -69,7 +71,7 @@ impl Comparison {
         let (catalog, topics) = (slice.latest.catalog, &audience.topics);
         let table_of = |id: TopicId| topics.group_of(id).form.table;
         let is_on_events = |id: TopicId| catalog.table(table_of(id)).holds_events();
-        let old = audience.staying(watcher);
+        let old = audience.staying(watcher, catalog);
         let new = TopicIds::from_iter(audience.watched(&watcher.topics()));
         (slice.latest.budget).spend((old.len() + new.len()) * work::HELD_TOPIC);
         let mut steady = new.clone();
@@ -92,20 +94,33 @@ impl Comparison {
             }
         }
         unread.reverse();
-        let compared = |(table, columns)| {
-            let mut own = steady
-                .iter()
-                .copied()
-                .filter(|&id| table_of(id) == table)
-                .peekable();
-            let steady = own
-                .peek()
-                .is_some()
-                .then(|| Overlaps::new(topics, table, own));
-            let encoder = Encoder::new(catalog.table(table), columns);
-            (table, ComparedTable { encoder, steady })
+        let mut steady_by_shape = BTreeMap::<_, Vec<TopicId>>::new();
+        for &id in &steady {
+            steady_by_shape
+                .entry(topics.role(id).shape())
+                .or_default()
+                .push(id);
+        }
+        let compared = |(shape, query): (TableId, &Subscription)| {
+            let (own, table) = (
+                steady_by_shape.remove(&Some(shape)),
+                query.prepared.plan.table(),
+            );
+            let steady = own.map(|it| Overlaps::new(topics, shape, it.into_iter()));
+            let encoder = query
+                .role()
+                .encoder(catalog.table(table))
+                .expect("it is watched");
+            (
+                shape,
+                ComparedTable {
+                    table,
+                    encoder,
+                    steady,
+                },
+            )
         };
-        let tables = BTreeMap::from_iter(watcher.columns().into_iter().map(compared));
+        let tables = BTreeMap::from_iter(watcher.by_shape().into_iter().map(compared));
         let has_events =
             |it: &TableId| offsets[BEFORE] < offsets[AFTER] && catalog.table(*it).holds_events();
         let counted = steady
@@ -114,7 +129,11 @@ impl Comparison {
         Comparison {
             offsets,
             principal: watcher.principal,
-            event_tables: tables.keys().copied().filter(has_events).collect(),
+            event_tables: tables
+                .values()
+                .map(|it| it.table)
+                .filter(has_events)
+                .collect(),
             tables,
             counted_rows: counted.sum(),
             steady,
@@ -198,6 +217,10 @@ impl Comparison {
     /// Returns whether the topic that is under way has given all its rows.
     fn read_topic(&mut self, slice: &Slice, topics: &Topics) -> bool {
         let &Unread { side, topic, .. } = self.unread.last().expect("one is under way");
+        if let (Role::Count(shape), Some(count)) = (topics.role(topic), topics[topic].row_count()) {
+            self.rows[side].insert(&shape.0.to_be_bytes(), &count.to_bytes());
+            return true;
+        }
         let snapshot = slice.latest.at(self.offsets[side]);
         let Some((search, left)) = &mut self.search else {
             let (apart, mut rows) = (Budget::new(slice.limits.slice_work() / 2), Vec::new());
@@ -238,12 +261,13 @@ impl Comparison {
             side, topic, query, ..
         } = self.unread.last().expect("one is under way");
         let table = latest.catalog.table(topics.group_of(topic).form.table);
-        if self.is_steady(latest.at(self.offsets[AFTER]), topics, (table.id(), row)) {
+        let shape = topics.role(topic).shape().expect("it is watched");
+        if self.is_steady(latest.at(self.offsets[AFTER]), topics, (shape, row)) {
             return;
         }
-        let mut key = Key::from_slice(&table.id().0.to_be_bytes());
+        let mut key = Key::from_slice(&shape.0.to_be_bytes());
         key.extend_from_slice(&primary_key(table, row));
-        let row = self.tables[&table.id()].encoder.narrow(table, row);
+        let row = self.tables[&shape].encoder.narrow(table, row);
         (latest.budget).spend(work::GATHERED_ROW + row.len() / work::BYTES_PER_ROW);
         if self.rows[side].insert(&key, &row) {
             *self.bytes_by_query.entry(query).or_default() += row.len();
@@ -252,10 +276,12 @@ impl Comparison {
     }
 
     /// Whether a steady topic has the row.
-    fn is_steady(&self, after: Snapshot, topics: &Topics, (table, row): (TableId, &[u8])) -> bool {
-        let found = (after.catalog.table(table), row, None);
+    fn is_steady(&self, after: Snapshot, topics: &Topics, (shape, row): (TableId, &[u8])) -> bool {
+        let ComparedTable { table, steady, .. } = &self.tables[&shape];
+        let found = (after.catalog.table(*table), row, None);
         let is_steady = |id| self.steady.binary_search(&id).is_ok();
-        (self.tables[&table].steady.as_ref())
+        steady
+            .as_ref()
             .is_some_and(|it| it.any(after, topics, found, is_steady))
     }
 
@@ -297,13 +323,10 @@ impl Comparison {
             return false;
         };
         latest.budget.spend(1 + row.len() / work::BYTES_PER_ROW);
-        let table = TableId(u16::from_be_bytes([key[0], key[1]]));
+        let ComparedTable { table, encoder, .. } =
+            &self.tables[&TableId(u16::from_be_bytes([key[0], key[1]]))];
         let images = [old, new].map(|it| it.map(|(_, row)| row));
-        (self.tables[&table].encoder).write_narrowed(
-            latest.catalog.table(table),
-            images,
-            &mut self.ops,
-        );
+        encoder.write_narrowed(latest.catalog.table(*table), images, &mut self.ops);
         let taken = images.map(|it| it.is_some());
         for (rows, _) in self.rows.iter_mut().zip(taken).filter(|it| it.1) {
             rows.pass_first();

@@ -1,18 +1,45 @@
 //! What the topics of one group have in common.
 
 use super::index::{Filing, short_code};
-use worldkeep_query::{Gate, Hint, Link, LinkKind, LinkTurn, Selection};
+use crate::encoder::{Encoder, Output};
+use worldkeep_query::{Gate, Hint, Link, LinkKind, LinkTurn, Selection, Table};
 use worldkeep_schema::{ColumnMask, TableId};
 
 /// Why a topic is kept.
 #[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
 pub(crate) enum Role {
     /// Viewers get these columns of its rows.
-    Rows(ColumnMask),
+    Rows(Output),
+    /// Viewers get the number of its rows, in this shape.
+    Count(TableId),
     /// Viewers are bound again when these columns of its rows change.
     Anchor { used: ColumnMask },
     /// Rankings choose from its rows.
     Feed,
+}
+
+impl Role {
+    /// The one in which viewers get something of it, if they do.
+    #[inline]
+    pub fn shape(self) -> Option<TableId> {
+        match self {
+            Role::Rows(Output { shape, .. }) | Role::Count(shape) => Some(shape),
+            _ => None,
+        }
+    }
+
+    pub fn encoder(self, table: &Table) -> Option<Encoder> {
+        match self {
+            Role::Rows(output) => Some(Encoder::to(table, output)),
+            Role::Count(shape) => Some(Encoder::of_count(table, shape)),
+            _ => None,
+        }
+    }
+
+    #[inline]
+    pub fn is_count(self) -> bool {
+        matches!(self, Role::Count(_))
+    }
 }
 
 #[derive(Clone, Debug, Eq, Hash, PartialEq)]

@@ -116,10 +116,7 @@ impl Group {
                 .map(|it| it.filing.equal),
             can_close: gates.any(|it| it.can_close()),
             is_guarded: !sides.clone().all(|(id, _)| catalog.table(id).is_public()),
-            encoder: match form.role {
-                Role::Rows(columns) => Some(Encoder::new(catalog.table(form.table), columns)),
-                _ => None,
-            },
+            encoder: form.role.encoder(catalog.table(form.table)),
             tested: sides.clone().map(tested).collect(),
             topic_count: 0,
             index: TopicIndex::default(),

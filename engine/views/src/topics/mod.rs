@@ -28,7 +28,7 @@ use smallvec::SmallVec;
 use std::hash::{BuildHasher, Hash};
 use std::ops::{Index, IndexMut};
 use worldkeep_query::{Catalog, Selection};
-use worldkeep_schema::{ColumnMask, Offset, TableId};
+use worldkeep_schema::{Offset, TableId};
 use worldkeep_search::{Search, Snapshot, work};
 use worldkeep_store::{Slab, SlotId, SlotIndex};
 
@@ -41,6 +41,8 @@ pub(crate) struct Topics {
     groups: Slab<Group>,
     forms: HashMap<Form, GroupId>,
     largest_row_count: u32,
+    /// How many of the groups are of counts.
+    count_groups: usize,
     /// By table id.
     interests: Vec<Interest>,
     maybe_unheld: Vec<TopicId>,
@@ -158,6 +160,21 @@ impl Topics {
     pub fn set_row_count(&mut self, id: TopicId, count: u32) {
         self[id].row_count = Some(count);
         self.largest_row_count = self.largest_row_count.max(count);
+    }
+
+    /// For a count, whose rows nobody gets, and so no limit applies to.
+    pub fn set_count(&mut self, id: TopicId, count: u32) {
+        self[id].row_count = Some(count);
+    }
+
+    /// How many rows a viewer gets of it.
+    pub fn sent_rows(&self, id: TopicId) -> usize {
+        usize::from(!self.role(id).is_count()) * self[id].row_count.unwrap_or(0) as usize
+    }
+
+    #[inline]
+    pub fn has_counts(&self) -> bool {
+        self.count_groups > 0
     }
 
     /// That any topic has ever had.
@@ -291,8 +308,7 @@ impl Topics {
         ids.filter(move |&id| self[id].holders == 0 || self[id].born == offset)
     }
 
-    pub fn known_ranking(&self, columns: ColumnMask, contest: &Contest) -> Option<TopicId> {
-        let role = Role::Rows(columns);
+    pub fn known_ranking(&self, role: Role, contest: &Contest) -> Option<TopicId> {
         let same =
             |subject: &Subject| matches!(subject, Subject::Ranking(r) if r.contest == *contest);
         self.find(self.hash(role, contest), role, same)
@@ -311,41 +327,51 @@ impl Topics {
     pub fn ranking<'a>(
         &mut self,
         snapshot: Snapshot<'a, '_>,
-        (columns, contest): (ColumnMask, Contest),
+        (role, contest): (Role, Contest),
         found: Option<&[&'a [u8]]>,
     ) -> Option<TopicId> {
         let open = |field: &Field<'a, '_, '_>| Standing::open(&Field { found, ..*field });
         let (standing, row_count) = self.with_field(snapshot, &contest, open);
         let ranking = Ranking { contest, standing };
         let is_whole = !snapshot.budget.is_exhausted();
-        is_whole.then(|| self.add_ranking(snapshot, columns, ranking, row_count as u32))
+        is_whole.then(|| self.add_ranking(snapshot, role, ranking, row_count as u32))
+    }
+
+    /// The same for a count.
+    pub fn count(&mut self, snapshot: Snapshot, role: Role, contest: Contest) -> Option<TopicId> {
+        let count = snapshot.count(&Vec::from_iter(self.feeds(&contest).cloned()))?;
+        let ranking = Ranking {
+            contest,
+            standing: Standing::default(),
+        };
+        (!snapshot.budget.is_exhausted())
+            .then(|| self.add_ranking(snapshot, role, ranking, count as u32))
     }
 
     /// The same topic here as `id` is among `others`, which stand at the same offset.
     pub fn copy(&mut self, snapshot: Snapshot, others: &Topics, id: TopicId) -> TopicId {
         let (topic, role) = (&others[id], others.role(id));
-        let (Some(ranking), Role::Rows(columns)) = (topic.ranking(), role) else {
+        let Some(ranking) = topic.ranking() else {
             let copy = self.selection(snapshot, role, topic.selection().clone());
             (self[copy].row_count.or(topic.row_count)).inspect(|&it| self.set_row_count(copy, it));
             return copy;
         };
         let mut contest = ranking.contest.clone();
         (contest.feeds.iter_mut()).for_each(|feed| *feed = self.copy(snapshot, others, *feed));
-        self.known_ranking(columns, &contest).unwrap_or_else(|| {
+        self.known_ranking(role, &contest).unwrap_or_else(|| {
             let standing = ranking.standing.copy_within(self.ordered_room);
             let row_count = topic.row_count.expect("a ranking is counted");
-            self.add_ranking(snapshot, columns, Ranking { contest, standing }, row_count)
+            self.add_ranking(snapshot, role, Ranking { contest, standing }, row_count)
         })
     }
 
     fn add_ranking(
         &mut self,
         snapshot: Snapshot,
-        columns: ColumnMask,
+        role: Role,
         Ranking { contest, standing }: Ranking,
         row_count: u32,
     ) -> TopicId {
-        let role = Role::Rows(columns);
         self.ordered_room -= standing.capacity();
         let form = Form {
             table: contest.table,
@@ -356,7 +382,10 @@ impl Topics {
         let subject = Subject::Ranking(Box::new(Ranking { contest, standing }));
         let group = self.group_for(snapshot.catalog, form);
         let topic = self.add(snapshot, group, subject);
-        self.set_row_count(topic, row_count);
+        match role.is_count() {
+            true => self.set_count(topic, row_count),
+            false => self.set_row_count(topic, row_count),
+        }
         (feeds.iter()).for_each(|&feed| self[feed].followers.push(topic.0));
         topic
     }
@@ -525,6 +554,7 @@ impl Topics {
             let form = self.groups.remove(topic.group.slot()).form;
             self.for_each_list(&form, |groups| groups.retain(|&group| group != topic.group));
             self.forms.remove(&form);
+            self.count_groups -= usize::from(form.role.is_count());
         }
     }
 
@@ -538,6 +568,7 @@ impl Topics {
                 groups.push(group);
             }
         });
+        self.count_groups += usize::from(form.role.is_count());
         self.forms.insert(form, group);
         group
     }
@@ -556,7 +587,7 @@ impl Topics {
         match form.role {
             // Its partners are anchors of their own.
             Role::Anchor { .. } => return visit(&mut own.anchors),
-            Role::Rows(_) | Role::Feed => visit(&mut own.selecting),
+            _ => visit(&mut own.selecting),
         }
         for link in &search.links {
             visit(&mut self.interest_mut(link.table).linking);

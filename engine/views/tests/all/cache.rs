@@ -25,6 +25,26 @@ impl Cache {
             .collect()
     }
 
+    /// In the order that its shape gives.
+    pub fn list(&self, id: TableId) -> Vec<Vec<u8>> {
+        let shape = self.shapes.iter().find(|it| it.table == id).unwrap();
+        let mut rows = Vec::from_iter(
+            self.rows()
+                .into_iter()
+                .filter(|it| it.0 == id)
+                .map(|it| it.1),
+        );
+        let layout = shape.layout();
+        for &(column, descends) in shape.order.iter().rev() {
+            rows.sort_by_cached_key(|row| {
+                let mut key = Vec::new();
+                layout.write_ordered(row, &[column], &mut key);
+                Vec::from_iter(key.into_iter().map(|it| if descends { !it } else { it }))
+            });
+        }
+        rows
+    }
+
     pub fn reshape(&mut self, shapes: Vec<TableShape>) {
         let stays =
             |table| (self.shapes.iter()).any(|old| old.table == table && shapes.contains(old));

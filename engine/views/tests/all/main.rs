@@ -6,6 +6,7 @@ mod events;
 mod explain;
 mod hidden;
 mod limits;
+mod lists;
 mod loads;
 mod long_reads;
 mod oracle;

@@ -61,7 +61,7 @@ fn each_refusal_names_its_cause() {
         ("SELECT * FROM score WHERE id IS DISTINCT FROM 1", Unsupported, "expected a column"),
         ("SELECT * FROM score ORDER BY id NULLS LAST", Unsupported, "NULLS"),
         ("DELETE FROM score", Unsupported, "DELETE"),
-        ("SELECT count(*) FROM score", Unsupported, "functions"),
+        ("SELECT sum(points) FROM score", Unsupported, "functions"),
         ("SELECT points FROM score GROUP BY points", Unsupported, "GROUP"),
         ("SELECT score.* FROM score LEFT JOIN item ON owner = points", Unsupported, "LEFT"),
         ("SELECT * FROM score UNION SELECT * FROM score", Unsupported, "UNION"),

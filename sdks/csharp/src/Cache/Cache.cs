@@ -8,9 +8,13 @@ namespace Worldkeep
     /// <summary>The rows that a client's queries select, all at one committed offset.</summary>
     public sealed class Cache
     {
+        private const string ListPrefix = "list ";
+
         /// <summary>It never changes, so the decoding thread may read it.</summary>
         private readonly Dictionary<string, TableDef> definitions;
         private readonly Dictionary<string, Table> tables;
+        /// <summary>Those of them that are lists, by query, so that a game can ask each frame without garbage.</summary>
+        private readonly Dictionary<uint, Table<DynamicRow>> lists = new Dictionary<uint, Table<DynamicRow>>();
         private readonly List<Table> staged = new List<Table>();
 
         internal Cache(IEnumerable<TableDef> definitions)
@@ -37,9 +41,38 @@ namespace Worldkeep
             Named(name) as Table<DynamicRow>
                 ?? throw new ArgumentException($"`{name}` has a row type, so ask for it by its definition");
 
+        /// <summary>
+        /// The rows of a <see cref="Query.List"/>, in its order. It is the same object until they change, and is empty unless the query is
+        /// being served. The row type may have only columns that the query selects.
+        /// </summary>
+        public IReadOnlyList<TRow> List<TRow>(uint query, TableDef<TRow> def) where TRow : struct =>
+            Sorted(query)?.As(def) ?? Array.Empty<TRow>();
+
+        public IReadOnlyList<DynamicRow> List(uint query) => Sorted(query)?.Rows ?? Array.Empty<DynamicRow>();
+
+        /// <summary>During <see cref="Client.Updated"/>: the changes to one list.</summary>
+        public Items<Change<DynamicRow>> ListChanges(uint query) => ListTable(query) is { } table ? table.Changes : default;
+
+        /// <summary>The value of a list that is a `COUNT(*)`, if it is being served.</summary>
+        public ulong? Count(uint query) =>
+            ListTable(query) is { } table && table.Shape?.Key.Length == 0 && table.Rows.Count == 1 ? (ulong)table.Rows[0].Values[0] : null;
+
+        private Table<DynamicRow> ListTable(uint query) => lists.TryGetValue(query, out var table) ? table : null;
+
+        private SortedRows Sorted(uint query) =>
+            ListTable(query) is { Shape: not null } table ? table.Sorted ??= new SortedRows(table.Shape, table.Rows) : null;
+
+        private static bool IsList(string name, out uint query)
+        {
+            query = 0;
+            return name.StartsWith(ListPrefix, StringComparison.Ordinal) && uint.TryParse(name.Substring(ListPrefix.Length), out query);
+        }
+
         private Table Named(string name)
         {
-            if (!tables.TryGetValue(name, out var table)) tables.Add(name, table = new Table<DynamicRow>(name));
+            if (tables.TryGetValue(name, out var table)) return table;
+            tables.Add(name, table = new Table<DynamicRow>(name));
+            if (IsList(name, out uint query)) lists[query] = (Table<DynamicRow>)table;
             return table;
         }
 
@@ -90,6 +123,7 @@ namespace Worldkeep
             {
                 table.Reset();
                 table.IsStaged = false;
+                if (table.Shape == null && IsList(table.Name, out uint query) && lists.Remove(query)) tables.Remove(table.Name);
             }
             staged.Clear();
         }

@@ -12,7 +12,15 @@ namespace Worldkeep
         public readonly int[] Key;
         /// <summary>The columns and fields that were dropped or not chosen, so that no default may stand for them.</summary>
         public readonly string[] Gone;
+        /// <summary>A list's.</summary>
+        public readonly SortColumn[] Order;
         private readonly byte[] encoding;
+
+        internal sealed class SortColumn
+        {
+            public int Column;
+            public bool Descends;
+        }
 
         public Shape(Reader reader)
         {
@@ -23,6 +31,8 @@ namespace Worldkeep
             HoldsEvents = reader.Variant(2) == 1;
             Row = WireType.ReadFields(reader);
             Key = reader.List(r => r.Variant(Row.Fields.Count));
+            Order = named.Attribute(2)?.List(r => new SortColumn { Column = r.Variant(Row.Fields.Count), Descends = r.Bool() })
+                ?? new SortColumn[0];
             encoding = new Reader().Over(reader.Buffer, start, reader.Position - start).Raw(reader.Position - start);
         }
 

@@ -79,6 +79,8 @@ namespace Worldkeep
         internal Shape Shape;
         /// <summary>Whether it is in the cache's list of tables that the coming update touches.</summary>
         internal bool IsStaged;
+        /// <summary>Set if it is a list that has been read since it last changed.</summary>
+        internal SortedRows Sorted;
 
         private protected Table(string name) => Name = name;
 
@@ -201,7 +203,7 @@ namespace Worldkeep
 
         internal override void Commit()
         {
-            (store, isCommitted) = (heir ?? store, true);
+            (store, isCommitted, Sorted) = (heir ?? store, true, null);
             // Updates come first, since a delete moves another row.
             for (int at = 0; at < targets.Count; at++)
             {

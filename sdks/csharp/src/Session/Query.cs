@@ -47,6 +47,11 @@ namespace Worldkeep
 
         public string Text { get; }
 
+        internal bool IsList { get; private set; }
+
+        /// <summary>A subscription that keeps its own rows, with its own columns and order, apart from the tables.</summary>
+        public static Query List(string text) => new Query(text) { IsList = true };
+
         public static implicit operator Query(string text) => new Query(text);
 
         public Query Bind(string name, bool value) => Bind(name, Codec.Bool, value);
@@ -66,10 +71,14 @@ namespace Worldkeep
         {
             var writer = new Writer().Raw(parameters).String(name);
             WriteValue(codec.Type, new Reader(codec.Encode(value)), writer, 0);
-            return new Query(Text, count + 1, writer.ToArray());
+            return new Query(Text, count + 1, writer.ToArray()) { IsList = IsList };
         }
 
-        internal byte[] Encode() => new Writer().String(Text).Count(count).Raw(parameters).ToArray();
+        internal byte[] Encode(int list = -1)
+        {
+            var writer = new Writer().String(Text).Count(count).Raw(parameters).Bool(list >= 0);
+            return (list >= 0 ? writer.Count(list) : writer).ToArray();
+        }
 
         private static void WriteValue(WireType type, Reader value, Writer writer, int depth)
         {

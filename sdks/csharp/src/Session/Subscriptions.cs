@@ -41,6 +41,7 @@ namespace Worldkeep
         /// <summary>Those that a node has accepted.</summary>
         private readonly QuerySet standing = new QuerySet();
         private readonly List<Change> changes = new List<Change>();
+        private readonly Dictionary<uint, int> listNumbers = new Dictionary<uint, int>();
         private uint nextId;
         /// <summary>How many of `changes` this connection has been told of.</summary>
         private int sent;
@@ -62,7 +63,8 @@ namespace Worldkeep
         /// <summary>A change that has to wait for a connection takes the place of one that it makes pointless.</summary>
         public void Push(QueryChange wanted, bool mustWait, Action<ulong, Exception> answer)
         {
-            var set = new QuerySet(wanted.Set.ToDictionary(query => query.Key, query => query.Value.Encode()));
+            if (wanted.Set.Values.Any(query => query.IsList)) NumberLists(wanted);
+            var set = new QuerySet(wanted.Set.ToDictionary(it => it.Key, it => it.Value.Encode(it.Value.IsList ? listNumbers[it.Key] : -1)));
             var change = new Change { Drop = wanted.Drop.ToArray(), Set = set, Waiting = { answer } };
             var message = new Writer().Start(ClientMessage.Change);
             change.Message = WriteQueries(message.List(change.Drop, id => message.Varint(id)), set).End().ToArray();
@@ -72,6 +74,23 @@ namespace Worldkeep
             (change.Texts, change.Number) = (wanted.Set.Values.Select(query => query.Text).ToArray(), ++Asked);
             if (mustWait) CollapseInto(change);
             changes.Add(change);
+        }
+
+        /// <summary>
+        /// A list keeps its number, so that a replacement brings only the rows that differ. No other gets it until its drop has been
+        /// answered.
+        /// </summary>
+        private void NumberLists(QueryChange wanted)
+        {
+            var inUse = standing.Keys.Concat(changes.SelectMany(change => change.Set.Keys));
+            foreach (uint id in listNumbers.Keys.Except(inUse).ToArray()) listNumbers.Remove(id);
+            int free = 0;
+            foreach (var query in wanted.Set)
+            {
+                if (!query.Value.IsList || listNumbers.ContainsKey(query.Key)) continue;
+                while (listNumbers.ContainsValue(free)) free++;
+                listNumbers[query.Key] = free;
+            }
         }
 
         /// <summary>

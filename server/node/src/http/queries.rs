@@ -145,9 +145,13 @@ async fn read_plain(
     (query, summary): (&Query, Option<&Summary>),
     mut session: Lease,
 ) -> Result<Result<Found, HttpError>, HttpError> {
-    let for_schema = |schema: &Schema| Query {
-        text: summary.map_or_else(|| query.text.clone(), |it| it.rows_query(schema)),
-        parameters: query.parameters.clone(),
+    let count_query = |schema: &Schema| summary?.count_query(schema);
+    let for_schema = |schema: &Schema| {
+        let text = count_query(schema).or_else(|| Some(summary?.rows_query(schema)));
+        Query {
+            text: text.unwrap_or_else(|| query.text.clone()),
+            ..query.clone()
+        }
     };
     // A session hears of a new schema before any answer under it, but perhaps not before it asks.
     let rows = loop {
@@ -157,11 +161,9 @@ async fn read_plain(
             break rows;
         }
     };
+    let is_folded = count_query(&session.schema).is_some();
     gateway.pool.put(caller, None, session);
-    Ok(rows.map(|rows| Found {
-        rows,
-        is_folded: false,
-    }))
+    Ok(rows.map(|rows| Found { rows, is_folded }))
 }
 
 /// What it reads follows every commit that is older than `age`.

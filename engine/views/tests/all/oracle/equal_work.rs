@@ -7,7 +7,7 @@
 use super::generate::{self, Select};
 use super::sqlite::Sqlite;
 use super::two_worlds::{PLAYER, is_only_guarded};
-use super::{Tally, seeds};
+use super::{Tally, plain_and_rich_seeds};
 use crate::cache::Cache;
 use crate::stage::{Stage, principal};
 use crate::tables::{self, encode};
@@ -51,8 +51,8 @@ struct World {
     writes: Vec<(TableDef, Vec<Value>, bool)>,
 }
 
-fn schema(rng: &mut Rng, permissions_change: bool) -> (Schema, Vec<Differing>) {
-    let (mut schema, has_secrets) = (generate::schema(rng), rng.u8(..3) > 0);
+fn schema(rng: &mut Rng, seed: u64, permissions_change: bool) -> (Schema, Vec<Differing>) {
+    let (mut schema, has_secrets) = (generate::schema_for(rng, seed), rng.u8(..3) > 0);
     let mut has_remainder = Vec::new();
     for table in &mut schema.tables {
         // A hidden row could otherwise keep a visible one from being written.
@@ -164,7 +164,7 @@ impl World {
         let schema = self.stage.world.schema();
         let mut rows = self.sqlite.answer(schema, select, principal(PLAYER));
         rows.retain(|_| schema.table(select.table).unwrap().kind == TableKind::Rows);
-        let expected = rows.into_iter().map(|(_, row)| (select.table, row));
+        let expected = rows.into_iter().map(|(_, row)| (select.shape(), row));
         assert_eq!(cache.rows(), expected.collect(), "{what}\n{schema:?}");
     }
 
@@ -254,7 +254,7 @@ fn in_both<T: PartialEq + Debug>(
 fn play(seed: u64, tally: &mut Tally) {
     let mut rng = Rng::with_seed(seed);
     let permissions_change = rng.bool();
-    let (schema, tables) = schema(&mut rng, permissions_change);
+    let (schema, tables) = schema(&mut rng, seed, permissions_change);
     let mut limits = Limits {
         shuffle_seed: Some(seed),
         ..Limits::default()
@@ -320,7 +320,8 @@ fn play(seed: u64, tally: &mut Tally) {
             count("replays", matches!(replayed, Ok(Some(1..))));
         }
         if !worlds[0].stage.caches.contains_key(&PLAYER) || rng.u8(..4) == 0 {
-            let select = generate::select(&mut rng, &schema, |_| None);
+            let mut select = generate::select(&mut rng, &schema, |_| None);
+            select.vary(&mut rng, &schema, 0);
             let query = select.query();
             let asked = in_both(worlds, &context(&format!("asking {query:?}")), |it| {
                 it.stage.ask(PLAYER, query.clone())
@@ -339,10 +340,13 @@ fn play(seed: u64, tally: &mut Tally) {
 #[test]
 fn hidden_values_change_no_work() {
     let mut tally = Tally::new();
-    seeds(300).for_each(|seed| play(seed, &mut tally));
+    plain_and_rich_seeds(300).for_each(|seed| play(seed, &mut tally));
     println!("{tally:#?}");
     for what in ["differing writes", "left behind", "replays", "answers"] {
-        assert!(tally[what] > seeds(300).count() / 10, "too few {what}");
+        assert!(
+            tally[what] > plain_and_rich_seeds(300).count() / 10,
+            "too few {what}"
+        );
     }
 }
 

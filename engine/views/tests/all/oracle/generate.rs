@@ -2,11 +2,28 @@
 
 use crate::stage::identity;
 use fastrand::Rng;
+use worldkeep_protocol::FIRST_LIST_SHAPE;
 use worldkeep_schema::{
     Field, IndexDef, IndexKind, Schema, TableDef, TableId, TableKind, Type, Value, Visibility,
 };
 
 const STRINGS: [&str; 6] = ["", "a", "ab", "b", "long prefix one", "long prefix two"];
+const PATTERNS: [&str; 14] = [
+    "",
+    "%",
+    "a",
+    "a%",
+    "a%%",
+    "ab%",
+    "long prefix%",
+    "%b",
+    "_",
+    "a_",
+    "%o_e",
+    "l%i%t_o",
+    "_%_",
+    "!a%",
+];
 const FLOATS: [f64; 8] = [-1.5, -0.0, 0.0, 0.5, 1.0, 2.0, 2.5, 4.0];
 
 /// Each table is written `{id}`, for the reader to replace.
@@ -20,9 +37,50 @@ pub struct Select {
     pub order: Vec<(usize, bool)>,
     pub limit: Option<usize>,
     pub parameters: Vec<(String, Value)>,
+    pub list: Option<u16>,
+    pub is_count: bool,
+}
+
+/// Seeds from here on also draw structs, patterns, comparisons of rows, lists and counts. Lower ones
+/// that once found a bug must go on drawing the same.
+pub const FIRST_RICH_SEED: u64 = 1_000_000_000;
+
+pub fn is_rich(schema: &Schema) -> bool {
+    schema.tables[0]
+        .columns
+        .iter()
+        .any(|it| !fields_of(&it.ty).is_empty())
+}
+
+pub fn fields_of(ty: &Type) -> &[Field] {
+    match ty {
+        Type::Option(inner) => fields_of(inner),
+        Type::Struct(inner) => &inner.fields,
+        _ => &[],
+    }
 }
 
 impl Select {
+    pub fn shape(&self) -> TableId {
+        self.list
+            .map_or(self.table, |it| TableId(FIRST_LIST_SHAPE + it))
+    }
+
+    /// May make it the list with this number, and that a count.
+    pub fn vary(&mut self, rng: &mut Rng, schema: &Schema, number: u16) {
+        let table = schema.table(self.table).unwrap();
+        if is_rich(schema) && table.kind == TableKind::Rows {
+            self.list = (self.list.is_some() || rng.u8(..3) > 0).then_some(number);
+            self.is_count |= self.list.is_some()
+                && self.order.is_empty()
+                && !self.body.contains(" t JOIN")
+                && rng.bool();
+            if self.list.is_some() && rng.bool() {
+                self.columns = Some(vec![rng.usize(..table.columns.len())]);
+            }
+        }
+    }
+
     pub fn whole(table: &TableDef) -> Select {
         Select {
             table: table.id,
@@ -78,6 +136,9 @@ pub fn value(rng: &mut Rng, ty: &Type) -> Value {
         }
         Type::String => (*pick(rng, &STRINGS)).into(),
         Type::Bool => rng.bool().into(),
+        Type::Struct(inner) => {
+            Value::Struct(inner.fields.iter().map(|it| value(rng, &it.ty)).collect())
+        }
         Type::Identity => identity(rng.u32(..4)).into(),
         Type::F32 | Type::F64 => (*pick(rng, &FLOATS)).into(),
         Type::I8 | Type::I32 | Type::I64 => rng.i8(-2..5).into(),
@@ -88,16 +149,24 @@ pub fn value(rng: &mut Rng, ty: &Type) -> Value {
 
 fn some_columns(rng: &mut Rng, table: &TableDef, count_max: usize) -> Vec<u16> {
     let mut columns: Vec<u16> = (0..table.columns.len() as u16).collect();
+    columns.retain(|&it| fields_of(&table.columns[usize::from(it)].ty).is_empty());
     rng.shuffle(&mut columns);
     columns.truncate(rng.usize(1..=count_max));
     columns
 }
 
 pub fn schema(rng: &mut Rng) -> Schema {
+    schema_for(rng, 0)
+}
+
+pub fn schema_for(rng: &mut Rng, seed: u64) -> Schema {
     let mut schema = Schema::default();
     for id in 0..rng.u16(2..=4) {
         let is_events = id > 1 && rng.bool();
-        schema.tables.push(table(rng, id, is_events));
+        let table = schema.tables.push_mut(table(rng, id, is_events));
+        if seed >= FIRST_RICH_SEED {
+            enrich(rng, table);
+        }
     }
     (0..schema.tables.len()).for_each(|table| redefine(rng, &mut schema, table, true));
     schema
@@ -134,6 +203,25 @@ fn table(rng: &mut Rng, id: u16, is_events: bool) -> TableDef {
         indexes: Vec::new(),
         visibility: Visibility::Public,
         gone: Vec::new(),
+    }
+}
+
+fn enrich(rng: &mut Rng, table: &mut TableDef) {
+    let mut maybe = |ty| {
+        if rng.u8(..3) == 0 {
+            Type::Option(Box::new(ty))
+        } else {
+            ty
+        }
+    };
+    let fields = [Type::String, Type::F32, Type::I32, Type::Identity]
+        .into_iter()
+        .enumerate();
+    let fields = Vec::from_iter(fields.map(|(n, ty)| Field::new(format!("f_{n}"), maybe(ty))));
+    for ty in [Type::String, Type::structure("Parts", fields)] {
+        table
+            .columns
+            .push(Field::new(format!("c{}", table.columns.len()), maybe(ty)));
     }
 }
 
@@ -287,11 +375,17 @@ impl<'a> Generator<'a> {
         let positions = leading
             .map(|&n| usize::from(n))
             .chain(0..table.columns.len());
-        let columns = positions.map(|n| (n, class(&table.columns[n].ty)));
+        let columns = positions.flat_map(|n| match fields_of(&table.columns[n].ty) {
+            [] => vec![(format!("{alias}.c{n}"), class(&table.columns[n].ty))],
+            fields => (fields
+                .iter()
+                .map(|it| (format!("{alias}.c{n}.{}", it.name), class(&it.ty))))
+            .collect(),
+        });
         let fitting: Vec<_> = columns
             .filter(|(_, c)| wanted.is_none_or(|w| w == *c))
             .collect();
-        (self.rng.choice(fitting)).map(|(n, class)| (format!("{alias}.c{n}"), class))
+        self.rng.choice(fitting)
     }
 
     fn comparison(&mut self) -> &'static str {
@@ -318,7 +412,20 @@ impl<'a> Generator<'a> {
         let source = pick(&mut self.rng, sources);
         let (column, class) = self.column(source, None).unwrap();
         let not = *pick(&mut self.rng, &["", "", "", "NOT "]);
-        match self.rng.u8(..14) {
+        match self.rng.u8(..if is_rich(self.schema) { 20 } else { 14 }) {
+            14..17 if let Some((text, _)) = self.column(source, Some(Class::Text)) => {
+                let mut part = |all: &[&str]| {
+                    let part = *pick(&mut self.rng, all);
+                    self.literal_or_parameter(format!("'{part}'"), part.into())
+                };
+                let (whole, start) = (part(&PATTERNS), part(&STRINGS));
+                let pattern = self.rng.choice([whole, format!("{start} || '%'")]).unwrap();
+                format!(
+                    "{text} {not}LIKE {pattern}{}",
+                    pick(&mut self.rng, &["", " ESCAPE '!'"])
+                )
+            }
+            17.. => self.comparison_of_rows(source, sources),
             0 => format!("{column} IS {not}NULL"),
             1 | 2 => format!(
                 "{column} {not}BETWEEN {} AND {}",
@@ -343,6 +450,25 @@ impl<'a> Generator<'a> {
                 self.comparison(),
                 self.operand(sources, class)
             ),
+        }
+    }
+
+    /// Mostly as for the next page, with the key last.
+    fn comparison_of_rows(&mut self, source: &Source, sources: &[Source]) -> String {
+        let mut columns =
+            Vec::from_iter((0..self.rng.u8(1..3)).filter_map(|_| self.column(source, None)));
+        columns.push((
+            format!("{}.c{}", source.0, source.1.key.first().unwrap_or(&0)),
+            Class::Number,
+        ));
+        let [one, other] = [(); 2].map(|()| {
+            Vec::from_iter(columns.iter().map(|it| self.operand(sources, it.1))).join(", ")
+        });
+        let row = Vec::from_iter(columns.into_iter().map(|it| it.0)).join(", ");
+        match self.rng.u8(..8) {
+            0 => format!("({row}) BETWEEN ({one}) AND ({other})"),
+            1 => format!("({row}) IN (({one}), ({other}))"),
+            _ => format!("({row}) {} ({one})", self.comparison()),
         }
     }
 
@@ -410,6 +536,10 @@ impl<'a> Generator<'a> {
                 (integer.to_string(), integer.into())
             }
         };
+        self.literal_or_parameter(literal, value)
+    }
+
+    fn literal_or_parameter(&mut self, literal: String, value: Value) -> String {
         match &mut self.parameters {
             Some(parameters) if self.rng.bool() => {
                 parameters.push((format!("p{}", parameters.len()), value));

@@ -78,9 +78,13 @@ fn seeds(usual_count: u64) -> Range<u64> {
     first.parse().unwrap()..end.parse().unwrap()
 }
 
+fn plain_and_rich_seeds(usual_count: u64) -> impl Iterator<Item = u64> + Clone {
+    seeds(usual_count).flat_map(|seed| [seed, seed + generate::FIRST_RICH_SEED])
+}
+
 #[test]
 fn caches_equal_sqlite_after_every_commit() {
-    let seeds = seeds(300);
+    let seeds = plain_and_rich_seeds(300);
     let mut tally = Tally::new();
     seeds
         .clone()
@@ -109,7 +113,7 @@ fn caches_equal_sqlite_after_every_commit() {
 
 #[test]
 fn reads_in_slices_equal_sqlite_while_commits_go_on() {
-    let (seeds, mut tally) = (seeds(150), Tally::new());
+    let (seeds, mut tally) = (plain_and_rich_seeds(150), Tally::new());
     for seed in seeds.clone() {
         let mut run = Run::new(seed, &mut tally);
         let limits = Limits {
@@ -206,7 +210,7 @@ impl Client {
 impl<'t> Run<'t> {
     fn new(seed: u64, tally: &'t mut Tally) -> Self {
         let mut rng = Rng::with_seed(seed);
-        let schema = generate::schema(&mut rng);
+        let schema = generate::schema_for(&mut rng, seed);
         Run {
             seed,
             stage: Stage::limited(schema.clone(), limits(&mut rng)),
@@ -465,7 +469,7 @@ impl<'t> Run<'t> {
         for select in selects.values() {
             for (id, row) in self.sqlite.answer(&self.schema, select, principal(client)) {
                 match self.schema.table(select.table).unwrap().kind {
-                    TableKind::Rows => drop(rows.insert((select.table, row))),
+                    TableKind::Rows => drop(rows.insert((select.shape(), row))),
                     TableKind::Events => drop(events.insert(id, (select.table, row))),
                 }
             }
@@ -481,6 +485,14 @@ impl<'t> Run<'t> {
                 &cache,
                 &self.view(client, &self.clients[client as usize].selects),
             );
+            let selects = self.clients[client as usize].selects.values();
+            for select in selects
+                .filter(|it| it.list.is_some() && !it.order.is_empty() && !cache.told.is_empty())
+            {
+                let expected = self.sqlite.answer(&self.schema, select, principal(client));
+                let expected = Vec::from_iter(expected.into_iter().map(|it| it.1));
+                assert_eq!(cache.list(select.shape()), expected, "seed {}", self.seed);
+            }
         }
     }
 
@@ -537,6 +549,7 @@ impl<'t> Run<'t> {
                 select = copy.clone();
                 select.columns = chosen_columns(taste, self.schema.table(copy.table).unwrap());
             }
+            select.vary(&mut self.rng, &self.schema, id.0 as u16);
             change.set.push((id, select.query()));
             selects.insert(id, select);
         }
@@ -571,7 +584,10 @@ impl<'t> Run<'t> {
 
     fn ask(&mut self, client: u32) {
         let taste = self.rng.u64(..);
-        let select = generate::select(&mut self.rng, &self.schema, |t| chosen_columns(taste, t));
+        let mut select =
+            generate::select(&mut self.rng, &self.schema, |t| chosen_columns(taste, t));
+        select.vary(&mut self.rng, &self.schema, 0);
+        select.list = None;
         let query = select.query();
         let (mut since_asked, mut commits) = (BTreeMap::new(), 0..20);
         let (mut due, mut schema) = (self.stage.world.offset(), self.schema.clone());

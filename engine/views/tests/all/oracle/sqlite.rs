@@ -1,12 +1,14 @@
 //! The same rows in SQLite, which answers each query from scratch. It shares no code with the views.
 
-use super::generate::Select;
+use super::generate::{Select, fields_of};
 use crate::tables::encode;
 use rusqlite::types::Value as Sql;
 use rusqlite::{Connection, params_from_iter};
 use std::collections::BTreeMap;
 use worldkeep_protocol::Query;
-use worldkeep_schema::{Principal, Schema, TableDef, TableId, TableKind, Value, Visibility};
+use worldkeep_schema::{
+    Codec, Field, Principal, Schema, TableDef, TableId, TableKind, Value, Visibility,
+};
 
 pub struct Sqlite {
     connection: Connection,
@@ -26,6 +28,14 @@ pub fn to_sql(value: &Value) -> Sql {
     }
 }
 
+fn flatten(value: &Value, column: &Field) -> Vec<Sql> {
+    match value {
+        Value::Option(Some(value)) => flatten(value, column),
+        Value::Struct(fields) => fields.iter().map(to_sql).collect(),
+        _ => vec![to_sql(value); fields_of(&column.ty).len().max(1)],
+    }
+}
+
 impl Select {
     pub fn query(&self) -> Query {
         let name = |column: &usize| format!("t.c{column}");
@@ -33,9 +43,11 @@ impl Select {
             columns.iter().map(name).collect::<Vec<_>>().join(", ")
         });
         let body = self.body.replace('{', "t").replace('}', "");
+        let columns = if self.is_count { "COUNT(*)" } else { &columns };
         Query {
             text: format!("SELECT {columns} {body}{}", self.ending(&self.order)),
             parameters: self.parameters.clone(),
+            list: self.list,
         }
     }
 
@@ -51,6 +63,8 @@ impl Select {
             };
             body = body.replace(&format!("{{{}}}", table.id), &visible);
         }
+        // Each field is a column there.
+        let body = body.replace(".f_", "_f_");
         let descending = self.order.last().is_some_and(|sort| sort.1);
         let key = schema.table(self.table).unwrap().key.iter();
         let order = self
@@ -79,8 +93,18 @@ impl Sqlite {
     pub fn new(schema: &Schema) -> Sqlite {
         let connection = Connection::open_in_memory().unwrap();
         connection.set_prepared_statement_cache_capacity(64);
+        connection
+            .execute_batch("PRAGMA case_sensitive_like = ON")
+            .unwrap();
+        let names = |column: &Field| match fields_of(&column.ty) {
+            [] => vec![column.name.clone()],
+            fields => fields
+                .iter()
+                .map(|it| format!("{}_{}", column.name, it.name))
+                .collect(),
+        };
         for table in &schema.tables {
-            let columns: Vec<_> = table.columns.iter().map(|c| &c.name[..]).collect();
+            let columns: Vec<_> = table.columns.iter().flat_map(names).collect();
             let create = format!(
                 "CREATE TABLE {} (id INTEGER PRIMARY KEY, {})",
                 table.name,
@@ -120,12 +144,17 @@ impl Sqlite {
     /// For a row with a new key.
     pub fn insert(&mut self, table: &TableDef, row: Vec<Value>) {
         self.last_id += 1;
+        let flat = Vec::from_iter(
+            row.iter()
+                .zip(&table.columns)
+                .flat_map(|(it, column)| flatten(it, column)),
+        );
         let insert = format!(
             "INSERT INTO {} VALUES (?{})",
             table.name,
-            ", ?".repeat(row.len())
+            ", ?".repeat(flat.len())
         );
-        let values = std::iter::once(Sql::Integer(self.last_id)).chain(row.iter().map(to_sql));
+        let values = std::iter::once(Sql::Integer(self.last_id)).chain(flat);
         (self.connection.prepare_cached(&insert).unwrap())
             .execute(params_from_iter(values))
             .unwrap();
@@ -166,6 +195,7 @@ impl Sqlite {
         let table = schema.table(select.table).unwrap();
         let is_chosen = |n: &usize| {
             table.key.contains(&(*n as u16))
+                || select.list.is_some() && select.order.iter().any(|it| it.0 == *n)
                 || select.columns.as_ref().is_none_or(|c| c.contains(n))
         };
         let chosen: Vec<usize> = (0..table.columns.len()).filter(is_chosen).collect();
@@ -184,6 +214,9 @@ impl Sqlite {
             )
         };
         let ids = statement.raw_query().mapped(|row| row.get(0));
-        ids.map(|id| with_row(id.unwrap())).collect()
+        match select.is_count {
+            true => vec![(0, (ids.count() as u64).to_bytes())],
+            false => ids.map(|id| with_row(id.unwrap())).collect(),
+        }
     }
 }

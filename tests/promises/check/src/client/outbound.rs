@@ -38,7 +38,7 @@ pub fn sized(message: Writer) -> Vec<u8> {
 }
 
 fn with_queries(out: Writer, queries: &[String]) -> Writer {
-    let each = |out: Writer, (id, sql)| out.number(id).bytes(sql).number(0);
+    let each = |out: Writer, (id, sql)| out.number(id).bytes(sql).numbers(&[0, 0]);
     (0..)
         .zip(queries)
         .fold(out.number(queries.len() as u64), each)
@@ -119,7 +119,7 @@ pub fn change(old_count: u64, queries: &[String]) -> Vec<u8> {
 }
 
 pub fn query(sql: &str) -> Vec<u8> {
-    sized(kind(4).number(0).bytes(sql).number(0))
+    sized(kind(4).number(0).bytes(sql).numbers(&[0, 0]))
 }
 
 pub fn lookup(stream: u64, sequence: u64) -> Vec<u8> {

@@ -156,6 +156,11 @@ fn obey(
             };
             client.publish_with_consent(publish, consent)?;
         }
+        "list" => report::list(
+            client,
+            QueryId(serde_json::from_value(command["query"].clone())?),
+            command["as"].is_string(),
+        )?,
         "save" => report::saved(client),
         "report" => report::state(client, uses_datagrams),
         "token" => client.set_token(text(&command["token"])?),
@@ -220,7 +225,12 @@ fn query_change(command: &Json) -> Result<QueryChange> {
 }
 
 fn query(json: &Json) -> Result<Query> {
-    let mut query = Query::new(text(json.get("text").unwrap_or(json))?);
+    let new = if json["list"] == true {
+        Query::list
+    } else {
+        Query::new
+    };
+    let mut query = new(text(json.get("text").unwrap_or(json))?);
     for (name, value) in json["parameters"].as_object().into_iter().flatten() {
         let value = match (
             value.as_i64(),

@@ -5,7 +5,8 @@ use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
 use worldkeep_client::protocol::CloseReason;
 use worldkeep_client::{
-    CallError, Cause, Change, Changes, Client, DynamicRow, Event, Found, Reason, Ticket, Update,
+    CallError, Cause, Change, Changes, Client, DynamicRow, Event, Found, QueryId, Reason, Ticket,
+    Update,
 };
 use worldkeep_schema::{Codec, Outcome, Reader, Row, Type, Typed, Value};
 
@@ -181,6 +182,26 @@ pub fn state(client: &Client, uses_datagrams: bool) {
     println!("{state}");
 }
 
+pub fn list(client: &Client, query: QueryId, is_typed: bool) -> Result<(), Reason> {
+    let list = client.cache().list(query);
+    let rows = match list {
+        None => Vec::new(),
+        Some(list) if is_typed => list
+            .rows::<AccountGold>()?
+            .iter()
+            .map(|it| typed(it).1)
+            .collect(),
+        Some(list) => list
+            .dynamic_rows()
+            .into_iter()
+            .map(|it| dynamic(it).1)
+            .collect(),
+    };
+    let count = list.and_then(|it| it.count());
+    println!("{}", json!({"event": "list", "rows": rows, "count": count}));
+    Ok(())
+}
+
 pub fn saved(client: &Client) {
     let saved = client.save().map(|saved| hex::encode(saved.to_bytes()));
     println!(
@@ -200,7 +221,13 @@ fn json_of<T: Codec + Typed>(value: &T) -> Json {
 
 fn dynamic(row: &DynamicRow) -> Named {
     let (value, ty) = row.to_value();
-    (row.table().into(), value.to_json(&ty))
+    let mut json = value.to_json(&ty);
+    if let Json::Object(columns) = &mut json
+        && row.table().starts_with("list ")
+    {
+        columns.retain(|_, it| it.is_number());
+    }
+    (row.table().into(), json)
 }
 
 fn to_json(ty: &Type, bytes: &[u8]) -> Option<Json> {

@@ -1,0 +1,57 @@
+//! The way from a column to a field inside it.
+
+use crate::Scalar;
+use crate::scalar::present_type;
+use worldkeep_schema::{Field, Reader, Type};
+
+#[derive(Clone, Debug, Eq, Hash, PartialEq)]
+pub struct FieldPath {
+    column_type: Type,
+    /// A field's position in each struct on the way.
+    pub(crate) steps: Vec<usize>,
+}
+
+/// None unless it is a struct, or an optional one.
+pub(crate) fn fields_of(ty: &Type) -> &[Field] {
+    match present_type(ty) {
+        Type::Struct(inner) => &inner.fields,
+        _ => &[],
+    }
+}
+
+impl FieldPath {
+    /// To the column itself.
+    pub(crate) fn new(column_type: &Type) -> FieldPath {
+        FieldPath {
+            column_type: column_type.clone(),
+            steps: Vec::new(),
+        }
+    }
+
+    pub(crate) fn ty(&self) -> &Type {
+        (self.steps.iter()).fold(&self.column_type, |ty, &step| &fields_of(ty)[step].ty)
+    }
+
+    /// From the column's encoding. Every field of a missing struct is NULL.
+    pub(crate) fn read(&self, column: &[u8]) -> Scalar {
+        let (mut ty, mut reader) = (&self.column_type, Reader::new(column));
+        for &step in &self.steps {
+            if matches!(ty, Type::Option(_)) && reader.byte() == Ok(0) {
+                return Scalar::Null;
+            }
+            for earlier in &fields_of(ty)[..step] {
+                earlier.ty.skip(&mut reader).expect("a valid value");
+            }
+            ty = &fields_of(ty)[step].ty;
+        }
+        Scalar::read(ty, reader.span(|it| ty.skip(it)).expect("a valid value"))
+    }
+
+    pub(crate) fn of(&self, column: &Scalar) -> Scalar {
+        let mut bytes = Vec::new();
+        match !self.steps.is_empty() && column.write(&self.column_type, &mut bytes) {
+            true => self.read(&bytes),
+            false => column.clone(),
+        }
+    }
+}
