@@ -170,13 +170,20 @@ impl<'a> Sought<'a, '_> {
 
     /// The column by which an index sorts the rows that agree in its `known` first ones. Ties go by the key.
     #[inline]
-    pub fn sorted_by(&self, path: &Path, known: usize) -> Option<u16> {
-        let tie = || self.table.definition().key.first().filter(|_| !path.unique);
-        path.columns
-            .get(known)
-            .or_else(tie)
-            .copied()
-            .filter(|_| path.ordered)
+    fn sorted_by(&self, path: &Path, known: usize) -> Option<u16> {
+    let ties = self.table.definition().key.iter().filter(|_| !path.unique);
+    path.columns.iter().chain(ties).nth(known).copied().filter(|_| path.ordered)
+    }
+
+    /// Those that narrow `route`, each with its column. All but the last have one value, as a float's equality does.
+    fn ranges(&self, route: Route) -> impl Iterator<Item = (u16, [&Bound<Scalar>; 2])> {
+    let mut goes_on = true;
+    (route.merit.known_columns..).map_while(move |known| {
+    let column = self.sorted_by(route.path.filter(|_| goes_on)?, known)?;
+    let (ends, ty) = (self.range_on(column, route.steered)?, self.table.column_type(column.into()));
+    goes_on = matches!(ends, [Included(low), Included(high)] if low == high && low.is_exact_bound(ty));
+    Some((column, ends))
+    })
     }
 
     /// Whether the rule asks nothing else of `column`.
@@ -240,13 +247,10 @@ impl<'a> Sought<'a, '_> {
 
     /// Whether the filter has no test that `route` has not applied.
     pub fn has_all_tests(&self, route: Route) -> bool {
-        let ranged = route
-            .path
-            .and_then(|it| self.sorted_by(it, route.merit.known_columns));
         let flag = route.path.and_then(|it| it.flag.as_deref());
         self.filter.tests.iter().all(|test| {
             test.range()
-                .is_some_and(|range| ranged == Some(range.0 as u16))
+                .is_some_and(|range| self.ranges(route).any(|it| usize::from(it.0) == range.0))
                 || flag.is_some_and(|flag| flag.tests.contains(test))
         })
     }
@@ -309,9 +313,7 @@ impl<'a> Sought<'a, '_> {
             write_sort_key(table, column, value.expect("a known column"), &mut low);
         }
         let mut high = low.clone();
-        if let Some(column) = self.sorted_by(path, known.len())
-            && let Some([from, to]) = self.range_on(column, route.steered)
-        {
+        for (column, [from, to]) in self.ranges(route) {
             let ty = table.column_type(column.into());
             for (bound, key, inward) in [(from, &mut low, 1), (to, &mut high, -1)] {
                 if let Included(value) | Excluded(value) = bound {

@@ -42,8 +42,8 @@ export class Changes {
 
   /** The changes to one `list`, in the world's own types. */
   ofList(query: number): readonly Change[] {
-  const name = listName(query);
-  return this.all.filter((change) => change.table === name);
+    const name = listName(query);
+    return this.all.filter((change) => change.table === name);
   }
 
   events<R>(table: TableDef<R>): R[] {
@@ -235,14 +235,14 @@ export class RowCache implements Cache {
   }
 
   list<R>(query: number, table?: TableDef<R>): readonly R[] {
-  const store = this.byName.get(listName(query));
-  return (store?.sorted.read(store.map.rows, table) ?? NO_ROWS) as readonly R[];
+    const store = this.byName.get(listName(query));
+    return (store?.sorted.read(store.map.rows, table) ?? NO_ROWS) as readonly R[];
   }
 
   count(query: number): number | null {
-  const store = this.byName.get(listName(query));
-  const row = store?.binding.shape.key.length === 0 && store.map.rows[0];
-  return row ? Number(Object.values(row)[0]) : null;
+    const store = this.byName.get(listName(query));
+    const row = store?.binding.shape.key.length === 0 && store.map.rows[0];
+    return row ? Number(Object.values(row)[0]) : null;
   }
 
   apply(

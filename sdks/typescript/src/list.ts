@@ -28,13 +28,19 @@ export class SortedRows {
       this.sorted = [...kept, ...added].sort((left, right) => this.compare(left, right));
       this.isStale = false;
     }
-    return table ? remembered(this.converters, table, () => this.converter(table))(this.sorted) : this.sorted;
+    return table
+      ? remembered(this.converters, table, () => this.converter(table))(this.sorted)
+      : this.sorted;
   }
 
   private converter(table: TableDef) {
-    const [binding, codec] = [new Binding(this.shape, table), codecFor({ struct: this.shape.columns })];
+    const [binding, codec] = [
+      new Binding(this.shape, table),
+      codecFor({ struct: this.shape.columns }),
+    ];
     const [rows, lists] = [new WeakMap<Row, Row>(), new WeakMap<readonly Row[], Row[]>()];
-    const convert = (row: Row) => remembered(rows, row, () => binding.readRow(new Reader(encode(codec, row))));
+    const convert = (row: Row) =>
+      remembered(rows, row, () => binding.readRow(new Reader(encode(codec, row))));
     return (list: readonly Row[]) => remembered(lists, list, () => list.map(convert));
   }
 

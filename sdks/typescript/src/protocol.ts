@@ -58,7 +58,11 @@ const anyValue: c.Codec<WireValue> = c.variants({
   Named: c.list(c.tuple(c.string, value)),
 });
 
-export const query = c.struct({ text: c.string, parameters: c.list(c.tuple(c.string, value)), list: c.option(c.u16) });
+export const query = c.struct({
+  text: c.string,
+  parameters: c.list(c.tuple(c.string, value)),
+  list: c.option(c.u16),
+});
 export const queries = c.list(c.tuple(c.u32, query));
 export const queryChange = c.struct({ drop: c.list(c.u32), set: queries });
 const queryError = c.struct({
@@ -196,7 +200,10 @@ const table = {
   columns: fieldsCodec,
   key: c.list(c.u16),
 };
-const shape = numbered(c.u16, withAttributes(c.struct(table), { gone, order: [2, c.list(c.tuple(c.u16, c.bool))] }));
+const shape = numbered(
+  c.u16,
+  withAttributes(c.struct(table), { gone, order: [2, c.list(c.tuple(c.u16, c.bool))] }),
+);
 const index = c.struct({
   name: nameCodec,
   columns: c.list(c.u16),

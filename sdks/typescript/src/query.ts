@@ -23,12 +23,17 @@ export type Parameter =
 
 /** Parameters are named without their colon. */
 export type Query =
-  string | { readonly text: string; readonly parameters: Readonly<Record<string, Parameter>>; readonly isList?: boolean };
+  | string
+  | {
+      readonly text: string;
+      readonly parameters: Readonly<Record<string, Parameter>>;
+      readonly isList?: boolean;
+    };
 
-  /** A subscription that keeps its own rows, with its own columns and order, apart from the tables. */
-  export function list(query: Query): Query {
+/** A subscription that keeps its own rows, with its own columns and order, apart from the tables. */
+export function list(query: Query): Query {
   return { ...(typeof query === "string" ? { text: query, parameters: {} } : query), isList: true };
-  }
+}
 
 /** Makes each `${value}` a parameter, so no value is ever read as SQL. */
 export function sql(parts: TemplateStringsArray, ...values: readonly Parameter[]): Query {

@@ -77,7 +77,7 @@ export class Subscriptions {
 
   /** A change that has to wait for a connection takes the place of one that it makes pointless. */
   push({ drop, set }: wire.WireChange, mustWait: boolean): Promise<number> {
-  const change = { drop, set: this.numberLists(set) };
+    const change = { drop, set: this.numberLists(set) };
     const bytes = encode(wire.clientMessage, { tag: "Change", value: change }).length;
     checkSize("the change", bytes);
     if (change.set.length > 0) {
@@ -96,16 +96,18 @@ export class Subscriptions {
    * until its drop has been answered.
    */
   private numberLists(set: wire.WireChange["set"]): wire.WireChange["set"] {
-  if (set.every(([, { list }]) => list === null)) return set;
-  const all = [...this.standing, ...this.changes.flatMap(({ change }) => change.set)];
-  const numbers = new Map(all.flatMap(([id, { list }]) => (list === null ? [] : [[id, list] as const])));
-  const taken = new Set(numbers.values());
-  let free = 0;
-  return set.map(([id, query]) => {
-  if (query.list === null) return [id, query];
-  while (taken.has(free)) free++;
-  return [id, { ...query, list: numbers.get(id) ?? free++ }];
-  });
+    if (set.every(([, { list }]) => list === null)) return set;
+    const all = [...this.standing, ...this.changes.flatMap(({ change }) => change.set)];
+    const numbers = new Map(
+      all.flatMap(([id, { list }]) => (list === null ? [] : [[id, list] as const])),
+    );
+    const taken = new Set(numbers.values());
+    let free = 0;
+    return set.map(([id, query]) => {
+      if (query.list === null) return [id, query];
+      while (taken.has(free)) free++;
+      return [id, { ...query, list: numbers.get(id) ?? free++ }];
+    });
   }
 
   /**

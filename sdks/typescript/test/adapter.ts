@@ -149,8 +149,12 @@ class Adapter {
         return print("rows", await client.query(toQuery(query)).then(show, refusal));
       }
       case "list": {
-      const rows = command.as ? client.cache.list(command.query, tables.account.pick("id", "gold")).map((row) => this.row("account", row)) : client.cache.list(command.query).map(numbersOf);
-      return print("list", { rows, count: client.cache.count(command.query) });
+        const rows = command.as
+          ? client.cache
+              .list(command.query, tables.account.pick("id", "gold"))
+              .map((row) => this.row("account", row))
+          : client.cache.list(command.query).map(numbersOf);
+        return print("list", { rows, count: client.cache.count(command.query) });
       }
       case "call": {
         const call = this.call(command.name);
@@ -206,8 +210,10 @@ class Adapter {
 
 /** Of a list's row, which has no type of the schema's. */
 function numbersOf(row: Row): object {
-const numbers = Object.entries(row).filter(([, it]) => typeof it === "number" || typeof it === "bigint");
-return Object.fromEntries(numbers.map(([name, it]) => [name, Number(it)]));
+  const numbers = Object.entries(row).filter(
+    ([, it]) => typeof it === "number" || typeof it === "bigint",
+  );
+  return Object.fromEntries(numbers.map(([name, it]) => [name, Number(it)]));
 }
 
 function outcomeJson(found: Found<unknown, unknown>, call: CallDef | null): object {
@@ -231,7 +237,11 @@ function toQuery(query: JsonQuery): Query {
     name,
     parameter(json),
   ]);
-  return { text: query.text, parameters: Object.fromEntries(parameters), isList: query.list ?? false };
+  return {
+    text: query.text,
+    parameters: Object.fromEntries(parameters),
+    isList: query.list ?? false,
+  };
 }
 
 function refusal(error: unknown): object {

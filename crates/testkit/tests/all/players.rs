@@ -147,3 +147,18 @@ fn chance_follows_the_seed() {
     assert_eq!(hand(1), hand(1));
     assert_ne!(hand(1), hand(2));
 }
+
+#[test]
+fn lists_and_counts_have_their_own_rows_under_the_rules() {
+    let world = TestWorld::new(&MODULE);
+    let (ann, bob) = (world.connect("ann"), world.connect("bob"));
+    let before = |id: u64| Query::list("SELECT * FROM card WHERE id < :id ORDER BY id DESC LIMIT 2").bind("id", id);
+    let page = ann.subscribe(before(100));
+    let hand = ann.subscribe(Query::list("SELECT COUNT(*) FROM card"));
+    let ids = || Vec::from_iter(ann.list::<Card>(page).iter().map(|card| card.id));
+    ann.call(Draw { cards: 3 }).unwrap();
+    bob.call(Draw { cards: 5 }).unwrap();
+    assert_eq!((ids(), ann.count(hand)), (vec![3, 2], 3));
+    ann.replace_query(page, before(2));
+    assert_eq!((ids(), ann.rows::<Card>()), (vec![1], vec![]));
+}

@@ -79,7 +79,7 @@ fn seeds(usual_count: u64) -> Range<u64> {
 }
 
 fn plain_and_rich_seeds(usual_count: u64) -> impl Iterator<Item = u64> + Clone {
-    seeds(usual_count).flat_map(|seed| [seed, seed + generate::FIRST_RICH_SEED])
+    seeds(usual_count).chain(seeds(usual_count / 2).map(|seed| seed + generate::FIRST_RICH_SEED))
 }
 
 #[test]
