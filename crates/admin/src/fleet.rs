@@ -329,7 +329,7 @@ impl Fleet {
             {
                 return Err(format!("voter {} is not among the nodes given", missing.id));
             }
-            if status.id.is_some() && status.voters.len() < 3 {
+            if status.id.is_some() && status.voters.len() < 3 && !status.has_one_voter {
                 return Err(
                     "the world has two voters, and would stop while one restarts".to_owned(),
                 );

@@ -51,7 +51,7 @@ impl Fleet {
         progress: Progress<'_>,
     ) -> Result<Status, FleetError> {
         let voter = self.voter()?;
-        progress("founding, once all three voters answer");
+        progress("founding, once all voters answer");
         let sent = Arc::new(AtomicU64::new(0));
         let mut upload = Upload {
             image,

@@ -37,6 +37,8 @@ pub struct Status {
     /// Names confirmed entries that another node has held, and that this voter's history lacks.
     pub erased: Option<String>,
     pub voters: Vec<VoterStatus>,
+    /// The world was founded with one voter. See [`Status::ONE_VOTER`].
+    pub has_one_voter: bool,
     /// Edges fed through this node.
     pub edges: u64,
     /// Edges to which this voter sends a second copy of the feed.
@@ -166,6 +168,10 @@ pub struct TracedCalls {
 }
 
 impl Status {
+    /// What an operator is told of a world with one voter.
+    pub const ONE_VOTER: &str =
+        "This world has one voter. It survives a crash, but not a lost disk, so keep backups.";
+
     /// Whether this is a voter, and another has been removed with no successor yet.
     pub fn has_empty_seat(&self) -> bool {
         self.id.is_some() && self.voters.len() == 2

@@ -76,7 +76,7 @@ pub fn next_followed(follower: &mut Follower, patience: Duration) -> Result<Opti
 }
 
 fn obstacle(follower: &Follower) -> String {
-    let usual = "the log, as far as two voters say that it reaches";
+    let usual = "the log, as far as the voters say that it reaches";
     follower.waiting_for().unwrap_or(usual.to_owned())
 }
 

@@ -1,5 +1,6 @@
 //! Commands for writing a game: `new`, `dev` and `generate`.
 
+use std::ops::Range;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
@@ -74,9 +75,9 @@ impl Dev {
             LocalCluster::erase(&world)?;
         }
         let stop = stop_flag()?;
-        let cluster = self.layout.start(&world, true)?;
+        let cluster = self.layout.start(&world, 1, true)?;
         let logs = LogTail::new(Fleet {
-            nodes: (0..3).map(|voter| cluster.admin(voter)).collect(),
+            nodes: voters(&cluster).map(|voter| cluster.admin(voter)).collect(),
         });
         let mut world = DevCluster {
             cluster,
@@ -92,15 +93,19 @@ impl Dev {
     }
 }
 
+fn voters(cluster: &LocalCluster) -> Range<usize> {
+    0..cluster.config(0).peers.voters.len()
+}
+
 impl DevWorld for DevCluster {
     fn publish(&mut self, module: &[u8]) -> Result<String, PublishFailure> {
         // A node may have ended during the build, and another cluster's may have its port.
         let check = |voter| self.cluster.check_port(voter).map(|()| voter);
-        let voter = (check(0).or_else(|_| check(1)).or_else(|_| check(2))).map_err(|error| {
-            PublishFailure {
-                reason: error.to_string(),
-                may_have_run: false,
-            }
+        let others = voters(&self.cluster).skip(1);
+        let voter = others.fold(check(0), |found, next| found.or_else(|_| check(next)));
+        let voter = voter.map_err(|error| PublishFailure {
+            reason: error.to_string(),
+            may_have_run: false,
         })?;
         // This world is the developer's own, with no shipped clients and nobody to hide a table from.
         let agree = |_: &str, names: &[String]| {

@@ -17,7 +17,8 @@ const PEER_PORT: u16 = 7500;
 pub struct Init {
     /// Where to put them
     directory: PathBuf,
-    /// A voter's host name or IP address; give three [default: all on loopback]
+    /// A voter's host name or IP address; give three, or one for a world that need not survive a lost disk
+    /// [default: three on loopback]
     #[arg(long = "voter", value_name = "HOST")]
     voters: Vec<String>,
     /// An edge's host name or IP address; give any number
@@ -37,25 +38,27 @@ impl Init {
             self.voters = vec![Ipv4Addr::LOCALHOST.to_string(); 3];
         }
         ensure!(
-            self.voters.len() == 3,
-            "a world has exactly three voters, so give --voter three times"
+            matches!(self.voters.len(), 1 | 3),
+            "a world has three voters or one, so give --voter three times or once"
         );
         let places = self.places()?;
         let keys = self.directory.join("keys");
         self.check_directory(places.len())?;
         WorldKeys::create(&keys)?;
-        let voters = (1..=3).zip(&places).map(|(id, place)| Peer {
-            id,
-            address: place.address(PEER_PORT),
-        });
+        let voters = (1..)
+            .zip(&places[..self.voters.len()])
+            .map(|(id, place)| Peer {
+                id,
+                address: place.address(PEER_PORT),
+            });
         let (voters, mut urls): (Vec<_>, _) = (voters.collect(), Vec::new());
         for (number, place) in (1..).zip(&places) {
-            let config = match number {
-                1..=3 => NodeConfig::voter(number, "keys", format!("data{number}")),
-                _ => NodeConfig::edge("keys"),
+            let config = match number as usize <= voters.len() {
+                true => NodeConfig::voter(number, "keys", format!("data{number}")),
+                false => NodeConfig::edge("keys"),
             };
             let config = place.settle(config, &voters);
-            let file = self.directory.join(file_name(number as usize));
+            let file = self.directory.join(self.file_name(number as usize));
             config
                 .save(&file)
                 .with_context(|| format!("cannot write {}", file.display()))?;
@@ -71,6 +74,9 @@ impl Init {
             );
         }
         remember_nodes(&keys, &urls)?;
+        if voters.len() == 1 {
+            show!("{}", worldkeep_admin::Status::ONE_VOTER);
+        }
         show!(
             "Start each with `worldkeep node FILE`, then run `worldkeep found --keys {}`.",
             keys.display()
@@ -80,7 +86,10 @@ impl Init {
 
     fn check_directory(&self, nodes: usize) -> Result<()> {
         let others = ["keys", "nodes", "data1", "data2", "data3"].map(String::from);
-        for name in others.into_iter().chain((1..=nodes).map(file_name)) {
+        for name in others
+            .into_iter()
+            .chain((1..=nodes).map(|node| self.file_name(node)))
+        {
             let path = self.directory.join(name);
             ensure!(
                 !path.exists(),
@@ -126,13 +135,13 @@ impl Init {
         }
         Ok(places)
     }
-}
 
-/// Nodes are numbered from 1, voters first.
-fn file_name(node: usize) -> String {
-    match node {
-        1..=3 => format!("voter{node}.toml"),
-        _ => format!("edge{}.toml", node - 3),
+    /// Nodes are numbered from 1, voters first.
+    fn file_name(&self, node: usize) -> String {
+        match node.saturating_sub(self.voters.len()) {
+            0 => format!("voter{node}.toml"),
+            edge => format!("edge{edge}.toml"),
+        }
     }
 }
 

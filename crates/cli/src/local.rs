@@ -4,9 +4,10 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use clap::Args;
-use worldkeep_admin::{LocalCluster, LocalError, LocalOptions, PublishOptions};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use worldkeep_admin::{LocalCluster, LocalError, LocalOptions, PublishOptions, Status};
 
 use crate::requests::read_module;
 use crate::target::{NODES_FILE, remember_nodes};
@@ -36,7 +37,10 @@ pub struct Layout {
     /// The first node's port, which the others follow; 0 lets the system choose
     #[arg(long, default_value_t = 7400)]
     port: u16,
-    /// Edges beside the three voters
+    /// How many voters a new world gets [default: 1 for `dev`, and 3 for `cluster`]
+    #[arg(long, value_parser = PossibleValuesParser::new(["1", "3"]).try_map(|it| it.parse::<usize>()))]
+    voters: Option<usize>,
+    /// Edges beside the voters
     #[arg(long, default_value_t = 0)]
     edges: u8,
     /// Session threads for each node
@@ -45,10 +49,24 @@ pub struct Layout {
 }
 
 impl Layout {
-    pub fn start(&self, directory: &Path, guests: bool) -> Result<LocalCluster> {
+    pub fn start(
+        &self,
+        directory: &Path,
+        usual_voters: usize,
+        guests: bool,
+    ) -> Result<LocalCluster> {
         LocalCluster::check_directory(directory)?;
+        let kept = LocalCluster::voters_in(directory);
+        let voters = self.voters.or(kept).unwrap_or(usual_voters);
+        if let Some(kept) = kept.filter(|kept| *kept != voters) {
+            bail!(
+                "the world in {} was founded with --voters {kept}; delete it, or restore a backup of it elsewhere",
+                directory.display()
+            );
+        }
         let options = LocalOptions::new(std::env::current_exe()?)
             .directory(directory)
+            .voters(voters)
             .edges(self.edges.into())
             .threads(self.threads)
             .configure(move |_, config| config.sign_in.guests = guests);
@@ -83,7 +101,7 @@ impl Cluster {
     pub fn run(self) -> Result<()> {
         let module = self.module.as_deref().map(read_module).transpose()?;
         let stop = stop_flag()?;
-        let mut cluster = self.layout.start(&self.dir, self.guests)?;
+        let mut cluster = self.layout.start(&self.dir, 3, self.guests)?;
         if let Some(module) = module {
             show!(
                 "{}",
@@ -92,6 +110,9 @@ impl Cluster {
                     .publish(&module, PublishOptions::default())?
                     .trim_end()
             );
+        }
+        if LocalCluster::voters_in(&self.dir) == Some(1) {
+            progress(Status::ONE_VOTER);
         }
         show!("Serving. Ctrl-C stops it.");
         while !stop.load(Ordering::Relaxed) {

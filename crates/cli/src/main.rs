@@ -67,7 +67,7 @@ enum Command {
     Dev(develop::Dev),
     /// Write typed client bindings, from a module or a running world
     Generate(develop::Generate),
-    /// Run three voters on this machine until Ctrl-C
+    /// Run a world on this machine until Ctrl-C
     Cluster(local::Cluster),
     /// Publish a module, and migrate the world to it
     Publish(requests::Publish),
@@ -104,7 +104,7 @@ enum Command {
     Init(init::Init),
     /// Run one node
     Node(node::Node),
-    /// Found an empty world on three running voters, unless they hold one
+    /// Found an empty world on running voters, unless they hold one
     Found(Target),
     /// Copy a running world into a file or a pipe
     Backup(backup::Backup),

@@ -91,8 +91,7 @@ impl Restore {
             Err(
                 error @ (FleetError::Api(ApiError::Refused { status: 409, .. })
                 | FleetError::NoSuchNode(_)),
-            ) => Err(error)
-                .context("a restore needs three running voters with empty data directories"),
+            ) => Err(error).context("a restore needs running voters with empty data directories"),
             founded => outcome::of_fleet(founded),
         }?;
         let world = status.world.unwrap_or_default();

@@ -47,6 +47,9 @@ impl Status {
                     .chain(rows)
                     .collect::<Vec<_>>(),
             );
+            if statuses.iter().flatten().any(|it| it.has_one_voter) {
+                show!("{}", worldkeep_admin::Status::ONE_VOTER);
+            }
         }
         fleet.check_one_world(&statuses)?;
         let serving = statuses

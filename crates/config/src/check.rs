@@ -23,9 +23,9 @@ impl NodeConfig {
     pub fn check(&self) -> Result<(), ConfigError> {
         let peers = &self.peers;
         require(
-            peers.voters.len() == 3,
+            matches!(peers.voters.len(), 1 | 3),
             "peers.voters",
-            "must list all three voters",
+            "must list all three voters, or the only one",
         )?;
         check_peers("peers.voters", &peers.voters)?;
         match self.role {

@@ -147,7 +147,7 @@ pub struct Peers {
     /// For an edge that listens: the `host:port` at which other edges reach it, if not `listen`.
     pub advertise: Option<String>,
     pub tls: Encryption,
-    /// All three voters, at the addresses by which this node reaches them.
+    /// All three voters or the only one, at the addresses by which this node reaches them.
     pub voters: Vec<Peer>,
     /// How many edges this node feeds before it sends newcomers down the tree.
     pub edges_max: Option<NonZero<usize>>,

@@ -72,6 +72,8 @@ pub enum CommandError {
     RunsButUnanswered(VoterId),
     #[error("this needs a second voter that is reachable and in step, and there is none")]
     NoStandby,
+    #[error("this world has one voter; to get three, restore a backup of it onto them")]
+    SoleVoter,
     #[error("another command is under way")]
     Busy,
     #[error(
@@ -113,6 +115,8 @@ pub struct Status {
     /// How far this voter's wall clock is ahead of the nearest other voter's. Negative if behind.
     pub clock_error_micros: i64,
     pub voters: Vec<VoterStatus>,
+    /// The world was founded so.
+    pub has_one_voter: bool,
     /// The nodes that feed this edge: the main one, and the one that may send a second copy.
     pub source: Option<Peer>,
     pub second_source: Option<Peer>,
@@ -179,7 +183,7 @@ pub struct Counters {
 impl Status {
     pub(crate) const FOUNDING: &str = "a world to be founded";
 
-    /// Whether all three voters have said that they hold no world.
+    /// Whether all voters have said that they hold no world.
     pub fn awaits_founding(&self) -> bool {
         self.waiting_for.as_deref() == Some(Self::FOUNDING)
     }

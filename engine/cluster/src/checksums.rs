@@ -100,8 +100,13 @@ impl Checksums {
         cx.send(to, Message::Checksums(checksums));
     }
 
-    /// Returns an index at which two voters agree with each other, and not with this node.
-    pub fn compare(&mut self, from: VoterId, checksums: Vec<(Place, u64)>) -> Option<u64> {
+    /// Returns an index at which a `majority` of voters agree with each other, and not with this node.
+    pub fn compare(
+        &mut self,
+        from: VoterId,
+        checksums: Vec<(Place, u64)>,
+        majority: usize,
+    ) -> Option<u64> {
         for (Place(position), theirs) in checksums {
             let (Some(own), Some(answers)) =
                 (self.own_at(position), self.answers.get_mut(&position))
@@ -114,7 +119,7 @@ impl Checksums {
             let differing = Vec::from_iter(answers.values().filter(|answer| **answer != own));
             if theirs == own {
                 self.agreed = self.agreed.max(position.index);
-            } else if differing.iter().filter(|other| ***other == theirs).count() >= 2 {
+            } else if differing.iter().filter(|other| ***other == theirs).count() >= majority {
                 return Some(position.index);
             } else if differing.len() >= 2 {
                 tracing::error!(

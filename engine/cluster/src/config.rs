@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use worldkeep_schema::Codec;
 
-/// The restart rule is sound for exactly this many voters.
+/// The restart rule is sound for exactly this many voters. A world may also have only one.
 pub const VOTERS: usize = 3;
 
 const MIB: usize = 1 << 20;
@@ -37,7 +37,7 @@ pub struct Config {
     /// A random number drawn anew at every start. It names an edge, tells a voter's runs apart,
     /// and seeds all randomness.
     pub boot: u64,
-    /// The three voters, a voter itself included. Once a world exists, its own record says who
+    /// The voters, a voter itself included. Once a world exists, its own record says who
     /// the voters are, and this list only overrides their addresses.
     pub voters: Vec<Member>,
     pub tuning: Tuning,
@@ -115,8 +115,13 @@ impl Default for Tuning {
 
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
 pub enum ConfigError {
-    #[error("a world has exactly {VOTERS} voters, but {0} are listed")]
+    #[error("a world has {VOTERS} voters or one, but {0} are listed")]
     VoterCount(usize),
+    #[error(
+        "this world's number of voters is {founded}, but `peers.voters` lists {listed}; \
+         to change it, restore a backup onto empty voters"
+    )]
+    OtherVoterCount { founded: usize, listed: usize },
     #[error("{0} is listed twice")]
     DuplicateVoter(VoterId),
     #[error("this node is {0}, which is not in the list of voters")]
@@ -139,7 +144,7 @@ impl Config {
     }
 
     pub(crate) fn check(&self) -> Result<(), ConfigError> {
-        if self.voters.len() != VOTERS {
+        if ![1, VOTERS].contains(&self.voters.len()) {
             return Err(ConfigError::VoterCount(self.voters.len()));
         }
         for (place, member) in self.voters.iter().enumerate() {

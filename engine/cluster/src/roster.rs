@@ -46,6 +46,14 @@ impl Seat {
     }
 }
 
+/// Fills the two seats that a world of one voter does not have. It comes before any voter, so the
+/// seats of a world of three can never come to this, whoever is removed.
+const NOBODY: Holder = Holder {
+    id: VoterId(0),
+    removed: true,
+    address: String::new(),
+};
+
 impl From<Member> for Holder {
     fn from(Member { id, address }: Member) -> Self {
         Holder {
@@ -60,10 +68,26 @@ impl Roster {
     pub fn founding(members: &[Member]) -> Self {
         let mut members = members.to_vec();
         members.sort();
-        let members: [Member; VOTERS] = members.try_into().expect("the config was checked");
+        let mut holders = members.into_iter().map(Holder::from);
         Self {
-            seats: members.map(Holder::from).into(),
+            seats: std::array::from_fn(|_| holders.next().unwrap_or(NOBODY)).into(),
         }
+    }
+
+    /// The voter of a world that was founded with one.
+    pub fn sole_voter(&self) -> Option<VoterId> {
+        let (first, second, third) = &self.seats;
+        (*second == NOBODY && *third == NOBODY).then_some(first.id)
+    }
+
+    /// Vacant ones included.
+    pub fn seat_count(&self) -> usize {
+        self.sole_voter().map_or(VOTERS, |_| 1)
+    }
+
+    /// So many voters hold each commit.
+    pub fn majority(&self) -> usize {
+        self.seat_count() / 2 + 1
     }
 
     fn holders(&self) -> [&Holder; VOTERS] {

@@ -3,6 +3,7 @@
 
 import { bytes, count, duration, element, isSelected, showTable, showText } from "./text.js";
 
+const ONE_VOTER = "This world has one voter. It survives a crash, but not a lost disk.";
 /** As in `VoterStatus::is_silent`. */
 const SILENT_SECONDS = 3;
 const CERTIFICATE_WARNING_SECONDS = 14 * 86400;
@@ -44,7 +45,8 @@ export function showHealth(nodes) {
       ? ["unknown", "These nodes serve, but none of them is a voter, so the voters' state is not known."]
       : ["well", voters.length ? "These nodes serve, and they hear the other voters." : "Every node serves."];
   element("verdict").className = `whole ${tone}`;
-  showText(element("verdict"), verdict);
+  const hasOneVoter = answering(nodes).some(({ status }) => status.has_one_voter);
+  showText(element("verdict"), hasOneVoter && !problems.size ? `${verdict} ${ONE_VOTER}` : verdict);
   document.title = `${problems.size ? "⚠ " : ""}Worldkeep console`;
 }
 

@@ -126,7 +126,9 @@ impl Node {
         while self.client_count() > 0 && began.elapsed() < DRAIN_MAX {
             sleep(DRAIN_CHECK_PERIOD).await;
         }
-        if self.replica_status().await.role == Role::Primary
+        let status = self.replica_status().await;
+        if status.role == Role::Primary
+            && !status.has_one_voter
             && let Err(error) = self.router.command(Command::HandOver { to: None }).await
         {
             tracing::warn!(%error, "leaving without a successor");

@@ -192,6 +192,7 @@ fn of_replica(replica: cluster::Status, uptime: Duration) -> Status {
         log_released: replica.released,
         disk_low: replica.disk_low,
         disks_full: replica.disks_full,
+        has_one_voter: replica.has_one_voter,
         damage_found: replica.counters.damage_found,
         damage_unrepaired: replica.counters.damage_found - replica.counters.damage_repaired,
         scrubbed_bytes: replica.counters.scrubbed_bytes,

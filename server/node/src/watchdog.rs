@@ -87,9 +87,15 @@ impl Node {
         let mut excuses = Excuses::new();
         loop {
             sleep(CHECK_PERIOD).await;
-            if self.replica_status().await.role != Role::Primary {
+            let status = self.replica_status().await;
+            if status.role != Role::Primary {
                 (excuses.migrating, excuses.compiling, excuses.host_failures) = Default::default();
             } else if let Some(trouble) = self.trouble(&mut excuses).await {
+                if status.has_one_voter {
+                    tracing::error!("{trouble}, and there is no other voter to take over");
+                    sleep(PAUSE_AFTER_ALARM).await;
+                    continue;
+                }
                 tracing::error!("handing over, because {trouble}");
                 match self.pass_the_lead_on().await {
                     Ok(()) => sleep(PAUSE_AFTER_ALARM).await,

@@ -72,6 +72,12 @@ impl LocalCluster {
         Self::node_file_in(directory).exists()
     }
 
+    /// How many voters the world has that is kept in `directory`.
+    pub fn voters_in(directory: &Path) -> Option<usize> {
+        let load = |id| NodeConfig::load(&directory.join(format!("voter{id}/node.toml"))).ok();
+        Some((1..=3).find_map(load)?.peers.voters.len())
+    }
+
     /// The file of one of the nodes of the local cluster in `directory`.
     pub fn node_file_in(directory: &Path) -> PathBuf {
         directory.join(FIRST_NODE_FILE)

@@ -1,4 +1,4 @@
-//! Three voters and some edges on this machine, each a real process with its own directory.
+//! A world's voters and some edges on this machine, each a real process with its own directory.
 //!
 //! Nodes are numbered from 0, voters first. No process outlives its [`LocalCluster`].
 
@@ -20,7 +20,6 @@ use crate::process::{NodeProcess, ReservedPort};
 use crate::{Api, ApiError};
 pub use options::LocalOptions;
 
-const VOTERS: usize = 3;
 const TOKEN_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 const LOG_LINES_SHOWN: usize = 25;
 
@@ -90,13 +89,11 @@ impl LocalCluster {
             _temporary: temporary,
         };
         directory::provide_keys(&cluster.keys())?;
-        let addresses = [
-            cluster.reserve_port()?,
-            cluster.reserve_port()?,
-            cluster.reserve_port()?,
-        ];
+        let voter_count = cluster.options.voters;
+        let addresses = (0..voter_count).map(|_| cluster.reserve_port());
+        let addresses = addresses.collect::<Result<Vec<_>, _>>()?;
         cluster.voters = (1..)
-            .zip(addresses)
+            .zip(&addresses)
             .map(|(id, at)| Peer {
                 id,
                 address: at.to_string(),
@@ -111,7 +108,7 @@ impl LocalCluster {
         cluster.wait_for(
             "the voters to start",
             |_| true,
-            |statuses| statuses.len() >= VOTERS,
+            |statuses| statuses.len() >= voter_count,
         )?;
         if cluster.options.found {
             match cluster.admin(0).post_bytes::<Value>("/v1/admin/found", &[]) {

@@ -13,6 +13,7 @@ pub struct LocalOptions {
     pub(super) binary: PathBuf,
     pub(super) directory: Option<PathBuf>,
     pub(super) first_port: Option<u16>,
+    pub(super) voters: usize,
     pub(super) edges: usize,
     pub(super) threads: Option<usize>,
     pub(super) found: bool,
@@ -27,6 +28,7 @@ impl LocalOptions {
             binary,
             directory: None,
             first_port: None,
+            voters: 3,
             edges: 0,
             threads: None,
             found: true,
@@ -53,6 +55,11 @@ impl LocalOptions {
             first_port: Some(port),
             ..self
         }
+    }
+
+    /// Three, which is the default, or one.
+    pub fn voters(self, voters: usize) -> Self {
+        Self { voters, ..self }
     }
 
     /// Adds this many edges.

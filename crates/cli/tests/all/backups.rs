@@ -14,7 +14,7 @@ use crate::memory::hide_secrets;
 use crate::output::exit_code_when_unread;
 use crate::world::{PATIENCE, SHOP, World, eventually, fails, options, program, succeeds};
 
-fn backup(world: &World, file: &str) -> Command {
+pub fn backup(world: &World, file: &str) -> Command {
     let config = world.cluster.node_directory(0).join("node.toml");
     program(&["backup", file, "--config", config.to_str().unwrap()])
 }

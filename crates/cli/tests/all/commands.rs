@@ -152,7 +152,7 @@ fn init_writes_files_that_encrypt_beyond_loopback() {
         command.args(hosts.iter().flat_map(|host| ["--voter", host]));
         command
     };
-    fails(&mut init(&["a.example"]), "three");
+    fails(&mut init(&["a.example", "b.example"]), "three");
     fails(&mut init(&["a.example:7500", "b", "c"]), "without a port");
     fails(
         &mut init(&["db.1", "b", "c"]),

@@ -19,7 +19,7 @@ fn a_build_is_published_though_the_first_voter_was_killed_during_it() {
     // The build waits for this.
     let lock = File::create(path(".worldkeep-lock")).unwrap();
     lock.lock().unwrap();
-    let mut dev = (program(&["dev", "--port", "0"]).current_dir(&game))
+    let mut dev = (program(&["dev", "--port", "0", "--voters", "3"]).current_dir(&game))
         .envs(std::env::vars_os())
         .env("CARGO_TARGET_DIR", game.path())
         .stdout(Stdio::piped())

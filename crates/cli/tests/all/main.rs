@@ -24,6 +24,7 @@ mod meddler;
 mod memory;
 mod metrics;
 mod narrow_links;
+mod one_voter;
 mod operations;
 mod other_worlds;
 mod outcomes;

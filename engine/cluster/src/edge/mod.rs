@@ -24,8 +24,8 @@ use crate::release::Release;
 use crate::roster::{Contacts, Roster};
 use crate::uplink::send_receipt;
 use crate::uptake::Reporter;
-use crate::voter::Clocks;
 use crate::voter::Landmarks;
+use crate::voter::{Clocks, Timekeepers};
 use crate::wire::{self, Beacon, Manifest, Message, Offer, Received};
 use crate::{
     CommandError, Config, EdgeId, Effect, Event, Fatal, Peer, Role, Status, VoterId, VoterStatus,
@@ -111,7 +111,8 @@ impl Edge {
     }
 
     pub fn lacks_answers(&self) -> bool {
-        (self.catching_up.as_ref()).is_some_and(|(_, survey)| survey.confirmed_bound().is_none())
+        (self.catching_up.as_ref())
+            .is_some_and(|(_, survey)| survey.confirmed_bound(self.majority()).is_none())
     }
 
     pub fn catch_up(&mut self, cx: &mut Context, token: u64) {
@@ -212,7 +213,8 @@ impl Edge {
                 self.upstream.redirected(cx, from, to, address)
             }
             (Peer::Voter(voter), Message::Checksums(checksums)) => {
-                if let Some(index) = self.release.checksums.compare(voter, checksums) {
+                let majority = self.majority();
+                if let Some(index) = self.release.checksums.compare(voter, checksums, majority) {
                     cx.stop(Fatal::Diverged(index));
                 }
             }
@@ -255,6 +257,10 @@ impl Edge {
         Ok(())
     }
 
+    fn majority(&self) -> usize {
+        self.roster.as_ref().map_or(2, Roster::majority)
+    }
+
     fn offered(&mut self, cx: &mut Context, voter: VoterId, world: Option<WorldId>, offer: Offer) {
         let roster = Roster::merged(self.roster.as_ref(), offer.roster.clone());
         if world.is_none() || roster.seat(voter).is_none() {
@@ -262,6 +268,9 @@ impl Edge {
         }
         cx.world = world;
         self.contacts.update(cx, Some(&roster), |_| true);
+        if roster.sole_voter().is_some() {
+            self.clocks.go_by(Timekeepers::SoleVoter);
+        }
         self.roster = Some(roster);
         self.release.accompanied(cx, offer.beacon.alone_millis);
         let has_state = self.release.released().is_some();
@@ -445,6 +454,7 @@ impl Edge {
 
     fn advance_catching_up(&mut self, cx: &mut Context) {
         let Some(roster) = &self.roster else { return };
+        let majority = self.majority();
         if let Some((token, survey)) = &mut self.catching_up {
             if survey.is_outdated() {
                 *survey = Survey::new(cx, self.release.boundary());
@@ -452,7 +462,7 @@ impl Edge {
             // The caller keeps what it has until a later image is complete.
             let reached = Some(self.release.boundary()).filter(|it| *it != Position::default());
             if survey
-                .confirmed_bound()
+                .confirmed_bound(majority)
                 .is_some_and(|bound| reached >= Some(bound))
             {
                 cx.emit(Effect::Reply {
@@ -486,9 +496,10 @@ impl Edge {
             // The voter that had room to send its checkpoint may be the primary.
             cx.send(download.source(), Message::Leave);
             self.upstream.search_afresh();
+            let majority = self.majority();
             // The image may be of another history than the survey, and the caller judges that.
             if let Some((_, survey)) = &mut self.catching_up {
-                survey.repeat(cx, position);
+                survey.repeat(cx, position, majority);
             }
             self.bootstrap = None;
         } else if !download.request(cx) {
@@ -519,6 +530,7 @@ impl Edge {
             checkpoint: None,
             disk_low: false,
             disks_full: beacon.disks_full,
+            has_one_voter: self.majority() == 1,
             sync_gap: std::time::Duration::ZERO,
             commit_time: None,
             clock_error_micros: 0,

@@ -11,7 +11,7 @@ use worldkeep_log::Position;
 use super::survey::Survey;
 use crate::VoterId;
 use crate::context::Context;
-use crate::roster::{Roster, Seat};
+use crate::roster::Roster;
 use crate::wire::{Manifest, Offer};
 
 pub(super) struct PastSearch {
@@ -64,7 +64,7 @@ impl PastSearch {
     /// The checkpoint that skips least, once all voters have answered or have had the time to.
     pub fn advance(&mut self, cx: &mut Context, roster: &Roster) -> Option<(VoterId, Manifest)> {
         self.survey.ask(cx, roster);
-        let (rounds, voters) = (self.survey.rounds(), Seat::all().count());
+        let (rounds, voters) = (self.survey.rounds(), roster.seat_count());
         let has_heard_all = self.survey.checkpoints().count() == voters
             && (self.end.is_none() || self.heard.len() >= voters);
         // One more round gives a further voter that has the log its turn.

@@ -43,9 +43,9 @@ impl Survey {
 
     /// Begins again, to see that the voters reach what the edge now knows. The bound does not rise
     /// with that, or an edge that is slower than the log would never get there.
-    pub fn repeat(&mut self, cx: &mut Context, known: Position) {
+    pub fn repeat(&mut self, cx: &mut Context, known: Position, majority: usize) {
         *self = Self {
-            earlier_bound: self.confirmed_bound().or(self.earlier_bound),
+            earlier_bound: self.confirmed_bound(majority).or(self.earlier_bound),
             ..Self::new(cx, known)
         };
     }
@@ -73,15 +73,18 @@ impl Survey {
 
     /// A position at or after every entry that was durable when the survey began.
     ///
-    /// Such an entry is on two voters, so one of any two that answer has it. The position itself
+    /// Such an entry is on a `majority` of voters, so one of as many that answer has it. The position itself
     /// may never commit, but then an entry of a later term does.
     ///
     /// Voters that end before what the edge knew have gone back to a snapshot, and their positions
     /// say nothing about its history. It finds that out from their feed.
-    pub fn confirmed_bound(&self) -> Option<Position> {
+    pub fn confirmed_bound(&self, majority: usize) -> Option<Position> {
         let mut ends: Vec<_> = self.answers.values().map(|extent| extent.end.0).collect();
         ends.sort();
-        let bound = ends.get(1).copied().filter(|bound| *bound >= self.known)?;
+        let bound = ends
+            .get(majority - 1)
+            .copied()
+            .filter(|bound| *bound >= self.known)?;
         Some(self.earlier_bound.map_or(bound, |it| it.min(bound)))
     }
 

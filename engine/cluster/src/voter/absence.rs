@@ -212,7 +212,7 @@ impl Voter {
     pub fn note_time(&mut self, cx: &mut Context) {
         let now = cx.clock().now;
         let limit = (cx.tuning.silence_max / 2).max(cx.tuning.contact_timeout);
-        if now.since(self.in_touch_at) >= limit {
+        if now.since(self.in_touch_at) >= limit && !self.store.is_sole_voter() {
             self.in_touch_at = now;
             self.release.stop_serving(cx);
             if let Phase::Running(consensus) = &mut self.phase {

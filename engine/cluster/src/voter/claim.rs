@@ -251,6 +251,9 @@ impl Voter {
             let known = self.store.incarnations();
             (self.store).learn_incarnations(cx, known.with_claim(seat, self.store.id(), cx.boot));
             (self.claims.step, self.claims.next_ask) = (Step::Claimed, cx.now);
+            if self.store.is_sole_voter() {
+                self.claims.step = Step::Held;
+            }
             self.recover_again(cx);
         }
         if cx.tick(&mut self.claims.next_ask, cx.tuning.heartbeat) {

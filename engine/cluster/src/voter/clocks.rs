@@ -19,8 +19,20 @@ const TRAVEL_MAX: Duration = Duration::from_millis(250);
 /// A clock that is further than this from all others is reported.
 pub const CLOCK_ERROR_MAX: Duration = Duration::from_secs(1);
 
+/// Whose clocks tell the time.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) enum Timekeepers {
+    #[default]
+    AnyTwo,
+    /// It is the world's only voter.
+    ThisNode,
+    /// On an edge of such a world.
+    SoleVoter,
+}
+
 #[derive(Default)]
 pub(crate) struct Clocks {
+    timekeepers: Timekeepers,
     readings: BTreeMap<VoterId, Reading>,
     asked_at: BTreeMap<VoterId, Moment>,
     next_round: Moment,
@@ -50,6 +62,10 @@ impl Reading {
 }
 
 impl Clocks {
+    pub fn go_by(&mut self, timekeepers: Timekeepers) {
+        self.has_news |= std::mem::replace(&mut self.timekeepers, timekeepers) != timekeepers;
+    }
+
     /// Whether the writer has been told of a second clock, so that it knows the time.
     pub fn has_told_bounds(&self) -> bool {
         self.has_told_bounds
@@ -132,12 +148,19 @@ impl Clocks {
             reached.push(wall.min(most).min(least + TRAVEL_MAX).max(least));
             ceilings.push(most);
         }
-        reached.sort_unstable_by(|a, b| b.cmp(a));
-        ceilings.sort_unstable();
+        let chosen = match self.timekeepers {
+            Timekeepers::ThisNode => 0,
+            Timekeepers::SoleVoter => 1,
+            Timekeepers::AnyTwo => {
+                reached.sort_unstable_by(|a, b| b.cmp(a));
+                ceilings.sort_unstable();
+                1
+            }
+        };
         Some(TimeBounds {
             at: now,
-            earliest: *reached.get(1)?,
-            latest: *ceilings.get(1)?,
+            earliest: *reached.get(chosen)?,
+            latest: *ceilings.get(chosen)?,
         })
     }
 

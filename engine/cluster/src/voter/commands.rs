@@ -62,6 +62,11 @@ impl Voter {
                 let poll = Poll::new(cx, Change::Found, others);
                 Ok(Awaited::NoWorld { world, image, poll })
             }
+            Command::HandOver { .. } | Command::Replace { .. } | Command::Remove(_)
+                if self.store.is_sole_voter() =>
+            {
+                Err(CommandError::SoleVoter)
+            }
             Command::HandOver { to } => self.hand_over(cx, to),
             Command::Replace { old, new } => self.replace(cx, old, new),
             Command::AcceptLoss => self.accept_loss(cx),
@@ -373,7 +378,7 @@ impl Voter {
                     None => Err(CommandError::RunsButUnanswered(undecided[0])),
                 }
             }
-            Awaited::NoWorld { poll, .. } if !poll.undecided.is_empty() => {
+            Awaited::NoWorld { poll, .. } if !poll.undecided.is_empty() || !has_listened => {
                 if self.has_seen_no_world && has_listened {
                     poll.ask(cx);
                 }

@@ -357,6 +357,11 @@ impl Consensus {
             _ => Duration::ZERO,
         };
         match &mut self.primary {
+            Some(primary) if store.is_sole_voter() => {
+                primary.append_proposals(cx, store, &mut self.library)
+            }
+            // It wins at once, and never steps down. The restart rule has just synced its log.
+            None if store.is_sole_voter() => self.library.campaign(cx, store),
             Some(primary)
                 if primary.is_spent(cx) || primary.seat_change.is_stuck(cx, &self.library) =>
             {
@@ -399,7 +404,7 @@ impl Consensus {
         };
         let is_heartbeat_due = primary.is_heartbeat_due(cx);
         self.disks_full = store.disk_low || primary.standbys_are_full(cx);
-        for seat in self.seat.others() {
+        for seat in self.seat.others().filter(|_| !store.is_sole_voter()) {
             let next_index = self.library.next_index(seat);
             if is_heartbeat_due {
                 let takes_inputs = leading && primary.hears(cx, seat);

@@ -122,7 +122,7 @@ impl Voter {
             disks_full: self.phase.consensus().is_some_and(|it| it.disks_full()),
             term: self.store.term(),
             primary,
-            is_last_resort: is_primary && distance.is_none(),
+            is_last_resort: is_primary && distance.is_none() && !self.store.is_sole_voter(),
             tip: self.route.map_or(0, |contact| contact.commit).max(durable),
             roster_version: self.store.roster().map_or(0, Roster::version),
             distance_micros: distance.unwrap_or_default().as_micros() as u32,

@@ -275,7 +275,7 @@ impl Voter {
         // One that is out may yet answer during the restart rule.
         let is_unheard = |out| self.phase.consensus().is_some() && !self.reports.contains_key(&out);
         let is_pair = self.voter_that_is_out().is_some_and(is_unheard)
-            || self.contacts.members().len() < VOTERS;
+            || (self.contacts.members().len() < VOTERS && !self.store.is_sole_voter());
         let (hearsay, is_serving) = (&mut self.hearsay, self.release.is_serving());
         hearsay.has_heard_edges |= !cx.is_recent(Some(self.started_at), cx.tuning.redial_max);
         hearsay.note_lost_data(self.store.lost_through());

@@ -1,8 +1,8 @@
 //! The small interface behind which raft-rs sits.
 //!
 //! The library decides votes, appends and commits. It is never ticked, so its one source of
-//! randomness goes unused; it is never given a proposal to forward, a snapshot or a change of
-//! members; and it keeps no entries, since each call ends by moving them to the [`Store`].
+//! randomness goes unused; it is never given a proposal to forward, a snapshot or, once it runs, a change
+//! of members; and it keeps no entries, since each call ends by moving them to the [`Store`].
 
 use bytes::Bytes;
 use raft::eraftpb::{self, ConfState, HardState, MessageType, Snapshot};
@@ -49,6 +49,18 @@ impl Library {
             ..Default::default()
         });
         raft.raft_log.persisted = store.synced_index();
+        for other in seat.others().filter(|_| store.is_sole_voter()) {
+            let removal = eraftpb::ConfChangeSingle {
+                change_type: eraftpb::ConfChangeType::RemoveNode,
+                node_id: raft_id(other),
+                ..Default::default()
+            };
+            let change = eraftpb::ConfChangeV2 {
+                changes: vec![removal].into(),
+                ..Default::default()
+            };
+            (raft.apply_conf_change(&change)).expect("one voter stays");
+        }
         // A commit needs two groups, so two standbys cannot make one without the primary's sync.
         raft.enable_group_commit(true);
         let group = |other| if other == seat { 1 } else { 2 };

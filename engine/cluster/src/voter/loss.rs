@@ -22,6 +22,8 @@ pub(super) struct Holding {
     pub lost_through: Position,
     /// Known only of a voter's own disk.
     pub is_loss_certain: bool,
+    /// It is the world's only voter, so what it has lost is on no other disk.
+    is_sole: bool,
     /// The last entry that it knows to be committed.
     pub committed: Position,
     pub outline: Landmarks,
@@ -39,6 +41,7 @@ impl Holding {
             end: store.log.end(),
             lost_through: store.lost_through(),
             is_loss_certain: store.is_loss_certain,
+            is_sole: store.is_sole_voter(),
             committed: store.committed(),
             outline: store.landmarks().clone().outline(&store.log),
             is_checked: store.was_checked,
@@ -54,6 +57,7 @@ impl Holding {
             end: answer.end.0,
             lost_through: answer.lost_through.0,
             is_loss_certain: false,
+            is_sole: false,
             committed: answer.committed.0,
             outline,
             is_checked: answer.testimony.is_checked,
@@ -94,7 +98,7 @@ impl Loss {
         let mut voters = Vec::from_iter(short().map(|it| (it.voter, it.lost_through)));
         voters.sort();
         let is_certain = short().any(|holding| holding.is_loss_certain);
-        (voters.len() >= 2 || is_certain).then(|| Loss {
+        (voters.len() >= 2 || is_certain || short().any(|it| it.is_sole)).then(|| Loss {
             kept,
             voters,
             is_certain,

@@ -216,7 +216,7 @@ impl Voter {
     }
 
     fn hear_checksums(&mut self, cx: &mut Context, from: VoterId, checksums: Vec<(Place, u64)>) {
-        let Some(index) = self.release.checksums.compare(from, checksums) else {
+        let Some(index) = self.release.checksums.compare(from, checksums, 2) else {
             return;
         };
         // A restart is a cure only if it loads a state from before the fault.

@@ -58,7 +58,7 @@ use checkpoints::Checkpoints;
 use chunks::{Loader, Uploads};
 use claim::Claims;
 pub use clocks::CLOCK_ERROR_MAX;
-pub(crate) use clocks::Clocks;
+pub(crate) use clocks::{Clocks, Timekeepers};
 use commands::Pending;
 use commit_times::CommitTimes;
 use consensus::{Consensus, Contact};
@@ -152,6 +152,10 @@ impl Voter {
             return Err(ConfigError::NotListed(id));
         }
         let store = Store::open(cx, id, &disk)?;
+        let listed = config.voters.len();
+        if let Some(founded) = (store.roster().map(Roster::seat_count)).filter(|it| *it != listed) {
+            return Err(ConfigError::OtherVoterCount { founded, listed });
+        }
         let repairs = Repairs::new(cx, &disk);
         let checkpoints = Checkpoints::new(disk.checkpoint, disk.older_checkpoint);
         let mut release = Release::default();
@@ -312,6 +316,10 @@ impl Voter {
 
     pub fn advance(&mut self, cx: &mut Context) {
         cx.unchecked_term = self.unchecked_term();
+        if self.store.is_sole_voter() {
+            self.clocks.go_by(Timekeepers::ThisNode);
+            self.release.accompanied(cx, 0);
+        }
         self.clocks.advance(cx);
         if self.enforce_ban(cx) {
             return;
@@ -506,6 +514,7 @@ impl Voter {
                     .is_some_and(|seat| self.store.refuses(seat)),
                 })
                 .collect(),
+            has_one_voter: self.store.is_sole_voter(),
             source: None,
             second_source: None,
             second_copies: self.feed.second_copies(cx),

@@ -11,7 +11,8 @@
 //! Anything that it acknowledged before, a voter that answered still has; any term that it voted
 //! in, one of them has reached. That needs one of them to be a voter still, so the configuration
 //! has a say where the disk may be from before both were replaced. One answer is enough while
-//! the third voter is [out](super::absence), unless that one shows that it has more.
+//! the third voter is [out](super::absence), unless that one shows that it has more. A world's only
+//! voter has nobody to ask, and its own log is the best.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -314,6 +315,7 @@ impl Recovery {
             .roster()
             .is_some_and(|roster| roster.seat(store.id()).is_some());
         let best = answers.iter().map(|(_, answer)| answer.end.0).max();
+        let best = best.or(store.is_sole_voter().then(|| store.log.end()));
         let Some(best) = best.filter(|best| has_seat && store.log.end().max(*best).index > 0)
         else {
             self.ask_again(cx, store);
@@ -321,7 +323,7 @@ impl Recovery {
             self.nobody_has_a_checkpoint = has_seat;
             return;
         };
-        let source = choose_source(cx, answers, best);
+        let source = choose_source(cx, answers, best).unwrap_or(store.id());
         let term = answers
             .iter()
             .map(|(_, answer)| answer.term)
@@ -543,11 +545,11 @@ pub(super) fn successors(store: &Store, contacts: &Contacts) -> Vec<VoterId> {
 
 /// The voter with the `best` log, unless it has failed as a source more often than the other. A log
 /// that ends in the same term is a part of the best one, and may have reached it since it answered.
-fn choose_source(cx: &Context, answers: &[(VoterId, Answer)], best: Position) -> VoterId {
+fn choose_source(cx: &Context, answers: &[(VoterId, Answer)], best: Position) -> Option<VoterId> {
     let sources = (answers.iter()).filter(|(_, answer)| answer.end.0.term == best.term);
     let choice = sources
         .max_by_key(|(voter, answer)| (Reverse(cx.setbacks.count(*voter)), answer.end.0, *voter));
-    choice.expect("one of them gave the best answer").0
+    choice.map(|(voter, _)| *voter)
 }
 
 impl Copying {

@@ -281,6 +281,12 @@ impl Store {
         self.roster()?.seat(self.id())
     }
 
+    /// Whether the world was founded with this voter alone. Neither the configuration nor the loss
+    /// of other voters can make it so.
+    pub fn is_sole_voter(&self) -> bool {
+        self.roster().and_then(Roster::sole_voter) == Some(self.id())
+    }
+
     pub fn incarnations(&self) -> Incarnations {
         self.metadata.incarnations
     }

@@ -39,7 +39,7 @@ pub fn assert_waits_for_operator(cluster: &mut Cluster, voters: &[Name]) {
     }
 }
 
-fn spoil_last_write(disk: &MemoryDisk) {
+pub fn spoil_last_write(disk: &MemoryDisk) {
     let mut is_done = false;
     for name in disk
         .list()

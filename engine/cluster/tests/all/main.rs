@@ -14,6 +14,7 @@ mod joining;
 mod links;
 mod losses;
 mod measurements;
+mod one_voter;
 mod operations;
 mod placement;
 mod restarts;

@@ -9,6 +9,7 @@ use super::Name;
 
 #[derive(Clone, Default)]
 pub struct Referee {
+    pub has_one_voter: bool,
     /// The hash of the state after each record that any node has applied.
     history: Vec<u64>,
     /// The voters that have ever synced each entry that was not released yet.
@@ -66,7 +67,7 @@ impl Referee {
                 .range(batch.term()..)
                 .any(|(_, primary)| voters.contains(primary));
             assert!(
-                voters.len() >= 2 && on_a_primary,
+                (voters.len() >= 2 || self.has_one_voter) && on_a_primary,
                 "{:?} is synced only on {voters:?}",
                 batch.position()
             );

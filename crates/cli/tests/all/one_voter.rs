@@ -1,0 +1,72 @@
+//! A world of one voter, on real processes.
+
+use serde_json::json;
+use worldkeep_admin::Status;
+use worldkeep_config::Peer;
+
+use crate::backups::{backup, backup_place};
+use crate::world::{World, fails, options, program, succeeds};
+
+/// Returns the till's sales so far.
+fn buy(world: &World, node: usize) -> u64 {
+    let answer = world.player(node, "ann").call("buy", json!(["till"]));
+    answer.unwrap()["value"].as_u64().unwrap()
+}
+
+fn restored(world: &World, voters: usize) -> World {
+    let (_directory, file) = backup_place();
+    succeeds(&mut backup(world, &file));
+    let mut next = World::without_module(options().voters(voters).unfounded());
+    next.run(&["restore", &file]);
+    next.cluster.wait_until_compiled().unwrap();
+    next
+}
+
+#[test]
+fn it_serves_an_edge_and_survives_a_crash_and_a_restart() {
+    let mut world = World::start(options().voters(1).edges(1));
+    assert_eq!([buy(&world, 0), buy(&world, 1)], [1, 2]);
+    assert!(world.run(&["status"]).contains(Status::ONE_VOTER));
+    fails(&mut world.command(&["hand-over"]), "has one voter");
+    world.cluster.restart(0).unwrap();
+    world.cluster.wait_until_compiled().unwrap();
+    assert_eq!(buy(&world, 0), 3);
+    world.run(&["purge"]);
+    world.run(&["restart"]);
+    assert_eq!(buy(&world, 0), 4);
+
+    let others = [2, 3].map(|id| Peer {
+        id,
+        address: format!("voter{id}.invalid:7500"),
+    });
+    world.cluster.config_mut(0).peers.voters.extend(others);
+    world.cluster.restart(0).unwrap();
+    assert!(!world.cluster.wait_for_exit(0).unwrap().success());
+    assert!(world.cluster.log(0).contains("number of voters is 1"));
+}
+
+#[test]
+fn a_restore_goes_from_one_voter_to_three_and_back() {
+    let mut world = World::start(options().voters(1));
+    for (sales, voters) in [(1, 3), (2, 1)] {
+        assert_eq!(buy(&world, 0), sales);
+        world = restored(&world, voters);
+        let status = world.cluster.admin(0).status().unwrap();
+        assert_eq!(
+            (status.voters.len(), status.has_one_voter),
+            (voters, voters == 1)
+        );
+    }
+    assert_eq!(buy(&world, 0), 3);
+}
+
+#[test]
+fn init_says_what_one_voter_does_not_survive() {
+    let directory = tempfile::tempdir().unwrap();
+    let run = |arguments: &[&str]| succeeds(program(arguments).current_dir(&directory));
+    let said = run(&["init", ".", "--voter", "localhost", "--edge", "localhost"]);
+    assert!(said.contains(Status::ONE_VOTER), "{said}");
+    for file in ["voter1.toml", "edge1.toml"] {
+        run(&["node", file, "--check"]);
+    }
+}

@@ -1,0 +1,155 @@
+//! A world that was founded with one voter.
+
+use worldkeep_cluster::{
+    Command, CommandError, Config, ConfigError, Fatal, Replica, Role, Tuning, VoterId,
+};
+use worldkeep_log::Storage;
+
+use crate::harness::{Cluster, FIRST_EDGE, Name, State, WORLD, member, ms, tiny};
+use crate::losses::{assert_waits_for_operator, copies, empty, restart_from, spoil_last_write};
+
+fn found_on_voter_1(cluster: &mut Cluster) -> Result<(), CommandError> {
+    let (world, image) = (WORLD, State::default().image());
+    cluster.command(1, Command::Found { world, image })
+}
+
+fn world_of_one(seed: u64, tuning: Tuning, edges: u32) -> Cluster {
+    let mut cluster = Cluster::unfounded(seed, tuning);
+    (2..=3).for_each(|voter| cluster.kill(voter));
+    (cluster.voters, cluster.referee.has_one_voter) = (vec![1], true);
+    restart_from(&mut cluster, [empty(1)]);
+    found_on_voter_1(&mut cluster).unwrap();
+    (0..edges).for_each(|edge| cluster.start(FIRST_EDGE + edge));
+    cluster.settle();
+    cluster
+}
+
+/// Why voter 1 would not start from a copy of its disk, with these voters listed.
+fn refusal(cluster: &mut Cluster, listed: &[Name]) -> Option<ConfigError> {
+    let disk = Storage::open(cluster.machine(1).disk.copy(), Default::default()).unwrap();
+    let config = Config::new(1, listed.iter().copied().map(member).collect());
+    Replica::voter(VoterId(1), config, disk.recovered).err()
+}
+
+/// The referee sees to it that no record is lost or changed.
+#[test]
+fn it_keeps_every_commit_through_crashes_power_cuts_and_pauses() {
+    for seed in 0..12 {
+        let mut cluster = world_of_one(seed, tiny(), 3);
+        for _ in 0..12 {
+            let time = ms(cluster.rng.u64(..400));
+            cluster.run_loaded(time);
+            match cluster.rng.u8(..5) {
+                0 => {
+                    cluster.pause(1, cluster.now + ms(20_000));
+                    cluster.run(ms(20_000));
+                    continue;
+                }
+                1 | 2 => cluster.kill(1),
+                _ => cluster.cut_power(1),
+            }
+            cluster.start(1);
+        }
+        cluster.settle();
+        assert!(cluster.status(1).checkpoint.unwrap().index > 1);
+        assert!(cluster.status(1).has_one_voter && cluster.status(FIRST_EDGE).has_one_voter);
+    }
+}
+
+#[test]
+fn a_quiet_world_keeps_its_primary_and_its_edge() {
+    let mut cluster = world_of_one(1, Tuning::default(), 1);
+    for _ in 0..400 {
+        cluster.run(ms(100));
+        assert!(cluster.is_serving(1) && cluster.is_serving(FIRST_EDGE));
+    }
+    assert_eq!(cluster.referee.terms_led(), 1);
+}
+
+#[test]
+fn damage_to_its_log_waits_for_an_operator() {
+    let mut cluster = world_of_one(2, Tuning::default(), 0);
+    let records = cluster.referee.records();
+    cluster.round_trip(1);
+    let [rotten] = copies(&mut cluster, [1]);
+    spoil_last_write(&rotten.1);
+    restart_from(&mut cluster, [rotten]);
+    assert_waits_for_operator(&mut cluster, &[1]);
+    cluster.cut_power(1);
+    cluster.start(1);
+    assert_waits_for_operator(&mut cluster, &[1]);
+
+    cluster.referee.accept_loss_after(records);
+    cluster.command(1, Command::AcceptLoss).unwrap();
+    cluster.settle();
+}
+
+#[test]
+fn an_old_disk_stops_the_edges_that_saw_more() {
+    let mut cluster = world_of_one(3, Tuning::default(), 1);
+    let (old, referee) = (copies(&mut cluster, [1]), cluster.referee.clone());
+    cluster.round_trip(FIRST_EDGE);
+    cluster.machine(FIRST_EDGE).may_stop = true;
+    cluster.referee = referee;
+    restart_from(&mut cluster, old);
+    cluster.run(ms(5_000));
+    assert_eq!(
+        cluster.machine(FIRST_EDGE).fatal,
+        Some(Fatal::HistoryChanged)
+    );
+    assert!(cluster.is_serving(1) && cluster.status(1).erased.is_some());
+}
+
+#[test]
+fn it_gets_no_further_voter() {
+    let mut cluster = world_of_one(4, Tuning::default(), 0);
+    let (old, new) = (VoterId(0), member(2));
+    for command in [
+        Command::HandOver { to: None },
+        Command::Replace { old, new },
+        Command::Remove(old),
+    ] {
+        assert_eq!(cluster.command(1, command), Err(CommandError::SoleVoter));
+    }
+    let (founded, listed) = (1, 3);
+    let expected = ConfigError::OtherVoterCount { founded, listed };
+    assert_eq!(refusal(&mut cluster, &[1, 2, 3]), Some(expected));
+}
+
+#[test]
+fn a_voter_of_three_never_goes_on_alone() {
+    let mut cluster = Cluster::new(5, Tuning::default(), 0);
+    let (founded, listed) = (3, 1);
+    let expected = Some(ConfigError::OtherVoterCount { founded, listed });
+    assert_eq!(refusal(&mut cluster, &[1]), expected);
+
+    cluster.kill(3);
+    cluster.run(ms(3_000));
+    cluster.command(1, Command::Remove(VoterId(3))).unwrap();
+    cluster.kill(2);
+    cluster.run(ms(3_000));
+    assert!(cluster.command(1, Command::Remove(VoterId(2))).is_err());
+    assert_eq!(refusal(&mut cluster, &[1]), expected);
+    cluster.kill(1);
+    cluster.start(1);
+    cluster.run(ms(60_000));
+    let status = cluster.status(1);
+    assert_eq!(
+        (status.role, status.has_one_voter),
+        (Role::Recovering, false)
+    );
+}
+
+#[test]
+fn an_emptied_voter_founds_nothing_alone_while_its_world_serves() {
+    let mut cluster = Cluster::new(6, Tuning::default(), 0);
+    cluster.kill(1);
+    cluster.settle();
+    cluster.voters = vec![1];
+    restart_from(&mut cluster, [empty(1)]);
+    let result = found_on_voter_1(&mut cluster);
+    assert!(
+        matches!(result, Err(CommandError::OtherWorldServes(_))),
+        "{result:?}"
+    );
+}
