@@ -30,4 +30,6 @@ at the founding. After that a disk refuses a list of the other length.
 An old disk is treated as a rollback of all disks. Waiting at every start for edges that might know better would cost each restart
 seconds, and would still depend on which edge dials in time.
 
-Raft still runs, with two of its three members removed at the start, so terms, checkpoints and the feed needed no change.
+Raft still runs, with two of its three members removed at the start, so checkpoints and the feed needed no change.
+The first version let it campaign as usual. A real voter's log then showed the same term after a restart: a lone candidate wins within
+one call to the library, so the random part of its term was never drawn, and two runs from one old disk would have shared a term.

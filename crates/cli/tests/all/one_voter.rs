@@ -32,7 +32,7 @@ fn it_serves_an_edge_and_survives_a_crash_and_a_restart() {
     world.cluster.wait_until_compiled().unwrap();
     assert_eq!(buy(&world, 0), 3);
     world.run(&["purge"]);
-    world.run(&["restart"]);
+    world.run(&["rolling-restart"]);
     assert_eq!(buy(&world, 0), 4);
 
     let others = [2, 3].map(|id| Peer {

@@ -123,6 +123,10 @@ impl Edge {
         match event {
             Event::LinkUp(peer) => {
                 self.upstream.link_up(cx, peer, &self.landmarks);
+                // It can be back, with an old disk, before this edge has begun to search.
+                if let Some(voter) = self.roster.as_ref().and_then(Roster::sole_voter) {
+                    self.upstream.seek(cx, voter, &self.landmarks);
+                }
                 let source = self.bootstrap.as_ref().map(|it| it.download.source());
                 if source.map(Peer::from) == Some(peer) && self.earlier.is_none() {
                     cx.send(peer, Message::AskLandmarks);

@@ -395,7 +395,7 @@ impl Upstream {
         }
     }
 
-    fn seek(&self, cx: &mut Context, voter: VoterId, log: &Landmarks) {
+    pub fn seek(&self, cx: &mut Context, voter: VoterId, log: &Landmarks) {
         let commit = self.commits.get(&voter).copied().unwrap_or_default();
         cx.send(voter, Message::Seek(log.recent_and_around(&[commit])));
     }

@@ -361,7 +361,7 @@ impl Consensus {
                 primary.append_proposals(cx, store, &mut self.library)
             }
             // It wins at once, and never steps down. The restart rule has just synced its log.
-            None if store.is_sole_voter() => self.library.campaign(cx, store),
+            None if store.is_sole_voter() => self.library.lead_alone(cx, store),
             Some(primary)
                 if primary.is_spent(cx) || primary.seat_change.is_stuck(cx, &self.library) =>
             {

@@ -167,6 +167,7 @@ mod tests {
             end: log.end(),
             lost_through: Position::default(),
             is_loss_certain: false,
+            is_sole: false,
             committed: entries[entries.len() - 1 - open],
             outline: Landmarks::default().outline(&log),
             is_checked: false,

@@ -193,6 +193,12 @@ impl Library {
         );
     }
 
+    /// For a world's only voter. A campaign would end within one call, before its term was drawn.
+    pub fn lead_alone(&mut self, cx: &mut Context, store: &mut Store) {
+        self.call(cx, store, |raft| raft.become_candidate());
+        self.call(cx, store, |raft| raft.become_leader());
+    }
+
     pub fn step_down(&mut self, cx: &mut Context, store: &mut Store) {
         self.call(cx, store, |raft| {
             raft.become_follower(raft.term, raft::INVALID_ID)

@@ -23,7 +23,7 @@ pub(super) struct Holding {
     /// Known only of a voter's own disk.
     pub is_loss_certain: bool,
     /// It is the world's only voter, so what it has lost is on no other disk.
-    is_sole: bool,
+    pub is_sole: bool,
     /// The last entry that it knows to be committed.
     pub committed: Position,
     pub outline: Landmarks,

@@ -80,6 +80,7 @@ fn damage_to_its_log_waits_for_an_operator() {
     assert_waits_for_operator(&mut cluster, &[1]);
 
     cluster.referee.accept_loss_after(records);
+    cluster.process(1).records_at_start = records;
     cluster.command(1, Command::AcceptLoss).unwrap();
     cluster.settle();
 }
@@ -98,6 +99,18 @@ fn an_old_disk_stops_the_edges_that_saw_more() {
         Some(Fatal::HistoryChanged)
     );
     assert!(cluster.is_serving(1) && cluster.status(1).erased.is_some());
+}
+
+/// Clients and edges tell histories apart by their terms.
+#[test]
+fn two_runs_from_one_disk_lead_different_terms() {
+    let mut cluster = world_of_one(7, Tuning::default(), 0);
+    let terms = [(); 2].map(|()| copies(&mut cluster, [1])).map(|disk| {
+        restart_from(&mut cluster, disk);
+        cluster.run(ms(100));
+        cluster.status(1).term
+    });
+    assert_ne!(terms[0], terms[1]);
 }
 
 #[test]
