@@ -364,13 +364,7 @@ fn spawn_parts(
             &router,
         )?;
     }
-    threads::spawn(
-        "committed",
-        Priority::High,
-        parts.committed,
-        &router.committed,
-        &router,
-    )?;
+    threads::spawn_committed(parts.committed, &router)?;
     let tunnels = Tunnels::spawn(udp.split_off(udp.len() / 2), &router)?;
     let mut xdp = xdp.into_iter();
     let mut ports = udp.into_iter().zip(tunnels).map(|(socket, tunnels)| Ports {

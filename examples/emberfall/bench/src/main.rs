@@ -7,6 +7,7 @@
 //! time. Each figure is one line of JSON.
 
 mod cluster;
+mod edge;
 mod queued;
 mod script;
 mod seed;
@@ -17,6 +18,7 @@ mod watchers;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use clap::{Parser, ValueEnum};
+use edge::Edge;
 use emberfall::plan::Plan;
 use emberfall::workload::Workload;
 use rustix::time::{ClockId, clock_gettime};
@@ -47,7 +49,7 @@ struct Options {
     /// Inserts those monsters in a random order, as in a table whose slots have all been reused.
     #[arg(long)]
     shuffled: bool,
-    /// So many of the players watch on the edge, as real clients.
+    /// So many of the players watch on the edge.
     #[arg(long, default_value_t = 1000)]
     clients: u32,
     /// Each stands for 300,000 calls and 10,000 timers, or for ticks that move 500,000 rows.
@@ -63,11 +65,11 @@ struct Options {
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum Benchmark {
-    /// The mix of calls, on the writer alone and then on replay alone.
+    /// The mix of calls on each part alone: the writer, replay, and replay with views.
     Calls,
     /// The same on a writer that has a queue.
     Queued,
-    /// Timers that move many rows, on the writer alone and then on replay alone.
+    /// Timers that move many rows, on each part alone.
     Ticks,
     /// The mix, through three voters to an edge's clients.
     ClusterCalls,
@@ -135,9 +137,15 @@ fn time_calls(plan: &Plan, options: &Options) -> Result<()> {
         let new_stage = || Ok(Stage::new(start.clone(), compiler.compile(&module)?));
         return (0..options.runs).try_for_each(|_| queued::run(&new_stage, &script));
     }
-    let mut runs = ["writer/native", "writer/wasm", "writer/replay"].map(|name| (name, Vec::new()));
+    let mut runs = [
+        "writer/native",
+        "writer/wasm",
+        "writer/replay",
+        "writer/edge",
+    ]
+    .map(|name| (name, Vec::new()));
     for _ in 0..options.runs {
-        let [native, wasm, replay] = &mut runs;
+        let [native, wasm, replay, edge] = &mut runs;
         for ((name, laps), logic) in [
             (native, native_logic()?),
             (wasm, compiler.compile(&module)?),
@@ -147,6 +155,8 @@ fn time_calls(plan: &Plan, options: &Options) -> Result<()> {
         }
         let (mut world, (name, laps)) = (start.clone(), replay);
         laps.push(on_thread(name, || time_replay(&mut world, &log))?);
+        let ((name, laps), mut edge) = (edge, Edge::new(start.clone(), plan, options.clients)?);
+        laps.push(on_thread(name, || edge.time(&log))?);
     }
     for (name, mut laps) in runs {
         report(name, calls / median_seconds(&mut laps), "calls/s");
@@ -192,6 +202,7 @@ fn native_logic() -> Result<Box<dyn Logic>> {
         .compile(&native_module(module))?)
 }
 
+#[inline(never)]
 fn time_writer(stage: &mut Stage, script: &script::Script) -> Result<Laps> {
     let mut laps = Laps::default();
     for round in &script.rounds {

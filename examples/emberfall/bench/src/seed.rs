@@ -96,7 +96,7 @@ pub fn subject(player: u32) -> String {
     format!("player{player}")
 }
 
-fn identity(player: u32) -> Identity {
+pub fn identity(player: u32) -> Identity {
     player_identity(&subject(player))
 }
 

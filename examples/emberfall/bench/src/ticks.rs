@@ -1,5 +1,6 @@
 //! Timers that each move many monsters, and that are all due at once.
 
+use crate::edge::Edge;
 use crate::seed::{self, Host, StageSeeding, admin_call};
 use crate::stage::Stage;
 use crate::{Laps, Options, median_seconds, on_thread, report, time_replay};
@@ -55,7 +56,8 @@ pub fn time_alone(plan: &Plan, options: &Options) -> Result<()> {
     for (order, order_name) in ORDERS {
         for size in ROWS_PER_TICK {
             let (input, ticks) = start(world, order, size, options.seconds);
-            let [mut writer, mut replay] = ["writer", "replay"].map(|part| (part, Vec::new()));
+            let [mut writer, mut replay, mut edge] =
+                ["writer", "replay", "edge"].map(|part| (part, Vec::new()));
             for _ in 0..options.runs {
                 let mut stage = Stage::new(world.clone(), compiler.compile(&module)?);
                 stage.keep_log();
@@ -77,8 +79,11 @@ pub fn time_alone(plan: &Plan, options: &Options) -> Result<()> {
                     .1
                     .push(on_thread(&thread, || time_replay(&mut copy, &log))?);
                 ensure!(copy.checksum() == checksum, "replay gave another world");
+                let mut watched = Edge::new(world.clone(), plan, options.clients)?;
+                let thread = format!("e/{order_name:.3}/{size}");
+                edge.1.push(on_thread(&thread, || watched.time(&log))?);
             }
-            for (part, mut runs) in [writer, replay] {
+            for (part, mut runs) in [writer, replay, edge] {
                 let rate = ticks as f64 * f64::from(size) / median_seconds(&mut runs);
                 report(&format!("ticks/{order_name}/{size}/{part}"), rate, "rows/s");
             }

@@ -4,17 +4,25 @@ use crate::plan::Plan;
 use worldkeep_client::{Client, Query};
 
 pub fn subscribe(client: &mut Client, plan: &Plan, player: u32) -> anyhow::Result<()> {
+    for query in queries_of(plan, player) {
+        client.subscribe(query)?;
+    }
+    Ok(())
+}
+
+pub fn queries_of(plan: &Plan, player: u32) -> Vec<Query> {
+    let mut queries = Vec::new();
     for table in ["avatar", "monster", "node"] {
         let text = format!(
             "SELECT t.* FROM {table} t JOIN avatar me \
                  ON t.cell_x BETWEEN me.cell_x - :radius AND me.cell_x + :radius \
                  AND t.cell_y BETWEEN me.cell_y - :radius AND me.cell_y + :radius WHERE me.id = :me"
         );
-        client.subscribe(
+        queries.push(
             Query::new(text)
                 .bind("radius", plan.realm.view_radius)
                 .bind("me", player),
-        )?;
+        );
     }
     for text in [
         "SELECT * FROM character WHERE id = :me",
@@ -23,7 +31,7 @@ pub fn subscribe(client: &mut Client, plan: &Plan, player: u32) -> anyhow::Resul
         "SELECT * FROM item WHERE owner = :me",
         "SELECT * FROM offer WHERE seller = :me OR buyer = :me",
     ] {
-        client.subscribe(Query::new(text).bind("me", player))?;
+        queries.push(Query::new(text).bind("me", player));
     }
     let markets = &plan.players[player as usize].markets;
     let names: Vec<_> = (0..markets.len())
@@ -33,11 +41,11 @@ pub fn subscribe(client: &mut Client, plan: &Plan, player: u32) -> anyhow::Resul
         "SELECT * FROM market WHERE id IN ({})",
         names.join(", ")
     ));
-    client.subscribe(
+    queries.push(
         names
             .iter()
             .zip(markets)
             .fold(query, |query, (name, id)| query.bind(&name[1..], *id)),
-    )?;
-    Ok(())
+    );
+    queries
 }

@@ -1,5 +1,6 @@
 //! One thread for each part of the engine, and the mail between them.
 
+mod outgoing;
 #[cfg(target_os = "linux")]
 pub(crate) mod placement;
 pub(crate) mod replica;
@@ -16,11 +17,12 @@ use std::time::Duration;
 
 use tokio::sync::oneshot;
 use worldkeep_net::Mailbox;
-use worldkeep_parts::{Part, Post, WriterPart};
+use worldkeep_parts::{CommittedPart, Part, Post, WriterPart};
 use worldkeep_schema::Clock;
 
 use crate::clock;
 use crate::process::{self, Priority};
+use outgoing::{Outgoing, Usage};
 pub(crate) use router::{Courier, Router, VoterAddresses};
 
 /// What the thread of part `P` receives.
@@ -71,38 +73,68 @@ pub(crate) fn spawn<P: Part + 'static>(
     address: &Address<P>,
     router: &Arc<Router>,
 ) -> io::Result<()> {
-    spawn_resting(name, priority, part, address, router, || Duration::ZERO)
+    let mut courier = Courier::new(router);
+    let send = move |post: &mut Post, _| courier.deliver(post, None);
+    spawn_resting(name, priority, part, address, send, || Duration::ZERO)
 }
 
 /// The writer's turns decide how many batches there are, so it is the one to use the node's slack.
 pub(crate) fn spawn_writer(writer: WriterPart, router: &Arc<Router>) -> io::Result<()> {
     let (address, shared) = (&router.voter.writer, Arc::clone(router));
     let slack = move || shared.slack.common();
-    spawn_resting("writer", Priority::High, writer, address, router, slack)
+    spawn_with_helper("writer", writer, address, router, slack)
 }
 
-/// A turn starts at least `turn_min` after the last one did, unless that left work undone.
+pub(crate) fn spawn_committed(part: CommittedPart, router: &Arc<Router>) -> io::Result<()> {
+    spawn_with_helper(
+        "committed",
+        part,
+        &router.committed,
+        router,
+        Duration::default,
+    )
+}
+
+/// For the single threads that every call passes through.
+fn spawn_with_helper<P: Part + 'static>(
+    name: &str,
+    part: P,
+    address: &Address<P>,
+    router: &Arc<Router>,
+    turn_min: impl Fn() -> Duration + Send + 'static,
+) -> io::Result<()> {
+    let mut courier = Courier::new(router);
+    let deliver = move |post: &mut Post| courier.deliver(post, None);
+    let outgoing = Outgoing::new(format!("{name}-mail"), Priority::High, deliver)?;
+    let send = move |post: &mut Post, is_busy| outgoing.send(post, is_busy);
+    spawn_resting(name, Priority::High, part, address, send, turn_min)
+}
+
+/// A turn starts at least `turn_min` after the last one did, unless that left work undone. `send` is
+/// told whether the thread is busy.
 fn spawn_resting<P: Part + 'static>(
     name: &str,
     priority: Priority,
     mut part: P,
     address: &Address<P>,
-    router: &Arc<Router>,
+    mut send: impl FnMut(&mut Post, bool) + Send + 'static,
     turn_min: impl Fn() -> Duration + Send + 'static,
 ) -> io::Result<()> {
-    let (mailbox, mut courier) = (Arc::clone(address), Courier::new(router));
+    let mailbox = Arc::clone(address);
     process::spawn(name, priority, move || {
-        let (mut letters, mut post) = (Vec::new(), Post::new());
+        let (mut letters, mut post, mut usage) = (Vec::new(), Post::new(), Usage::default());
         loop {
             let start = clock::read();
             let wake = part.poll(start, &mut post);
-            courier.deliver(&mut post, None);
+            send(&mut post, usage.is_busy);
+            let done_at = clock::now();
             let turn_min = turn_min();
             if !turn_min.is_zero() && wake.is_none_or(|wake| wake > start.now) {
                 std::thread::sleep(clock::until(start.now + turn_min));
             }
             mailbox.wait(wake.map(clock::until), &mut letters);
             let clock = clock::read();
+            usage.note_rest(done_at, clock.now);
             for letter in letters.drain(..) {
                 letter.open(&mut part, clock, &mut post);
             }
