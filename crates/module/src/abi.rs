@@ -177,6 +177,12 @@ ops! {
     OtherSessions,
     /// A [`SessionId`], then a reason as text.
     EndSession,
+    /// A [`Range`], then how many of its rows to pass over before its limit counts. Rows, as for `All`.
+    ScanFrom,
+    /// A [`Range`]. Its number of rows, whatever its limit, as a `u64`.
+    CountRange,
+    /// A [`Range`], then a key. How many of its rows come before that one, as an optional `u64`.
+    Rank,
 }
 
 /// The table and index that a request is about, where it has one.

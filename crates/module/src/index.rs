@@ -2,7 +2,7 @@
 //! index, or a value of the wrong type, does not compile.
 
 use crate::abi::{Edge, Op, Range, Subject};
-use crate::declare::mistyped;
+use crate::declare::{decode, mistyped};
 use crate::{Context, Table};
 use std::marker::PhantomData;
 use std::ops::{Bound, RangeBounds};
@@ -89,17 +89,19 @@ impl<'a> Context<'a> {
                 descending: false,
                 limit: u32::MAX,
             },
+            skipped: 0,
             types: PhantomData,
         }
     }
 }
 
 /// Part of an ordered index. `Columns` are those that are still free.
-#[must_use = "a scan reads nothing until `rows` or `first` is called"]
+#[must_use = "a scan reads nothing until it is asked for its rows, their count or a rank"]
 pub struct Scan<'c, 'a, T, Columns> {
     cx: &'c Context<'a>,
     subject: Subject,
-    pub(crate) range: Range,
+    range: Range,
+    skipped: u64,
     types: PhantomData<(T, Columns)>,
 }
 
@@ -123,6 +125,7 @@ impl<'c, 'a, T: Table, Next: Codec, Rest> Scan<'c, 'a, T, (Next, Rest)> {
             cx: self.cx,
             subject: self.subject,
             range: self.range,
+            skipped: self.skipped,
             types: PhantomData,
         }
     }
@@ -148,13 +151,48 @@ impl<T: Table, Columns> Scan<'_, '_, T, Columns> {
         self
     }
 
+    /// Passes over this many rows, in logarithmic time. They do not count toward the limit.
+    pub fn skip(mut self, rows: u64) -> Self {
+        self.skipped = self.skipped.saturating_add(rows);
+        self
+    }
+
     pub fn rows(self) -> Rows<T> {
-        Rows::of(self.cx.request_rows(Op::Scan, self.subject, &self.range))
+        Rows::of(match self.skipped {
+            0 => self.cx.request_rows(Op::Scan, self.subject, &self.range),
+            rows => (self.cx).request_rows(Op::ScanFrom, self.subject, &(self.range, rows)),
+        })
     }
 
     pub fn first(self) -> Option<T> {
-        let limit = self.range.limit.min(1);
-        self.limit(limit).rows().next()
+        self.nth(0)
+    }
+
+    /// The row that has `rank` others before it, in logarithmic time.
+    pub fn nth(self, rank: u64) -> Option<T> {
+        let is_within = rank < self.range.limit.into();
+        self.skip(rank).limit(is_within.into()).rows().next()
+    }
+
+    /// How many rows it has, in logarithmic time.
+    pub fn count(self) -> u64 {
+        let all: u64 = self.ask(Op::CountRange, &());
+        (all.saturating_sub(self.skipped)).min(self.range.limit.into())
+    }
+
+    /// How many of its rows come before the one with this key, in logarithmic time. `None` if that
+    /// row is not among them.
+    pub fn rank_of(self, key: &T::Key) -> Option<u64> {
+        let rank = self.ask::<Option<u64>>(Op::Rank, key)?;
+        (rank.checked_sub(self.skipped)).filter(|&rank| rank < self.range.limit.into())
+    }
+
+    fn ask<R: Codec>(&self, op: Op, rest: &impl Codec) -> R {
+        let write = |out: &mut Vec<u8>| {
+            self.range.encode(out);
+            rest.encode(out);
+        };
+        self.cx.request(op, self.subject, write, |_, it| decode(it))
     }
 }
 

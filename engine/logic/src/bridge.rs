@@ -1,5 +1,7 @@
 //! Serves a module's requests from a transaction. Every part of a request is checked.
 
+mod scans;
+
 use crate::chained_step::{ShortenedStep, with_whole_place};
 use crate::derivations::{Derivations, Kind};
 use crate::former_calls::FormerCall;
@@ -7,15 +9,13 @@ use crate::limits::Limits;
 use crate::log::{Log, line_text};
 use crate::walk::Walk;
 use crate::{Level, TimerId};
+use scans::{index_of, next_row, rank, rows_between, scan, write_rows};
 use std::collections::BTreeMap;
-use std::ops::Bound;
 use std::sync::Arc;
 use worldkeep_module::abi::{Conflict, Edge, Op, Range, Schedule, StepEnd, Subject};
 use worldkeep_schema::short::append;
-use worldkeep_schema::{
-    CallId, Codec, DecodeError, Identity, IndexDef, IndexKind, Reader, Schema, TableId,
-};
-use worldkeep_state::{Place, Table, Transaction, TransactionError};
+use worldkeep_schema::{CallId, Codec, DecodeError, Identity, Reader, Schema, TableId};
+use worldkeep_state::{Place, Transaction, TransactionError};
 
 /// What ends an entry, other than a reply.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -224,10 +224,16 @@ impl<'a, 'w> Bridge<'a, 'w> {
                 }
                 self.first_scan.get_or_insert(subject);
                 let Some(lower) = self.walk.start_of_scan(subject, &range) else {
-                    return scan(table, index, &range, scan_bytes, output);
+                    return scan(table, index, (&range, 0), scan_bytes, output);
                 };
                 let rows_wanted = std::mem::replace(&mut range.limit, 1);
-                let count = scan(table, index, &Range { lower, ..range }, scan_bytes, output)?;
+                let count = scan(
+                    table,
+                    index,
+                    (&Range { lower, ..range }, 0),
+                    scan_bytes,
+                    output,
+                )?;
                 if count > 0 {
                     self.walk = Walk::at(subject, table, output);
                     if rows_wanted > 1 {
@@ -239,6 +245,26 @@ impl<'a, 'w> Bridge<'a, 'w> {
                     }
                 }
                 Ok(count)
+            }
+            Op::ScanFrom => {
+                let (range, skipped) = Codec::from_bytes(input)?;
+                scan(
+                    tx.table(id()?)?,
+                    index,
+                    (&range, skipped),
+                    scan_bytes,
+                    output,
+                )
+            }
+            Op::CountRange => {
+                let Range { lower, upper, .. } = Range::from_bytes(input)?;
+                let rows = rows_between(tx.table(id()?)?, index, &lower, &upper)?;
+                answer(rows.count() as u64, output)
+            }
+            Op::Rank => {
+                let mut input = Reader::new(input);
+                let range = Range::decode(&mut input)?;
+                answer(rank(tx.table(id()?)?, index, &range, input.rest())?, output)
             }
             Op::Emit => answer(tx.emit(id()?, input)?, output),
             Op::Schedule => answer(schedule(tx, binding, &self.chained_walk, input)?, output),
@@ -298,16 +324,6 @@ fn listed<Id: Copy>(ids: &[Id], position: u32, what: &str) -> Result<Id, Fault> 
 }
 
 #[inline]
-fn index_of(table: &Table, index: usize) -> Result<&IndexDef, Fault> {
-    table.def().indexes.get(index).ok_or_else(|| {
-        Fault::Other(format!(
-            "`{}` has no index number {index}",
-            table.def().name
-        ))
-    })
-}
-
-#[inline]
 fn answer(value: impl Codec, output: &mut Vec<u8>) -> Result<u32, Fault> {
     value.encode(output);
     Ok(1)
@@ -325,75 +341,6 @@ fn written(result: Result<(), TransactionError>, output: &mut Vec<u8>) -> Result
     };
     conflict.encode(output);
     Ok(0)
-}
-
-#[inline]
-fn write_rows<'a>(
-    rows: impl Iterator<Item = &'a [u8]>,
-    bytes_max: usize,
-    output: &mut Vec<u8>,
-) -> Result<u32, Fault> {
-    let mut count = 0;
-    for row in rows {
-        if output.len() + row.len() > bytes_max {
-            return Err(Fault::Other(format!(
-                "a scan returns more than {} MiB of rows; give it a limit, or use a job",
-                bytes_max >> 20
-            )));
-        }
-        append(output, row);
-        count += 1;
-    }
-    Ok(count)
-}
-
-fn scan(
-    table: &Table,
-    index: usize,
-    range: &Range,
-    bytes_max: usize,
-    output: &mut Vec<u8>,
-) -> Result<u32, Fault> {
-    let rows = rows_between(table, index, &range.lower, &range.upper)?;
-    let limit = range.limit as usize;
-    match range.descending {
-        true => write_rows(rows.rev().take(limit), bytes_max, output),
-        false => write_rows(rows.take(limit), bytes_max, output),
-    }
-}
-
-fn next_row(table: &Table, index: usize, from: &Edge, output: &mut Vec<u8>) -> Result<u32, Fault> {
-    let Some(row) = rows_between(table, index, from, &Edge::default())?.next() else {
-        return Ok(0);
-    };
-    Place::values_of(table, index, row).encode(output);
-    append(output, row);
-    Ok(1)
-}
-
-fn rows_between<'t>(
-    table: &'t Table,
-    index: usize,
-    lower: &Edge,
-    upper: &Edge,
-) -> Result<impl DoubleEndedIterator<Item = &'t [u8]> + use<'t>, Fault> {
-    if index_of(table, index)?.kind != IndexKind::Ordered {
-        return Err(Fault::Other("only an ordered index can be scanned".into()));
-    }
-    let bound = |edge: &Edge| {
-        let mut key = Vec::new();
-        table.write_sort_key(index, &edge.values, &mut key)?;
-        Ok::<_, Fault>(match edge.exclusive {
-            true => Bound::Excluded(key),
-            false => Bound::Included(key),
-        })
-    };
-    let (lower, upper) = (bound(lower)?, bound(upper)?);
-    Ok(table.range(
-        index,
-        lower.as_ref().map(Vec::as_slice),
-        upper.as_ref().map(Vec::as_slice),
-    ))
 }
 
 fn schedule(

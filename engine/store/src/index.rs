@@ -6,16 +6,16 @@ mod bulk;
 
 use crate::groups::{Groups, group_bytes};
 use crate::small_bytes::SmallBytes;
+use crate::tree::{self, Tree};
 use crate::{Slab, SlotId, SlotIndex};
 use smallvec::SmallVec;
-use std::collections::{BTreeMap, btree_map};
 use std::ops::Bound;
 use std::{option, slice};
 use worldkeep_schema::{ColumnMask, IndexDef, IndexKind, RowLayout};
 
 /// A row's place in its group, and its entry among the members, which may be half full.
 const MEMBER_BYTES: usize = 16;
-/// An entry of the tree has 36 bytes, and keys that come in order leave its nodes half full.
+/// An entry of the tree has 40 bytes. After deletions its node may have room for half as many again.
 const TREE_ENTRY_BYTES: usize = 72;
 
 /// What an index needs of its table.
@@ -42,7 +42,7 @@ enum Entries {
     Unique(SlotIndex, Box<Groups>),
     Grouped(Groups),
     /// By the sort key of the index's columns, then of the primary key.
-    Ordered(BTreeMap<SmallBytes, SlotId>),
+    Ordered(Tree),
 }
 
 impl Index {
@@ -50,7 +50,7 @@ impl Index {
         let entries = match def.kind {
             IndexKind::Hash if def.unique => Entries::Unique(SlotIndex::default(), Box::default()),
             IndexKind::Hash => Entries::Grouped(Groups::default()),
-            IndexKind::Ordered => Entries::Ordered(BTreeMap::new()),
+            IndexKind::Ordered => Entries::Ordered(Tree::default()),
         };
         Index {
             mask: ColumnMask::of(&def.columns),
@@ -105,7 +105,7 @@ impl Index {
                 table
                     .layout
                     .write_ordered(row, table.layout.key_columns(), key);
-                tree.insert(SmallBytes::new(key), slot);
+                tree.insert(key, slot);
                 self.long_key_bytes += SmallBytes::heap_bytes(key.len());
             }
         }
@@ -128,7 +128,7 @@ impl Index {
                 table
                     .layout
                     .write_ordered(row, table.layout.key_columns(), key);
-                tree.remove(&SmallBytes::new(key)).expect("an indexed row");
+                tree.remove(key);
                 self.long_key_bytes -= SmallBytes::heap_bytes(key.len());
             }
         }
@@ -265,11 +265,9 @@ impl Index {
         let Some(start) = start.filter(|start| end.as_ref().is_none_or(|end| start < end)) else {
             return Rows::none(table);
         };
-        let end = end.as_deref().map_or(Bound::Unbounded, Bound::Excluded);
-        let range = tree.range::<[u8], _>((Bound::Included(&start[..]), end));
         Rows {
             rows: table.rows,
-            slots: Slots::Range(range),
+            slots: Slots::Range(tree.range(&start, end.as_deref())),
         }
     }
 }
@@ -285,6 +283,8 @@ fn past(prefix: &[u8]) -> Option<Edge> {
 }
 
 /// The rows that an index found. Only an ordered index gives them in a defined order.
+///
+/// `count`, `nth` and `nth_back` take at most logarithmic time.
 #[derive(Clone, Debug)]
 pub struct Rows<'a> {
     rows: &'a Slab<SmallBytes>,
@@ -295,7 +295,7 @@ pub struct Rows<'a> {
 enum Slots<'a> {
     One(option::IntoIter<SlotId>),
     Group(slice::Iter<'a, SlotId>),
-    Range(btree_map::Range<'a, SmallBytes, SlotId>),
+    Range(tree::Range<'a>),
 }
 
 impl<'a> Rows<'a> {
@@ -323,7 +323,7 @@ impl<'a> Rows<'a> {
         match &mut self.slots {
             Slots::One(slot) => slot.next_back(),
             Slots::Group(slots) => slots.next_back().copied(),
-            Slots::Range(entries) => Some(*entries.next_back()?.1),
+            Slots::Range(entries) => entries.next_back(),
         }
     }
 
@@ -344,18 +344,34 @@ impl<'a> Iterator for Rows<'a> {
         let slot = match &mut self.slots {
             Slots::One(slot) => slot.next()?,
             Slots::Group(slots) => *slots.next()?,
-            Slots::Range(entries) => *entries.next()?.1,
+            Slots::Range(entries) => entries.next()?,
         };
         Some(&self.rows[slot])
     }
 
-    /// Exact for a hash index.
+    fn nth(&mut self, skipped: usize) -> Option<&'a [u8]> {
+        let slot = match &mut self.slots {
+            Slots::One(slot) => slot.nth(skipped)?,
+            Slots::Group(slots) => *slots.nth(skipped)?,
+            Slots::Range(entries) => entries.nth(skipped)?,
+        };
+        Some(&self.rows[slot])
+    }
+
+    fn count(self) -> usize {
+        match &self.slots {
+            Slots::Range(entries) => entries.len(),
+            _ => self.size_hint().0,
+        }
+    }
+
+    /// Exact for a hash index. Searches know an ordered one by its giving no bound.
     #[inline]
     fn size_hint(&self) -> (usize, Option<usize>) {
         match &self.slots {
             Slots::One(slot) => slot.size_hint(),
             Slots::Group(slots) => slots.size_hint(),
-            Slots::Range(entries) => entries.size_hint(),
+            Slots::Range(_) => (0, None),
         }
     }
 }
@@ -364,6 +380,15 @@ impl DoubleEndedIterator for Rows<'_> {
     #[inline]
     fn next_back(&mut self) -> Option<Self::Item> {
         let slot = self.next_slot_back()?;
+        Some(&self.rows[slot])
+    }
+
+    fn nth_back(&mut self, skipped: usize) -> Option<Self::Item> {
+        let slot = match &mut self.slots {
+            Slots::One(slot) => slot.nth_back(skipped)?,
+            Slots::Group(slots) => *slots.nth_back(skipped)?,
+            Slots::Range(entries) => entries.nth_back(skipped)?,
+        };
         Some(&self.rows[slot])
     }
 }

@@ -1,7 +1,6 @@
 //! A byte string that needs no allocation, and no second cache miss, when it is short.
 
 use crate::Captured;
-use std::borrow::Borrow;
 use std::cmp::Ordering;
 use std::ops::Deref;
 use worldkeep_schema::{short, write_bytes};
@@ -68,23 +67,21 @@ impl Captured for SmallBytes {
     }
 }
 
-impl Borrow<[u8]> for SmallBytes {
-    #[inline]
-    fn borrow(&self) -> &[u8] {
-        self
+#[inline]
+pub(crate) fn compare(one: &[u8], other: &[u8]) -> Ordering {
+    // The first word mostly decides, and spares a call to `memcmp`.
+    match one.first_chunk().zip(other.first_chunk()) {
+        Some((&left, &right)) if left != right => {
+            u64::from_be_bytes(left).cmp(&u64::from_be_bytes(right))
+        }
+        _ => one.cmp(other),
     }
 }
 
 impl Ord for SmallBytes {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
-        // The first word mostly decides, and spares a call to `memcmp`.
-        match self.first_chunk().zip(other.first_chunk()) {
-            Some((&left, &right)) if left != right => {
-                u64::from_be_bytes(left).cmp(&u64::from_be_bytes(right))
-            }
-            _ => self[..].cmp(&other[..]),
-        }
+        compare(self, other)
     }
 }
 

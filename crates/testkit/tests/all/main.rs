@@ -7,6 +7,7 @@ mod large_ticks;
 mod older_clients;
 mod players;
 mod publishing;
+mod ranks;
 mod replacements;
 mod scans;
 mod services;

@@ -12,14 +12,14 @@ const ACCOUNTS: u32 = 100_000;
 const FIRST_ACCOUNT: u32 = 11;
 const ROUNDS: usize = 15;
 
-struct Host {
+pub struct Host {
     name: &'static str,
-    world: World,
+    pub world: World,
     logic: Box<dyn Logic>,
 }
 
 impl Host {
-    fn new(name: &'static str, mut logic: Box<dyn Logic>) -> Host {
+    pub fn new(name: &'static str, mut logic: Box<dyn Logic>) -> Host {
         let mut world = World::new();
         install(&mut world, &mut *logic);
         let mut host = Host { name, world, logic };
@@ -31,7 +31,7 @@ impl Host {
         host
     }
 
-    fn time<C: Call>(&mut self, calls: &[C]) -> Duration {
+    pub fn time<C: Call>(&mut self, calls: &[C]) -> Duration {
         let id = self.world.schema().call_named(C::NAME).unwrap().id;
         let context = Context {
             now: Timestamp(1 << 50),
@@ -73,13 +73,17 @@ fn compare<C: Call>(hosts: &mut [Host; 3], name: &str, calls: &[C]) {
     }
 }
 
-pub fn run() {
-    let module =
-        worldkeep_devtools::build_module(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/probe"));
-    let (module, compiler) = (module.unwrap(), WasmCompiler::new().unwrap());
-    // The probe has statics. With this section it runs as a game that has none.
+/// The probe has statics. The second of these runs as a game that has none.
+pub fn probe_modules() -> (Vec<u8>, Vec<u8>) {
+    let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/probe");
+    let module = worldkeep_devtools::build_module(directory).unwrap();
     let length = NO_STATICS.len() as u8;
     let plain = [&module, &[0, length + 1, length][..], NO_STATICS.as_bytes()].concat();
+    (module, plain)
+}
+
+pub fn run() {
+    let ((module, plain), compiler) = (probe_modules(), WasmCompiler::new().unwrap());
     let compile = |name, module: &[u8]| {
         let started = Instant::now();
         let logic = compiler.compile(module).unwrap();

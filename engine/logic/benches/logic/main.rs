@@ -1,8 +1,9 @@
-//! `cargo bench -p worldkeep-logic [-- calls|publish|migrate]` prints one JSON line for each figure.
+//! `cargo bench -p worldkeep-logic [-- calls|ranks|publish|migrate]` prints one JSON line for each figure.
 
 mod calls;
 mod migrate;
 mod publish;
+mod ranks;
 
 use worldkeep_logic::{Context, Logic, migration};
 use worldkeep_state::{Undo, World};
@@ -13,8 +14,9 @@ fn main() {
             .skip(1)
             .filter(|name| !name.starts_with('-')),
     );
-    let all: [(&str, fn()); 3] = [
+    let all: [(&str, fn()); 4] = [
         ("calls", calls::run),
+        ("ranks", ranks::run),
         ("publish", publish::run),
         ("migrate", migrate::run),
     ];

@@ -3,8 +3,8 @@
 use super::{Entries, Index, Indexed, TREE_ENTRY_BYTES};
 use crate::groups::Groups;
 use crate::small_bytes::SmallBytes;
+use crate::tree::{Leaves, Tree};
 use crate::{SlotId, SlotIndex, parallel};
-use std::collections::BTreeMap;
 use worldkeep_schema::IndexDef;
 
 /// This many keys are sorted inside one core's cache.
@@ -59,11 +59,7 @@ impl Index {
 
     /// Sorting first is quicker than a search for each row, and leaves the tree's nodes full. Also
     /// returns what the long keys take.
-    fn build_tree(
-        &self,
-        table: Indexed<'_>,
-        has: Has<'_>,
-    ) -> Option<(BTreeMap<SmallBytes, SlotId>, usize)> {
+    fn build_tree(&self, table: Indexed<'_>, has: Has<'_>) -> Option<(Tree, usize)> {
         let Indexed { layout, rows } = table;
         let bounds = self.bounds_of_parts(table, has);
         let parts = rows.deal(bounds.len() + 1, |slot, _, key| {
@@ -85,13 +81,11 @@ impl Index {
         if self.def.unique && entries().zip(entries().skip(1)).any(clash) {
             return None;
         }
-        let mut all = Vec::with_capacity(sorted.iter().map(|(_, part)| part.len()).sum());
-        let mut long_key_bytes = 0;
-        for (bytes, part) in sorted {
-            long_key_bytes += bytes;
-            all.extend(part.into_iter().map(|(key, slot, _)| (key, slot)));
-        }
-        Some((BTreeMap::from_iter(all), long_key_bytes))
+        let long_key_bytes = sorted.iter().map(|(bytes, _)| bytes).sum();
+        let leaves = parallel::map(sorted, rows.len() * TREE_ENTRY_BYTES, |(_, part)| {
+            Leaves::of(part.into_iter().map(|(key, slot, _)| (key, slot)))
+        });
+        Some((Tree::of(leaves), long_key_bytes))
     }
 
     #[inline]
