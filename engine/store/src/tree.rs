@@ -359,6 +359,7 @@ impl Range<'_> {
         let (leaf, position) = self.tree.leaf_at(rank);
         let later = &leaf[position + 1..];
         self.front = later[..later.len().min(self.between.len())].iter();
+        self.between.start += self.front.len() as u32;
         Some(leaf[position].value)
     }
 
@@ -370,6 +371,7 @@ impl Range<'_> {
         };
         let (leaf, position) = self.tree.leaf_at(rank);
         self.back = leaf[position.saturating_sub(self.between.len())..position].iter();
+        self.between.end -= self.back.len() as u32;
         Some(leaf[position].value)
     }
 }
