@@ -93,8 +93,8 @@ impl<'a> Snapshot<'a, '_> {
             Stored::Scattered(rows, _) => Ok(rows.size_hint().0),
             Stored::All(_) => Ok(sought.stored.len()),
             Stored::Ranged(rows, _) | Stored::Forward(rows) | Stored::Backward(rows) => {
-                let count = rows.take(most).count();
-                self.budget.spend(count / 4);
+                let count = rows.count().min(most);
+                self.budget.spend(work::LOOKUP.min(count / 4));
                 if count < most { Ok(count) } else { Err(most) }
             }
         }

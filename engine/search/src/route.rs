@@ -171,14 +171,19 @@ impl<'a> Sought<'a, '_> {
     /// The column by which an index sorts the rows that agree in its `known` first ones. Ties go by the key.
     #[inline]
     fn sorted_by(&self, path: &Path, known: usize) -> Option<u16> {
-    let ties = self.table.definition().key.iter().filter(|_| !path.unique);
-    path.columns.iter().chain(ties).nth(known).copied().filter(|_| path.ordered)
+        let ties = self.table.definition().key.iter().filter(|_| !path.unique);
+        path.columns
+            .iter()
+            .chain(ties)
+            .nth(known)
+            .copied()
+            .filter(|_| path.ordered)
     }
 
     /// Those that narrow `route`, each with its column. All but the last have one value, as a float's equality does.
     fn ranges(&self, route: Route) -> impl Iterator<Item = (u16, [&Bound<Scalar>; 2])> {
-    let mut goes_on = true;
-    (route.merit.known_columns..).map_while(move |known| {
+        let mut goes_on = true;
+        (route.merit.known_columns..).map_while(move |known| {
     let column = self.sorted_by(route.path.filter(|_| goes_on)?, known)?;
     let (ends, ty) = (self.range_on(column, route.steered)?, self.table.column_type(column.into()));
     goes_on = matches!(ends, [Included(low), Included(high)] if low == high && low.is_exact_bound(ty));

@@ -54,8 +54,8 @@ namespace Worldkeep.Tests
             node.Poll();
             Check.Equal(0, BytesSent(node));
             RefuseChange(node);
-            // The change ends with its text and a count of no parameters, and the request follows after its length.
-            var afterChange = node.Link.Sent.Single().SkipWhile(it => it != 'h').Skip("hiT".Length + 2);
+            // The change ends with its text and two zeros, and the request follows after its length.
+            var afterChange = node.Link.Sent.Single().SkipWhile(it => it != 'h').Skip("hiT".Length + 3);
             Check.Equal((byte)ClientMessage.Request, afterChange.First());
         }
 
@@ -65,8 +65,8 @@ namespace Worldkeep.Tests
             for (int count = 0; count < 6; count++) node.Client.ReplaceQuery(0, "hit " + OfSize(100_000).Text);
             node.Client.Call(Bindings.Calls.Transfer, new Bindings.Transfer());
             node.Poll();
-            // Whatever follows a change is in the same message, and a change ends with its text and no parameters.
-            bool EndsWithChange() => node.Link.Sent.Last() is var last && last[last.Length - 2] == 'a';
+            // Whatever follows a change is in the same message, and a change ends with its text and two zeros.
+            bool EndsWithChange() => node.Link.Sent.Last() is var last && last[last.Length - 3] == 'a';
             Check.Equal((5, true), (BytesSent(node) / 100_000, EndsWithChange()));
             RefuseChange(node);
             Check.Equal((6, false), (BytesSent(node) / 100_000, EndsWithChange()));

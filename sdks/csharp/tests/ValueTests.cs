@@ -63,8 +63,8 @@ namespace Worldkeep.Tests
         {
             var query = new Query("").Bind("s", Codecs.Shape, new Bindings.Shape.Box { Width = 1, Height = 2 });
             string Text(string text) => Hex.Format(Codec.String.Encode(text));
-            Check.Equal($"0001{Text("s")}0d01{Text("Box")}0d02{Text("width")}0101{Text("height")}0102", Hex.Format(query.Encode()));
-            Check.Equal($"0001{Text("t")}0601", Hex.Format(new Query("").Bind("t", Codec.Timestamp, new Timestamp(-1)).Encode()));
+            Check.Equal($"0001{Text("s")}0d01{Text("Box")}0d02{Text("width")}0101{Text("height")}010200", Hex.Format(query.Encode()));
+            Check.Equal($"0001{Text("t")}060100", Hex.Format(new Query("").Bind("t", Codec.Timestamp, new Timestamp(-1)).Encode()));
         }
 
         public static void ADatagramWithAnyChangedBitIsRefusedAndLeftAsItWas()

@@ -152,7 +152,9 @@ fn chance_follows_the_seed() {
 fn lists_and_counts_have_their_own_rows_under_the_rules() {
     let world = TestWorld::new(&MODULE);
     let (ann, bob) = (world.connect("ann"), world.connect("bob"));
-    let before = |id: u64| Query::list("SELECT * FROM card WHERE id < :id ORDER BY id DESC LIMIT 2").bind("id", id);
+    let before = |id: u64| {
+        Query::list("SELECT * FROM card WHERE id < :id ORDER BY id DESC LIMIT 2").bind("id", id)
+    };
     let page = ann.subscribe(before(100));
     let hand = ann.subscribe(Query::list("SELECT COUNT(*) FROM card"));
     let ids = || Vec::from_iter(ann.list::<Card>(page).iter().map(|card| card.id));

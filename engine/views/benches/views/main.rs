@@ -1,8 +1,9 @@
 //! Times the views alone, on one thread and without sockets.
 //!
-//! `cargo bench -p worldkeep-views [-- edge|game|ranges|leaderboard|weights]`
+//! `cargo bench -p worldkeep-views [-- edge|game|ranges|leaderboard|market|weights]`
 
 mod game;
+mod market;
 mod shapes;
 #[allow(dead_code)]
 #[path = "../../tests/all/tables.rs"]
@@ -37,12 +38,13 @@ struct Times(Vec<Duration>);
 
 fn main() {
     let chosen = std::env::args().skip(1).find(|word| !word.starts_with('-'));
-    let scenes: [(&str, fn()); 6] = [
+    let scenes: [(&str, fn()); 7] = [
         ("action", game::action),
         ("edge", game::edge),
         ("game", game::run),
         ("ranges", shapes::ranges),
         ("leaderboard", shapes::leaderboard),
+        ("market", market::run),
         ("weights", weights::run),
     ];
     for (name, run) in scenes {
