@@ -285,7 +285,7 @@ impl Calls {
         Some(self.finish(call, Some(Outcome::Refused(Refusal::Cancelled))))
     }
 
-    fn may_number(&self) -> bool {
+    pub fn may_number(&self) -> bool {
         self.identity.is_some() && !self.is_leaving()
     }
 

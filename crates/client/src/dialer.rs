@@ -21,6 +21,7 @@ pub(crate) struct Dialer {
     pub preferred: Option<usize>,
     /// Whether the last connection ended by its node's fault before it was live.
     pub was_turned_away: bool,
+    pub last_failed_move: Option<usize>,
     node_count: usize,
     failures: u32,
     timeouts: u32,
@@ -44,6 +45,7 @@ impl Dialer {
             node: start % node_count,
             preferred: config.preferred_node,
             was_turned_away: false,
+            last_failed_move: None,
             node_count,
             failures: 0,
             timeouts: 0,
@@ -82,6 +84,20 @@ impl Dialer {
         (self.failures, self.timeouts) = (0, 0);
     }
 
+    /// The first of the `named` nodes that the game has listed, or else any other. The present one
+    /// may be a balancer, so it is tried if there is no other.
+    pub fn choose_for_move(&mut self, listed: &[String], named: &[String]) -> usize {
+        let mut others = Vec::from_iter((0..listed.len()).filter(|&at| at != self.node));
+        if let (Some(failed), 2..) = (self.last_failed_move.take(), others.len()) {
+            others.retain(|&at| at != failed);
+        }
+        self.random.shuffle(&mut others);
+        let find = |name: &String| {
+            (others.iter()).find(|&&at| authority(&listed[at]).eq_ignore_ascii_case(name))
+        };
+        *(named.iter().find_map(find).or(others.first())).unwrap_or(&self.node)
+    }
+
     /// Picks the next node, and returns when to try it.
     pub fn lost(&mut self, now: Moment, node_at_fault: bool) -> Moment {
         self.was_turned_away = node_at_fault && self.live_since.is_none();
@@ -101,4 +117,9 @@ impl Dialer {
         let delay = (FIRST_DELAY * (1 << doublings.min(16))).min(self.delay_max);
         now + delay.mul_f64(0.5 + self.random.f64() / 2.0)
     }
+}
+
+fn authority(url: &str) -> &str {
+    let rest = url.split_once("://").map_or(url, |(_, rest)| rest);
+    rest.split(['/', '?']).next().unwrap_or(rest)
 }

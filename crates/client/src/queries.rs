@@ -187,6 +187,12 @@ impl Queries {
         (self.changes.range(self.sent..)).any(|pending| pending.names_events_before(call, catalog))
     }
 
+    /// Whether a change that may ask for events is on its way.
+    pub fn awaits_events(&self, catalog: &Catalog) -> bool {
+        (self.changes.range(..self.sent))
+            .any(|it| it.names_events_before(Ticket(u64::MAX), catalog))
+    }
+
     /// Comes before [`Queries::disconnected`] if calls are pending. The last may have run, and the
     /// changes from before it will take effect only on the next connection.
     pub fn note_calls_in_doubt(&mut self, last: Ticket, catalog: &Catalog) {

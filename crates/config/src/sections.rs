@@ -103,6 +103,25 @@ impl Default for Clients {
 }
 
 impl Clients {
+    /// What the URLs by which clients reach this very node may have between `//` and their path.
+    pub fn authorities(&self) -> Vec<String> {
+        let (own, port) = (self.listen.ip(), self.listen.port());
+        let mut hosts = self.names.clone();
+        hosts.extend((!own.is_unspecified()).then(|| own.to_string()));
+        hosts.extend(own.is_loopback().then(|| "localhost".to_owned()));
+        let mut all = Vec::new();
+        // Behind a proxy, they are none of the players' business.
+        for host in hosts.iter().filter(|_| self.proxy.is_none()) {
+            let host = match host.contains(':') {
+                true => format!("[{host}]"),
+                false => host.to_ascii_lowercase(),
+            };
+            all.push(format!("{host}:{port}"));
+            all.extend(matches!(port, 80 | 443).then_some(host));
+        }
+        all
+    }
+
     /// Whether clients must speak TLS.
     pub fn encrypted(&self) -> bool {
         self.tls

@@ -28,6 +28,8 @@ pub enum ClientMessage {
     Goodbye,
     /// Answered by `Pong`.
     Ping,
+    /// May come before the Hello. Answered by `MoveAccepted` or `Close`.
+    MoveRequest(MoveRequest),
     /// The number of a later version's message, which a node passes over.
     Unknown(u64),
 }
@@ -41,6 +43,7 @@ const QUERY: u64 = 4;
 const LOOKUP: u64 = 5;
 const GOODBYE: u64 = 6;
 const PING: u64 = 7;
+const MOVE_REQUEST: u64 = 8;
 
 impl Codec for ClientMessage {
     fn encode(&self, out: &mut Vec<u8>) {
@@ -56,6 +59,7 @@ impl Codec for ClientMessage {
             Self::Lookup(request) => write_variant(out, LOOKUP, request),
             Self::Goodbye => GOODBYE.encode(out),
             Self::Ping => PING.encode(out),
+            Self::MoveRequest(request) => write_variant(out, MOVE_REQUEST, request),
             Self::Unknown(number) => number.encode(out),
         };
         match self {
@@ -81,6 +85,7 @@ impl Codec for ClientMessage {
                 LOOKUP => Self::Lookup(Codec::decode(reader)?),
                 GOODBYE => Self::Goodbye,
                 PING => Self::Ping,
+                MOVE_REQUEST => Self::MoveRequest(Codec::decode(reader)?),
                 number => Self::Unknown(number),
             })
         })
@@ -140,6 +145,17 @@ impl Hello {
             build: 0,
         }
     }
+}
+
+/// Asks a node whether it will take a client that is still playing on another.
+#[derive(Clone, Debug, Codec, PartialEq)]
+pub struct MoveRequest {
+    pub token: String,
+    pub world: WorldId,
+    /// The cache's. The node answers only once it has come as far.
+    pub offset: Offset,
+    /// As in the [`Move`](crate::Move).
+    pub is_urgent: bool,
 }
 
 #[derive(Clone, Debug, Codec, PartialEq)]

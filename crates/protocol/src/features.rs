@@ -13,8 +13,11 @@ impl Features {
     pub const CLOCK: Features = Features(2);
     /// The node takes an `Action::ExpiringCall`.
     pub const EXPIRY: Features = Features(4);
+    /// The node may send `Move`.
+    pub const MOVES: Features = Features(16);
     /// All that a node offers.
-    pub const OFFERED: Features = Features(Self::SHORT_PARTS.0 | Self::CLOCK.0 | Self::EXPIRY.0);
+    pub const OFFERED: Features =
+        Features(Self::SHORT_PARTS.0 | Self::CLOCK.0 | Self::EXPIRY.0 | Self::MOVES.0);
 
     pub fn has(self, feature: Features) -> bool {
         self.0 & feature.0 == feature.0

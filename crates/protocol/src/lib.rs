@@ -18,7 +18,9 @@ mod replacement;
 mod server;
 pub mod splice;
 
-pub use client::{Action, ClientMessage, Hello, Publish, Request, Resume, TimerCommand};
+pub use client::{
+    Action, ClientMessage, Hello, MoveRequest, Publish, Request, Resume, TimerCommand,
+};
 pub use edit::{Edit, EditEffect, EditError, RowEdit};
 pub use features::Features;
 pub use history::HistoryMark;
@@ -26,7 +28,7 @@ pub use millis::Millis;
 pub use parts::Parts;
 pub use query::{Query, QueryChange, QueryError, QueryErrorKind, QueryId, Rows, TableShape};
 pub use replacement::{Replacement, TableRows};
-pub use server::{Block, CloseReason, Found, Origin, ServerMessage, Welcome};
+pub use server::{Block, CloseReason, Found, Move, Origin, ServerMessage, Welcome};
 
 use std::time::Duration;
 use worldkeep_schema::limits;

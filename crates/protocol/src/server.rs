@@ -45,6 +45,19 @@ pub enum ServerMessage {
     CallLimit(Option<u32>),
     /// The node's clock, in answer to a `Ping`.
     Pong(Timestamp),
+    /// Asks the client to try one other node, while it plays on here.
+    Move(Move),
+    /// Answers a `MoveRequest`: the client may leave its last node, and send its Hello.
+    MoveAccepted,
+}
+
+#[derive(Clone, Debug, Default, Codec, PartialEq)]
+pub struct Move {
+    /// The hosts and ports of nodes that have room, best first. They only help the client to choose
+    /// among the addresses that its game gave it.
+    pub nodes: Vec<String>,
+    /// Whether a far node, or one without room, is better than staying.
+    pub is_urgent: bool,
 }
 
 #[derive(Clone, Debug, Codec, PartialEq)]

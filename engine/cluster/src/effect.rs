@@ -151,6 +151,8 @@ pub enum Effect {
     /// `Lead` comes after the first bounds.
     Time(Option<TimeBounds>),
     Traced(CallTrip),
+    /// What another node gave to [`Replica::send_note`](crate::Replica::send_note).
+    Note(Peer, Bytes),
 
     Reply {
         token: u64,

@@ -146,6 +146,8 @@ pub(crate) enum Message {
     /// The landmarks of an edge's log, whose history the sender cannot tell. Another voter may.
     EdgesLog(Landmarks),
     Trace(Trace),
+    /// Payload: a note between two nodes' other parts.
+    Note,
 }
 
 #[derive(Clone, Copy, Debug, Codec)]

@@ -8,7 +8,7 @@ use worldkeep_cluster::{
 };
 use worldkeep_log::{Job, Position};
 use worldkeep_logic::{CompileError, LogLine, Logic};
-use worldkeep_sessions::{Ask, Release};
+use worldkeep_sessions::{Ask, Directions, Occupancy, Release};
 use worldkeep_state::{Module, World};
 
 /// Mail in the order in which it was posted. The driver drains it.
@@ -67,6 +67,11 @@ pub enum ToReplica {
     WriterReached(Mark),
     WriterChecksum(Position, u64),
     CommittedReached(Mark),
+    /// From the shard of this number.
+    Occupancy(u16, Occupancy),
+    /// From the driver, about once a second: how much of the node's room for clients is in use, from
+    /// 0 to 1. Without it, every node is taken to have room.
+    Fullness(f32),
 }
 
 pub enum ToWriter {
@@ -112,6 +117,7 @@ pub enum ToCommitted {
 pub enum ToShard {
     Release(Arc<Release>),
     UplinkFull,
+    Directions(Directions),
     RouteChanged,
 }
 

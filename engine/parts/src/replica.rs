@@ -1,7 +1,8 @@
 //! Addresses a replica's effects to the parts that perform them.
 
 use crate::copies::Copies;
-use crate::{Link, Mail, Part, Post, ToCommitted, ToReplica, ToShard, ToWriter, TraceNote};
+use crate::spread::Spread;
+use crate::{Config, Link, Mail, Part, Post, ToCommitted, ToReplica, ToShard, ToWriter, TraceNote};
 use worldkeep_cluster::{Effect, Event, Mark, Peer, Replica, Restore, Status, TimeBounds};
 use worldkeep_schema::Codec;
 use worldkeep_schema::{Clock, Moment};
@@ -11,15 +12,17 @@ pub struct ReplicaPart {
     replica: Replica,
     shards: u16,
     copies: Copies,
+    spread: Spread,
     writer_reached: Option<Mark>,
     committed_reached: Option<Mark>,
 }
 
 impl ReplicaPart {
-    pub(crate) fn new(replica: Replica, shards: u16) -> Self {
+    pub(crate) fn new(replica: Replica, config: &Config) -> Self {
         ReplicaPart {
             replica,
-            shards,
+            shards: config.shards,
+            spread: Spread::new(config),
             copies: Copies::default(),
             writer_reached: None,
             committed_reached: None,
@@ -62,7 +65,7 @@ impl ReplicaPart {
         }
     }
 
-    fn address(&self, effect: Effect, post: &mut Post) {
+    fn address(&mut self, now: Moment, effect: Effect, post: &mut Post) {
         let mut both = |committed, writer| {
             post.push(Mail::Committed(committed));
             post.extend(self.has_writer().then_some(Mail::Writer(writer)));
@@ -125,6 +128,9 @@ impl ReplicaPart {
                 );
                 Mail::Committed(ToCommitted::RouteChanged)
             }
+            Effect::Note(from, note) => {
+                return (self.spread).receive(now, from, &note, &mut self.replica, post);
+            }
             Effect::Traced(trip) => Mail::Trace(TraceNote::Trip(trip)),
             Effect::Reply { token, result } => Mail::Reply { token, result },
             Effect::Fatal(fatal) => Mail::Fatal(fatal.to_string()),
@@ -152,6 +158,8 @@ impl Part for ReplicaPart {
         match message {
             ToReplica::Event(event) => return self.replica.handle(clock.now, event),
             ToReplica::WriterChecksum(..) => {}
+            ToReplica::Occupancy(shard, occupancy) => self.spread.set_occupancy(shard, occupancy),
+            ToReplica::Fullness(fullness) => self.spread.fullness = fullness,
             ToReplica::WriterReached(mark) => self.writer_reached = Some(mark),
             ToReplica::CommittedReached(mark) => self.committed_reached = Some(mark),
         }
@@ -163,8 +171,9 @@ impl Part for ReplicaPart {
     fn poll(&mut self, clock: Clock, post: &mut Post) -> Option<Moment> {
         self.replica.set_wall_clock(clock);
         let wake = self.replica.advance(clock.now);
+        self.spread.advance(clock.now, &mut self.replica, post);
         while let Some(effect) = self.replica.poll_effect() {
-            self.address(effect, post);
+            self.address(clock.now, effect, post);
         }
         Some(wake)
     }

@@ -5,19 +5,39 @@
 
 use crate::{Config, Mail, Part, Post, ToCommitted, ToShard, TraceNote};
 use std::sync::Arc;
+use std::time::Duration;
 use worldkeep_cluster::Event;
 use worldkeep_schema::{Clock, Moment};
-use worldkeep_sessions::{Authenticator, Shard, ShardOutput, TraceStep};
+use worldkeep_sessions::{Authenticator, Occupancy, Shard, ShardOutput, TraceStep};
+
+const OCCUPANCY_PERIOD: Duration = Duration::from_millis(50);
 
 pub struct ShardPart {
     pub sessions: Shard,
+    number: u16,
+    /// What the replica was last told, and when.
+    told: (Occupancy, Moment),
 }
 
 impl ShardPart {
     pub(crate) fn new(number: u16, config: &Config, authenticator: Arc<dyn Authenticator>) -> Self {
         ShardPart {
             sessions: Shard::new(number, config.sessions.clone(), authenticator),
+            told: Default::default(),
+            number,
         }
+    }
+
+    /// Returns when to try again, if it is too soon.
+    fn tell_occupancy(&mut self, now: Moment, post: &mut Post) -> Option<Moment> {
+        let occupancy = Some(self.sessions.occupancy()).filter(|it| *it != self.told.0)?;
+        let due = self.told.1 + OCCUPANCY_PERIOD;
+        if now < due && occupancy.is_draining == self.told.0.is_draining {
+            return Some(due);
+        }
+        self.told = (occupancy, now);
+        post.push(Mail::Replica(ToReplica::Occupancy(self.number, occupancy)));
+        None
     }
 }
 
@@ -28,6 +48,7 @@ impl Part for ShardPart {
         match message {
             ToShard::Release(release) => self.sessions.release(clock.now, &release),
             ToShard::UplinkFull => self.sessions.uplink_full(clock.now),
+            ToShard::Directions(directions) => self.sessions.follow(directions),
             ToShard::RouteChanged => self.sessions.route_changed(clock.now),
         }
     }
@@ -44,6 +65,7 @@ impl Part for ShardPart {
         if !output.asks.is_empty() {
             post.push(Mail::Committed(ToCommitted::Asks(output.asks)));
         }
-        wake
+        let told_at = self.tell_occupancy(clock.now, post);
+        wake.into_iter().chain(told_at).min()
     }
 }

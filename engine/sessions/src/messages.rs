@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 use worldkeep_protocol::{Block, CloseReason, Hello, Millis, Query, QueryChange, Welcome};
-use worldkeep_schema::{Moment, Offset, Outcome, Principal, RequestId};
+use worldkeep_schema::{Moment, Offset, Outcome, Principal, RequestId, WorldId};
 use worldkeep_state::MemoryLimit;
 use worldkeep_views::{Deltas, Steps, Viewer};
 
@@ -20,6 +20,8 @@ pub struct Ask {
 
 #[derive(Debug)]
 pub(crate) enum Question {
+    /// A client with a cache of this world, at this offset, wants to move here.
+    Move(WorldId, Offset),
     Open(Box<Greeting>),
     /// A viewer has at most one of these outstanding, until `News::Answered`.
     Read(Read),
@@ -38,6 +40,8 @@ pub(crate) struct Greeting {
     /// When the connection began, and how much later its Hello came.
     pub accepted_at: Moment,
     pub came_after: Duration,
+    /// Its client has just left another node, and may have missed that one's last words.
+    pub is_moving: bool,
 }
 
 #[derive(Debug)]
@@ -88,6 +92,8 @@ pub(crate) enum Notice {
 }
 
 pub(crate) enum News {
+    /// Committed state has come as far as the client that wants to move here.
+    MoveAccepted,
     /// The login has committed, and its Welcome waits only for its rows.
     Admitted,
     Welcome {

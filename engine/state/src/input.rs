@@ -26,6 +26,8 @@ pub struct Seen {
     next_stream: StreamId,
     /// Of the stream to attach, or 0.
     epoch: u64,
+    /// The client comes straight from another node, so it takes its session to be running.
+    pub is_move: bool,
 }
 
 /// Far less than a stream is kept for, so the stream that an earlier copy opened is still there.
@@ -37,7 +39,13 @@ impl Seen {
             time: world.time(),
             next_stream: world.next_stream(),
             epoch: (stream.and_then(|id| world.stream(id))).map_or(0, Stream::epoch),
+            is_move: false,
         }
+    }
+
+    #[must_use]
+    pub fn in_move(self, is_move: bool) -> Self {
+        Seen { is_move, ..self }
     }
 
     /// A world's time stands still while nothing is logged. Without this, logins after a quiet

@@ -198,7 +198,9 @@ impl Writer {
                     return Ok(());
                 };
                 // Its node held it after all, and has passed the reason on.
-                self.lead.sessions.untold.remove(&stream);
+                if let Some(untold) = self.lead.sessions.untold.get_mut(&stream) {
+                    untold.was_sent = true;
+                }
                 session.status = match session.status {
                     Status::Attached if !clean => Status::Lingering(self.ledger.time),
                     Status::Attached | Status::Lingering(_) if clean => {
@@ -258,9 +260,10 @@ impl Writer {
         }
         if presence
             && let Some(reason) = stream.and_then(|id| {
-                self.lead
-                    .sessions
-                    .take_reason(id, principal.identity, attachment)
+                let has_ended = |it: &Stream| matches!(it.session().status, Status::Ended(_));
+                let has_missed_ending = seen.is_move && world.stream(id).is_some_and(has_ended);
+                let sessions = &mut self.lead.sessions;
+                sessions.take_reason(id, principal.identity, attachment, has_missed_ending)
             })
         {
             return Err(CloseReason::Denied(reason));

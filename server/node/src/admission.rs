@@ -97,6 +97,12 @@ impl Admission {
         })
     }
 
+    /// The part of the node's connections that is taken.
+    pub fn fullness(&self) -> f32 {
+        let most = (self.total_max as u64).min(FileUse::Client.files_max());
+        self.counts().total as f32 / most.max(1) as f32
+    }
+
     pub fn refused(&self) -> u64 {
         self.counts().refused
     }

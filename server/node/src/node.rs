@@ -99,6 +99,7 @@ impl Node {
             async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
         tokio::spawn(Arc::clone(&self).keep_reporting());
         tokio::spawn(Arc::clone(&self).keep_history());
+        tokio::spawn(Arc::clone(&self).keep_fullness_known());
         tokio::spawn(Arc::clone(&self).finish_starting());
         tokio::spawn(Arc::clone(&self).keep_watch());
         tokio::spawn(Arc::clone(&self).keep_memory_limit_known());

@@ -138,6 +138,12 @@ pub(crate) fn cpu_time() -> Duration {
         .unwrap_or_default()
 }
 
+pub(crate) fn cpu_time_of_this_thread() -> Duration {
+    rustix::time::clock_gettime(ClockId::ThreadCPUTime)
+        .try_into()
+        .unwrap_or_default()
+}
+
 /// In bytes. All are zero where there is no `/proc`.
 pub(crate) struct MemoryUse {
     pub addresses: u64,

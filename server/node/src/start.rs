@@ -265,6 +265,7 @@ fn engine_config(config: &NodeConfig) -> worldkeep_parts::Config {
     let frames = config.clients.frames_per_second_max.unwrap_or(u64::MAX);
     engine.sessions.frames_per_second = frames.div_ceil(shards as u64);
     engine.sessions.frames_at_once_per_second = FRAMES_AT_ONCE.div_ceil(shards as u64);
+    engine.client_names = config.clients.authorities();
     engine.sessions.stopwatch = engine.writer.stopwatch;
     // A program may be run by a user who may not read it.
     engine.sessions.build = (Program::this().and_then(|it| it.build())).unwrap_or_else(|error| {

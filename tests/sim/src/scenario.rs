@@ -100,6 +100,7 @@ fn draw_node(agenda: &mut Agenda) -> Config {
     let cluster = worldkeep_cluster::Config::new(0, Vec::new());
     let mut node = Config::new(cluster, agenda.pick(&[1, 1, 2]), 0);
     node.image_chunk_bytes = agenda.pick(&[48, 400, 64 << 10]);
+    node.imbalance_ignored = 0;
 
     let tuning = &mut node.cluster.tuning;
     tuning.entry_bytes_max = agenda.pick(&[64, 512, 64 << 10]);

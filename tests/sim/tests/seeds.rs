@@ -25,6 +25,8 @@ const MUST_HAPPEN: &[&str] = &[
     "messages by the WebSocket in place of datagrams",
     "migrations",
     "migrations in mid-pass",
+    "moves",
+    "moves given up",
     "processes stopped in mid-write",
     "replaced voters turned away",
     "replacements finished",

@@ -1,10 +1,11 @@
 //! A client's connections, from its driver's side.
 //!
 //! The driver calls [`Client::poll`] until it returns nothing: after every input, after the
-//! program has used the client, and at [`Client::next_wake`]. A client has one connection at a
-//! time. Once it has asked to disconnect, the driver must tell it nothing more of that one.
+//! program has used the client, and at [`Client::next_wake`]. A client plays on one connection at
+//! a time. Once it has asked to disconnect, the driver must tell it nothing more of that one.
 
 use super::link_patience::LinkPatience;
+use super::moving::Attempt;
 use super::panics::Interruption;
 use super::{Client, Handler};
 use crate::token::Answer;
@@ -94,6 +95,10 @@ pub(super) struct Session {
     /// A message that the last one had no room for.
     held_over: Option<Box<[u8]>>,
     pub interruption: Option<Box<Interruption>>,
+    /// At a move to another node.
+    pub attempt: Option<Box<Attempt>>,
+    /// From leaving a node that asked for it until the next one is live. The program is not told.
+    pub is_arriving: bool,
 }
 
 impl Session {
@@ -122,11 +127,18 @@ impl Session {
             acknowledgement_due: Moment(0),
             held_over: None,
             interruption: None,
+            attempt: None,
+            is_arriving: false,
         }
     }
 
     pub fn is_connected(&self) -> bool {
         !matches!(self.phase, Phase::Offline | Phase::Stopped)
+    }
+
+    /// Whether it is live, and the program has not asked to change that.
+    pub fn is_settled(&self) -> bool {
+        self.phase == Phase::Live && self.wish.is_none()
     }
 
     fn may_say_goodbye(&self) -> bool {
@@ -178,13 +190,20 @@ impl Client {
         now: Moment,
         handler: &mut impl Handler,
     ) -> Option<Effect> {
-        let is_due = self.next_wake().is_some_and(|wake| wake <= now);
+        let is_due = self.connection_wake().is_some_and(|wake| wake <= now);
         is_due.then(|| self.poll_due(now, handler)).flatten()
     }
 
     /// When to poll again if nothing else happens. It may be in the past.
     #[inline]
     pub fn next_wake(&self) -> Option<Moment> {
+        let own = self.connection_wake();
+        let attempt = self.session.attempt.as_deref().map(Attempt::next_wake);
+        attempt.map_or(own, |at| Some(own.map_or(at, |own| own.min(at))))
+    }
+
+    #[inline]
+    fn connection_wake(&self) -> Option<Moment> {
         let session = &self.session;
         if session.must_disconnect
             || session.wish.is_some()
@@ -425,6 +444,7 @@ impl Client {
             build: rest.node_build,
             ..Hello::new(rest.token.clone())
         };
+        hello.features.0 |= Features::MOVES.0 * u64::from(rest.allows_moves);
         self.session.phase = Phase::Greeting;
         (self.session.announced, self.session.time) = (offset.unwrap_or_default(), Millis(0));
         self.session.due = now + CLIENT_HEARTBEAT_PERIOD;
@@ -511,6 +531,21 @@ impl Client {
             .or_else(|| rest.questions.next())
     }
 
+    pub(super) fn forget_connection(&mut self) {
+        (self.session.may_send, self.session.has_rows) = (false, false);
+        self.session.is_left_unwelcomed = false;
+        (self.session.held_over, self.session.refusal_due) = (None, None);
+        (self.rest.unfinished_block, self.session.is_in_block) = (None, false);
+        (self.rest.parts, self.rest.link_patience, self.rest.uploads) = Default::default();
+        if let Some(catalog) = &self.rest.catalog
+            && let Some(call) = self.rest.calls.newest()
+        {
+            self.rest.queries.note_calls_in_doubt(call, catalog);
+        }
+        self.rest.queries.disconnected();
+        self.rest.calls.set_limit(None);
+    }
+
     /// Ends the connection, and decides whether and where to try again.
     pub(super) fn lose(&mut self, now: Moment, mut reason: Reason, handler: &mut impl Handler) {
         if self.session.phase == Phase::Closing {
@@ -524,18 +559,9 @@ impl Client {
         }
         self.session.must_disconnect |= self.session.is_connected();
         self.session.phase = Phase::Offline;
-        (self.session.may_send, self.session.has_rows) = (false, false);
-        self.session.is_left_unwelcomed = false;
-        (self.session.held_over, self.session.refusal_due) = (None, None);
-        (self.rest.unfinished_block, self.session.is_in_block) = (None, false);
-        (self.rest.parts, self.rest.link_patience, self.rest.uploads) = Default::default();
-        if let Some(catalog) = &self.rest.catalog
-            && let Some(call) = self.rest.calls.newest()
-        {
-            self.rest.queries.note_calls_in_doubt(call, catalog);
-        }
-        self.rest.queries.disconnected();
-        self.rest.calls.set_limit(None);
+        self.session.is_arriving = false;
+        self.session.attempt.iter_mut().for_each(|it| it.give_up());
+        self.forget_connection();
 
         if !matches!(reason, Reason::Node(CloseReason::Unauthenticated(_))) {
             // A fresh token may expire before any node can be reached.

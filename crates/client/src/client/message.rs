@@ -38,8 +38,11 @@ impl Client {
                         "the session was resumed with other tables than it had",
                     ));
                 }
+                let has_moved = self.session.is_arriving;
                 self.go_live(now);
-                self.tell(handler, Event::Resumed);
+                if !has_moved {
+                    self.tell(handler, Event::Resumed);
+                }
             }
             (ServerMessage::Block(block, operations), _) => self.begin_block(block, operations)?,
             (ServerMessage::ChangeRefused(error), _) => {
@@ -91,6 +94,8 @@ impl Client {
             }
             (ServerMessage::CallLimit(limit), _) => self.rest.calls.set_limit(limit),
             (ServerMessage::Pong(time), _) => self.rest.clock.answered(now, time),
+            (ServerMessage::Move(ask), _) => self.asked_to_move(ask),
+            (ServerMessage::MoveAccepted, _) => return Err(broken("an answer to no question")),
             (ServerMessage::Term(term), _) => self.enter_term(term),
             (ServerMessage::Progress(offset), _) => self.progress(offset, handler)?,
         }
@@ -134,7 +139,9 @@ impl Client {
             self.rest.token = token;
         }
         self.enter(Phase::Syncing, now, self.rest.dialer.patience());
-        self.tell(handler, Event::Connected { node: self.node() });
+        if !self.session.is_arriving {
+            self.tell(handler, Event::Connected { node: self.node() });
+        }
         while let Some(call) = self.rest.calls.next_forgotten() {
             self.report(&call, handler);
         }
@@ -143,6 +150,7 @@ impl Client {
 
     fn go_live(&mut self, now: Moment) {
         (self.rest.resumable, self.session.has_rows) = (true, true);
+        self.session.is_arriving = false;
         if self.session.phase == Phase::Syncing {
             self.enter(Phase::Live, now, 1);
             self.rest.dialer.live(now);

@@ -8,6 +8,7 @@ mod drive;
 mod frame;
 mod link_patience;
 mod message;
+mod moving;
 mod panics;
 #[cfg(feature = "net")]
 mod prefetch;
@@ -57,6 +58,7 @@ struct Rest {
     queries: Queries,
     questions: Questions,
     dialer: Dialer,
+    allows_moves: bool,
     /// As of the last block.
     watches_events: bool,
     parts: Parts,
@@ -118,6 +120,7 @@ impl Client {
             queries: Queries::default(),
             questions: Questions::default(),
             dialer,
+            allows_moves: false,
             watches_events: false,
             parts: Parts::default(),
             unfinished_block: None,
@@ -160,6 +163,9 @@ impl Client {
     pub fn status(&self) -> Status {
         match self.session.phase {
             Phase::Offline => Status::Offline,
+            Phase::Opened | Phase::Greeting | Phase::Syncing if self.session.is_arriving => {
+                Status::Live
+            }
             Phase::Opening | Phase::Opened | Phase::Greeting | Phase::Syncing => Status::Connecting,
             Phase::Live => Status::Live,
             Phase::Closing => Status::Closing,
@@ -175,7 +181,7 @@ impl Client {
     /// Whether the client is live, every change of queries has been answered, and no query is
     /// suspended.
     pub fn is_synced(&self) -> bool {
-        self.session.phase == Phase::Live
+        self.status() == Status::Live
             && self.pending_query_changes() == 0
             && self.suspended_queries().next().is_none()
     }

@@ -119,6 +119,14 @@ impl Resolver {
         Ok(self.addresses.first().copied())
     }
 
+    /// For a move: any address of the family in use, since each may be another node's.
+    pub fn any_address(&mut self, now: Instant) -> io::Result<Option<SocketAddr>> {
+        Ok(self.address(now)?.map(|first| {
+            let alike = (self.addresses.iter()).filter(|it| it.is_ipv6() == first.is_ipv6());
+            *fastrand::choice(Vec::from_iter(alike)).unwrap_or(&first)
+        }))
+    }
+
     /// Sends the next connection to another of the name's addresses.
     pub fn failed(&mut self, address: SocketAddr) {
         self.unreached.insert(address);

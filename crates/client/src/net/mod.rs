@@ -4,6 +4,7 @@ mod blocking;
 mod datagrams;
 mod endpoint;
 mod link;
+mod moving;
 mod pool;
 mod slot;
 mod socket;

@@ -4,6 +4,7 @@
 //! Nothing happens between calls to [`Pool::poll`], and the only other threads look up names.
 
 use super::endpoint::{Endpoint, Resolver};
+use super::moving::NEXT_TOKEN;
 use super::slot::{Setup, Shared, Slot};
 use super::socket::UDP_TOKEN;
 use super::timers::Timers;
@@ -100,9 +101,11 @@ impl Pool {
             self.slots.len() - 1
         }));
         client.use_system_clock(Moment(0) + self.slept, self.started);
+        client.allow_moves();
         self.slots[id.0] = Some(Slot {
             client,
             socket: None,
+            next_socket: None,
             reading: true,
             queued: false,
             is_due: false,
@@ -204,7 +207,7 @@ impl Pool {
     pub fn set_conditions(&mut self, id: ClientId, conditions: Conditions) {
         let slot = self.touch(id);
         slot.setup.options.conditions = conditions;
-        if let Some(socket) = &mut slot.socket {
+        for socket in (slot.socket.iter_mut()).chain(slot.next_socket.as_deref_mut()) {
             socket.set_conditions(conditions);
         }
     }
@@ -279,9 +282,12 @@ impl Pool {
         }
         // Visiting every slot first lets the processor fetch them side by side.
         for event in &self.events {
-            let at = event.token().0 & !UDP_TOKEN;
+            let at = event.token().0 & !(UDP_TOKEN | NEXT_TOKEN);
             if let Some(Some(slot)) = self.slots.get_mut(at)
-                && let Some(socket) = &mut slot.socket
+                && let Some(socket) = match event.token().0 & NEXT_TOKEN {
+                    0 => slot.socket.as_mut(),
+                    _ => slot.next_socket.as_deref_mut(),
+                }
             {
                 socket.note(event);
                 if !std::mem::replace(&mut slot.queued, true) {
@@ -376,7 +382,8 @@ impl Pool {
         if slot.queued {
             self.queue.push(at);
         }
-        let arrival = socket.and_then(|socket| socket.next_arrival(slot.reading));
+        let sockets = socket.into_iter().chain(slot.next_socket.as_deref());
+        let arrival = sockets.filter_map(|it| it.next_arrival(slot.reading)).min();
         let arrival = arrival.map(|instant| Moment(1) + (instant - self.started + self.slept));
         let own = match socket {
             Some(socket) => socket.next_wake(),

@@ -44,6 +44,7 @@ impl Shared {
 pub(super) struct Slot {
     pub client: Client,
     pub socket: Option<Socket>,
+    pub next_socket: Option<Box<Socket>>,
     pub reading: bool,
     /// Whether it is in the pool's list of slots to serve.
     pub queued: bool,
@@ -115,6 +116,9 @@ impl Slot {
             self.client.measured_round_trip(round_trip);
         }
         self.drive(token, shared, handler);
+        if self.tend_move(token, shared) {
+            self.drive(token, shared, handler);
+        }
     }
 
     /// Does all that the client asks for.
@@ -264,7 +268,7 @@ impl Slot {
             .disconnected_keeping_panic(shared.now, error, handler);
     }
 
-    fn hang_up(&mut self, shared: &mut Shared) {
+    pub(super) fn hang_up(&mut self, shared: &mut Shared) {
         shared.output.clear();
         (self.backlog, self.setup.unresolved) = (None, None);
         if let Some((resolver, address)) = self.setup.dialled.take() {

@@ -116,6 +116,14 @@ impl Socket {
         )
     }
 
+    pub fn reregister(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        if let Some(datagrams) = &mut self.datagrams {
+            registry.deregister(&mut datagrams.udp.socket)?;
+        }
+        registry.deregister(&mut self.tcp)?;
+        self.register(registry, token)
+    }
+
     pub fn set_conditions(&mut self, conditions: Conditions) {
         if self.link.is_some() || conditions != Conditions::default() {
             self.link.get_or_insert_default().conditions = conditions;
@@ -169,6 +177,12 @@ impl Socket {
     /// Makes the next `read` ask the kernel, whatever the last events said.
     pub fn assume_readable(&mut self) {
         (self.readable, self.has_datagrams) = (true, true);
+    }
+
+    pub fn assume_readable_once_open(&mut self) {
+        if !self.connecting {
+            self.assume_readable();
+        }
     }
 
     /// Whether `read` has work that no event will announce.

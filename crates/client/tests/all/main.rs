@@ -8,6 +8,7 @@ mod frames;
 mod harness;
 mod later_nodes;
 mod movement;
+mod moves;
 mod other_releases;
 mod panics;
 mod queries;

@@ -72,7 +72,7 @@ impl Opening {
             admin: principal.admin,
             presence: hello.presence,
             stream,
-            seen: Seen::of(world, stream).after_idling(idle),
+            seen: (Seen::of(world, stream).after_idling(idle)).in_move(self.greeting.is_moving),
             claims: self.greeting.claims.clone(),
         }
     }

@@ -7,6 +7,7 @@ mod history;
 mod late_hellos;
 mod lines;
 mod members;
+mod movers;
 mod players;
 mod reads;
 mod releases;
@@ -50,6 +51,8 @@ pub struct Committed {
     loaded: Option<Loaded>,
     serving: bool,
     members: Members,
+    /// Clients that wait to move here, with their worlds and offsets.
+    movers: BTreeMap<Viewer, (WorldId, Offset)>,
     recent_logins: RecentLogins,
     /// With their snapshots and queries, which take turns with live traffic.
     players: Players,
@@ -112,6 +115,7 @@ impl Committed {
     pub fn new(config: Config, views_config: ViewsConfig, boot: u64) -> Self {
         Committed {
             members: Members::new(boot, config.resend_after),
+            movers: BTreeMap::new(),
             recent_logins: RecentLogins::new(config.greeting_max),
             config,
             views_config,
@@ -189,6 +193,7 @@ impl Committed {
     pub fn ask(&mut self, now: Moment, Ask { viewer, question }: Ask) {
         self.now = now;
         match question {
+            Question::Move(world, offset) => _ = self.movers.insert(viewer, (world, offset)),
             Question::Open(greeting) => match self.admit(&greeting) {
                 Ok(()) => {
                     let loaded = self.loaded.as_ref().expect("only a world admits");
@@ -209,6 +214,7 @@ impl Committed {
                 }
             }
             Question::Leave { clean } => {
+                self.movers.remove(&viewer);
                 self.remove(viewer, clean);
                 self.releases.open.tell(viewer, News::Left);
             }
@@ -242,6 +248,7 @@ impl Committed {
             true => self.bytes_since_turn += self.releases.open.size(),
             false => self.file_or_read(),
         }
+        self.answer_movers();
         let check_at = self.check_those_behind();
         let resend_at = self
             .members

@@ -1,10 +1,12 @@
 //! What clients send.
 
+use super::moves::{Arrival, drained};
 use super::requests::{Worth, screen};
 use super::{ConnectionId, Phase, Shard};
 use crate::messages::{Greeting, Question, Read};
 use worldkeep_protocol::{
-    ClientMessage, CloseReason, DECODED_BYTES_MAX, Features, Hello, ServerMessage, VERSION,
+    ClientMessage, CloseReason, DECODED_BYTES_MAX, Features, Hello, MoveRequest, ServerMessage,
+    VERSION,
 };
 use worldkeep_schema::{Clock, Codec, DecodeError, Moment, Reader};
 
@@ -48,6 +50,9 @@ impl Shard {
             let before = reader.rest().len();
             match self.connections[id.0 as usize].phase {
                 Phase::Ended => return Ok(()),
+                Phase::Greeting if let Some(request) = self.read_move_request(id, &mut reader) => {
+                    self.consider_move(id.0, &request)?;
+                }
                 Phase::Greeting => {
                     check_version(reader.clone())?;
                     let (ClientMessage::Hello(hello), held) = decode(&mut reader)? else {
@@ -75,14 +80,34 @@ impl Shard {
         }
     }
 
+    /// Only a connection's first message may be one.
+    fn read_move_request(&self, id: ConnectionId, reader: &mut Reader<'_>) -> Option<MoveRequest> {
+        let is_first = self.connections[id.0 as usize].mobility.arrival == Arrival::Unannounced;
+        let start = reader.rest().first().filter(|_| is_first);
+        start.filter(|it| !HELLO_STARTS.contains(it))?;
+        let mut rest = reader.clone();
+        let (ClientMessage::MoveRequest(request), _) = decode(&mut rest).ok()? else {
+            return None;
+        };
+        *reader = rest;
+        Some(request)
+    }
+
     fn greet(&mut self, clock: Clock, slot: u32, hello: Hello) -> Result<(), CloseReason> {
+        let arrival = self.connections[slot as usize].mobility.arrival;
+        if arrival == Arrival::Requested || self.frames[slot as usize].len() > 0 {
+            return Err(malformed("a Hello came before its move was accepted"));
+        }
+        let is_moving = arrival == Arrival::Accepted;
         let from = hello.resume.as_ref().and_then(|resume| resume.offset);
         self.frames[slot as usize].start_at(from.unwrap_or_default());
         self.fanout.reuse(slot);
-        if self.draining {
-            return Err(CloseReason::Unavailable("it is being drained".into()));
+        // One that was accepted has left its last node by now.
+        if self.moves.occupancy.is_draining && !is_moving {
+            return Err(drained());
         }
         let signed_in = self.authenticator.sign_in(&hello.token, clock.wall)?;
+        self.count_player(slot, hello.features.has(Features::MOVES));
         let connection = &mut self.connections[slot as usize];
         connection.phase = Phase::Opening;
         connection.is_viewer = true;
@@ -97,6 +122,7 @@ impl Shard {
             grant: signed_in.grant,
             accepted_at: connection.heard_at,
             came_after: clock.now.since(connection.heard_at),
+            is_moving,
         };
         self.ask(slot, Question::Open(Box::new(greeting)));
         Ok(())

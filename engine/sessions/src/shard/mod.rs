@@ -5,6 +5,7 @@ mod call_limit;
 mod held;
 mod inbound;
 mod lag;
+mod moves;
 mod news;
 mod outbox;
 mod overdue;
@@ -18,6 +19,7 @@ mod trace;
 mod usual_rate;
 mod write;
 
+pub use moves::{DIRECTIONS_PERIOD, Destination, Directions, Occupancy};
 pub use shared::SharedFrame;
 pub use trace::{TraceStep, TracedCall};
 
@@ -27,6 +29,7 @@ use crate::messages::{Ask, Question};
 use backlog::Backlog;
 use bytes::Bytes;
 use held::Held;
+use moves::{Mobility, Moves};
 use outbox::OpenFrame;
 use pacer::Pacer;
 use reads::Reads;
@@ -150,7 +153,7 @@ pub struct Shard {
     /// As of the last message from a client.
     clock: Clock,
     memory_limit: Option<MemoryLimit>,
-    draining: bool,
+    moves: Moves,
     status: ShardStatus,
 }
 
@@ -176,6 +179,7 @@ struct Connection {
     /// Messages since the last sweep that changed nothing.
     idle_messages: u32,
     said_goodbye: bool,
+    mobility: Mobility,
 }
 
 /// A full socket, and the frame that filled it.
@@ -234,7 +238,7 @@ impl Shard {
             offset: Offset(0),
             clock: Clock::default(),
             memory_limit: None,
-            draining: false,
+            moves: Moves::default(),
             status: ShardStatus::default(),
             config,
         }
@@ -300,11 +304,6 @@ impl Shard {
         }
     }
 
-    /// While draining, new clients are turned away, and the others are sent elsewhere by and by.
-    pub fn set_draining(&mut self, draining: bool) {
-        self.draining = draining;
-    }
-
     /// Earlier inputs may have been lost.
     pub fn route_changed(&mut self, now: Moment) {
         for connection in &mut self.connections {
@@ -365,6 +364,7 @@ impl Shard {
             Phase::Greeting | Phase::Opening | Phase::Admitted => {}
             Phase::Live(mut session) => session.requests.abandon(&mut self.uplink),
         }
+        self.moves.occupancy.players -= u32::from(connection.mobility.can_move);
         let clean = connection.said_goodbye;
         connection.blocked = None;
         // Its topics go on delivering until committed state has heard of this.

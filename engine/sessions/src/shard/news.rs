@@ -209,6 +209,7 @@ impl Shard {
                 self.connections[slot as usize].is_viewer = false;
                 self.free_if_unused(slot);
             }
+            News::MoveAccepted => self.accept_move(now, slot),
             News::Close(reason) => self.close(ConnectionId(slot), reason.clone()),
             _ => self.add_news(now, slot, |shard| shard.write_news(now, slot, news)),
         }
@@ -269,6 +270,7 @@ impl Shard {
                 }));
             }
             (News::Admitted | News::Welcome { .. } | News::Left | News::Close(_), _)
+            | (News::MoveAccepted, _)
             | (_, Phase::Greeting | Phase::Opening | Phase::Admitted | Phase::Ended) => {
                 return false;
             }

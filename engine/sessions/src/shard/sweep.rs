@@ -1,9 +1,10 @@
 //! Visits every connection a few times a second, a slice at a time, for all that depends on time:
 //! heartbeats, timeouts, retries, draining, and the bound on all outboxes together.
 
+use super::moves::drained;
 use super::{ConnectionId, Phase, Shard, overdue};
 use std::time::Duration;
-use worldkeep_protocol::{CLIENT_SILENCE_MAX, CloseReason, HEARTBEAT_PERIOD};
+use worldkeep_protocol::{CLIENT_SILENCE_MAX, CloseReason, HEARTBEAT_PERIOD, ServerMessage};
 use worldkeep_schema::Moment;
 
 const SLICES: usize = 5;
@@ -11,7 +12,7 @@ const SLICE_PERIOD: Duration = Duration::from_millis(25);
 /// Quiet for this long, a connection gets a heartbeat: in time, though it may wait a whole round.
 const QUIET_MAX: Duration = HEARTBEAT_PERIOD.saturating_sub(Duration::from_millis(175));
 const HIGH_WATER_PERIOD: Duration = Duration::from_secs(5);
-/// Connections that a draining shard sends away in each slice, unless that would take too long.
+/// Of the clients that do not move, a draining shard closes so many in each slice, unless that would take too long.
 const DRAINED_PER_SLICE: usize = 25;
 const DRAIN_SLICES_MAX: usize = 320;
 /// For this long a drain passes over clients with a call under way, which would take a reconnect longer.
@@ -56,7 +57,8 @@ impl Shard {
         let slice = (self.sweep.slice + 1) % SLICES;
         let per_slice = DRAINED_PER_SLICE.max(self.status.connections.div_ceil(DRAIN_SLICES_MAX));
         let drain = self.sweep.drain.unwrap_or((now, per_slice));
-        self.sweep.drain = self.draining.then_some(drain);
+        self.sweep.drain = self.moves.occupancy.is_draining.then_some(drain);
+        (self.moves).advance(SLICE_PERIOD, SLICES as u32 * SLICE_PERIOD);
         let mut to_drain = self.sweep.drain.map_or(0, |(_, per_slice)| per_slice);
         for slot in (slice..self.connections.len()).step_by(SLICES) {
             if let Err(reason) = self.visit(now, slot, &mut to_drain) {
@@ -84,7 +86,7 @@ impl Shard {
                     "the primary does not answer".into(),
                 ));
             }
-            Phase::Admitted if *to_drain > 0 => {
+            Phase::Admitted if *to_drain > 0 && !self.moves.waits_for(&connection.mobility) => {
                 *to_drain -= 1;
                 return Err(drained());
             }
@@ -103,6 +105,7 @@ impl Shard {
             return Err(CloseReason::Silent);
         }
         if *to_drain > 0
+            && !self.moves.waits_for(&connection.mobility)
             && let Some((began, _)) = self.sweep.drain
             && (session.requests.is_idle()
                 || self.status.connections <= *to_drain
@@ -110,6 +113,11 @@ impl Shard {
         {
             *to_drain -= 1;
             return Err(drained());
+        }
+        if let Some(ask) = self.moves.ask(now, &mut connection.mobility) {
+            self.config.metrics.moves_asked_total.inc();
+            frame.message(&ServerMessage::Move(ask));
+            self.pacer.schedule(now, slot as u32, frame);
         }
         connection.idle_messages = 0;
         session
@@ -127,8 +135,4 @@ impl Shard {
         self.advance_session(slot as u32);
         Ok(())
     }
-}
-
-fn drained() -> CloseReason {
-    CloseReason::Unavailable("it is being drained".into())
 }

@@ -61,9 +61,7 @@ impl Shard {
     pub fn writable(&mut self, connection: ConnectionId) {
         let slot = connection.0;
         let connection = &mut self.connections[slot as usize];
-        if connection.blocked.take().is_some()
-            && matches!(connection.phase, Phase::Admitted | Phase::Live(_))
-        {
+        if connection.blocked.take().is_some() && !matches!(connection.phase, Phase::Ended) {
             self.pacer.hurry(slot, &mut self.frames[slot as usize]);
             self.advance_session(slot);
         }
@@ -118,7 +116,7 @@ impl Shard {
         let frame = &mut self.frames[slot as usize];
         if connection.blocked.is_some()
             || connection.is_in_long_writes
-            || !matches!(connection.phase, Phase::Admitted | Phase::Live(_))
+            || matches!(connection.phase, Phase::Ended)
         {
             // Marked as scheduled, it stays out of the pacer's queue until it is writable.
             frame.scheduled = true;

@@ -11,6 +11,7 @@ mod history;
 mod logins;
 mod long_reads;
 mod marks;
+mod moves;
 mod narrow_links;
 mod outboxes;
 mod players;

@@ -9,13 +9,15 @@ use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Identity, StreamId, Timestamp};
 use worldkeep_state::{Attachment, Cause, Ending, Session, Status};
 
-/// Why a session was ended while its client was between connections. Otherwise the client would start
-/// it anew by itself, and the game would take that for a new sign-in.
+/// Why a session was ended, for a client that was between connections, or leaving its node for another.
+/// Otherwise the client would start it anew by itself, and the game would take that for a new sign-in.
 pub(super) struct Untold {
     owner: Identity,
     reason: String,
     since: Timestamp,
     told: Option<Attachment>,
+    /// Its node has sent the reason, so only a client that was moving can have missed it.
+    pub was_sent: bool,
 }
 
 impl Sessions {
@@ -26,8 +28,10 @@ impl Sessions {
         stream: StreamId,
         asker: Identity,
         attachment: Attachment,
+        has_missed_ending: bool,
     ) -> Option<String> {
-        let untold = (self.untold.get_mut(&stream)).filter(|it| it.owner == asker)?;
+        let untold = (self.untold.get_mut(&stream))
+            .filter(|it| it.owner == asker && (has_missed_ending || !it.was_sent))?;
         (*untold.told.get_or_insert(attachment) == attachment).then(|| untold.reason.clone())
     }
 
@@ -37,16 +41,17 @@ impl Sessions {
         self.untold = untold;
     }
 
-    fn keep_reason_if_away(&mut self, session: &Session, reason: &str, now: Timestamp) {
+    fn keep_reason(&mut self, session: &Session, reason: &str, now: Timestamp) {
         // After a failover, the sessions of the node that died still count as attached.
         let is_connected = session.status == Status::Attached
             && self.leases.contains_key(&session.attachment.node_boot);
-        if session.presence && !is_connected {
+        if session.presence {
             let untold = Untold {
                 owner: session.owner,
                 reason: reason.into(),
                 since: now,
                 told: None,
+                was_sent: is_connected,
             };
             self.untold.insert(session.stream, untold);
         }
@@ -85,7 +90,7 @@ impl Writer {
             let denial = CloseReason::Denied(reason.clone());
             self.ledger
                 .record(&Cause::OpenRefused(session.attachment, denial));
-            (self.lead.sessions).keep_reason_if_away(&session, &reason, self.ledger.time);
+            (self.lead.sessions).keep_reason(&session, &reason, self.ledger.time);
             let status = Status::Ended(self.ledger.time);
             let ended = self.change_session(Session { status, ..session }, &[], When::Now);
             assert!(ended.is_ok(), "a hook may run");

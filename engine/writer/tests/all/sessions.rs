@@ -219,6 +219,31 @@ fn a_client_whose_session_was_ended_during_a_failover_is_told_once_if_it_is_soon
 }
 
 #[test]
+fn a_move_does_not_start_a_session_again_that_the_game_has_just_ended() {
+    let (mut rig, mut admin) = Rig::new();
+    let mut mover = rig.open(1, true);
+    let arrive = |rig: &mut Rig, stream| {
+        let mut open = rig.open_input(1, true, Some(stream));
+        if let Input::Open { seen, .. } = &mut open {
+            seen.is_move = true;
+        }
+        rig.try_open(&open)
+    };
+    for was_told_by_its_node in [false, true] {
+        let kick = rig.call("kick", (identity(1), "another device".to_owned()));
+        rig.ask(&mut admin, kick);
+        rig.send_and_settle(&mover.detach(false));
+        if !was_told_by_its_node {
+            let denial = CloseReason::Denied("another device".into());
+            assert_eq!(arrive(&mut rig, mover.stream).err(), Some(denial));
+        }
+        // Its program signs in again, and the new session may move.
+        rig.reopen(1, true, &mover).unwrap();
+        mover = arrive(&mut rig, mover.stream).unwrap();
+    }
+}
+
+#[test]
 fn each_hook_of_a_check_may_write_as_much_as_it_may_alone() {
     let (mut rig, _) = Rig::new();
     rig.open(crate::games::first::HOARDER, true);

@@ -116,7 +116,7 @@ impl Simulation {
         });
         let player = &mut self.players[number];
         player.witness.rolled_back(&self.oracle);
-        if let Some(connection) = player.connection {
+        for connection in player.connection.into_iter().chain(player.next_connection) {
             let connection = &mut self.connections[connection];
             connection.unread.retain(|event| !is_frame(event));
             connection.link.reset(&mut self.agenda);

@@ -1,6 +1,7 @@
 //! Programs that use the real client, and what drives each client's connection.
 
 mod actions;
+mod moving;
 
 use worldkeep_client::{Client, Config, Effect, Event as ClientEvent, Saved};
 use worldkeep_logic::native_module;
@@ -32,6 +33,8 @@ pub(crate) struct Player {
     /// What the program last stored for its next start.
     saved: Option<Saved>,
     pub connection: Option<usize>,
+    /// To the node that its client may move to.
+    pub next_connection: Option<usize>,
     next_wake: Option<Moment>,
     is_stalled: bool,
     predates_module: bool,
@@ -52,6 +55,7 @@ impl Player {
             witness: Witness::new(identity),
             saved: None,
             connection: None,
+            next_connection: None,
             next_wake: None,
             is_stalled: false,
             predates_module: false,
@@ -97,7 +101,7 @@ impl Simulation {
         config.manual_acknowledge = self.surge.is_none() && self.agenda.one_in(4);
         config.seed = Some(self.agenda.random.u64(..));
         config.retry_delay_max = millis(300);
-        player.client = Some(Client::new(config));
+        player.client.insert(Client::new(config)).allow_moves();
         player.predates_module = self.oracle.model.edition.is_none();
         player.witness.restart();
         self.agenda.trace(format_args!(
@@ -109,6 +113,7 @@ impl Simulation {
     /// The player's process dies. Its next action starts a new one.
     pub fn kill_client(&mut self, number: usize, keeps_save: bool) {
         self.hang_up(number);
+        self.hang_up_next(number);
         let player = &mut self.players[number];
         (player.client, player.is_stalled) = (None, false);
         player.saved.take_if(|_| !keeps_save);
@@ -142,6 +147,9 @@ impl Simulation {
                 .flatten()
             {
                 self.perform(number, effect);
+            }
+            if self.tend_move(number) {
+                continue;
             }
             let player = &self.players[number];
             let Some(connection) = player.connection.filter(|_| !player.is_stalled) else {

@@ -170,6 +170,7 @@ impl Cluster {
             }
             Effect::DropImage(_) => {}
             Effect::Time(bounds) => process.time_bounds = bounds,
+            Effect::Note(..) => {}
             Effect::Traced(trip) => process.traced = Some(trip),
             Effect::Applied(uptake) => process.uptake = Some(uptake),
             Effect::TakeChecksum(position) => {

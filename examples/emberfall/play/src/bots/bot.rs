@@ -49,8 +49,6 @@ pub struct Bot {
     /// The phases in which it has seen a stall while healthy.
     stalled_in: Vec<usize>,
     pub client: Option<ClientId>,
-    /// The node that it was last welcomed by.
-    pub node: usize,
     /// Has a cache that follows the world.
     following: bool,
     span: Option<Span>,
@@ -87,7 +85,6 @@ impl Bot {
             calm: false,
             stalled_in: Vec::new(),
             client: None,
-            node: 0,
             following: false,
             span: None,
             calls: VecDeque::new(),
@@ -126,7 +123,7 @@ impl Bot {
         match event {
             Event::Update(update) => {
                 match update.cause {
-                    Cause::Transaction => self.take_delivery(update, scorer),
+                    Cause::Transaction => self.take_delivery(update, client.node(), scorer),
                     Cause::Snapshot => self.take_snapshot(client, scorer, briefing),
                     Cause::Queries(_) | Cause::Restored(_) => {}
                 }
@@ -135,7 +132,6 @@ impl Bot {
                 }
             }
             Event::Finished(finished) => self.take_outcome(finished, scorer),
-            Event::Connected { node } => self.node = *node,
             Event::Resumed => {
                 self.following = true;
                 self.span.iter_mut().for_each(diary::unseal);
@@ -152,13 +148,13 @@ impl Bot {
     }
 
     #[inline]
-    fn take_delivery(&mut self, update: &Update, scorer: &mut Scorer) {
+    fn take_delivery(&mut self, update: &Update, node: usize, scorer: &mut Scorer) {
         let healthy = self.is_healthy();
         if let Some(span) = self.span.as_mut().filter(|_| !update.changes.is_empty()) {
             let stamp = Stamp::from_tag(update.tag);
             diary::note_delivery(span, update, stamp);
             let classes = scorer::classify(update.changes, update.call.is_some());
-            if let Some(due) = scorer.delivery(update.offset, stamp, classes, healthy, self.node) {
+            if let Some(due) = scorer.delivery(update.offset, stamp, classes, healthy, node) {
                 self.note_stall(due, scorer);
             }
         }

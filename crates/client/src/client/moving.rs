@@ -1,0 +1,182 @@
+//! Moves to another node when the present one asks for that, with no sign to the program.
+//!
+//! The client plays on while it opens a second connection and asks whether that node will take it.
+//! Any failure up to there only ends the attempt. Once it is accepted, it leaves the last node between
+//! two transactions and resumes on the next, as after a lost connection. It never reads from both.
+
+use super::drive::Phase;
+use super::link_patience::LinkPatience;
+use super::{Client, Effect};
+use crate::token::Answer;
+use std::time::Duration;
+use worldkeep_protocol::ops::{self, Item};
+use worldkeep_protocol::{ClientMessage, CloseReason, Move, MoveRequest, ServerMessage};
+use worldkeep_schema::{Codec, Moment, Reader};
+
+/// TCP, TLS and the WebSocket take three round trips. A node that needs more than so many of the
+/// present node's, and this much more, is too far away.
+const OPENING_ROUND_TRIPS: u32 = 4;
+const OPENING_SLACK: Duration = Duration::from_millis(50);
+/// One that needs this much longer to answer is too slow, or too far behind.
+const ANSWER_SLACK: Duration = Duration::from_millis(50);
+
+pub(super) struct Attempt {
+    node: usize,
+    is_urgent: bool,
+    stage: Stage,
+    /// For opening the connection.
+    patience: Duration,
+    handshake: Duration,
+}
+
+#[derive(Clone, Copy)]
+enum Stage {
+    Due,
+    Opening { since: Moment },
+    Opened,
+    Asking { since: Moment },
+    Failed,
+}
+
+impl Attempt {
+    pub fn next_wake(&self) -> Moment {
+        match self.stage {
+            Stage::Due | Stage::Opened | Stage::Failed => Moment(0),
+            Stage::Opening { since } => since + self.patience,
+            Stage::Asking { since } => since + self.patience + ANSWER_SLACK,
+        }
+    }
+
+    pub fn give_up(&mut self) {
+        self.stage = Stage::Failed;
+    }
+}
+
+impl Client {
+    /// For a driver that can keep a second connection, and calls [`Client::poll_move`] after each
+    /// [`Client::poll`]. Otherwise the client is never asked to move, and a drain disconnects it.
+    pub fn allow_moves(&mut self) {
+        self.rest.allows_moves = true;
+    }
+
+    #[cfg(feature = "net")]
+    #[inline]
+    pub(crate) fn is_trying_to_move(&self) -> bool {
+        self.session.attempt.is_some()
+    }
+
+    /// The next thing for the driver to do with the second connection.
+    #[inline]
+    pub fn poll_move(&mut self, now: Moment) -> Option<Effect> {
+        let attempt = (self.session.attempt.as_deref()).filter(|it| it.next_wake() <= now)?;
+        let (stage, effect) = match (attempt.stage, self.world()) {
+            (Stage::Due, _) => {
+                let node = attempt.node;
+                (Stage::Opening { since: now }, Effect::Connect { node })
+            }
+            (Stage::Opened, Some(world)) => {
+                let request = ClientMessage::MoveRequest(MoveRequest {
+                    token: self.rest.token.clone(),
+                    world,
+                    offset: self.cache.offset,
+                    is_urgent: attempt.is_urgent,
+                });
+                (
+                    Stage::Asking { since: now },
+                    Effect::Send(request.to_bytes()),
+                )
+            }
+            _ => {
+                self.move_disconnected();
+                return Some(Effect::Disconnect);
+            }
+        };
+        self.session.attempt.as_mut()?.stage = stage;
+        Some(effect)
+    }
+
+    /// The second connection's WebSocket is open.
+    pub fn move_connected(&mut self, now: Moment) {
+        if let Some(attempt) = &mut self.session.attempt
+            && let Stage::Opening { since } = attempt.stage
+            && now < attempt.next_wake()
+        {
+            (attempt.stage, attempt.handshake) = (Stage::Opened, now.since(since));
+        }
+    }
+
+    /// A message has come on the second connection. If this returns true, the driver must drop the
+    /// first with all that it has read from there, and the second takes its place.
+    #[must_use]
+    pub fn move_received(&mut self, now: Moment, frame: &[u8]) -> bool {
+        let Some(mut attempt) = self.session.attempt.take() else {
+            return false;
+        };
+        match (only_message(frame), attempt.stage) {
+            (Some(ServerMessage::MoveAccepted), Stage::Asking { .. }) if self.may_leave() => {
+                self.forget_connection();
+                self.rest.dialer.node = attempt.node;
+                self.rest.link_patience =
+                    LinkPatience::new(attempt.handshake, self.pending_calls());
+                self.enter(Phase::Opened, now, 2);
+                self.session.is_arriving = true;
+                return true;
+            }
+            (Some(ServerMessage::Close(CloseReason::Unauthenticated(_))), _) => {
+                self.rest.renewal.ask();
+            }
+            _ => {}
+        }
+        attempt.give_up();
+        self.session.attempt = Some(attempt);
+        false
+    }
+
+    /// The second connection has ended, or could not be made.
+    pub fn move_disconnected(&mut self) {
+        if let Some(attempt) = self.session.attempt.take() {
+            self.rest.dialer.last_failed_move = Some(attempt.node);
+        }
+    }
+
+    pub(super) fn asked_to_move(&mut self, Move { nodes, is_urgent }: Move) {
+        match self.rest.renewal.answer() {
+            Some(Answer::Token(token)) => self.set_token(token),
+            Some(Answer::NotYet) => return,
+            Some(Answer::Never) | None => {}
+        }
+        if self.session.attempt.is_some() || !self.rest.allows_moves {
+            return;
+        }
+        let rest = &mut *self.rest;
+        let by_handshake = rest.link_patience.round_trip();
+        let round_trip = (rest.clock.round_trip()).map_or(by_handshake, |it| it.min(by_handshake));
+        self.session.attempt = Some(Box::new(Attempt {
+            node: rest.dialer.choose_for_move(&rest.nodes, &nodes),
+            is_urgent,
+            stage: Stage::Due,
+            patience: match is_urgent {
+                true => (rest.silence_max / 2).saturating_add(rest.link_patience.time),
+                false => OPENING_ROUND_TRIPS * round_trip + OPENING_SLACK,
+            },
+            handshake: Duration::ZERO,
+        }));
+    }
+
+    /// A query on events that has no answer yet would miss those of the calls that follow it.
+    fn may_leave(&self) -> bool {
+        let rest = &self.rest;
+        self.session.is_settled()
+            && rest.calls.may_number()
+            && !(rest.catalog.as_ref()).is_some_and(|it| rest.queries.awaits_events(it))
+    }
+}
+
+fn only_message(frame: &[u8]) -> Option<ServerMessage> {
+    let mut reader = Reader::new(frame);
+    reader.varint().ok()?;
+    match ops::read_item(&mut reader) {
+        Ok(Item::Message(message)) => Some(*message),
+        _ => None,
+    }
+}

@@ -1,0 +1,85 @@
+//! A slot's second socket, to the node that its client may move to.
+
+use super::slot::{Shared, Slot};
+use super::socket::Socket;
+use super::websocket::Incoming;
+use crate::Effect;
+use mio::Token;
+use std::io;
+
+/// Set in the tokens of a second socket.
+pub(super) const NEXT_TOKEN: usize = 1 << (usize::BITS - 3);
+
+impl Slot {
+    /// Returns whether the second socket has taken the place of the first.
+    #[inline]
+    pub(super) fn tend_move(&mut self, token: Token, shared: &mut Shared) -> bool {
+        self.client.is_trying_to_move() && self.drive_move(token, shared)
+    }
+
+    #[cold]
+    fn drive_move(&mut self, token: Token, shared: &mut Shared) -> bool {
+        self.try_to_move(token, shared).unwrap_or_else(|_| {
+            self.drop_next_socket(shared);
+            self.client.move_disconnected();
+            false
+        })
+    }
+
+    fn try_to_move(&mut self, token: Token, shared: &mut Shared) -> io::Result<bool> {
+        if let Some(socket) = self.next_socket.as_mut().filter(|_| self.reading) {
+            let (mut answer, now) = (None, shared.now);
+            // Its event may be waiting behind other sockets', while the attempt's time runs out.
+            socket.assume_readable_once_open();
+            let read = socket.read(shared.instant, now, &mut shared.input, &mut |it| match it {
+                Incoming::Opened => self.client.move_connected(now),
+                Incoming::Message(frame) => answer = Some(frame.to_vec()),
+                Incoming::Ping(_) => {}
+            });
+            if let Some(answer) = answer {
+                // First, since the client cannot go back once it has left.
+                socket.reregister(&shared.registry, token)?;
+                if self.client.move_received(now, &answer) {
+                    self.hang_up(shared);
+                    (self.socket, self.setup.opened) =
+                        (self.next_socket.take().map(|it| *it), None);
+                    return Ok(true);
+                }
+            }
+            read?;
+        }
+        while let Some(effect) = self.client.poll_move(shared.now) {
+            match (effect, &mut self.next_socket) {
+                (Effect::Connect { node }, _) => self.open_next_socket(node, token, shared)?,
+                (Effect::Send(message), Some(socket)) => socket.send(&message, shared.turn()),
+                _ => self.drop_next_socket(shared),
+            }
+        }
+        let socket = self.next_socket.as_mut();
+        socket.map_or(Ok(()), |it| it.write(shared.turn()))?;
+        Ok(false)
+    }
+
+    fn open_next_socket(
+        &mut self,
+        node: usize,
+        token: Token,
+        shared: &mut Shared,
+    ) -> io::Result<()> {
+        let resolver = &mut shared.resolvers[self.setup.resolvers[node]];
+        // A name that is still being looked up will be known at the next attempt.
+        let address = (resolver.any_address(shared.instant)?).ok_or(io::ErrorKind::WouldBlock)?;
+        let (endpoint, options) = (&resolver.endpoint, &self.setup.options);
+        let socket = Socket::connect(endpoint, address, options, shared.instant)?;
+        (self.next_socket.insert(socket.into()))
+            .register(&shared.registry, Token(token.0 | NEXT_TOKEN))
+    }
+
+    fn drop_next_socket(&mut self, shared: &mut Shared) {
+        shared.output.clear();
+        if let Some(socket) = self.next_socket.take() {
+            shared.past_traffic += socket.traffic();
+            socket.abort();
+        }
+    }
+}

@@ -1,0 +1,236 @@
+//! What the primary knows of the nodes' players, and when and how fast it has them move.
+
+use super::{Advice, PERIOD, Report, shares};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+use worldkeep_cluster::Peer;
+use worldkeep_schema::Moment;
+use worldkeep_sessions::Destination;
+
+const FORGOTTEN_AFTER: Duration = Duration::from_millis(2500);
+/// Two nodes are in one region if their round trips to each voter differ by less.
+const FAR: Duration = Duration::from_millis(10);
+/// Moves begin when a node is off its share by this part, and go on until all are within a quarter of that.
+const TOLERANCE: f32 = 0.1;
+/// For so many periods that must have been so, while the number of all players has changed by less.
+const PERIODS_TO_SETTLE: usize = 3;
+/// To or from one session thread in a period. Each costs a TLS handshake and a resume.
+const MOVES_PER_THREAD: u32 = 50;
+/// A node that gets none of so many players, and so many more for each node of its region, is not
+/// among the clients' addresses. Behind a balancer, each finds it only by chance.
+const OFFERS_MIN: f32 = 16.0;
+const OFFERS_PER_NODE: f32 = 5.0;
+/// An arrival is reported up to so many periods after the advice that led to it.
+const PERIODS_TO_ARRIVE: u32 = 3;
+/// For so many periods such a node is then left out.
+const PERIODS_LEFT_OUT: u32 = 60;
+const DESTINATIONS_MAX: usize = 16;
+
+pub(super) struct Directory {
+    imbalance_ignored: u32,
+    /// The primary, and since when it has been that.
+    lead: Option<(Peer, Moment)>,
+    nodes: BTreeMap<Peer, Entry>,
+    /// The number of all players, in the latest periods.
+    totals: VecDeque<u32>,
+}
+
+#[derive(Default)]
+pub(super) struct Entry {
+    pub report: Report,
+    pub is_primary: bool,
+    /// The highest of the last half minute or so, since a lull is no reason to move.
+    pub recent_fullness: f32,
+    pub share: u32,
+    node: Option<Peer>,
+    heard_at: Moment,
+    /// For how many periods its region has been out of balance.
+    uneven_periods: usize,
+    /// Since its last arrival: the players that were sent its way, and the periods since the last of them.
+    offers: f32,
+    periods_waited: u32,
+    has_new_arrivals: bool,
+    advice: Advice,
+}
+
+impl Entry {
+    pub fn is_reached(&self) -> bool {
+        self.periods_waited <= PERIODS_TO_ARRIVE
+    }
+
+    fn room(&self) -> u32 {
+        self.share.saturating_sub(self.report.players)
+    }
+
+    /// A draining node goes at its own pace.
+    fn excess(&self) -> u32 {
+        self.report.players.saturating_sub(self.share) * u32::from(self.report.is_open)
+    }
+
+    fn pace(&self) -> u32 {
+        MOVES_PER_THREAD * self.report.threads
+    }
+
+    fn is_near(&self, other: &Entry) -> bool {
+        self.report.round_trips.iter().all(|(voter, own)| {
+            let mut theirs = other.report.round_trips.iter();
+            theirs.all(|(to, their)| to != voter || own.abs_diff(*their) < FAR)
+        })
+    }
+
+    /// How many players it wants sent its way in this period.
+    fn wants(&self, offers_max: f32) -> u32 {
+        let most = self.room().min(self.pace());
+        match self.has_new_arrivals {
+            true => most,
+            false => most.min((offers_max - self.offers).ceil() as u32),
+        }
+    }
+}
+
+impl Directory {
+    pub fn new(imbalance_ignored: u32) -> Self {
+        Directory {
+            imbalance_ignored,
+            lead: None,
+            nodes: BTreeMap::new(),
+            totals: VecDeque::new(),
+        }
+    }
+
+    pub fn lead(&mut self, now: Moment, primary: Peer) {
+        self.lead.get_or_insert((primary, now));
+    }
+
+    pub fn clear(&mut self) {
+        *self = Directory::new(self.imbalance_ignored);
+    }
+
+    /// Returns whether the node's players have just come to need room elsewhere.
+    pub fn note(&mut self, now: Moment, node: Peer, report: Report) -> bool {
+        let Some((primary, _)) = self.lead else {
+            return false;
+        };
+        let entry = self.nodes.entry(node).or_default();
+        let last = std::mem::replace(&mut entry.report, report);
+        let report = &entry.report;
+        (entry.node, entry.heard_at, entry.is_primary) = (Some(node), now, node == primary);
+        entry.recent_fullness = report.fullness.max(0.97 * entry.recent_fullness);
+        entry.has_new_arrivals = report.arrivals > last.arrivals;
+        if entry.has_new_arrivals || !report.is_open {
+            (entry.offers, entry.periods_waited) = (0.0, 0);
+        }
+        last.is_open && !report.is_open && report.players > 0
+    }
+
+    /// Lets the other nodes take more players at once, and has none of them send any.
+    pub fn advise_for_drain(&mut self, now: Moment) -> Vec<(Peer, Advice)> {
+        self.advise(now, |_| {})
+    }
+
+    pub fn advise_for_period(&mut self, now: Moment) -> Vec<(Peer, Advice)> {
+        (self.nodes).retain(|_, it| now.since(it.heard_at) < FORGOTTEN_AFTER);
+        let total = self.nodes.values().map(|it| it.report.players).sum();
+        self.totals.truncate(PERIODS_TO_SETTLE - 1);
+        self.totals.push_front(total);
+        let ignored = self.imbalance_ignored;
+        let tolerance = |share: u32| ignored.max((TOLERANCE * share as f32) as u32);
+        let is_steady = (self.totals.iter()).all(|it| it.abs_diff(total) <= tolerance(total));
+        self.advise(now, |region| {
+            let periods = region.iter().map(|it| it.uneven_periods).max().unwrap_or(0);
+            let strictness = if periods < PERIODS_TO_SETTLE { 1 } else { 4 };
+            let is_off =
+                |it: &&mut Entry| strictness * (it.room() + it.excess()) > tolerance(it.share);
+            // A drain has the others' room to itself.
+            let is_draining = |it: &&mut Entry| !it.report.is_open && it.report.players > 0;
+            let periods = match region.iter().any(is_off) && !region.iter().any(is_draining) {
+                true if is_steady => periods + 1,
+                true => (periods + 1).min(PERIODS_TO_SETTLE - 1),
+                false => 0,
+            };
+            region.iter_mut().for_each(|it| it.uneven_periods = periods);
+            let offers_max = OFFERS_MIN + OFFERS_PER_NODE * region.len() as f32;
+            wait_for_arrivals(region, offers_max);
+            if periods >= PERIODS_TO_SETTLE {
+                send_players(region, offers_max);
+            }
+        })
+    }
+
+    /// `plan` gets each region with its shares.
+    fn advise(&mut self, now: Moment, plan: impl Fn(&mut [&mut Entry])) -> Vec<(Peer, Advice)> {
+        // Until then, some nodes may not have reported to this primary.
+        if (self.lead).is_none_or(|(_, since)| now.since(since) < 3 * PERIOD / 2) {
+            return Vec::new();
+        }
+        let anywhere = destinations(self.nodes.values());
+        let mut regions: Vec<Vec<&mut Entry>> = Vec::new();
+        for entry in self.nodes.values_mut() {
+            match regions.iter_mut().find(|region| entry.is_near(region[0])) {
+                Some(region) => region.push(entry),
+                None => regions.push(vec![entry]),
+            }
+        }
+        for mut region in regions {
+            shares::divide(&mut region);
+            plan(&mut region);
+            let near = destinations(region.iter().map(|it| &**it));
+            for entry in region {
+                entry.advice.share = entry.share;
+                // One that comes after all shows that the node can be reached.
+                entry.advice.share += entry.report.threads * u32::from(!entry.is_reached());
+                entry.advice.destinations = others(&near, entry);
+                if entry.advice.destinations.is_empty() {
+                    entry.advice.destinations = others(&anywhere, entry);
+                }
+            }
+        }
+        let all = self.nodes.iter_mut();
+        all.map(|(&node, entry)| (node, std::mem::take(&mut entry.advice)))
+            .collect()
+    }
+}
+
+fn wait_for_arrivals(region: &mut [&mut Entry], offers_max: f32) {
+    for entry in region {
+        entry.periods_waited += u32::from(entry.offers >= offers_max || entry.periods_waited > 0);
+        if entry.periods_waited > PERIODS_TO_ARRIVE + PERIODS_LEFT_OUT {
+            (entry.offers, entry.periods_waited) = (0.0, 0);
+        }
+    }
+}
+
+/// Each node with too many sends its part of what the others can take in a period.
+fn send_players(region: &mut [&mut Entry], offers_max: f32) {
+    let wanted: u64 = (region.iter().map(|it| u64::from(it.wants(offers_max)))).sum();
+    let mut excess: u64 = region.iter().map(|it| u64::from(it.excess())).sum();
+    let mut sent = 0;
+    for entry in region.iter_mut().filter(|it| it.excess() > 0) {
+        let own = u64::from(entry.excess());
+        let part = ((wanted - sent) * own).div_ceil(excess).min(own) as u32;
+        entry.advice.send = part.min(entry.pace());
+        (sent, excess) = (sent + u64::from(entry.advice.send), excess - own);
+    }
+    for entry in region.iter_mut().filter(|it| !it.has_new_arrivals) {
+        entry.offers += entry.wants(offers_max) as f32 * (sent as f32 / wanted.max(1) as f32);
+    }
+}
+
+/// The open nodes with the most room.
+fn destinations<'a>(nodes: impl Iterator<Item = &'a Entry>) -> Vec<(Option<Peer>, Destination)> {
+    let mut open = Vec::from_iter(nodes.filter(|it| it.report.is_open));
+    open.sort_by_key(|it| std::cmp::Reverse(it.room()));
+    let describe = |it: &Entry| {
+        let (names, room) = (it.report.names.clone(), it.room());
+        (it.node, Destination { names, room })
+    };
+    open.into_iter()
+        .take(DESTINATIONS_MAX)
+        .map(describe)
+        .collect()
+}
+
+fn others(all: &[(Option<Peer>, Destination)], own: &Entry) -> Vec<Destination> {
+    let others = all.iter().filter(|(node, _)| *node != own.node);
+    others.map(|(_, it)| it.clone()).collect()
+}

@@ -1,0 +1,170 @@
+//! Spreads the players over the nodes.
+//!
+//! Once a second each node reports to the primary, whose [`Directory`] answers with the node's share
+//! of the players. A node sends players away only while it has more than that, and takes them only
+//! while it has fewer. It judges that by its own count, so late advice cannot make it overshoot.
+
+mod directory;
+mod shares;
+#[cfg(test)]
+mod tests;
+
+use crate::{Config, Mail, Post, ToShard};
+use directory::Directory;
+use std::time::Duration;
+use worldkeep_cluster::{Peer, Replica, Role, VoterId};
+use worldkeep_schema::{Codec, Moment, Reader};
+use worldkeep_sessions::{DIRECTIONS_PERIOD as PERIOD, Destination, Directions, Occupancy};
+
+/// A later version may add fields at the end, and variants, which are passed over.
+#[derive(Codec)]
+enum Note {
+    Report(Report),
+    Advice(Advice),
+}
+
+#[derive(Clone, Debug, Default, Codec)]
+struct Report {
+    names: Vec<String>,
+    /// Whether it serves, and is not draining.
+    is_open: bool,
+    threads: u32,
+    players: u32,
+    /// Of players from other nodes, since its start.
+    arrivals: u64,
+    /// As in [`ToReplica::Fullness`](crate::ToReplica::Fullness).
+    fullness: f32,
+    round_trips: Vec<(VoterId, Duration)>,
+}
+
+#[derive(Clone, Debug, Default, Codec)]
+struct Advice {
+    share: u32,
+    /// How many players it may ask to move in this period.
+    send: u32,
+    destinations: Vec<Destination>,
+}
+
+pub(crate) struct Spread {
+    pub fullness: f32,
+    names: Vec<String>,
+    /// One for each shard.
+    occupancy: Vec<Occupancy>,
+    report_due: Moment,
+    /// Empty, but on the primary.
+    directory: Directory,
+}
+
+impl Spread {
+    pub fn new(config: &Config) -> Self {
+        Spread {
+            fullness: 0.0,
+            names: config.client_names.clone(),
+            occupancy: vec![Occupancy::default(); config.shards.into()],
+            report_due: Moment(0),
+            directory: Directory::new(config.imbalance_ignored),
+        }
+    }
+
+    pub fn set_occupancy(&mut self, shard: u16, occupancy: Occupancy) {
+        let was_draining = self.is_draining();
+        self.occupancy[usize::from(shard)] = occupancy;
+        if self.is_draining() != was_draining {
+            self.report_due = Moment(0);
+        }
+    }
+
+    fn is_draining(&self) -> bool {
+        self.occupancy.iter().any(|it| it.is_draining)
+    }
+
+    fn players(&self) -> u32 {
+        self.occupancy.iter().map(|it| it.players).sum()
+    }
+
+    /// The replica's heartbeat calls this often enough.
+    #[inline]
+    pub fn advance(&mut self, now: Moment, replica: &mut Replica, post: &mut Post) {
+        if now >= self.report_due {
+            self.report_due = now + PERIOD;
+            self.report(now, replica, post);
+        }
+    }
+
+    fn report(&mut self, now: Moment, replica: &mut Replica, post: &mut Post) {
+        let status = replica.status();
+        let to_voter = |(peer, round_trip)| match peer {
+            Peer::Voter(voter) => Some((voter, round_trip)),
+            Peer::Edge(_) => None,
+        };
+        let round_trips = (status.round_trips.into_iter()).chain([(status.id, Duration::ZERO)]);
+        let report = Report {
+            names: self.names.clone(),
+            is_open: status.serving && !self.is_draining(),
+            threads: self.occupancy.len() as u32,
+            players: self.players(),
+            arrivals: self.occupancy.iter().map(|it| it.arrivals).sum(),
+            fullness: self.fullness,
+            round_trips: round_trips.filter_map(to_voter).collect(),
+        };
+        if status.role == Role::Primary {
+            self.directory.lead(now, status.id);
+            self.directory.note(now, status.id, report);
+            let advice = self.directory.advise_for_period(now);
+            return self.hand_out(advice, replica, post);
+        }
+        self.directory.clear();
+        if let Some(primary) = status.primary.map(Peer::from).filter(|it| *it != status.id) {
+            replica.send_note(primary, Note::Report(report).to_bytes().into());
+        }
+    }
+
+    pub fn receive(
+        &mut self,
+        now: Moment,
+        from: Peer,
+        note: &[u8],
+        replica: &mut Replica,
+        post: &mut Post,
+    ) {
+        match Note::decode(&mut Reader::new(note)) {
+            Ok(Note::Report(report)) => {
+                if self.directory.note(now, from, report) {
+                    let advice = self.directory.advise_for_drain(now);
+                    self.hand_out(advice, replica, post);
+                }
+            }
+            Ok(Note::Advice(advice)) => self.follow(advice, post),
+            Err(_) => {}
+        }
+    }
+
+    fn hand_out(&self, all: Vec<(Peer, Advice)>, replica: &mut Replica, post: &mut Post) {
+        for (node, advice) in all {
+            match node == replica.id() {
+                true => self.follow(advice, post),
+                false => replica.send_note(node, Note::Advice(advice).to_bytes().into()),
+            }
+        }
+    }
+
+    fn follow(&self, advice: Advice, post: &mut Post) {
+        let mut players = self.players();
+        let mut unsent = advice.send.min(players.saturating_sub(advice.share));
+        // A new socket goes to the shard that has the fewest.
+        let even_share = advice.share.div_ceil(self.occupancy.len() as u32);
+        let room = advice.share.saturating_sub(players);
+        let destinations = Some(advice.destinations.into());
+        for (shard, occupancy) in (0..).zip(&self.occupancy) {
+            let part = u64::from(unsent) * u64::from(occupancy.players);
+            let send = part.div_ceil(players.max(1).into()) as u32;
+            (unsent, players) = (unsent - send, players - occupancy.players);
+            let directions = Directions {
+                send,
+                take: room.min(even_share.saturating_sub(occupancy.players)),
+                destinations: Option::clone(&destinations),
+            };
+            post.push(Mail::Shard(shard, ToShard::Directions(directions)));
+        }
+    }
+}

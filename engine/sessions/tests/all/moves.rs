@@ -1,0 +1,137 @@
+//! Whom a node asks to move, and whom it takes from other nodes.
+
+use crate::rig::{NOTES, Peer, Rig, WORLD, hello};
+use worldkeep_protocol::*;
+use worldkeep_schema::Offset;
+use worldkeep_sessions::{Config, Destination, Directions};
+
+fn mobile(player: u32) -> Hello {
+    Hello {
+        features: Features::MOVES,
+        ..hello(player, &[NOTES])
+    }
+}
+
+fn asks(rig: &Rig, peer: Peer) -> Vec<Move> {
+    let messages = rig.heard(peer).messages.into_iter();
+    Vec::from_iter(messages.filter_map(|message| match message {
+        ServerMessage::Move(ask) => Some(ask),
+        _ => None,
+    }))
+}
+
+fn request(rig: &mut Rig, token: &str, ahead: u64, is_urgent: bool) -> Peer {
+    let request = MoveRequest {
+        token: token.into(),
+        world: WORLD,
+        offset: Offset(rig.world().offset().0 + ahead),
+        is_urgent,
+    };
+    let peer = rig.connect();
+    rig.send(peer, &ClientMessage::MoveRequest(request));
+    rig.run_ms(3);
+    peer
+}
+
+fn is_accepted(rig: &Rig, peer: Peer) -> bool {
+    rig.heard(peer).messages == [ServerMessage::MoveAccepted]
+}
+
+#[test]
+fn a_node_takes_its_share_and_urgent_moves_if_their_tokens_are_good() {
+    let mut rig = Rig::new(Config::default());
+    rig.shard.follow(Directions {
+        take: 1,
+        ..Directions::default()
+    });
+    let requests = [("bad", true), ("1", false), ("2", false), ("3", true)];
+    let peers = requests.map(|(token, is_urgent)| request(&mut rig, token, 0, is_urgent));
+    assert_eq!(
+        peers.map(|it| is_accepted(&rig, it)),
+        [false, true, false, true]
+    );
+
+    rig.shard.set_draining(true);
+    let late = request(&mut rig, "4", 0, true);
+    assert!(rig.wire(late).closed);
+    rig.send(peers[1], &ClientMessage::Hello(mobile(1)));
+    rig.run_ms(200);
+    assert!(rig.heard(peers[1]).has_block() && asks(&rig, peers[1]).len() == 1);
+    assert_eq!(rig.shard.occupancy().arrivals, 1);
+}
+
+#[test]
+fn a_node_that_is_behind_answers_once_it_has_caught_up() {
+    let mut rig = Rig::new(Config::default());
+    let author = rig.join(hello(0, &[]));
+    let [patient, gone, hasty] = ["1", "2", "3"].map(|token| request(&mut rig, token, 1, true));
+    rig.hang_up(gone);
+    rig.send(hasty, &ClientMessage::Hello(mobile(3)));
+    rig.run_ms(100);
+    assert!(rig.wire(patient).frames.is_empty());
+    rig.write(author, 1, 1);
+    assert!(is_accepted(&rig, patient));
+    assert!(matches!(
+        rig.heard(hasty).messages[..],
+        [ServerMessage::Close(CloseReason::Malformed(_))]
+    ));
+}
+
+#[test]
+fn clients_are_asked_one_by_one_and_those_who_stay_ever_more_rarely() {
+    let mut rig = Rig::new(Config::default());
+    let rooted = rig.join(hello(99, &[]));
+    let peers = Vec::from_iter((1..=20).map(|player| rig.join(mobile(player))));
+    let all_asks = |rig: &Rig| Vec::from_iter(peers.iter().flat_map(|it| asks(rig, *it)));
+    let destinations = [("full", 0), ("roomy", 9)].map(|(name, room)| Destination {
+        names: vec![name.into()],
+        room,
+    });
+    let directions = Directions {
+        send: 10,
+        take: 0,
+        destinations: Some(destinations.into()),
+    };
+    rig.shard.follow(directions.clone());
+    rig.run_ms(400);
+    assert!((3..=6).contains(&all_asks(&rig).len()));
+    rig.run_ms(2000);
+    assert_eq!(all_asks(&rig).len(), 10);
+    for _ in 0..20 {
+        rig.shard.follow(directions.clone());
+        rig.run_ms(1000);
+    }
+    assert_eq!(all_asks(&rig).len(), 4 * peers.len());
+    assert!(
+        all_asks(&rig)
+            .iter()
+            .all(|it| !it.is_urgent && it.nodes[0] == "roomy")
+    );
+    assert!(asks(&rig, rooted).is_empty() && rig.shard.occupancy().players == 20);
+}
+
+#[test]
+fn a_drain_asks_then_insists_and_then_closes_but_at_once_if_there_is_nowhere_to_go() {
+    for has_destination in [true, false] {
+        let mut rig = Rig::new(Config::default());
+        let peer = rig.join(mobile(1));
+        let destinations = (!has_destination).then(|| [].into());
+        rig.shard.follow(Directions {
+            destinations,
+            ..Directions::default()
+        });
+        rig.shard.set_draining(true);
+        rig.run_ms(if has_destination { 4000 } else { 150 });
+        let urgency = Vec::from_iter(asks(&rig, peer).iter().map(|it| it.is_urgent));
+        assert!(urgency.is_sorted());
+        assert_eq!(
+            [false, true].map(|it| urgency.contains(&it)),
+            [has_destination; 2]
+        );
+        assert!(matches!(
+            rig.heard(peer).close_reason(),
+            Some(CloseReason::Unavailable(_))
+        ));
+        assert_eq!(rig.shard.occupancy().players, 0);
+    }
+}

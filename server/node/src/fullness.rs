@@ -1,0 +1,35 @@
+//! Measures how much of its room for clients a node uses, which decides how players are spread.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use worldkeep_parts::ToReplica;
+
+use crate::node::Node;
+use crate::process;
+use crate::threads::{Letter, visit};
+
+const PERIOD: Duration = Duration::from_secs(1);
+
+impl Node {
+    pub async fn keep_fullness_known(self: Arc<Self>) {
+        let mut last = (Instant::now(), self.sessions_cpu_time().await);
+        loop {
+            tokio::time::sleep(PERIOD).await;
+            let (used, now) = (self.sessions_cpu_time().await, Instant::now());
+            let threads = self.router.shards.len().min(process::cpu_count());
+            let busy = (used - last.1).div_duration_f32(now - last.0) / threads as f32;
+            let fullness = busy.max(self.admission.fullness()).min(1.0);
+            (self.router.replica).send(Letter::Mail(ToReplica::Fullness(fullness)));
+            last = (now, used);
+        }
+    }
+
+    async fn sessions_cpu_time(&self) -> Duration {
+        let mut total = Duration::ZERO;
+        for shard in &self.router.shards {
+            total += visit(shard, |_| process::cpu_time_of_this_thread()).await;
+        }
+        total
+    }
+}
