@@ -39,6 +39,10 @@ impl<M: Clone, const N: usize> Family<M, N> {
 pub(crate) struct Declared(Vec<Box<dyn Collector>>);
 
 impl Declared {
+    pub fn counter(&mut self, name: &str, help: &str) -> Counter {
+        self.counters(name, help, []).with([])
+    }
+
     pub fn counters<const N: usize>(
         &mut self,
         name: &str,

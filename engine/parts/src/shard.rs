@@ -3,7 +3,7 @@
 //! Its driver also owns the sockets. In each turn it reports what they did through `sessions`,
 //! handles the mail, calls `sessions.flush`, and polls last.
 
-use crate::{Config, Mail, Part, Post, ToCommitted, ToShard, TraceNote};
+use crate::{Config, Mail, Part, Post, ToCommitted, ToReplica, ToShard, TraceNote};
 use std::sync::Arc;
 use std::time::Duration;
 use worldkeep_cluster::Event;

@@ -203,6 +203,7 @@ impl Shard {
                 self.pacer.hurry(slot, frame);
                 Worth::Nothing
             }
+            ClientMessage::MoveRequest(_) => return Err(malformed("a move after the Hello")),
             ClientMessage::Unknown(_) => Worth::Nothing,
         };
         connection.idle_messages += u32::from(matches!(worth, Worth::Nothing));
