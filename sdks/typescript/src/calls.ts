@@ -362,7 +362,7 @@ export class Calls {
     return this.pending.flatMap((call) => call.prediction ?? []);
   }
 
-  private get mayNumber(): boolean {
+  get mayNumber(): boolean {
     return this.identity !== null && !this.isLeaving;
   }
 

@@ -26,7 +26,8 @@ import * as wire from "./protocol.js";
 import { type Query, toWire } from "./query.js";
 import { isBytes } from "./realms.js";
 import { readSave } from "./saved.js";
-import { Session, type Socket, type Status } from "./session.js";
+import { Session, type Status } from "./session.js";
+import type { Socket } from "./socket.js";
 import { type Answer, checkSize, Questions, Subscriptions } from "./subscriptions.js";
 import type { Identity } from "./types.js";
 

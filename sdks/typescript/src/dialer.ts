@@ -21,6 +21,8 @@ export class Dialer {
   private readonly urls: readonly string[];
   private failures = 0;
   private timeouts = 0;
+  /** For a move. Unless the client is there now, that failed. */
+  private lastChosen: number | null = null;
   private liveSince: number | null = null;
 
   constructor(
@@ -34,7 +36,25 @@ export class Dialer {
   }
 
   get url(): string {
-    return this.urls[this.node] as string;
+    return this.urlOf(this.node);
+  }
+
+  urlOf(node: number): string {
+    return this.urls[node] as string;
+  }
+
+  /**
+   * The first of the `named` nodes that the game has listed, or else any other. The present one may
+   * be a balancer, so it is tried if there is no other.
+   */
+  chooseForMove(named: readonly string[]): number {
+    const allOthers = [...this.urls.keys()].filter((node) => node !== this.node);
+    const others = allOthers.filter((node) => node !== this.lastChosen || allOthers.length === 1);
+    const isNamed = (name: string) => (node: number) => this.urlOf(node).split("/")[2] === name;
+    const best = named.map((name) => others.filter(isNamed(name))).find((it) => it.length > 0);
+    const choices = best ?? others;
+    this.lastChosen = choices[Math.floor(Math.random() * choices.length)] ?? this.node;
+    return this.lastChosen;
   }
 
   get patience(): number {

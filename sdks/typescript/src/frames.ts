@@ -42,7 +42,7 @@ export function report({ calls, events }: State, call: Finished): void {
 const NO_TAG = new Reader(new Uint8Array(0));
 
 /** The next item, if it is a message. */
-function peekAtMessage(frame: Reader): wire.ServerMessage | null {
+export function peekAtMessage(frame: Reader): wire.ServerMessage | null {
   if (frame.left === 0) return null;
   const reader = new Reader(frame.bytes.subarray(frame.position));
   const header = reader.number();
@@ -53,6 +53,8 @@ export class FrameReader {
   phase: "greeting" | "syncing" | "live" = "greeting";
   /** Set once the connection is given up, which a listener may do in the middle of a frame. */
   abandoned = false;
+  /** The node's latest request to move, until the session takes it. */
+  move: wire.Move | null = null;
   /** A Welcome renews this token, and not one that the program has set since. */
   readonly tokenSent: string;
   private unfinished: Reader | null = null;
@@ -68,6 +70,8 @@ export class FrameReader {
     /** The offset that the next frame must continue from. */
     private announced: number,
     private readonly node: number,
+    /** Whether the client comes straight from another node, of which the program is not told. */
+    readonly hasMoved = false,
   ) {
     this.tokenSent = state.token;
   }
@@ -207,6 +211,11 @@ export class FrameReader {
       case "Pong":
         state.clock.answered(message.value);
         break;
+      case "Move":
+        this.move = message.value;
+        break;
+      case "MoveAccepted":
+        throw broken("an answer to no question");
       case "Term":
         state.history.enterTerm(message.value);
         break;
@@ -235,7 +244,7 @@ export class FrameReader {
     state.identity = welcome.identity;
     if (state.token === this.tokenSent) state.token = welcome.token ?? state.token;
     this.phase = "syncing";
-    state.events.emit("connected", { node: this.node });
+    if (!this.hasMoved) state.events.emit("connected", { node: this.node });
     for (const call of state.calls.forgotten()) report(state, call);
   }
 
@@ -244,7 +253,7 @@ export class FrameReader {
       throw broken("the session was resumed with other tables than it had");
     }
     this.phase = "live";
-    this.state.events.emit("resumed", undefined);
+    if (!this.hasMoved) this.state.events.emit("resumed", undefined);
   }
 
   private progress(offset: number): void {

@@ -18,6 +18,7 @@ export { Interpolator } from "./interpolator.js";
 export type { Predicted, PredictedTable, Prediction } from "./predicted.js";
 export type { CloseReason, Refusal, RequestId, Schema } from "./protocol.js";
 export { type Parameter, type Query, sql, Typed } from "./query.js";
-export type { Socket, Status } from "./session.js";
+export type { Status } from "./session.js";
+export type { Socket } from "./socket.js";
 export type { Duration, Field, Identity, Timestamp, Type } from "./types.js";
 export { array, field, isUnknown, type UnknownVariant } from "./types.js";

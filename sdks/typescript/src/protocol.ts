@@ -15,7 +15,7 @@ export const ARGUMENT_BYTES_MAX = 64 << 10;
 export const REQUESTS_IN_FLIGHT_MAX = 256;
 
 /** Bits of a Hello's and a Welcome's `features`. */
-export const Feature = { ShortParts: 1n, Clock: 2n } as const;
+export const Feature = { ShortParts: 1n, Clock: 2n, Moves: 16n } as const;
 
 /** The low three bits of an item's header. */
 export const Item = {
@@ -159,6 +159,12 @@ const clientVariants = c.variants({
   Lookup: requestId,
   Goodbye: c.unit,
   Ping: c.unit,
+  MoveRequest: c.struct({
+    token: c.string,
+    world: c.opaqueId,
+    offset: c.counter,
+    isUrgent: c.bool,
+  }),
 });
 const sizedClientMessage = sized(clientVariants);
 
@@ -272,6 +278,8 @@ const found = {
   mark: c.u64,
 };
 
+const move = c.struct({ nodes: c.list(c.string), isUrgent: c.bool });
+
 const serverMessages = {
   Welcome: welcome,
   Close: closeReason,
@@ -287,6 +295,8 @@ const serverMessages = {
   QueryRestored: c.u32,
   CallLimit: c.option(c.u32),
   Pong: c.i64,
+  Move: move,
+  MoveAccepted: c.unit,
 };
 export const serverMessage = c.variants(serverMessages);
 const SERVER_MESSAGES = Object.keys(serverMessages).length;
@@ -304,6 +314,7 @@ export type Block = c.ValueOf<typeof block>;
 export type ClientMessage = c.ValueOf<typeof clientMessage>;
 export type CloseReason = c.ValueOf<typeof closeReason>;
 export type HistoryMark = c.ValueOf<typeof historyMark>;
+export type Move = c.ValueOf<typeof move>;
 export type Publish = c.ValueOf<typeof publish>;
 export type Refusal = c.ValueOf<typeof refusal>;
 export type Resume = c.ValueOf<typeof resume>;

@@ -4,26 +4,14 @@ import { DecodeError, Writer } from "./binary.js";
 import type { Dialer } from "./dialer.js";
 import { broken, ConnectionError, closedBy, incompatible } from "./errors.js";
 import { FrameReader, report, type State } from "./frames.js";
+import { MoveAttempt, nearPatienceMs } from "./moving.js";
 import { Pacer } from "./pacer.js";
 import { Parts } from "./parts.js";
 import { LivePatience } from "./patience.js";
 import * as wire from "./protocol.js";
-import { isArrayBuffer, isBytes } from "./realms.js";
+import { bytesOf, hangUp, type Socket } from "./socket.js";
 import { isSamePlayer } from "./token.js";
 import { Uploads } from "./uploads.js";
-
-/** The part of a browser's `WebSocket` that is used. */
-export interface Socket {
-  binaryType: string;
-  addEventListener(name: "open" | "close", listener: () => void): void;
-  addEventListener(name: "error", listener: (event: object) => void): void;
-  addEventListener(name: "message", listener: (event: { data: unknown }) => void): void;
-  send(data: Uint8Array<ArrayBuffer>): void;
-  close(): void;
-  /** Closes without the handshake, where that is possible. */
-  terminate?(): void;
-  readonly usesDatagrams?: boolean;
-}
 
 /** `offline`: between connections, with the cache still exact for its offset. */
 export type Status = "offline" | "connecting" | "live" | "closing" | "stopped";
@@ -65,6 +53,8 @@ export class Session {
    * not asked for again.
    */
   private hasAskedForToken = false;
+  private hasRenewedForMove = false;
+  private attempt: MoveAttempt | null = null;
   private heardAt = 0;
   /** What the link of this connection adds to `silenceMaxMs`. */
   private linkPatienceMs = 0;
@@ -96,7 +86,12 @@ export class Session {
     if (this.stopReason) return "stopped";
     if (!this.socket) return "offline";
     if (this.closing) return "closing";
-    return this.frames?.phase === "live" ? "live" : "connecting";
+    return this.frames?.phase === "live" || this.frames?.hasMoved ? "live" : "connecting";
+  }
+
+  /** Unlike `status`, it is false in the middle of a move. */
+  private get isLive(): boolean {
+    return this.frames?.phase === "live" && this.status === "live";
   }
 
   get usesDatagrams(): boolean {
@@ -172,21 +167,70 @@ export class Session {
     this.timer = timer;
   }
 
-  /** It always has a query, so that whoever opens the socket can add to it with `&`. */
-  private get url(): string {
-    const { url } = this.dialer;
-    return `${url}${url.includes("?") ? "&" : "?"}protocol=${wire.VERSION}`;
+  /** The URL always gets a query, so that whoever opens the socket can add to it with `&`. */
+  private open(url: string): Socket {
+    const query = `${url.includes("?") ? "&" : "?"}protocol=${wire.VERSION}`;
+    const socket = this.options.openSocket(url + query);
+    // Node's sockets would copy each message to make an `ArrayBuffer` of it.
+    if (socket.binaryType !== "nodebuffer") socket.binaryType = "arraybuffer";
+    return socket;
   }
 
   private connect(): void {
     let socket: Socket;
     try {
-      socket = this.options.openSocket(this.url);
+      socket = this.open(this.dialer.url);
     } catch (error) {
       // Such as a browser's ban on ws:// from a secure page, which no retry will lift.
       this.stop(new ConnectionError("network", String(error)));
       return;
     }
+    this.use(socket);
+  }
+
+  private tryToMove({ nodes, isUrgent }: wire.Move): void {
+    if (this.attempt || !this.isLive) return;
+    const node = this.dialer.chooseForMove(nodes);
+    let socket: Socket;
+    try {
+      socket = this.open(this.dialer.urlOf(node));
+    } catch {
+      return;
+    }
+    const byHandshakeMs = this.linkPatienceMs / ROUND_TRIPS_OF_PATIENCE;
+    const patienceMs = isUrgent
+      ? this.options.silenceMaxMs / 2 + this.linkPatienceMs
+      : nearPatienceMs(Math.min(this.state.clock.roundTrip ?? Infinity, byHandshakeMs));
+    const attempt = new MoveAttempt(socket, this.state, isUrgent, patienceMs, (answer) => {
+      this.attempt = null;
+      if (answer?.tag === "Close" && answer.value.tag === "Unauthenticated") void this.renewToken();
+      if (answer?.tag !== "MoveAccepted" || !this.mayLeave) return false;
+      this.forgetConnection();
+      this.dialer.node = node;
+      this.use(socket);
+      this.hello(attempt.handshakeMs, true);
+      return true;
+    });
+    this.attempt = attempt;
+  }
+
+  /** A query on events that has no answer yet would miss those of the calls that follow it. */
+  private get mayLeave(): boolean {
+    const { calls, subscriptions, schema } = this.state;
+    return !this.closing && calls.mayNumber && !subscriptions.awaitsEvents(schema?.schema ?? null);
+  }
+
+  /** For the next attempt at a move. The client plays on, whether or not the game has a token. */
+  private async renewToken(): Promise<void> {
+    const { freshToken } = this.options;
+    const refused = this.state.token;
+    if (!freshToken || this.hasRenewedForMove) return;
+    this.hasRenewedForMove = true;
+    const token = await new Promise<string>((resolve) => resolve(freshToken())).catch(() => "");
+    if (token && this.state.token === refused && !this.stopReason) this.setToken(token);
+  }
+
+  private use(socket: Socket): void {
     const ifCurrent =
       <T>(listener: (event: T) => void) =>
       (event?: T) => {
@@ -203,11 +247,9 @@ export class Session {
     this.socket = socket;
     this.parts = new Parts();
     this.uploads = new Uploads();
-    // Node's sockets would copy each message to make an `ArrayBuffer` of it.
-    if (socket.binaryType !== "nodebuffer") socket.binaryType = "arraybuffer";
     socket.addEventListener(
       "open",
-      ifCurrent(() => this.hello()),
+      ifCurrent(() => this.hello(performance.now() - this.heardAt, false)),
     );
     socket.addEventListener(
       "message",
@@ -220,8 +262,8 @@ export class Session {
     this.watch();
   }
 
-  private hello(): void {
-    const handshakeMs = performance.now() - this.heardAt;
+  private hello(handshakeMs: number, hasMoved: boolean): void {
+    this.hasRenewedForMove = false;
     this.linkPatienceMs = Math.min(HANDSHAKES_OF_PATIENCE * handshakeMs, LINK_PATIENCE_MAX_MS);
     if (this.state.calls.mustLeaveNow) {
       this.state.calls.loseStream();
@@ -233,7 +275,7 @@ export class Session {
     const hello = {
       version: wire.VERSION,
       // A WebSocket shows nothing of a message until all of it has come.
-      features: wire.Feature.ShortParts | wire.Feature.Clock,
+      features: wire.Feature.ShortParts | wire.Feature.Clock | wire.Feature.Moves,
       token,
       presence: this.options.presence,
       resume: calls.resume(offset, token),
@@ -248,7 +290,7 @@ export class Session {
     questions.askAgain();
     this.mayTimeCall = calls.length === 0;
     this.timedCall = null;
-    this.frames = new FrameReader(this.state, offset ?? 0, this.dialer.node);
+    this.frames = new FrameReader(this.state, offset ?? 0, this.dialer.node, hasMoved);
     this.heardAt = this.acknowledgedAt = performance.now();
     this.send([{ tag: "Hello", value: hello }]);
   }
@@ -302,10 +344,12 @@ export class Session {
     }
     this.heardAt = performance.now();
     this.uploads.answered(this.heardAt, this.state.calls.settled);
-    if (this.status === "live") {
+    if (this.isLive) {
       this.dialer.live();
       this.hasAskedForToken = false;
       this.timeCall();
+      if (frames.move) this.tryToMove(frames.move);
+      frames.move = null;
     }
     this.flushSoon();
     return isDone;
@@ -359,7 +403,7 @@ export class Session {
   private flush(): void {
     const { subscriptions, calls, questions } = this.state;
     if (calls.hasOneToRefuse && calls.limit !== 0) this.refuseHeld();
-    if (this.status !== "live" || this.dropIfOfNoUse()) return;
+    if (!this.isLive || this.dropIfOfNoUse()) return;
     if (calls.hasOneToRefuse) {
       this.refusalTimer ??= setTimeout(() => this.refuseHeld(), REFUSAL_DELAY_MS);
     }
@@ -387,13 +431,13 @@ export class Session {
     clearTimeout(this.refusalTimer);
     this.refusalTimer = undefined;
     // A listener may make more calls, or end the connection.
-    for (let left = calls.length; left > 0 && this.status === "live"; left--) {
+    for (let left = calls.length; left > 0 && this.isLive; left--) {
       const call = calls.nextRefused();
       if (!call) break;
       report(this.state, call);
     }
     // The listeners' new calls were held only because they came behind those.
-    if (this.status !== "live") return;
+    if (!this.isLive) return;
     calls.numberHeld();
     this.flushSoon();
   }
@@ -441,9 +485,7 @@ export class Session {
     this.sentOn = Date.now();
   }
 
-  /** Ends the connection, and decides whether and where to try again. */
-  private lose(cause: ConnectionError): void {
-    const reason = this.closing ? closed() : cause;
+  private forgetConnection(): void {
     const { socket, frames } = this;
     this.socket = this.frames = null;
     this.closing = false;
@@ -455,8 +497,15 @@ export class Session {
     const { calls, subscriptions, schema } = this.state;
     subscriptions.noteCallsInDoubt(calls.changesBeforeNewest, schema?.schema ?? null);
     subscriptions.disconnected();
-    if (socket?.terminate) socket.terminate();
-    else socket?.close();
+    if (socket) hangUp(socket);
+  }
+
+  /** Ends the connection, and decides whether and where to try again. */
+  private lose(cause: ConnectionError): void {
+    const reason = this.closing ? closed() : cause;
+    const { frames } = this;
+    this.attempt?.end(null);
+    this.forgetConnection();
 
     const { node } = this.dialer;
     const isRefused = reason.close?.tag === "Unauthenticated";
@@ -550,12 +599,6 @@ export class Session {
         return close?.tag === "BadQuery" && state.subscriptions.blameHello() ? "here" : "stop";
     }
   }
-}
-
-/** Never a `Buffer`, whose methods differ, and whose views would reach the program. */
-function bytesOf(data: unknown): Uint8Array | null {
-  if (isBytes(data)) return new Uint8Array(data.buffer, data.byteOffset, data.length);
-  return isArrayBuffer(data) ? new Uint8Array(data) : null;
 }
 
 function dropped(): ConnectionError {

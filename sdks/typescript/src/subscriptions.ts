@@ -154,6 +154,11 @@ export class Subscriptions {
     return this.changes.some((it, at) => at >= this.sent && it.number <= count && namesEvents(it));
   }
 
+  /** Whether a change that may ask for events is on its way. */
+  awaitsEvents(schema: wire.Schema | null): boolean {
+    return this.changes.slice(0, this.sent).some(eventTest(schema));
+  }
+
   /**
    * Comes before `disconnected`. A pending call may have run behind the first `count` changes, and
    * those will take effect only on the next connection.

@@ -31,11 +31,17 @@ pub struct Load {
 impl Load {
     /// Spreads the players over all nodes, and returns once they are buying.
     pub fn start(world: &World) -> Self {
+        let count = world.cluster.node_count();
+        Self::start_on(world, (0..PLAYERS).map(|player| player % count))
+    }
+
+    /// Takes each player's first node.
+    pub fn start_on(world: &World, nodes: impl IntoIterator<Item = usize>) -> Self {
         let mut pool = Pool::new().unwrap();
-        for player in 0..PLAYERS {
+        for (player, node) in nodes.into_iter().enumerate() {
             let mut config = Config::new(world.cluster.urls())
                 .token(world.cluster.player_token(&format!("buyer {player}")));
-            config.preferred_node = Some(player % world.cluster.node_count());
+            config.preferred_node = Some(node);
             let mut client = Client::new(config);
             client.subscribe("SELECT * FROM till").unwrap();
             pool.add(client, world.socket_options()).unwrap();

@@ -202,6 +202,19 @@ fn an_edge_is_added_and_another_drained() {
 }
 
 #[test]
+fn players_who_all_sit_on_one_node_spread_to_the_others() {
+    let mut world = World::start(options().edges(1));
+    let edge = 3;
+    let crowded = world.cluster.primary().unwrap();
+    let load = Load::start_on(&world, [crowded; 36]);
+    let clients = |node| world.cluster.admin(node).status().map(|it| it.clients);
+    eventually("the players to spread", || {
+        (clients(crowded).ok()? <= 30 && clients(edge).ok()? > 0).then_some(())
+    });
+    load.finish(&mut world, edge);
+}
+
+#[test]
 fn a_primary_that_is_told_to_stop_leaves_a_successor() {
     let mut world = World::start(options());
     let load = Load::start(&world);

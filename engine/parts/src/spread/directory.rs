@@ -58,6 +58,10 @@ impl Entry {
         self.periods_waited <= PERIODS_TO_ARRIVE
     }
 
+    pub fn is_spreading(&self) -> bool {
+        self.uneven_periods >= PERIODS_TO_SETTLE
+    }
+
     fn room(&self) -> u32 {
         self.share.saturating_sub(self.report.players)
     }

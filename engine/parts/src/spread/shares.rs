@@ -8,8 +8,9 @@ use super::directory::Entry;
 
 /// The primary gives players away as far as the others stay below this fullness.
 const ROOMY: f32 = 0.4;
-/// It takes them back as far as the others would be above this.
+/// It takes them back once the others are above the first of these, and until they are at the second.
 const CROWDED: f32 = 0.7;
+const RELIEVED: f32 = 0.6;
 /// A node gets no more players than would bring it to this, or to so many times the mean.
 const FULL: f32 = 0.8;
 const TIMES_THE_MEAN_MAX: f32 = 1.5;
@@ -37,7 +38,8 @@ pub(super) fn divide(region: &mut [&mut Entry]) {
         if it.is_primary && others > 0.0 {
             let left_over = |level: f32, work: f32| players * (1.0 - level * others / work);
             let kept = own.min(left_over(ROOMY, recent_work));
-            most = most.min(kept.max(left_over(CROWDED, work)).max(0.0));
+            let level = if it.is_spreading() { RELIEVED } else { CROWDED };
+            most = most.min(kept.max(left_over(level, work)).max(0.0));
         }
         most
     };

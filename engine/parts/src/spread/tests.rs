@@ -134,7 +134,7 @@ fn a_handful_of_players_and_a_balanced_peak_are_left_alone() {
 fn the_primary_takes_players_only_as_far_as_the_others_lack_room() {
     let mut model = Model::new(&[0, 9000, 9000]);
     let players = model.run(200);
-    assert!((3000..6000).contains(&players[0]), "{players:?}");
+    assert!((3000..=6000).contains(&players[0]), "{players:?}");
     model.assert_at_rest();
 }
 

@@ -18,11 +18,12 @@ const REST_DOUBLINGS_MAX: u8 = 8;
 const DESTINATIONS_PER_MOVE: usize = 3;
 /// A drain asks so many clients a second, or as many as it takes to ask all in the longest time.
 const DRAINED_PER_SECOND: f32 = 200.0;
-const DRAIN_ASKING_MAX: Duration = Duration::from_secs(7);
+const DRAIN_ASKING_MAX: Duration = Duration::from_secs(6);
 const DRAIN_REST: Duration = Duration::from_millis(250);
 /// After so many attempts in a drain, any node will do. By then a proxy has heard of the drain too.
 const CHOOSY_ASKS: u8 = 5;
-/// After so many, which take 3 to 4 s, the client is closed.
+const URGENT_REST: Duration = Duration::from_millis(500);
+/// After so many, which take about 5 s, the client is closed.
 const DRAIN_ASKS_MAX: u8 = 13;
 
 /// What a shard is to do until it gets the next.
@@ -109,7 +110,8 @@ impl Moves {
             let is_due = self.waits_for(client)
                 && match client.asks_in_drain {
                     0 => self.spend(),
-                    _ => rest >= DRAIN_REST,
+                    1..=CHOOSY_ASKS => rest >= DRAIN_REST,
+                    _ => rest >= URGENT_REST,
                 };
             is_due.then(|| client.asks_in_drain += 1)?;
         } else {
@@ -151,6 +153,8 @@ impl Shard {
     pub fn set_draining(&mut self, draining: bool) {
         let moves = &mut self.moves;
         if std::mem::replace(&mut moves.occupancy.is_draining, draining) != draining {
+            // Other nodes may have opened since. If not, the primary says so again at once.
+            (moves.directions.destinations).take_if(|all| all.is_empty());
             let needed = moves.occupancy.players as f32 / DRAIN_ASKING_MAX.as_secs_f32();
             (moves.per_second, moves.directions.send) = (needed.max(DRAINED_PER_SECOND), 0);
         }

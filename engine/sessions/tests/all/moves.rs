@@ -115,13 +115,13 @@ fn a_drain_asks_then_insists_and_then_closes_but_at_once_if_there_is_nowhere_to_
     for has_destination in [true, false] {
         let mut rig = Rig::new(Config::default());
         let peer = rig.join(mobile(1));
+        rig.shard.set_draining(true);
         let destinations = (!has_destination).then(|| [].into());
         rig.shard.follow(Directions {
             destinations,
             ..Directions::default()
         });
-        rig.shard.set_draining(true);
-        rig.run_ms(if has_destination { 4000 } else { 150 });
+        rig.run_ms(if has_destination { 6000 } else { 150 });
         let urgency = Vec::from_iter(asks(&rig, peer).iter().map(|it| it.is_urgent));
         assert!(urgency.is_sorted());
         assert_eq!(

@@ -50,6 +50,8 @@ enum Fault {
     Crash,
     KillNode,
     PauseNode,
+    PauseNextNode,
+    DrainNode,
     ChangeAddress,
     LetThrough,
 }
@@ -82,6 +84,7 @@ struct Play<'a> {
     variables: Variables,
     /// To be restarted at the end.
     harmed: Vec<usize>,
+    drained: Option<usize>,
 }
 
 pub fn play(
@@ -117,9 +120,11 @@ pub fn play(
         held_up: None,
         variables,
         harmed: Vec::new(),
+        drained: None,
     };
     let result = play.steps(&scenario.steps);
     play.clients.clear();
+    play.drain(None)?;
     for node in play.harmed {
         play.cluster.restart(node)?;
     }
@@ -282,15 +287,35 @@ impl Play<'_> {
                 std::thread::sleep(Duration::from_millis(300));
                 return Ok(());
             }
-            Fault::KillNode | Fault::PauseNode => self.client(client)?.state()?["node"]
-                .as_u64()
-                .context("no node")? as usize,
+            Fault::KillNode | Fault::PauseNode | Fault::PauseNextNode | Fault::DrainNode => {
+                self.client(client)?.state()?["node"]
+                    .as_u64()
+                    .context("no node")? as usize
+            }
         };
+        let is_next = matches!(fault, Fault::PauseNextNode);
+        let node = (node + usize::from(is_next)) % self.cluster.node_count();
         match fault {
-            Fault::PauseNode => self.cluster.pause(node),
-            _ => self.cluster.kill(node),
+            Fault::DrainNode => {
+                self.drain(Some(node))?;
+                let step = &Action::Fault(fault);
+                return self.await_state(client, step, |state| Ok(state["node"] != node));
+            }
+            Fault::KillNode => self.cluster.kill(node),
+            _ => self.cluster.pause(node),
         }
         self.harmed.push(node);
+        Ok(())
+    }
+
+    /// Ends the last drain first.
+    fn drain(&mut self, node: Option<usize>) -> Result<()> {
+        let last = std::mem::replace(&mut self.drained, node);
+        for (node, undo) in [(last, true), (node, false)] {
+            if let Some(admin) = node.map(|node| self.cluster.admin(node)) {
+                admin.post::<Value>("/v1/admin/drain", &json!({ "undo": undo }))?;
+            }
+        }
         Ok(())
     }
 }

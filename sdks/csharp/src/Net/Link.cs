@@ -108,7 +108,7 @@ namespace Worldkeep
 
         protected void Heard() => Volatile.Write(ref heardAt, Clock.Now);
 
-        protected void Opened(double handshake) => Post(session => session.Opened(handshake));
+        protected void Opened(double handshake) => Post(session => session.Opened(this, handshake));
 
         /// <summary>The session hears of it after the frames before it, since the last one may say why.</summary>
         protected void End(Exception error)

@@ -51,6 +51,8 @@ namespace Worldkeep
         // Mono seeds from the clock, which would send clients that start together the same way.
         private readonly Random random = new Random(Guid.NewGuid().GetHashCode());
         private int failures, timeouts;
+        /// <summary>For a move. Unless the client is there now, that failed.</summary>
+        private int lastChosen = -1;
         private double? liveSince;
         /// <summary>Set from when a live node falls silent until another is live.</summary>
         private double? acceptPatience;
@@ -83,6 +85,21 @@ namespace Worldkeep
         /// busy its node is, so each can be passed over quickly, once.
         /// </summary>
         public void FellSilent(double roundTrip) => acceptPatience = AcceptPatienceMin + 3 * roundTrip;
+
+        /// <summary>
+        /// The first of the `named` nodes that the game has listed, or else any other. The present one may be a balancer, or a name
+        /// with several addresses, so it is tried if there is no other.
+        /// </summary>
+        public (int Node, Dial Dial) ChooseForMove(string[] named)
+        {
+            var others = Enumerable.Range(0, dials.Length).Where(node => node != Node).OrderBy(_ => random.Next()).ToList();
+            if (others.Count > 1) others.Remove(lastChosen);
+            var known = named.SelectMany(name => others.Where(node => dials[node].Address.Authority == name));
+            lastChosen = known.Concat(others).Append(Node).First();
+            var dial = dials[lastChosen].Copy();
+            dial.Unserved = random.Next(1 << 16);
+            return (lastChosen, dial);
+        }
 
         public void TimedOut() => timeouts++;
 

@@ -51,6 +51,8 @@ namespace Worldkeep
 
         public FrameDecoder(Cache cache) => this.cache = cache;
 
+        public bool IsWelcomed => isWelcomed;
+
         /// <summary>Takes a frame or a part of one. Once it has thrown, it must be given no more.</summary>
         public void Decode(Reader message)
         {
@@ -150,6 +152,11 @@ namespace Worldkeep
         {
             if (message == ServerMessage.Unknown) return;
             if (message == ServerMessage.Close) throw Ending.Read(fields);
+            if (message == ServerMessage.MoveAccepted && !isWelcomed)
+            {
+                Then(session => session.MoveAccepted(this));
+                return;
+            }
             if (message == ServerMessage.Welcome == isWelcomed) throw Ending.Broken("the Welcome is missing or repeated");
             isWelcomed = true;
             switch (message)
@@ -193,6 +200,9 @@ namespace Worldkeep
                 case ServerMessage.Pong:
                     var (heardAt, time) = (Clock.Now, reader.Zigzag(ulong.MaxValue));
                     return session => session.ServerClock.Answered(heardAt, time);
+                case ServerMessage.Move:
+                    var (nodes, isUrgent) = (reader.List(r => r.String()), reader.Bool());
+                    return session => session.TryToMove(nodes, isUrgent);
                 case ServerMessage.Term:
                     ulong term = reader.Varint();
                     return session => session.EnterTerm(term);

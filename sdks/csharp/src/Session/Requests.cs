@@ -135,6 +135,10 @@ namespace Worldkeep
         /// <summary>Whether the stream is to be left to another client, so that new calls wait for a new one.</summary>
         private bool IsLeaving => evictions >= EvictionsMax;
 
+        public bool MayNumber => nextSequence != 0 && identity != null && !IsLeaving;
+
+        public Identity World => world;
+
         /// <summary>Whether it is leaving, and no call depends on the stream any more.</summary>
         public bool MustLeaveNow => IsLeaving && Oldest?.HasNumber != true;
 
@@ -216,7 +220,7 @@ namespace Worldkeep
 
         private void Number(Request request, int position)
         {
-            if (nextSequence == 0 || identity == null || IsLeaving || position >= Limit) return;
+            if (!MayNumber || position >= Limit) return;
             (request.Id, request.Mark) = (new RequestId(stream, nextSequence++), epoch);
         }
 

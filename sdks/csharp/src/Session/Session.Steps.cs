@@ -120,7 +120,7 @@ namespace Worldkeep
             (Identity, hasAskedForToken) = (welcome.Identity, false);
             if (token == tokenSent) token = welcome.Token ?? token;
             if (phase != Phase.Closing) Enter(Phase.Syncing);
-            client.RaiseConnected();
+            if (!isArriving) client.RaiseConnected();
             while (Report(Requests.NextForgotten())) { }
         }
 
@@ -128,15 +128,16 @@ namespace Worldkeep
         {
             if (!isResumable || !Cache.HasShapes(shapes))
                 throw Ending.Broken("the session was resumed with other tables than it had");
+            bool hasMoved = isArriving;
             GoLive();
-            client.RaiseResumed();
+            if (!hasMoved) client.RaiseResumed();
         }
 
         public void EnterTerm(ulong term) => history = new HistoryMark(term, history?.Offset ?? 0);
 
         private void GoLive()
         {
-            isResumable = true;
+            (isResumable, isArriving, renewal) = (true, false, default);
             if (phase != Phase.Syncing) return;
             Enter(Phase.Live);
             Dialer.Live(Clock.Now);

@@ -95,7 +95,7 @@ namespace Worldkeep
             Phase.Offline => Status.Offline,
             Phase.Live => Status.Live,
             Phase.Closing => Status.Closing,
-            _ => Status.Connecting,
+            _ => isArriving ? Status.Live : Status.Connecting,
         };
 
         /// <summary>Every token from the game comes through here.</summary>
@@ -133,6 +133,7 @@ namespace Worldkeep
         {
             double now = Clock.Now;
             if (wish != Wish.None) Grant(now);
+            if (attempt != null) TendMove(now);
             if (link != null) Watch(now);
             if (link == null && StopReason == null && now >= connectAt) Connect(now);
             if (phase == Phase.Live) RefuseHeld(now);
@@ -200,7 +201,13 @@ namespace Worldkeep
 
         private void Enter(Phase next) => (phase, heardAt, overdueSince) = (next, Clock.Now, null);
 
-        public void Opened(double handshake)
+        public void Opened(Link opened, double handshake)
+        {
+            if (opened == link) Greet(handshake);
+            else AskNextNode(handshake);
+        }
+
+        private void Greet(double handshake)
         {
             linkPatience = Math.Min(HandshakesOfPatience * handshake, LinkPatienceMax);
             (mayTimeCall, calledAt, tokenSent) = (Requests.Count == 0, null, token);
@@ -210,7 +217,7 @@ namespace Worldkeep
                 isResumable = false;
             }
             link.Decoder.Announced = isResumable ? Cache.Offset : 0;
-            outgoing.Count((int)ClientMessage.Hello).Count(Wire.Version).Varint(Wire.ClockFeature);
+            outgoing.Count((int)ClientMessage.Hello).Count(Wire.Version).Varint(Wire.ClockFeature | Wire.MovesFeature);
             outgoing.String(token).Bool(options.Presence);
             Requests.WriteResume(outgoing, isResumable ? Cache.Offset : (ulong?)null, token);
             Subscriptions.WriteHello(outgoing.Varint(Requests.Catalog?.Hash ?? 0), isResumable);
@@ -357,17 +364,23 @@ namespace Worldkeep
             (sentAt, sentOn) = (Clock.Now, DateTime.UtcNow);
         }
 
+        private void ForgetConnection()
+        {
+            link?.Close();
+            (link, phase, staging, refusalDue, isArriving) = (null, Phase.Offline, null, null, false);
+            Cache.Reset();
+            Requests.SetLimit(null);
+            if (Requests.Count > 0) Subscriptions.NoteCallsInDoubt(Requests.Newest, Requests.Catalog);
+            Subscriptions.Disconnected();
+        }
+
         /// <summary>Ends the connection, and decides whether and where to try again.</summary>
         public void Lose(ConnectionException reason)
         {
             if (phase == Phase.Closing) reason = reopens ? Dropped() : Ending.Closed();
             if (reopens) (wish, reopens) = (Wish.None, false);
-            link?.Close();
-            (link, phase, staging, refusalDue) = (null, Phase.Offline, null, null);
-            Cache.Reset();
-            Requests.SetLimit(null);
-            if (Requests.Count > 0) Subscriptions.NoteCallsInDoubt(Requests.Newest, Requests.Catalog);
-            Subscriptions.Disconnected();
+            GiveUpMove();
+            ForgetConnection();
             // A fresh token may expire before any node can be reached.
             hasAskedForToken &= reason.Reason == EndReason.Unauthenticated;
             var (recovery, node) = (reason.IsTemporary ? Recovery.Elsewhere : Recover(reason.Reason), Dialer.Node);

@@ -142,6 +142,10 @@ namespace Worldkeep
             return false;
         }
 
+        /// <summary>Whether a change that may ask for events is on its way.</summary>
+        public bool AwaitsEvents(Catalog catalog) =>
+            catalog != null && changes.Take(sent).Any(change => change.Texts.Any(catalog.HasEventTableNamedIn));
+
         /// <summary>
         /// Comes before `Disconnected` if calls are pending. The last may have run, and the changes from before it will take effect
         /// only on the next connection.

@@ -5,14 +5,14 @@ namespace Worldkeep
     // The enums are in the order of their numbers on the wire.
     internal enum ItemKind : byte { Transaction, Insert, Update, Delete, Event, Committed, Outcome, Message }
 
-    internal enum ClientMessage { Hello, Request, Acknowledge, Change, Query, Lookup, Goodbye, Ping }
+    internal enum ClientMessage { Hello, Request, Acknowledge, Change, Query, Lookup, Goodbye, Ping, MoveRequest }
 
     internal enum RequestAction { Call, Refuse, Publish, ExpiringCall = 7 }
 
     internal enum ServerMessage
     {
         Welcome, Close, Schema, Resumed, Block, ChangeRefused, Rows, Found, Progress, Term, QueriesSuspended, QueryRestored,
-        CallLimit, Pong,
+        CallLimit, Pong, Move, MoveAccepted,
         /// <summary>Any that a later version has added.</summary>
         Unknown,
     }
@@ -20,8 +20,8 @@ namespace Worldkeep
     internal static class Wire
     {
         public const int Version = 2;
-        /// <summary>A bit of a Hello's and a Welcome's features.</summary>
-        public const ulong ClockFeature = 2;
+        /// <summary>Bits of a Hello's and a Welcome's features.</summary>
+        public const ulong ClockFeature = 2, MovesFeature = 16;
         public const string Path = "/v1/connect";
         public const int MessageBytesMax = 256 << 10;
         /// <summary>All queries must fit in one Hello, beside a token.</summary>

@@ -1,7 +1,7 @@
 /** A browser's WebSocket with datagrams beside it, which a session sees as one socket. */
 
 import { DecodeError, Reader } from "../binary.js";
-import type { Socket } from "../session.js";
+import type { Socket } from "../socket.js";
 import { Path } from "./path.js";
 import { Tunnel } from "./tunnel.js";
 

@@ -1,0 +1,64 @@
+/** A client that is asked to move to another node. */
+
+import assert from "node:assert/strict";
+import { type TestContext, test } from "node:test";
+import { setImmediate } from "node:timers/promises";
+import type { ClientOptions } from "worldkeep";
+import { type FakeSocket, Frame, Scripted } from "./frames.js";
+
+const accepted = () => new Frame(0).message({ tag: "MoveAccepted" });
+const tags = (socket: FakeSocket) => socket.sent.map(({ tag }) => tag);
+
+async function live(context: TestContext, options: Partial<ClientOptions> = {}) {
+  const node = new Scripted({ nodes: ["a", "b:1", "c:2"], preferredNode: 0, ...options });
+  context.after(() => node.stop());
+  const socket = await node.accept();
+  socket.receive(new Frame(0).welcome().block({ reset: true }));
+  const heard: string[] = [];
+  for (const name of ["connected", "resumed", "disconnected", "stopped"] as const) {
+    node.client.on(name, () => heard.push(name));
+  }
+  const ask = (...nodes: string[]) => {
+    const next = node.accept();
+    socket.receive(new Frame(10).message({ tag: "Move", value: { nodes, isUrgent: true } }));
+    return next;
+  };
+  return { client: node.client, socket, heard, ask };
+}
+
+test("it goes only to a listed node, and resumes where it left the last", async (context) => {
+  const { client, socket, heard, ask } = await live(context);
+  const next = await ask("stranger:1", "c:2", "b:1");
+  socket.receive(new Frame(10).transaction());
+  next.receive(accepted());
+  socket.receive(new Frame(11).transaction());
+  const hello = next.sent[1];
+  assert.equal(hello?.tag === "Hello" && hello.value.resume?.offset, 11);
+  assert.deepEqual([client.node, client.status], [2, "live"]);
+  void client.lookup("1-1").catch(() => {});
+  await setImmediate();
+  assert.deepEqual(tags(next), ["MoveRequest", "Hello"]);
+  next.receive(new Frame(11).welcome().message({ tag: "Resumed", value: [] }).transaction());
+  await setImmediate();
+  assert.deepEqual([tags(next).at(-1), client.cache.offset, heard], ["Lookup", 12, []]);
+});
+
+test("it plays on if the next node fails or refuses, and renews its token", async (context) => {
+  const token = (signature: string) => `h.${btoa('{"iss":"i","sub":"s"}')}.${signature}`;
+  const options = { token: token("old"), freshToken: () => token("new") };
+  const { client, heard, ask } = await live(context, options);
+  (await ask()).dispatchEvent(new Event("close"));
+  (await ask()).receive(Uint8Array.of(0, 15));
+  const expired = { tag: "Unauthenticated", value: "expired" } as const;
+  (await ask()).receive(new Frame(0).message({ tag: "Close", value: expired }));
+  await setImmediate();
+  assert.deepEqual(
+    [client.node, client.status, client.token, heard],
+    [0, "live", token("new"), []],
+  );
+
+  const next = await ask();
+  client.token = "another player's";
+  next.receive(accepted());
+  assert.deepEqual([client.node, tags(next)], [0, ["MoveRequest"]]);
+});
