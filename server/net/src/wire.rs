@@ -37,6 +37,18 @@ impl Scratch {
     }
 }
 
+/// What the kernel knows of a connection.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct TcpFigures {
+    pub round_trip: Duration,
+    /// Of the last five minutes.
+    pub least_round_trip: Duration,
+    pub sent_packets: u32,
+    pub repeated_packets: u32,
+    /// Taken by the kernel, and not sent yet.
+    pub waiting_bytes: u32,
+}
+
 /// The result of one read.
 pub struct Received<'a> {
     pub bytes: &'a mut [u8],
@@ -135,8 +147,14 @@ impl Wire {
     }
 
     /// TCP's own estimate, and the share of its packets that it has had to repeat. Only Linux tells.
-    #[cfg(target_os = "linux")]
     pub fn round_trip_and_loss(&self) -> Option<(Duration, f32)> {
+        let tcp = self.tcp_figures()?;
+        let loss = tcp.repeated_packets as f32 / tcp.sent_packets.max(1) as f32;
+        Some((tcp.round_trip, loss.min(1.0)))
+    }
+
+    #[cfg(target_os = "linux")]
+    pub(crate) fn tcp_figures(&self) -> Option<TcpFigures> {
         use std::os::fd::AsRawFd;
         let (socket, mut length) = (self.socket.as_raw_fd(), size_of::<libc::tcp_info>() as _);
         // SAFETY: the struct has only integers, and the kernel writes no more than `length` of it.
@@ -146,12 +164,17 @@ impl Wire {
             let result = libc::getsockopt(socket, libc::SOL_TCP, libc::TCP_INFO, into, &mut length);
             (result, info)
         };
-        let loss = info.tcpi_total_retrans as f32 / info.tcpi_data_segs_out.max(1) as f32;
-        (result == 0).then(|| (Duration::from_micros(info.tcpi_rtt.into()), loss.min(1.0)))
+        (result == 0).then(|| TcpFigures {
+            round_trip: Duration::from_micros(info.tcpi_rtt.into()),
+            least_round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
+            sent_packets: info.tcpi_data_segs_out,
+            repeated_packets: info.tcpi_total_retrans,
+            waiting_bytes: info.tcpi_notsent_bytes,
+        })
     }
 
     #[cfg(not(target_os = "linux"))]
-    pub fn round_trip_and_loss(&self) -> Option<(Duration, f32)> {
+    pub(crate) fn tcp_figures(&self) -> Option<TcpFigures> {
         None
     }
 

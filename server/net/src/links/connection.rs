@@ -11,7 +11,7 @@ use worldkeep_cluster::{Event, Lane, MESSAGE_BYTES_MAX, Peer};
 use worldkeep_schema::Moment;
 use worldkeep_transport::datagram::{LINK_SIGN_OF_LIFE, LinkCarriers, LinkPath};
 
-use super::congestion;
+use super::congestion::Congestion;
 use super::handshake::{Proved, Run};
 use super::udp::UdpSockets;
 use crate::{Scratch, Wire};
@@ -42,8 +42,8 @@ pub(super) struct Connection {
     /// These two are of TCP alone, which must work for datagrams to fall back on.
     heard_at: Instant,
     written_at: Instant,
-    /// Of the congestion control. `None` on a control lane, and where the system does not allow BBR.
-    next_choice: Option<Instant>,
+    /// `None` on a control lane, and where the system does not allow BBR.
+    congestion: Option<Congestion>,
 }
 
 impl Connection {
@@ -73,7 +73,7 @@ impl Connection {
         }
         let has_bbr = lane == Lane::Bulk && wire.control_congestion("bbr").is_ok();
         Self {
-            next_choice: has_bbr.then_some(now),
+            congestion: has_bbr.then(|| Congestion::new(now)),
             peer,
             run,
             lane,
@@ -117,11 +117,9 @@ impl Connection {
         scratch: &mut Scratch,
         udp: &mut UdpSockets,
     ) -> io::Result<Option<Duration>> {
-        if self.next_choice.is_some_and(|at| now >= at) {
-            let (round_trip, _) = self.wire.round_trip_and_loss().unwrap_or_default();
-            let (names, next) = congestion::choose(now, round_trip);
+        if let Some(congestion) = self.congestion.as_mut().filter(|it| it.is_due(now)) {
+            let names = congestion.choose(now, self.wire.tcp_figures().unwrap_or_default());
             (names.iter()).try_for_each(|name| self.wire.control_congestion(name))?;
-            self.next_choice = Some(next);
         }
         let time = self.path_time(now);
         let mut carriers = Carriers {
