@@ -37,6 +37,10 @@ pub struct Status {
     /// Names confirmed entries that another node has held, and that this voter's history lacks.
     pub erased: Option<String>,
     pub voters: Vec<VoterStatus>,
+    /// The machines in this voter's file that have no seat, if it names a spare.
+    pub spares: Vec<VoterStatus>,
+    /// On the primary: a spare could take a seat now.
+    pub has_ready_spare: bool,
     /// The world was founded with one voter. See [`Status::ONE_VOTER`].
     pub has_one_voter: bool,
     /// Edges fed through this node.
@@ -176,6 +180,11 @@ impl Status {
     pub fn has_empty_seat(&self) -> bool {
         self.id.is_some() && self.voters.len() == 2
     }
+
+    /// Whether this is the primary of a world with a spare, which could not take a seat now.
+    pub fn lacks_ready_spare(&self) -> bool {
+        self.role == Role::Primary && !self.spares.is_empty() && !self.has_ready_spare
+    }
 }
 
 /// What a node is doing for the cluster.
@@ -188,10 +197,16 @@ pub enum Role {
     Standby,
     Candidate,
     Primary,
+    /// It keeps a copy of the log, and takes the seat of a voter that stays away.
+    Spare,
     Edge,
 }
 
 impl Role {
+    pub fn is_voter(self) -> bool {
+        !matches!(self, Self::Spare | Self::Edge)
+    }
+
     /// The name used in JSON.
     pub fn name(self) -> &'static str {
         match self {
@@ -199,6 +214,7 @@ impl Role {
             Self::Standby => "standby",
             Self::Candidate => "candidate",
             Self::Primary => "primary",
+            Self::Spare => "spare",
             Self::Edge => "edge",
         }
     }

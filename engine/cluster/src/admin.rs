@@ -26,6 +26,12 @@ pub enum Command {
     /// other voter makes it outside the log.
     /// **If one of their disks is old or empty, commits that only it and the removed voter held are lost.**
     Remove(VoterId),
+    /// Lets this run of a voter go on without an answer from one that is silent, which keeps its seat.
+    /// Give it to both other voters. **It has the risk of [`Command::Remove`].**
+    GoOnWithout(VoterId),
+    /// Puts a silent voter out, if there is one, so that this one can start again without it. Give it
+    /// just before the process ends.
+    PrepareToStop,
     /// Gives up the entries that this voter knows it has lost, and that no other voter has. Give it
     /// to each voter that waits for this. **They may have been confirmed.**
     AcceptLoss,
@@ -40,6 +46,12 @@ pub enum CommandError {
     NoLoss,
     #[error("this node is an edge; ask a voter")]
     NotVoter,
+    #[error("this node is the spare; ask a voter")]
+    IsSpare,
+    #[error("the spare, {0}, is not running or has yet to catch up")]
+    SpareNotReady(VoterId),
+    #[error("the spare, {0}, still holds a world; stop it, and move its data directory aside")]
+    SpareHasWorld(VoterId),
     #[error("this voter is not the primary{}", .0.map(|id| format!("; ask {id}")).unwrap_or_default())]
     NotPrimary(Option<VoterId>),
     #[error("these voters already hold a world")]
@@ -115,6 +127,10 @@ pub struct Status {
     /// How far this voter's wall clock is ahead of the nearest other voter's. Negative if behind.
     pub clock_error_micros: i64,
     pub voters: Vec<VoterStatus>,
+    /// On a voter or the spare: the listed machines that have no seat.
+    pub spares: Vec<VoterStatus>,
+    /// On the primary: one of them could take a seat now.
+    pub has_ready_spare: bool,
     /// The world was founded so.
     pub has_one_voter: bool,
     /// The nodes that feed this edge: the main one, and the one that may send a second copy.

@@ -40,6 +40,8 @@ pub struct Config {
     /// The voters, a voter itself included. Once a world exists, its own record says who
     /// the voters are, and this list only overrides their addresses.
     pub voters: Vec<Member>,
+    /// A fourth machine, which has no seat at the founding. Whichever of the four has none is the spare.
+    pub spare: Option<Member>,
     pub tuning: Tuning,
 }
 
@@ -139,17 +141,23 @@ impl Config {
         Self {
             boot,
             voters,
+            spare: None,
             tuning: Tuning::default(),
         }
+    }
+
+    pub(crate) fn listed(&self) -> impl Iterator<Item = &Member> {
+        self.voters.iter().chain(&self.spare)
     }
 
     pub(crate) fn check(&self) -> Result<(), ConfigError> {
         if ![1, VOTERS].contains(&self.voters.len()) {
             return Err(ConfigError::VoterCount(self.voters.len()));
         }
-        for (place, member) in self.voters.iter().enumerate() {
-            if self.voters[..place]
-                .iter()
+        for (place, member) in self.listed().enumerate() {
+            if self
+                .listed()
+                .take(place)
                 .any(|earlier| earlier.id == member.id)
             {
                 return Err(ConfigError::DuplicateVoter(member.id));

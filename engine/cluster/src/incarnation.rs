@@ -4,18 +4,37 @@
 //! So each run of a voter claims an incarnation that is later than any before it, and every message
 //! between voters says which incarnations its sender knows. Like a roster, that only moves forward.
 
-use worldkeep_schema::Codec;
+use worldkeep_schema::{Codec, DecodeError, Reader};
 
 use crate::VoterId;
-use crate::roster::{Roster, Seat};
+use crate::roster::{Roster, Seat, Tenure};
 
 /// One run of a voter. Of two in one seat, the greater came later.
-#[derive(Clone, Copy, Debug, Codec, Eq, Ord, PartialEq, PartialOrd)]
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 pub(crate) struct Incarnation {
-    voter: VoterId,
-    count: u64,
+    tenure: Tenure,
+    count: u32,
     /// Decides between two runs that claimed at the same time.
     boot: u64,
+}
+
+/// The round shares a number with the count, which is all that earlier releases stored there.
+impl Codec for Incarnation {
+    fn encode(&self, out: &mut Vec<u8>) {
+        let number = u64::from(self.tenure.round) << 32 | u64::from(self.count);
+        (self.tenure.voter, number, self.boot).encode(out);
+    }
+
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let (voter, number, boot) = <(VoterId, u64, u64)>::decode(reader)?;
+        let (round, count) = ((number >> 32) as u32, number as u32);
+        let tenure = Tenure { round, voter };
+        Ok(Self {
+            tenure,
+            count,
+            boot,
+        })
+    }
 }
 
 /// The latest claim to each seat.
@@ -42,8 +61,12 @@ impl Incarnations {
     /// Stands for runs of these voters that left no record, and so comes before any claim of theirs.
     pub fn unrecorded(roster: &Roster) -> Self {
         let of_seat = |seat| {
-            let (voter, count, boot) = (roster.voter(Seat(seat))?, 0, 0);
-            Some(Incarnation { voter, count, boot })
+            let (tenure, count, boot) = (roster.tenure(Seat(seat)), 0, 0);
+            roster.voter(Seat(seat)).and(Some(Incarnation {
+                tenure,
+                count,
+                boot,
+            }))
         };
         Self(std::array::from_fn(of_seat).into())
     }
@@ -53,7 +76,8 @@ impl Incarnations {
     }
 
     pub fn of(&self, voter: VoterId) -> Option<Incarnation> {
-        self.all().find(|incarnation| incarnation.voter == voter)
+        self.all()
+            .find(|incarnation| incarnation.tenure.voter == voter)
     }
 
     /// Whether the run with this boot number holds a seat.
@@ -80,12 +104,24 @@ impl Incarnations {
         ))
     }
 
-    pub fn with_claim(self, seat: Seat, voter: VoterId, boot: u64) -> Self {
-        let count = self
-            .of(voter)
-            .map_or(0, |last| last.count.saturating_add(1));
-        let mut seats = <[_; 3]>::from(self.0);
-        seats[seat.0] = Some(Incarnation { voter, count, boot });
+    /// Without the runs of tenures that have ended, since their voters may get a seat again.
+    pub fn under(self, roster: Option<&Roster>) -> Self {
+        let seats = <[Option<Incarnation>; 3]>::from(self.0);
+        let of_seat = |seat: usize| {
+            seats[seat].filter(|run| roster.is_none_or(|it| run.tenure >= it.tenure(Seat(seat))))
+        };
+        Self(std::array::from_fn(of_seat).into())
+    }
+
+    pub fn with_claim(self, seat: Seat, tenure: Tenure, boot: u64) -> Self {
+        let mut seats = <[Option<Incarnation>; 3]>::from(self.0);
+        let last = seats[seat.0].filter(|last| last.tenure == tenure);
+        let count = last.map_or(0, |last| last.count.saturating_add(1));
+        seats[seat.0] = Some(Incarnation {
+            tenure,
+            count,
+            boot,
+        });
         self.merged(Self(seats.into()))
     }
 

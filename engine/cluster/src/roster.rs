@@ -4,14 +4,14 @@
 //! restarted with an empty disk, and the restart rule makes that safe; the roster shuts the old
 //! machine out. A change commits through the log, unless an operator removes a voter while the log is
 //! stuck. Voters pass on only changes that are in force. A seat only moves forward (to vacant, or to a
-//! higher id), so what they hear merges in any order.
+//! later tenure), so what they hear merges in any order.
 
 use std::collections::BTreeMap;
 
-use worldkeep_schema::{Codec, Moment};
+use worldkeep_schema::{Codec, DecodeError, Moment, Reader};
 
 use crate::context::Context;
-use crate::{Effect, Member, VOTERS, VoterId};
+use crate::{Config, Effect, Member, VOTERS, VoterId};
 
 #[derive(Clone, Debug, Codec, Eq, PartialEq)]
 pub(crate) struct Roster {
@@ -19,11 +19,44 @@ pub(crate) struct Roster {
 }
 
 /// Ordered by age: of two holders of one seat, the greater came later.
-#[derive(Clone, Debug, Codec, Eq, Ord, PartialEq, PartialOrd)]
+#[derive(Clone, Debug, Eq, Ord, PartialEq, PartialOrd)]
 struct Holder {
-    id: VoterId,
+    tenure: Tenure,
     removed: bool,
     address: String,
+}
+
+/// One voter's time in a seat. Of two in one seat, the greater came later.
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+pub(crate) struct Tenure {
+    /// How often the seat has passed to a number that was no higher than the last.
+    pub round: u32,
+    pub voter: VoterId,
+}
+
+impl Tenure {
+    const fn first(voter: VoterId) -> Self {
+        Self { round: 0, voter }
+    }
+}
+
+/// The round shares a number with `removed`, which is all that earlier releases stored there.
+impl Codec for Holder {
+    fn encode(&self, out: &mut Vec<u8>) {
+        let state = 2 * u64::from(self.tenure.round) + u64::from(self.removed);
+        (self.tenure.voter, state).encode(out);
+        self.address.encode(out);
+    }
+
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let (voter, state, address) = <(VoterId, u32, String)>::decode(reader)?;
+        let round = state / 2;
+        Ok(Self {
+            tenure: Tenure { round, voter },
+            removed: state % 2 == 1,
+            address,
+        })
+    }
 }
 
 /// From 0.
@@ -49,7 +82,7 @@ impl Seat {
 /// Fills the two seats that a world of one voter does not have. It comes before any voter, so the
 /// seats of a world of three can never come to this, whoever is removed.
 const NOBODY: Holder = Holder {
-    id: VoterId(0),
+    tenure: Tenure::first(VoterId(0)),
     removed: true,
     address: String::new(),
 };
@@ -57,7 +90,7 @@ const NOBODY: Holder = Holder {
 impl From<Member> for Holder {
     fn from(Member { id, address }: Member) -> Self {
         Holder {
-            id,
+            tenure: Tenure::first(id),
             removed: false,
             address,
         }
@@ -77,7 +110,7 @@ impl Roster {
     /// The voter of a world that was founded with one.
     pub fn sole_voter(&self) -> Option<VoterId> {
         let (first, second, third) = &self.seats;
-        (*second == NOBODY && *third == NOBODY).then_some(first.id)
+        (*second == NOBODY && *third == NOBODY).then_some(first.tenure.voter)
     }
 
     /// Vacant ones included.
@@ -101,14 +134,19 @@ impl Roster {
     pub fn voter(&self, seat: Seat) -> Option<VoterId> {
         Some(self.holders()[seat.0])
             .filter(|holder| !holder.removed)
-            .map(|holder| holder.id)
+            .map(|holder| holder.tenure.voter)
     }
 
     pub fn seat(&self, id: VoterId) -> Option<Seat> {
         Seat::all().find(|seat| self.voter(*seat) == Some(id))
     }
 
-    /// Whether `id` has no seat, and can never get one.
+    /// The last one, if the seat is vacant.
+    pub fn tenure(&self, seat: Seat) -> Tenure {
+        self.holders()[seat.0].tenure
+    }
+
+    /// Whether `id` has no seat, and can get one only as the spare.
     pub fn shuts_out(&self, id: VoterId) -> bool {
         self.seat(id).is_none() && id <= self.highest_id()
     }
@@ -117,14 +155,14 @@ impl Roster {
     pub fn last_seat(&self, id: VoterId) -> Option<Seat> {
         self.holders()
             .iter()
-            .position(|holder| holder.id == id)
+            .position(|holder| holder.tenure.voter == id)
             .map(Seat)
     }
 
     pub fn members(&self) -> impl Iterator<Item = Member> {
         let present = self.holders().into_iter().filter(|holder| !holder.removed);
         present.map(|holder| Member {
-            id: holder.id,
+            id: holder.tenure.voter,
             address: holder.address.clone(),
         })
     }
@@ -132,14 +170,21 @@ impl Roster {
     pub fn highest_id(&self) -> VoterId {
         self.holders()
             .iter()
-            .map(|holder| holder.id)
+            .map(|holder| holder.tenure.voter)
             .fold(VoterId(0), VoterId::max)
     }
 
     /// Rises with every change.
     pub fn version(&self) -> u64 {
-        let age = |holder: &Holder| 2 * u64::from(holder.id.0) + u64::from(holder.removed);
-        self.holders().into_iter().map(age).sum()
+        let age = |Holder {
+                       tenure, removed, ..
+                   }: &Holder| {
+            u64::from(tenure.round) << 33 | u64::from(tenure.voter.0) << 1 | u64::from(*removed)
+        };
+        self.holders()
+            .into_iter()
+            .map(age)
+            .fold(0, u64::saturating_add)
     }
 
     /// Whether every change in `other` has been made here too, or overtaken.
@@ -152,8 +197,10 @@ impl Roster {
     }
 
     pub fn replace(&mut self, seat: Seat, member: Member) {
-        assert!(member.id > self.highest_id(), "ids are never used twice");
-        *self.holders_mut()[seat.0] = member.into();
+        assert!(self.seat(member.id).is_none(), "a voter has one seat");
+        let (last, mut next) = (self.tenure(seat), Holder::from(member));
+        next.tenure.round = last.round + u32::from(next.tenure.voter <= last.voter);
+        *self.holders_mut()[seat.0] = next;
     }
 
     /// `theirs`, together with all that `ours` knows.
@@ -173,7 +220,10 @@ impl Roster {
 
 /// The voters to talk to, and the links to them.
 pub(crate) struct Contacts {
+    /// The voters, and then the spare if there is one.
     configured: Vec<Member>,
+    /// On a voter: the machine that is the spare when a world is founded.
+    first_spare: Option<VoterId>,
     members: Vec<Member>,
     dialled: BTreeMap<VoterId, String>,
     /// Machines that have lost their seats, and until when they are still dialled to be told so.
@@ -181,10 +231,18 @@ pub(crate) struct Contacts {
 }
 
 impl Contacts {
-    pub fn new(configured: &[Member]) -> Self {
+    pub fn of_voter(config: &Config) -> Self {
         Self {
-            configured: configured.to_vec(),
-            members: configured.to_vec(),
+            first_spare: config.spare.as_ref().map(|spare| spare.id),
+            ..Self::of_edge(config)
+        }
+    }
+
+    pub fn of_edge(config: &Config) -> Self {
+        Self {
+            configured: config.listed().cloned().collect(),
+            first_spare: None,
+            members: config.voters.clone(),
             dialled: BTreeMap::new(),
             former: Vec::new(),
         }
@@ -196,6 +254,16 @@ impl Contacts {
 
     pub fn members(&self) -> &[Member] {
         &self.members
+    }
+
+    pub fn first_spare(&self) -> Option<VoterId> {
+        self.first_spare
+    }
+
+    /// The listed machines that have no seat, if the configuration has a spare.
+    pub fn spares(&self) -> impl Iterator<Item = &Member> {
+        let has_seat = |id| self.members.iter().any(|member| member.id == id);
+        (self.configured.iter()).filter(move |it| self.first_spare.is_some() && !has_seat(it.id))
     }
 
     pub fn dialled(&self) -> impl Iterator<Item = VoterId> {
@@ -239,7 +307,12 @@ impl Contacts {
                 .collect();
         }
         self.former.retain(|(_, until)| cx.now < *until);
-        let wanted = self.members.iter().filter(|member| dials(member.id));
+        cx.peers.spares = self.spares().map(|spare| spare.id.into()).collect();
+        let wanted = self
+            .members
+            .iter()
+            .chain(self.spares())
+            .filter(|member| dials(member.id));
         let wanted: BTreeMap<_, _> = wanted
             .chain(self.former.iter().map(|(member, _)| member))
             .map(|member| (member.id, member.address.clone()))

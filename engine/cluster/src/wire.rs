@@ -37,12 +37,16 @@ pub(crate) enum Message {
         commits: Vec<Place>,
     },
     Answer(Answer),
-    /// Step 3 of the restart rule: asks for the entries that follow `after`.
-    Copy {
-        nonce: u64,
-        after: Place,
-        /// Or else a single message.
-        wants_window: bool,
+    /// Step 3 of the restart rule.
+    Copy(Wanted),
+    /// From a working primary to the spare.
+    Leads {
+        term: u64,
+    },
+    /// The spare asks for the next commits. While it could take a seat, it names its roster's version.
+    CopyCommits {
+        wanted: Wanted,
+        ready_under: Option<u64>,
     },
     /// Payload: entries.
     Copied(Copied),
@@ -272,6 +276,8 @@ pub(crate) struct Health {
 pub(crate) struct View {
     pub standing: Standing,
     pub finds_silent: bool,
+    /// A short silence is to be enough.
+    pub is_urgent: bool,
     pub term: u64,
     /// The sender's, and the last that it has had from the receiver.
     pub challenge: u64,
@@ -328,11 +334,21 @@ pub(crate) struct Answer {
     pub word: Word,
 }
 
+/// Asks for the entries that follow `after`.
+#[derive(Clone, Copy, Debug, Codec)]
+pub(crate) struct Wanted {
+    pub nonce: u64,
+    pub after: Place,
+    /// Or else a single message.
+    pub wants_window: bool,
+}
+
 #[derive(Clone, Debug, Codec)]
 pub(crate) struct Copied {
     pub nonce: u64,
     pub after: Place,
     pub term: u64,
+    /// Of the log, or of the commits if only those were asked for.
     pub end: Place,
     pub supply: Supply,
     /// Whether nothing follows until the next request.

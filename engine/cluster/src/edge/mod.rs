@@ -73,7 +73,7 @@ struct Bootstrap {
 impl Edge {
     pub fn new(cx: &mut Context, config: &Config, relay_address: Option<String>) -> Self {
         let id = EdgeId(config.boot);
-        let mut contacts = Contacts::new(&config.voters);
+        let mut contacts = Contacts::of_edge(config);
         contacts.update(cx, None, |_| true);
         Self {
             id,
@@ -547,6 +547,8 @@ impl Edge {
                     heard: None,
                 })
                 .collect(),
+            spares: Vec::new(),
+            has_ready_spare: false,
             source: self.upstream.main(),
             second_source: self.upstream.second(),
             second_copies: 0,

@@ -5,7 +5,7 @@
 //! every commit. The pair take the third through four standings, which each keeps on its disk:
 //!
 //! - `In`: it takes part.
-//! - `Leaving`: it is refused. Both have to find it silent first.
+//! - `Leaving`: it is refused. Both have to find it silent first, for a time that has no bearing on safety.
 //! - `Out`: it is refused, and the restart rule does without it. The primary gets here once both
 //!   refuse the third, are in its term and have synced its log. Its partner follows.
 //! - `Returning`: it is refused, but needed again. It is `In` once neither of the pair has it `Out`.
@@ -120,7 +120,7 @@ impl Absence {
 
     /// An answer shows that messages pass both ways, which is what a restart would need.
     fn answered(&mut self, cx: &Context) {
-        if self.silent_for(cx) >= cx.tuning.silence_max {
+        if self.missed_at > self.answered_at {
             // The partner may be about to act on the word that this voter finds the third silent.
             self.next_message = cx.now;
         }
@@ -137,11 +137,18 @@ impl Absence {
         self.heard = Some((view, cx.now));
     }
 
+    fn recent_view(&self, cx: &Context) -> Option<View> {
+        let (view, at) = self.heard?;
+        cx.is_recent(Some(at), cx.tuning.patience()).then_some(view)
+    }
+
+    fn is_partner_unsettled(&self, cx: &Context) -> bool {
+        (self.recent_view(cx)).is_some_and(|it| it.standing != Standing::In || it.finds_silent)
+    }
+
     /// The partner's word, if it was given since this voter's last step.
     fn word(&self, cx: &Context) -> Option<View> {
-        let (view, at) = self.heard?;
-        (view.echo == self.challenge && cx.is_recent(Some(at), cx.tuning.patience()))
-            .then_some(view)
+        (self.recent_view(cx)).filter(|view| view.echo == self.challenge)
     }
 
     /// Whether this voter is the primary, and both have synced all that the third could have helped
@@ -180,6 +187,41 @@ impl Voter {
     pub(super) fn voter_that_is_out(&self) -> Option<VoterId> {
         let seat = Seat::all().find(|seat| self.store.standings().of(*seat) == Standing::Out)?;
         self.store.roster()?.voter(seat)
+    }
+
+    pub(super) fn voter_done_without(&self) -> Option<VoterId> {
+        self.voter_that_is_out().or(self.store.goes_on_without)
+    }
+
+    /// On an operator's word, without which the `partner` could not be let in while `gone` is away.
+    pub(super) fn do_without(&mut self, cx: &mut Context, gone: VoterId, partner: Seat) {
+        tracing::warn!("an operator has told this voter to go on without {gone}");
+        self.store.goes_on_without = Some(gone);
+        if self.store.refuses(partner) {
+            self.store.set_standing(cx, partner, Standing::In);
+            self.absences[partner.0] = Absence::default();
+        }
+    }
+
+    /// Whether the voter in this seat is out, and would be without any urgency.
+    pub(super) fn stays_away(&self, cx: &Context, seat: Seat) -> bool {
+        self.store.standings().of(seat) == Standing::Out
+            && self.absences[seat.0].silent_for(cx) >= cx.tuning.silence_max
+    }
+
+    /// Whether both of the pair have this seat's voter out, or it has shown `since` then that it takes part.
+    pub(super) fn is_settled(&self, cx: &Context, seat: Seat, since: Moment) -> bool {
+        let absence = &self.absences[seat.0];
+        let report = absence.voter.and_then(|voter| self.reports.get(&voter));
+        match self.store.standings().of(seat) {
+            Standing::In => {
+                absence.answered_at > Some(since)
+                    && report.is_some_and(|it| it.is_checked)
+                    && !absence.is_partner_unsettled(cx)
+            }
+            Standing::Out => (absence.word(cx)).is_some_and(|it| it.standing == Standing::Out),
+            Standing::Leaving | Standing::Returning => false,
+        }
     }
 
     /// The nonce for a routine query, by which its answer shows that it is not an old one.
@@ -222,6 +264,9 @@ impl Voter {
     }
 
     pub(super) fn track_absences(&mut self, cx: &mut Context) {
+        if self.release.is_serving() && self.store.goes_on_without == self.voter_that_is_out() {
+            self.store.goes_on_without = None;
+        }
         if let Some(own) = self.phase.consensus().map(Consensus::seat) {
             (own.others()).for_each(|third| self.track_absence(cx, third, own.third(third)));
         }
@@ -243,10 +288,19 @@ impl Voter {
         if absence.challenge == 0 || absence.voter != absent {
             *absence = Absence::new(cx, absent);
         }
-        let silent_for = absence.silent_for(cx);
+        let is_urgent = self.clean_stop.is_some()
+            || self
+                .store
+                .goes_on_without
+                .is_some_and(|it| absent == Some(it));
+        let mut silence_max = cx.tuning.silence_max;
+        if is_urgent || absence.recent_view(cx).is_some_and(|it| it.is_urgent) {
+            silence_max = silence_max.min(cx.tuning.patience());
+        }
         // Two that exchange no Raft message can never be a pair, and would only cut the third off.
-        let is_silent =
-            absent.is_some() && silent_for >= cx.tuning.silence_max && !self.store.refuses(partner);
+        let is_silent = absent.is_some()
+            && absence.silent_for(cx) >= silence_max
+            && !self.store.refuses(partner);
         let is_back = cx.is_recent(absence.returned_at, cx.tuning.patience());
         let word = absence.word(cx);
         let next = match (standing, word.map(|word| word.standing), word) {
@@ -289,10 +343,7 @@ impl Voter {
             (absence.challenge, absence.level) = (cx.rng.u64(1..), None);
             (absence.returned_at, absence.next_message) = (None, cx.now);
         }
-        let is_asked = absence.heard.is_some_and(|(view, at)| {
-            let is_settled = view.standing == Standing::In && !view.finds_silent;
-            !is_settled && cx.is_recent(Some(at), cx.tuning.patience())
-        });
+        let is_asked = absence.is_partner_unsettled(cx);
         // Word of a silence counts for a while, so its end is told for as long.
         absence.missed_at = is_silent.then_some(cx.now).or(absence.missed_at);
         let was_missed = cx.is_recent(absence.missed_at, cx.tuning.patience());
@@ -303,6 +354,7 @@ impl Voter {
             let view = View {
                 standing: next,
                 finds_silent: is_silent,
+                is_urgent,
                 term: self.store.term(),
                 challenge: absence.challenge,
                 echo: absence.heard.map_or(0, |(view, _)| view.challenge),

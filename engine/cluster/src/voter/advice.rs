@@ -1,6 +1,6 @@
 //! What a status tells an operator to do about a silent voter for which the world waits.
 //!
-//! Removal is advised only if the two that would stay miss nothing that either has acknowledged.
+//! Going on without it is advised only if the two that would stay miss nothing that either has acknowledged.
 
 use worldkeep_log::Position;
 
@@ -15,7 +15,7 @@ pub(super) struct Report {
     pub committed: Position,
     lost_through: Position,
     /// It has passed the restart rule.
-    is_checked: bool,
+    pub is_checked: bool,
 }
 
 impl Voter {
@@ -50,10 +50,13 @@ impl Voter {
         if members.len() < VOTERS && (coming.iter()).any(|it| it.shuts_out(self.store.id())) {
             return Some("its replacement; start the new voter and the one that stays".into());
         }
+        let refused = self.store.standings().refused(self.store.roster());
         let needs_all = coming.is_some()
             || members.len() < VOTERS
             || (members.iter()).any(|id| self.store.incarnations().of(*id).is_none())
-            || self.partners(cx).any(|(_, report)| !report.is_checked);
+            || self
+                .partners(cx)
+                .any(|(id, report)| !report.is_checked || refused.contains(&id));
         let mut silent = members;
         silent.retain(|id| *id != self.store.id() && self.is_silent(cx, *id));
         (needs_all && !silent.is_empty() && self.primary_id(cx).is_none())
@@ -91,7 +94,14 @@ impl Voter {
             _ if self.needs(silent) => {
                 "start it, with an empty directory if its disk is lost".into()
             }
-            _ => "start it, or if it is gone for good, remove it".into(),
+            _ if self.store.coming_roster().is_some() => {
+                "start it, or if it is gone for good, remove it".into()
+            }
+            _ => format!(
+                "start it, or if neither other voter has an old copy of its disk, run \
+                 `worldkeep go-on-without {} --accept-risk`",
+                silent.0
+            ),
         }
     }
 }

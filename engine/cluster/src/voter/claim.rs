@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use worldkeep_schema::Moment;
 
-use super::recovery::{Recovery, successors};
+use super::recovery::successors;
 use super::store::Ban;
 use super::{Phase, Voter};
 use crate::context::Context;
@@ -81,6 +81,11 @@ impl Claims {
     pub fn link_down(&mut self, voter: VoterId) {
         self.holders_heard_at.remove(&voter);
     }
+
+    pub fn hears_holder(&self, cx: &Context, voter: VoterId) -> bool {
+        let heard_at = self.holders_heard_at.get(&voter).copied();
+        cx.is_recent(heard_at, cx.tuning.patience())
+    }
 }
 
 impl Voter {
@@ -96,6 +101,7 @@ impl Voter {
                 tracing::warn!("another process has claimed this voter's seat");
                 self.claims.step = Step::first(cx);
                 self.claims.contradicts.clear();
+                self.store.goes_on_without = None;
                 self.recover_again(cx);
             } else if self.phase.consensus().is_none() {
                 // An answer may have come from the run that is now shut out.
@@ -116,7 +122,7 @@ impl Voter {
             primary.stop_leading(cx);
         }
         self.release.stop_serving(cx);
-        self.phase = Phase::Recovering(Box::new(Recovery::new(cx, &self.store)));
+        self.phase = Phase::first(cx, &self.store, &self.contacts);
     }
 
     pub(super) fn hear_claim(
@@ -136,8 +142,7 @@ impl Voter {
         let reply = |cx: &mut Context, claim| cx.send(from, Message::Claim(claim));
         match (claim, &mut claims.step) {
             (Claim::Ask { nonce, predecessor }, _) => {
-                let heard_at = claims.holders_heard_at.get(&from).copied();
-                if !cx.is_recent(heard_at, cx.tuning.patience()) {
+                if !claims.hears_holder(cx, from) {
                     return reply(cx, Claim::Free { nonce, out });
                 }
                 reply(cx, Claim::Probe { nonce });
@@ -216,7 +221,9 @@ impl Voter {
     /// The other voters that have not said that this one's seat is free.
     fn undecided(&self) -> Vec<VoterId> {
         let has_said = |id: &VoterId| match &self.claims.step {
-            Step::Asking { free, .. } => free.contains(id),
+            Step::Asking { free, .. } => {
+                free.contains(id) || self.store.goes_on_without == Some(*id)
+            }
             Step::Claimed | Step::Held => false,
         };
         let members = self.contacts.members().iter().map(|member| member.id);
@@ -244,12 +251,12 @@ impl Voter {
         {
             cx.send(voter, Message::Claim(Claim::Confirmed));
         }
-        let Some(seat) = self.store.seat().filter(|_| self.is_claiming()) else {
+        let Some((seat, tenure)) = self.store.tenure().filter(|_| self.is_claiming()) else {
             return;
         };
         if matches!(self.claims.step, Step::Asking { .. }) && self.undecided().is_empty() {
             let known = self.store.incarnations();
-            (self.store).learn_incarnations(cx, known.with_claim(seat, self.store.id(), cx.boot));
+            (self.store).learn_incarnations(cx, known.with_claim(seat, tenure, cx.boot));
             (self.claims.step, self.claims.next_ask) = (Step::Claimed, cx.now);
             if self.store.is_sole_voter() {
                 self.claims.step = Step::Held;

@@ -20,7 +20,7 @@ pub(super) struct Pending {
     awaited: Awaited,
 }
 
-enum Awaited {
+pub(super) enum Awaited {
     Synced(Ticket),
     /// Word from both other voters that they hold no world, and then this voter's disk.
     NoWorld {
@@ -55,6 +55,11 @@ impl Voter {
                 return self.purges.begin(cx, token, self.release.boundary().index);
             }
             Command::Purge => Err(CommandError::NoWorld),
+            Command::PrepareToStop if self.clean_stop.is_none() => {
+                return self.begin_clean_stop(cx, token);
+            }
+            Command::PrepareToStop => Err(CommandError::Busy),
+            _ if matches!(self.phase, Phase::Spare(_)) => Err(CommandError::IsSpare),
             _ if self.pending.is_some() => Err(CommandError::Busy),
             Command::Found { world, image } => {
                 let voters = self.contacts.members().iter().map(|member| member.id);
@@ -62,7 +67,10 @@ impl Voter {
                 let poll = Poll::new(cx, Change::Found, others);
                 Ok(Awaited::NoWorld { world, image, poll })
             }
-            Command::HandOver { .. } | Command::Replace { .. } | Command::Remove(_)
+            Command::HandOver { .. }
+            | Command::Replace { .. }
+            | Command::Remove(_)
+            | Command::GoOnWithout(_)
                 if self.store.is_sole_voter() =>
             {
                 Err(CommandError::SoleVoter)
@@ -71,6 +79,7 @@ impl Voter {
             Command::Replace { old, new } => self.replace(cx, old, new),
             Command::AcceptLoss => self.accept_loss(cx),
             Command::Remove(gone) => self.ask_to_remove(cx, gone),
+            Command::GoOnWithout(gone) => self.go_on_without(cx, gone),
         };
         self.await_or_refuse(cx, token, accepted);
     }
@@ -163,7 +172,7 @@ impl Voter {
         Ok((seat, witness.ok_or(CommandError::NoStandby)?))
     }
 
-    fn replace(
+    pub(super) fn replace(
         &mut self,
         cx: &mut Context,
         old: VoterId,
@@ -179,7 +188,10 @@ impl Voter {
             return Err(CommandError::IsPrimary(old));
         }
         let (seat, witness) = self.seat_and_witness(&roster, old)?;
-        if new.id <= roster.highest_id() {
+        if self.contacts.spares().any(|spare| spare.id == new.id) {
+            let ready = self.ready_spare(cx).filter(|spare| spare.id == new.id);
+            ready.ok_or(CommandError::SpareNotReady(new.id))?;
+        } else if new.id <= roster.highest_id() {
             return Err(CommandError::IdTooLow(roster.highest_id()));
         }
         // The newcomer's disk is empty, and only one may be at a time.
@@ -207,6 +219,12 @@ impl Voter {
         }
         roster.remove(seat);
         Ok((roster, witness))
+    }
+
+    fn go_on_without(&mut self, cx: &mut Context, gone: VoterId) -> Result<Awaited, CommandError> {
+        let (roster, partner) = self.plan_removal(cx, gone)?;
+        self.do_without(cx, gone, roster.seat(partner).expect("the partner stays"));
+        Ok(Awaited::Synced(self.store.ticket()))
     }
 
     fn ask_to_remove(&self, cx: &mut Context, gone: VoterId) -> Result<Awaited, CommandError> {
@@ -340,6 +358,7 @@ impl Voter {
             self.advance_removal(cx, *gone);
         }
         let (stranger, has_listened) = (self.voter_of_live_world(cx), self.has_listened(cx));
+        let spare_with_world = self.spare_with_world(cx);
         let Some(pending) = &mut self.pending else {
             return;
         };
@@ -366,6 +385,9 @@ impl Voter {
             }
             Awaited::Synced(ticket) if self.store.is_synced(*ticket) => Ok(()),
             Awaited::NoWorld { .. } if cx.world.is_some() => Err(CommandError::AlreadyFounded),
+            Awaited::NoWorld { .. } if let Some(spare) = spare_with_world => {
+                Err(CommandError::SpareHasWorld(spare))
+            }
             Awaited::NoWorld { .. } if let Some(voter) = stranger => {
                 Err(CommandError::OtherWorldServes(voter))
             }
@@ -390,7 +412,7 @@ impl Voter {
                 if self.store.is_all_synced() {
                     let lineage = Lineage {
                         world: *world,
-                        roster: Roster::founding(self.contacts.configured()),
+                        roster: Roster::founding(self.contacts.members()),
                     };
                     self.checkpoints.found(cx, &lineage, std::mem::take(image));
                     pending.awaited = Awaited::Founding {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use worldkeep_schema::Moment;
 
-use super::consensus::{Consensus, Contact};
+use super::consensus::Contact;
 use super::{Phase, Voter};
 use crate::context::Context;
 use crate::inputs::Due;
@@ -19,7 +19,7 @@ impl Voter {
     pub(super) fn pass_inputs(&mut self, cx: &mut Context) {
         let (id, durable) = (self.store.id(), self.durable());
         self.reporter.advance(cx, &self.release, durable);
-        let contact = self.phase.consensus().and_then(Consensus::contact);
+        let contact = self.phase.contact();
         let previous = std::mem::replace(&mut self.route, contact);
         let primary = contact
             .zip(self.store.roster())

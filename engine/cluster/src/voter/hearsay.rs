@@ -274,7 +274,7 @@ impl Voter {
     fn heed_unproved_edge(&mut self, cx: &Context) {
         // One that is out may yet answer during the restart rule.
         let is_unheard = |out| self.phase.consensus().is_some() && !self.reports.contains_key(&out);
-        let is_pair = self.voter_that_is_out().is_some_and(is_unheard)
+        let is_pair = self.voter_done_without().is_some_and(is_unheard)
             || (self.contacts.members().len() < VOTERS && !self.store.is_sole_voter());
         let (hearsay, is_serving) = (&mut self.hearsay, self.release.is_serving());
         hearsay.has_heard_edges |= !cx.is_recent(Some(self.started_at), cx.tuning.redial_max);
@@ -338,7 +338,7 @@ impl Voter {
             }
             self.next_query = cx.now;
         }
-        let out = self.voter_that_is_out();
+        let out = self.voter_done_without();
         self.store.is_loss_certain =
             (others.iter()).all(|id| self.hearsay.lacking.contains(id) || out == Some(*id));
         if self.store.is_loss_certain && commit > self.store.lost_through() {

@@ -82,6 +82,12 @@ impl Voter {
         (cx.is_recent(Some(heard_at), cx.tuning.patience())).then_some(stranger)
     }
 
+    /// It may have the only copy of that world.
+    pub(super) fn spare_with_world(&self, cx: &Context) -> Option<VoterId> {
+        let has_world = |id: &VoterId| matches!(self.joining.worlds.get(id), Some(Some(_)));
+        (self.contacts.first_spare()).filter(|id| has_world(id) && !self.is_silent(cx, *id))
+    }
+
     fn listed_others(&self) -> impl Iterator<Item = VoterId> {
         let listed = self.contacts.configured().iter().map(|member| member.id);
         listed.filter(|id| *id != self.store.id())

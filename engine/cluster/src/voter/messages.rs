@@ -11,7 +11,7 @@ use super::{Phase, Testimony, Voter};
 use crate::context::Context;
 use crate::roster::Roster;
 use crate::wire::{self, Answer, Message, Place, Raft, Received};
-use crate::{Fatal, Peer, VoterId};
+use crate::{Fatal, Peer, VOTERS, VoterId};
 
 impl Voter {
     pub fn receive(
@@ -77,12 +77,20 @@ impl Voter {
                 consensus.restarted(cx, seat);
             }
         }
+        if self.contacts.spares().any(|spare| spare.id == from) {
+            self.heard_at.insert(from, cx.now);
+            return self.hear_spare(cx, from, message, payload);
+        }
         let is_member = (self.contacts.members().iter()).any(|member| member.id == from);
         let Some(stamp) = stamp.filter(|_| is_member) else {
             cx.counters.messages_refused += 1;
             return Ok(());
         };
         self.heard_at.insert(from, cx.now);
+        if let Phase::Spare(_) = self.phase {
+            return self.hear_as_spare(cx, from, message, payload);
+        }
+        self.store.goes_on_without.take_if(|gone| *gone == from);
         self.release.accompanied(cx, 0);
         let is_between_holders = self.hear_stamp(cx, from, stamp);
         if let Message::Answer(answer) = &message {
@@ -111,6 +119,16 @@ impl Voter {
             return Ok(());
         }
         self.clocks.heard(cx, from);
+        self.act_on(cx, from, message, payload)
+    }
+
+    pub(super) fn act_on(
+        &mut self,
+        cx: &mut Context,
+        from: VoterId,
+        message: Message,
+        payload: Bytes,
+    ) -> Result<(), DecodeError> {
         let seat = self.store.roster().and_then(|roster| roster.seat(from));
         if let Some(seat) = seat {
             self.note_presence(cx, seat, &message);
@@ -157,16 +175,8 @@ impl Voter {
                 }),
                 _,
             ) => self.roster_confirmed(cx, from, &roster),
-            (
-                Message::Copy {
-                    nonce,
-                    after,
-                    wants_window,
-                },
-                _,
-            ) => {
-                let request = CopyRequest::new(cx, nonce, after.0, wants_window);
-                self.copy_requests.insert(from, request);
+            (Message::Copy(wanted), _) => {
+                (self.copy_requests).insert(from, CopyRequest::new(cx, wanted));
             }
             (Message::Copied(copied), Phase::Recovering(recovery)) => {
                 recovery.copied(cx, &mut self.store, &mut self.checkpoints, copied, &payload)?;
@@ -228,7 +238,7 @@ impl Voter {
         self.ban(cx, Ban::Diverged);
     }
 
-    /// A voter that was shut out cannot shut out another.
+    /// A voter that was shut out cannot remove another. The spare's word counts where that is ruled out.
     fn hear_roster(
         &mut self,
         cx: &mut Context,
@@ -238,7 +248,10 @@ impl Voter {
     ) {
         if let Some((world, theirs)) = world.zip(theirs) {
             let roster = Roster::merged(self.store.roster(), theirs.clone());
-            if roster.seat(from).is_some() {
+            let is_from_spare = self.contacts.first_spare().is_some()
+                && self.store.roster().is_some()
+                && theirs.members().count() == VOTERS;
+            if roster.seat(from).is_some() || is_from_spare {
                 self.store.hear_of_world(cx);
                 self.learn(cx, Lineage { world, roster });
             }

@@ -1,4 +1,4 @@
-//! A voter: it keeps the log on disk, and is the primary or a standby.
+//! A voter: it keeps the log on disk, and is the primary, a standby or the spare.
 
 mod absence;
 mod advice;
@@ -6,11 +6,13 @@ mod behind;
 mod checkpoints;
 mod chunks;
 mod claim;
+mod clean_stop;
 mod clocks;
 mod commands;
 mod commit_times;
 mod consensus;
 mod consent;
+mod copier;
 mod disk;
 mod edges;
 mod election;
@@ -32,6 +34,7 @@ mod repair;
 mod resends;
 mod seat_change;
 mod shortcut;
+mod spare;
 mod store;
 mod stranded;
 mod supply;
@@ -51,12 +54,15 @@ use crate::roster::{Contacts, Roster, Seat};
 use crate::uplink::Uplink;
 use crate::uptake::{Reporter, Tally};
 use crate::wire::{Health, Message};
-use crate::{Config, ConfigError, Event, Fatal, Peer, Role, Status, VOTERS, VoterId, VoterStatus};
+use crate::{
+    Config, ConfigError, Event, Fatal, Member, Peer, Role, Status, VOTERS, VoterId, VoterStatus,
+};
 use absence::Absence;
 pub(crate) use absence::{Standing, Testimony};
 use checkpoints::Checkpoints;
 use chunks::{Loader, Uploads};
 use claim::Claims;
+use clean_stop::CleanStop;
 pub use clocks::CLOCK_ERROR_MAX;
 pub(crate) use clocks::{Clocks, Timekeepers};
 use commands::Pending;
@@ -69,6 +75,7 @@ use primary::Primary;
 use purge::Purges;
 use recovery::{Recovery, commits_to_compare};
 use repair::Repairs;
+use spare::{Spare, is_spare};
 use store::{Lineage, Store};
 pub use store::{check_owner, world_of_checkpoint, world_of_log};
 use supply::CopyRequest;
@@ -118,24 +125,59 @@ pub(crate) struct Voter {
     askers_commits: BTreeMap<VoterId, Vec<Position>>,
     landmarks_asked_at: Option<Moment>,
     pending: Option<Pending>,
+    clean_stop: Option<CleanStop>,
+    /// On the primary: the spare that last said it could take a seat, under which roster, and when.
+    spare_ready_at: Option<(VoterId, u64, Moment)>,
+    next_word_to_spare: Moment,
+    seat_offered_at: Option<Moment>,
 }
 
 enum Phase {
     Recovering(Box<Recovery>),
     Running(Box<Consensus>),
+    Spare(Box<Spare>),
 }
 
 impl Phase {
-    fn consensus(&self) -> Option<&Consensus> {
+    fn first(cx: &mut Context, store: &Store, contacts: &Contacts) -> Self {
+        match is_spare(store, contacts) {
+            true => Phase::Spare(Box::default()),
+            false => Phase::Recovering(Box::new(Recovery::new(cx, store))),
+        }
+    }
+
+    fn contact(&self) -> Option<Contact> {
         match self {
             Phase::Recovering(_) => None,
+            Phase::Running(consensus) => consensus.contact(),
+            Phase::Spare(spare) => spare.contact(),
+        }
+    }
+
+    fn role(&self) -> Role {
+        match self {
+            Phase::Recovering(_) => Role::Recovering,
+            Phase::Running(consensus) => consensus.role(),
+            Phase::Spare(_) => Role::Spare,
+        }
+    }
+
+    /// Set while this voter's writer runs.
+    fn term_led(&self) -> Option<u64> {
+        let primary = self.consensus()?.primary()?;
+        primary.is_leading().then_some(primary.term)
+    }
+
+    fn consensus(&self) -> Option<&Consensus> {
+        match self {
+            Phase::Recovering(_) | Phase::Spare(_) => None,
             Phase::Running(consensus) => Some(consensus),
         }
     }
 
     fn primary_mut(&mut self) -> Option<&mut Primary> {
         match self {
-            Phase::Recovering(_) => None,
+            Phase::Recovering(_) | Phase::Spare(_) => None,
             Phase::Running(consensus) => consensus.primary_mut(),
         }
     }
@@ -148,7 +190,7 @@ impl Voter {
         config: &Config,
         disk: Recovered,
     ) -> Result<Self, ConfigError> {
-        if config.voters.iter().all(|member| member.id != id) {
+        if config.listed().all(|member| member.id != id) {
             return Err(ConfigError::NotListed(id));
         }
         let store = Store::open(cx, id, &disk)?;
@@ -163,9 +205,10 @@ impl Voter {
         let loader = checkpoints
             .manifest(cx)
             .map(|manifest| Loader::begin(cx, &mut release, manifest));
+        let contacts = Contacts::of_voter(config);
         let mut voter = Self {
             claims: Claims::new(cx, store.incarnations().of(id)),
-            phase: Phase::Recovering(Box::new(Recovery::new(cx, &store))),
+            phase: Phase::first(cx, &store, &contacts),
             has_seen_no_world: false,
             store,
             checkpoints,
@@ -183,7 +226,7 @@ impl Voter {
             in_touch_at: cx.clock().now,
             disk_full: false,
             next_space_check: cx.now,
-            contacts: Contacts::new(&config.voters),
+            contacts,
             absences: Default::default(),
             clocks: Clocks::default(),
             commit_times: CommitTimes::default(),
@@ -201,6 +244,10 @@ impl Voter {
             askers_commits: BTreeMap::new(),
             landmarks_asked_at: None,
             pending: None,
+            clean_stop: None,
+            spare_ready_at: None,
+            next_word_to_spare: cx.now,
+            seat_offered_at: None,
         };
         voter.keep_links(cx);
         Ok(voter)
@@ -221,7 +268,7 @@ impl Voter {
                 match &mut self.phase {
                     Phase::Recovering(recovery) => recovery.link_up(cx),
                     // It may be restarting from a disk with an old roster.
-                    Phase::Running(_) => self.next_query = cx.now,
+                    Phase::Running(_) | Phase::Spare(_) => self.next_query = cx.now,
                 }
                 if self.primary_id(cx) == Some(voter) {
                     self.route = None;
@@ -261,18 +308,26 @@ impl Voter {
 
     fn learn(&mut self, cx: &mut Context, lineage: Lineage) {
         let id = self.store.id();
-        if lineage.roster.shuts_out(id) {
+        if lineage.roster.shuts_out(id) && self.contacts.first_spare().is_none() {
             return cx.stop(Fatal::Removed(id));
         }
         let before = self.store.roster().cloned();
         if before.is_some() && self.contacts.keep_shut_out_pair(cx, &lineage.roster) {
             self.next_query = cx.now;
         }
+        let tenure = self.store.tenure();
         self.store.learn(cx, lineage);
+        let was_spare = matches!(self.phase, Phase::Spare(_));
+        if was_spare != is_spare(&self.store, &self.contacts)
+            || tenure.is_some() && tenure != self.store.tenure()
+        {
+            self.begin_afresh(cx);
+        }
         if let (Phase::Running(consensus), Some(before), Some(after)) =
             (&mut self.phase, before, self.store.roster())
         {
-            let changed = Seat::all().filter(|seat| before.voter(*seat) != after.voter(*seat));
+            let holder = |roster: &Roster, seat| (roster.voter(seat), roster.tenure(seat));
+            let changed = Seat::all().filter(|it| holder(&before, *it) != holder(after, *it));
             changed.for_each(|seat| consensus.seat_changed(&self.store, seat));
         }
         self.keep_links(cx);
@@ -300,16 +355,16 @@ impl Voter {
         let checkpointed = self.checkpoints.position().unwrap_or_default().index;
         match &self.phase {
             Phase::Running(consensus) => consensus.library().commit(),
-            Phase::Recovering(recovery) if recovery.shows_commits() => {
+            Phase::Recovering(recovery) if !recovery.shows_commits() => checkpointed,
+            Phase::Recovering(_) | Phase::Spare(_) => {
                 checkpointed.max(self.store.committed().index)
             }
-            Phase::Recovering(_) => checkpointed,
         }
     }
 
     /// The primary, if its writer runs and it was heard lately.
     pub fn primary_id(&self, cx: &Context) -> Option<VoterId> {
-        let contact = self.phase.consensus()?.contact()?;
+        let contact = self.phase.contact()?;
         let primary = self.store.roster()?.voter(contact.primary);
         primary.filter(|_| cx.is_recent(Some(contact.at), cx.tuning.election_timeout))
     }
@@ -326,10 +381,17 @@ impl Voter {
         }
         self.advance_command(cx);
         self.advance_claims(cx);
-        self.look_for_missing_commit(cx);
+        if let Phase::Spare(spare) = &mut self.phase {
+            let is_current = self.release.is_serving() && !self.release.is_lagging(cx);
+            spare.advance(cx, &self.store, &self.checkpoints, is_current);
+        } else {
+            self.look_for_missing_commit(cx);
+        }
         self.place_primary(cx);
         self.agree(cx);
         self.track_absences(cx);
+        self.advance_clean_stop(cx);
+        self.lead_spare(cx);
         // Ahead of the sync, so that no call of a term is acknowledged before its landmark is on disk.
         self.store.note_committed(cx, self.durable());
         self.store.flush(cx);
@@ -345,6 +407,7 @@ impl Voter {
     fn agree(&mut self, cx: &mut Context) {
         let durable = self.durable();
         if !self.is_claiming()
+            && !self.listens_for_spare(cx)
             && let Phase::Recovering(recovery) = &mut self.phase
             && recovery.advance(
                 cx,
@@ -401,7 +464,7 @@ impl Voter {
         {
             self.checkpoints.image_loaded(&self.release);
         }
-        let contact = self.phase.consensus().and_then(Consensus::contact);
+        let contact = self.phase.contact();
         if let Some(contact) = contact.filter(|new| self.route.is_none_or(|old| new.at > old.at)) {
             self.release.sight(cx, contact.commit);
             self.in_touch_at = cx.clock().now;
@@ -412,7 +475,7 @@ impl Voter {
         self.release.advance(cx, &self.store.log, durable);
         // A voter leaves only when it is told to, since the others may not know of the commit yet.
         if let Some(roster) = self.release.take_roster()
-            && !roster.shuts_out(self.store.id())
+            && !(roster.shuts_out(self.store.id()) && self.store.seat().is_some())
         {
             self.adopt_roster(cx, roster);
         }
@@ -431,9 +494,14 @@ impl Voter {
 
     fn serve_voters(&mut self, cx: &mut Context) {
         self.answer_queries(cx);
+        let commit = (self.phase.term_led()).and_then(|_| self.store.log.position(self.durable()));
         self.copy_requests
-            .retain(|to, request| !request.answer(cx, &self.store, &self.checkpoints, *to));
-        let period = if self.awaits_roster() || self.contacts.former().next().is_some() {
+            .retain(|to, request| !request.answer(cx, &self.store, &self.checkpoints, commit, *to));
+        let is_urgent = self.awaits_roster()
+            || self.contacts.former().next().is_some()
+            || self.clean_stop.is_some()
+            || self.listens_for_spare(cx);
+        let period = if is_urgent {
             cx.tuning.heartbeat
         } else {
             cx.tuning.patience() / 2
@@ -447,6 +515,7 @@ impl Voter {
                 .contacts
                 .members()
                 .iter()
+                .chain(self.contacts.spares())
                 .filter(|member| member.id != self.store.id())
             {
                 cx.send(
@@ -473,10 +542,17 @@ impl Voter {
                 .map(|consensus| consensus.library().matched(seat))
         };
         let out = (self.voter_that_is_out()).filter(|_| self.store.is_lineage_synced());
-        let voters = self.contacts.members().iter();
+        let describe = |member: &Member| VoterStatus {
+            member: member.clone(),
+            synced: synced(member.id),
+            is_out: out == Some(member.id),
+            heard: cx.peers.pinged_by.get(&member.id).copied(),
+            is_refused: (self.store.roster().and_then(|it| it.seat(member.id)))
+                .is_some_and(|seat| self.store.refuses(seat)),
+        };
         Status {
             id: self.store.id().into(),
-            role: consensus.map_or(Role::Recovering, Consensus::role),
+            role: self.phase.role(),
             world: cx.world,
             term: self.store.term(),
             primary: self.primary_id(cx),
@@ -487,6 +563,11 @@ impl Voter {
                     .joining_awaits(cx)
                     .or_else(|| self.claim_awaits(cx))
                     .or_else(|| Some(recovery.waiting_for(cx, self))),
+                (_, Phase::Spare(_)) if cx.world.is_none() => {
+                    Some("a voter that holds a world".into())
+                }
+                (_, Phase::Spare(spare)) => (self.release.waiting_for(cx))
+                    .map(|reason| spare.awaits_operator(&self.store).unwrap_or(reason)),
                 _ => (self.release.waiting_for(cx))
                     .map(|reason| self.world_awaits(cx).unwrap_or(reason)),
             },
@@ -501,19 +582,9 @@ impl Voter {
             sync_gap: self.store.sync_gap(cx),
             commit_time: consensus.and(self.commit_times.own()),
             clock_error_micros: self.clocks.error_micros(cx.clock()),
-            voters: voters
-                .map(|member| VoterStatus {
-                    member: member.clone(),
-                    synced: synced(member.id),
-                    is_out: out == Some(member.id),
-                    heard: cx.peers.pinged_by.get(&member.id).copied(),
-                    is_refused: (self
-                        .store
-                        .roster()
-                        .and_then(|roster| roster.seat(member.id)))
-                    .is_some_and(|seat| self.store.refuses(seat)),
-                })
-                .collect(),
+            voters: self.contacts.members().iter().map(describe).collect(),
+            spares: self.contacts.spares().map(describe).collect(),
+            has_ready_spare: self.ready_spare(cx).is_some(),
             has_one_voter: self.store.is_sole_voter(),
             source: None,
             second_source: None,

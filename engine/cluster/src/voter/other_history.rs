@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 
 use worldkeep_log::Entry;
 
-use super::Voter;
 use super::store::{Ban, Store};
+use super::{Phase, Voter};
 use crate::context::Context;
 use crate::incarnation::Stamp;
 use crate::wire::{Message, Raft};
@@ -50,9 +50,9 @@ impl Voter {
 
     /// The term that this voter's log ends in, until the restart rule has checked it.
     pub(super) fn unchecked_term(&self) -> u64 {
-        match self.phase.consensus() {
-            Some(_) => 0,
-            None => self.store.log.end().term,
+        match self.phase {
+            Phase::Running(_) | Phase::Spare(_) => 0,
+            Phase::Recovering(_) => self.store.log.end().term,
         }
     }
 

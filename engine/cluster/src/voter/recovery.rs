@@ -11,19 +11,19 @@
 //! Anything that it acknowledged before, a voter that answered still has; any term that it voted
 //! in, one of them has reached. That needs one of them to be a voter still, so the configuration
 //! has a say where the disk may be from before both were replaced. One answer is enough while
-//! the third voter is [out](super::absence), unless that one shows that it has more. A world's only
-//! voter has nobody to ask, and its own log is the best.
+//! the third voter is [out](super::absence), unless that one shows that it has more, and on an
+//! operator's word. A world's only voter has nobody to ask, and its own log is the best.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use bytes::Bytes;
-use worldkeep_log::{Entry, Position};
+use worldkeep_log::Position;
 use worldkeep_schema::{DecodeError, Moment};
 
 use super::advice::Report;
 use super::checkpoints::{Checkpoints, FOUNDING};
+use super::copier::{Copier, would_erase};
 use super::fork::Fork;
 use super::founding;
 use super::loss::{Holding, Loss};
@@ -31,8 +31,8 @@ use super::store::{Ban, Store, VOTE_SPENT};
 use super::{Standing, Voter};
 use crate::context::Context;
 use crate::roster::{Contacts, Roster, Seat};
-use crate::transfer::{Setbacks, Transfer};
-use crate::wire::{self, Answer, Copied, Message, Place, Supply};
+use crate::transfer::Setbacks;
+use crate::wire::{self, Answer, Copied, Message, Place};
 use crate::{CommandError, VoterId};
 
 pub(super) struct Recovery {
@@ -61,18 +61,10 @@ enum Step {
 }
 
 struct Copying {
-    transfer: Transfer,
-    /// How often the source had been given up before.
-    setbacks: u32,
+    copier: Copier,
     best: Position,
     /// What each voter knew to be committed.
     commits: Vec<Position>,
-    /// A position in this log that the source is thought to hold.
-    after: Position,
-    awaits_checkpoint: bool,
-    /// Whether the last request was answered in full. One that is repeated asks for little, or its
-    /// answers would pile up on a slow link.
-    is_answered: bool,
 }
 
 impl Recovery {
@@ -179,7 +171,7 @@ impl Recovery {
             .members()
             .iter()
             .map(|member| member.id)
-            .filter(|id| *id != store.id());
+            .filter(|id| *id != store.id() && Some(*id) != store.goes_on_without);
         others
             .filter(|id| answers.iter().all(|(voter, _)| voter != id))
             .collect()
@@ -372,15 +364,10 @@ impl Recovery {
         }
         store.set_vote(cx, term, VOTE_SPENT);
         self.next_ask = cx.now;
-        let after = store.log.end();
         self.step = Step::Copying(Copying {
-            transfer: Transfer::new(cx, source),
-            setbacks: cx.setbacks.count(source),
+            copier: Copier::new(cx, store, source),
             best,
             commits: holdings.iter().map(|it| it.committed).collect(),
-            after,
-            awaits_checkpoint: false,
-            is_answered: true,
         });
     }
 
@@ -389,37 +376,22 @@ impl Recovery {
             return;
         };
         // With the first checkpoint and without the term, this disk would pass for a founder's.
-        let awaits_term = copying.best == FOUNDING && !store.is_vote_synced();
-        if awaits_term || checkpoints.is_receiving() || store.log.is_congested(&cx.tuning) {
-            copying.transfer.progressed(cx);
+        if copying.best == FOUNDING && !store.is_vote_synced() {
+            return copying.copier.pause(cx);
+        }
+        if !copying.copier.has_room(cx, store, checkpoints) {
             return;
         }
-        if std::mem::take(&mut copying.awaits_checkpoint) {
-            copying.after = store.log.end();
-        }
-        let source = copying.transfer.source();
         if store.log.end() >= copying.best {
             // Another disk may be lost as soon as this one is checked, so it must know what it holds.
             store.note_commits(cx, &copying.commits);
             store.record_committed(cx);
             cx.setbacks = Setbacks::default();
             self.step = Step::Syncing;
-        } else if cx.setbacks.count(source) > copying.setbacks {
-            // Its checkpoint has stalled.
+        } else if copying.copier.gives_up(cx) {
             self.ask_again(cx, store);
-        } else if (copying.transfer).has_stalled(cx, Duration::ZERO, Duration::ZERO) {
-            cx.setbacks.note(cx.now, source);
-            self.ask_again(cx, store);
-        } else if copying.is_answered || copying.transfer.is_overdue(cx, Duration::ZERO) {
-            copying.transfer.asked(cx);
-            cx.send(
-                source,
-                Message::Copy {
-                    nonce: self.nonce,
-                    after: Place(copying.after),
-                    wants_window: std::mem::take(&mut copying.is_answered),
-                },
-            );
+        } else if let Some(wanted) = copying.copier.next_request(cx, self.nonce) {
+            cx.send(copying.copier.source(), Message::Copy(wanted));
         }
     }
 
@@ -431,20 +403,14 @@ impl Recovery {
         copied: Copied,
         payload: &Bytes,
     ) -> Result<(), DecodeError> {
-        let Step::Copying(copying) = &mut self.step else {
+        let Step::Copying(Copying { copier, best, .. }) = &mut self.step else {
             return Ok(());
         };
-        let expected = copied.nonce == self.nonce && copied.after.0 == copying.after;
-        if !expected || checkpoints.is_receiving() || !store.log.holds(copying.after) {
+        if copied.nonce != self.nonce || !copier.expects(store, checkpoints, &copied) {
             return Ok(());
         }
-        let entries = wire::decode_entries(payload, copying.after, copied.term)?;
-        let contradicts = |theirs| store.is_contradicted_by(theirs);
-        let would_erase = match &copied.supply {
-            Supply::Checkpoint(_, landmarks) => landmarks.positions().any(contradicts),
-            _ => entries.iter().any(|entry| contradicts(entry.position)),
-        };
-        if would_erase && copied.end.0 >= copying.best {
+        let entries = wire::decode_entries(payload, copier.after(), copied.term)?;
+        if would_erase(store, &copied.supply, &entries) && copied.end.0 >= *best {
             let fork = Fork::LesserIsForeign(store.id());
             tracing::error!("this voter waits for {}", fork.describe());
             (self.fork, self.is_contradicted) = (Some(fork), true);
@@ -452,13 +418,10 @@ impl Recovery {
         }
         store.adopt_term(cx, copied.term);
         // The source's own log can be cut short under it, by a power cut or a new primary.
-        if copied.end.0 >= copying.best
-            && copying.take(cx, store, checkpoints, copied.supply, entries)
-        {
-            copying.transfer.progressed(cx);
-            copying.is_answered = copied.is_last;
+        if copied.end.0 >= *best && copier.take(cx, store, checkpoints, copied.supply, entries) {
+            copier.answered(cx, copied.is_last);
         } else {
-            cx.setbacks.note(cx.now, copying.transfer.source());
+            cx.setbacks.note(cx.now, copier.source());
             self.ask_again(cx, store);
         }
         Ok(())
@@ -493,13 +456,8 @@ impl Recovery {
                     .into()
             }
             Step::Asking { .. } => voter.describe_unanswered(cx, unanswered),
-            Step::Copying(Copying {
-                transfer,
-                best,
-                after,
-                ..
-            }) => {
-                let source = transfer.source();
+            Step::Copying(Copying { copier, best, .. }) => {
+                let (source, after) = (copier.source(), copier.after());
                 format!(
                     "the log of {source}: at entry {} of {}",
                     after.index, best.index
@@ -550,44 +508,4 @@ fn choose_source(cx: &Context, answers: &[(VoterId, Answer)], best: Position) ->
     let choice = sources
         .max_by_key(|(voter, answer)| (Reverse(cx.setbacks.count(*voter)), answer.end.0, *voter));
     choice.map(|(voter, _)| *voter)
-}
-
-impl Copying {
-    /// Returns whether the source is still of use.
-    fn take(
-        &mut self,
-        cx: &mut Context,
-        store: &mut Store,
-        checkpoints: &mut Checkpoints,
-        supply: Supply,
-        mut entries: Vec<Entry>,
-    ) -> bool {
-        let committed = checkpoints.position().unwrap_or_default();
-        let after = match supply {
-            Supply::Entries => {
-                let Some(last) = entries.last().map(|entry| entry.position) else {
-                    return false;
-                };
-                entries.retain(|entry| !store.log.holds(entry.position));
-                if entries
-                    .first()
-                    .is_some_and(|first| first.position.index <= committed.index)
-                {
-                    return false;
-                }
-                store.append(cx, entries);
-                last
-            }
-            Supply::Mismatch(hint) => store.log.last_possible_match(hint.0).unwrap_or(committed),
-            Supply::Checkpoint(manifest, _) if store.log.covers(manifest.position.0) => {
-                manifest.position.0.max(committed)
-            }
-            Supply::Checkpoint(manifest, landmarks) => {
-                self.awaits_checkpoint = true;
-                let source = self.transfer.source();
-                return (checkpoints.receive(cx, store, source, manifest, &landmarks)).is_ok();
-            }
-        };
-        std::mem::replace(&mut self.after, after) != after
-    }
 }

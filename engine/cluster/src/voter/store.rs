@@ -18,7 +18,7 @@ use crate::batch::ROSTER;
 use crate::context::Context;
 use crate::incarnation::Incarnations;
 use crate::log::Log;
-use crate::roster::{Roster, Seat};
+use crate::roster::{Roster, Seat, Tenure};
 use crate::term::FOUNDED_TERM;
 use crate::wire::Place;
 use crate::{ConfigError, VoterId};
@@ -142,6 +142,8 @@ pub(super) struct Store {
     pub is_loss_certain: bool,
     /// This run has passed the restart rule and gone back to it, so its disk was not put back.
     pub was_checked: bool,
+    /// An operator has said that this run needs no answer from that voter, and it has not spoken since.
+    pub goes_on_without: Option<VoterId>,
     metadata: Metadata,
     landmarks: Landmarks,
     /// From when the latest landmark goes with a sync, if the disk lacks it.
@@ -222,6 +224,7 @@ impl Store {
             is_beyond_repair: false,
             is_loss_certain: false,
             was_checked: false,
+            goes_on_without: None,
             metadata,
             latest: Ticket::default(),
             requested: Ticket::default(),
@@ -287,6 +290,11 @@ impl Store {
         self.roster().and_then(Roster::sole_voter) == Some(self.id())
     }
 
+    pub fn tenure(&self) -> Option<(Seat, Tenure)> {
+        let seat = self.seat()?;
+        Some((seat, self.roster()?.tenure(seat)))
+    }
+
     pub fn incarnations(&self) -> Incarnations {
         self.metadata.incarnations
     }
@@ -324,14 +332,22 @@ impl Store {
         if self.lineage() != Some(&merged) {
             cx.world = Some(merged.world);
             (self.metadata.logged_roster).take_if(|(_, logged)| merged.roster.includes(logged));
+            let tenure = self.tenure();
             self.metadata.lineage = Some(merged);
+            self.metadata.incarnations = self.incarnations().under(self.roster());
+            cx.incarnations = Some(self.incarnations());
+            // In its next seat, this disk is a newcomer's.
+            if tenure.is_some() && tenure != self.tenure() {
+                self.metadata.standings = Standings::default();
+                self.set_lost_through(cx, Position::UNKNOWN);
+            }
             self.lineage_ticket = self.write_metadata(cx);
         }
     }
 
     /// Returns whether any of them was news.
     pub fn learn_incarnations(&mut self, cx: &mut Context, theirs: Incarnations) -> bool {
-        let merged = self.incarnations().merged(theirs);
+        let merged = self.incarnations().merged(theirs).under(self.roster());
         let is_news = merged != self.incarnations();
         if is_news {
             cx.incarnations = Some(merged);

@@ -21,7 +21,7 @@ fn send_away(cluster: &mut Cluster, gone: Name) {
 }
 
 /// The primary, the standby that stays, and the voter that is out.
-fn pair_and_third(seed: u64) -> (Cluster, [Name; 3]) {
+pub fn pair_and_third(seed: u64) -> (Cluster, [Name; 3]) {
     let mut cluster = Cluster::new(seed, Tuning::default(), 0);
     let roles = cluster.roles();
     send_away(&mut cluster, roles[2]);
@@ -29,14 +29,14 @@ fn pair_and_third(seed: u64) -> (Cluster, [Name; 3]) {
     (cluster, roles)
 }
 
-fn restart_from(cluster: &mut Cluster, voter: Name, disk: MemoryDisk) {
+pub fn restart_from(cluster: &mut Cluster, voter: Name, disk: MemoryDisk) {
     cluster.cut_power(voter);
     cluster.machine(voter).disk = disk;
     cluster.start(voter);
 }
 
 #[track_caller]
-fn assert_waits(cluster: &mut Cluster, voter: Name) {
+pub fn assert_waits(cluster: &mut Cluster, voter: Name) {
     cluster.run(ms(5_000));
     assert_eq!(cluster.status(voter).role, Role::Recovering);
 }

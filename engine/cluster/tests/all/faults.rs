@@ -618,7 +618,7 @@ fn no_durable_batch_is_lost_and_the_world_goes_on_if_a_voter_fails_in_a_replacem
     });
 }
 
-fn run_seeds(run: fn(u64)) {
+pub fn run_seeds(run: fn(u64)) {
     let seeds = std::env::var("WORLDKEEP_CLUSTER_SEEDS").unwrap_or("0..150".into());
     let (first, end) = seeds.split_once("..").expect("seeds are given as A..B");
     let seeds = Mutex::new(first.parse().unwrap()..end.parse().unwrap());

@@ -73,6 +73,7 @@ pub struct Cluster {
     pub referee: Referee,
     /// What a starting node's configuration lists.
     pub voters: Vec<Name>,
+    pub spare: Option<Name>,
     /// From submitting each input to seeing its record on the same node.
     pub latencies: Vec<Duration>,
     tap: Option<Vec<Sent>>,
@@ -119,6 +120,7 @@ impl Cluster {
             network: Network::default(),
             referee: Referee::default(),
             voters: vec![1, 2, 3],
+            spare: None,
             latencies: Vec::new(),
             tap: None,
             tuning,
@@ -229,6 +231,7 @@ impl Cluster {
         let config = Config {
             boot,
             voters: self.voters.iter().copied().map(member).collect(),
+            spare: self.spare.map(member),
             tuning: self.tuning.clone(),
         };
         let mut process = if name >= FIRST_EDGE {

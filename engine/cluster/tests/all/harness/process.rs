@@ -214,7 +214,7 @@ impl Cluster {
                     .committed
                     .is_some_and(|state| state.records >= process.records_at_start);
                 assert!(
-                    is_current || !serving || name >= super::FIRST_EDGE,
+                    is_current || !serving || !process.replica.status().role.is_voter(),
                     "voter {name} served before it caught up"
                 );
                 app.serving = serving;

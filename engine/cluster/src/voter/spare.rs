@@ -1,0 +1,262 @@
+//! The spare: a machine that the configuration lists, and that has no seat.
+//!
+//! It copies the primary's commits, and serves clients as a standby does. It has no part in Raft. The
+//! primary gives it the seat of a voter that has long been [out](super::absence), as an operator would,
+//! and it then follows the restart rule like any newcomer. The machine that it replaced is the next spare.
+
+use bytes::Bytes;
+use worldkeep_schema::DecodeError;
+
+use super::checkpoints::Checkpoints;
+use super::claim::Claims;
+use super::consensus::Contact;
+use super::copier::{Copier, would_erase};
+use super::fork::Fork;
+use super::store::Store;
+use super::supply::CopyRequest;
+use super::{Phase, Voter};
+use crate::context::Context;
+use crate::roster::{Contacts, Roster, Seat};
+use crate::wire::{self, Copied, Message, Supply};
+use crate::{Member, VoterId};
+
+#[derive(Default)]
+pub(super) struct Spare {
+    source: Option<Source>,
+    contact: Option<Contact>,
+    /// The last term whose primary lacked a commit of this disk's, unless another has had them since.
+    foreign_term: Option<u64>,
+    pub has_heard_other_world: bool,
+}
+
+/// The primary that is being copied.
+struct Source {
+    term: u64,
+    copier: Copier,
+    /// Drawn anew after each answer, so that an old one does not pass for a working primary.
+    nonce: u64,
+}
+
+pub(super) fn is_spare(store: &Store, contacts: &Contacts) -> bool {
+    match (contacts.first_spare(), store.roster()) {
+        (Some(_), Some(_)) => store.seat().is_none(),
+        (first, _) => first == Some(store.id()),
+    }
+}
+
+impl Spare {
+    pub fn contact(&self) -> Option<Contact> {
+        self.contact
+    }
+
+    fn hear_primary(&mut self, cx: &mut Context, store: &Store, primary: VoterId, term: u64) {
+        if self.source.as_ref().is_none_or(|it| it.term < term) && self.foreign_term != Some(term) {
+            self.source = Some(Source {
+                term,
+                copier: Copier::new(cx, store, primary),
+                nonce: cx.rng.u64(..),
+            });
+        }
+    }
+
+    /// `is_current`: it serves, and is not far behind.
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        store: &Store,
+        checkpoints: &Checkpoints,
+        is_current: bool,
+    ) {
+        let Some(Source { copier, nonce, .. }) = &mut self.source else {
+            return;
+        };
+        if !copier.has_room(cx, store, checkpoints) {
+            return;
+        }
+        if copier.gives_up(cx) {
+            self.source = None;
+        } else if let Some(wanted) = copier.next_request(cx, *nonce) {
+            let has_good_disk = !(store.disk_low || store.is_stalled(cx) || store.is_beyond_repair);
+            // With a disk that still gives it its last seat, it could help to start an old world.
+            let is_ready = is_current && has_good_disk && store.is_lineage_synced();
+            let ready_under = store.roster().filter(|_| is_ready).map(Roster::version);
+            let request = Message::CopyCommits {
+                wanted,
+                ready_under,
+            };
+            cx.send(copier.source(), request);
+        }
+    }
+
+    fn copied(
+        &mut self,
+        cx: &mut Context,
+        store: &mut Store,
+        checkpoints: &mut Checkpoints,
+        copied: Copied,
+        payload: &Bytes,
+    ) -> Result<(), DecodeError> {
+        let Some(Source { copier, nonce, .. }) = &mut self.source else {
+            return Ok(());
+        };
+        if copied.nonce != *nonce || !copier.expects(store, checkpoints, &copied) {
+            return Ok(());
+        }
+        let entries = wire::decode_entries(payload, copier.after(), copied.term)?;
+        if would_erase(store, &copied.supply, &entries) || copied.end.0 < store.committed() {
+            (self.source, self.foreign_term) = (None, Some(copied.term));
+            return Ok(());
+        }
+        store.adopt_term(cx, copied.term);
+        let do_logs_match = matches!(copied.supply, Supply::Entries);
+        let is_level = do_logs_match && entries.is_empty();
+        if !is_level && !copier.take(cx, store, checkpoints, copied.supply, entries) {
+            self.source = None;
+            return Ok(());
+        }
+        copier.answered(cx, copied.is_last);
+        if copied.is_last {
+            *nonce = cx.rng.u64(..);
+        }
+        if do_logs_match {
+            let (term, commit) = (copied.term, copied.end.0.index);
+            store.note_committed(cx, copier.after().index.min(commit));
+            let seat = store.roster().and_then(|it| it.seat(copier.source()));
+            self.contact = seat.map(|primary| Contact {
+                term,
+                primary,
+                commit,
+                at: cx.now,
+            });
+            (self.foreign_term, self.has_heard_other_world) = (None, false);
+        }
+        Ok(())
+    }
+
+    pub fn awaits_operator(&self, store: &Store) -> Option<String> {
+        if self.has_heard_other_world {
+            let words = "an operator: the voters hold another world; move this spare's data \
+                         directory aside, and restart it";
+            return Some(words.into());
+        }
+        (self.foreign_term).map(|_| Fork::LesserIsForeign(store.id()).describe())
+    }
+}
+
+impl Voter {
+    /// For a machine that has got a seat, or lost one.
+    pub(super) fn begin_afresh(&mut self, cx: &mut Context) {
+        match self.store.seat() {
+            Some(_) => tracing::info!("this machine has a voter's seat"),
+            None => tracing::warn!("this machine has no seat, and is the spare"),
+        }
+        self.recover_again(cx);
+        (self.store.was_checked, self.store.goes_on_without) = (false, None);
+        self.claims = Claims::new(cx, None);
+        (self.hearsay, self.feed, self.reports) = Default::default();
+    }
+
+    /// On the spare: acts on a voter's message.
+    pub(super) fn hear_as_spare(
+        &mut self,
+        cx: &mut Context,
+        from: VoterId,
+        message: Message,
+        payload: Bytes,
+    ) -> Result<(), DecodeError> {
+        self.clocks.heard(cx, from);
+        match (message, &mut self.phase) {
+            (Message::Leads { term }, Phase::Spare(spare)) => {
+                self.release.accompanied(cx, 0);
+                spare.hear_primary(cx, &self.store, from, term);
+                Ok(())
+            }
+            (Message::Copied(copied), Phase::Spare(spare)) => {
+                spare.copied(cx, &mut self.store, &mut self.checkpoints, copied, &payload)
+            }
+            (message, _) => self.act_on(cx, from, message, payload),
+        }
+    }
+
+    /// On a voter: acts on the spare's message.
+    pub(super) fn hear_spare(
+        &mut self,
+        cx: &mut Context,
+        from: VoterId,
+        message: Message,
+        payload: Bytes,
+    ) -> Result<(), DecodeError> {
+        match message {
+            Message::Answer(answer) => {
+                self.note_report(from, &answer, false);
+                self.hear_of_commits(from, false, &answer);
+            }
+            Message::CopyCommits {
+                wanted,
+                ready_under,
+            } => {
+                (self.copy_requests).insert(from, CopyRequest::for_commits(cx, wanted));
+                self.spare_ready_at.take_if(|(spare, ..)| *spare == from);
+                if let Some(version) = ready_under {
+                    self.spare_ready_at = Some((from, version, cx.now));
+                }
+            }
+            // It may still take itself for a voter, so nothing else of its word counts.
+            Message::Inputs(_)
+            | Message::Part(_)
+            | Message::Progress(_)
+            | Message::BulkPing(_)
+            | Message::AskTime(_)
+            | Message::AskChecksums(_)
+            | Message::Fetch { .. } => return self.act_on(cx, from, message, payload),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// If all voters have restarted, their disks may all be old, and the spare's would show that.
+    pub(super) fn listens_for_spare(&self, cx: &Context) -> bool {
+        let runs = |it: &Member| (self.reports.get(&it.id)).is_some_and(|it| it.is_checked);
+        matches!(self.phase, Phase::Recovering(_))
+            && cx.is_recent(Some(self.started_at), cx.tuning.patience())
+            && (self.contacts.spares()).any(|spare| !self.reports.contains_key(&spare.id))
+            && !self.contacts.members().iter().any(runs)
+    }
+
+    /// On the primary: the spare, if it could take a seat now.
+    pub(super) fn ready_spare(&self, cx: &Context) -> Option<&Member> {
+        let (id, version, at) = self.spare_ready_at?;
+        let holds = version == self.store.roster()?.version()
+            && cx.is_recent(Some(at), cx.tuning.patience());
+        self.contacts.spares().find(|spare| holds && spare.id == id)
+    }
+
+    /// The primary tells the spare whom to copy, and gives it a seat whose voter stays away.
+    pub(super) fn lead_spare(&mut self, cx: &mut Context) {
+        let Some(term) = self.phase.term_led() else {
+            return;
+        };
+        if self.contacts.spares().next().is_none()
+            || !cx.tick(&mut self.next_word_to_spare, cx.tuning.heartbeat)
+        {
+            return;
+        }
+        for spare in self.contacts.spares() {
+            cx.send(spare.id, Message::Leads { term });
+        }
+        // Calls wait during an attempt, so one that fails is not repeated at once.
+        if self.pending.is_none()
+            && !cx.is_recent(self.seat_offered_at, 5 * cx.tuning.patience())
+            && let Some(spare) = self.ready_spare(cx).cloned()
+            && let Some(roster) = self.store.roster()
+            && let Some(seat) =
+                Seat::all().find(|it| roster.voter(*it).is_none() || self.stays_away(cx, *it))
+        {
+            let (old, new) = (roster.tenure(seat).voter, spare.id);
+            if self.replace(cx, old, spare).is_ok() {
+                tracing::warn!("giving the seat of {old} to the spare, {new}");
+                self.seat_offered_at = Some(cx.now);
+            }
+        }
+    }
+}

@@ -1,0 +1,322 @@
+//! Tries every order of events in a small model of the rules for absent voters and the spare.
+//!
+//! The model has no clocks: a voter may be put out at any moment, so it covers the clean stop. A log
+//! is one bit, which says whether it has every commit, and a step between two machines is atomic.
+//! One disk may become old or empty, and the spare's may be emptied at any time besides.
+
+use foldhash::HashSet;
+
+const MACHINES: usize = 4;
+/// Enough for the spare to take a seat, and for the machine that it replaced to take one again.
+const ROSTERS: usize = 3;
+
+/// A rule that is left out, to show that the model needs it.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+enum Flaw {
+    /// A voter that is about to stop does not wait until its partner has every commit.
+    OutBeforeLevel,
+    /// It does not ask its partner at all.
+    OutAlone,
+    SpareSkipsRestartRule,
+    /// A machine gets a seat before its disk says that it has lost its last one.
+    SpareHasOldRoster,
+    ConsentOutlivesRun,
+    /// A disk may be lost after an operator has let in a voter that was out.
+    AbsentDiskCountsAsSound,
+}
+
+#[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq)]
+enum Standing {
+    #[default]
+    In,
+    Leaving,
+    Out,
+    Returning,
+}
+use Standing::*;
+
+#[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq)]
+struct Disk {
+    roster: u8,
+    is_whole: bool,
+    standings: [Standing; 3],
+}
+
+#[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq)]
+struct Machine {
+    disk: Disk,
+    /// It has passed the restart rule.
+    runs: bool,
+    /// Its disk has become old or empty, and it has not caught up.
+    is_suspect: bool,
+}
+
+#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
+struct World {
+    machines: [Machine; MACHINES],
+    /// The machine in each seat, and the roster that first gave it that seat.
+    rosters: [[(u8, u8); 3]; ROSTERS],
+    newest: u8,
+    copy: Option<(u8, Disk)>,
+    has_lost_a_disk: bool,
+    has_lost_a_commit: bool,
+}
+
+impl World {
+    fn founded() -> Self {
+        let mut machines = [Machine::default(); MACHINES];
+        for voter in &mut machines[..3] {
+            (voter.disk.is_whole, voter.runs) = (true, true);
+        }
+        Self {
+            machines,
+            rosters: [[(0, 0), (1, 0), (2, 0)]; ROSTERS],
+            newest: 0,
+            copy: None,
+            has_lost_a_disk: false,
+            has_lost_a_commit: false,
+        }
+    }
+
+    fn disk(&self, machine: usize) -> Disk {
+        self.machines[machine].disk
+    }
+
+    fn roster(&self, machine: usize) -> [(u8, u8); 3] {
+        self.rosters[usize::from(self.disk(machine).roster)]
+    }
+
+    /// The seat of `other`, as far as `machine` knows.
+    fn seat(&self, machine: usize, other: usize) -> Option<usize> {
+        (self.roster(machine).iter()).position(|(holder, _)| usize::from(*holder) == other)
+    }
+
+    fn tenure(&self, machine: usize) -> Option<(u8, u8)> {
+        Some(self.roster(machine)[self.seat(machine, machine)?])
+    }
+
+    fn accepts(&self, machine: usize, other: usize) -> bool {
+        let is_in = |seat: usize| {
+            self.disk(machine).standings[seat] == In
+                && Some(self.roster(machine)[seat]) == self.tenure(other)
+        };
+        self.machines[machine].runs && self.seat(machine, other).is_some_and(is_in)
+    }
+
+    fn commit(&mut self, pair: [usize; 2]) {
+        self.has_lost_a_commit |= pair.iter().all(|it| !self.disk(*it).is_whole);
+        for (number, machine) in self.machines.iter_mut().enumerate() {
+            machine.disk.is_whole = pair.contains(&number);
+        }
+    }
+
+    fn count_lost_disk(&mut self) {
+        (self.copy, self.has_lost_a_disk) = (None, true);
+    }
+
+    fn learn(&mut self, machine: usize, roster: u8, flaw: Option<Flaw>) {
+        let before = self.tenure(machine);
+        self.machines[machine].disk.roster = roster;
+        let after = self.tenure(machine);
+        let own = &mut self.machines[machine];
+        if before != after {
+            own.runs = after.is_some() && flaw == Some(Flaw::SpareSkipsRestartRule);
+            own.disk.standings = [In; 3];
+        }
+        own.is_suspect &= after.is_some() || roster < self.newest;
+    }
+
+    /// Ends the restart rule with the answers of the voters in these seats.
+    fn recover(&mut self, machine: usize, answered: &[usize], out: Option<usize>) {
+        let (own, roster) = (self.seat(machine, machine).unwrap(), self.roster(machine));
+        let mut disk = Disk {
+            standings: [In; 3],
+            ..self.disk(machine)
+        };
+        for &partner in answered {
+            let (theirs, third) = (self.disk(roster[partner].0.into()), 3 - own - partner);
+            disk.is_whole |= theirs.is_whole;
+            disk.standings[third] = match theirs.standings[third] {
+                _ if out == Some(third) => Out,
+                In => In,
+                _ => Returning,
+            };
+        }
+        self.machines[machine] = Machine {
+            disk,
+            runs: true,
+            is_suspect: false,
+        };
+    }
+}
+
+struct Steps {
+    from: World,
+    flaw: Option<Flaw>,
+    next: Vec<World>,
+}
+
+impl Steps {
+    fn add(&mut self, is_possible: bool, change: impl FnOnce(&mut World)) {
+        if is_possible {
+            change(self.next.push_mut(self.from));
+        }
+    }
+
+    fn of_one(&mut self, one: usize) {
+        let (world, name) = (self.from, one as u8);
+        let disk = world.disk(one);
+        // The first two machines are alike, so one stands for both.
+        let is_telling = disk.standings.iter().all(|it| matches!(it, In | Out));
+        self.add(one != 1 && is_telling && !world.has_lost_a_disk, |it| {
+            it.copy = Some((
+                name,
+                Disk {
+                    is_whole: false,
+                    ..disk
+                },
+            ));
+        });
+        let old = world.copy.filter(|(owner, _)| *owner == name);
+        for disk in [Disk::default(), old.unwrap_or_default().1] {
+            self.add(!world.has_lost_a_disk, |it| {
+                it.machines[one] = Machine {
+                    disk,
+                    runs: false,
+                    is_suspect: true,
+                };
+                it.count_lost_disk();
+            });
+        }
+        let newest = world.rosters[usize::from(world.newest)];
+        self.add(newest.iter().all(|(holder, _)| *holder != name), |it| {
+            it.machines[one] = Machine {
+                is_suspect: true,
+                ..Machine::default()
+            };
+        });
+    }
+
+    fn of_two(&mut self, one: usize, other: usize) {
+        let (world, flaw) = (self.from, self.flaw);
+        let (own, theirs) = (world.machines[one], world.machines[other]);
+        let is_news = theirs.disk.roster > own.disk.roster && world.tenure(other).is_some();
+        self.add(is_news, |it| it.learn(one, theirs.disk.roster, flaw));
+        let are_linked = world.accepts(one, other) && world.accepts(other, one);
+        self.add(are_linked, |it| it.commit([one, other]));
+        let follows = world.tenure(one).is_none() && theirs.runs;
+        self.add(are_linked || follows, |it| {
+            it.machines[one].disk.is_whole |= theirs.disk.is_whole;
+        });
+        let seats = world.seat(one, one).zip(world.seat(one, other));
+        let Some((seat, partner)) = seats.filter(|_| own.disk.roster == theirs.disk.roster) else {
+            return;
+        };
+        let third = 3 - seat - partner;
+        let (ours, word) = (own.disk.standings[third], theirs.disk.standings[third]);
+        // The voter that is done without may have the partner out, so its disk is then an old one.
+        let (gone, is_refused) = (
+            world.roster(one)[third].0,
+            own.disk.standings[partner] != In,
+        );
+        self.add(is_refused && !world.has_lost_a_disk, |it| {
+            it.machines[one].disk.standings[partner] = In;
+            if flaw != Some(Flaw::AbsentDiskCountsAsSound) {
+                it.count_lost_disk();
+            }
+        });
+        // A machine that is down allows no step that a running one does not, so a restart is one step.
+        let absent = world.disk(gone.into());
+        self.add(absent.roster == own.disk.roster, |it| {
+            it.recover(one, &[partner, third], None);
+        });
+        self.add(word == Out && (theirs.runs || ours == Out), |it| {
+            it.recover(one, &[partner], Some(third));
+        });
+        // The operator vouches only for sound disks, and only for the runs that have them.
+        let has_consent =
+            !own.is_suspect && !theirs.is_suspect || flaw == Some(Flaw::ConsentOutlivesRun);
+        self.add(has_consent && !is_refused, |it| {
+            it.recover(one, &[partner], None)
+        });
+        let is_level =
+            own.disk.is_whole && theirs.disk.is_whole || flaw == Some(Flaw::OutBeforeLevel);
+        for next in [In, Leaving, Out, Returning] {
+            let is_allowed = match (ours, next, word) {
+                (In, Leaving, In | Leaving) => own.disk.standings[partner] == In,
+                (Leaving, Out, Leaving) => are_linked && is_level,
+                (Leaving, Out, In) => is_level && flaw == Some(Flaw::OutAlone),
+                (Leaving, Out, Out) | (Leaving | Out, Returning, _) => true,
+                (Returning, In, In | Returning) => true,
+                _ => false,
+            };
+            self.add(is_allowed && own.runs && theirs.runs, |it| {
+                it.machines[one].disk.standings[third] = next;
+            });
+        }
+        let spare = (0..MACHINES)
+            .find(|it| world.seat(one, *it).is_none())
+            .unwrap();
+        let is_ready =
+            world.disk(spare).roster == own.disk.roster || flaw == Some(Flaw::SpareHasOldRoster);
+        let is_due =
+            is_ready && are_linked && ours == Out && usize::from(world.newest) + 1 < ROSTERS;
+        // The founders are alike, so the first to be replaced is the third.
+        self.add(is_due && (third == 2 || world.newest > 0), |it| {
+            it.commit([one, other]);
+            it.newest += 1;
+            let roster = &mut it.rosters[usize::from(it.newest)];
+            *roster = world.roster(one);
+            roster[third] = (spare as u8, it.newest);
+            it.learn(one, it.newest, flaw);
+            it.learn(other, it.newest, flaw);
+        });
+    }
+}
+
+/// Returns how many states there are, or the shortest way to a lost commit.
+fn explore(flaw: Option<Flaw>) -> Result<usize, String> {
+    let mut reached = vec![(World::founded(), None)];
+    let mut seen = HashSet::from_iter([World::founded()]);
+    for at in 0.. {
+        let Some(&(from, _)) = reached.get(at) else {
+            break;
+        };
+        if from.has_lost_a_commit {
+            let way = std::iter::successors(Some(at), |it| reached[*it].1);
+            return Err(way.fold(String::new(), |rest, it| {
+                format!("\n{:?}{rest}", reached[it].0)
+            }));
+        }
+        let next = Vec::new();
+        let mut steps = Steps { from, flaw, next };
+        for one in 0..MACHINES {
+            steps.of_one(one);
+            let others = (0..MACHINES).filter(|other| *other != one);
+            others.for_each(|other| steps.of_two(one, other));
+        }
+        steps.next.retain(|it| *it != from && seen.insert(*it));
+        reached.extend(steps.next.into_iter().map(|it| (it, Some(at))));
+    }
+    Ok(reached.len())
+}
+
+#[test]
+fn no_order_of_events_loses_a_commit() {
+    let states = explore(None).unwrap_or_else(|way| panic!("a commit is lost:{way}"));
+    println!("{states} states");
+}
+
+#[test]
+fn each_rule_is_needed() {
+    for flaw in [
+        Flaw::OutBeforeLevel,
+        Flaw::OutAlone,
+        Flaw::SpareSkipsRestartRule,
+        Flaw::SpareHasOldRoster,
+        Flaw::ConsentOutlivesRun,
+        Flaw::AbsentDiskCountsAsSound,
+    ] {
+        assert!(explore(Some(flaw)).is_err(), "{flaw:?}");
+    }
+}

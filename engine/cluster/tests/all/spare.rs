@@ -1,0 +1,240 @@
+//! A fourth machine that copies the commits, and takes the seat of a voter that stays away.
+
+use worldkeep_cluster::{Command, CommandError, Event, Role, Tuning, VoterId};
+use worldkeep_log::MemoryDisk;
+
+use crate::absence::restart_from;
+use crate::faults::run_seeds;
+use crate::harness::{Cluster, FIRST_EDGE, Name, State, WORLD, member, ms, tiny};
+
+fn with_spare(seed: u64, tuning: Tuning) -> Cluster {
+    let mut cluster = Cluster::unfounded(seed, tuning);
+    cluster.spare = Some(4);
+    (1..=4).for_each(|name| restart_from(&mut cluster, name, MemoryDisk::default()));
+    cluster.found();
+    cluster.settle();
+    cluster
+}
+
+fn with_role(cluster: &Cluster, role: Role) -> Vec<Name> {
+    let mut names = cluster.up();
+    names.retain(|name| cluster.status(*name).role == role);
+    names
+}
+
+#[track_caller]
+fn lose_until_replaced(cluster: &mut Cluster, gone: Name) {
+    let spare = with_role(cluster, Role::Spare)[0];
+    cluster.isolate(gone);
+    let took = cluster.run_until(ms(33_000), "three copies", |cluster| {
+        cluster.status(spare).role == Role::Standby && cluster.is_serving(spare)
+    });
+    assert!(took > ms(29_000), "{took:?}");
+}
+
+#[test]
+fn each_machine_in_turn_is_replaced_and_becomes_the_spare() {
+    let mut cluster = with_spare(1, tiny());
+    cluster.start(FIRST_EDGE);
+    let founded = cluster.machine(3).disk.copy();
+    for (turn, gone) in [2, 4, 1, 3, 2, 4].into_iter().enumerate() {
+        cluster.run_loaded(ms(500));
+        let spare = with_role(&cluster, Role::Spare)[0];
+        let restores = cluster.status(spare).counters.restores;
+        lose_until_replaced(&mut cluster, gone);
+        assert_eq!(cluster.status(spare).counters.restores, restores);
+        cluster.run_loaded(ms(500));
+
+        let primary = cluster.leader().unwrap();
+        cluster.isolate(primary);
+        cluster.round_trip(spare);
+        cluster.network.cuts.clear();
+        match turn {
+            2 => restart_from(&mut cluster, gone, MemoryDisk::default()),
+            3 => restart_from(&mut cluster, gone, founded.copy()),
+            _ => {}
+        }
+        cluster.settle();
+        assert_eq!(with_role(&cluster, Role::Spare), [gone]);
+    }
+    for name in cluster.up() {
+        cluster.cut_power(name);
+        cluster.start(name);
+    }
+    cluster.settle();
+}
+
+#[test]
+fn the_spare_serves_through_a_failover_and_not_while_it_is_cut_off() {
+    let mut cluster = with_spare(2, Tuning::default());
+    assert!(cluster.round_trip(4) < ms(10));
+    cluster.kill(cluster.leader().unwrap());
+    assert!(cluster.round_trip(4) < ms(200));
+    assert!(cluster.is_serving(4));
+    cluster.isolate(4);
+    cluster.run(ms(1_200));
+    assert!(!cluster.is_serving(4));
+}
+
+#[test]
+fn a_spare_that_is_not_ready_gets_no_seat() {
+    let mut cluster = with_spare(3, tiny());
+    let [primary, _, gone] = cluster.roles();
+    cluster.run(ms(200));
+    assert!(cluster.status(primary).has_ready_spare);
+    cluster.machine(4).disk_stalled_until = cluster.now + ms(40_000);
+    cluster.cut_power(gone);
+    cluster.run_loaded(ms(100));
+    cluster.run(ms(35_000));
+    assert!(!cluster.status(primary).has_ready_spare);
+    let (old, new) = (VoterId(gone), member(4));
+    let refusal = CommandError::SpareNotReady(new.id);
+    assert_eq!(
+        cluster.command(primary, Command::Replace { old, new }),
+        Err(refusal)
+    );
+    cluster.run(ms(8_000));
+    assert_eq!(cluster.status(4).role, Role::Standby);
+}
+
+#[test]
+fn an_operator_can_seat_the_spare_and_an_empty_seat_is_filled_at_once() {
+    let mut cluster = with_spare(4, tiny());
+    let [primary, standby, _] = cluster.roles();
+    cluster.run(ms(200));
+    let (old, new) = (VoterId(standby), member(4));
+    (cluster.command(primary, Command::Replace { old, new })).unwrap();
+    cluster.run(ms(2_000));
+    cluster.settle();
+    assert_eq!(with_role(&cluster, Role::Spare), [standby]);
+    cluster.cut_power(4);
+    cluster.run(ms(2_500));
+    (cluster.command(primary, Command::Remove(VoterId(4)))).unwrap();
+    cluster.run(ms(1_000));
+    assert_eq!(cluster.status(standby).role, Role::Standby);
+}
+
+/// Returns the cluster once the three founders run on disks from before `meanwhile`.
+fn put_founders_back(seed: u64, meanwhile: fn(&mut Cluster)) -> (Cluster, u64) {
+    let mut cluster = with_spare(seed, tiny());
+    cluster.run(ms(500));
+    let old = [1, 2, 3].map(|voter| (voter, cluster.machine(voter).disk.copy()));
+    let records = cluster.referee.records();
+    meanwhile(&mut cluster);
+    cluster.run_loaded(ms(300));
+    cluster.run(ms(500));
+    (1..=4).for_each(|name| cluster.cut_power(name));
+    cluster.network.cuts.clear();
+    // They could elect a primary long before its first word comes.
+    cluster.network.separate(&[4], &[1, 2, 3], ms(700));
+    cluster.start(4);
+    for (voter, disk) in old {
+        restart_from(&mut cluster, voter, disk);
+    }
+    cluster.run(ms(900));
+    cluster.network = Default::default();
+    (cluster, records)
+}
+
+#[test]
+fn three_old_disks_wait_for_consent_beside_the_spare_which_keeps_its_commits() {
+    for seed in 0..8 {
+        let (mut cluster, records) = put_founders_back(seed, |_| {});
+        cluster.run(ms(5_000));
+        assert_eq!(cluster.leader(), None);
+        let end = cluster.status(4).log_end;
+        cluster.referee.accept_loss_after(records);
+        let consents = [1, 2, 3].map(|voter| cluster.command(voter, Command::AcceptLoss));
+        assert!(consents.contains(&Ok(())));
+        cluster.round_trip(1);
+        cluster.run_loaded(ms(1_000));
+        let spare = cluster.status(4);
+        assert!(spare.waiting_for.unwrap().starts_with("an operator") && spare.log_end == end);
+        restart_from(&mut cluster, 4, MemoryDisk::default());
+        cluster.settle();
+    }
+}
+
+#[test]
+fn three_disks_from_before_the_spare_got_its_seat_lose_nothing() {
+    for seed in 0..8 {
+        let (mut cluster, _) = put_founders_back(seed, |it| lose_until_replaced(it, 2));
+        cluster.settle();
+        assert_eq!(with_role(&cluster, Role::Spare), [2]);
+    }
+}
+
+#[test]
+fn no_world_is_founded_by_the_spare_or_beside_one_that_holds_a_world() {
+    let mut cluster = with_spare(5, Tuning::default());
+    (1..=3).for_each(|voter| cluster.cut_power(voter));
+    cluster.run(ms(100));
+    (1..=3).for_each(|voter| restart_from(&mut cluster, voter, MemoryDisk::default()));
+    cluster.run(ms(2_000));
+    assert!(cluster.status(1).awaits_founding());
+    let found = || Command::Found {
+        world: WORLD,
+        image: State::default().image(),
+    };
+    assert_eq!(cluster.command(4, found()), Err(CommandError::IsSpare));
+    let refusal = CommandError::SpareHasWorld(VoterId(4));
+    assert_eq!(cluster.command(1, found()), Err(refusal));
+}
+
+/// Only the faults that bear on seats, so that they often meet in the worst order.
+#[test]
+fn no_durable_batch_is_lost_while_seats_change_hands_and_voters_stop_cleanly() {
+    run_seeds(|seed| {
+        let silence_max = ms(1_500);
+        let mut cluster = with_spare(
+            seed,
+            Tuning {
+                silence_max,
+                ..tiny()
+            },
+        );
+        let (mut old_disks, mut forgetful) = (Vec::new(), None);
+        for _ in 0..40 {
+            let mut names = [1, 2, 3, 4];
+            cluster.rng.shuffle(&mut names);
+            let [one, other, third, _] = names;
+            old_disks.push((third, cluster.machine(third).disk.copy()));
+            cluster.network = Default::default();
+            if cluster.rng.u8(..4) == 0 {
+                (cluster.network.loss, cluster.network.duplicates) = (0.05, 0.1);
+                (cluster.network.stragglers, cluster.network.straggle_max) = (0.1, ms(6_000));
+            }
+            match cluster.rng.u8(..6) {
+                0 => {}
+                1 => cluster.network.cuts.extend([(one, other), (other, one)]),
+                _ => cluster.isolate(one),
+            }
+            if cluster.rng.u8(..3) == 0 && *forgetful.get_or_insert(other) == other {
+                let own = Vec::from_iter(old_disks.iter().filter(|(owner, _)| *owner == other));
+                let old = own.get(cluster.rng.usize(..=own.len()));
+                let disk = old.map(|(_, disk)| disk.copy()).unwrap_or_default();
+                restart_from(&mut cluster, other, disk);
+            }
+            let length = [30, 300, 1_650, 1_950, 3_000][cluster.rng.usize(..5)];
+            if cluster.rng.u8(..3) == 0 {
+                let (token, command) = (0, Command::PrepareToStop);
+                cluster.inject(third, Event::Command { token, command });
+            }
+            for _ in 0..length / 30 {
+                cluster.run_loaded(ms(2));
+                cluster.run(ms(28));
+                if cluster.replies.remove(&0).is_some() || cluster.rng.u8(..200) == 0 {
+                    cluster.cut_power(third);
+                    cluster.start(third);
+                }
+            }
+            forgetful.take_if(|name| cluster.is_serving(*name));
+        }
+        cluster.network = Default::default();
+        cluster.run(ms(7_000));
+        // With a newcomer's, two disks may count as lost. The referee shows that nothing is.
+        (1..=4).for_each(|name| _ = cluster.command(name, Command::AcceptLoss));
+        cluster.settle();
+        assert_eq!(with_role(&cluster, Role::Spare).len(), 1);
+    });
+}

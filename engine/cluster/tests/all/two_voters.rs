@@ -1,0 +1,156 @@
+//! Two voters go on soon after the third has gone: after a clean stop, or on an operator's word.
+
+use worldkeep_cluster::{Command, CommandError, Role, Tuning, VoterId};
+use worldkeep_log::MemoryDisk;
+
+use crate::absence::{assert_waits, has_out, pair_and_third, restart_from};
+use crate::harness::{Cluster, FIRST_EDGE, Name, ms, tiny};
+
+fn stop_cleanly(cluster: &mut Cluster, voter: Name) {
+    cluster.command(voter, Command::PrepareToStop).unwrap();
+    cluster.kill(voter);
+}
+
+fn waits_for(cluster: &Cluster, voter: Name) -> String {
+    cluster.status(voter).waiting_for.unwrap_or_default()
+}
+
+#[track_caller]
+fn follow_advice(cluster: &mut Cluster, pair: [Name; 2], gone: Name) {
+    cluster.run(ms(4_000));
+    for voter in pair {
+        let words = waits_for(cluster, voter);
+        assert!(words.contains(&format!("go-on-without {gone}")), "{words}");
+    }
+    for voter in pair {
+        (cluster.command(voter, Command::GoOnWithout(VoterId(gone)))).unwrap();
+    }
+}
+
+#[test]
+fn a_voter_restarts_cleanly_however_soon_after_another_has_gone() {
+    for (seed, pause) in (0..24).zip([0, 300, 10_000].into_iter().cycle()) {
+        let mut cluster = Cluster::new(seed, tiny(), 0);
+        cluster.run_loaded(ms(100));
+        let mut roles = cluster.roles();
+        cluster.rng.shuffle(&mut roles);
+        let [stays, restarts, gone] = roles;
+        match seed % 2 {
+            0 => stop_cleanly(&mut cluster, gone),
+            _ => cluster.cut_power(gone),
+        }
+        cluster.run(ms(pause));
+        stop_cleanly(&mut cluster, restarts);
+        if seed % 4 < 2 {
+            cluster.machine(restarts).disk = MemoryDisk::default();
+        }
+        cluster.start(restarts);
+        cluster.round_trip(stays);
+        cluster.start(gone);
+        cluster.settle();
+    }
+}
+
+#[test]
+fn a_plain_restart_puts_nobody_out_and_does_not_wait() {
+    let mut cluster = Cluster::new(1, Tuning::default(), 0);
+    for voter in 1..=3 {
+        let began = cluster.now;
+        stop_cleanly(&mut cluster, voter);
+        assert!(cluster.now.since(began) < ms(10));
+        cluster.run(ms(10_000));
+        for other in cluster.up() {
+            assert!(!cluster.status(other).voters.iter().any(|it| it.is_refused));
+        }
+        cluster.start(voter);
+        cluster.settle();
+    }
+}
+
+#[test]
+fn the_last_voter_to_stop_does_not_wait() {
+    let mut cluster = Cluster::new(2, Tuning::default(), 0);
+    cluster.kill(1);
+    cluster.kill(2);
+    let began = cluster.now;
+    stop_cleanly(&mut cluster, 3);
+    assert!(cluster.now.since(began) < ms(10));
+}
+
+#[test]
+fn two_voters_go_on_at_an_operators_word_and_the_third_comes_back() {
+    for gone in 0..3 {
+        let mut cluster = Cluster::new(3, tiny(), 1);
+        let mut roles = cluster.roles();
+        cluster.isolate(roles[1]);
+        cluster.run_loaded(ms(300));
+        (1..=3).for_each(|voter| cluster.cut_power(voter));
+        cluster.network.cuts.clear();
+        roles.rotate_left(gone);
+        let [gone, pair @ ..] = roles;
+        pair.iter().for_each(|voter| cluster.start(*voter));
+        follow_advice(&mut cluster, pair, gone);
+        cluster.settle();
+
+        // No second consent is needed.
+        cluster.run_loaded(ms(2_000));
+        restart_from(&mut cluster, pair[0], MemoryDisk::default());
+        cluster.settle();
+        cluster.start(gone);
+        cluster.settle();
+        cluster.cut_power(pair[1]);
+        cluster.round_trip(gone);
+    }
+}
+
+#[test]
+fn the_word_also_lets_a_voter_that_was_out_stand_in() {
+    for (seed, restarted) in (0..).zip([&[][..], &[2], &[0, 2]]) {
+        let (mut cluster, roles @ [stays, gone, third]) = pair_and_third(seed);
+        cluster.cut_power(gone);
+        cluster.run(ms(1_500));
+        cluster.network.cuts.clear();
+        for role in restarted {
+            cluster.cut_power(roles[*role]);
+            cluster.start(roles[*role]);
+        }
+        follow_advice(&mut cluster, [stays, third], gone);
+        cluster.settle();
+        cluster.start(gone);
+        cluster.settle();
+    }
+}
+
+#[test]
+fn the_word_is_refused_while_the_third_is_heard_and_ends_with_the_run() {
+    let mut cluster = Cluster::new(4, Tuning::default(), 0);
+    let go_on = || Command::GoOnWithout(VoterId(3));
+    let refusal = CommandError::StillAlive(VoterId(3));
+    assert_eq!(cluster.command(1, go_on()), Err(refusal));
+    (1..=3).for_each(|voter| cluster.cut_power(voter));
+    (1..=2).for_each(|voter| cluster.start(voter));
+    follow_advice(&mut cluster, [1, 2], 3);
+    restart_from(&mut cluster, 1, MemoryDisk::default());
+    assert_waits(&mut cluster, 1);
+}
+
+#[test]
+fn an_edge_that_shows_the_operator_wrong_holds_the_two_up() {
+    let mut cluster = Cluster::new(5, Tuning::default(), 1);
+    let [primary, behind, gone] = cluster.roles();
+    cluster.run(ms(500));
+    let old = cluster.machine(primary).disk.copy();
+    cluster.cut_power(behind);
+    cluster.round_trip(FIRST_EDGE);
+    cluster.cut_power(gone);
+    restart_from(&mut cluster, primary, old);
+    cluster.start(behind);
+    follow_advice(&mut cluster, [primary, behind], gone);
+    cluster.run(ms(5_000));
+    let words = [primary, behind].map(|voter| waits_for(&cluster, voter));
+    assert!(
+        words.iter().any(|it| it.contains("accept-loss")),
+        "{words:?}"
+    );
+    assert_eq!(cluster.leader(), None);
+}
