@@ -16,6 +16,8 @@ settings:
   log.format: json
 
 voters:
+  # Adds a fourth pod, which takes the seat of a voter that stays away.
+  spare: false
   storage: 20Gi
   storageClass: ""
   # A voter takes the limit on its memory as the limit on the world's size.

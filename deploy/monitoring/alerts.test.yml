@@ -66,6 +66,7 @@ tests:
       - { series: 'worldkeep_primary{job="worldkeep"}', values: 1x60 }
       - { series: 'worldkeep_voter_silent_seconds{job="worldkeep"}', values: 0+30x60 }
       - { series: 'worldkeep_voters_out{job="worldkeep"}', values: 1x60 }
+      - { series: 'worldkeep_spare_missing{job="worldkeep"}', values: 1x60 }
       - { series: 'worldkeep_elections_total{job="worldkeep"}', values: 0+1x60 }
       - { series: 'worldkeep_world_bytes{job="worldkeep"}', values: 80x60 }
       - { series: 'worldkeep_world_max_bytes{job="worldkeep"}', values: 100x60 }
@@ -89,7 +90,8 @@ tests:
         exp_samples:
           - { labels: '{alertname="WorldkeepNoPrimary"}', value: 1 }
           - { labels: '{alertname="WorldkeepVoterSilent"}', value: 1 }
-          - { labels: '{alertname="WorldkeepNoSpareVoter"}', value: 1 }
+          - { labels: '{alertname="WorldkeepVoterOut"}', value: 1 }
+          - { labels: '{alertname="WorldkeepSpareMissing"}', value: 1 }
           - { labels: '{alertname="WorldkeepElectionsRepeat"}', value: 1 }
           - { labels: '{alertname="WorldkeepMemoryFills"}', value: 1 }
           - { labels: '{alertname="WorldkeepWriterFills"}', value: 1 }

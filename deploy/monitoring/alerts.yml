@@ -61,12 +61,18 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Voter {{ $labels.voter }} is silent, so the loss of another stops the world. Start or replace it."
-      - alert: WorldkeepNoSpareVoter
+      - alert: WorldkeepVoterOut
         expr: max by (job) (worldkeep_voters_out) > 0
         for: 5m
         labels: { severity: critical }
         annotations:
           summary: "A voter is out, or its seat is empty. Start or replace it."
+      - alert: WorldkeepSpareMissing
+        expr: max by (job) (worldkeep_spare_missing) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "No spare could take a voter's seat. `worldkeep status` names the machine to start or mend."
       - alert: WorldkeepElectionsRepeat
         expr: sum by (job) (increase(worldkeep_elections_total[15m])) > 4
         labels: { severity: warning }

@@ -130,13 +130,15 @@ impl Fleet {
 
     /// A voter, and the primary if there is one.
     pub fn voter(&self) -> Result<&Api, FleetError> {
-        self.best("a voter", |status| status.id.is_some())
+        self.best("a voter", |status| {
+            status.id.is_some() && status.role.is_voter()
+        })
     }
 
     /// The same, but never the one with this number.
     pub fn voter_other_than(&self, id: u32) -> Result<&Api, FleetError> {
         self.best("a voter that stays", |status| {
-            status.id.is_some_and(|it| it != id)
+            status.id.is_some_and(|it| it != id) && status.role.is_voter()
         })
     }
 

@@ -21,6 +21,9 @@ pub struct Init {
     /// [default: three on loopback]
     #[arg(long = "voter", value_name = "HOST")]
     voters: Vec<String>,
+    /// The host of a fourth machine, which takes the seat of a voter that stays away
+    #[arg(long, value_name = "HOST")]
+    spare: Option<String>,
     /// An edge's host name or IP address; give any number
     #[arg(long = "edge", value_name = "HOST")]
     edges: Vec<String>,
@@ -41,12 +44,16 @@ impl Init {
             matches!(self.voters.len(), 1 | 3),
             "a world has three voters or one, so give --voter three times or once"
         );
+        ensure!(
+            self.spare.is_none() || self.voters.len() == 3,
+            "a spare needs three voters"
+        );
         let places = self.places()?;
         let keys = self.directory.join("keys");
         self.check_directory(places.len())?;
         WorldKeys::create(&keys)?;
         let voters = (1..)
-            .zip(&places[..self.voters.len()])
+            .zip(&places[..self.log_keepers()])
             .map(|(id, place)| Peer {
                 id,
                 address: place.address(PEER_PORT),
@@ -84,8 +91,13 @@ impl Init {
         Ok(())
     }
 
+    /// The voters and the spare.
+    fn log_keepers(&self) -> usize {
+        self.voters.len() + usize::from(self.spare.is_some())
+    }
+
     fn check_directory(&self, nodes: usize) -> Result<()> {
-        let others = ["keys", "nodes", "data1", "data2", "data3"].map(String::from);
+        let others = ["keys", "nodes", "data1", "data2", "data3", "data4"].map(String::from);
         for name in others
             .into_iter()
             .chain((1..=nodes).map(|node| self.file_name(node)))
@@ -102,7 +114,7 @@ impl Init {
 
     fn places(&self) -> Result<Vec<Place>> {
         let mut places: Vec<Place> = Vec::new();
-        for host in self.voters.iter().chain(&self.edges) {
+        for host in self.voters.iter().chain(&self.spare).chain(&self.edges) {
             let is_name = !host.is_empty()
                 && host
                     .chars()
@@ -138,7 +150,7 @@ impl Init {
 
     /// Nodes are numbered from 1, voters first.
     fn file_name(&self, node: usize) -> String {
-        match node.saturating_sub(self.voters.len()) {
+        match node.saturating_sub(self.log_keepers()) {
             0 => format!("voter{node}.toml"),
             edge => format!("edge{edge}.toml"),
         }
@@ -165,7 +177,8 @@ impl Place {
         config.clients.names = vec![self.host.clone()];
         config.peers.listen = Some(SocketAddr::new(ip, PEER_PORT + self.step));
         config.peers.advertise = config.id.is_none().then(|| self.address(PEER_PORT));
-        config.peers.voters = voters.to_vec();
+        config.peers.voters = voters.iter().take(3).cloned().collect();
+        config.peers.spare = voters.get(3).cloned();
         config
     }
 }

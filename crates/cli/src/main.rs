@@ -18,6 +18,7 @@ mod data;
 mod develop;
 mod drain;
 mod files;
+mod go_on_without;
 mod init;
 mod local;
 mod log_output;
@@ -124,7 +125,9 @@ enum Command {
     Authority(authority::Authority),
     /// Give the seat of a voter that is gone for good to a new one
     ReplaceVoter(operate::ReplaceVoter),
-    /// Let two voters go on without the third, at a risk
+    /// Let two voters go on until the third is back, at a risk
+    GoOnWithout(go_on_without::GoOnWithout),
+    /// Shut a voter out, so that the other two can go on, at a risk
     RemoveVoter(operate::RemoveVoter),
     /// Go on from the best log that is left, after two voters have lost data
     AcceptLoss(accept_loss::AcceptLoss),
@@ -181,6 +184,7 @@ fn main() -> ExitCode {
         Command::Authority(command) => command.run(),
         Command::ReplaceVoter(command) => command.run(),
         Command::AcceptLoss(command) => command.run(),
+        Command::GoOnWithout(command) => command.run(),
         Command::RemoveVoter(command) => command.run(),
     };
     log_output::LOG_OUTPUT.flush();

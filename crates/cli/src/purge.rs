@@ -25,7 +25,8 @@ pub fn purge(target: &Target) -> Result<()> {
     let mut purged_runs = BTreeSet::new();
     let (mut rounds, mut kept) = (0, None);
     loop {
-        let (voters, statuses) = (fleet.voter()?.status()?.voters, fleet.statuses());
+        let (known, statuses) = (fleet.voter()?.status()?, fleet.statuses());
+        let voters = [known.voters, known.spares].concat();
         let (mut missed, mut may_have_run, purged_before) = (Vec::new(), false, purged_runs.len());
         for id in voters.iter().map(|voter| voter.id) {
             let found = (fleet.nodes.iter().zip(&statuses)).find_map(|(node, status)| {

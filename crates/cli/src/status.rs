@@ -122,6 +122,10 @@ fn row(node: &Api, status: &Result<worldkeep_admin::Status, ApiError>) -> Vec<St
     if status.has_empty_seat() {
         notes.push("a seat is empty until `worldkeep replace-voter` fills it".into());
     }
+    if status.lacks_ready_spare() {
+        let spares = status.spares.iter();
+        notes.extend(spares.map(|spare| format!("the spare, voter {}, is not ready", spare.id)));
+    }
     notes.extend(status.erased.clone());
     notes.extend(status.memory_refusal.clone());
     if let Some(progress) = status.publish_progress {

@@ -27,11 +27,29 @@ impl NodeConfig {
             "peers.voters",
             "must list all three voters, or the only one",
         )?;
-        check_peers("peers.voters", &peers.voters)?;
+        for (index, voter) in peers.voters.iter().enumerate() {
+            check_peer(
+                &format!("peers.voters[{index}]"),
+                voter,
+                &peers.voters[..index],
+            )?;
+        }
+        if let Some(spare) = &peers.spare {
+            require(peers.voters.len() == 3, "peers.spare", "needs three voters")?;
+            check_peer("peers.spare", spare, &peers.voters)?;
+        }
         match self.role {
             NodeKind::Voter => {
-                let listed = peers.voters.iter().any(|voter| Some(voter.id) == self.id);
-                require(listed, "id", "a voter needs its number from `peers.voters`")?;
+                let listed = peers
+                    .voters
+                    .iter()
+                    .chain(&peers.spare)
+                    .any(|voter| Some(voter.id) == self.id);
+                require(
+                    listed,
+                    "id",
+                    "a voter needs its number from `peers.voters` or `peers.spare`",
+                )?;
                 require(
                     self.data.is_some(),
                     "data",
@@ -83,22 +101,13 @@ impl NodeConfig {
     }
 }
 
-fn check_peers(key: &str, peers: &[Peer]) -> Result<(), ConfigError> {
-    for (index, peer) in peers.iter().enumerate() {
-        let id_key = format!("{key}[{index}].id");
-        require(peer.id > 0, &id_key, "must be 1 or more")?;
-        require(
-            peers[..index].iter().all(|earlier| earlier.id != peer.id),
-            &id_key,
-            "is listed twice",
-        )?;
-        require(
-            is_host_and_port(&peer.address),
-            &format!("{key}[{index}].address"),
-            "must be host:port",
-        )?;
-    }
-    Ok(())
+fn check_peer(key: &str, peer: &Peer, earlier: &[Peer]) -> Result<(), ConfigError> {
+    let id_key = format!("{key}.id");
+    require(peer.id > 0, &id_key, "must be 1 or more")?;
+    let is_new = earlier.iter().all(|it| it.id != peer.id);
+    require(is_new, &id_key, "is listed twice")?;
+    let is_address = is_host_and_port(&peer.address);
+    require(is_address, &format!("{key}.address"), "must be host:port")
 }
 
 /// Whether `address` has the form of a peer's address.

@@ -24,7 +24,7 @@ pub use variables::Variables;
 #[serde(deny_unknown_fields)]
 pub struct NodeConfig {
     pub role: NodeKind,
-    /// A voter's number in `peers.voters`. Edges have none.
+    /// A voter's number in `peers.voters` or `peers.spare`. Edges have none.
     pub id: Option<u32>,
     /// The directory of the world's keys.
     pub keys: PathBuf,

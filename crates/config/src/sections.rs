@@ -149,6 +149,10 @@ pub struct Peers {
     pub tls: Encryption,
     /// All three voters or the only one, at the addresses by which this node reaches them.
     pub voters: Vec<Peer>,
+    // Off by default, since it takes a fourth machine. It restores a lost third copy with no operator, so set
+    // it for any world that nobody watches at all hours. See journal/spare.md.
+    /// A fourth machine with `role = "voter"`. Whichever of the four has no seat is the spare.
+    pub spare: Option<Peer>,
     /// How many edges this node feeds before it sends newcomers down the tree.
     pub edges_max: Option<NonZero<usize>>,
     /// How many messages a second it sends to those edges together.

@@ -71,9 +71,13 @@ containers:
     env:
       - { name: POD_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
       - name: WORLDKEEP_NODES
-        value: {{ range $id := list 1 2 3 }}{{ if gt $id 1 }},{{ end }}https://{{ $name }}-voter-{{ $id }}.{{ $name }}-voters:7400{{ end }}
+        value: {{ range $id := ternary (list 1 2 3 4) (list 1 2 3) $.Values.voters.spare }}{{ if gt $id 1 }},{{ end }}https://{{ $name }}-voter-{{ $id }}.{{ $name }}-voters:7400{{ end }}
       - name: WORLDKEEP__PEERS__VOTERS
         value: '[{{ range list 1 2 3 }}{ id = {{ . }}, address = "{{ $name }}-voter-{{ . }}.{{ $name }}-voters:7500" },{{ end }}]'
+      {{- if $.Values.voters.spare }}
+      - name: WORLDKEEP__PEERS__SPARE
+        value: '{ id = 4, address = "{{ $name }}-voter-4.{{ $name }}-voters:7500" }'
+      {{- end }}
       - { name: WORLDKEEP__CLIENTS__NAMES, value: {{ toJson $names | quote }} }
       {{- if $.Values.certificateSecret }}
       - { name: WORLDKEEP__CLIENTS__CERTIFICATE, value: /world/certificate/tls.crt }

@@ -4,7 +4,7 @@ metadata:
   name: {{ .Release.Name }}-voter
 spec:
   serviceName: {{ .Release.Name }}-voters
-  replicas: 3
+  replicas: {{ ternary 4 3 .Values.voters.spare }}
   ordinals: { start: 1 }
   # No voter is ready before the others run.
   podManagementPolicy: Parallel

@@ -76,6 +76,7 @@ function worldTroubles(status) {
   return [
     ...status.voters.map(absence),
     status.id && status.voters.length === 2 && "a seat is empty until `worldkeep replace-voter` fills it",
+    ...(status.role === "primary" && !status.has_ready_spare ? (status.spares ?? []) : []).map(({ id }) => `the spare, voter ${id}, is not ready`),
     status.held && "the world is held until `worldkeep open`",
     status.disks_full && "every call is refused, since the disks are full",
     status.memory_refusal,

@@ -186,7 +186,11 @@ impl Node {
         );
         loop {
             let status = self.replica_status().await;
-            let voters = status.voters.iter().map(|voter| voter.member.id.0);
+            let voters = status
+                .voters
+                .iter()
+                .chain(&status.spares)
+                .map(|voter| voter.member.id.0);
             let voters = Vec::from_iter(voters.filter(|_| status.role == Role::Primary));
             let known = visit(&self.router.committed, |it| {
                 it.world().map(World::voter_limits)

@@ -133,6 +133,11 @@ impl Node {
         {
             tracing::warn!(%error, "leaving without a successor");
         }
+        if self.config.id.is_some() && self.router.command(Command::PrepareToStop).await.is_err() {
+            tracing::warn!(
+                "leaving while another voter is neither at work nor out; a restart may wait for it"
+            );
+        }
     }
 
     pub async fn set_draining(&self, draining: bool) {

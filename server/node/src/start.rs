@@ -161,12 +161,14 @@ fn load_keys(config: &NodeConfig) -> Result<WorldKeys, NodeError> {
 }
 
 pub(crate) fn cluster_config(config: &NodeConfig) -> worldkeep_cluster::Config {
-    let voters = config.peers.voters.iter().map(|voter| Member {
+    let member = |voter: &worldkeep_config::Peer| Member {
         id: VoterId(voter.id),
         address: voter.address.clone(),
-    });
+    };
+    let voters = config.peers.voters.iter().map(member);
     let boot = u64::from_le_bytes(random_bytes());
     let mut cluster = worldkeep_cluster::Config::new(boot, voters.collect());
+    cluster.spare = config.peers.spare.as_ref().map(member);
     cluster.tuning.redial_max = worldkeep_net::Links::redial_max();
     if let Some(edges) = config.peers.edges_max {
         cluster.tuning.voter_fanout = edges.get();

@@ -182,6 +182,8 @@ fn of_replica(replica: cluster::Status, uptime: Duration) -> Status {
         waiting_for: replica.waiting_for,
         erased: replica.erased.map(|erased| erased.to_string()),
         voters: replica.voters.into_iter().map(voter).collect(),
+        spares: replica.spares.into_iter().map(voter).collect(),
+        has_ready_spare: replica.has_ready_spare,
         edges: replica.descendants,
         second_copies: replica.second_copies as u64,
         sources: sources.map(|source| source.to_string()).collect(),

@@ -24,6 +24,7 @@ impl Simulation {
         self.nodes_reach(Offset(0))?;
         self.replaced_voters_have_stopped()?;
         self.absent_voters_are_back()?;
+        self.three_copies_are_back()?;
         self.players_are_done()?;
         self.timers_and_hooks_have_run()?;
         // One more commit shows that a repeating timer is alive too.
@@ -76,6 +77,16 @@ impl Simulation {
                 "machine {old} was replaced, and has not been told"
             );
         }
+        Ok(())
+    }
+
+    fn three_copies_are_back(&self) -> Waiting {
+        let votes =
+            |machine| (self.status(machine)).is_some_and(|it| it.serving && it.role.is_voter());
+        wait_until!(
+            !self.operator.has_spare || self.operator.voters.into_iter().all(votes),
+            "the spare has not taken a seat"
+        );
         Ok(())
     }
 

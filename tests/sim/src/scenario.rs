@@ -67,10 +67,15 @@ impl Scenario {
         };
         scenario.has_absences &= !scenario.faults.is_empty();
         if scenario.has_absences {
-            scenario.node.cluster.tuning.silence_max = millis(1_100);
-            scenario.storm *= 2;
+            scenario.add_absences();
         }
         scenario
+    }
+
+    pub fn add_absences(&mut self) {
+        self.has_absences = true;
+        self.node.cluster.tuning.silence_max = millis(1_100);
+        self.storm *= 2;
     }
 }
 

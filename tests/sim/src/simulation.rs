@@ -8,7 +8,7 @@ use worldkeep_schema::{Moment, Offset};
 
 use crate::agenda::{Agenda, Event, millis};
 use crate::check::{Oracle, Verdict, broken, check};
-use crate::faults::{FaultEvent, Faults, Operator};
+use crate::faults::{FIRST_SPARE, FIRST_SPARE_SEED, FaultEvent, Faults, Operator};
 use crate::machines::{Connection, Machine, MachineEvent, Network, VOTER_MACHINES};
 use crate::players::{Player, PlayerEvent};
 use crate::scenario::Scenario;
@@ -71,6 +71,10 @@ impl Simulation {
         let mut agenda = Agenda::new(seed, tracing);
         let mut scenario = Scenario::draw(&mut agenda);
         let surge = (seed >= FIRST_SURGE_SEED).then(|| Surge::draw(&mut scenario, &mut agenda));
+        let has_spare = (FIRST_SPARE_SEED..FIRST_SURGE_SEED).contains(&seed);
+        if has_spare {
+            scenario.add_spare();
+        }
         agenda.trace(format_args!("{scenario:?}, {surge:?}"));
         Simulation {
             surge,
@@ -86,7 +90,7 @@ impl Simulation {
             players: (0..scenario.players).map(Player::new).collect(),
             calls_made: 0,
             faults: Faults::default(),
-            operator: Operator::new(),
+            operator: Operator::new(has_spare),
             post: Post::new(),
             goal: None,
             away: None,
@@ -98,6 +102,7 @@ impl Simulation {
     }
 
     pub fn run(&mut self) -> Verdict {
+        self.machines[FIRST_SPARE].in_service = self.operator.has_spare;
         for machine in 0..self.machines.len() {
             self.agenda
                 .within(millis(50), Event::Machine(machine, MachineEvent::Start));

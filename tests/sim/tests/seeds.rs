@@ -1,8 +1,9 @@
 //! The fixed seeds that every build must pass, and the simulator's own guarantees.
 
+use std::ops::Range;
 use std::process::Command;
 
-use worldkeep_sim::{FIRST_SURGE_SEED, Tally, run_seed, run_seeds};
+use worldkeep_sim::{FIRST_SPARE_SEED, FIRST_SURGE_SEED, Tally, run_seed, run_seeds};
 
 /// If one of these stops happening, the seeds pass for the wrong reason.
 const MUST_HAPPEN: &[&str] = &[
@@ -46,10 +47,26 @@ const MUST_HAPPEN: &[&str] = &[
 
 #[test]
 fn the_fixed_seeds_keep_every_promise() {
+    // The rarest event that must happen comes in about one seed of 200.
+    let faults = worldkeep_sim::fault_names();
+    assert_kept(0..1500, MUST_HAPPEN.iter().copied().chain(faults));
+}
+
+#[test]
+fn the_fixed_seeds_with_a_spare_keep_every_promise() {
+    let must_happen = [
+        "clean stops",
+        "seats taken by a voter that had been replaced",
+        "seats taken by the first spare",
+        "voters told to go on without one",
+    ];
+    assert_kept(FIRST_SPARE_SEED..FIRST_SPARE_SEED + 150, must_happen);
+}
+
+fn assert_kept(seeds: Range<u64>, must_happen: impl IntoIterator<Item = &'static str>) {
     let (mut tally, mut failures) = (Tally::default(), Vec::new());
     let threads = std::thread::available_parallelism().map_or(2, |cores| cores.get().min(8));
-    // The rarest event that must happen comes in about one seed of 200.
-    run_seeds(0..1500, threads, |report| {
+    run_seeds(seeds, threads, |report| {
         tally.merge(&report.tally);
         failures.extend(
             report
@@ -58,11 +75,7 @@ fn the_fixed_seeds_keep_every_promise() {
         );
     });
     assert!(failures.is_empty(), "{}", failures.join("\n"));
-    for what in MUST_HAPPEN
-        .iter()
-        .copied()
-        .chain(worldkeep_sim::fault_names())
-    {
+    for what in must_happen {
         assert!(tally.0.get(what) > Some(&0), "no seed had any of: {what}");
     }
 }

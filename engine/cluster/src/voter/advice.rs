@@ -16,12 +16,17 @@ pub(super) struct Report {
     lost_through: Position,
     /// It has passed the restart rule.
     pub is_checked: bool,
+    /// It has yet to do so for the first time.
+    is_newcomer: bool,
+    /// It exchanges no Raft message with this voter.
+    is_refusing: bool,
 }
 
 impl Voter {
     pub(super) fn note_report(&mut self, from: VoterId, answer: &Answer, is_from_holder: bool) {
         // A newcomer's empty disk looks like a lost one, but it has acknowledged nothing.
         let is_new = (self.store.incarnations()).is_first_run(from, is_from_holder);
+        let refused = answer.testimony.standings.refused(answer.roster.as_ref());
         let report = Report {
             end: answer.end.0,
             committed: answer.committed.0,
@@ -30,6 +35,8 @@ impl Voter {
                 false => answer.lost_through.0,
             },
             is_checked: answer.testimony.is_checked,
+            is_newcomer: is_new && !answer.testimony.is_checked,
+            is_refusing: refused.contains(&self.store.id()),
         };
         self.reports.insert(from, report);
     }
@@ -54,9 +61,9 @@ impl Voter {
         let needs_all = coming.is_some()
             || members.len() < VOTERS
             || (members.iter()).any(|id| self.store.incarnations().of(*id).is_none())
-            || self
-                .partners(cx)
-                .any(|(id, report)| !report.is_checked || refused.contains(&id));
+            || self.partners(cx).any(|(id, report)| {
+                !report.is_checked || report.is_refusing || refused.contains(&id)
+            });
         let mut silent = members;
         silent.retain(|id| *id != self.store.id() && self.is_silent(cx, *id));
         (needs_all && !silent.is_empty() && self.primary_id(cx).is_none())
@@ -79,6 +86,9 @@ impl Voter {
         let (end, lost_through) = (self.store.log.end(), self.store.lost_through());
         let known = self.store.incarnations();
         let is_new = known.is_first_run(self.store.id(), known.include(cx.boot));
+        let is_changing_seats = self.store.coming_roster().is_some()
+            || is_new && self.phase.consensus().is_none()
+            || self.partners(cx).any(|(_, theirs)| theirs.is_newcomer);
         match self.partners(cx).next() {
             Some((partner, theirs))
                 if lost_through > end
@@ -94,9 +104,7 @@ impl Voter {
             _ if self.needs(silent) => {
                 "start it, with an empty directory if its disk is lost".into()
             }
-            _ if self.store.coming_roster().is_some() => {
-                "start it, or if it is gone for good, remove it".into()
-            }
+            _ if is_changing_seats => "start it, or if it is gone for good, remove it".into(),
             _ => format!(
                 "start it, or if neither other voter has an old copy of its disk, run \
                  `worldkeep go-on-without {} --accept-risk`",

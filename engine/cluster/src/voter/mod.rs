@@ -383,7 +383,7 @@ impl Voter {
         self.advance_claims(cx);
         if let Phase::Spare(spare) = &mut self.phase {
             let is_current = self.release.is_serving() && !self.release.is_lagging(cx);
-            spare.advance(cx, &self.store, &self.checkpoints, is_current);
+            spare.advance(cx, &mut self.store, &self.checkpoints, is_current);
         } else {
             self.look_for_missing_commit(cx);
         }

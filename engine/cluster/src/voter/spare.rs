@@ -5,6 +5,7 @@
 //! and it then follows the restart rule like any newcomer. The machine that it replaced is the next spare.
 
 use bytes::Bytes;
+use worldkeep_log::Position;
 use worldkeep_schema::DecodeError;
 
 use super::checkpoints::Checkpoints;
@@ -63,10 +64,14 @@ impl Spare {
     pub fn advance(
         &mut self,
         cx: &mut Context,
-        store: &Store,
+        store: &mut Store,
         checkpoints: &Checkpoints,
         is_current: bool,
     ) {
+        // No commit rests on this disk, so in a seat it will only be one that lags.
+        if is_current {
+            store.miss_nothing_after(cx, Position::default());
+        }
         let Some(Source { copier, nonce, .. }) = &mut self.source else {
             return;
         };

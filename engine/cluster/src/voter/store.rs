@@ -336,10 +336,9 @@ impl Store {
             self.metadata.lineage = Some(merged);
             self.metadata.incarnations = self.incarnations().under(self.roster());
             cx.incarnations = Some(self.incarnations());
-            // In its next seat, this disk is a newcomer's.
+            // They were agreed on for its last seat.
             if tenure.is_some() && tenure != self.tenure() {
                 self.metadata.standings = Standings::default();
-                self.set_lost_through(cx, Position::UNKNOWN);
             }
             self.lineage_ticket = self.write_metadata(cx);
         }

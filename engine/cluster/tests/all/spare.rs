@@ -144,6 +144,7 @@ fn three_old_disks_wait_for_consent_beside_the_spare_which_keeps_its_commits() {
         assert_eq!(cluster.leader(), None);
         let end = cluster.status(4).log_end;
         cluster.referee.accept_loss_after(records);
+        (1..=3).for_each(|voter| cluster.process(voter).records_at_start = records);
         let consents = [1, 2, 3].map(|voter| cluster.command(voter, Command::AcceptLoss));
         assert!(consents.contains(&Ok(())));
         cluster.round_trip(1);
@@ -232,8 +233,6 @@ fn no_durable_batch_is_lost_while_seats_change_hands_and_voters_stop_cleanly() {
         }
         cluster.network = Default::default();
         cluster.run(ms(7_000));
-        // With a newcomer's, two disks may count as lost. The referee shows that nothing is.
-        (1..=4).for_each(|name| _ = cluster.command(name, Command::AcceptLoss));
         cluster.settle();
         assert_eq!(with_role(&cluster, Role::Spare).len(), 1);
     });

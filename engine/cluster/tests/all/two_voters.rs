@@ -1,9 +1,9 @@
 //! Two voters go on soon after the third has gone: after a clean stop, or on an operator's word.
 
-use worldkeep_cluster::{Command, CommandError, Role, Tuning, VoterId};
+use worldkeep_cluster::{Command, CommandError, Tuning, VoterId};
 use worldkeep_log::MemoryDisk;
 
-use crate::absence::{assert_waits, has_out, pair_and_third, restart_from};
+use crate::absence::{assert_waits, pair_and_third, restart_from};
 use crate::harness::{Cluster, FIRST_EDGE, Name, ms, tiny};
 
 fn stop_cleanly(cluster: &mut Cluster, voter: Name) {

@@ -19,6 +19,7 @@ pub(super) struct Witness {
     serving: bool,
     draining: bool,
     voters: BTreeMap<u32, Voter>,
+    spare: Option<u32>,
 }
 
 #[derive(Default)]
@@ -82,6 +83,14 @@ impl Witness {
         {
             let text = format!("voter {primary} became the primary in term {}", status.term);
             tell(EventKind::Election, text);
+        }
+        let spare = status.spares.first().map(|spare| spare.id);
+        if let (Some(old), Some(new)) = (replace(&mut self.spare, spare), spare)
+            && old != new
+            && self.has_served
+        {
+            let text = format!("voter {old} took the seat of voter {new}");
+            tell(EventKind::Recovery, text);
         }
         if let Some((applied_at, digest)) = published {
             let (known_at, known) = self.published.replace((applied_at, digest)).unzip();

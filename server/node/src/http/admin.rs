@@ -236,16 +236,26 @@ pub(super) async fn replace_voter(
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(super) struct Remove {
+pub(super) struct AbsentVoter {
     id: u32,
 }
 
 pub(super) async fn remove_voter(
     State(gateway): Shared,
     _: Admin,
-    JsonBody(body): JsonBody<Remove>,
+    JsonBody(body): JsonBody<AbsentVoter>,
 ) -> Answer {
     gateway.command(Command::Remove(VoterId(body.id))).await
+}
+
+pub(super) async fn go_on_without(
+    State(gateway): Shared,
+    _: Admin,
+    JsonBody(body): JsonBody<AbsentVoter>,
+) -> Answer {
+    gateway
+        .command(Command::GoOnWithout(VoterId(body.id)))
+        .await
 }
 
 pub(super) async fn accept_loss(State(gateway): Shared, _: Admin, _: JsonBody<Empty>) -> Answer {

@@ -108,7 +108,7 @@ impl From<CommandError> for HttpError {
         let (status, code) = match error {
             CommandError::AlreadyFounded => (StatusCode::CONFLICT, "already_founded"),
             CommandError::NoLoss => (StatusCode::CONFLICT, "no_loss"),
-            CommandError::NotVoter | CommandError::NotPrimary(_) => {
+            CommandError::NotVoter | CommandError::IsSpare | CommandError::NotPrimary(_) => {
                 (StatusCode::MISDIRECTED_REQUEST, "wrong_node")
             }
             CommandError::NoStandby

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::json;
 use tokio::sync::mpsc;
-use worldkeep_cluster::{Command, CommandError, Role};
+use worldkeep_cluster::{Command, CommandError};
 use worldkeep_schema::{Reader, WorldId};
 use worldkeep_state::{ImageError, ImageLoader, Input};
 
@@ -44,7 +44,7 @@ pub(super) async fn found(
 ) -> Answer {
     let status = gateway.node.replica_status().await;
     // A node that holds a world has no room for another. It refuses below.
-    let can_found = status.world.is_none() && status.role != Role::Edge;
+    let can_found = status.world.is_none() && status.role.is_voter();
     let image = read_image(body, can_found.then_some(held)).await?;
     let world = WorldId(worldkeep_auth::random_bytes());
     // The replica would wait too, but would still found the world after the caller had given up.
@@ -53,7 +53,7 @@ pub(super) async fn found(
         if status.world.is_some() {
             return Err(CommandError::AlreadyFounded.into());
         }
-        if status.awaits_founding() || status.role == Role::Edge {
+        if status.awaits_founding() || !status.role.is_voter() {
             let image = image.clone();
             match gateway
                 .node

@@ -144,6 +144,7 @@ fn routes() -> Router<Arc<Gateway>> {
         .route("/v1/admin/drain", post(admin::drain))
         .route("/v1/admin/restart", post(restart::restart))
         .route("/v1/admin/restart/claim", post(restart::claim))
+        .route("/v1/admin/go-on-without", post(admin::go_on_without))
         .route("/v1/admin/accept-loss", post(admin::accept_loss))
         .route("/v1/admin/hand-over", post(admin::hand_over))
         .route("/v1/admin/replace-voter", post(admin::replace_voter))

@@ -41,7 +41,7 @@ pub fn play(chapter: &Chapter, seed: u64, rounds: u32) -> Result<()> {
     }
     in_new_directory(chapter.name, |directory| {
         let mut rng = Rng::with_seed(seed);
-        let cluster = Cluster::found(directory, chapter.small_disks, chapter.long_links)?;
+        let cluster = Cluster::found(directory, chapter)?;
         cluster.target.publish("first.wasm")?;
         let load = Load::start(&cluster.target, chapter.tests_extensions, &mut rng);
         let mut stage = Stage {

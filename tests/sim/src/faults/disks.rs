@@ -58,11 +58,13 @@ impl Simulation {
 
     pub(super) fn are_others_whole(&mut self, machine: usize) -> bool {
         let status = self.faults.untrusted.and_then(|voter| self.status(voter));
-        if status.is_some_and(|status| status.role != Role::Recovering) {
+        if status.is_some_and(|status| {
+            status.serving || ![Role::Recovering, Role::Spare].contains(&status.role)
+        }) {
             self.faults.untrusted = None;
         }
         self.operator.is_free()
-            && self.operator.voters.contains(&machine)
+            && self.operator.keeps_log_on(machine)
             && self.faults.untrusted.is_none_or(|voter| voter == machine)
     }
 

@@ -11,6 +11,7 @@ mod links;
 mod operator;
 mod outage;
 mod rollback;
+mod spare;
 mod twins;
 
 use std::time::Duration;
@@ -19,6 +20,8 @@ use worldkeep_cluster::{Command, Role};
 use worldkeep_schema::Moment;
 
 pub(crate) use operator::Operator;
+pub(crate) use spare::FIRST_SPARE;
+pub use spare::FIRST_SPARE_SEED;
 
 use crate::agenda::{Event, millis};
 use crate::machines::{Death, MachineEvent, Ration, Thread};
@@ -145,6 +148,8 @@ pub(crate) struct Faults {
     /// When the last of the faults so far ends.
     pub end: Moment,
     absence_end: Moment,
+    /// The token of the command, and the machine that stops at its reply.
+    clean_stop: Option<(u64, usize)>,
     outage: Option<outage::Outage>,
 }
 
@@ -165,6 +170,10 @@ impl Simulation {
                     let (machine, length) = (self.victim(), self.agenda.span(millis(1_500)));
                     self.begin_absence(machine, length);
                     self.count_absences();
+                }
+                if self.operator.has_spare && self.agenda.one_in(4) {
+                    let machine = self.victim();
+                    self.begin_clean_stop(machine);
                 }
                 if !self.scenario.faults.is_empty() {
                     let fault = self.agenda.pick(&self.scenario.faults);

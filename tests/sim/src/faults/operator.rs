@@ -6,7 +6,7 @@ use std::time::Duration;
 use worldkeep_cluster::{Command, CommandError, Event as ReplicaEvent, Status};
 use worldkeep_schema::WorldId;
 
-use super::FaultEvent;
+use super::{FIRST_SPARE, FaultEvent};
 use crate::agenda::{Event, millis};
 use crate::machines::{Death, MachineEvent, VOTER_MACHINES, member};
 use crate::simulation::{Phase, Simulation};
@@ -18,12 +18,15 @@ const PAIR_WAIT_MIN: Duration = Duration::from_millis(750);
 pub(crate) struct Operator {
     /// The machines that should be the voters, a replacement that has not started yet included.
     pub voters: [usize; 3],
+    pub has_spare: bool,
+    /// With a spare: the term of the primary that named the voters.
+    pub(super) seats_term: u64,
     /// Whether all three voters have been seen serving.
     has_founded: bool,
     replacement: Option<Replacement>,
     /// The voter that a second machine runs as.
     pub(super) twin_of: Option<usize>,
-    pub(super) next_spare: usize,
+    pub(super) next_newcomer: usize,
     commands_given: u64,
     /// Since a rollback, how long each machine has waited for an answer from a voter that it has out.
     waits_for_absent: [Duration; VOTER_MACHINES],
@@ -36,13 +39,15 @@ struct Replacement {
 }
 
 impl Operator {
-    pub fn new() -> Self {
+    pub fn new(has_spare: bool) -> Self {
         Operator {
+            has_spare,
+            seats_term: 0,
             voters: [0, 1, 2],
             has_founded: false,
             replacement: None,
             twin_of: None,
-            next_spare: 3,
+            next_newcomer: 3,
             commands_given: 0,
             waits_for_absent: [Duration::ZERO; VOTER_MACHINES],
         }
@@ -53,12 +58,17 @@ impl Operator {
     }
 
     pub fn has_given_up_on(&self, machine: usize) -> bool {
-        machine < VOTER_MACHINES && !self.voters.contains(&machine)
+        machine < VOTER_MACHINES && !self.keeps_log_on(machine)
+    }
+
+    pub fn keeps_log_on(&self, machine: usize) -> bool {
+        self.voters.contains(&machine) || self.has_spare && machine <= FIRST_SPARE
     }
 }
 
 impl Simulation {
-    pub(super) fn command(&mut self, machine: usize, command: Command) {
+    /// Returns the token of its reply.
+    pub(super) fn command(&mut self, machine: usize, command: Command) -> u64 {
         self.operator.commands_given += 1;
         let token = self.operator.commands_given;
         match &command {
@@ -70,9 +80,11 @@ impl Simulation {
                 .trace(format_args!("command {token} to m{machine}: {other:?}")),
         }
         self.post_to(machine, ReplicaEvent::Command { token, command });
+        token
     }
 
-    pub fn replied(&mut self, result: Result<(), CommandError>) {
+    pub fn replied(&mut self, token: u64, result: Result<(), CommandError>) {
+        self.end_clean_stop(token);
         self.agenda.tally.add(if result.is_ok() {
             "commands carried out"
         } else {
@@ -120,6 +132,10 @@ impl Simulation {
         if let Some(replacement) = self.operator.replacement {
             self.replace(replacement);
         }
+        if self.operator.has_spare {
+            self.follow_seats();
+            self.follow_advice();
+        }
         if self.oracle.has_rolled_back() {
             self.consent_to_rollback();
         }
@@ -146,11 +162,11 @@ impl Simulation {
     }
 
     pub(super) fn begin_replacement(&mut self, old: usize) -> Option<()> {
-        let new = self.operator.next_spare;
+        let new = self.operator.next_newcomer;
         if new == VOTER_MACHINES || !self.may_lose_data(old) {
             return None;
         }
-        self.operator.next_spare += 1;
+        self.operator.next_newcomer += 1;
         self.operator.replacement = Some(Replacement { old, new });
         self.operator.voters = self
             .operator
@@ -205,13 +221,15 @@ impl Simulation {
             self.seat(new);
         }
         match self.primary().filter(|_| !self.agenda.one_in(6)) {
-            Some(primary) => self.command(
-                primary,
-                Command::Replace {
-                    old: member(old).id,
-                    new: member(new),
-                },
-            ),
+            Some(primary) => {
+                _ = self.command(
+                    primary,
+                    Command::Replace {
+                        old: member(old).id,
+                        new: member(new),
+                    },
+                )
+            }
             None => {
                 let survivor = self.agenda.pick(&survivors);
                 self.command(survivor, Command::Remove(member(old).id));

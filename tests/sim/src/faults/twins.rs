@@ -12,12 +12,12 @@ use crate::agenda::{Event, millis};
 use crate::machines::{Death, Machine, MachineEvent, VOTER_MACHINES};
 use crate::simulation::Simulation;
 
-/// The last spare, for as long as no replacement has needed it.
+/// The last newcomer, for as long as no replacement has needed it.
 const TWIN: usize = VOTER_MACHINES - 1;
 
 impl Simulation {
     pub(super) fn begin_twin(&mut self, original: usize, length: Duration) -> Option<()> {
-        if self.operator.next_spare > TWIN || !self.may_lose_data(original) {
+        if self.operator.next_newcomer > TWIN || !self.may_lose_data(original) {
             return None;
         }
         self.operator.twin_of = Some(original);

@@ -122,7 +122,7 @@ impl Simulation {
         match mail {
             Mail::Link(link) => self.use_link(machine, link),
             Mail::Fatal(message) => self.exit(machine, &message)?,
-            Mail::Reply { result, .. } => self.replied(result),
+            Mail::Reply { token, result } => self.replied(token, result),
             Mail::ModuleLog(_) | Mail::Trace(_) => {}
             mail => self.post_to(machine, mail),
         }
@@ -304,7 +304,7 @@ impl Process {
         if changes_world {
             oracle.check_copy(position, world)?;
         }
-        if starts_serving && self.voter.is_some() {
+        if starts_serving && self.parts.replica.status().role.is_voter() {
             let (offset, needed) = (world.offset(), self.offset_at_start);
             check!(
                 OnlyTimeIsLost,

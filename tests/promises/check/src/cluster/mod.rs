@@ -1,10 +1,11 @@
-//! Three voters and an edge on this machine, run as an operator would run them.
+//! Three voters, an edge and perhaps a spare on this machine, run as an operator would run them.
 
 mod long_link;
 pub mod node;
 mod ports;
 mod relay;
 
+use crate::faults::Chapter;
 use crate::target::{Target, bundled, eventually, run};
 use anyhow::{Context, Result, ensure};
 use node::Node;
@@ -17,6 +18,7 @@ use std::process::Command;
 /// Positions in [`Cluster::nodes`].
 pub const VOTERS: Range<usize> = 0..3;
 pub const EDGE: usize = 3;
+pub const SPARE: usize = 4;
 
 pub struct Cluster {
     pub nodes: Vec<Node>,
@@ -27,24 +29,25 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub fn found(directory: &Path, small_disks: bool, long_links: bool) -> Result<Cluster> {
+    pub fn found(directory: &Path, chapter: &Chapter) -> Result<Cluster> {
         run(Command::new(bundled("worldkeep"))
             .arg("init")
             .arg(directory))?;
         let mut cluster = Cluster {
             nodes: Vec::new(),
-            network: Network::new(long_links),
+            network: Network::new(chapter.long_links),
             target: Target::new(&directory.join("keys"), Vec::new())?,
             directory: directory.into(),
             subnet: [fastrand::u8(16..), fastrand::u8(..)],
         };
-        for id in [Some(1), Some(2), Some(3), None] {
+        let spare = chapter.has_spare.then_some(Some(4));
+        for id in [Some(1), Some(2), Some(3), None].into_iter().chain(spare) {
             let mut node = cluster.new_node(id)?;
-            node.small_disk = small_disks;
+            node.small_disk = chapter.small_disks;
             cluster.target.nodes.push(node.clients.to_string());
             cluster.nodes.push(node);
         }
-        (0..=EDGE).try_for_each(|node| cluster.configure(node))?;
+        (0..cluster.nodes.len()).try_for_each(|node| cluster.configure(node))?;
         cluster.start_empty()?;
         cluster.target.cli(&["found"])?;
         cluster.await_serving()?;
@@ -66,7 +69,7 @@ impl Cluster {
 
     pub fn configure(&self, from: usize) -> Result<()> {
         let mut voters = Vec::new();
-        for to in VOTERS {
+        for to in VOTERS.chain(SPARE..self.nodes.len()) {
             let address = self
                 .network
                 .relay(self.host(250), (from, to), self.nodes[to].peers)?;
@@ -92,7 +95,7 @@ impl Cluster {
     pub fn start_empty(&mut self) -> Result<()> {
         self.nodes.iter_mut().try_for_each(Node::start)?;
         eventually("all nodes listen", || {
-            (0..=EDGE).try_for_each(|node| self.target.status(node).map(drop))
+            (0..self.nodes.len()).try_for_each(|node| self.target.status(node).map(drop))
         })
     }
 
@@ -113,7 +116,7 @@ impl Cluster {
             if let Err(death) = self.nodes.iter_mut().try_for_each(Node::check_alive) {
                 return Ok(Err(death));
             }
-            for node in 0..=EDGE {
+            for node in 0..self.nodes.len() {
                 let status = self.target.status(node)?;
                 ensure!(status["serving"] == true && self.is_ready(node), "{status}");
             }
@@ -142,7 +145,7 @@ impl Cluster {
     }
 
     pub fn isolate(&self, node: usize) {
-        for other in 0..=EDGE {
+        for other in 0..self.nodes.len() {
             self.network.cut(node, other);
             self.network.cut(other, node);
         }

@@ -63,6 +63,7 @@ impl Node {
         self.directory.join("disk/data")
     }
 
+    /// A fourth voter is the spare.
     pub fn configure(&self, voters: &[(u64, SocketAddr)]) -> Result<()> {
         let role = match self.id {
             Some(id) => format!(
@@ -75,9 +76,10 @@ impl Node {
             .iter()
             .map(|(id, address)| format!("{{ id = {id}, address = '{address}' }}"))
             .collect();
-        let (voters, clients) = (voters.join(", "), self.clients);
+        let spare = String::from_iter(voters.get(3).map(|it| format!("peers.spare = {it}\n")));
+        let (voters, clients) = (voters[..3].join(", "), self.clients);
         let text = format!(
-            "{role}\nkeys = '../keys'\npeers.voters = [{voters}]\nclients.listen = '{clients}'\nclients.threads = 2\n"
+            "{role}\nkeys = '../keys'\npeers.voters = [{voters}]\n{spare}clients.listen = '{clients}'\nclients.threads = 2\n"
         );
         Ok(fs::write(self.config(), text)?)
     }

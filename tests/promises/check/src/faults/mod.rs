@@ -10,6 +10,7 @@ mod network;
 mod operations;
 mod pressure;
 mod readers;
+mod two_voters;
 
 use crate::cluster::Cluster;
 use crate::limits;
@@ -29,6 +30,7 @@ pub struct Chapter {
     pub faults: &'static [Fault],
     pub small_disks: bool,
     pub long_links: bool,
+    pub has_spare: bool,
     pub tests_extensions: bool,
     /// Runs once the record has passed.
     pub epilogue: fn(&mut Cluster, &Record) -> Result<()>,
@@ -40,6 +42,7 @@ const fn chapter(name: &'static str, faults: &'static [Fault]) -> Chapter {
         faults,
         small_disks: false,
         long_links: false,
+        has_spare: false,
         tests_extensions: false,
         epilogue: |_, _| Ok(()),
     }
@@ -47,6 +50,10 @@ const fn chapter(name: &'static str, faults: &'static [Fault]) -> Chapter {
 
 pub const CHAPTERS: &[Chapter] = &[
     chapter("shares", limits::shares::PROBES),
+    Chapter {
+        has_spare: true,
+        ..chapter("spare", two_voters::WITH_A_SPARE)
+    },
     chapter("crashes", crashes::FAULTS),
     chapter("network", network::FAULTS),
     chapter("edges", edges::FAULTS),
@@ -55,6 +62,7 @@ pub const CHAPTERS: &[Chapter] = &[
         epilogue: operations::restore,
         ..chapter("operations", operations::FAULTS)
     },
+    chapter("two-voters", two_voters::FAULTS),
     chapter("mayhem", mayhem::FAULTS),
     Chapter {
         long_links: true,

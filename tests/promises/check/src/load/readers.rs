@@ -20,7 +20,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const STEPS: usize = 20;
 
 /// Requests that would change something, or take a stream.
-const CHANGES: [(&str, &str); 18] = [
+const CHANGES: [(&str, &str); 19] = [
     ("call/swap", r#"{"arguments": [999999999, 0]}"#),
     ("call/sow", r#"{"arguments": [0, 1, 1]}"#),
     ("streams", ""),
@@ -41,6 +41,7 @@ const CHANGES: [(&str, &str); 18] = [
     ("admin/hand-over", r#"{"to": 1}"#),
     ("admin/replace-voter", "{}"),
     ("admin/accept-loss", ""),
+    ("admin/go-on-without", r#"{"id": 1}"#),
     ("admin/remove-voter", r#"{"id": 1}"#),
 ];
 
