@@ -1,13 +1,27 @@
-# A node catches up slowly over a link that has grown longer
+# A node caught up slowly over a link that had grown longer
 
-Found by a model that recorded clients while nodes failed under load. It is not mended. It costs time; no loss was seen.
+Found by a model that recorded clients while nodes failed under load.
 
 **How it showed.** Some links between nodes got a round trip of 12 ms and 0.5% loss after they had connected. A standby and an edge then missed six publishes
-of 28 MiB. In two runs of three, the standby and one or two edges did not serve 45 s after the faults ended. In the first, the standby got about 190 entries a second while the log grew by 380.
+of 28 MiB. In two runs of three they did not serve 45 s after the faults ended. The machine was overloaded too, with round trips of 120 to 300 ms, so the cause was unclear.
 
-**Two likely causes, not told apart.** The machine was overloaded, and the test's delay line with it: round trips were 120 to 300 ms.
-In the run that passed, `ss` also showed windows of mostly 20 to 60 packets on connections from before the delay, and 160 to 700 on most later ones.
-`links/congestion.rs` restarts BBR every 5 s, as afed090d did. A fresh BBR probably takes the kernel's least round trip of the last five minutes, and so never measures the longer link.
+**Cause.** `links/congestion.rs` restarted BBR every 5 s. A fresh BBR takes the kernel's least round trip of the last five minutes, and so never measured the longer link.
+One TCP connection through a delay line with 0.5% loss, offered 52 MB/s, carried this in MB/s:
 
-**What was tried.** Not restarting BBR while the round trip is over twice the least one. Its one run missed the 45 s too, with round trips of 100 to 460 ms,
-so it showed nothing and was left out: it is commit 0816a7e5, which d70c21fb removes. It needs a comparison on a quiet machine.
+| Link | Control | Carried |
+| --- | --- | --- |
+| 12 ms from the start | BBR, restarted | 49 to 52 |
+| Grown to 12 ms | BBR, restarted | 2.1 to 2.4 |
+| | Reno; CUBIC | 1.6 to 2.3; 1.5 to 2.0 |
+| | BBR, left alone | 2.1 for 10 s, then 47 to 48 |
+| 6 ms; 2 ms | Reno, as on all short links | 3.0 to 4.2; 8 to 11 |
+| | BBR | 49 to 52 |
+
+**The mend.** BBR is not restarted while the round trip is over twice the least one. The last rows showed a second case, so a short link also gets BBR once losses hold
+its bytes up. A link that has just grown longer is still slow for 10 s. A new connection would end that, but a broken link starts an election.
+
+With real nodes, a far standby and an edge had three publishes of 20 MiB after 26 s before, and after 10 s with the mend. At 6 ms it was 10.5 s and 8.9. Each is one run, and
+publishing alone takes 8 s. A round trip of 200 ms, as under the overload, took 40 s with the mend. So the overload was a second cause, and explains why the same mend
+seemed useless when it was first tried, as 0816a7e5. The recorded run now settled 7 s after its faults.
+
+**Tests.** Those in `congestion.rs` check the choice, not the kernel.
