@@ -304,6 +304,7 @@ mod tests {
     #[test]
     fn a_late_rejection_takes_back_no_commit_and_costs_one_answer() {
         let cx = &mut Context::new(&Config {
+            spare: None,
             boot: 1,
             voters: Vec::new(),
             tuning: Tuning::default(),
