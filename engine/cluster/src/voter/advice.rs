@@ -16,8 +16,6 @@ pub(super) struct Report {
     lost_through: Position,
     /// It has passed the restart rule.
     pub is_checked: bool,
-    /// It has yet to do so for the first time.
-    is_newcomer: bool,
     /// It exchanges no Raft message with this voter.
     is_refusing: bool,
 }
@@ -35,7 +33,6 @@ impl Voter {
                 false => answer.lost_through.0,
             },
             is_checked: answer.testimony.is_checked,
-            is_newcomer: is_new && !answer.testimony.is_checked,
             is_refusing: refused.contains(&self.store.id()),
         };
         self.reports.insert(from, report);
@@ -86,9 +83,6 @@ impl Voter {
         let (end, lost_through) = (self.store.log.end(), self.store.lost_through());
         let known = self.store.incarnations();
         let is_new = known.is_first_run(self.store.id(), known.include(cx.boot));
-        let is_changing_seats = self.store.coming_roster().is_some()
-            || is_new && self.phase.consensus().is_none()
-            || self.partners(cx).any(|(_, theirs)| theirs.is_newcomer);
         match self.partners(cx).next() {
             Some((partner, theirs))
                 if lost_through > end
@@ -104,10 +98,12 @@ impl Voter {
             _ if self.needs(silent) => {
                 "start it, with an empty directory if its disk is lost".into()
             }
-            _ if is_changing_seats => "start it, or if it is gone for good, remove it".into(),
+            partner if partner.is_none() || self.store.coming_roster().is_some() => {
+                "start it, or if it is gone for good, remove it".into()
+            }
             _ => format!(
                 "start it, or if neither other voter has an old copy of its disk, run \
-                 `worldkeep go-on-without {} --accept-risk`",
+                 `worldkeep go-on-without {} --accept-risk` or remove it",
                 silent.0
             ),
         }

@@ -108,7 +108,12 @@ impl Spare {
             return Ok(());
         }
         let entries = wire::decode_entries(payload, copier.after(), copied.term)?;
-        if would_erase(store, &copied.supply, &entries) || copied.end.0 < store.committed() {
+        let lacks_commit = match &copied.supply {
+            Supply::Entries => would_erase(store, &copied.supply, &entries),
+            Supply::Mismatch(_) => copier.after().index <= store.committed().index,
+            Supply::Checkpoint(_, landmarks) => !store.is_continued_by(landmarks),
+        };
+        if lacks_commit {
             (self.source, self.foreign_term) = (None, Some(copied.term));
             return Ok(());
         }
