@@ -150,6 +150,9 @@ pub struct Status {
 
     /// User and system time of the whole process.
     pub cpu_seconds: f64,
+    /// Those that the process may use.
+    pub cpus: u32,
+    pub machine: crate::MachineTime,
     pub rss_bytes: u64,
     /// Time on a CPU, by the thread's name.
     pub thread_busy_seconds: std::collections::BTreeMap<String, f64>,

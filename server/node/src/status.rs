@@ -101,6 +101,8 @@ impl Node {
             certificate_expiry_seconds: self.certificate.as_ref().and_then(|it| it.seconds_left()),
             sign_ins_refused: self.doorkeeper.refused(),
             cpu_seconds: process::cpu_time().as_secs_f64(),
+            cpus: process::cpu_count() as u32,
+            machine: worldkeep_api::MachineTime::read(),
             restore_bytes_max: crate::memory::BUDGET.get().map(|it| it.restore_bytes_max()),
             rss_bytes: process::resident_bytes(),
             thread_busy_seconds: (process::cpu_time_of_threads().into_iter())

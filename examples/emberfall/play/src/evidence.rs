@@ -61,6 +61,8 @@ pub struct Evidence {
     pub unsettled: Vec<Stamp>,
     /// Players whose caches had not caught up soon after the last phase.
     pub left_behind: Vec<u32>,
+    /// Players whose worker was lost with all that it had recorded.
+    pub lost_players: Vec<u32>,
     /// Broken promises that a bot could see by itself.
     pub complaints: Vec<String>,
 }
@@ -71,6 +73,7 @@ impl Evidence {
         self.confirmed.extend(other.confirmed);
         self.unsettled.extend(other.unsettled);
         self.left_behind.extend(other.left_behind);
+        self.lost_players.extend(other.lost_players);
         self.complaints.extend(other.complaints);
     }
 }

@@ -1,10 +1,14 @@
 //! What this machine has, and how much of it is in use.
 
+use crate::timeline::Timeline;
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 use std::collections::BTreeSet;
 use std::str::FromStr;
+use std::time::Duration;
+use worldkeep_admin::MachineTime;
+use worldkeep_schema::{Codec, Timestamp};
 
 pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
@@ -31,21 +35,54 @@ pub fn open_files_max() -> u64 {
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
-/// Seconds of CPU used so far by this process, and by the whole machine (0 except on Linux).
-pub fn cpu_seconds() -> (f64, f64) {
-    let process = clock_gettime(ClockId::ProcessCPUTime);
-    let stat = std::fs::read_to_string("/proc/stat").unwrap_or_default();
-    // The columns are user, nice, system, idle, iowait, irq, softirq and steal.
-    let columns = stat.split_whitespace().skip(1).take(8).enumerate();
-    let busy = columns.filter(|(column, _)| !matches!(column, 3 | 4));
-    let ticks: f64 = busy
-        .filter_map(|(_, ticks)| ticks.parse::<f64>().ok())
-        .sum();
-    let machine = ticks / rustix::param::clock_ticks_per_second() as f64;
-    (
-        process.tv_sec as f64 + process.tv_nsec as f64 / 1e9,
-        machine,
-    )
+/// Seconds of CPU, or cores once they are divided by a time.
+#[derive(Clone, Copy, Debug, Default, Codec)]
+pub struct CpuUse {
+    pub process: f64,
+    pub machine: f64,
+    pub stolen: f64,
+}
+
+impl CpuUse {
+    pub fn new(process: f64, machine: MachineTime) -> Self {
+        CpuUse {
+            process,
+            machine: machine.busy_seconds,
+            stolen: machine.stolen_seconds,
+        }
+    }
+
+    fn so_far() -> Self {
+        let process = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime));
+        CpuUse::new(
+            process.unwrap_or_default().as_secs_f64(),
+            MachineTime::read(),
+        )
+    }
+
+    /// Adds what was used between two readings, as cores over the whole `phase`.
+    pub fn add(&mut self, before: CpuUse, after: CpuUse, phase: Duration) {
+        // A machine that has restarted counts from zero.
+        let cores =
+            |from: f64, to: f64| (if to < from { to } else { to - from }) / phase.as_secs_f64();
+        self.process += cores(before.process, after.process);
+        self.machine += cores(before.machine, after.machine);
+        self.stolen += cores(before.stolen, after.stolen);
+    }
+
+    /// The cores that this process and its machine use in each phase.
+    pub fn meter(timeline: &Timeline, phases: usize, sleep_until: impl Fn(Timestamp)) -> Vec<Self> {
+        let read_at = |time| {
+            sleep_until(time);
+            CpuUse::so_far()
+        };
+        let meter_phase = |phase| {
+            let ((start, end), mut cores) = (timeline.span(phase), CpuUse::default());
+            cores.add(read_at(start), read_at(end), end.since(start));
+            cores
+        };
+        (0..phases).map(meter_phase).collect()
+    }
 }
 
 /// As [`Cpus::during`], if there are any.

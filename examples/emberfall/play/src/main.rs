@@ -17,6 +17,8 @@ use worldkeep_config::NodeConfig;
 const DEFAULT_WORKLOAD: &str = include_str!("../../../../workloads/steady.toml");
 const PLAY_WORKLOAD: &str = include_str!("../../../../workloads/play.toml");
 const BROWSER_CLIENT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../web/dist");
+const NOT_PLAYED: u8 = 2;
+const CLEAN_BUT_FOR_LOST_WORKERS: u8 = 3;
 const DEFAULT_PLAYERS_PER_CORE: usize = 250;
 const DEFAULT_PLAYERS_MAX: usize = 10_000;
 /// In a run with faults and at most this many players, every delivery's rows are audited.
@@ -107,7 +109,12 @@ struct Run {
     /// Kills every node at once, halfway through, and starts them again.
     #[arg(long, conflicts_with = "faults")]
     blackout: bool,
-    /// By default, enough to hold all players, and with faults one more.
+    // Off by default, since it takes a further node and gains no speed. Use it to see what players notice of a
+    // patch day. See journal/moving-players.md.
+    /// Restarts every node in turn, from 2 s into the run. Nobody is scored apart for it.
+    #[arg(long, conflicts_with_all = ["faults", "blackout", "play"])]
+    rolling_restart: bool,
+    /// By default, enough to hold all players, and with faults or a restart one more.
     #[arg(long, value_name = "N")]
     edges: Option<usize>,
     // Spares the voters the players' work; that gain was not measured. Off by default, since it takes more
@@ -146,6 +153,9 @@ struct Coordinate {
     /// How many workers to wait for.
     #[arg(long, value_name = "N")]
     workers: NonZero<u32>,
+    /// After waiting this long, it divides the players among those that have come.
+    #[arg(long, value_name = "SECONDS", default_value_t = conduct::JOIN_SECONDS)]
+    wait: u32,
     /// Every node of the cluster, as ws:// or wss:// URLs, for seeding and for their status.
     #[arg(long, value_name = "URL,...", value_delimiter = ',', required = true)]
     nodes: Vec<String>,
@@ -164,25 +174,25 @@ fn main() -> ExitCode {
     let outcome = match Arguments::parse().command {
         Command::Run(arguments) => run(&arguments),
         Command::Coordinate(arguments) => coordinate(&arguments),
-        Command::Work(options) => bots::work(&options).map(|()| true),
-        Command::Link(options) => local::link(&options),
+        Command::Work(options) => bots::work(&options).map(|()| ExitCode::SUCCESS),
+        Command::Link(options) => {
+            local::link(&options).map(|has_succeeded| u8::from(!has_succeeded).into())
+        }
     };
     children::wait_if_interrupted();
-    match outcome {
-        Ok(true) => ExitCode::SUCCESS,
-        Ok(false) => ExitCode::FAILURE,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::from(2)
-        }
-    }
+    outcome.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::from(NOT_PLAYED)
+    })
 }
 
-fn run(run: &Run) -> Result<bool> {
+fn run(run: &Run) -> Result<ExitCode> {
     let faults = run
         .faults
         .map(Schedule::Seeded)
         .or(run.blackout.then_some(Schedule::Blackout));
+    let with_faults = faults.is_some();
+    let faults = faults.or(run.rolling_restart.then_some(Schedule::RollingRestart));
     let veth = run.veth || run.transport == Transport::Xdp;
     anyhow::ensure!(
         !(veth && run.play),
@@ -190,7 +200,7 @@ fn run(run: &Run) -> Result<bool> {
     );
     let script = match run.play {
         true => run.common.script_for_visitors()?,
-        false => run.common.script(faults.is_some())?,
+        false => run.common.script(with_faults)?,
     };
     let (module, worldkeep) = (run.common.module()?, run.common.worldkeep()?);
     run.common.in_new_directory(|directory| {
@@ -212,18 +222,20 @@ fn run(run: &Run) -> Result<bool> {
             faults,
         };
         if run.play {
-            return local::host(&layout, &script, Path::new(BROWSER_CLIENT)).map(|()| true);
+            return local::host(&layout, &script, Path::new(BROWSER_CLIENT))
+                .map(|()| ExitCode::SUCCESS);
         }
         run.common
-            .conclude(&local::play(&layout, &script)?.played, faults.is_some())
+            .conclude(&local::play(&layout, &script)?.played, with_faults)
     })
 }
 
-fn coordinate(arguments: &Coordinate) -> Result<bool> {
+fn coordinate(arguments: &Coordinate) -> Result<ExitCode> {
     let Coordinate {
         common,
         listen,
         workers,
+        wait,
         nodes,
         config,
         lose,
@@ -258,6 +270,7 @@ fn coordinate(arguments: &Coordinate) -> Result<bool> {
             directory: directory.to_owned(),
             listener,
             workers: workers.get(),
+            join_patience: std::time::Duration::from_secs((*wait).into()),
         };
         common.conclude(&conduct::play(&stage, &script, None)?, has_fault)
     })
@@ -317,7 +330,7 @@ impl Common {
         Ok(program)
     }
 
-    fn in_new_directory(&self, run: impl FnOnce(&Path) -> Result<bool>) -> Result<bool> {
+    fn in_new_directory(&self, run: impl FnOnce(&Path) -> Result<ExitCode>) -> Result<ExitCode> {
         if let Some(file) = &self.report {
             // Better to hear of a bad path now than after the run.
             File::create(file).with_context(|| format!("cannot write {}", file.display()))?;
@@ -329,21 +342,27 @@ impl Common {
         children::clean_up_when_interrupted(directory.path().to_owned())?;
         let clean = run(directory.path());
         children::wait_if_interrupted();
-        if !matches!(clean, Ok(true)) && directory.path().read_dir()?.next().is_some() {
+        if !clean.as_ref().is_ok_and(|it| *it == ExitCode::SUCCESS)
+            && directory.path().read_dir()?.next().is_some()
+        {
             directory.disable_cleanup(true);
             eprintln!("Logs and data are kept in {}.", directory.path().display());
         }
         clean
     }
 
-    /// Audits and reports. Returns whether the audit was clean.
-    fn conclude(&self, played: &Played, with_faults: bool) -> Result<bool> {
+    /// Audits and reports.
+    fn conclude(&self, played: &Played, with_faults: bool) -> Result<ExitCode> {
         eprintln!("Auditing.");
         let report = Report::new(played, &played.audit()?, with_faults);
         if let Some(file) = &self.report {
             std::fs::write(file, serde_json::to_string_pretty(&report)? + "\n")?;
         }
         println!("{report}");
-        Ok(report.audit.violations == 0)
+        Ok(match (report.audit.violations, report.lost_workers.len()) {
+            (0, 0) => ExitCode::SUCCESS,
+            (0, _) => ExitCode::from(CLEAN_BUT_FOR_LOST_WORKERS),
+            _ => ExitCode::FAILURE,
+        })
     }
 }

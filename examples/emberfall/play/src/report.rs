@@ -2,11 +2,11 @@
 
 use crate::audit::Findings;
 use crate::clock::milliseconds;
-use crate::conduct::{Fault, Played, Usage};
+use crate::conduct::{Fault, LostWorker, Played, Usage};
 use crate::latency::{NEVER_MS, Summary};
 use crate::tally::{Class, Counts, Tally};
 use crate::time_spent::TimeReport;
-use crate::wire::Machine;
+use crate::wire::{Machine, Recovery};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::fmt;
@@ -25,14 +25,30 @@ pub struct Report {
     pub login_seconds: f64,
     /// No latency is off by more than this because of the workers' clocks.
     pub clock_error_ms: f64,
+    /// The same between two workers whose clocks are as well known as the middle one's.
+    pub median_clock_error_ms: f64,
     /// The same for timers, which follow the primary's clock.
     pub timer_clock_error_ms: f64,
     pub audit: AuditReport,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub faults: Option<Vec<FaultReport>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rolling_restart: Option<RestartReport>,
+    /// In any phase.
+    pub players_stalled_share: f64,
     pub phases: Vec<PhaseReport>,
     pub reasons: BTreeMap<String, u64>,
     pub workers: Vec<WorkerReport>,
+    /// Their players are in no figure, and their calls and caches were not audited.
+    pub lost_workers: Vec<LostWorker>,
+    pub absent_workers: usize,
+}
+
+#[derive(Debug, Serialize)]
+pub struct RestartReport {
+    pub at_seconds: f64,
+    pub seconds: f64,
+    pub ended_in_play: bool,
 }
 
 #[derive(Debug, Serialize)]
@@ -53,6 +69,8 @@ pub struct FaultReport {
     pub at_seconds: f64,
     pub commits_resumed_ms: f64,
     pub caches_live_ms: f64,
+    /// Those that took an earlier stall for the fault, and are left out of both times.
+    pub squads_misled: usize,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub serving_again_ms: Option<f64>,
 }
@@ -83,6 +101,7 @@ pub struct PhaseReport {
     pub latency_ms: BTreeMap<&'static str, Summary>,
     pub unhealthy_latency_ms: BTreeMap<&'static str, Summary>,
     pub bot_cores: f64,
+    pub coordinator_machine_cores_used: f64,
     pub send_lag_ms: Summary,
     pub read_lag_ms: Summary,
     pub nodes: Vec<NodeReport>,
@@ -91,9 +110,14 @@ pub struct PhaseReport {
 
 #[derive(Debug, Serialize)]
 pub struct NodeReport {
+    pub url: String,
     /// At the start of the run.
     pub role: Role,
     pub cores: f64,
+    pub cpus: u32,
+    pub machine_cores_used: f64,
+    pub machine_cores_stolen: f64,
+    pub clients: u64,
     pub rss_bytes: u64,
 }
 
@@ -106,6 +130,7 @@ pub struct WorkerReport {
     pub score_ms: Vec<f64>,
     pub worker_cores_used: Vec<f64>,
     pub machine_cores_used: Vec<f64>,
+    pub machine_cores_stolen: Vec<f64>,
     pub clock_offset_ms: f64,
     pub clock_error_ms: f64,
 }
@@ -118,12 +143,12 @@ impl Report {
             .iter()
             .filter(|(role, _)| *role == Role::Edge)
             .count();
-        let worker_error = played
-            .machines
-            .iter()
-            .map(|machine| machine.skew.error)
-            .max()
-            .unwrap_or_default();
+        let mut errors = Vec::from_iter(played.machines.iter().map(|it| it.skew.error));
+        errors.sort();
+        let worker_error = errors[errors.len() - 1];
+        let restart = (played.faults.iter()).find(|it| it.kind == Fault::ROLLING_RESTART);
+        let online = (0..workload.phases.len()).map(|phase| workload.online(phase));
+        let most_online = online.fold(0.0, |most, (start, end)| start.max(end).max(most));
         let fault = |(index, fault)| FaultReport::new(fault, played, index);
         Self {
             players: workload.players,
@@ -136,6 +161,7 @@ impl Report {
             login_seconds: played.login.as_secs_f64(),
             // A latency is read from two workers' clocks.
             clock_error_ms: milliseconds(2 * worker_error),
+            median_clock_error_ms: milliseconds(2 * errors[errors.len() / 2]),
             timer_clock_error_ms: milliseconds(worker_error + played.primary_skew.error),
             audit: AuditReport {
                 violations: findings.violations,
@@ -151,6 +177,20 @@ impl Report {
                     .collect(),
             },
             faults: with_faults.then(|| played.faults.iter().enumerate().map(fault).collect()),
+            rolling_restart: restart.map(|it| {
+                let took = it.serving_after.unwrap_or_default();
+                RestartReport {
+                    at_seconds: it.at.as_secs_f64(),
+                    seconds: took.as_secs_f64(),
+                    ended_in_play: it.at + took <= workload.duration(),
+                }
+            }),
+            players_stalled_share: share(
+                played.results.players_stalled,
+                could_stall(played, most_online),
+            ),
+            lost_workers: played.lost_workers.clone(),
+            absent_workers: played.absent_workers,
             phases: (0..workload.phases.len())
                 .map(|phase| PhaseReport::new(played, findings, phase))
                 .collect(),
@@ -160,14 +200,27 @@ impl Report {
     }
 }
 
+fn share(part: u64, whole: u64) -> f64 {
+    part as f64 / whole.max(1) as f64
+}
+
+/// The players who are scored while this share of all is online.
+fn could_stall(played: &Played, online: f64) -> u64 {
+    let is_lost = |id| {
+        played
+            .lost_workers
+            .iter()
+            .any(|it| it.players.contains(&id))
+    };
+    let players = (0..).zip(&played.plan.players);
+    (players.filter(|(id, it)| it.link.is_none() && it.presence < online && !is_lost(*id))).count()
+        as u64
+}
+
 impl FaultReport {
     fn new(fault: &Fault, played: &Played, index: usize) -> Self {
-        let recovery = played
-            .results
-            .recoveries
-            .get(index)
-            .copied()
-            .unwrap_or_default();
+        let seen = played.results.recoveries.get(index);
+        let (recovery, squads_misled) = Recovery::agreed(seen.map_or(&[], Vec::as_slice));
         let or_never = |time: Option<Duration>| time.map_or(NEVER_MS, milliseconds);
         Self {
             kind: fault.kind,
@@ -175,6 +228,7 @@ impl FaultReport {
             at_seconds: fault.at.as_secs_f64(),
             commits_resumed_ms: or_never(recovery.commits_resumed),
             caches_live_ms: or_never(recovery.caches_live),
+            squads_misled,
             serving_again_ms: fault.serving_after.map(milliseconds),
         }
     }
@@ -185,8 +239,9 @@ impl PhaseReport {
         let workload = &played.plan.workload;
         let (phase, (online_at_start, online_at_end)) =
             (&workload.phases[index], workload.online(index));
+        let players: u32 = played.machines.iter().map(|it| it.players).sum();
         let player_seconds =
-            f64::from(workload.players) * online_at_start.midpoint(online_at_end) * phase.seconds;
+            f64::from(players) * online_at_start.midpoint(online_at_end) * phase.seconds;
         let mut tally: Tally = played.results.phases[index].clone();
         tally.merge(&findings.phases[index]);
         let [unhealthy_latency_ms, latency_ms] = [false, true].map(|healthy| {
@@ -195,23 +250,20 @@ impl PhaseReport {
             )
         });
         let usage = || played.nodes.iter().map(|(_, usage)| &usage[index]);
-        let node = |(role, usage): &(Role, Vec<Usage>)| {
-            let Usage {
-                cores, rss_bytes, ..
-            } = usage[index];
-            NodeReport {
-                role: *role,
-                cores,
-                rss_bytes,
-            }
+        let node = |((role, usage), url): (&(Role, Vec<Usage>), &String)| NodeReport {
+            url: url.clone(),
+            role: *role,
+            cores: usage[index].cores.process,
+            cpus: usage[index].cpus,
+            machine_cores_used: usage[index].cores.machine,
+            machine_cores_stolen: usage[index].cores.stolen,
+            clients: usage[index].clients,
+            rss_bytes: usage[index].rss_bytes,
         };
         let counts = tally.counts;
         let mut p99_by_second = tally.scores_by_second_ms();
         p99_by_second.resize(phase.seconds.ceil() as usize, 0.0);
-        let could_stall = played.plan.players.iter().filter(|player| {
-            player.link.is_none() && player.presence < online_at_start.max(online_at_end)
-        });
-        let share = |part: u64, whole: u64| part as f64 / whole.max(1) as f64;
+        let could_stall = could_stall(played, online_at_start.max(online_at_end));
         Self {
             name: phase.name.clone(),
             seconds: phase.seconds,
@@ -220,11 +272,11 @@ impl PhaseReport {
             p99_by_second,
             outcome_ms: tally.outcomes.summary(),
             calm_calls_refused_share: share(counts.calm_calls_refused, counts.calm_calls_due),
-            players_stalled_share: share(counts.players_stalled, could_stall.count() as u64),
+            players_stalled_share: share(counts.players_stalled, could_stall),
             counts,
             elections: usage().map(|node| node.elections).max().unwrap_or(0),
             frames: usage().map(|node| node.frames).sum(),
-            server_cores: usage().map(|node| node.cores).sum(),
+            server_cores: usage().map(|node| node.cores.process).sum(),
             server_rss_bytes: usage().map(|node| node.rss_bytes).sum(),
             outbox_bytes_max: usage().map(|node| node.outbox_bytes_max).max().unwrap_or(0),
             bytes_per_player_s: counts.payload_bytes as f64 / player_seconds.max(1e-3),
@@ -237,11 +289,12 @@ impl PhaseReport {
             bot_cores: played
                 .machines
                 .iter()
-                .map(|machine| machine.cores_used[index].0)
+                .map(|machine| machine.cores_used[index].process)
                 .sum(),
+            coordinator_machine_cores_used: played.own_cores[index].machine,
             send_lag_ms: tally.send_lag.summary(),
             read_lag_ms: tally.read_lag.summary(),
-            nodes: played.nodes.iter().map(node).collect(),
+            nodes: played.nodes.iter().zip(&played.urls).map(node).collect(),
             inside: TimeReport::new(usage().map(|node| &node.time_spent)),
         }
     }
@@ -249,14 +302,15 @@ impl PhaseReport {
 
 impl WorkerReport {
     fn new(machine: &Machine) -> Self {
-        let (worker_cores_used, machine_cores_used) = machine.cores_used.iter().copied().unzip();
+        let phases = || machine.cores_used.iter();
         Self {
             machine: machine.name.clone(),
             players: machine.players,
             cores: machine.cores,
             score_ms: machine.scores_ms.clone(),
-            worker_cores_used,
-            machine_cores_used,
+            worker_cores_used: phases().map(|it| it.process).collect(),
+            machine_cores_used: phases().map(|it| it.machine).collect(),
+            machine_cores_stolen: phases().map(|it| it.stolen).collect(),
             clock_offset_ms: machine.skew.micros as f64 / 1e3,
             clock_error_ms: milliseconds(machine.skew.error),
         }
@@ -284,6 +338,7 @@ impl fmt::Display for PhaseReport {
             calls_refused,
             deliveries,
             healthy_disconnects,
+            moves,
             resumes,
             snapshots,
             ..
@@ -302,7 +357,7 @@ impl fmt::Display for PhaseReport {
         )?;
         writeln!(
             f,
-            "  {healthy_disconnects} healthy disconnects, {resumes} resumes, {snapshots} snapshots, {elections} elections"
+            "  {healthy_disconnects} healthy disconnects, {moves} moves, {resumes} resumes, {snapshots} snapshots, {elections} elections"
         )?;
         writeln!(
             f,
@@ -352,6 +407,43 @@ impl fmt::Display for PhaseReport {
     }
 }
 
+impl Report {
+    fn write_machines(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let most = |values: &[f64]| values.iter().copied().fold(0.0, f64::max);
+        let busy = |it: &WorkerReport| most(&it.machine_cores_used) / f64::from(it.cores);
+        if let Some(busiest) = self
+            .workers
+            .iter()
+            .max_by(|a, b| busy(a).total_cmp(&busy(b)))
+        {
+            writeln!(
+                f,
+                "{} workers; the busiest machine, {}, used {:.1} cores. Their clocks moved no latency by \
+                 more than {:.2} ms, and the middle one's by {:.2}.",
+                self.workers.len(),
+                busiest.machine,
+                most(&busiest.machine_cores_used),
+                self.clock_error_ms,
+                self.median_clock_error_ms
+            )?;
+        }
+        if let absent @ 1.. = self.absent_workers {
+            writeln!(
+                f,
+                "{absent} workers never came, and the others took their players."
+            )?;
+        }
+        for LostWorker { players, reason } in &self.lost_workers {
+            writeln!(
+                f,
+                "{} players were neither scored nor audited. Lost {reason}",
+                players.len()
+            )?;
+        }
+        Ok(())
+    }
+}
+
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         const SHOWN: usize = 8;
@@ -384,6 +476,21 @@ impl fmt::Display for Report {
                 ))
             )?;
         }
+        if let Some(restart) = &self.rolling_restart {
+            writeln!(
+                f,
+                "Rolling restart at {:.0} s: it took {:.1} s{}, and {:.3}% of players stalled in the run",
+                restart.at_seconds,
+                restart.seconds,
+                if restart.ended_in_play {
+                    ""
+                } else {
+                    ", PAST THE END of the last phase"
+                },
+                100.0 * self.players_stalled_share
+            )?;
+        }
+        self.write_machines(f)?;
         let mut reasons: Vec<_> = self.reasons.iter().collect();
         reasons.sort_by_key(|(_, count)| std::cmp::Reverse(**count));
         reasons

@@ -81,6 +81,8 @@ pub struct Counts {
     pub players_stalled: u64,
     pub deliveries: u64,
     pub healthy_disconnects: u64,
+    /// From one node to another, without a disconnect.
+    pub moves: u64,
     pub resumes: u64,
     pub snapshots: u64,
     pub payload_bytes: u64,
@@ -109,6 +111,7 @@ impl Counts {
         self.players_stalled += other.players_stalled;
         self.deliveries += other.deliveries;
         self.healthy_disconnects += other.healthy_disconnects;
+        self.moves += other.moves;
         self.resumes += other.resumes;
         self.snapshots += other.snapshots;
         self.payload_bytes += other.payload_bytes;

@@ -6,10 +6,12 @@
 
 use crate::clock::Skew;
 use crate::evidence::Evidence;
+use crate::machine::CpuUse;
 use crate::tally::{Counts, Tally};
 use crate::workload::Workload;
 use anyhow::{Context, Result, ensure};
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
+use std::ops::Range;
 use std::time::Duration;
 use worldkeep_schema::{Codec, Timestamp};
 
@@ -43,6 +45,13 @@ impl Script {
     }
 }
 
+/// One of `parts` near-equal pieces of `whole`.
+pub fn piece(whole: &Range<u32>, part: u32, parts: u32) -> Range<u32> {
+    let edge =
+        |part: u32| whole.start + (whole.len() as u64 * u64::from(part) / u64::from(parts)) as u32;
+    edge(part)..edge(part + 1)
+}
+
 #[derive(Debug, Codec)]
 pub enum ToWorker {
     Assignment {
@@ -58,6 +67,8 @@ pub enum ToWorker {
 pub enum FromWorker {
     Hello {
         version: String,
+        /// Of its machine and process.
+        name: String,
     },
     WhatTime,
     /// When the first login began, and when the last cache was complete.
@@ -110,8 +121,8 @@ pub struct Machine {
     pub players: u32,
     /// Its error includes any drift during the run.
     pub skew: Skew,
-    /// For each phase: the cores that the worker used, and that its whole machine did.
-    pub cores_used: Vec<(f64, f64)>,
+    /// In each phase.
+    pub cores_used: Vec<CpuUse>,
     /// Of its own players, in each phase.
     pub scores_ms: Vec<f64>,
 }
@@ -119,7 +130,10 @@ pub struct Machine {
 #[derive(Debug, Default, Codec)]
 pub struct PlayResults {
     pub phases: Vec<Tally>,
-    pub recoveries: Vec<Recovery>,
+    /// For each fault, what each squad saw of it.
+    pub recoveries: Vec<Vec<Recovery>>,
+    /// Healthy players who saw a stall in any phase.
+    pub players_stalled: u64,
     pub evidence: Evidence,
     /// Why calls were rejected or refused and healthy clients lost, and how often.
     pub reasons: Vec<(String, u64)>,
@@ -128,8 +142,31 @@ pub struct PlayResults {
 /// How long after a fault things were back. `None` is never.
 #[derive(Clone, Copy, Debug, Default, Codec)]
 pub struct Recovery {
+    pub struck_at: Timestamp,
     pub commits_resumed: Option<Duration>,
     pub caches_live: Option<Duration>,
+}
+
+impl Recovery {
+    /// A squad that gets no notice takes any silence for the fault, so a stall of its own node or
+    /// machine can mislead it. Those who saw it long before the middle one are left out. Also returns how many are.
+    pub fn agreed(seen: &[Recovery]) -> (Recovery, usize) {
+        const DOUBT: Duration = Duration::from_millis(150);
+        let mut seen = seen.to_vec();
+        seen.sort_by_key(|it| it.struck_at);
+        let Some(&Recovery { struck_at, .. }) = seen.get(seen.len() / 2) else {
+            return Default::default();
+        };
+        let all = seen.len();
+        seen.retain(|it| it.struck_at >= struck_at - DOUBT);
+        let mut live = seen.iter().map(|it| it.caches_live);
+        let agreed = Recovery {
+            struck_at,
+            commits_resumed: seen.iter().filter_map(|it| it.commits_resumed).min(),
+            caches_live: live.try_fold(Duration::ZERO, |last, it| Some(last.max(it?))),
+        };
+        (agreed, all - seen.len())
+    }
 }
 
 impl PlayResults {
@@ -139,21 +176,12 @@ impl PlayResults {
         for (ours, theirs) in self.phases.iter_mut().zip(&other.phases) {
             ours.merge(theirs);
         }
-        for (index, theirs) in other.recoveries.into_iter().enumerate() {
-            let Some(ours) = self.recoveries.get_mut(index) else {
-                self.recoveries.push(theirs);
-                continue;
-            };
-            ours.commits_resumed = ours
-                .commits_resumed
-                .into_iter()
-                .chain(theirs.commits_resumed)
-                .min();
-            ours.caches_live = ours
-                .caches_live
-                .zip(theirs.caches_live)
-                .map(|(a, b)| a.max(b));
+        let faults = self.recoveries.len().max(other.recoveries.len());
+        self.recoveries.resize_with(faults, Vec::new);
+        for (ours, theirs) in self.recoveries.iter_mut().zip(other.recoveries) {
+            ours.extend(theirs);
         }
+        self.players_stalled += other.players_stalled;
         self.evidence.merge(other.evidence);
         for (reason, count) in other.reasons {
             self.count_reason(reason, count);
@@ -196,16 +224,49 @@ pub fn send(mut to: impl Write, message: &impl Codec) -> Result<()> {
     Ok(to.write_all(&frame)?)
 }
 
-pub fn receive<T: Codec>(mut from: impl Read) -> Result<T> {
+pub fn receive<T: Codec>(from: impl Read) -> Result<T> {
+    decode(&receive_bytes(from)?)
+}
+
+pub fn receive_bytes(mut from: impl Read) -> Result<Vec<u8>> {
+    let explain = |error: std::io::Error| match error.kind() {
+        ErrorKind::WouldBlock => anyhow::anyhow!("the other end has fallen silent"),
+        ErrorKind::UnexpectedEof => anyhow::anyhow!("the other end has gone"),
+        _ => anyhow::Error::new(error).context("the other end has gone"),
+    };
     let mut length = [0; 8];
-    from.read_exact(&mut length)
-        .context("the other end has gone")?;
+    from.read_exact(&mut length).map_err(explain)?;
     let length = u64::from_le_bytes(length);
     ensure!(
         length <= MESSAGE_BYTES_MAX,
         "the other end is not Emberfall"
     );
     let mut message = Vec::new();
-    from.take(length).read_to_end(&mut message)?;
-    T::from_bytes(&message).context("the other end is not this version of Emberfall")
+    from.take(length)
+        .read_to_end(&mut message)
+        .map_err(explain)?;
+    ensure!(message.len() as u64 == length, "the other end has gone");
+    Ok(message)
+}
+
+pub fn decode<T: Codec>(message: &[u8]) -> Result<T> {
+    T::from_bytes(message).context("the other end is not this version of Emberfall")
+}
+
+#[test]
+fn a_squad_that_took_a_stall_for_the_fault_does_not_shorten_the_recovery() {
+    let ms = |count| Some(Duration::from_millis(count));
+    let seen =
+        [(5_000, 900, 950), (2_000, 160, 170), (5_020, 880, 1200)].map(|(at, resumed, live)| {
+            Recovery {
+                struck_at: Timestamp(1000 * at),
+                commits_resumed: ms(resumed),
+                caches_live: ms(live),
+            }
+        });
+    let (agreed, misled) = Recovery::agreed(&seen);
+    assert_eq!(
+        (agreed.commits_resumed, agreed.caches_live, misled),
+        (ms(880), ms(1200), 1)
+    );
 }

@@ -2,16 +2,20 @@
 
 use super::fact::Commit;
 use super::{Findings, Violation};
+use crate::access;
 use crate::evidence::{Confirmed, Evidence};
 use emberfall_module::Stamp;
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use std::cmp::Reverse;
-use worldkeep_schema::StreamId;
+use worldkeep_auth::player_identity;
+use worldkeep_schema::{Identity, StreamId};
 
 pub struct Calls {
     /// The lowest offset is last.
     confirmed: Vec<Confirmed>,
     unsettled: HashMap<Stamp, u32>,
+    /// Nobody knows what these were told.
+    lost_players: HashSet<Identity>,
     last_sequence: HashMap<StreamId, u64>,
 }
 
@@ -26,6 +30,9 @@ impl Calls {
         Self {
             confirmed,
             unsettled,
+            lost_players: (evidence.lost_players.iter())
+                .map(|&id| player_identity(&access::subject(id)))
+                .collect(),
             last_sequence: HashMap::new(),
         }
     }
@@ -47,6 +54,9 @@ impl Calls {
         if let Some(stamp) = unclaimed {
             match self.unsettled.get_mut(&stamp).filter(|count| **count > 0) {
                 Some(count) => *count -= 1,
+                None if commit
+                    .caller
+                    .is_some_and(|it| self.lost_players.contains(&it)) => {}
                 None => findings.report(Violation::UnconfirmedCall { offset }),
             }
         }

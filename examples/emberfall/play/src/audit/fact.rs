@@ -11,6 +11,7 @@ pub struct Commit {
     pub offset: Offset,
     /// `None` for timers and hooks.
     pub request: Option<RequestId>,
+    pub caller: Option<worldkeep_schema::Identity>,
     pub stamp: Option<Stamp>,
     pub changes: Vec<Change>,
 }

@@ -87,6 +87,7 @@ pub fn read_history(
             made_at: Timestamp(backup.world().time().0 - world_skew.micros),
             offset,
             request,
+            caller: request.and_then(|it| Some(backup.world().stream(it.stream)?.owner())),
             stamp: Stamp::from_tag(applied.tag()),
             changes,
         }));

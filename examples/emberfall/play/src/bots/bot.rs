@@ -49,6 +49,8 @@ pub struct Bot {
     /// The phases in which it has seen a stall while healthy.
     stalled_in: Vec<usize>,
     pub client: Option<ClientId>,
+    /// The node that it last heard from.
+    node: usize,
     /// Has a cache that follows the world.
     following: bool,
     span: Option<Span>,
@@ -85,6 +87,7 @@ impl Bot {
             calm: false,
             stalled_in: Vec::new(),
             client: None,
+            node: 0,
             following: false,
             span: None,
             calls: VecDeque::new(),
@@ -132,6 +135,7 @@ impl Bot {
                 }
             }
             Event::Finished(finished) => self.take_outcome(finished, scorer),
+            Event::Connected { node } => self.node = *node,
             Event::Resumed => {
                 self.following = true;
                 self.span.iter_mut().for_each(diary::unseal);
@@ -149,6 +153,9 @@ impl Bot {
 
     #[inline]
     fn take_delivery(&mut self, update: &Update, node: usize, scorer: &mut Scorer) {
+        if std::mem::replace(&mut self.node, node) != node {
+            scorer.count(|counts| &mut counts.moves);
+        }
         let healthy = self.is_healthy();
         if let Some(span) = self.span.as_mut().filter(|_| !update.changes.is_empty()) {
             let stamp = Stamp::from_tag(update.tag);
@@ -167,6 +174,7 @@ impl Bot {
             .as_ref()
             .and_then(|timeline| timeline.phase_at(at));
         if let Some(phase) = phase.filter(|phase| !self.stalled_in.contains(phase)) {
+            scorer.results.players_stalled += u64::from(self.stalled_in.is_empty());
             self.stalled_in.push(phase);
             scorer.results.phases[phase].counts.players_stalled += 1;
         }

@@ -12,16 +12,15 @@ mod squad;
 mod troubles;
 
 use crate::clock::{FollowingClock, Skew};
-use crate::machine::Cpus;
+use crate::machine::{CpuUse, Cpus};
 use crate::plan::Plan;
 use crate::tally::Tally;
 use crate::timeline::Timeline;
-use crate::wire::{self, FromWorker, Machine, Notice, PlayResults, ToWorker, WorkerResults};
+use crate::wire::{self, FromWorker, Machine, Notice, PlayResults, ToWorker, WorkerResults, piece};
 use crate::{access, machine};
 use anyhow::{Context, Result, bail, ensure};
 use emberfall_module::{Avatar, Character, Guild, Item, Market, Monster, Node, Offer};
 use squad::Squad;
-use std::io::ErrorKind;
 use std::net::TcpStream;
 use std::num::NonZero;
 use std::ops::Range;
@@ -35,6 +34,9 @@ use worldkeep_schema::Timestamp;
 
 const COORDINATOR_PATIENCE: Duration = Duration::from_secs(300);
 const CLOCK_SETTING_PERIOD: Duration = Duration::from_secs(10);
+/// Workers take turns, since a crowd of questions would make every answer late.
+const CLOCK_TURN: Duration = Duration::from_millis(5);
+const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
 /// Open files that a worker needs besides its players' sockets.
 const SPARE_FILES: u64 = 100;
 
@@ -130,51 +132,47 @@ enum News {
 }
 
 pub fn work(options: &WorkerOptions) -> Result<()> {
-    let link = dial(&options.coordinator)?;
-    let worked = Worker::join(&link, options).and_then(Worker::play);
+    let (link, assignment) = get_assignment(&options.coordinator)?;
+    let worked = Worker::join(&link, assignment, options).and_then(Worker::play);
     if let Err(error) = &worked {
-        _ = wire::send(
-            &link,
-            &FromWorker::Failed(format!("on {}: {error:#}", machine::name())),
-        );
+        _ = wire::send(&link, &FromWorker::Failed(format!("{error:#}")));
     }
     worked
 }
 
-/// Keeps trying, so that workers and their coordinator can be started in any order.
-fn dial(coordinator: &str) -> Result<TcpStream> {
+/// Keeps trying whatever goes wrong, so that workers, their network and their coordinator can be
+/// started in any order.
+fn get_assignment(coordinator: &str) -> Result<(TcpStream, ToWorker)> {
+    let hello = FromWorker::Hello {
+        version: env!("CARGO_PKG_VERSION").into(),
+        name: format!("{}/{}", machine::name(), std::process::id()),
+    };
+    let attempt = || {
+        let link = TcpStream::connect(coordinator)?;
+        link.set_nodelay(true)?;
+        wire::send(&link, &hello)?;
+        wire::receive(&link).map(|assignment| (link, assignment))
+    };
     let started = Instant::now();
-    let link = loop {
-        match TcpStream::connect(coordinator) {
-            Err(error)
-                if matches!(
-                    error.kind(),
-                    ErrorKind::ConnectionRefused | ErrorKind::TimedOut
-                ) && started.elapsed() < COORDINATOR_PATIENCE =>
-            {
-                std::thread::sleep(Duration::from_millis(250));
+    loop {
+        match attempt() {
+            Err(_) if started.elapsed() < COORDINATOR_PATIENCE => {
+                std::thread::sleep(Duration::from_millis(fastrand::u64(100..500)));
             }
-            link => {
-                break link
-                    .with_context(|| format!("cannot reach the coordinator at {coordinator}"))?;
+            joined => {
+                return joined
+                    .with_context(|| format!("cannot join the coordinator at {coordinator}"));
             }
         }
-    };
-    link.set_nodelay(true)?;
-    Ok(link)
-}
-
-/// One of `parts` near-equal pieces of `whole`.
-fn piece(whole: &Range<u32>, part: u32, parts: u32) -> Range<u32> {
-    let edge =
-        |part: u32| whole.start + (whole.len() as u64 * u64::from(part) / u64::from(parts)) as u32;
-    edge(part)..edge(part + 1)
+    }
 }
 
 struct Worker<'a> {
     link: &'a TcpStream,
     briefing: Arc<Briefing>,
     skew: Skew,
+    /// How long after the first worker it sets its clock.
+    clock_turn: Duration,
     players: u32,
     login_began: Timestamp,
     cues: Vec<Sender<Cue>>,
@@ -182,19 +180,13 @@ struct Worker<'a> {
 }
 
 impl<'a> Worker<'a> {
-    /// Gets this worker's share, and starts logging it in.
-    fn join(link: &'a TcpStream, options: &WorkerOptions) -> Result<Self> {
-        wire::send(
-            link,
-            &FromWorker::Hello {
-                version: env!("CARGO_PKG_VERSION").into(),
-            },
-        )?;
+    /// Starts logging this worker's share in.
+    fn join(link: &'a TcpStream, assignment: ToWorker, options: &WorkerOptions) -> Result<Self> {
         let ToWorker::Assignment {
             script,
             worker,
             workers,
-        } = wire::receive(link)?
+        } = assignment
         else {
             bail!("the coordinator sent no workload");
         };
@@ -265,6 +257,7 @@ impl<'a> Worker<'a> {
             link,
             briefing,
             skew,
+            clock_turn: CLOCK_TURN * worker,
             players,
             login_began,
             cues,
@@ -274,14 +267,19 @@ impl<'a> Worker<'a> {
 
     fn play(mut self) -> Result<()> {
         for _ in &self.cues {
-            if let News::Failed(error) = self.news.recv()? {
+            if let News::Failed(error) = self.next_news()? {
                 return Err(error);
             }
         }
-        wire::send(
-            self.link,
-            &FromWorker::LoggedIn(self.login_began, self.briefing.clock.now()),
-        )?;
+        let logged_in = FromWorker::LoggedIn(self.login_began, self.briefing.clock.now());
+        // The first setting was made in a crowd, and may be minutes old.
+        std::thread::sleep(self.clock_turn);
+        let again = set_clock(self.link, &self.briefing.clock)?;
+        self.skew = Skew {
+            micros: self.skew.micros + again.micros,
+            ..again
+        };
+        wire::send(self.link, &logged_in)?;
         let ToWorker::Start(start) = wire::receive(self.link)? else {
             bail!("the coordinator sent no start");
         };
@@ -289,7 +287,15 @@ impl<'a> Worker<'a> {
             .iter()
             .for_each(|squad| _ = squad.send(Cue::Start(start)));
         let briefing = self.briefing.clone();
-        let meter = std::thread::spawn(move || meter_cpu(&briefing, start));
+        let meter = std::thread::spawn(move || {
+            let workload = &briefing.plan.workload;
+            let sleep_until = |time| briefing.clock.sleep_until(time);
+            CpuUse::meter(
+                &Timeline::new(workload, start),
+                workload.phases.len(),
+                sleep_until,
+            )
+        });
         let play = self.gather_results()?;
 
         self.correct_drift()?;
@@ -311,6 +317,26 @@ impl<'a> Worker<'a> {
         Ok(())
     }
 
+    /// Meanwhile it shows the coordinator that it is alive.
+    fn next_news(&self) -> Result<News> {
+        loop {
+            match self.next_news_by(Instant::now() + HEARTBEAT_PERIOD)? {
+                Some(news) => return Ok(news),
+                None => wire::send(self.link, &FromWorker::Progress(Default::default()))?,
+            }
+        }
+    }
+
+    fn next_news_by(&self, deadline: Instant) -> Result<Option<News>> {
+        match self
+            .news
+            .recv_timeout(deadline.saturating_duration_since(Instant::now()))
+        {
+            Err(mpsc::RecvTimeoutError::Timeout) => Ok(None),
+            news => Ok(Some(news?)),
+        }
+    }
+
     fn correct_drift(&mut self) -> Result<()> {
         let drift = set_clock(self.link, &self.briefing.clock)?;
         let error = drift.error + Duration::from_micros(drift.micros.unsigned_abs());
@@ -320,17 +346,19 @@ impl<'a> Worker<'a> {
 
     fn gather_results(&mut self) -> Result<PlayResults> {
         let (mut results, mut playing) = (PlayResults::default(), self.cues.len());
-        let mut clock_set_at = Instant::now();
+        let mut clock_due = Instant::now() + CLOCK_SETTING_PERIOD / 2 + self.clock_turn;
         while playing > 0 {
-            if clock_set_at.elapsed() >= CLOCK_SETTING_PERIOD {
+            if Instant::now() >= clock_due {
                 self.correct_drift()?;
-                clock_set_at = Instant::now();
+                clock_due += CLOCK_SETTING_PERIOD;
             }
-            match self.news.recv()? {
-                News::Progress(progress) => wire::send(self.link, &FromWorker::Progress(progress))?,
-                News::Failed(error) => return Err(error),
-                News::LoggedIn => {}
-                News::Finished(squad) => {
+            match self.next_news_by(clock_due)? {
+                None | Some(News::LoggedIn) => {}
+                Some(News::Progress(progress)) => {
+                    wire::send(self.link, &FromWorker::Progress(progress))?
+                }
+                Some(News::Failed(error)) => return Err(error),
+                Some(News::Finished(squad)) => {
                     results.merge(squad);
                     playing -= 1;
                 }
@@ -392,30 +420,4 @@ fn set_clock(link: &TcpStream, clock: &FollowingClock) -> Result<Skew> {
             _ => bail!("the coordinator did not tell the time"),
         }
     })
-}
-
-/// The cores that this process and its machine use in each phase.
-fn meter_cpu(briefing: &Briefing, start: Timestamp) -> Vec<(f64, f64)> {
-    let workload = &briefing.plan.workload;
-    let timeline = Timeline::new(workload, start);
-    let read_at = |time| {
-        briefing.clock.sleep_until(time);
-        machine::cpu_seconds()
-    };
-    let meter_phase = |(index, phase): (usize, &crate::workload::Phase)| {
-        let (before, after) = (
-            read_at(timeline.span(index).0),
-            read_at(timeline.span(index).1),
-        );
-        (
-            (after.0 - before.0) / phase.seconds,
-            (after.1 - before.1) / phase.seconds,
-        )
-    };
-    workload
-        .phases
-        .iter()
-        .enumerate()
-        .map(meter_phase)
-        .collect()
 }

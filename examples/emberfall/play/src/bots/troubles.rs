@@ -291,9 +291,10 @@ impl Troubles {
             .filter(|(node, _)| !nodes.contains(node))
             .filter_map(|(_, after)| *after);
         let caches_live = bystanders.fold(last_live.since(at), Duration::max);
-        scorer.results.recoveries.push(Recovery {
+        scorer.results.recoveries.push(vec![Recovery {
+            struck_at: at,
             commits_resumed: scorer.resumed.iter().flatten().min().copied(),
             caches_live: victims.is_empty().then_some(caches_live),
-        });
+        }]);
     }
 }

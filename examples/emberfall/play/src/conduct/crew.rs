@@ -1,152 +1,265 @@
 //! The coordinator's side of its links to the workers.
+//!
+//! A worker that fails, hangs up or falls silent is lost, and the run goes on without its players.
+//! During the logins, a worker that has no share yet takes its place.
 
+use super::lobby::Lobby;
 use crate::clock::RunClock;
-use crate::wire::{self, FromWorker, Script, ToWorker};
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use std::io::ErrorKind;
-use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
-use std::time::{Duration, Instant};
+use crate::wire::{self, FromWorker, Machine, PlayResults, Progress, Script, ToWorker};
+use anyhow::{Context, Result, anyhow, bail};
+use std::net::{Shutdown, TcpStream};
+use std::ops::Range;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
+use worldkeep_schema::Timestamp;
 
-const JOIN_PATIENCE: Duration = Duration::from_secs(300);
-/// Workers wait in the kernel's queue while the world is seeded. It lowers this to its own maximum.
-const BACKLOG: i32 = 16_384;
+/// A worker says something every second, except while it waits for the start.
+const SILENCE_MAX: Duration = Duration::from_secs(60);
+const LOBBY_RECHECK: Duration = Duration::from_millis(100);
+/// Results take many times this once they are decoded, so they take turns at that.
+const SHORT_MESSAGE_BYTES: usize = 1024;
 
 /// The workers of one run. They keep their players connected until this is dropped.
 pub struct Crew {
-    links: Vec<TcpStream>,
-    messages: Receiver<Result<FromWorker>>,
+    /// One for each share of the players.
+    seats: Vec<(TcpStream, State)>,
+    shared: Arc<Shared>,
+    news: Receiver<(usize, News)>,
 }
 
-/// Where workers can join.
-pub fn listen_for_workers(address: SocketAddr) -> Result<TcpListener> {
-    let listener =
-        TcpListener::bind(address).with_context(|| format!("cannot listen at {address}"))?;
-    rustix::net::listen(&listener, BACKLOG)?;
-    Ok(listener)
+struct Shared {
+    script: Script,
+    workers: u32,
+    clock: RunClock,
+    start: OnceLock<Timestamp>,
+    decoding: Mutex<()>,
+    results: Mutex<PlayResults>,
+    news: Sender<(usize, News)>,
+}
+
+enum State {
+    LoggingIn,
+    Playing { logins: Range<Timestamp> },
+    Finished(Machine),
+    Lost(String),
+}
+
+enum News {
+    State(State),
+    Progress(Progress),
+}
+
+#[derive(Clone, Debug, serde::Serialize)]
+pub struct LostWorker {
+    pub players: Range<u32>,
+    pub reason: String,
 }
 
 impl Crew {
-    /// Waits for `count` workers, then gives each its share, which starts their logins.
-    pub fn gather(
-        listener: &TcpListener,
-        count: u32,
-        script: &Script,
-        clock: RunClock,
-    ) -> Result<Self> {
-        let links = accept(listener, count as usize)?;
-        let (sender, messages) = mpsc::channel();
-        for (worker, link) in (0..).zip(&links) {
-            wire::send(
-                link,
-                &ToWorker::Assignment {
-                    script: script.clone(),
-                    worker,
-                    workers: count,
-                },
-            )?;
-            let (link, sender) = (link.try_clone()?, sender.clone());
-            std::thread::spawn(move || {
-                let heard =
-                    listen(&link, clock, &sender).with_context(|| format!("worker {worker}"));
-                _ = heard.map_err(|error| sender.send(Err(error)));
-            });
+    /// Gives each worker in the lobby its share, and waits for their logins. Also returns how long those took.
+    pub fn log_in(mut lobby: Lobby, script: &Script, clock: RunClock) -> Result<(Self, Duration)> {
+        let (links, (sender, news)) = (lobby.gather()?, mpsc::channel());
+        let shared = Arc::new(Shared {
+            script: script.clone(),
+            workers: links.len() as u32,
+            clock,
+            start: OnceLock::new(),
+            decoding: Mutex::default(),
+            results: Mutex::default(),
+            news: sender,
+        });
+        let seats = links
+            .into_iter()
+            .enumerate()
+            .map(|(seat, link)| shared.seat(seat, link));
+        let seats = seats.collect::<Result<_>>()?;
+        let mut crew = Crew {
+            seats,
+            shared,
+            news,
+        };
+        loop {
+            for (seat, place) in crew.seats.iter_mut().enumerate() {
+                if matches!(place.1, State::Lost(_))
+                    && let Some(link) = lobby.take()
+                {
+                    *place = crew.shared.seat(seat, link)?;
+                }
+            }
+            if !crew.states().any(|it| matches!(it, State::LoggingIn)) {
+                break;
+            }
+            crew.hear(LOBBY_RECHECK);
         }
-        Ok(Self { links, messages })
-    }
-
-    pub fn size(&self) -> usize {
-        self.links.len()
-    }
-
-    pub fn tell(&self, message: &ToWorker) -> Result<()> {
-        self.links
-            .iter()
-            .try_for_each(|link| wire::send(link, message))
-    }
-
-    /// The next message from any worker, unless `patience` runs out first.
-    pub fn hear(&self, patience: Duration) -> Result<Option<FromWorker>> {
-        match self.messages.recv_timeout(patience) {
-            Ok(message) => message.map(Some),
-            Err(RecvTimeoutError::Timeout) => Ok(None),
-            Err(RecvTimeoutError::Disconnected) => bail!("every worker has gone"),
+        crew.check_any_is_left()?;
+        let (mut first, mut last) = (Timestamp(i64::MAX), Timestamp(i64::MIN));
+        for state in crew.states() {
+            if let State::Playing { logins } = state {
+                (first, last) = (first.min(logins.start), last.max(logins.end));
+            }
         }
+        Ok((crew, last.since(first)))
+    }
+
+    fn states(&self) -> impl Iterator<Item = &State> {
+        self.seats.iter().map(|(_, state)| state)
+    }
+
+    pub fn check_any_is_left(&self) -> Result<()> {
+        let are_all_lost = self.states().all(|it| matches!(it, State::Lost(_)));
+        match self.states().next() {
+            Some(State::Lost(reason)) if are_all_lost => bail!("{reason}"),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn start(&self, at: Timestamp) {
+        self.shared.start.get_or_init(|| at);
+    }
+
+    pub fn is_playing(&self) -> bool {
+        self.states().any(|it| matches!(it, State::Playing { .. }))
+    }
+
+    /// Takes the next news from any worker, unless `patience` runs out first.
+    pub fn hear(&mut self, patience: Duration) -> Option<Progress> {
+        match self.news.recv_timeout(patience).ok()? {
+            (_, News::Progress(progress)) => Some(progress),
+            (seat, News::State(state)) => {
+                if let State::Lost(reason) = &state {
+                    eprintln!("Lost {reason}");
+                    // If it is still running, this ends it, and its players with it.
+                    _ = self.seats[seat].0.shutdown(Shutdown::Both);
+                }
+                self.seats[seat].1 = state;
+                None
+            }
+        }
+    }
+
+    /// Each is then lost, unless its results have just come.
+    pub fn give_up_on_the_rest(&self) {
+        for (link, _) in (self.seats.iter()).filter(|it| matches!(it.1, State::Playing { .. })) {
+            _ = link.shutdown(Shutdown::Both);
+        }
+    }
+
+    pub fn results(&self, players: u32) -> Result<(PlayResults, Vec<Machine>, Vec<LostWorker>)> {
+        self.check_any_is_left()?;
+        let mut results =
+            std::mem::take(&mut *self.shared.results.lock().expect("no merge panics"));
+        let (mut machines, mut lost) = (Vec::new(), Vec::new());
+        for (seat, state) in (0..).zip(self.states()) {
+            match state {
+                State::Finished(machine) => machines.push(machine.clone()),
+                State::Lost(reason) => {
+                    let players = wire::piece(&(0..players), seat, self.shared.workers);
+                    results.evidence.lost_players.extend(players.clone());
+                    lost.push(LostWorker {
+                        players,
+                        reason: reason.clone(),
+                    });
+                }
+                State::LoggingIn | State::Playing { .. } => unreachable!("the run is over"),
+            }
+        }
+        Ok((results, machines, lost))
     }
 }
 
 impl Drop for Crew {
     fn drop(&mut self) {
-        for link in &self.links {
+        for (link, _) in &self.seats {
             _ = link.shutdown(Shutdown::Both);
         }
+        // Ends the threads that still wait for it.
+        self.start(Timestamp(0));
     }
 }
 
-/// Each link is greeted on a thread of its own, so a slow one neither holds up the rest nor has to
-/// be turned away for their sake.
-fn accept(listener: &TcpListener, count: usize) -> Result<Vec<TcpStream>> {
-    let deadline = Instant::now() + JOIN_PATIENCE;
-    let (sender, greeted) = mpsc::channel();
-    let mut links = Vec::new();
-    listener.set_nonblocking(true)?;
-    while links.len() < count {
-        ensure!(
-            Instant::now() < deadline,
-            "only {} of {count} workers came",
-            links.len()
-        );
-        match listener.accept() {
-            Ok((link, from)) => {
-                let sender = sender.clone();
-                std::thread::spawn(move || match greet(&link) {
-                    Ok(()) => _ = sender.send(link),
-                    Err(error) => eprintln!("Turned {from} away: {error:#}"),
-                });
-            }
-            Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                links.extend(greeted.recv_timeout(Duration::from_millis(10)))
-            }
-            Err(error) => return Err(error.into()),
-        }
+impl Shared {
+    fn seat(
+        self: &Arc<Self>,
+        seat: usize,
+        (name, link): (String, TcpStream),
+    ) -> Result<(TcpStream, State)> {
+        let (shared, kept) = (self.clone(), link.try_clone()?);
+        std::thread::Builder::new().spawn(move || {
+            let state = match shared.serve(seat, &link) {
+                Ok(machine) => State::Finished(machine),
+                Err(error) => State::Lost(format!("the worker {name}: {error:#}")),
+            };
+            _ = shared.news.send((seat, News::State(state)));
+        })?;
+        Ok((kept, State::LoggingIn))
     }
-    Ok(links)
-}
 
-fn greet(link: &TcpStream) -> Result<()> {
-    link.set_nonblocking(false)?;
-    link.set_nodelay(true)?;
-    link.set_read_timeout(Some(JOIN_PATIENCE))?;
-    let hello = wire::receive(link)?;
-    let ours =
-        matches!(hello, FromWorker::Hello { version } if version == env!("CARGO_PKG_VERSION"));
-    ensure!(ours, "it is another version of Emberfall");
-    Ok(link.set_read_timeout(None)?)
-}
-
-/// Tells the time at once, on a thread of its own, since a slow answer widens the clock's error.
-fn listen(link: &TcpStream, clock: RunClock, sender: &Sender<Result<FromWorker>>) -> Result<()> {
-    loop {
-        match wire::receive(link)? {
-            FromWorker::WhatTime => wire::send(link, &ToWorker::Time(clock.now()))?,
-            FromWorker::Failed(why) => return Err(anyhow!(why)),
-            message => {
-                let last = matches!(message, FromWorker::Finished(_));
-                if sender.send(Ok(message)).is_err() || last {
-                    return Ok(());
+    /// Each worker has a thread, which tells the time at once, since a slow answer widens the clock's error.
+    fn serve(&self, seat: usize, link: &TcpStream) -> Result<Machine> {
+        link.set_read_timeout(Some(SILENCE_MAX))?;
+        link.set_write_timeout(Some(SILENCE_MAX))?;
+        let assignment = ToWorker::Assignment {
+            script: self.script.clone(),
+            worker: seat as u32,
+            workers: self.workers,
+        };
+        wire::send(link, &assignment)?;
+        let tell = |news| self.news.send((seat, news)).ok().context("the run is over");
+        loop {
+            let bytes = wire::receive_bytes(link)?;
+            let _turn = (bytes.len() > SHORT_MESSAGE_BYTES).then(|| self.decoding.lock());
+            match wire::decode(&bytes)? {
+                FromWorker::WhatTime => wire::send(link, &ToWorker::Time(self.clock.now()))?,
+                FromWorker::Progress(progress) => tell(News::Progress(progress))?,
+                FromWorker::LoggedIn(began, ended) => {
+                    tell(News::State(State::Playing {
+                        logins: began..ended,
+                    }))?;
+                    wire::send(link, &ToWorker::Start(*self.start.wait()))?;
                 }
+                FromWorker::Finished(worker) => {
+                    (self.results.lock().expect("no merge panics")).merge(worker.play);
+                    return Ok(worker.machine);
+                }
+                FromWorker::Failed(why) => return Err(anyhow!(why)),
+                FromWorker::Hello { .. } => bail!("it spoke out of turn"),
             }
         }
     }
 }
 
 #[test]
-fn a_link_that_says_nothing_holds_up_no_worker() {
-    let listener = listen_for_workers(([127, 0, 0, 1], 0).into()).unwrap();
-    let dial = || TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-    let (_silent, worker) = (dial(), dial());
-    let version = env!("CARGO_PKG_VERSION").into();
-    wire::send(&worker, &FromWorker::Hello { version }).unwrap();
-    let links = accept(&listener, 1).unwrap();
-    assert_eq!(links[0].peer_addr().unwrap(), worker.local_addr().unwrap());
+fn a_spare_worker_takes_the_place_of_one_that_is_lost_during_the_logins() {
+    let (lobby, [lost, spare]) = super::lobby::with_workers(1, ["lost", "spare"]);
+    let script = Script {
+        text: String::new(),
+        players: None,
+        seed: None,
+        trace_one_in: 1,
+        loss: None,
+    };
+    // Whichever is given the share first fails.
+    let has_failed = &std::sync::atomic::AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        for link in [&lost, &spare] {
+            scope.spawn(move || {
+                assert!(matches!(
+                    wire::receive(link),
+                    Ok(ToWorker::Assignment {
+                        worker: 0,
+                        workers: 1,
+                        ..
+                    })
+                ));
+                let answer = match has_failed.swap(true, std::sync::atomic::Ordering::SeqCst) {
+                    false => FromWorker::Failed("no keys".into()),
+                    true => FromWorker::LoggedIn(Timestamp(1), Timestamp(8)),
+                };
+                wire::send(link, &answer).unwrap();
+            });
+        }
+        let (crew, took) = Crew::log_in(lobby, &script, RunClock::start()).unwrap();
+        assert!(crew.is_playing() && took == Duration::from_micros(7));
+    });
 }

@@ -1,12 +1,12 @@
 //! A world that bots play while people visit it. Nothing is scored or audited, since visitors
 //! bring gold and goods of their own and keep no evidence.
 
-use super::{Crew, LEAD_IN, Stage, Steward, wait_for_logins};
+use super::{Crew, LEAD_IN, Stage, Steward};
 use crate::access;
 use crate::clock::RunClock;
 use crate::plan::{ITEM_QUANTITY, Plan};
 use crate::timeline::Timeline;
-use crate::wire::{Script, ToWorker};
+use crate::wire::Script;
 use anyhow::{Context, Result};
 use emberfall_module::*;
 use serde::Serialize;
@@ -48,10 +48,9 @@ impl Exhibition {
         let mut steward = Steward::connect(&stage.nodes, &stage.keys)?;
         steward.seed(&plan).context("cannot seed the world")?;
         let skew = clock.measure(|| steward.read_clock())?;
-        let crew = Crew::gather(&stage.listener, stage.workers, script, clock)?;
-        wait_for_logins(&crew)?;
+        let (crew, _) = Crew::log_in(stage.lobby()?, script, clock)?;
         let timeline = Timeline::new(&plan.workload, clock.now() + LEAD_IN);
-        crew.tell(&ToWorker::Start(timeline.start()))?;
+        crew.start(timeline.start());
         steward.start_timers(&plan, &timeline, skew)?;
         let exhibition = Self {
             crew,
@@ -66,9 +65,10 @@ impl Exhibition {
         Ok((exhibition, gate))
     }
 
-    /// Whether the workload is still being played. Fails if a worker has.
-    pub fn is_open(&self) -> Result<bool> {
-        while self.crew.hear(Duration::ZERO)?.is_some() {}
+    /// Whether the workload is still being played. Fails if every worker has.
+    pub fn is_open(&mut self) -> Result<bool> {
+        while self.crew.hear(Duration::ZERO).is_some() {}
+        self.crew.check_any_is_left()?;
         Ok(self.clock.now() < self.timeline.end())
     }
 }

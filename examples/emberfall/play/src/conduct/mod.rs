@@ -3,21 +3,25 @@
 
 mod crew;
 mod exhibition;
+mod lobby;
 mod monitor;
 mod recorder;
 mod steward;
 
-pub use crew::listen_for_workers;
+pub use crew::LostWorker;
 pub use exhibition::{Exhibition, Gate};
+pub use lobby::{JOIN_SECONDS, listen_for_workers};
 pub use monitor::Usage;
 
 use crate::audit::{self, Audit, Findings, Position, Violation};
 use crate::clock::{RunClock, Skew};
+use crate::machine::CpuUse;
 use crate::plan::Plan;
 use crate::timeline::Timeline;
-use crate::wire::{FromWorker, Loss, Machine, PlayResults, Progress, Script, ToWorker};
-use anyhow::{Context, Result, bail, ensure};
+use crate::wire::{Loss, Machine, PlayResults, Progress, Script};
+use anyhow::{Context, Result};
 use crew::Crew;
+use lobby::Lobby;
 use recorder::Recorder;
 use std::collections::BTreeSet;
 use std::net::TcpListener;
@@ -47,6 +51,14 @@ pub struct Stage {
     pub directory: PathBuf,
     pub listener: TcpListener,
     pub workers: u32,
+    /// How long to wait for the nodes, and then for the workers.
+    pub join_patience: Duration,
+}
+
+impl Stage {
+    fn lobby(&self) -> Result<Lobby> {
+        Lobby::new(&self.listener, self.workers, self.join_patience)
+    }
 }
 
 /// Does things to the cluster while it is played.
@@ -73,12 +85,23 @@ pub struct Fault {
     pub serving_after: Option<Duration>,
 }
 
+impl Fault {
+    /// It is no fault, so nobody is scored apart for it.
+    pub const ROLLING_RESTART: &str = "rolling_restart";
+}
+
 /// A run that was played to its end.
 pub struct Played {
     pub plan: Plan,
     pub timeline: Timeline,
     pub results: PlayResults,
     pub machines: Vec<Machine>,
+    pub lost_workers: Vec<LostWorker>,
+    /// They never came, and the others took their players.
+    pub absent_workers: usize,
+    /// The coordinator's, in each phase.
+    pub own_cores: Vec<CpuUse>,
+    pub urls: Vec<String>,
     /// For each node, its role at the start and its usage in each phase.
     pub nodes: Vec<(Role, Vec<Usage>)>,
     pub faults: Vec<Fault>,
@@ -124,39 +147,41 @@ pub fn play(
         stage.peers.clone(),
         &stage.directory,
     )?;
-    let primary_skew = clock.measure(|| steward.read_clock())?;
-
-    let roles = apis
-        .iter()
-        .map(|api| Ok(api.status()?.role))
-        .collect::<Result<Vec<_>>>()?;
+    let roles = monitor::wait_until_all_serve(&apis, stage.join_patience)?;
     let mut script = script.clone();
     let lost = script
         .loss
         .as_mut()
         .map(|loss| expect_loss(loss, &stage.nodes, &roles))
         .transpose()?;
-    let crew = Crew::gather(&stage.listener, stage.workers, &script, clock)?;
-    let login = wait_for_logins(&crew)?;
+    let (mut crew, login) = Crew::log_in(stage.lobby()?, &script, clock)?;
+    let primary_skew = clock.measure(|| steward.read_clock())?;
     eprintln!(
         "Logged in within {login:.1?}. Playing for {:.0?}.",
         plan.workload.duration()
     );
 
     let timeline = Timeline::new(&plan.workload, clock.now() + LEAD_IN);
-    crew.tell(&ToWorker::Start(timeline.start()))?;
+    crew.start(timeline.start());
     steward.start_timers(&plan, &timeline, primary_skew)?;
     drop(steward);
 
     let abandoned = &AtomicBool::new(false);
-    let (finished, faults, usage) = std::thread::scope(|scope| {
+    let (finished, faults, usage, own_cores) = std::thread::scope(|scope| {
         let (timeline, phases) = (&timeline, plan.workload.phases.len());
         let watch =
             |api| scope.spawn(move || monitor::watch(api, timeline, phases, clock, abandoned));
         let monitors: Vec<_> = apis.iter().map(watch).collect();
         let faults =
             mischief.map(|mischief| scope.spawn(move || mischief.run(timeline, clock, abandoned)));
-        let finished = wait_for_results(&crew, &plan, timeline, clock);
+        let sleep_until = move |time: Timestamp| {
+            while clock.now() < time && !abandoned.load(Ordering::Relaxed) {
+                clock.sleep_until(time.min(clock.now() + Duration::from_secs(1)));
+            }
+        };
+        let meter = scope.spawn(move || CpuUse::meter(timeline, phases, sleep_until));
+        wait_for_results(&mut crew, &plan, timeline, clock);
+        let finished = crew.results(plan.workload.players);
         abandoned.store(finished.is_err(), Ordering::Relaxed);
         let faults = faults.map_or(Ok(Vec::new()), |thread| {
             thread.join().expect("the faults panicked")
@@ -164,9 +189,14 @@ pub fn play(
         let usage = monitors
             .into_iter()
             .map(|thread| thread.join().expect("a monitor panicked"));
-        (finished, faults, usage.collect::<Vec<_>>())
+        (
+            finished,
+            faults,
+            usage.collect::<Vec<_>>(),
+            meter.join().expect("the meter panicked"),
+        )
     });
-    let ((results, machines), mut faults) = (finished?, faults?);
+    let ((results, machines, lost_workers), mut faults) = (finished?, faults?);
     if let Some((nodes, fault)) = lost {
         nodes.iter().rev().for_each(|node| drop(apis.remove(*node)));
         faults.push(fault);
@@ -177,7 +207,11 @@ pub fn play(
         plan,
         timeline,
         results,
+        absent_workers: stage.workers as usize - machines.len() - lost_workers.len(),
         machines,
+        lost_workers,
+        own_cores,
+        urls: stage.nodes.clone(),
         nodes,
         faults,
         rows,
@@ -220,55 +254,25 @@ fn expect_loss(
     ))
 }
 
-fn wait_for_logins(crew: &Crew) -> Result<Duration> {
-    let (mut first, mut last) = (Timestamp(i64::MAX), Timestamp(i64::MIN));
-    for _ in 0..crew.size() {
-        match crew.hear(WORKER_PATIENCE)? {
-            Some(FromWorker::LoggedIn(began, ended)) => {
-                (first, last) = (first.min(began), last.max(ended))
-            }
-            _ => bail!("a worker did not finish its logins"),
-        }
-    }
-    Ok(last.since(first))
-}
-
-fn wait_for_results(
-    crew: &Crew,
-    plan: &Plan,
-    timeline: &Timeline,
-    clock: RunClock,
-) -> Result<(PlayResults, Vec<Machine>)> {
-    let (mut results, mut machines) = (PlayResults::default(), Vec::new());
+fn wait_for_results(crew: &mut Crew, plan: &Plan, timeline: &Timeline, clock: RunClock) {
     let mut recent = Vec::new();
     // Workers report on each whole second, so halfway between two is when all have.
     let mut next_line = timeline.start() + PROGRESS_PERIOD + Duration::from_millis(500);
-    while machines.len() < crew.size() {
-        ensure!(
-            clock.now() < timeline.end() + WORKER_PATIENCE,
-            "a worker sent no results"
-        );
-        match crew.hear(next_line.since(clock.now()))? {
-            Some(FromWorker::Progress(progress)) => recent.push(progress),
-            Some(FromWorker::Finished(worker)) => {
-                results.merge(worker.play);
-                machines.push(worker.machine);
-            }
-            Some(_) => bail!("a worker spoke out of turn"),
-            None => {
-                if let Some(phase) = timeline.phase_at(next_line - Duration::from_secs(1)) {
-                    let seconds = next_line.since(timeline.start()).as_secs();
-                    show_progress(
-                        seconds,
-                        &plan.workload.phases[phase].name,
-                        &std::mem::take(&mut recent),
-                    );
-                }
-                next_line = next_line + PROGRESS_PERIOD;
-            }
+    while crew.is_playing() {
+        if clock.now() < next_line {
+            recent.extend(crew.hear(next_line.since(clock.now())));
+            continue;
         }
+        if let Some(phase) = timeline.phase_at(next_line - Duration::from_secs(1)) {
+            let seconds = next_line.since(timeline.start()).as_secs();
+            show_progress(seconds, &plan.workload.phases[phase].name, &recent);
+        }
+        if next_line > timeline.end() + WORKER_PATIENCE {
+            crew.give_up_on_the_rest();
+        }
+        recent.clear();
+        next_line = next_line + PROGRESS_PERIOD;
     }
-    Ok((results, machines))
 }
 
 fn show_progress(seconds: u64, phase: &str, recent: &[Progress]) {

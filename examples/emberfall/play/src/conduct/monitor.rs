@@ -2,11 +2,13 @@
 
 use crate::audit::Position;
 use crate::clock::RunClock;
+use crate::machine::CpuUse;
 use crate::time_spent::TimeSpent;
 use crate::timeline::Timeline;
+use anyhow::ensure;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
-use worldkeep_admin::{Api, Status};
+use worldkeep_admin::{Api, ApiError, Fleet, Role, Status};
 use worldkeep_schema::Offset;
 
 const SAMPLE_PERIOD: Duration = Duration::from_secs(1);
@@ -15,7 +17,10 @@ const AGREEMENT_PATIENCE: Duration = Duration::from_secs(60);
 /// What one node used in one phase.
 #[derive(Clone, Debug, Default)]
 pub struct Usage {
-    pub cores: f64,
+    pub cpus: u32,
+    pub cores: CpuUse,
+    /// At the end of the phase.
+    pub clients: u64,
     pub rss_bytes: u64,
     pub outbox_bytes_max: u64,
     pub frames: u64,
@@ -44,13 +49,15 @@ pub fn watch(
             clock.sleep_until(end.min(clock.now() + SAMPLE_PERIOD));
             let Ok(now) = node.status() else { continue };
             let last = last.replace(now.clone()).unwrap_or_else(|| now.clone());
+            let [before, after] = [&last, &now].map(|it| CpuUse::new(it.cpu_seconds, it.machine));
+            usage.cores.add(before, after, end.since(start));
+            (usage.cpus, usage.clients) = (now.cpus, now.clients);
             // A node that was restarted counts from zero again.
-            let base = if last.pid == now.pid {
+            let base = if last.boot == now.boot {
                 last
             } else {
                 Status::default()
             };
-            usage.cores += (now.cpu_seconds - base.cpu_seconds) / end.since(start).as_secs_f64();
             usage.time_spent.add(&base, &now, end.since(start));
             usage.frames += now.frames_sent.saturating_sub(base.frames_sent);
             usage.elections += now.term.saturating_sub(highest_term.unwrap_or(now.term));
@@ -63,12 +70,38 @@ pub fn watch(
     (0..phases).map(watch_phase).collect()
 }
 
+/// Returns their roles. Many edges take a while to load a world, or to catch up with its seeding.
+pub fn wait_until_all_serve(nodes: &[Api], patience: Duration) -> anyhow::Result<Vec<Role>> {
+    let began = Instant::now();
+    let wait_for = |node: &Api| loop {
+        let problem = match node.status() {
+            Ok(status) if status.serving => return Ok(status.role),
+            Ok(status) => format!("it waits for {}", status.waiting_for.unwrap_or_default()),
+            Err(error @ ApiError::Refused { status: 401, .. }) => return Err(error.into()),
+            Err(error) => error.to_string(),
+        };
+        ensure!(
+            began.elapsed() < patience,
+            "{} does not serve: {problem}",
+            node.url()
+        );
+        std::thread::sleep(SAMPLE_PERIOD / 4);
+    };
+    let fleet = Fleet {
+        nodes: nodes.into(),
+    };
+    fleet.ask_all(wait_for).into_iter().collect()
+}
+
 /// Waits until all nodes hold the same world, and returns where it is. Otherwise the
 /// error has what each said last.
 pub fn wait_for_agreement(nodes: &[Api]) -> Result<Position, String> {
     let deadline = Instant::now() + AGREEMENT_PATIENCE;
     loop {
-        let answers: Vec<_> = nodes.iter().map(Api::status).collect();
+        let answers = Fleet {
+            nodes: nodes.into(),
+        }
+        .statuses();
         let state = |answer: &Result<Status, _>| match answer {
             Ok(status) if status.serving => Ok(format!(
                 "offset {}, checksum {}",

@@ -12,6 +12,7 @@ use fastrand::Rng;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
+use worldkeep_admin::Fleet;
 
 const FIRST_AFTER: Duration = Duration::from_secs(2);
 const PERIOD: Duration = Duration::from_secs(10);
@@ -25,6 +26,8 @@ pub enum Schedule {
     Seeded(u64),
     /// Every node is killed at once, halfway through the run.
     Blackout,
+    /// As `worldkeep rolling-restart`.
+    RollingRestart,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -79,6 +82,10 @@ impl Mischief for Faults<'_> {
         clock: RunClock,
         abandoned: &AtomicBool,
     ) -> Result<Vec<Fault>> {
+        if let Schedule::RollingRestart = self.schedule {
+            clock.sleep_until(timeline.start() + FIRST_AFTER);
+            return Ok(vec![self.restart_in_turn(timeline, clock)?]);
+        }
         let Schedule::Seeded(seed) = self.schedule else {
             clock.sleep_until(timeline.start() + timeline.end().since(timeline.start()) / 2);
             return Ok(vec![self.strike(Kind::Kill, None, timeline, clock)?]);
@@ -116,6 +123,23 @@ fn deal(deck: &mut Vec<Kind>, rng: &mut Rng) -> Kind {
 }
 
 impl Faults<'_> {
+    fn restart_in_turn(&self, timeline: &Timeline, clock: RunClock) -> Result<Fault> {
+        let (cluster, at) = (&self.servers.cluster, clock.now());
+        let nodes = Vec::from_iter((0..cluster.node_count()).map(|node| cluster.admin(node)));
+        let mut show = |line: &str| {
+            if line.starts_with("restarting") {
+                eprintln!("         {line}");
+            }
+        };
+        (Fleet { nodes }.restart_in_turn(&mut show)).context("the rolling restart")?;
+        Ok(Fault {
+            kind: Fault::ROLLING_RESTART,
+            role: "all",
+            at: at.since(timeline.start()),
+            serving_after: Some(clock.now().since(at)),
+        })
+    }
+
     /// Hits one node or all, heals them, and waits until every node serves.
     fn strike(
         &mut self,

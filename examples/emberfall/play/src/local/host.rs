@@ -45,7 +45,7 @@ pub fn host(layout: &Layout, script: &Script, site: &Path) -> Result<()> {
     let server = Server::http("127.0.0.1:0").map_err(|error| anyhow!(error))?;
     let local = set_up(layout, script)?;
     let cluster = &local.servers.cluster;
-    let (exhibition, gate) = Exhibition::open(&local.stage, script, &cluster.admin(0))?;
+    let (mut exhibition, gate) = Exhibition::open(&local.stage, script, &cluster.admin(0))?;
     let (visitors, queue) = mpsc::channel();
     let host = Host {
         watches: (0..cluster.node_count())
@@ -58,7 +58,7 @@ pub fn host(layout: &Layout, script: &Script, site: &Path) -> Result<()> {
     };
     thread::scope(|scope| {
         scope.spawn(|| admit_visitors(gate, queue));
-        host.serve(&server, &exhibition)
+        host.serve(&server, &mut exhibition)
     })
 }
 
@@ -83,7 +83,7 @@ fn read_files(directory: &Path, url: &str, files: &mut BTreeMap<String, Vec<u8>>
 }
 
 impl Host {
-    fn serve(mut self, server: &Server, exhibition: &Exhibition) -> Result<()> {
+    fn serve(mut self, server: &Server, exhibition: &mut Exhibition) -> Result<()> {
         // The first page should find the primary, and start on it.
         let mut is_announced = false;
         while exhibition.is_open()? {

@@ -187,7 +187,9 @@ fn set_up(layout: &Layout, script: &Script) -> Result<Local> {
     eprintln!("Starting 3 voters and {edges} edges for {players} players.");
 
     let switchboard = Switchboard::default();
-    let share = Share::of(server_cores, hosts, layout);
+    // One node is away for most of a rolling restart, and the others need all the threads.
+    let away = usize::from(matches!(layout.faults, Some(Schedule::RollingRestart)));
+    let share = Share::of(server_cores, (hosts - away).max(1), layout);
     let lay_veth = || Veth::lay(VOTERS + edges, share.threads);
     let veth = layout.veth.then(lay_veth).transpose()?;
     if let Some(veth) = &veth {
@@ -222,6 +224,7 @@ fn set_up(layout: &Layout, script: &Script) -> Result<Local> {
         directory: layout.directory.clone(),
         listener: conduct::listen_for_workers((cluster.address(0).ip(), 0).into())?,
         workers: workers as u32,
+        join_patience: std::time::Duration::from_secs(conduct::JOIN_SECONDS.into()),
     };
     let first_host = VOTERS - voter_hosts;
     let start_worker = |number: usize| {

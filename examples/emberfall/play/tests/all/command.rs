@@ -81,7 +81,7 @@ fn coordinate(
     cluster: &mut LocalCluster,
     seconds: u32,
     options: &[&str],
-    meanwhile: impl FnOnce(&mut LocalCluster),
+    meanwhile: impl FnOnce(&mut LocalCluster, &mut Vec<Child>),
 ) -> Value {
     let directory = tempfile::tempdir().unwrap();
     let edge = NodeConfig {
@@ -110,15 +110,16 @@ fn coordinate(
             "--keys",
         ])
         .arg(cluster.keys());
-    let workers = [(); 3].map(|()| Child::spawn(&mut worker).unwrap());
+    let mut workers = Vec::from([(); 3].map(|()| Child::spawn(&mut worker).unwrap()));
     let progress = BufReader::new(coordinator.stderr.take().unwrap()).lines();
     let mut progress = progress
         .map(Result::unwrap)
         .inspect(|line| eprintln!("{line}"));
     assert!(progress.any(|line| line.contains("commits/s")));
-    meanwhile(cluster);
+    meanwhile(cluster, &mut workers);
     progress.for_each(drop);
-    assert!(coordinator.wait().unwrap().success());
+    let expected = if workers.len() == 3 { 0 } else { 3 };
+    assert_eq!(coordinator.wait().unwrap().code(), Some(expected));
     assert!(
         workers
             .into_iter()
@@ -131,7 +132,12 @@ fn coordinate(
 fn workers_play_an_existing_cluster_over_tls_and_give_one_report() {
     let options =
         LocalOptions::for_tests().configure(|_, config| config.clients.tls = Encryption::On);
-    let report = coordinate(&mut LocalCluster::start(options).unwrap(), 5, &[], |_| {});
+    let report = coordinate(
+        &mut LocalCluster::start(options).unwrap(),
+        5,
+        &[],
+        |_, _| {},
+    );
     assert_eq!(report["audit"]["clients_checked"], 60);
     assert_eq!(report["workers"].as_array().unwrap().len(), 3);
     assert!(report.get("faults").is_none());
@@ -145,11 +151,22 @@ fn workers_play_an_existing_cluster_over_tls_and_give_one_report() {
 }
 
 #[test]
+fn a_lost_worker_is_reported_and_the_others_are_audited() {
+    let mut cluster = LocalCluster::start(LocalOptions::for_tests()).unwrap();
+    let report = coordinate(&mut cluster, 15, &[], |_, workers| drop(workers.pop()));
+    assert_eq!(report["lost_workers"].as_array().unwrap().len(), 1);
+    assert_eq!(report["audit"]["clients_checked"], 40);
+    assert_eq!(report["audit"]["violations"], 0);
+}
+
+#[test]
 fn a_node_that_is_lost_from_outside_is_scored_as_a_fault() {
     let mut cluster = LocalCluster::start(LocalOptions::for_tests()).unwrap();
     let primary = cluster.primary().unwrap();
     let options = ["--lose", &cluster.urls()[primary], "--lose-after", "5"];
-    let report = coordinate(&mut cluster, 15, &options, |cluster| cluster.pause(primary));
+    let report = coordinate(&mut cluster, 15, &options, |cluster, _| {
+        cluster.pause(primary)
+    });
     let fault = &report["faults"][0];
     assert_eq!(fault["kind"], "external");
     let [resumed, live] =
@@ -163,7 +180,7 @@ fn several_nodes_that_are_lost_together_are_scored_as_one_fault() {
     let lost = [3, cluster.primary().unwrap()];
     let urls = lost.map(|node| cluster.urls()[node].clone()).join(",");
     let options = ["--lose", &urls, "--lose-after", "5"];
-    let report = coordinate(&mut cluster, 15, &options, |cluster| {
+    let report = coordinate(&mut cluster, 15, &options, |cluster, _| {
         lost.into_iter().for_each(|node| cluster.pause(node))
     });
     let [fault] = &report["faults"].as_array().unwrap()[..] else {

@@ -41,3 +41,16 @@ fn single_nodes_are_hit_and_the_audit_stays_clean() {
     let report = play_through(Schedule::Seeded(1), 30, 1);
     assert_eq!(report.faults.unwrap()[0].role, "primary");
 }
+
+#[test]
+fn a_rolling_restart_moves_the_players_and_the_audit_stays_clean() {
+    let layout = Layout {
+        faults: Some(Schedule::RollingRestart),
+        ..Layout::default()
+    };
+    let (run, _directory) = crate::play(&crate::steady(15), Some(200), layout);
+    let report = Report::new(&run.played, &run.played.audit().unwrap(), false);
+    assert_eq!(report.audit.violations, 0, "{report}");
+    assert!(report.phases[0].counts.moves > 0, "{report}");
+    assert!(report.rolling_restart.is_some(), "{report}");
+}
