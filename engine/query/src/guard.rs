@@ -151,6 +151,13 @@ impl Filter {
         })
     }
 
+    /// False if the rule's tests rule out the key of `rows`.
+    pub fn may_permit(&self, rows: &Filter, table: &Table) -> bool {
+    let tests = self.guard.iter().flat_map(|guard| &guard.tests);
+    let mut decided = tests.filter(|test| rows.equal.includes(test.columns()));
+    decided.all(|test| test.holds(|column| rows.fixed_value(table, column)))
+    }
+
     #[inline]
     fn matches_key_in(&self, columns: ColumnMask, table: &Table, row: &[u8]) -> bool {
         if columns == self.equal {

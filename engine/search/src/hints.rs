@@ -98,6 +98,7 @@ impl<'a> Snapshot<'a, '_> {
     }
 
     /// Of the filter's rows with `value` in `columns`. It has the rule's keys too, if an index allows.
+    /// `None` if the rule hides them all.
     fn place_of(
         self,
         filter: &Filter,
@@ -110,7 +111,7 @@ impl<'a> Snapshot<'a, '_> {
             ..Filter::all(filter.table)
         };
         let leading = filter.gate().keys & filter.guard.as_ref()?.leading;
-        let both = with(columns, value.clone())
+        let both = Some(with(columns, value.clone())).filter(|it| filter.may_permit(it, table))?
             .with_key_of(&with(leading, filter.key_in(leading, table)), table)?;
         (table.hashed(both.equal, &both.key))
             .filter(|(index, _)| self.stored(table).has_index(index.unwrap_or(0)))

@@ -369,3 +369,8 @@ fn a_row_that_a_ban_has_just_hidden_costs_as_a_missing_one_by_its_primary_key() 
 fn a_resumed_join_tries_no_value_that_was_written_after_a_ban() {
     play(712_234, &mut Tally::new());
 }
+
+#[test]
+fn a_join_that_is_bound_just_after_a_ban_passes_none_of_its_rows() {
+    play(2_000_530, &mut Tally::new());
+}
