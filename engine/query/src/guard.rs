@@ -153,9 +153,9 @@ impl Filter {
 
     /// False if the rule's tests rule out the key of `rows`.
     pub fn may_permit(&self, rows: &Filter, table: &Table) -> bool {
-    let tests = self.guard.iter().flat_map(|guard| &guard.tests);
-    let mut decided = tests.filter(|test| rows.equal.includes(test.columns()));
-    decided.all(|test| test.holds(|column| rows.fixed_value(table, column)))
+        let tests = self.guard.iter().flat_map(|guard| &guard.tests);
+        let mut decided = tests.filter(|test| rows.equal.includes(test.columns()));
+        decided.all(|test| test.holds(|column| rows.fixed_value(table, column)))
     }
 
     #[inline]

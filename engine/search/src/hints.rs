@@ -111,7 +111,8 @@ impl<'a> Snapshot<'a, '_> {
             ..Filter::all(filter.table)
         };
         let leading = filter.gate().keys & filter.guard.as_ref()?.leading;
-        let both = Some(with(columns, value.clone())).filter(|it| filter.may_permit(it, table))?
+        let both = Some(with(columns, value.clone()))
+            .filter(|it| filter.may_permit(it, table))?
             .with_key_of(&with(leading, filter.key_in(leading, table)), table)?;
         (table.hashed(both.equal, &both.key))
             .filter(|(index, _)| self.stored(table).has_index(index.unwrap_or(0)))

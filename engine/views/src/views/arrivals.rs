@@ -5,6 +5,7 @@
 //! costs the same at any time.
 
 use super::behind::{Behind, Cache};
+use worldkeep_schema::Offset;
 
 /// So many resumes may be unfinished. Each holds its transactions.
 const RESUMING_MAX: usize = 256;
@@ -20,6 +21,9 @@ const REMEMBERED: usize = 16;
 pub(super) struct Arrivals {
     resume: usize,
     snapshot: usize,
+    /// The latest offset from which one of a crowd could not resume. Those who left no later, and come after the
+    /// crowd has thinned, would have the longest resumes of all.
+    crowd_left_at: Option<Offset>,
 }
 
 #[derive(Clone, Copy)]
@@ -39,11 +43,17 @@ impl Awaited {
 }
 
 impl Arrivals {
-    pub fn are_too_many_to_resume(&self, waiting: usize, resuming: usize) -> bool {
-        resuming >= RESUMING_MAX
-            || waiting >= RESUMING_MAX
-                && waiting * self.resume > WAITING_WORK_MAX
-                && self.resume > SNAPSHOTS_PER_RESUME * self.snapshot
+    pub fn are_too_many_to_resume(
+        &mut self,
+        from: Offset,
+        waiting: usize,
+        resuming: usize,
+    ) -> bool {
+        let is_dear = self.resume > SNAPSHOTS_PER_RESUME * self.snapshot;
+        if is_dear && waiting >= RESUMING_MAX && waiting * self.resume > WAITING_WORK_MAX {
+            self.crowd_left_at = self.crowd_left_at.max(Some(from));
+        }
+        resuming >= RESUMING_MAX || is_dear && Some(from) <= self.crowd_left_at
     }
 
     /// Takes what a viewer `awaited` before a slice, that slice's work, and the viewer after it.

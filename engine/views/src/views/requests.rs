@@ -120,9 +120,11 @@ impl Views {
             }
             Has::UnfitCache(_) => _ = behind.lose_cache(AWAY_EVENTS_WORK_MAX),
             _ if from < self.past.schema_since => _ = behind.lose_cache(AWAY_EVENTS_WORK_MAX),
-            _ if self
-                .arrivals
-                .are_too_many_to_resume(arrival.waiting, self.resuming.len()) =>
+            _ if self.arrivals.are_too_many_to_resume(
+                from,
+                arrival.waiting,
+                self.resuming.len(),
+            ) =>
             {
                 _ = behind.lose_cache(self.limits.brief_work)
             }
