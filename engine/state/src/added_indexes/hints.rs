@@ -6,10 +6,11 @@
 //! If very many rows are hidden at once, their watchers are left behind, and each reads at the offset
 //! before. So those rows *linger* in the indexes for a while, or each such read would pass them all.
 //! They do so only if all who can search them could see them before.
+//! If they are shown again meanwhile, only those that were written need filing.
 
 use crate::Change;
 use hashbrown::HashMap;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 use worldkeep_query::{Filter, Hint, Key, Table};
 use worldkeep_schema::{ColumnMask, Offset, Timestamp};
@@ -18,6 +19,8 @@ use worldkeep_store::SlotId;
 /// A read that is older than so many flips does without the indexes that the hint decides.
 const FLIPS_KEPT: usize = 1 << 16;
 const LINGERING_ROWS_MIN: usize = 1024;
+/// The commit that shows a lingering value again files at most so many of its rows itself.
+const STRAYS_MAX: usize = 256;
 /// Longer than a client may be behind.
 const LINGERING_TIME: Duration = Duration::from_secs(10);
 
@@ -38,8 +41,20 @@ pub struct HintLog {
     hidden_until: u64,
     /// How many rows of the next are yet to be.
     rows_left: usize,
-    /// Until when the rows of each such value linger, and the number of its flip.
-    lingering: VecDeque<(Timestamp, u64, Key)>,
+    lingering: VecDeque<Lingering>,
+    /// The primary keys of rows that the latest commit has shown, and must refile.
+    pub(super) returning: Vec<Key>,
+}
+
+#[derive(Debug)]
+struct Lingering {
+    value: Key,
+    until: Timestamp,
+    /// Of its flip.
+    number: u64,
+    offset: Offset,
+    /// The primary keys of its rows that may be unfiled. It stops growing once they are too many.
+    strays: BTreeSet<Key>,
 }
 
 #[derive(Debug)]
@@ -55,6 +70,8 @@ enum Kind {
     Hidden,
     /// Hidden, but its rows that have not been written since are still filed.
     Lingering,
+    /// Shown while it lingered, so its rows are filed already.
+    Returned,
     /// No flip, but the turn to refile the rows that have lingered.
     Sweep,
 }
@@ -82,6 +99,7 @@ impl HintLog {
             hidden_until: 0,
             rows_left: usize::MAX,
             lingering: VecDeque::new(),
+            returning: Vec::new(),
         }
     }
 
@@ -162,7 +180,29 @@ impl HintLog {
     }
 
     pub(super) fn lingers(&self, table: &Table, row: &[u8]) -> bool {
-        (self.lingering.iter()).any(|(.., value)| *value == table.key_of(row, self.columns))
+        (self.lingering.iter()).any(|it| it.value == table.key_of(row, self.columns))
+    }
+
+    /// Must be given each row that is refiled, since that leaves a lingering one unfiled.
+    pub(super) fn note_refiled(&mut self, table: &Table, row: &[u8]) {
+        for it in &mut self.lingering {
+            if it.strays.len() <= STRAYS_MAX && it.value == table.key_of(row, self.columns) {
+                it.strays.insert(table.key_of(row, table.key_columns()));
+            }
+        }
+    }
+
+    /// Returns whether it has ended the lingering of a value that is shown again.
+    fn take_back(&mut self, value: &Key) -> bool {
+        let last_flip = self.flip_offsets.get(value).and_then(VecDeque::back);
+        let is_it = |it: &Lingering| {
+            it.value == *value
+                && Some(&it.offset) == last_flip
+                && self.returning.len() + it.strays.len() <= STRAYS_MAX
+        };
+        let ended =
+            (self.lingering.iter().position(is_it)).and_then(|at| self.lingering.remove(at));
+        ended.map(|it| self.returning.extend(it.strays)).is_some()
     }
 
     /// The flips that showed a value whose rows may not all be filed yet.
@@ -175,7 +215,9 @@ impl HintLog {
 
     /// Has the rows refiled that have lingered for long enough.
     pub(super) fn end_lingering(&mut self, now: Timestamp) {
-        while let Some((_, number, value)) = self.lingering.pop_front_if(|it| it.0 <= now) {
+        while let Some(Lingering { number, value, .. }) =
+            self.lingering.pop_front_if(|it| it.until <= now)
+        {
             if let Some(position) = number.checked_sub(self.forgotten) {
                 self.flips[position as usize].kind = Kind::Hidden;
             }
@@ -231,6 +273,7 @@ impl HintLog {
                 let rows =
                     place.and_then(|(index, key)| Some(stored.lookup(index?, &key).size_hint().0));
                 let kind = match self.shows(&value) {
+                    true if self.take_back(&value) => Kind::Returned,
                     true => Kind::Shown,
                     false if rows < Some(LINGERING_ROWS_MIN) => Kind::Hidden,
                     false if tables.0.can_be_gained(&self.hint) => Kind::Hidden,
@@ -240,8 +283,13 @@ impl HintLog {
                     }
                     false => {
                         let number = self.forgotten + self.flips.len() as u64;
-                        self.lingering
-                            .push_back((now + LINGERING_TIME, number, value.clone()));
+                        self.lingering.push_back(Lingering {
+                            value: value.clone(),
+                            until: now + LINGERING_TIME,
+                            number,
+                            offset,
+                            strays: BTreeSet::new(),
+                        });
                         Kind::Lingering
                     }
                 };
@@ -281,7 +329,9 @@ impl HintLog {
         let last_flip = self.flip_offsets.get(value).and_then(VecDeque::back);
         let (slots, left) = match table.hashed(self.columns, value) {
             // They stay as they are, until a sweep or until the turn of a later flip.
-            _ if *kind == Kind::Lingering || last_flip > Some(offset) => (Vec::new(), 0),
+            _ if matches!(kind, Kind::Lingering | Kind::Returned) || last_flip > Some(offset) => {
+                (Vec::new(), 0)
+            }
             Some((Some(index), key)) => {
                 let mut rows = stored.lookup(index, &key);
                 rows.truncate(self.rows_left);

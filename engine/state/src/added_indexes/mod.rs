@@ -181,14 +181,20 @@ impl AddedIndexes {
                 );
             }
             let is_behind = kept.hints.iter().any(HintLog::is_behind);
+            let (id, deciding) = (kept.id, kept.deciding);
             let decides = |it: &Change| {
-                it.table == kept.id
-                    && (is_behind || it.old.is_none() || it.columns.intersects(kept.deciding))
+                it.table == id && (is_behind || it.old.is_none() || it.columns.intersects(deciding))
             };
             for row in applied.changes().filter(decides).filter_map(|it| it.new) {
                 let stored = store.table_mut(kept.id).expect("a table of the schema");
                 if let Some(slot) = stored.find(stored.layout().key(row, &mut Vec::new())) {
                     kept.refile((table, stored), slot, true);
+                }
+            }
+            for key in Vec::from_iter(kept.hints.iter_mut().flat_map(|it| it.returning.drain(..))) {
+                let stored = store.table_mut(kept.id).expect("a table of the schema");
+                if let Some(slot) = stored.find(&key) {
+                    kept.refile((table, stored), slot, false);
                 }
             }
         }
@@ -255,11 +261,12 @@ impl Kept {
     /// A hidden row is never filed, since nobody may have seen its values. One that lingers stays
     /// where it is, unless it `is_written`.
     fn refile(
-        &self,
+        &mut self,
         (table, stored): (&worldkeep_query::Table, &mut Table),
         slot: SlotId,
         is_written: bool,
     ) {
+        (self.hints.iter_mut()).for_each(|log| log.note_refiled(table, stored.row(slot)));
         for path in table.added_paths() {
             let picks = self.picks((table, path), stored.row(slot));
             if let Some(is_picked) = picks.or(is_written.then_some(false)) {
