@@ -8,7 +8,7 @@ use crate::{Comparison, Flag, Guard, Scalar, Table};
 use smallvec::SmallVec;
 use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
-use worldkeep_schema::{ColumnMask, TableId, Type};
+use worldkeep_schema::{ColumnMask, Reader, TableId, Type};
 
 /// The encoded values of some columns, in the table's order.
 pub type Key = SmallVec<[u8; 16]>;
@@ -91,6 +91,14 @@ impl Test {
     pub(crate) fn passes(&self, table: &Table, row: &[u8]) -> bool {
         match self {
             Test::Inside(path, test) => test.holds(|it| path.read(table.layout().column(row, it))),
+            Test::Like {
+                column,
+                pattern,
+                negated,
+            } if *table.column_type(*column) == Type::String => {
+                let text = Reader::new(table.layout().column(row, *column)).str();
+                pattern.matches(text.expect("a valid row")) != *negated
+            }
             _ => self.holds(|column| table.value(row, column)),
         }
     }

@@ -1,12 +1,14 @@
 //! Counts the rows of some selections: from an index's own counts, by reading them, or in steps.
 
 use crate::budget::work;
-use crate::{Recollection, Search, Snapshot, primary_key};
-use hashbrown::HashSet;
-use std::collections::BTreeSet;
+use crate::recollection::Reading;
+use crate::{Search, Snapshot, primary_key};
+use hashbrown::{DefaultHashBuilder, HashSet};
+use std::hash::BuildHasher;
 use worldkeep_query::{Key, Selection};
 
-const KEYS_DROPPED_PER_STEP: usize = 1024;
+/// One set of a million keys would take many milliseconds to grow, or to drop.
+const KEY_SETS: usize = 256;
 
 impl Snapshot<'_, '_> {
     pub(crate) fn count_at_once(self, selections: &[Selection]) -> usize {
@@ -60,17 +62,22 @@ impl Snapshot<'_, '_> {
 
 /// A search in steps can meet a row twice, so this keeps their keys.
 pub(crate) struct Counting {
-    search: Recollection,
-    keys: BTreeSet<Key>,
+    /// The last is under way.
+    selections: Vec<Selection>,
+    reading: Option<Reading>,
+    keys: Vec<HashSet<Key>>,
+    hasher: DefaultHashBuilder,
     count: usize,
     pub bytes: usize,
 }
 
 impl Counting {
-    pub fn new(search: Search) -> Counting {
+    pub fn new(Search { selections, .. }: Search) -> Counting {
         Counting {
-            search: Recollection::new(search),
-            keys: BTreeSet::new(),
+            selections,
+            reading: None,
+            keys: vec![HashSet::new(); KEY_SETS],
+            hasher: Default::default(),
             count: 0,
             bytes: 0,
         }
@@ -78,24 +85,25 @@ impl Counting {
 
     /// Its last step returns the count.
     pub fn step(&mut self, snapshot: Snapshot, rows_max: usize) -> Option<usize> {
-        if self.search.step(snapshot, rows_max) {
-            let dropped = std::iter::from_fn(|| self.keys.pop_last()).take(KEYS_DROPPED_PER_STEP);
-            snapshot.budget.spend(dropped.count());
-            return self.keys.is_empty().then_some(self.count);
-        }
-        for (_, row) in self.search.take_rows() {
-            let table = snapshot
-                .catalog
-                .table(self.search.search.selections[0].filter.table);
-            let key = primary_key(table, &row);
+        let Some(selection) = self.selections.last() else {
+            snapshot.budget.spend(1 + self.count / KEY_SETS / 8);
+            return self.keys.pop().is_none().then_some(self.count);
+        };
+        let reading = (self.reading).get_or_insert_with(|| Reading::new(snapshot, selection, None));
+        let is_done = reading.step(snapshot, (selection, rows_max), |row| {
+            let key = primary_key(snapshot.catalog.table(selection.filter.table), row);
             snapshot
                 .budget
                 .spend(work::REMEMBERED_ROW + key.len() / work::BYTES_PER_ROW);
             let bytes = size_of::<Key>() + usize::from(key.spilled()) * key.len();
-            if self.keys.insert(key) {
+            if self.keys[self.hasher.hash_one(&key) as usize % KEY_SETS].insert(key) {
                 self.count += 1;
                 self.bytes += bytes;
             }
+        });
+        if is_done {
+            self.reading = None;
+            self.selections.pop();
         }
         None
     }

@@ -123,7 +123,7 @@ impl Cursor {
         (sieve.known, sieve.is_by_unique_key) = (std::mem::take(known), is_by_unique_key);
         for row in met {
             match written.has(sought.table, row) {
-                true => _ = snapshot.budget.spend(1),
+                true => _ = snapshot.budget.spend(usize::from(!is_by_unique_key)),
                 false => out.extend(sieve.passes(row, false).then_some(row)),
             }
         }

@@ -107,7 +107,7 @@ impl<'a> Snapshot<'a, '_> {
             |it: &Sought| !selection.links.iter().any(|link| can_start_from(*it, link));
         sought
             .filter(has_one_way)
-            .map_or(0, |it| self.count_candidates(&it, 0).unwrap_or(0))
+            .map_or(0, |it| self.count_candidates(&it, usize::MAX).unwrap_or(0))
     }
 
     /// At least as many rows as a scan of `filter` meets. `links` are those of its selection.

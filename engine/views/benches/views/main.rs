@@ -1,6 +1,6 @@
 //! Times the views alone, on one thread and without sockets.
 //!
-//! `cargo bench -p worldkeep-views [-- edge|game|ranges|leaderboard|market|weights]`
+//! `cargo bench -p worldkeep-views [-- edge|game|ranges|leaderboard|large|market|weights]`
 
 mod game;
 mod market;
@@ -38,12 +38,13 @@ struct Times(Vec<Duration>);
 
 fn main() {
     let chosen = std::env::args().skip(1).find(|word| !word.starts_with('-'));
-    let scenes: [(&str, fn()); 7] = [
+    let scenes: [(&str, fn()); 8] = [
         ("action", game::action),
         ("edge", game::edge),
         ("game", game::run),
         ("ranges", shapes::ranges),
         ("leaderboard", shapes::leaderboard),
+        ("large", shapes::large),
         ("market", market::run),
         ("weights", weights::run),
     ];
@@ -79,7 +80,7 @@ impl Bench {
         while rows.peek().is_some() {
             let mut undo = Undo::default();
             let mut transaction = world.begin(&mut undo);
-            (rows.by_ref().take(1000)).for_each(|(table, row)| put(&mut transaction, table, row));
+            (rows.by_ref().take(4)).for_each(|(table, row)| put(&mut transaction, table, row));
             transaction.commit(&Cause::Timer(CallId(0)), &mut Vec::new());
         }
         Bench {

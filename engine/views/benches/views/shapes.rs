@@ -1,9 +1,12 @@
 //! How a commit's cost grows with the queries and the rows that it does not touch.
 
-use crate::tables::{numbers, schema};
-use crate::{Bench, Times, numbered, report_time, row};
+use crate::tables::{numbers, schema, table};
+use crate::{Bench, Times, numbered, report_time, row, viewer};
 use fastrand::Rng;
+use std::time::Instant;
 use worldkeep_protocol::Query;
+use worldkeep_schema::{Type, Value};
+use worldkeep_views::Has;
 
 const COMMITS: usize = 200_000;
 
@@ -83,5 +86,27 @@ pub fn leaderboard() {
         }
         assert_eq!(bench.deliveries, 2 * COMMITS);
         times.report(&format!("top-100/{count}"));
+    }
+}
+
+/// The slices of an answer and of a snapshot, just within their limit and past it.
+pub fn large() {
+    for (count, bytes) in [(290_000, 48), (250, 60_000)] {
+        let rows = (0..2 * count).map(|n| ("blob", row![n, Value::Bytes(vec![7; bytes])]));
+        let blob = table("blob", &[("id", Type::U32), ("data", Type::Bytes)]);
+        let mut bench = Bench::new(schema([blob]), rows);
+        let first = |count: u32| Query::new("SELECT * FROM blob WHERE id < :n").bind("n", count);
+        for (name, query) in [("answer", first(count)), ("refusal", first(2 * count))] {
+            let (mut times, mut answer) = (Times::default(), None);
+            while answer.is_none() {
+                let start = Instant::now();
+                answer = bench.views.answer(&bench.world, viewer(0), &query);
+                times.0.push(start.elapsed());
+            }
+            times.report(&format!("large/{count}/{name}/slice"));
+        }
+        let since = bench.world.offset();
+        let (slices, _) = bench.connect(0, &numbered([first(count)]), Has::NoCache { since });
+        Times(slices).report(&format!("large/{count}/snapshot/slice"));
     }
 }

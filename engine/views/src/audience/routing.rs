@@ -189,9 +189,10 @@ impl<'a, 'b> Router<'a, 'b> {
         let due = |turn| {
             links
                 .iter()
-                .filter(move |link| filter.turn_of(link) == turn)
+                .enumerate()
+                .filter(move |(_, link)| filter.turn_of(link) == turn)
         };
-        let holds_once = |link: &'t Link| {
+        let holds_once = |(_, link): (usize, &'t Link)| {
             let found = known.get(link).copied().or_else(|| holds(link));
             known.extend(found.map(|holds| (link, holds)));
             found == Some(true)
@@ -208,7 +209,18 @@ impl<'a, 'b> Router<'a, 'b> {
         is_shown
             && filter.matches_key(table, row)
             && filter.passes_tests(table, row)
-            && due(LinkTurn::Last).all(|link| holds(link) == Some(true))
+            && due(LinkTurn::Last).all(|(at, link)| {
+                match topics
+                    .group_of(id)
+                    .may_have_partner((at, link), (table, row))
+                {
+                    true => holds(link) == Some(true),
+                    false => {
+                        self.count_try(Some(cause), work::LOOKUP);
+                        link.kind.negated
+                    }
+                }
+            })
     }
 
     /// Runs a search for the topics with one cause. `None` if it was too long, which breaks them.

@@ -14,12 +14,13 @@ use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use worldkeep_protocol::{QueryError, QueryId};
 use worldkeep_query::Key;
-use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
+use worldkeep_schema::limits::{ROW_BYTES_MAX, SNAPSHOT_BYTES_MAX};
 use worldkeep_schema::{Codec, Offset, Principal, TableId};
 use worldkeep_search::{Budget, Search, SharedSearch, Snapshot, primary_key, work};
 
 const BEFORE: usize = 0;
 const AFTER: usize = 1;
+const HEADER_BYTES_MAX: usize = 3;
 const EVENTS_PER_STEP: usize = 1024;
 
 pub(super) struct Comparison {
@@ -174,9 +175,24 @@ impl Comparison {
         } else if !self.event_tables.is_empty() {
             self.write_events(slice.latest.at(self.offsets[AFTER]), &audience.topics);
         } else if self.rows.iter().any(|it| it.first().is_some()) {
+            if self.ops.is_empty() {
+                // Growing would copy megabytes in one step.
+                let [before, after] = self
+                    .rows
+                    .each_ref()
+                    .map(|it| it.bytes() + it.len() * HEADER_BYTES_MAX);
+                self.ops
+                    .reserve((before + after).min(2 * SNAPSHOT_BYTES_MAX));
+            }
             while self.write_row(slice.latest) && !slice.is_over() {}
         } else {
-            return Ok(Some(std::mem::take(&mut self.ops)));
+            let ops = std::mem::take(&mut self.ops);
+            // A resume may keep thousands of short ones.
+            return Ok(Some(if ops.len() <= ROW_BYTES_MAX {
+                ops.clone()
+            } else {
+                ops
+            }));
         }
         self.check_size(slice).map(|()| None)
     }
@@ -238,13 +254,14 @@ impl Comparison {
             return self.search.is_none();
         };
         let is_done = search.step(snapshot, slice.limits.slice_work());
-        let mut rows = Vec::new();
+        let (mut rows, mut cost) = (Vec::new(), 0);
         while *left > 0
             && let Some(row) = search.take_row()
         {
             *left -= 1;
+            cost += work::GATHERED_ROW + row.len() / work::BYTES_PER_ROW;
             rows.push(row);
-            if rows.len() * work::GATHERED_ROW >= slice.limits.slice_work().max(512) {
+            if cost >= slice.limits.slice_work().max(512) {
                 break;
             }
         }

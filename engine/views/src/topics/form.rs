@@ -111,15 +111,20 @@ impl Search {
             let mut links = self.links.iter().filter(|it| it.kind.of_rule);
             links.any(|it| (it.table, &it.on) == (hint.far, &hint.on))
         };
-        let can_list = !self.gate.keys.is_empty() && self.gate.hints().iter().all(is_linked);
+        let can_list = (self.meets_hidden || !self.gate.keys.is_empty())
+            && self.gate.hints().iter().all(is_linked);
         self.links
             .iter()
             .filter(move |it| can_list && !it.kind.of_rule)
     }
 
-    /// The driver, if the permits of its table do.
-    pub fn listed_driver(&self) -> Option<&Join> {
-        Some(&self.links[self.driver?]).filter(|it| !(it.kind.of_rule || it.gate.keys.is_empty()))
+    /// The links whose own permits do, with their positions. Without a list, the driver would be searched
+    /// under every permit, and a link with a remainder among all the rows that its rule finds.
+    pub fn listed_links(&self) -> impl Iterator<Item = (usize, &Join)> {
+        self.links.iter().enumerate().filter(|&(at, it)| {
+            !it.kind.of_rule
+                && (it.meets_hidden || self.driver == Some(at) && !it.gate.keys.is_empty())
+        })
     }
 
     fn of(selection: &Selection) -> Search {

@@ -15,7 +15,7 @@ use hashbrown::hash_map::Entry;
 use smallvec::SmallVec;
 use std::hash::Hash;
 use std::sync::Arc;
-use worldkeep_query::{Catalog, Filter, Key, LinkTurn, Selection, Table};
+use worldkeep_query::{Catalog, Filter, Key, Link, LinkTurn, Selection, Table};
 use worldkeep_schema::{ColumnMask, Offset};
 use worldkeep_search::Snapshot;
 use worldkeep_state::{Change, World};
@@ -47,9 +47,9 @@ struct Joins {
     own_keys: Counts<Key>,
     /// For each link but the driver, by the columns that they are filed by and then by those values.
     link_filters: Vec<FixedMap<ColumnMask, FixedMap<Key, LinkFilters>>>,
-    /// What rules open to the topics' viewers, in their own table and in their drivers'.
+    /// What rules open to the topics' viewers, in their own table and in each link's.
     permits: Permits,
-    driver_permits: Permits,
+    link_permits: Vec<Permits>,
 }
 
 type FixedMap<K, V> = HashMap<K, V, FixedState>;
@@ -105,7 +105,10 @@ impl Group {
             .into_iter()
             .filter(|_| has_rows)
             .flat_map(Search::listed_joins);
-        let driver = search.and_then(Search::listed_driver);
+        let mut link_permits = Vec::from_iter(links.iter().map(|_| Permits::default()));
+        for (at, link) in search.into_iter().flat_map(Search::listed_links) {
+            link_permits[at] = Permits::new(std::iter::once(columns(link, |on| on.1)));
+        }
         let mut gates =
             (search.map(|it| &it.gate).into_iter()).chain(links.iter().map(|it| &it.gate));
         Group {
@@ -124,7 +127,7 @@ impl Group {
             joins: Box::new(Joins {
                 link_filters: vec![HashMap::default(); links.len()],
                 permits: Permits::new(own_joins.map(|it| columns(it, |on| on.0))),
-                driver_permits: Permits::new(driver.iter().map(|it| columns(it, |on| on.1))),
+                link_permits,
                 ..Joins::default()
             }),
             form,
@@ -172,12 +175,15 @@ impl Group {
         mut visit: impl FnMut(&mut Permits, Selection),
     ) {
         let Selection { filter: own, links } = selection;
-        if let Some(at) = self.search().driver {
+        for at in 0..links.len() {
+            if self.search().driver != Some(at) && !self.joins.link_permits[at].can_list() {
+                continue;
+            }
             let permit = match links[at].kind.of_rule {
                 true => links[at].filter.clone(),
                 false => links[at].filter.permit(&self.tables[1 + at]),
             };
-            visit(&mut self.joins.driver_permits, permit.into());
+            visit(&mut self.joins.link_permits[at], permit.into());
         }
         if links.iter().any(|link| !link.kind.of_rule) {
             let links = links.iter().filter(|it| own.turn_of(it) == LinkTurn::First);
@@ -191,9 +197,23 @@ impl Group {
         if table.id() == self.form.table {
             self.joins.permits.note(after, (table, row), room);
         }
-        if (self.search().listed_driver()).is_some_and(|it| it.table == table.id()) {
-            self.joins.driver_permits.note(after, (table, row), room);
+        for (permits, far) in self.joins.link_permits.iter_mut().zip(&self.tables[1..]) {
+            if far.id() == table.id() {
+                permits.note(after, (table, row), room);
+            }
         }
+    }
+
+    /// False only if `row` has no partner through a topic's link, before the latest commit or after it.
+    pub fn may_have_partner(
+        &self,
+        (at, link): (usize, &Link),
+        (table, row): (&Table, &[u8]),
+    ) -> bool {
+        let (far, permits) = (&self.tables[1 + at], &self.joins.link_permits[at]);
+        let joined = || Filter::joining(far, (table, row), link.on.iter().copied());
+        !(permits.has_lists() && self.search().links[at].meets_hidden)
+            || joined().is_none_or(|it| permits.may_have(&link.filter.permit(far).into(), &it))
     }
 
     /// Adds a topic if `step` is 1, and removes it if that is -1.
@@ -250,8 +270,8 @@ impl Group {
     /// The same for the table of its driver.
     pub fn permitted_partners(&self, joined: Filter, far: &Table) -> Vec<Selection> {
         let Search { driver, links, .. } = self.search();
-        let is_of_rule = driver.is_some_and(|at| links[at].kind.of_rule);
-        self.joins.driver_permits.narrow(far, joined, is_of_rule)
+        let at = driver.expect("it has one");
+        self.joins.link_permits[at].narrow(far, joined, links[at].kind.of_rule)
     }
 
     #[inline]

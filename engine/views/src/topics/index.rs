@@ -16,7 +16,7 @@ use worldkeep_schema::ColumnMask;
 use worldkeep_store::{Slab, SlotId};
 
 /// Stands for infinity, which would make the R-tree's volumes meaningless.
-const FAR: f64 = 1e30;
+pub(super) const FAR: f64 = 1e30;
 /// A key of up to this many bytes is its own code. No key is a prefix of another, so zeros can pad it.
 const SHORT_KEY_BYTES: usize = 7;
 /// Marks the code of a longer key, which is a hash that other keys may share.
@@ -60,7 +60,7 @@ impl Default for Bucket {
 }
 
 /// Each column with its ends.
-fn safe_ranges(filter: &Filter) -> impl Iterator<Item = (usize, [f64; 2])> {
+pub(super) fn safe_ranges(filter: &Filter) -> impl Iterator<Item = (usize, [f64; 2])> {
     let coordinate = |bound: &Bound<Scalar>, open: f64| match bound {
         Bound::Included(value) | Bound::Excluded(value) => value.coordinate().clamp(-FAR, FAR),
         Bound::Unbounded => open,

@@ -579,7 +579,7 @@ impl Topics {
         let own = search.listed_joins().next().map(|_| form.table);
         for table in own
             .into_iter()
-            .chain(search.listed_driver().map(|it| it.table))
+            .chain(search.listed_links().map(|it| it.1.table))
         {
             visit(&mut self.interest_mut(table).listing);
         }

@@ -5,6 +5,9 @@
 //! permit would cost as much as there are viewers. So each small permit lists the joined values of
 //! its rows, and a join looks only under those that list its value, and under the large ones.
 
+use super::boxes::{Boxes, DIMENSIONS_MAX, Extent, Point, Stabbed};
+use super::index::{FAR, safe_ranges};
+use crate::deltas::TopicId;
 use foldhash::quality::FixedState;
 use hashbrown::HashMap;
 use smallvec::SmallVec;
@@ -15,10 +18,13 @@ use worldkeep_schema::{ColumnMask, Offset};
 use worldkeep_search::{Budget, Snapshot, work};
 use worldkeep_store::{Slab, SlotId};
 
-/// So few are not worth listing.
+/// So few are not worth listing. A remainder makes each far slower to search.
 const FEW_PERMITS: usize = 16;
+const FEW_WITH_REMAINDER: usize = 2;
 /// A permit whose rows take longer to read is large. A table has few of those.
 const LISTING_WORK_MAX: usize = 2048;
+/// The same under a remainder, where most of that work gives no row.
+const SCANNING_WORK_MAX: usize = 4 * LISTING_WORK_MAX;
 /// A request that has had this much lists no more, so that it stays brief.
 const REQUEST_WORK_MAX: usize = 16_000;
 
@@ -35,6 +41,51 @@ pub(super) struct Permits {
     by_key: BTreeSet<(u64, u32)>,
     by_value: BTreeSet<(u64, u32)>,
     unlisted: BTreeSet<u32>,
+    /// Set if they have ranges, since a written row must not be tried against all that share its key.
+    by_range: Option<ByRange>,
+}
+
+/// Its first dimension is the hash of a key, and each other is one of these columns.
+struct ByRange {
+    columns: SmallVec<[usize; DIMENSIONS_MAX]>,
+    boxes: Boxes,
+}
+
+impl ByRange {
+    fn new(permit: &Filter) -> Option<ByRange> {
+        let columns =
+            SmallVec::from_iter(safe_ranges(permit).map(|it| it.0).take(DIMENSIONS_MAX - 1));
+        (!columns.is_empty()).then(|| ByRange {
+            boxes: Boxes::new(1 + columns.len()),
+            columns,
+        })
+    }
+
+    fn place_of(key: u64) -> f64 {
+        f64::from(key as u32)
+    }
+
+    fn insert(&mut self, id: u32, key: u64, permit: &Filter) {
+        let mut extent: Extent = [[Self::place_of(key), Self::place_of(key) + 0.5]; DIMENSIONS_MAX];
+        for (ends, &column) in extent[1..].iter_mut().zip(&self.columns) {
+            *ends = safe_ranges(permit)
+                .find(|it| it.0 == column)
+                .map_or([-FAR, FAR], |it| it.1);
+        }
+        self.boxes.insert(TopicId(id), extent);
+    }
+
+    fn near(&self, key: u64, (table, row): (&Table, &[u8])) -> SmallVec<[u32; 4]> {
+        let (mut point, mut found): (Point, _) =
+            ([Self::place_of(key); DIMENSIONS_MAX], SmallVec::new());
+        for (place, &column) in point[1..].iter_mut().zip(&self.columns) {
+            *place = table.value(row, column).coordinate().clamp(-FAR, FAR);
+        }
+        self.boxes.stab(&point, &mut |id, stabbed| {
+            found.extend((stabbed != Stabbed::Outside).then_some(id.0))
+        });
+        found
+    }
 }
 
 struct Permit {
@@ -48,6 +99,10 @@ struct Permit {
 
 fn hash(columns: ColumnMask, key: &Key) -> u64 {
     FixedState::default().hash_one((columns, key))
+}
+
+fn has_remainder(permit: &Filter) -> bool {
+    permit.safe_columns() != ColumnMask::ALL
 }
 
 fn under(filed: &BTreeSet<(u64, u32)>, hash: u64) -> impl Iterator<Item = u32> {
@@ -81,9 +136,20 @@ impl Permits {
         });
         self.by_key.insert((hash(*equal, key), id));
         self.unlisted.insert(id);
+        if self.all.len() == 1 && self.can_list() {
+            self.by_range = ByRange::new(&selection.filter);
+        }
+        if let Some(by_range) = &mut self.by_range {
+            by_range.insert(id, hash(*equal, key), &selection.filter);
+        }
         let table = snapshot.catalog.table(selection.filter.table);
-        let needs_list = |&it: &ColumnMask| !(it.includes(*equal) || self.is_open(table, it));
-        if self.all.len() > FEW_PERMITS
+        let needs_list = |&it: &ColumnMask| !(self.has_keys_in(it) || self.is_open(table, it));
+        let few = if has_remainder(&selection.filter) {
+            FEW_WITH_REMAINDER
+        } else {
+            FEW_PERMITS
+        };
+        if self.all.len() > few
             && selection.links.is_empty()
             && self.joined.iter().any(needs_list)
             && snapshot.budget.spent() < REQUEST_WORK_MAX
@@ -103,7 +169,32 @@ impl Permits {
             self.by_key
                 .remove(&(hash(selection.filter.equal, &selection.filter.key), id));
             self.unlisted.remove(&id);
+            self.by_range
+                .iter_mut()
+                .for_each(|it| it.boxes.remove(TopicId(id)));
         }
+    }
+
+    pub fn can_list(&self) -> bool {
+        !self.joined.is_empty()
+    }
+
+    pub fn has_lists(&self) -> bool {
+        self.unlisted.len() < self.all.len()
+    }
+
+    /// False if that permit lists its values, and the key of `joined` is not among them.
+    pub fn may_have(&self, permit: &Selection, joined: &Filter) -> bool {
+        self.ids.get(permit).is_none_or(|id| {
+            self.unlisted.contains(id)
+                || self
+                    .by_value
+                    .contains(&(hash(joined.equal, &joined.key), *id))
+        })
+    }
+
+    fn has_keys_in(&self, columns: ColumnMask) -> bool {
+        !self.keys.is_empty() && columns.includes(self.keys)
     }
 
     /// Whether any player may find out that a row has some values in these columns.
@@ -123,15 +214,22 @@ impl Permits {
     fn list(&mut self, snapshots: &[Snapshot], id: u32, room: &mut usize) {
         self.forget_values(id, room);
         let filter = self.all[SlotId(id)].selection.filter.clone();
-        let apart =
-            Budget::new((snapshots.len() * LISTING_WORK_MAX).min(*room / self.joined.len()));
+        let most = if has_remainder(&filter) {
+            SCANNING_WORK_MAX
+        } else {
+            LISTING_WORK_MAX
+        };
+        if snapshots[0].least_rows_to_pass(&self.all[SlotId(id)].selection) > most {
+            return;
+        }
+        let apart = Budget::new((snapshots.len() * most).min(*room / self.joined.len()));
         let rows = Vec::from_iter(
             snapshots
                 .iter()
                 .flat_map(|it| it.spending(&apart).scan(&filter)),
         );
         snapshots[0].budget.spend(apart.spent());
-        if !apart.is_exhausted() {
+        if !apart.is_exhausted() && rows.len() <= snapshots.len() * LISTING_WORK_MAX {
             snapshots[0].budget.spend(rows.len() * work::REMEMBERED_ROW);
             let table = snapshots[0].catalog.table(filter.table);
             rows.iter()
@@ -154,11 +252,16 @@ impl Permits {
 
     /// Must be given each row that a commit writes or stops hiding.
     pub fn note(&mut self, after: Snapshot, (table, row): (&Table, &[u8]), room: &mut usize) {
-        if self.unlisted.len() == self.all.len() {
+        if !self.has_lists() {
             return;
         }
-        let with_key = under(&self.by_key, hash(self.keys, &table.key_of(row, self.keys)));
-        for id in SmallVec::<[_; 4]>::from_iter(with_key.filter(|it| !self.unlisted.contains(it))) {
+        let key = hash(self.keys, &table.key_of(row, self.keys));
+        let mut near = match &self.by_range {
+            Some(by_range) => by_range.near(key, (table, row)),
+            None => under(&self.by_key, key).collect(),
+        };
+        near.retain(|it| !self.unlisted.contains(it));
+        for id in near {
             let permit = &self.all[SlotId(id)];
             if !after.permits(&permit.selection.filter, row) {
                 continue;
@@ -184,7 +287,7 @@ impl Permits {
             let (filter, links) = (filter.narrowed(&joined, table)?, links.clone());
             Some(Selection { filter, links })
         };
-        if !is_open && joined.equal.includes(self.keys) {
+        if !is_open && self.has_keys_in(joined.equal) {
             let key = hash(self.keys, &joined.key_in(self.keys, table));
             return under(&self.by_key, key).filter_map(narrowed).collect();
         }

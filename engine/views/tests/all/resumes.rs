@@ -153,6 +153,9 @@ fn a_crowd_gets_snapshots_only_if_its_resumes_take_longer() {
         stage.waiting = waiting;
         (30..50).for_each(|client| _ = stage.resume(client, &set, from).unwrap());
         assert_eq!(stage.resume(50, &set, from).unwrap().is_some(), resumes);
+        stage.waiting = 0;
+        assert_eq!(stage.resume(51, &set, from).unwrap().is_some(), resumes);
+        assert!(stage.resume(52, &set, from.next()).unwrap().is_some());
     }
 }
 

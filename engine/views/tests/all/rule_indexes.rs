@@ -370,3 +370,100 @@ fn a_rule_and_its_indexes_go_on_when_columns_are_added() {
         assert_eq!(found.unwrap().len(), shown);
     }
 }
+
+const JOINS_TO_UNITS: [&str; 4] = [
+    "SELECT * FROM zone WHERE id IN (SELECT zone FROM unit)",
+    "SELECT * FROM zone WHERE id NOT IN (SELECT zone FROM unit)",
+    "SELECT * FROM zone WHERE kind = 0 AND id IN (SELECT zone FROM unit)",
+    "SELECT u.* FROM unit u JOIN zone z ON z.id = u.zone WHERE z.kind = 0",
+];
+
+fn units_seen_by_distance() -> Stage {
+    let distance = "EXISTS (SELECT 1 FROM eye e WHERE e.who = :viewer \
+        AND unit.x BETWEEN e.x - 6 AND e.x + 6 AND unit.y BETWEEN e.y - 6 AND e.y + 6)";
+    Stage::new(schema([
+        numbers("unit", "id x y zone")
+            .ordered("x y")
+            .hashed("zone")
+            .rule(distance),
+        numbers("zone", "id kind"),
+        table(
+            "eye",
+            &[("who", Type::Identity), ("x", Type::U32), ("y", Type::U32)],
+        )
+        .private(),
+    ]))
+}
+
+#[test]
+fn joins_under_a_distance_stay_exact_while_everything_moves() {
+    let (mut stage, mut rng) = (units_seen_by_distance(), Rng::with_seed(0));
+    let text = |client: u32| JOINS_TO_UNITS[client as usize % 4];
+    (10..42).for_each(|client| stage.set(client, 0, text(client)).unwrap());
+    for _ in 0..300 {
+        stage.pass(Duration::from_secs(1));
+        stage.commit(|writes| {
+            for _ in 0..rng.u8(1..6) {
+                let [x, y, zone] = [30, 30, 40].map(|most| rng.u32(..most));
+                match rng.u8(..4) {
+                    0 => writes.put("eye", row![identity(rng.u32(10..42)), x, y]),
+                    1 => writes.put("zone", row![zone, x % 2]),
+                    _ => writes.put("unit", row![rng.u32(..80), x, y, zone]),
+                }
+            }
+        });
+        for client in 10..42 {
+            let rows = stage.rows(client, &text(client).into()).unwrap();
+            let cached = stage.caches[&client].rows().into_iter().flat_map(|it| it.1);
+            assert_eq!(Vec::from_iter(cached), rows.rows, "{}", text(client));
+        }
+    }
+}
+
+#[test]
+fn a_write_to_a_joined_table_searches_only_near_those_who_see_a_partner() {
+    for text in JOINS_TO_UNITS {
+        let mut stage = units_seen_by_distance();
+        stage.fill("unit", 22_500, |n| {
+            row![n, n % 150 * 2, n / 150 * 2, n % 150 / 10 + n / 1500 * 15]
+        });
+        stage.fill("zone", 225, |n| row![n, 0]);
+        stage.fill("eye", 110, |n| {
+            row![identity(n), 10 + n % 15 * 20, 10 + n / 15 * 20]
+        });
+        (10..110).for_each(|client| stage.set(client, 0, text).unwrap());
+        for zone in 10..30 {
+            stage.pass(Duration::from_secs(1));
+            let work = stage.work(|stage| stage.put("zone", row![zone, 1]));
+            assert!(work < 10_000 && stage.evicted.is_empty(), "{work}: {text}");
+            assert_eq!(stage.told(zone).is_empty(), text.contains("NOT"));
+        }
+        stage.put("unit", row![30_000, 10, 50, 200]);
+        stage.put("zone", row![200, 1]);
+        assert_eq!(stage.told(30).is_empty(), text.contains("NOT"));
+    }
+}
+
+#[test]
+fn a_large_ban_that_is_soon_lifted_refiles_only_the_rows_that_were_written() {
+    let post = numbers("post", "id author zone").hashed("zone");
+    let post =
+        post.rule("author NOT IN (SELECT id FROM banned) AND zone NOT IN (SELECT id FROM closed)");
+    let mut stage = Stage::new(schema([
+        post,
+        numbers("banned", "id"),
+        numbers("closed", "id"),
+    ]));
+    stage.fill("post", 20_000, |n| row![n, 1, n]);
+    stage.delays_filing = true;
+    for n in 0..5 {
+        stage.put("closed", row![n]);
+        stage.put("banned", row![1]);
+        stage.put("post", row![30_000 + n, 1, 10 + n]);
+        stage.commit(|writes| writes.delete("closed", n));
+        stage.commit(|writes| writes.delete("banned", 1));
+        let query = Query::new("SELECT * FROM post WHERE zone IN (:n, :n + 10)").bind("n", n);
+        let work = stage.work(|stage| assert_eq!(stage.ask(1, query).unwrap().len(), 3));
+        assert!(work < 1000, "{work}");
+    }
+}

@@ -374,3 +374,8 @@ fn a_resumed_join_tries_no_value_that_was_written_after_a_ban() {
 fn a_join_that_is_bound_just_after_a_ban_passes_none_of_its_rows() {
     play(2_000_530, &mut Tally::new());
 }
+
+#[test]
+fn a_banned_row_costs_the_same_whether_or_not_it_passes_the_rest_of_its_rule() {
+    play(1_002_001_858, &mut Tally::new());
+}
