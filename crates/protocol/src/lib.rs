@@ -12,6 +12,7 @@ mod framing;
 mod history;
 mod millis;
 pub mod ops;
+pub mod packed;
 mod parts;
 mod query;
 mod replacement;

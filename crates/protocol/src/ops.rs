@@ -13,17 +13,17 @@ use crate::{Block, CloseReason, ServerMessage};
 use std::convert::identity;
 use worldkeep_schema::{Codec, DecodeError, Outcome, Reader, RowLayout, TableId, write_varint};
 
-const KIND_BITS: u32 = 3;
-const TRANSACTION: u64 = 0;
-const INSERT: u64 = 1;
-const UPDATE: u64 = 2;
-const DELETE: u64 = 3;
-const EVENT: u64 = 4;
-const COMMITTED: u64 = 5;
-const OUTCOME: u64 = 6;
-const MESSAGE: u64 = 7;
+pub(crate) const KIND_BITS: u32 = 3;
+pub(crate) const TRANSACTION: u64 = 0;
+pub(crate) const INSERT: u64 = 1;
+pub(crate) const UPDATE: u64 = 2;
+pub(crate) const DELETE: u64 = 3;
+pub(crate) const EVENT: u64 = 4;
+pub(crate) const COMMITTED: u64 = 5;
+pub(crate) const OUTCOME: u64 = 6;
+pub(crate) const MESSAGE: u64 = 7;
 /// Added to an update's table, since all kinds are taken.
-const SPLICED: u64 = 1 << u16::BITS;
+pub(crate) const SPLICED: u64 = 1 << u16::BITS;
 
 /// After a row operation the reader stands at its body, which only the table's shape can measure.
 #[derive(Clone, Debug, PartialEq)]

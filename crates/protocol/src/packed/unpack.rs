@@ -1,0 +1,174 @@
+//! Turns the packed frames of one connection back into plain ones.
+
+use super::bits::{BitReader, ByteWriter, Room, bit_length};
+use super::patterns::{WORDS_MAX, Word, overwrite};
+use super::{Memory, PLAIN_BYTES_MAX, PREFIX, SHORT_START_MIN, action};
+use worldkeep_schema::{Burst, DecodeError, Reader};
+
+#[derive(Clone, Debug, Default)]
+pub struct Unpacker(Memory);
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq, thiserror::Error)]
+pub enum UnpackError {
+    #[error("a packed frame does not continue from the last one")]
+    Gap,
+    #[error("a packed frame names a pattern, or a part of one, that does not exist")]
+    NoPattern,
+    #[error("a packed frame makes too many bytes or patterns")]
+    TooLarge,
+    #[error("in a packed frame, {0}")]
+    Malformed(#[from] DecodeError),
+}
+
+impl Unpacker {
+    /// Takes each of the connection's frames in turn, and returns it plain. After an error it is of no more use.
+    #[inline]
+    pub fn unpack<'a>(
+        &mut self,
+        frame: &'a [u8],
+        room: &'a mut Room,
+    ) -> Result<&'a [u8], UnpackError> {
+        let offset = &mut self.0.offset;
+        let steps = match frame {
+            [first @ ..0x80, steps @ ..] if self.0.has_short_starts => (u64::from(*first)
+                == *offset % SHORT_START_MIN)
+                .then_some(steps)
+                .ok_or(UnpackError::Gap)?,
+            _ => {
+                let Some(mut reader) = frame.strip_prefix(&PREFIX).map(Reader::new) else {
+                    return Ok(frame);
+                };
+                *offset = reader.varint()?;
+                self.0.has_short_starts |= *offset >= SHORT_START_MIN;
+                reader.rest()
+            }
+        };
+        self.0.read_steps(steps, room)
+    }
+
+    /// Names what unpacking a frame is likely to read, besides the unpacker itself.
+    #[inline]
+    pub fn prefetch(&self, burst: &mut Burst) {
+        self.0.patterns.prefetch(burst);
+    }
+}
+
+impl Memory {
+    fn read_steps<'a>(
+        &mut self,
+        steps: &[u8],
+        room: &'a mut Room,
+    ) -> Result<&'a [u8], UnpackError> {
+        let mut out = ByteWriter::new(room);
+        out.varint(self.offset);
+        let padded = &mut [0; 8];
+        let mut input = BitReader::new(steps, padded);
+        while input.has_more()? {
+            let start = input.peek();
+            input.skip(2 - start as u32 % 2);
+            if start % 2 == 1 {
+                let advance = self.heads.read(&mut input, &mut out)?;
+                self.offset = self.offset.wrapping_add(advance.into());
+            }
+            let action = match start % 4 {
+                0b10 => action::FILL + u32::from(self.last_pattern),
+                _ => input.number(&mut self.actions)?,
+            };
+            match action.checked_sub(action::FILL) {
+                Some(number) => self.fill(number as usize, &mut input, &mut out)?,
+                None => (input, out) = self.act(action, input, out)?,
+            }
+            if out.len() > PLAIN_BYTES_MAX {
+                return Err(UnpackError::TooLarge);
+            }
+        }
+        Ok(out.finish())
+    }
+
+    #[inline(always)]
+    fn fill(
+        &mut self,
+        number: usize,
+        input: &mut BitReader,
+        out: &mut ByteWriter,
+    ) -> Result<(), UnpackError> {
+        let words = self.pattern(number)?;
+        let mut left = words[0].length();
+        for word in words {
+            out.word(word.fill(input), left.min(8));
+            left = left.wrapping_sub(8);
+        }
+        Ok(())
+    }
+
+    /// It becomes the last pattern.
+    #[inline(always)]
+    fn pattern(&mut self, number: usize) -> Result<&mut [Word], UnpackError> {
+        self.last_pattern = number as u16;
+        self.patterns.get(number).ok_or(UnpackError::NoPattern)
+    }
+
+    /// The rarer actions. The reader and the writer are passed by value so that the caller's can stay in registers.
+    #[inline(never)]
+    fn act<'a, 'b>(
+        &mut self,
+        action: u32,
+        mut reader: BitReader<'a>,
+        mut writer: ByteWriter<'b>,
+    ) -> Result<(BitReader<'a>, ByteWriter<'b>), UnpackError> {
+        let (input, out) = (&mut reader, &mut writer);
+        let number_bits = bit_length(self.patterns.word_count() as u32);
+        match action {
+            action::COPY => {
+                let length = input.number(&mut self.lengths)?;
+                if length as usize > PLAIN_BYTES_MAX {
+                    return Err(UnpackError::TooLarge);
+                }
+                out.bytes(input.bytes(length as usize)?);
+            }
+            action::TAG_LENGTH => self.heads.tag_length = input.bits(4) as u8,
+            action::FORGET => self.patterns = Default::default(),
+            action::NEW => {
+                let length = input.bits(6) as usize + 1;
+                let number = self.patterns.add(length);
+                let words = self.pattern(number)?;
+                (0..length).try_for_each(|at| read_byte(words, at, input))?;
+                self.fill(number, input, out)?;
+            }
+            action::NEW_LIKE => {
+                let number = self.patterns.add_like(input.bits(number_bits) as usize);
+                let words = self.pattern(number.ok_or(UnpackError::NoPattern)?)?;
+                let bytes = input.bytes(words[0].length())?;
+                overwrite(words, bytes);
+                out.bytes(bytes);
+            }
+            _ => {
+                let number = input.bits(number_bits) as usize;
+                let words = self.pattern(number)?;
+                let position_bits = bit_length(words[0].length() as u32 - 1);
+                loop {
+                    read_byte(words, input.bits(position_bits) as usize, input)?;
+                    if input.bits(1) == 0 {
+                        break;
+                    }
+                }
+                self.fill(number, input, out)?;
+            }
+        }
+        match self.patterns.word_count() {
+            ..=WORDS_MAX => Ok((reader, writer)),
+            _ => Err(UnpackError::TooLarge),
+        }
+    }
+}
+
+/// Reads the width of one byte's hole, and the bits above it.
+fn read_byte(words: &mut [Word], at: usize, input: &mut BitReader) -> Result<(), UnpackError> {
+    input.has_more()?;
+    let width = input.bits(4);
+    if width > 8 || at >= words[0].length() {
+        return Err(UnpackError::NoPattern);
+    }
+    words[at / 8].set(at % 8, width, input.bits(8 - width));
+    Ok(())
+}
