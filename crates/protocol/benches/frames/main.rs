@@ -5,7 +5,6 @@
 //! A file has further traffic to try: an encoded `Vec<Traffic>`.
 
 mod games;
-mod shared;
 #[expect(dead_code, reason = "the tests use the rest")]
 #[path = "../../tests/traffic/mod.rs"]
 mod traffic;
@@ -55,7 +54,7 @@ fn time<S>(
     (0..5).map(run).min().unwrap_or_default()
 }
 
-fn measure(Traffic { shapes, frames }: &Traffic) -> Vec<(&'static str, usize, &'static str)> {
+fn measure(Traffic { shapes, frames }: &Traffic) -> [(&'static str, usize, &'static str); 4] {
     let (layouts, room) = (Layouts::new(shapes), &mut Room::default());
     let (mut packer, mut unpacker, mut packed) =
         (Packer::default(), Unpacker::default(), Vec::new());
@@ -70,34 +69,12 @@ fn measure(Traffic { shapes, frames }: &Traffic) -> Vec<(&'static str, usize, &'
     let unpacking = time(Unpacker::default, &packed, |unpacker, message| {
         _ = black_box(unpacker.unpack(message, room));
     });
-    let mut figures = vec![
+    [
         ("plain", frames.concat().len(), "bytes"),
         ("packed", packed.concat().len(), "bytes"),
         ("packing", packing, "ns"),
         ("unpacking", unpacking, "ns"),
-    ];
-    let coding = || shared::SharedCoding::new(shapes, Reader::new(&frames[0]).varint().unwrap());
-    let (mut encoder, mut decoder, mut coded, mut out) =
-        (coding(), coding(), Vec::new(), Vec::new());
-    for frame in frames {
-        let (mut message, mut plain) = Default::default();
-        encoder.encode(frame, &mut message).unwrap();
-        decoder.decode(&message, &mut plain).unwrap();
-        assert_eq!(plain, *frame);
-        coded.push(message);
-    }
-    let encoding = time(coding, frames, |it, frame| {
-        it.encode(frame, &mut out).map(|()| out.clear()).unwrap()
-    });
-    let decoding = time(coding, &coded, |it, frame| {
-        it.decode(frame, &mut out).map(|()| out.clear()).unwrap()
-    });
-    figures.push(("shared", coded.concat().len(), "bytes"));
-    figures.extend([
-        ("shared/encoding", encoding, "ns"),
-        ("shared/decoding", decoding, "ns"),
-    ]);
-    figures
+    ]
 }
 
 fn report(game: &str, players: Vec<Traffic>) {
