@@ -1,5 +1,6 @@
 using System;
 using System.Diagnostics;
+using System.IO;
 using System.Linq;
 using System.Threading;
 
@@ -70,6 +71,12 @@ namespace Worldkeep.Tests
             var rows = Enumerable.Range(0, Rows).Select(at => new Mover<TKey> { Id = keyOf(at), Health = 100,
                 Name = "a mover" }).ToArray();
             node.Welcome();
+            var script = new Writer();
+            node.Rewrite = frame =>
+            {
+                script.Bytes(frame.ToArray());
+                return frame;
+            };
             node.Block(1, def.Name, worlds.Row.Type, FakeNode.Inserts(worlds.Row, rows));
             node.Poll();
 
@@ -85,14 +92,31 @@ namespace Worldkeep.Tests
                 body.Byte((int)ItemKind.Update).Raw(keyCodec.Encode(rows[order[at]].Id)).Byte(xAndY).Raw(Codec.F32.Encode(1))
                     .Raw(Codec.F32.Encode(at));
             }
-            Measure(node, def, bodies, rounds: 100);
-            var (rate, garbage) = Measure(node, def, bodies, rounds: 300);
+            for (int at = 0; at < 400 * bodies.Length; at++, node.Offset += TransactionsPerFrame)
+                script.StartSized().Varint(node.Offset).Raw(bodies[at % bodies.Length]).End();
+            var frames = new Reader(Packed(script.ToArray()));
+            // The client has had the snapshot.
+            frames.Bytes();
+            Measure(node, def, frames, rounds: 100);
+            var (rate, garbage) = Measure(node, def, frames, rounds: 300);
             Report(name, rate, "changes/s");
             Report($"{name}/garbage", garbage, "bytes/change");
         }
 
+        /// <summary>As a node sends them, if `PACK` names the protocol's example program, as it does under `./bench`.</summary>
+        private static byte[] Packed(byte[] frames)
+        {
+            if (!(Environment.GetEnvironmentVariable("PACK") is string program)) return frames;
+            using var packer = Process.Start(new ProcessStartInfo(program)
+                { UseShellExecute = false, RedirectStandardInput = true, RedirectStandardOutput = true });
+            using (var input = packer.StandardInput.BaseStream) input.Write(frames, 0, frames.Length);
+            var packed = new MemoryStream();
+            packer.StandardOutput.BaseStream.CopyTo(packed);
+            return packed.ToArray();
+        }
+
         private static (double Rate, double Garbage) Measure<TKey>(FakeNode node, TableDef<Mover<TKey>, TKey> def,
-            Writer[] bodies, int rounds)
+            Reader frames, int rounds)
         {
             var (table, total) = (node.Client.Cache.Table(def), (long)rounds * Rows);
             long seen = 0, decoderBytes = 0;
@@ -104,8 +128,8 @@ namespace Worldkeep.Tests
             var decoder = new Thread(() =>
             {
                 var (frame, before) = (new Writer(), Allocated());
-                for (int at = 0; at < rounds * bodies.Length; at++, node.Offset += TransactionsPerFrame)
-                    node.Link.Give(frame.Clear().Varint(node.Offset).Raw(bodies[at % bodies.Length]));
+                for (int at = 0; at < total / ChangesPerTransaction / TransactionsPerFrame; at++)
+                    node.Link.Give(frame.Clear().Raw(frames, frames.Length()));
                 decoderBytes = Allocated() - before;
             });
             var (watch, gameBefore) = (Stopwatch.StartNew(), Allocated());

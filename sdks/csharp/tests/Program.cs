@@ -13,12 +13,13 @@ namespace Worldkeep.Tests
                 case "adapter": Adapter.Run(); return 0;
                 case "trace": Trace.Run(); return 0;
                 case "recodes": Recodes.Run(); return 0;
+                case "packed": Packed.Run(); return 0;
                 case "bench": Bench.Run(); return 0;
                 case "load": Load.Run(arguments[1].Split(','), arguments[2].Split(',')); return 0;
                 case "uplink": StalledUplink.Run(arguments[1].Split(','), arguments[2]); return 0;
                 case "unit": return Check.RunAll() ? 0 : 1;
                 default:
-                    Console.Error.WriteLine("Choose adapter, trace, recodes, bench, load, uplink or unit.");
+                    Console.Error.WriteLine("Choose adapter, trace, recodes, packed, bench, load, uplink or unit.");
                     return 2;
             }
         }

@@ -3,8 +3,11 @@
  * also takes a row out of view and brings one in.
  */
 
+import { execFileSync } from "node:child_process";
 import { createHash } from "node:crypto";
 import { type Field, type Row, TableDef } from "worldkeep";
+import { Reader, Writer } from "../dist/binary.js";
+import { bytes } from "../dist/codec.js";
 import { Frame } from "./frames.js";
 
 export const ROWS = 10_000;
@@ -57,6 +60,16 @@ export const WORKLOADS = [
   workload("identity_key", [["owner", "identity"]], (id) => ({ owner: hex(id) })),
 ];
 
+/** As a node sends them, if `PACK` names the protocol's example program, as it does under `./bench`. */
+function packed(frames: Uint8Array[]): Uint8Array[] {
+  if (!process.env.PACK) return frames;
+  const all = new Writer();
+  for (const frame of frames) bytes.write(all, frame);
+  const options = { input: all.finish(), maxBuffer: 2 * all.length };
+  const output = new Reader(new Uint8Array(execFileSync(process.env.PACK, options)));
+  return frames.map(() => bytes.read(output));
+}
+
 /** The greeting with its snapshot, and the frames after it. */
 export function framesOf({ table, keyOf }: Workload): [Uint8Array, Uint8Array[]] {
   const keys = Array.from({ length: 4 * LAP }, (_, id) => keyOf(id));
@@ -79,5 +92,5 @@ export function framesOf({ table, keyOf }: Workload): [Uint8Array, Uint8Array[]]
     writer.raw(lap[index % LAP] as Uint8Array);
     return writer.finish();
   });
-  return [greeting, frames];
+  return [greeting, packed([greeting, ...frames]).slice(1)];
 }

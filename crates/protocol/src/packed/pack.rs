@@ -127,7 +127,7 @@ impl Packer {
 
     #[inline(always)]
     fn head(&mut self, head: Head, out: &mut BitWriter) {
-        if head.tag_length != self.memory.heads.tag_length.into() {
+        if head.tag_length != usize::from(self.memory.heads.tag_length) {
             self.act(action::TAG_LENGTH, out);
             out.bits(head.tag_length as u64, 4);
             self.memory.heads.tag_length = head.tag_length as u8;
@@ -163,7 +163,7 @@ impl Packer {
     #[inline(always)]
     fn name(&mut self, number: usize, out: &mut BitWriter) {
         let last = std::mem::replace(&mut self.memory.last_pattern, number as u16);
-        match !self.follows_head && number == last.into() {
+        match !self.follows_head && number == usize::from(last) {
             true => out.bits(0b10, 2),
             false => self.act(action::FILL + number as u32, out),
         }

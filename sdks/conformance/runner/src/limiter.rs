@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::thread::spawn;
 use tungstenite::protocol::frame::coding::{Data, OpCode};
 use tungstenite::protocol::frame::{Frame, FrameSocket};
+use worldkeep_protocol::packed::{Room, Unpacker};
 use worldkeep_protocol::{ClientMessage, Parts, ServerMessage, ops};
 use worldkeep_schema::{Codec, Reader};
 
@@ -88,14 +89,14 @@ impl Limiter {
         });
         let (mut from_node, mut to_client) =
             (FrameSocket::new(from_node), FrameSocket::new(client));
-        let mut parts = Parts::default();
+        let (mut parts, mut unpacker, mut room) = <(Parts, Unpacker, Room)>::default();
         while let Some(mut frame) = from_node.read(None)? {
             if frame.header().opcode == BINARY {
                 let Some(whole) = parts.join(frame.payload())? else {
                     continue;
                 };
                 let news = std::mem::take(&mut *self.news.lock().expect("no holder panics"));
-                let mut reader = Reader::new(&whole);
+                let mut reader = Reader::new(unpacker.unpack(&whole, &mut room)?);
                 let offset = u64::decode(&mut reader)?.to_bytes();
                 frame = Frame::message([&offset, &news, reader.rest()].concat(), BINARY, true);
             }

@@ -4,6 +4,7 @@
 mod adapter;
 mod limiter;
 mod old_saves;
+mod packed;
 mod pattern;
 mod random_types;
 mod recodes;
@@ -25,6 +26,10 @@ fn main() -> Result<()> {
     );
     if command == ["--recodes"] {
         recodes::print();
+        return Ok(());
+    }
+    if command == ["--packed"] {
+        packed::print();
         return Ok(());
     }
     let only = std::env::var("CONFORMANCE_ONLY").unwrap_or_default();

@@ -1,6 +1,7 @@
 //! Turns frames into moves of a cache, and fails on any frame that the protocol does not allow.
 
 use super::inbound::{self, Block, Message, Shape};
+use super::packed::Unpacker;
 use super::wire::{Column, Reader, Writer};
 use crate::record::{Cause, Change, Key, Outcome, Row, Step, Table};
 use anyhow::{Context, Result, bail, ensure};
@@ -31,6 +32,7 @@ pub struct Cache {
     long_values: BTreeMap<Key, Vec<u8>>,
     /// The parts of a frame so far.
     parts: Vec<u8>,
+    unpacker: Unpacker,
     shapes: Vec<Shape>,
     /// The keys that the step under way has changed.
     touched: BTreeSet<Key>,
@@ -39,6 +41,7 @@ pub struct Cache {
 impl Cache {
     pub fn disconnected(&mut self) {
         self.parts.clear();
+        self.unpacker = Unpacker::default();
     }
 
     /// Takes a frame, or a part of one.
@@ -61,7 +64,8 @@ impl Cache {
     }
 
     fn read_items(&mut self, frame: &[u8]) -> Result<Vec<Heard>> {
-        let mut input = Reader(frame);
+        let frame = self.unpacker.unpack(frame)?;
+        let mut input = Reader(&frame);
         let (from, announced) = (input.number()?, self.offset.unwrap_or(0));
         let mut heard = Vec::new();
         let mut open: Option<Step> = None;

@@ -5,6 +5,7 @@ pub mod datagrams;
 pub mod http;
 pub mod inbound;
 pub mod outbound;
+pub mod packed;
 pub mod packet;
 pub mod socket;
 pub mod udp;

@@ -191,8 +191,8 @@ impl Player {
             has_new_queries: false,
             // All nodes run one program here.
             build: self.welcome.as_ref().map_or(0, |welcome| welcome.build),
-            // Half of the connections ask for short parts.
-            features: self.history.closes.len() as u64 % 2,
+            // Half of the connections ask for short parts, and two thirds for packed frames.
+            features: [32, 33, 0, 33, 32, 1][self.history.closes.len() % 6],
             presence: true,
             resume,
             schema_hash: self.schema.hash,
