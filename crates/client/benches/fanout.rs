@@ -4,6 +4,7 @@
 //!
 //! Each client sees 400 rows. A frame is five transactions that each move a row, and one of them
 //! also takes a row out of view and brings another in: about Emberfall's mix at its peak.
+//! Frames are packed, unless `PLAIN` is set.
 
 #[path = "../tests/all/frames.rs"]
 mod frames;
@@ -16,6 +17,7 @@ use std::time::Duration;
 use tungstenite::Message;
 use worldkeep_client::schema::{Codec, Moment, Row};
 use worldkeep_client::{Client, Config, Event, Pool, SocketOptions};
+use worldkeep_protocol::packed::{Layouts, Packer, Room};
 
 const ROWS: u32 = 400;
 const ROUNDS: u32 = 200;
@@ -78,6 +80,14 @@ fn script(seed: usize) -> Vec<Vec<u8>> {
         }
         let frame = frame.delete(&table, &avatar(round, 0));
         frames.push(frame.insert(&table, &avatar(round + ROWS, 0)).0);
+    }
+    let (layouts, mut packer) = (Layouts::new(&[table]), Packer::default());
+    let room = &mut Room::default();
+    for frame in frames
+        .iter_mut()
+        .filter(|_| std::env::var_os("PLAIN").is_none())
+    {
+        *frame = packer.pack(frame, &layouts, room).to_vec();
     }
     frames
 }

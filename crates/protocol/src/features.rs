@@ -15,9 +15,12 @@ impl Features {
     pub const EXPIRY: Features = Features(4);
     /// The node may send `Move`.
     pub const MOVES: Features = Features(16);
+    /// The node may send [packed](crate::packed) frames.
+    pub const PACKED: Features = Features(32);
     /// All that a node offers.
-    pub const OFFERED: Features =
-        Features(Self::SHORT_PARTS.0 | Self::CLOCK.0 | Self::EXPIRY.0 | Self::MOVES.0);
+    pub const OFFERED: Features = Features(
+        Self::SHORT_PARTS.0 | Self::CLOCK.0 | Self::EXPIRY.0 | Self::MOVES.0 | Self::PACKED.0,
+    );
 
     pub fn has(self, feature: Features) -> bool {
         self.0 & feature.0 == feature.0

@@ -15,7 +15,7 @@ export const ARGUMENT_BYTES_MAX = 64 << 10;
 export const REQUESTS_IN_FLIGHT_MAX = 256;
 
 /** Bits of a Hello's and a Welcome's `features`. */
-export const Feature = { ShortParts: 1n, Clock: 2n, Moves: 16n } as const;
+export const Feature = { ShortParts: 1n, Clock: 2n, Moves: 16n, Packed: 32n } as const;
 
 /** The low three bits of an item's header. */
 export const Item = {

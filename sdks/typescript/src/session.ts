@@ -11,6 +11,7 @@ import { LivePatience } from "./patience.js";
 import * as wire from "./protocol.js";
 import { bytesOf, hangUp, type Socket } from "./socket.js";
 import { isSamePlayer } from "./token.js";
+import { Unpacker } from "./unpacker.js";
 import { Uploads } from "./uploads.js";
 
 /** `offline`: between connections, with the cache still exact for its offset. */
@@ -41,6 +42,7 @@ export class Session {
   private socket: Socket | null = null;
   private frames: FrameReader | null = null;
   private parts = new Parts();
+  private unpacker = new Unpacker();
   private uploads = new Uploads();
   private readonly livePatience = new LivePatience();
   private readonly pacer: Pacer | null;
@@ -246,6 +248,7 @@ export class Session {
     });
     this.socket = socket;
     this.parts = new Parts();
+    this.unpacker = new Unpacker();
     this.uploads = new Uploads();
     socket.addEventListener(
       "open",
@@ -275,7 +278,8 @@ export class Session {
     const hello = {
       version: wire.VERSION,
       // A WebSocket shows nothing of a message until all of it has come.
-      features: wire.Feature.ShortParts | wire.Feature.Clock | wire.Feature.Moves,
+      features:
+        wire.Feature.ShortParts | wire.Feature.Clock | wire.Feature.Packed | wire.Feature.Moves,
       token,
       presence: this.options.presence,
       resume: calls.resume(offset, token),
@@ -305,6 +309,7 @@ export class Session {
     let frame: Uint8Array | null;
     try {
       frame = this.parts.join(bytes);
+      frame &&= this.unpacker.unpack(frame);
     } catch (error) {
       if (!(error instanceof DecodeError)) throw error;
       this.lose(broken(error.message));

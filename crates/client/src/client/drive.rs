@@ -435,7 +435,7 @@ impl Client {
         rest.questions.ask_again();
         rest.token_is_new = false;
         let mut hello = Hello {
-            features: Features::CLOCK,
+            features: Features(Features::CLOCK.0 | Features::PACKED.0),
             presence: rest.presence,
             resume: rest.calls.resume(offset, &rest.token),
             schema_hash: rest.catalog.as_ref().map_or(0, |catalog| catalog.hash),
@@ -536,7 +536,8 @@ impl Client {
         self.session.is_left_unwelcomed = false;
         (self.session.held_over, self.session.refusal_due) = (None, None);
         (self.rest.unfinished_block, self.session.is_in_block) = (None, false);
-        (self.rest.parts, self.rest.link_patience, self.rest.uploads) = Default::default();
+        (self.rest.parts, self.rest.unpacker) = Default::default();
+        (self.rest.link_patience, self.rest.uploads) = Default::default();
         if let Some(catalog) = &self.rest.catalog
             && let Some(call) = self.rest.calls.newest()
         {

@@ -5,10 +5,17 @@
 
 use super::{Client, Handler};
 use crate::{Cause, Changes, Event, Finished, Reason, Update};
+use std::cell::Cell;
 use std::time::Duration;
 use worldkeep_protocol::ServerMessage;
 use worldkeep_protocol::ops::{self, Item};
+use worldkeep_protocol::packed::Room;
 use worldkeep_schema::{Codec, Moment, Offset, Outcome, Reader};
+
+thread_local! {
+    /// Where all of a thread's clients unpack their frames.
+    static ROOM: Cell<Room> = Cell::default();
+}
 
 /// A transaction whose operations are being applied.
 struct Open<'a> {
@@ -84,7 +91,29 @@ impl Client {
             self.lose(now, error.into(), handler);
             None
         })?;
-        match self.read_frame(now, &frame, changes, handler, is_late) {
+        // A handler may serve another client, or the thread may be ending.
+        let mut room = ROOM.try_with(Cell::take).unwrap_or_default();
+        let rest = match self.rest.unpacker.unpack(&frame, &mut room) {
+            Ok(frame) => self.receive_plain(now, frame, changes, handler, is_late),
+            Err(error) => {
+                self.lose(now, broken(error.to_string()), handler);
+                None
+            }
+        };
+        _ = ROOM.try_with(|it| it.set(room));
+        rest
+    }
+
+    #[inline]
+    fn receive_plain(
+        &mut self,
+        now: Moment,
+        frame: &[u8],
+        changes: &mut Changes,
+        handler: &mut impl Handler,
+        is_late: Option<&dyn Fn() -> bool>,
+    ) -> Option<Vec<u8>> {
+        match self.read_frame(now, frame, changes, handler, is_late) {
             Ok(None) => None,
             Ok(Some(bytes_left)) => {
                 let mut rest = self.session.announced.0.to_bytes();

@@ -28,6 +28,7 @@ use crate::{Cache, Changes, Config, Error, Event, Predicted, Publish, Reason, Sa
 use drive::{Phase, Session};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use worldkeep_protocol::packed::Unpacker;
 use worldkeep_protocol::{
     Action, Block, ClientMessage, HistoryMark, Parts, QUERIES_BYTES_MAX, Query, QueryChange,
     QueryError, QueryId,
@@ -62,6 +63,7 @@ struct Rest {
     /// As of the last block.
     watches_events: bool,
     parts: Parts,
+    unpacker: Unpacker,
     /// A block that is being applied over several polls.
     unfinished_block: Option<Box<(Block, Staging)>>,
     clock: server_clock::ServerClock,
@@ -123,6 +125,7 @@ impl Client {
             allows_moves: false,
             watches_events: false,
             parts: Parts::default(),
+            unpacker: Unpacker::default(),
             unfinished_block: None,
             clock: Default::default(),
             resumable: false,

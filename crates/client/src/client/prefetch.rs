@@ -11,6 +11,9 @@ impl Client {
     pub(crate) fn prefetch(&mut self, step: usize, burst: &mut Burst) {
         if step == 0 {
             burst.add_whole(&self.rest.parts);
+            burst.add_whole(&self.rest.unpacker);
+        } else if step == 1 {
+            self.rest.unpacker.prefetch(burst);
         }
         self.cache.prefetch(step, burst);
     }

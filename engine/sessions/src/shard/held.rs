@@ -69,6 +69,7 @@ impl Shard {
             self.held.is_over = self.held.bytes > bytes_max;
         }
         self.shared.forget_unused();
+        self.known_layouts.forget_unused();
     }
 
     /// The bound, less what may be added before the next count.

@@ -112,6 +112,7 @@ impl Shard {
         connection.phase = Phase::Opening;
         connection.is_viewer = true;
         connection.wants_short_parts = hello.features.has(Features::SHORT_PARTS);
+        connection.packing.is_wanted = hello.features.has(Features::PACKED);
         connection.admin = signed_in.principal.admin;
         connection.grant = signed_in.grant.clone();
         let greeting = Greeting {

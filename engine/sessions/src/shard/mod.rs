@@ -10,6 +10,7 @@ mod news;
 mod outbox;
 mod overdue;
 mod pacer;
+mod packing;
 mod reads;
 mod requests;
 mod sealed;
@@ -32,6 +33,7 @@ use held::Held;
 use moves::{Mobility, Moves};
 use outbox::OpenFrame;
 use pacer::Pacer;
+use packing::{KnownLayouts, Packing};
 use reads::Reads;
 use requests::{Requests, Uplink};
 use sealed::SealedFrames;
@@ -41,6 +43,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use sweep::Sweep;
 use trace::Traces;
+use worldkeep_protocol::packed::Room;
 use worldkeep_protocol::{
     ADMIN_MESSAGE_BYTES_MAX, CloseReason, MESSAGE_BYTES_MAX, ServerMessage, ops,
 };
@@ -140,6 +143,8 @@ pub struct Shard {
     backlog: Backlog,
     held: Held,
     shared: Shared,
+    known_layouts: KnownLayouts,
+    packing_room: Room,
     fanout: Fanout,
     /// Kept for its capacity.
     foreseen: Vec<u32>,
@@ -168,6 +173,7 @@ struct Connection {
     wants_short_parts: bool,
     /// The memory that its Hello takes until the Welcome.
     hello_bytes: usize,
+    packing: Packing,
     sealed: SealedFrames,
     blocked: Option<Blocked>,
     is_in_long_writes: bool,
@@ -228,6 +234,8 @@ impl Shard {
             backlog: Backlog::default(),
             held: Held::default(),
             shared: Shared::default(),
+            known_layouts: KnownLayouts::default(),
+            packing_room: Room::default(),
             fanout: Fanout::new(number),
             foreseen: Vec::new(),
             pacer: Pacer::new(&config),

@@ -278,7 +278,12 @@ impl Shard {
                 let whole = self.shared.share(item);
                 return self.write_schema(slot as usize, &whole);
             }
-            (News::Items(items), Phase::Live(_)) => frame.items().extend_from_slice(items),
+            (News::Items(items), Phase::Live(_)) => {
+                connection
+                    .packing
+                    .notice_resume(items, &mut self.known_layouts);
+                frame.items().extend_from_slice(items);
+            }
             (News::Bulk(item), Phase::Live(_)) => {
                 frame.answer(
                     &mut connection.sealed,
@@ -288,6 +293,7 @@ impl Shard {
                 );
             }
             (News::Block { block, ops }, Phase::Live(_)) => {
+                (connection.packing).use_shapes(&block.shapes, &mut self.known_layouts);
                 let mut start = Vec::new();
                 ops::write_block_start(&mut start, block, ops.len());
                 frame.answer(

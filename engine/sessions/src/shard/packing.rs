@@ -4,9 +4,10 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
-use worldkeep_protocol::TableShape;
-use worldkeep_protocol::packed::{Layouts, Packer};
-use worldkeep_schema::Codec;
+use worldkeep_protocol::ops::{Item, read_item};
+use worldkeep_protocol::packed::{Layouts, Packer, Room};
+use worldkeep_protocol::{ServerMessage, TableShape};
+use worldkeep_schema::{Codec, Reader};
 use worldkeep_store::Burst;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -36,11 +37,21 @@ impl Packing {
         self.layouts = Some(layouts);
     }
 
+    /// Takes the shapes from `items`, if those start with `Resumed`.
+    pub fn notice_resume(&mut self, items: &[u8], known: &mut KnownLayouts) {
+        if self.layouts.is_none()
+            && let Ok(Item::Message(message)) = read_item(&mut Reader::new(items))
+            && let ServerMessage::Resumed { shapes } = *message
+        {
+            self.use_shapes(&shapes, known);
+        }
+    }
+
     /// The message that must be sent for a frame or a part.
     #[inline]
-    pub fn pack<'a>(&mut self, frame: &'a [u8], scratch: &'a mut Vec<u8>) -> &'a [u8] {
+    pub fn pack<'a>(&mut self, frame: &'a [u8], room: &'a mut Room) -> &'a [u8] {
         match &self.layouts {
-            Some(layouts) => self.packer.pack(frame, layouts, scratch),
+            Some(layouts) => self.packer.pack(frame, layouts, room),
             None => frame,
         }
     }

@@ -81,7 +81,9 @@ impl Shard {
             burst.add_whole(&self.connections[slot]);
         }
         burst.fetch();
-        for bytes in slots.map(|slot| self.frames[slot].bytes()) {
+        for slot in slots {
+            self.connections[slot].packing.prefetch(&mut burst);
+            let bytes = self.frames[slot].bytes();
             burst.add_whole(&bytes[..bytes.len().min(PREFETCHED_BYTES_MAX)]);
         }
         burst.fetch();
@@ -130,9 +132,10 @@ impl Shard {
             let frame = frame.take(Some(now));
             self.write_sealed(now, slot, frame, sockets);
         } else if let len @ 1.. = frame.bytes().len() {
-            let sent = sockets.send(ConnectionId(slot), frame.bytes());
+            let message = (connection.packing).pack(frame.bytes(), &mut self.packing_room);
+            let (sent, sent_bytes) = (sockets.send(ConnectionId(slot), message), message.len());
             frame.clear();
-            self.note_sent(now, slot, sent, (len, len), || Blocked {
+            self.note_sent(now, slot, sent, (sent_bytes, len), || Blocked {
                 since: now,
                 own_bytes: len,
                 portions: Vec::new(),
@@ -183,11 +186,17 @@ impl Shard {
             self.heard(now, id);
         }
         let shared = |bytes: Vec<u8>| SharedFrame::new(bytes.into(), &frame.portions);
+        let (packing, mut sent_bytes) = (&mut self.connections[slot as usize].packing, frame.len);
+        let mut send = |plain: &[u8]| {
+            let message = packing.pack(plain, &mut self.packing_room);
+            sent_bytes = message.len();
+            sockets.send(id, message)
+        };
         let (sent, kept_bytes, portions) = if frame.portions.is_empty() {
-            (sockets.send(id, &frame.bytes), frame.len, Vec::new())
+            (send(&frame.bytes), frame.len, Vec::new())
         } else if frame.len <= JOINED_BYTES_MAX {
             let joined = shared(frame.bytes).into_bytes();
-            (sockets.send(id, &joined), frame.len, Vec::new())
+            (send(&joined), frame.len, Vec::new())
         } else {
             (
                 sockets.send_shared(id, shared(frame.bytes)),
@@ -195,7 +204,7 @@ impl Shard {
                 frame.portions,
             )
         };
-        self.note_sent(now, slot, sent, (frame.len, own_bytes), || Blocked {
+        self.note_sent(now, slot, sent, (sent_bytes, own_bytes), || Blocked {
             since: now,
             own_bytes: kept_bytes,
             portions,

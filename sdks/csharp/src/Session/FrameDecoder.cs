@@ -46,6 +46,7 @@ namespace Worldkeep
         /// <summary>The time of the last transaction.</summary>
         private ulong millis;
         private Writer parts;
+        private readonly Unpacker unpacker = new Unpacker();
         /// <summary>Of one message or outcome, which may have more fields than this version reads.</summary>
         private readonly Reader fields = new Reader();
 
@@ -65,7 +66,7 @@ namespace Worldkeep
                 if (part == MoreParts) return;
                 (message, parts) = (new Reader().Over(parts), null);
             }
-            Frame(message);
+            Frame(unpacker.Unpack(message));
             // It would keep a long frame's memory.
             fields.Over(Array.Empty<byte>(), 0, 0);
         }

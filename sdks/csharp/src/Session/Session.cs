@@ -217,7 +217,7 @@ namespace Worldkeep
                 isResumable = false;
             }
             link.Decoder.Announced = isResumable ? Cache.Offset : 0;
-            outgoing.Count((int)ClientMessage.Hello).Count(Wire.Version).Varint(Wire.ClockFeature | Wire.MovesFeature);
+            outgoing.Count((int)ClientMessage.Hello).Count(Wire.Version).Varint(Wire.ClockFeature | Wire.PackedFeature | Wire.MovesFeature);
             outgoing.String(token).Bool(options.Presence);
             Requests.WriteResume(outgoing, isResumable ? Cache.Offset : (ulong?)null, token);
             Subscriptions.WriteHello(outgoing.Varint(Requests.Catalog?.Hash ?? 0), isResumable);
