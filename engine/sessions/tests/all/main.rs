@@ -14,6 +14,7 @@ mod marks;
 mod moves;
 mod narrow_links;
 mod outboxes;
+mod packing;
 mod players;
 mod requests;
 mod rig;

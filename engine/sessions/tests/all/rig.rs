@@ -343,8 +343,9 @@ impl Rig {
         let (mut heard, mut parts) = (Heard::default(), Parts::default());
         let messages = self.wires.all[peer.0].frames.iter();
         let frames = messages.filter_map(|(_, message)| parts.join(message).unwrap());
+        let (mut unpacker, mut room) = <(packed::Unpacker, packed::Room)>::default();
         for (number, frame) in frames.enumerate() {
-            let mut reader = Reader::new(&frame);
+            let mut reader = Reader::new(unpacker.unpack(&frame, &mut room).unwrap());
             let from = Offset::decode(&mut reader).unwrap();
             assert!(
                 number == 0 || from == heard.offset,
