@@ -1,4 +1,4 @@
-//! Finds the commit that the program is built from.
+//! Finds the commit that the program is built from, and sizes its stack.
 
 use std::path::Path;
 use std::process::Command;
@@ -12,6 +12,16 @@ fn main() {
     let commit = of_archive().or_else(of_package).or_else(of_checkout);
     let commit = commit.as_deref().unwrap_or("unknown");
     println!("cargo::rustc-env=WORLDKEEP_COMMIT={commit:.DIGITS$}");
+    // Modules and queries run on the main thread too, to which Windows would give only 1 MiB.
+    let target = std::env::var("TARGET").expect("Cargo sets it");
+    if target.contains("windows") {
+        let option = if target.ends_with("msvc") {
+            "/STACK:"
+        } else {
+            "-Wl,--stack,"
+        };
+        println!("cargo::rustc-link-arg-bins={option}{}", 8 << 20);
+    }
 }
 
 fn of_archive() -> Option<String> {

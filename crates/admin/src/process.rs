@@ -4,12 +4,12 @@ use std::fs::File;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::ops::Range;
-use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+#[cfg(unix)]
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions};
 use socket2::{Domain, Socket, Type};
 
@@ -64,12 +64,11 @@ impl NodeProcess {
         let log = File::options().create(true).append(true).open(log)?;
         let mut command = Command::new(binary);
         command.arg("node").arg(config).arg("--until-stdin-closes");
-        // Its own group, so that a terminal's Ctrl-C reaches only the parent, which stops the nodes.
-        command
+        // The parent stops the nodes.
+        worldkeep_system::shield_from_ctrl_c(&mut command)
             .stdin(Stdio::piped())
             .stdout(log.try_clone()?)
-            .stderr(log)
-            .process_group(0);
+            .stderr(log);
         command.spawn().map(Self)
     }
 
@@ -79,6 +78,7 @@ impl NodeProcess {
 
     /// Returns from [`Signal::STOP`] only once it has taken effect. On a busy machine, a process
     /// can run on for a while.
+    #[cfg(unix)]
     pub fn signal(&mut self, signal: Signal) {
         // Once the child was reaped, its number may belong to another process.
         if self.exit_status().is_some() {

@@ -5,8 +5,9 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
+
+use worldkeep_system::{OwnerOnly, sync_directory};
 
 use crate::keys::AUTHORITY_KEY_FILE;
 use crate::tls::{self, PeerTls};
@@ -76,13 +77,13 @@ impl AuthorityStep {
 
 fn replace(path: &Path, text: &str) -> Result<(), KeyError> {
     let (draft, mut options) = (path.with_extension("draft"), File::options());
-    let written = (options.write(true).create(true).truncate(true).mode(0o600))
+    let written = (options.write(true).create(true).truncate(true).owner_only())
         .open(&draft)
         .and_then(|mut file| {
             writeln!(file, "{}", text.trim())?;
             file.sync_all()?;
             fs::rename(&draft, path)?;
-            File::open(path.with_file_name("."))?.sync_all()
+            sync_directory(&path.with_file_name("."))
         });
     written.map_err(|cause| KeyError::Io {
         path: path.to_owned(),

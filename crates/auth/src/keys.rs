@@ -2,11 +2,11 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use ring::hmac;
 use ring::rand::SystemRandom;
+use worldkeep_system::{OwnerOnly, sync_directory};
 
 use crate::authority::pem_blocks;
 use crate::player_keys::PlayerKeys;
@@ -89,19 +89,19 @@ impl WorldKeys {
             let missing = directory.ancestors().take_while(|path| !path.exists());
             let missing = missing.count();
             fs::create_dir_all(directory.parent().unwrap_or(&directory))?;
-            fs::DirBuilder::new().mode(0o700).create(&directory)?;
+            fs::DirBuilder::new().owner_only().create(&directory)?;
             for (name, text) in files {
                 let mut file = File::options()
                     .write(true)
                     .create_new(true)
-                    .mode(0o600)
+                    .owner_only()
                     .open(directory.join(name))?;
                 writeln!(file, "{}", text.trim())?;
                 file.sync_all()?;
             }
             // A new directory lasts only once the one that names it is synced.
             let mut changed = directory.ancestors().take(missing + 1);
-            changed.try_for_each(|path| File::open(path)?.sync_all())
+            changed.try_for_each(sync_directory)
         };
         write_all().map_err(|cause| KeyError::Io {
             path: directory.to_owned(),

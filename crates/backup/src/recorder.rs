@@ -3,9 +3,9 @@
 use crate::frame::{CHUNK, END, FrameWriter, IMAGE, RECORDS};
 use std::fs::{File, OpenOptions, TryLockError};
 use std::io::{self, BufWriter, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use worldkeep_schema::WorldId;
+use worldkeep_system::{FileId, OwnerOnly, is_deleted, sync_directory};
 
 const BUFFER_BYTES: usize = 256 << 10;
 
@@ -22,8 +22,12 @@ impl Recorder {
     pub fn create(path: &Path) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
         // Appending keeps a file that someone has cut short from growing back to its length, with a hole.
-        let file = (OpenOptions::new().append(true).create_new(true).mode(0o600)).open(&path)?;
-        File::open(path.parent().unwrap_or(&path))?.sync_all()?;
+        let file = (OpenOptions::new()
+            .append(true)
+            .create_new(true)
+            .owner_only())
+        .open(&path)?;
+        sync_directory(path.parent().unwrap_or(&path))?;
         Ok(Recorder {
             path: Some(path),
             ..Self::to_stream(file)?
@@ -38,7 +42,9 @@ impl Recorder {
                 return Err(io::Error::other("it is a file that is not empty"));
             }
             // On a file system without locks, the file only looks abandoned until it is finished.
-            _ = stream.lock();
+            // A lock of Windows would keep readers out.
+            #[cfg(unix)]
+            let _ = stream.lock();
         }
         let frames = FrameWriter::new(BufWriter::with_capacity(BUFFER_BYTES, stream))?;
         Ok(Recorder { frames, path: None })
@@ -78,7 +84,7 @@ impl Recorder {
         }
         file.sync_data()?;
         let found = file.metadata()?;
-        if found.nlink() == 0 && self.path.is_some() {
+        if is_deleted(file)? && self.path.is_some() {
             return Err(io::Error::other("its file has been deleted or replaced"));
         }
         if found.len() != self.frames.size_bytes {
@@ -110,8 +116,7 @@ impl Recorder {
     }
 
     fn is_at(&self, path: &Path) -> bool {
-        let identity = |it: std::fs::Metadata| (it.dev(), it.ino());
-        let own = self.frames.sink.get_ref().metadata().map(identity);
-        matches!((own, path.metadata().map(identity)), (Ok(own), Ok(named)) if own == named)
+        let own = FileId::of(self.frames.sink.get_ref());
+        matches!((own, FileId::at(path)), (Ok(own), Ok(named)) if own == named)
     }
 }

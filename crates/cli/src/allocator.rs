@@ -7,7 +7,6 @@ use mimalloc::MiMalloc;
 use mimalloc::sys::mi_option_arena_reserve;
 
 const RESERVE_KIB_MIN: u64 = 32 << 10;
-const REPORT_SECONDS_MAX: u32 = 3;
 
 static LAST_WORDS: OnceLock<String> = OnceLock::new();
 
@@ -44,16 +43,10 @@ fn checked(block: *mut u8) -> *mut u8 {
     block
 }
 
-/// It must not allocate, nor wait for a lock or for a reader of the log.
 #[cold]
 fn stop() {
     if let Some(line) = LAST_WORDS.get() {
-        // SAFETY: the pointer and the length are those of a live string.
-        unsafe {
-            libc::alarm(REPORT_SECONDS_MAX);
-            libc::write(libc::STDERR_FILENO, line.as_ptr().cast(), line.len());
-            libc::_exit(1)
-        }
+        worldkeep_system::exit_saying(line)
     }
 }
 

@@ -1,10 +1,10 @@
 //! The files that a command line names. Any of them may be a pipe, or `-` for the standard one.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, IsTerminal, Read};
-use std::os::fd::AsFd;
-use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::Path;
+
+use worldkeep_system::{AsHandle, FileId, duplicate, is_device, is_stream};
 
 const STANDARD: &str = "-";
 
@@ -56,21 +56,19 @@ pub fn is_standard_output(path: &Path) -> bool {
 /// Opens the pipe, device or descriptor that `path` names, for bytes that nothing may be mixed
 /// into. `None` if it is an ordinary file's name.
 pub fn binary_stream(path: &Path) -> io::Result<Option<File>> {
-    let is_stream = |it: fs::Metadata| it.file_type().is_fifo() || it.file_type().is_char_device();
     let stream = if is_standard_output(path) {
         duplicate(io::stdout())?
-    } else if path.starts_with("/dev/fd") || path.metadata().is_ok_and(is_stream) {
+    } else if is_stream(path) {
         File::options().append(true).open(path)?
     } else {
         return Ok(None);
     };
-    let found = stream.metadata()?;
     if stream.is_terminal() {
         return Err(io::Error::other(
             "it is a terminal; send it to a file or a pipe",
         ));
     }
-    if is_same(&found, io::stderr()) && !found.file_type().is_char_device() {
+    if FileId::of(&stream).is_ok_and(|it| is_same(it, io::stderr())) && !is_device(&stream) {
         return Err(io::Error::other(
             "standard error goes there too, and would spoil it",
         ));
@@ -79,15 +77,12 @@ pub fn binary_stream(path: &Path) -> io::Result<Option<File>> {
 }
 
 /// `/dev/stdout` and the like cannot be opened if they stand for a socket, or another user's pipe.
-fn names(path: &Path, standard: impl AsFd) -> bool {
-    path.as_os_str() == STANDARD || path.metadata().is_ok_and(|it| is_same(&it, standard))
+fn names(path: &Path, standard: impl AsHandle) -> bool {
+    path.as_os_str() == STANDARD || FileId::at(path).is_ok_and(|it| is_same(it, standard))
 }
 
-fn is_same(file: &fs::Metadata, standard: impl AsFd) -> bool {
-    let standard = duplicate(standard).and_then(|it| it.metadata());
-    standard.is_ok_and(|it| (it.dev(), it.ino()) == (file.dev(), file.ino()))
-}
-
-fn duplicate(standard: impl AsFd) -> io::Result<File> {
-    standard.as_fd().try_clone_to_owned().map(File::from)
+fn is_same(file: FileId, standard: impl AsHandle) -> bool {
+    duplicate(standard)
+        .and_then(|it| FileId::of(&it))
+        .is_ok_and(|it| it == file)
 }

@@ -138,8 +138,11 @@ enum Command {
 
 fn main() -> ExitCode {
     // A parent that ignores this signal passes that on, and then no child's status can be read.
+    #[cfg(unix)]
     // SAFETY: it installs no handler.
-    unsafe { libc::signal(libc::SIGCHLD, libc::SIG_DFL) };
+    unsafe {
+        libc::signal(libc::SIGCHLD, libc::SIG_DFL)
+    };
     worldkeep_node::allow_parallel_loading();
     let result = match Cli::parse().command {
         Command::CompileForNode {

@@ -1,7 +1,6 @@
 //! `worldkeep node`.
 
 use std::io;
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -105,7 +104,7 @@ impl Node {
             Exit::Stop => Ok(()),
             Exit::Restart => {
                 LOG_OUTPUT.flush();
-                let error = this_command(&program).exec();
+                let error = worldkeep_system::replace_process(this_command(&program));
                 Err(error).with_context(|| format!("cannot run {} again", program.path.display()))
             }
         }
@@ -120,6 +119,9 @@ fn this_command(program: &Program) -> Command {
 
 /// Asks the program that is now on disk, since only it knows which keys it accepts.
 fn check_successor(program: &Program, held_ports: &str) -> Result<(), String> {
+    if cfg!(windows) {
+        return Err("a node cannot restart itself on Windows; stop it, and start it again".into());
+    }
     let output = (this_command(program)
         .arg("--check")
         .env(HELD_PORTS, held_ports)

@@ -2,7 +2,6 @@
 
 use std::fs::File;
 use std::io::{self, Read, Write};
-use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::sync::mpsc;
 use std::thread::{self, JoinHandle};
@@ -11,6 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::{ClientConfigKey, MultipartUpload, ObjectStoreExt};
 use tokio::runtime::Runtime;
+use worldkeep_system::OwnedHandle;
 
 use crate::terminal::{error_line, progress};
 
@@ -72,7 +72,7 @@ impl Object {
                 }
             }
         });
-        Ok(OwnedFd::from(reader).into())
+        Ok(OwnedHandle::from(reader).into())
     }
 
     pub fn upload(self) -> Result<(Upload, File)> {
@@ -92,7 +92,7 @@ impl Object {
             _ = self.wait_for(parts.abort());
             result
         }));
-        Ok((Upload { keep, thread }, OwnedFd::from(writer).into()))
+        Ok((Upload { keep, thread }, OwnedHandle::from(writer).into()))
     }
 
     /// `None` if there is no such object.

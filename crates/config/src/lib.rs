@@ -138,7 +138,9 @@ impl NodeConfig {
         file.sync_all()?;
         std::fs::rename(draft, path)?;
         let path = std::path::absolute(path)?;
-        Ok(File::open(path.parent().unwrap_or(&path))?.sync_all()?)
+        Ok(worldkeep_system::sync_directory(
+            path.parent().unwrap_or(&path),
+        )?)
     }
 
     fn resolve_paths(&mut self, base: &Path) {

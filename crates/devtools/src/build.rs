@@ -209,7 +209,7 @@ impl<'a> Cargo<'a> {
 
     /// Each crate has its own, which lasts through builds that have nothing to link.
     fn link_map(&self) -> Result<PathBuf, BuildError> {
-        let own = (self.directory.canonicalize()).map_err(file_error(self.directory))?;
+        let own = dunce::canonicalize(self.directory).map_err(file_error(self.directory))?;
         let name = format!(
             ".worldkeep-{:016x}.map",
             xxh3_64(own.as_os_str().as_encoded_bytes())
@@ -253,10 +253,7 @@ impl<'a> Cargo<'a> {
         if status.success() {
             return Ok(messages);
         }
-        let directory = self
-            .directory
-            .canonicalize()
-            .map_err(file_error(self.directory))?;
+        let directory = dunce::canonicalize(self.directory).map_err(file_error(self.directory))?;
         let named = messages.iter().flat_map(|it| it.message.files());
         let files = named.flat_map(|file| directory.ancestors().map(move |root| root.join(file)));
         // A directory that is included by mistake may hold anything, even the world's own files.

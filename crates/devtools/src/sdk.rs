@@ -45,10 +45,8 @@ impl Sdk {
                 format!("{{ git = {}, rev = {} }}", quoted(url), quoted(revision))
             }
             Sdk::Path(root) => {
-                let path = root
-                    .join("crates")
-                    .join(name)
-                    .canonicalize()
+                // The standard library's way gives a form that Cargo cannot use on Windows.
+                let path = dunce::canonicalize(root.join("crates").join(name))
                     .map_err(|_| root.clone())?;
                 format!("{{ path = {} }}", quoted(&path.to_string_lossy()))
             }

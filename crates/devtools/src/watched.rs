@@ -3,10 +3,10 @@
 use crate::build::LOCK_FILE;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 use toml::{Table, Value};
+use worldkeep_system::{FileId, time_of_change};
 
 pub(crate) type Fingerprint = BTreeMap<PathBuf, Stamp>;
 
@@ -14,25 +14,24 @@ pub(crate) type Fingerprint = BTreeMap<PathBuf, Stamp>;
 pub(crate) struct Stamp {
     /// Unlike the time of modification, no copy or archive can set this back.
     pub changed: SystemTime,
-    inode: u64,
+    id: FileId,
     length: u64,
 }
 
 impl Stamp {
-    fn of(file: &fs::Metadata) -> Stamp {
-        let changed = Duration::new(file.ctime().max(0) as u64, file.ctime_nsec() as u32);
-        Stamp {
-            changed: SystemTime::UNIX_EPOCH + changed,
-            inode: file.ino(),
+    fn of(path: &Path, file: &fs::Metadata) -> Option<Stamp> {
+        Some(Stamp {
+            changed: time_of_change(path).ok()?,
+            id: FileId::at(path).ok()?,
             length: file.len(),
-        }
+        })
     }
 }
 
 /// Adds the source and manifests of the package in `directory`, and of its path dependencies.
 /// Cargo is not asked, since it names none of them while one is broken.
 pub(crate) fn add_package(directory: &Path, paths: &mut BTreeSet<PathBuf>) {
-    let directory = &directory.canonicalize().unwrap_or(directory.into());
+    let directory = &dunce::canonicalize(directory).unwrap_or(directory.into());
     if !paths.insert(directory.join("src")) {
         return;
     }
@@ -87,7 +86,7 @@ pub(crate) fn fingerprint(watched: &BTreeSet<PathBuf>) -> Fingerprint {
                     entries.filter(|entry| !entry.file_name().as_encoded_bytes().starts_with(b"."));
                 pending.extend(visible.map(|entry| entry.path()));
             }
-            Ok(metadata) => drop(files.insert(path, Stamp::of(&metadata))),
+            Ok(metadata) => files.extend(Stamp::of(&path, &metadata).map(|it| (path, it))),
             Err(_) => {}
         }
     }

@@ -3,9 +3,7 @@
 //! A new file gets the lowest free number. So a socket's number shows how many files are really open,
 //! whatever holds them, and the numbers that connections may not have stay free for the rest.
 
-use std::os::fd::AsRawFd;
-
-use rustix::process::{Resource, getrlimit};
+use worldkeep_system::{AsRawSocket, Limit, files_open_before};
 
 /// Each has the number of files that it leaves.
 #[derive(Clone, Copy)]
@@ -20,11 +18,11 @@ pub enum FileUse {
 impl FileUse {
     /// It may go on until so many files are open.
     pub fn files_max(self) -> u64 {
-        let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let limit = Limit::OpenFiles.get().unwrap_or(u64::MAX);
         limit.saturating_sub(self as u64)
     }
 
-    pub fn may_keep(self, socket: &impl AsRawFd) -> bool {
-        (socket.as_raw_fd() as u64) < self.files_max()
+    pub fn may_keep(self, socket: &impl AsRawSocket) -> bool {
+        files_open_before(socket) < self.files_max()
     }
 }

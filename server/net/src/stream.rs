@@ -23,7 +23,8 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 /// A non-blocking listener that a restarted node can bind again at once.
 pub fn listen(address: SocketAddr) -> io::Result<std::net::TcpListener> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
-    socket.set_reuse_address(true)?;
+    // Windows allows that anyway, and would let a second listener share the port.
+    socket.set_reuse_address(cfg!(unix))?;
     socket.set_nonblocking(true)?;
     #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(Some(UNREAD_TIME_MAX))?;

@@ -23,6 +23,7 @@ pub fn listen_for_datagrams(address: SocketAddr, count: usize) -> io::Result<Vec
 
 pub(crate) fn bind_shared(address: SocketAddr, receive_bytes: usize) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+    #[cfg(unix)]
     socket.set_reuse_port(true)?;
     socket.set_nonblocking(true)?;
     socket.set_recv_buffer_size(receive_bytes)?;

@@ -3,25 +3,16 @@
 use std::sync::LazyLock;
 use std::time::{Duration, SystemTime};
 
-use rustix::time::{ClockId, clock_gettime};
 use worldkeep_schema::{Clock, Moment};
+use worldkeep_system::steady_time;
 
-/// `Instant` stands still while the machine is suspended, so a node would wake believing that what it
-/// knew of the others, and of the time, was still fresh.
-#[cfg(target_os = "linux")]
-const STEADY: ClockId = ClockId::Boottime;
-#[cfg(not(target_os = "linux"))]
-const STEADY: ClockId = ClockId::Monotonic;
-
-static START: LazyLock<Duration> = LazyLock::new(since_boot);
-
-fn since_boot() -> Duration {
-    (clock_gettime(STEADY).try_into()).expect("the clock counts up from 0")
-}
+/// By `Instant`, a node that was suspended would wake believing that what it knew of the others, and
+/// of the time, was still fresh.
+static START: LazyLock<Duration> = LazyLock::new(steady_time);
 
 pub(crate) fn now() -> Moment {
     let start = *START;
-    Moment(0) + since_boot().saturating_sub(start)
+    Moment(0) + steady_time().saturating_sub(start)
 }
 
 pub(crate) fn read() -> Clock {
@@ -46,7 +37,7 @@ mod tests {
     #[test]
     fn time_asleep_counts() {
         if std::env::var_os(HAS_SLEPT).is_some() {
-            return assert!(super::since_boot().as_secs() >= ASLEEP_SECONDS);
+            return assert!(super::steady_time().as_secs() >= ASLEEP_SECONDS);
         }
         let after_sleep = || {
             let mut command = Command::new("unshare");

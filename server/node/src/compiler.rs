@@ -1,14 +1,12 @@
 //! Compiles each module in a process of its own, since a small one can take any time and memory.
 
 use std::io::{self, Read, Write};
-use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, ChildStdin, ChildStdout, ExitCode, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::Duration;
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use worldkeep_logic::{CompileError, Compiler, Logic, WasmCompiler};
 
 use crate::process::{self, Priority};
@@ -131,9 +129,8 @@ fn run_compiler(
     time_max: Duration,
     priority: Priority,
 ) -> io::Result<Result<Vec<u8>, CompileError>> {
-    let mut child = program
-        .twin()
-        .arg0("worldkeep")
+    // Ctrl-C is for the node, which goes on for a while.
+    let mut child = worldkeep_system::shield_from_ctrl_c(&mut program.twin())
         .args([
             COMPILE_COMMAND,
             &bytes_max.saturating_mul(DATA_PER_HELD_BYTE).to_string(),
@@ -142,8 +139,6 @@ fn run_compiler(
         ])
         // The allocator's first reserve would otherwise be larger than the limit.
         .env("MIMALLOC_ARENA_RESERVE", "32MiB")
-        // Ctrl-C is for the node, which goes on for a while.
-        .process_group(0)
         .stdin(Stdio::piped())
         .stdout(Stdio::piped())
         .stderr(Stdio::null())
@@ -233,13 +228,18 @@ pub fn compile_for_node(bytes_max: u64, spares_addresses: bool) -> ExitCode {
     )
 }
 
+/// macOS refuses any useful limit on data, and Windows has none.
+#[cfg(not(target_os = "linux"))]
+fn confine(_: u64) -> io::Result<()> {
+    Ok(())
+}
+
+#[cfg(target_os = "linux")]
 fn confine(bytes_max: u64) -> io::Result<()> {
-    #[cfg(target_os = "linux")]
-    {
-        rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
-        // If the machine runs short all the same, the kernel is to end this process first.
-        _ = std::fs::write("/proc/self/oom_score_adj", "1000");
-    }
+    use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
+    rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    // If the machine runs short all the same, the kernel is to end this process first.
+    _ = std::fs::write("/proc/self/oom_score_adj", "1000");
     let limit = getrlimit(Resource::Data);
     let current = Some(bytes_max.min(limit.current.unwrap_or(u64::MAX)));
     Ok(setrlimit(Resource::Data, Rlimit { current, ..limit })?)

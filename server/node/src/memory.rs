@@ -3,13 +3,13 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use rustix::process::{Resource, getrlimit};
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 use tokio::time::sleep;
 use worldkeep_api::TableSize;
 use worldkeep_cluster::Role;
 use worldkeep_logic::WasmCompiler;
 use worldkeep_state::{Input, OTHER_USES_BYTES, World, drafted_table, memory_of};
+use worldkeep_system::Limit;
 
 use crate::node::Node;
 use crate::threads::visit;
@@ -69,10 +69,10 @@ impl Budget {
         let addresses = data + threads * THREAD_ADDRESS_BYTES + OTHER_ADDRESS_BYTES;
         let mut usable_bytes = machine_bytes().unwrap_or(u64::MAX);
         for (name, resource, overhead) in [
-            ("data (ulimit -d)", Resource::Data, data),
-            ("addresses (ulimit -v)", Resource::As, addresses),
+            ("data (ulimit -d)", Limit::DataBytes, data),
+            ("addresses (ulimit -v)", Limit::AddressBytes, addresses),
         ] {
-            let Some(limit) = getrlimit(resource).current else {
+            let Some(limit) = resource.get() else {
                 continue;
             };
             let needed = overhead + USABLE_BYTES_MIN;
@@ -125,8 +125,8 @@ pub(crate) fn keep_watching_use() -> ! {
         }
         let limits = [
             (held, machine),
-            (used.data, getrlimit(Resource::Data).current),
-            (used.addresses, getrlimit(Resource::As).current),
+            (used.data, Limit::DataBytes.get()),
+            (used.addresses, Limit::AddressBytes.get()),
         ];
         let limits = limits
             .into_iter()

@@ -4,6 +4,8 @@
 
 mod directory;
 mod options;
+#[cfg(unix)]
+mod signals;
 mod waiting;
 
 use std::net::{Ipv4Addr, SocketAddr};
@@ -11,7 +13,6 @@ use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
 use std::time::Duration;
 
-use rustix::process::Signal;
 use serde_json::Value;
 use worldkeep_auth::{KeyError, Signer};
 use worldkeep_config::{ConfigError, NodeConfig, Peer};
@@ -249,12 +250,6 @@ impl LocalCluster {
         self.nodes[node].process = None;
     }
 
-    /// Asks a node to stop, as a service manager would, and waits until it has.
-    pub fn terminate(&mut self, node: usize) -> Result<ExitStatus, LocalError> {
-        self.signal(node, Signal::TERM);
-        self.wait_for_exit(node)
-    }
-
     /// Starts a node, killing it first if it runs, without waiting for it to serve.
     pub fn restart(&mut self, node: usize) -> Result<(), LocalError> {
         self.kill(node);
@@ -274,24 +269,6 @@ impl LocalCluster {
         )?);
         *paused = false;
         Ok(())
-    }
-
-    /// Freezes a node, with its sockets open.
-    pub fn pause(&mut self, node: usize) {
-        self.signal(node, Signal::STOP);
-        self.nodes[node].paused = true;
-    }
-
-    /// Undoes [`LocalCluster::pause`].
-    pub fn resume(&mut self, node: usize) {
-        self.signal(node, Signal::CONT);
-        self.nodes[node].paused = false;
-    }
-
-    fn signal(&mut self, node: usize, signal: Signal) {
-        if let Some(process) = &mut self.nodes[node].process {
-            process.signal(signal);
-        }
     }
 
     /// Fails if a node has ended without being told to.

@@ -2,11 +2,10 @@
 
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
-use rustix::fs::Access;
+use worldkeep_system::{self as system, FileId, OwnerOnly, ReadWriteAt};
 
 use super::{Disk, DiskFile, number_in_name};
 use crate::{Error, checkpoint, segment, synced_end};
@@ -15,7 +14,13 @@ use crate::{Error, checkpoint, segment, synced_end};
 #[derive(Clone, Debug)]
 pub struct RealDisk {
     path: PathBuf,
-    directory: Arc<Mutex<Arc<File>>>,
+    directory: Arc<Mutex<Arc<Locked>>>,
+}
+
+#[derive(Debug)]
+struct Locked {
+    file: File,
+    _lock: File,
 }
 
 impl RealDisk {
@@ -34,10 +39,7 @@ impl RealDisk {
         let path = std::path::absolute(path).map_err(failed("find", path))?;
         let mut existing = path.ancestors().filter(|it| it.symlink_metadata().is_ok());
         let nearest = existing.next().expect("the root exists");
-        // The dot makes anything but a directory fail.
-        let rights = Access::READ_OK | Access::WRITE_OK | Access::EXEC_OK;
-        let allowed = rustix::fs::access(nearest.join("."), rights).map_err(io::Error::from);
-        allowed.map_err(failed("make or write the directory", &path))?;
+        system::check_directory(nearest).map_err(failed("make or write the directory", &path))?;
         let prefixes = [segment::PREFIX, checkpoint::PREFIX];
         for entry in fs::read_dir(&path).into_iter().flatten().flatten() {
             let name = entry.file_name().to_string_lossy().into_owned();
@@ -57,10 +59,9 @@ impl RealDisk {
 
     /// The directory at the path. One that was deleted or moved away is made anew, so that a voter
     /// can save the world that it still has in memory.
-    fn directory(&self) -> io::Result<Arc<File>> {
+    fn directory(&self) -> io::Result<Arc<Locked>> {
         let mut directory = self.directory.lock().expect("a user of the disk panicked");
-        let identity = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
-        if fs::metadata(&self.path).ok().map(identity) != Some(identity(directory.metadata()?)) {
+        if FileId::at(&self.path).ok() != Some(FileId::of(&directory.file)?) {
             *directory = Arc::new(lock(&self.path).map_err(io::Error::other)?);
         }
         Ok(Arc::clone(&directory))
@@ -79,13 +80,14 @@ fn open_file(path: &Path) -> io::Result<File> {
     OpenOptions::new().read(true).write(true).open(path)
 }
 
-fn lock(path: &Path) -> Result<File, Error> {
+fn lock(path: &Path) -> Result<Locked, Error> {
     std::path::absolute(path)
         .and_then(|path| create_durably(&path))
         .map_err(failed("create the directory", path))?;
-    let directory = File::open(path).map_err(failed("open", path))?;
-    match directory.try_lock() {
-        Ok(()) => Ok(directory),
+    let file = system::open_directory(path).map_err(failed("open", path))?;
+    let lock = system::open_lock_of(path).map_err(failed("open", path))?;
+    match lock.try_lock() {
+        Ok(()) => Ok(Locked { file, _lock: lock }),
         Err(TryLockError::WouldBlock) => Err(Error::Locked {
             path: path.display().to_string(),
         }),
@@ -102,9 +104,9 @@ fn create_durably(path: &Path) -> io::Result<()> {
     // `recursive` accepts a directory that a sibling node has created meanwhile.
     fs::DirBuilder::new()
         .recursive(true)
-        .mode(0o700)
+        .owner_only()
         .create(path)?;
-    File::open(parent)?.sync_all()
+    system::sync_directory(parent)
 }
 
 impl Disk for RealDisk {
@@ -146,12 +148,12 @@ impl Disk for RealDisk {
     }
 
     fn sync_directory(&self) -> io::Result<()> {
-        self.directory()?.sync_all()
+        self.directory()?.file.sync_all()
     }
 
     fn free_bytes(&self) -> io::Result<u64> {
-        let usage = rustix::fs::fstatvfs(self.directory()?)?;
-        Ok(usage.f_bavail.saturating_mul(usage.f_frsize))
+        self.directory()?;
+        fs4::available_space(&self.path)
     }
 }
 

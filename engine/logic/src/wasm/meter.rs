@@ -10,9 +10,9 @@
 use super::ticker::{Demand, Ticker};
 use crate::bridge::Fault;
 use crate::limits::{Limits, PAST_DEADLINE};
-use rustix::time::{ClockId, clock_gettime};
 use std::time::Duration;
 use wasmtime::{ResourceLimiter, UpdateDeadline};
+use worldkeep_system::thread_cpu_time;
 
 const TABLE_ELEMENTS_MAX: usize = 1 << 20;
 /// It takes at least this many gaps to pass a deadline. More would let a loop run on for longer when
@@ -78,11 +78,6 @@ impl Meter {
         }
         Ok(UpdateDeadline::Continue(1))
     }
-}
-
-fn thread_cpu_time() -> Duration {
-    let time = clock_gettime(ClockId::ThreadCPUTime);
-    time.try_into().expect("CPU time is not negative")
 }
 
 impl ResourceLimiter for Meter {

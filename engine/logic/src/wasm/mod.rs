@@ -17,10 +17,10 @@ use crate::{CompileError, Compiler, Logic};
 use imports::Guest;
 use journal::Journal;
 use meter::Meter;
-use rustix::process::{Resource, getrlimit};
 use ticker::Ticker;
 use wasmtime::{Config, Engine, InstancePre, Linker, Memory, Module, Store, Trap, TypedFunc};
 use worldkeep_module::abi::names;
+use worldkeep_system::Limit;
 
 /// Enough for the input of most calls.
 const INPUT_BYTES_FIRST: usize = 4 << 10;
@@ -43,7 +43,7 @@ impl WasmCompiler {
     pub const THREAD_STACK_BYTES: usize = 2 * FRAMES_BYTES_MAX;
 
     pub fn new() -> Result<Self, CompileError> {
-        Self::with_layout(getrlimit(Resource::As).current.is_some())
+        Self::with_layout(Limit::AddressBytes.get().is_some())
     }
 
     /// Machine code loads only where [`WasmCompiler::spares_addresses`] is as it was for its maker.
@@ -265,7 +265,9 @@ fn fault_from(error: wasmtime::Error) -> Fault {
 
 /// A module can make no system call, so one that failed was the host's.
 fn is_of_host(error: &wasmtime::Error) -> bool {
-    error.is::<rustix::io::Errno>()
-        || error.is::<std::io::Error>()
-        || error.is::<wasmtime::OutOfMemory>()
+    #[cfg(unix)]
+    if error.is::<rustix::io::Errno>() {
+        return true;
+    }
+    error.is::<std::io::Error>() || error.is::<wasmtime::OutOfMemory>()
 }

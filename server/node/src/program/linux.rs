@@ -5,9 +5,9 @@ use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStringExt;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
-use xxhash_rust::xxh3::Xxh3;
 
 /// Take it at the start, since an upgrade replaces the program's file while the node runs.
 pub struct Program {
@@ -56,27 +56,21 @@ impl Program {
 
     /// Runs the very code that this process does.
     pub(crate) fn twin(&self) -> Command {
-        match &self.loader {
+        let mut command = match &self.loader {
             Some(loader) => loader.command(self.running_file()),
             None => Command::new(self.running_file()),
-        }
+        };
+        command.arg0("worldkeep");
+        command
     }
 
-    /// A hash of the code that runs. A version or a commit would miss a patch or a newer library.
-    pub(crate) fn build(&self) -> io::Result<u64> {
-        let mut hasher = Xxh3::new();
-        io::copy(&mut File::open(self.running_file())?, &mut hasher)?;
-        Ok(hasher.digest())
-    }
-
-    fn running_file(&self) -> PathBuf {
+    pub(super) fn running_file(&self) -> PathBuf {
         match &self.loader {
             Some(loader) => {
                 let (process, file) = (std::process::id(), loader.program.as_raw_fd());
                 format!("/proc/{process}/fd/{file}").into()
             }
-            None if cfg!(target_os = "linux") => RUNNING.into(),
-            None => self.path.clone(),
+            None => RUNNING.into(),
         }
     }
 }
@@ -90,11 +84,6 @@ impl Loader {
 }
 
 fn executed_path() -> io::Result<PathBuf> {
-    #[cfg(target_os = "linux")]
-    {
-        let path = rustix::param::linux_execfn().to_bytes();
-        std::path::absolute(OsString::from_vec(path.to_vec()))
-    }
-    #[cfg(not(target_os = "linux"))]
-    std::env::current_exe()
+    let path = rustix::param::linux_execfn().to_bytes();
+    std::path::absolute(OsString::from_vec(path.to_vec()))
 }
