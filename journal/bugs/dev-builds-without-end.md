@@ -27,8 +27,15 @@ All of those judged by contents, which cannot tell a save from a script's write.
 Cargo reports its end. So there is one rule now. Any change during a build causes another, unless that file has changed before the scripts ended in three builds in a row.
 Files are compared by `ctime`, which no archive sets back. The hashes, and builds that trusted Cargo's file times, are gone.
 
-A game without a build script cannot miss a save of a watched file. With one, a miss takes three saves of one file in three builds in a row, each before the scripts end, and
-the last after the file was read. A script that writes source costs three builds at the start, as before or one more, and then one for each save in place of two.
+A game without a build script cannot miss a save of a watched file. With one, three saves of one file in three builds in a row, each before the scripts ended,
+passed for its output, and an editor that saves by itself does just that. But every build runs every script. So a file that the same scripts' code
+has left alone in one good build is not theirs, and new content in it now always causes another build.
+
+What remains is a file that is saved during each of the first three builds of a script. Nothing tells that from a script that writes the time,
+so `dev` says that it counts the file as output. The price is a script that starts to write the time into a file when only its input has changed:
+`dev` then builds until it is restarted.
+
+A script that writes source costs three builds at the start, as before or one more, and then one for each save in place of two.
 
 Building from a private copy of the source would leave no doubt at all. It was only reasoned about: it breaks paths that lead out of the package, scripts that ask git,
 and the file names in the compiler's messages.

@@ -78,12 +78,18 @@ pub(crate) struct Findings {
     pub inputs: Vec<PathBuf>,
     /// When the last build script of a local package had ended, if there was one.
     pub scripts_ended: Option<SystemTime>,
+    /// A hash of those scripts' code.
+    pub scripts: u64,
 }
 
 pub(crate) fn build_crate(directory: &Path, reuse: Reuse) -> Result<Vec<u8>, BuildError> {
     let cargo = Cargo::new(directory)?;
     let _lock = cargo.prepare(reuse)?;
     cargo.build(&mut Findings::default())
+}
+
+pub(crate) fn hash_of(file: &Path) -> Option<u64> {
+    fs::read(file).ok().map(|content| xxh3_64(&content))
 }
 
 fn file_error(path: &Path) -> impl Fn(io::Error) -> BuildError {
@@ -238,6 +244,8 @@ impl<'a> Cargo<'a> {
             if message.package_id.starts_with("path+") {
                 if message.target["kind"][0] == "custom-build" {
                     unfinished.insert(message.package_id.clone());
+                    let program = message.filenames.first().and_then(|it| hash_of(it));
+                    findings.scripts ^= program.unwrap_or_default();
                 } else if message.out_dir.is_some() {
                     unfinished.remove(&message.package_id);
                     findings.scripts_ended = Some(SystemTime::now());

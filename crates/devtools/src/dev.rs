@@ -3,8 +3,9 @@
 //! A build or a publish that fails is reported, and the world keeps running the last good module.
 
 use crate::build::{BuildError, Cargo, Findings, Reuse};
+use crate::script_outputs::ScriptOutputs;
 use crate::watched::{Fingerprint, Stamp, add_package, fingerprint};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::path::{Component, Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -13,8 +14,6 @@ use std::time::{Duration, Instant, SystemTime};
 
 /// Files are polled: a module has few, and that works on every file system and with every editor.
 const POLL_PERIOD: Duration = Duration::from_millis(100);
-/// A file that changes while build scripts run, in this many builds in a row, is their output.
-const OUTPUT_REWRITES: u32 = 3;
 
 /// Why a module is not known to be published.
 pub struct PublishFailure {
@@ -51,6 +50,13 @@ pub fn dev(
                 // No edit could put this right.
                 Err(error) => return Err(io::Error::other(error)),
             };
+            for file in game.outputs.presumed().filter(|_| game.built.is_some()) {
+                let file = file.display();
+                writeln!(
+                    out,
+                    "{file} changes during every build, so it counts as a build script's output."
+                )?;
+            }
             writeln!(
                 out,
                 "{outcome}\nWatching {} for changes.",
@@ -79,8 +85,7 @@ struct Game {
     inputs: BTreeSet<PathBuf>,
     /// The files that the last build read, unless one changed under it.
     built: Option<Fingerprint>,
-    /// In how many builds in a row each file has changed before the build scripts had ended.
-    rewrites: BTreeMap<PathBuf, u32>,
+    outputs: ScriptOutputs,
     /// The module that the world is known to run.
     published: Option<Vec<u8>>,
 }
@@ -99,7 +104,7 @@ impl Game {
             cargo.build(&mut findings)
         });
         let watched_before = std::mem::take(&mut self.watched);
-        self.inputs.extend(findings.inputs);
+        self.inputs.extend(findings.inputs.drain(..));
         self.watch(directory);
         let after = fingerprint(&self.watched);
 
@@ -108,16 +113,16 @@ impl Game {
             None => stamp.changed >= started || watched_before.iter().any(|it| lies_in(file, it)),
         };
         let mut is_current = before.keys().all(|file| after.contains_key(file));
-        let earlier = std::mem::take(&mut self.rewrites);
-        for (file, stamp) in after.iter().filter(has_changed) {
-            let may_be_output = Some(stamp.changed) <= findings.scripts_ended;
-            let count = if may_be_output {
-                earlier.get(file).unwrap_or(&0) + 1
-            } else {
-                0
-            };
-            self.rewrites.insert(file.clone(), count);
-            is_current &= count >= OUTPUT_REWRITES;
+        let changed = Fingerprint::from_iter(
+            after
+                .iter()
+                .filter(has_changed)
+                .map(|(file, stamp)| (file.clone(), *stamp)),
+        );
+        is_current &= self.outputs.explain(&changed, &findings);
+        if module.is_ok() {
+            let unchanged = after.keys().filter(|file| !changed.contains_key(*file));
+            self.outputs.rule_out(unchanged, &findings);
         }
         self.built = is_current.then_some(after);
         module

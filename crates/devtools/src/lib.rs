@@ -3,6 +3,7 @@
 mod build;
 mod dev;
 mod new;
+mod script_outputs;
 mod sdk;
 mod statics;
 mod test_game;

@@ -293,6 +293,27 @@ fn a_save_that_is_undone_and_made_again_during_two_builds_in_a_row_is_published(
     undo_and_save_again("game/twice");
 }
 
+#[test]
+fn a_save_during_the_build_script_is_published_though_four_builds_in_a_row_have_one() {
+    // It stands for a programmer who saves just after the script has read the file.
+    let script = r#"fn main() {
+        let map = std::fs::read_to_string("map").unwrap();
+        println!("cargo::rerun-if-changed=map\ncargo::rustc-env=MAP={map}");
+        if map.ends_with('+') && !map.ends_with("+++++") { std::fs::write("map", map + "+").unwrap(); }
+    }"#;
+    let files = [
+        ("game/Cargo.toml", ALONE),
+        ("game/build.rs", script),
+        ("game/map", "the-map"),
+        ("game/src/lib.rs", &showing("env!(\"MAP\")")),
+    ];
+    develop(
+        &files,
+        &[("game/map", "the-map+")],
+        &["the-map", "the-map+++++"],
+    );
+}
+
 fn undo_and_save_again(file: &str) {
     // It stands for a programmer who has the old text back while the compiler reads it.
     let script = r#"fn main() {
