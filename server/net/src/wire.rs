@@ -162,7 +162,10 @@ impl Wire {
 
     /// The most that TCP puts in one packet, by what it has learnt of the route.
     pub fn segment_bytes(&self) -> io::Result<usize> {
-        Ok(socket2::SockRef::from(&self.socket).tcp_mss()? as usize)
+        #[cfg(unix)]
+        return Ok(socket2::SockRef::from(&self.socket).tcp_mss()? as usize);
+        #[cfg(not(unix))]
+        Err(ErrorKind::Unsupported.into())
     }
 
     /// Takes note of an event, and says whether it calls for a read.
@@ -181,7 +184,8 @@ impl Wire {
             Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
             result => unless_blocked(result)?,
         };
-        let more = length == scratch.raw.len() || (self.hung_up && length > 0);
+        // On Windows, only a read that would block asks for the next event.
+        let more = length == scratch.raw.len() || ((self.hung_up || cfg!(windows)) && length > 0);
         let Some(tls) = &mut self.tls else {
             return Ok(Received {
                 bytes: &mut scratch.raw[..length],

@@ -28,7 +28,7 @@ impl Node {
     async fn sessions_cpu_time(&self) -> Duration {
         let mut total = Duration::ZERO;
         for shard in &self.router.shards {
-            total += visit(shard, |_| process::cpu_time_of_this_thread()).await;
+            total += visit(shard, |_| worldkeep_system::thread_cpu_time()).await;
         }
         total
     }

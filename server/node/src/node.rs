@@ -5,7 +5,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout_at};
 use worldkeep_cluster::{Command, Role};
@@ -89,14 +88,7 @@ impl Node {
 
     /// Returns when the node has said its farewells, or a second signal cuts them short.
     pub async fn run(self: Arc<Self>) -> io::Result<Exit> {
-        let (mut terminate, mut interrupt) = (
-            signal(SignalKind::terminate())?,
-            signal(SignalKind::interrupt())?,
-        );
-        // Tools send this after renewing a certificate, which the node finds by itself.
-        let _ignored = signal(SignalKind::hangup())?;
-        let mut stop_signal =
-            async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
+        let mut stop_signal = crate::stop_signals::listen()?;
         tokio::spawn(Arc::clone(&self).keep_reporting());
         tokio::spawn(Arc::clone(&self).keep_history());
         tokio::spawn(Arc::clone(&self).keep_fullness_known());

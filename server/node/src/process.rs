@@ -6,9 +6,11 @@ use std::path::Path;
 use std::process::Child;
 use std::time::Duration;
 
-use rustix::process::{Pid, Resource, Rlimit, getpid, getpriority_process, setpriority_process};
-use rustix::time::ClockId;
+#[cfg(target_os = "linux")]
+use rustix::process::{Pid, getpid, getpriority_process, setpriority_process};
 use worldkeep_logic::WasmCompiler;
+use worldkeep_system::Limit;
+pub(crate) use worldkeep_system::process_cpu_time as cpu_time;
 
 /// The exit status after a panic, as for a panic of the main thread.
 const PANICKED: i32 = 101;
@@ -58,6 +60,7 @@ pub(crate) fn spawn_with_stack(
 }
 
 /// Of a child, or else of this thread. Only Linux gives each thread a niceness of its own.
+#[cfg(target_os = "linux")]
 pub(crate) fn set_priority(child: Option<&Child>, priority: Priority) {
     let step = match priority {
         Priority::Urgent => -10,
@@ -65,16 +68,17 @@ pub(crate) fn set_priority(child: Option<&Child>, priority: Priority) {
         Priority::Normal => 0,
         Priority::Low => 2,
     };
-    if cfg!(target_os = "linux")
-        && let Ok(of_main_thread) = getpriority_process(Some(getpid()))
-    {
+    if let Ok(of_main_thread) = getpriority_process(Some(getpid())) {
         _ = setpriority_process(child.map(Pid::from_child), of_main_thread + step);
     }
 }
 
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn set_priority(_: Option<&Child>, _: Priority) {}
+
 /// Lets the process load a world on many cores.
 pub fn allow_parallel_loading() {
-    let threads_max = rustix::process::getrlimit(Resource::Nproc).current;
+    let threads_max = Limit::Threads.get();
     let affordable = [
         least_memory_limit().map(|limit| limit / LIMIT_BYTES_PER_HELPER),
         threads_max.map(|limit| limit / LIMIT_THREADS_PER_HELPER),
@@ -84,6 +88,7 @@ pub fn allow_parallel_loading() {
     // A helper starts with its thread's priority, and gives up only what is above the normal one.
     // Each pass waits for its slowest helper, so less would make loading on busy cores far slower.
     worldkeep_state::parallel::allow_helpers(count as usize, || {
+        #[cfg(target_os = "linux")]
         if getpriority_process(None).ok() < getpriority_process(Some(getpid())).ok() {
             set_priority(None, Priority::Normal);
         }
@@ -114,16 +119,9 @@ pub(crate) fn fail(message: &str) -> ! {
 
 /// Raises the limit on open files as far as allowed, and returns it.
 pub(crate) fn raise_open_files_limit() -> usize {
-    let Rlimit { maximum, .. } = rustix::process::getrlimit(Resource::Nofile);
-    _ = rustix::process::setrlimit(
-        Resource::Nofile,
-        Rlimit {
-            current: maximum,
-            maximum,
-        },
-    );
-    rustix::process::getrlimit(Resource::Nofile)
-        .current
+    _ = rlimit::increase_nofile_limit(u64::MAX);
+    Limit::OpenFiles
+        .get()
         .map_or(usize::MAX, |limit| limit as usize)
 }
 
@@ -132,16 +130,15 @@ pub(crate) fn cpu_count() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-pub(crate) fn cpu_time() -> Duration {
-    rustix::time::clock_gettime(ClockId::ProcessCPUTime)
-        .try_into()
-        .unwrap_or_default()
-}
-
-pub(crate) fn cpu_time_of_this_thread() -> Duration {
-    rustix::time::clock_gettime(ClockId::ThreadCPUTime)
-        .try_into()
-        .unwrap_or_default()
+/// The bytes of a page and the ticks of a second, in which `/proc` counts.
+fn proc_units() -> (u64, u32) {
+    cfg_select! {
+        target_os = "linux" => (
+            rustix::param::page_size() as u64,
+            rustix::param::clock_ticks_per_second() as u32,
+        ),
+        _ => (4096, 100),
+    }
 }
 
 /// In bytes. All are zero where there is no `/proc`.
@@ -167,7 +164,7 @@ pub(crate) fn memory_use_of(directory: &Path) -> MemoryUse {
     let sizes = std::fs::read_to_string(directory.join("statm")).unwrap_or_default();
     let bytes = |field| {
         let pages = sizes.split(' ').nth(field).and_then(|it| it.parse().ok());
-        pages.unwrap_or(0u64) * rustix::param::page_size() as u64
+        pages.unwrap_or(0u64) * proc_units().0
     };
     MemoryUse {
         addresses: bytes(0),
@@ -184,7 +181,7 @@ pub fn resident_bytes() -> u64 {
 
 /// The lower of this process's limits on data and on addresses, if it has one.
 pub fn least_memory_limit() -> Option<u64> {
-    let limits = [Resource::Data, Resource::As].map(|it| rustix::process::getrlimit(it).current);
+    let limits = [Limit::DataBytes, Limit::AddressBytes].map(Limit::get);
     limits.into_iter().flatten().min()
 }
 
@@ -194,7 +191,7 @@ pub(crate) fn cpu_time_of(directory: &Path) -> Option<Duration> {
     // The name, which may hold anything, is the second field. The times are the 14th and 15th.
     let times = stat.rsplit_once(") ")?.1.split(' ').skip(11).take(2);
     let ticks: Option<u64> = times.map(|time| time.parse::<u64>().ok()).sum();
-    Some(Duration::from_secs(ticks?) / rustix::param::clock_ticks_per_second() as u32)
+    Some(Duration::from_secs(ticks?) / proc_units().1)
 }
 
 /// With that of the helpers that it has now, which inherit its name.

@@ -9,7 +9,10 @@ pub(crate) fn listen() -> io::Result<impl AsyncFnMut()> {
         use tokio::signal::unix::{SignalKind, signal};
         // Tools send this after renewing a certificate, which the node finds by itself. The handler stays.
         drop(signal(SignalKind::hangup())?);
-        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?)
+        (
+            signal(SignalKind::terminate())?,
+            signal(SignalKind::interrupt())?,
+        )
     };
     #[cfg(windows)]
     let (mut terminate, mut interrupt) = {
