@@ -67,7 +67,7 @@ impl WasmCompiler {
             // A panic names its own file and line, and a backtrace would slow every failure.
             .wasm_backtrace_max_frames(None)
             .generate_address_map(false)
-            .native_unwind_info(false)
+            .native_unwind_info(cfg!(windows))
             // Spares each indirect call a check.
             .table_lazy_init(false)
             .wasm_memory64(false);
