@@ -26,6 +26,7 @@ impl Script {
             columns: types.iter().map(|ty| Field::new("", ty.clone())).collect(),
             key: key.to_vec(),
             gone: Vec::new(),
+            order: Default::default(),
         });
     }
 
