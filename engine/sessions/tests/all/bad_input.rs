@@ -242,7 +242,7 @@ fn lists_that_claim_more_memory_than_a_message_can_fill_are_too_large() {
     let query = Query::new("").bind("", false);
     let bytes = ClientMessage::Query { ticket: 1, query }.to_bytes();
     // In place of the flag, a list whose tag and length come twice.
-    let bytes = [&bytes[..bytes.len() - 2], &list[..4], &list].concat();
+    let bytes = [&bytes[..bytes.len() - 3], &list[..4], &list, &[0]].concat();
     rig.send_bytes(peer, &bytes);
     rig.run_ms(3);
     let too_large = CloseReason::TooLarge {
