@@ -412,8 +412,8 @@ fn joins_under_a_distance_stay_exact_while_everything_moves() {
                 }
             }
         });
-                stage.catch_up();
-                assert!(stage.evicted.is_empty());
+        stage.catch_up();
+        assert!(stage.evicted.is_empty());
         for client in 10..42 {
             let rows = stage.rows(client, &text(client).into()).unwrap();
             let cached = stage.caches[&client].rows().into_iter().flat_map(|it| it.1);

@@ -12,7 +12,7 @@ use crate::cache::Cache;
 use crate::stage::{Stage, principal};
 use crate::tables::{self, encode};
 use fastrand::Rng;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt::Debug;
 use worldkeep_protocol::QueryId;
 use worldkeep_schema::{Schema, TableDef, TableId, TableKind, Type, Value, Visibility};
@@ -143,7 +143,7 @@ fn key_of(table: &TableDef, row: &[Value]) -> Vec<u8> {
 }
 
 impl World {
-    fn visible(&self) -> Vec<BTreeSet<Vec<u8>>> {
+    fn visible(&self) -> Vec<Vec<Vec<u8>>> {
         let schema = self.stage.world.schema();
         let named = (schema.tables.iter()).filter(|t| t.visibility != Visibility::Private);
         let rows = |table: &TableDef| {
@@ -151,11 +151,9 @@ impl World {
                 .sqlite
                 .answer(schema, &Select::whole(table), principal(PLAYER));
             // Equal events count for as many as there are.
-            let count = rows.len().to_le_bytes().to_vec();
-            rows.into_iter()
-                .map(|(_, row)| row)
-                .chain([count])
-                .collect()
+            let mut rows = Vec::from_iter(rows.into_iter().map(|(_, row)| row));
+            rows.sort();
+            rows
         };
         named.map(rows).collect()
     }
