@@ -151,11 +151,18 @@ impl Filter {
         })
     }
 
-    /// False if the rule's tests rule out the key of `rows`.
-    pub fn may_permit(&self, rows: &Filter, table: &Table) -> bool {
+    /// The rows with `key` in `columns`, unless the rule's tests rule those out.
+    pub fn permissible(&self, (columns, key): (ColumnMask, &Key), table: &Table) -> Option<Filter> {
+        let rows = Filter {
+            equal: columns,
+            key: key.clone(),
+            ..Filter::all(self.table)
+        };
         let tests = self.guard.iter().flat_map(|guard| &guard.tests);
-        let mut decided = tests.filter(|test| rows.equal.includes(test.columns()));
-        decided.all(|test| test.holds(|column| rows.fixed_value(table, column)))
+        let mut decided = tests.filter(|test| columns.includes(test.columns()));
+        decided
+            .all(|test| test.holds(|column| rows.fixed_value(table, column)))
+            .then_some(rows)
     }
 
     #[inline]

@@ -79,7 +79,7 @@ impl<'a> Snapshot<'a, '_> {
             self.hint_logs(filter).unwrap_or_default(),
         );
         let mut hashes: SmallVec<_> = smallvec![hash(&key)];
-        for log in &logs {
+        for (log, hint) in logs.iter().zip(filter.gate().hints()) {
             let listed = log
                 .shown_at(self.offset.next())
                 .filter(|_| filter.gate().lists_hints);
@@ -87,6 +87,7 @@ impl<'a> Snapshot<'a, '_> {
             hashes.extend(
                 hidden
                     .take_while(|_| self.budget.spend(1))
+                    .filter(|it| filter.permissible((hint.columns(), it), table).is_some())
                     .map(|it| !hash(it)),
             );
         }

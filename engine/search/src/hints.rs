@@ -105,15 +105,15 @@ impl<'a> Snapshot<'a, '_> {
         (columns, value): (ColumnMask, &Key),
     ) -> Option<(Option<usize>, HashKey)> {
         let table = self.catalog.table(filter.table);
-        let with = |equal, key| Filter {
-            equal,
-            key,
+        let leading = filter.gate().keys & filter.guard.as_ref()?.leading;
+        let keys = Filter {
+            equal: leading,
+            key: filter.key_in(leading, table),
             ..Filter::all(filter.table)
         };
-        let leading = filter.gate().keys & filter.guard.as_ref()?.leading;
-        let both = Some(with(columns, value.clone()))
-            .filter(|it| filter.may_permit(it, table))?
-            .with_key_of(&with(leading, filter.key_in(leading, table)), table)?;
+        let both = filter
+            .permissible((columns, value), table)?
+            .with_key_of(&keys, table)?;
         (table.hashed(both.equal, &both.key))
             .filter(|(index, _)| self.stored(table).has_index(index.unwrap_or(0)))
             .or_else(|| table.hashed(columns, value))

@@ -377,3 +377,8 @@ fn a_join_that_is_bound_just_after_a_ban_passes_none_of_its_rows() {
 fn a_banned_row_costs_the_same_whether_or_not_it_passes_the_rest_of_its_rule() {
     play(1_002_001_858, &mut Tally::new());
 }
+
+#[test]
+fn a_resume_from_the_commit_of_a_ban_passes_no_later_write_to_its_rows() {
+    play(1_003_004_498, &mut Tally::new());
+}
