@@ -6,7 +6,7 @@ use crate::cause::Cause;
 use crate::deltas::{Sides, TopicId};
 use crate::topics::{Fit, GroupId, Topics};
 use foldhash::fast::FixedState;
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use smallvec::SmallVec;
 use std::cell::{Cell, RefCell};
 use worldkeep_query::{Filter, Gate, Link, LinkTurn, Selection, Table};
@@ -138,6 +138,11 @@ impl<'a, 'b> Router<'a, 'b> {
         if let Some(own_key) = group.own_key(table, row)
             && let Some(joined) = Filter::joining(far, (table, row), link.on.iter().copied())
         {
+            let mut tried = HashSet::<_, FixedState>::default();
+            let mut check = |topic, fit| match fit {
+                Fit::Maybe if !tried.insert(topic) => check(topic, Fit::No),
+                _ => check(topic, fit),
+            };
             self.search_for(Cause::Group(id), snapshot, |snapshot| {
                 for partners in group.permitted_partners(joined, far) {
                     snapshot.for_each(&partners, |partner| {
