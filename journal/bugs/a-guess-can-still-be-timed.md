@@ -36,3 +36,15 @@ The test of equal work no longer waits 6 s before a resume, and writes rows in t
 | 712234 | A joined table's filter lists the bans of its binding. A follower looked ahead with it past a later ban, and visited each commit whose hidden value matched the player's guess. It now tries the bans of that commit first. | That it was the count of writes to one row, which is no secret. |
 
 What is left: under a branch that is open to all, lingering rows can be tried for 10 s, with the values that anybody could have read.
+
+## A longer hunt
+
+Three more seeds differed, each by a few rows of work. All have a ban, and each is now a test.
+
+| Seed | Cause | Mend |
+| --- | --- | --- |
+| 2000530 | A joined table's filter also reaches one commit back. Bound just after a ban, it passed the banned rows, though it listed that ban itself. | A value that the filter's own rule excludes is not looked up. |
+| 1003004498 | The same filter followed the later changes to those rows. The first mend had looked only at the indexes. | The same, for the history's chains. |
+| 1002001858 | A read in slices counted a banned row that it found by its primary key, if that had been written since. | It costs nothing, like a missing one. |
+
+Seed 3003004 was the test's own fault: it compared visible events as a set.

@@ -16,7 +16,7 @@ Those four queries now take 0.01 to 0.03 s.
 | Plan such a subquery as followed | Its values would count toward the limit of 4,096 keys, so queries that worked would be refused. |
 | Skip the link from which the read started | It does nothing for `NOT IN`, a second link, or two tables that both have remainders. |
 
-**Left.** The list lasts for one read. A commit that writes either table still passes the rule's rows for each watcher's link that it tries, until the game reveals the column.
+**Left.** The list lasts for one read. 
 A query's list on such a column now becomes one test at binding. But each key of a *joined* table is still a search of its own: a join to zones of 50 kinds passed the units 50 times, in 0.2 s against 0.03 s.
 
 On real nodes, 200 watchers each saw 50 of 40,000 units, for which the rule's ordered index passed 1,000. These are for 500 writes to the joined table in under 2 s, one run each, on a busy machine.
@@ -28,7 +28,9 @@ On real nodes, 200 watchers each saw 50 of 40,000 units, for which the rule's or
 | The same with `REVEALING` | 0.08 s | 0.06 s |
 | The same with a hash index on the cell | 0.13 s | 0.02 s |
 
-The first guess was that these permits took too long to list, but six times the allowance changed nothing. Permits without keys are never listed, since each
-written row would then be tried against all of them. A mend has to file them by their ranges, as topics are.
+The first guess was that these permits took too long to list, but six times the allowance changed nothing. Permits without keys were never listed, since each
+written row would then be tried against all of them.
 
-**Test.** `a_join_passes_a_table_with_a_remainder_only_a_few_times`, in the views' `rule_indexes.rs`.
+**Second mend.** Permits are filed by their ranges, as topics are, and list their joined values. A commit searches only for the watchers who list the written value, and once for each.
+
+**Test.** `a_join_passes_a_table_with_a_remainder_only_a_few_times` and `a_write_to_a_joined_table_searches_only_near_those_who_see_a_partner`, in the views' `rule_indexes.rs`.
