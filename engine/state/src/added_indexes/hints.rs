@@ -147,7 +147,7 @@ impl HintLog {
             .range(self.flips.partition_point(|it| it.offset < offset)..);
         let flips = from.take_while(move |it| it.offset == offset);
         flips
-            .filter(|it| it.kind == Kind::Shown)
+            .filter(|it| matches!(it.kind, Kind::Shown | Kind::Returned))
             .map(|it| &it.value)
     }
 

@@ -1,6 +1,6 @@
 //! Times the views alone, on one thread and without sockets.
 //!
-//! `cargo bench -p worldkeep-views [-- edge|game|ranges|leaderboard|large|market|weights]`
+//! `cargo bench -p worldkeep-views [-- edge|game|ranges|leaderboard|distance|large|market|weights]`
 
 mod game;
 mod market;
@@ -38,12 +38,13 @@ struct Times(Vec<Duration>);
 
 fn main() {
     let chosen = std::env::args().skip(1).find(|word| !word.starts_with('-'));
-    let scenes: [(&str, fn()); 8] = [
+    let scenes: [(&str, fn()); 9] = [
         ("action", game::action),
         ("edge", game::edge),
         ("game", game::run),
         ("ranges", shapes::ranges),
         ("leaderboard", shapes::leaderboard),
+        ("distance", shapes::distance),
         ("large", shapes::large),
         ("market", market::run),
         ("weights", weights::run),

@@ -110,3 +110,32 @@ pub fn large() {
         Times(slices).report(&format!("large/{count}/snapshot/slice"));
     }
 }
+
+/// Each of 200 viewers sees 49 of 40,000 units by a rule on distance, and watches the zones that those are in.
+pub fn distance() {
+    let rule = "EXISTS (SELECT 1 FROM eye e WHERE e.who = :viewer \
+        AND unit.x BETWEEN e.x - 30 AND e.x + 30 AND unit.y BETWEEN e.y - 30 AND e.y + 30)";
+    let unit = numbers("unit", "id x y zone").ordered("x y").hashed("zone");
+    let eye = table(
+        "eye",
+        &[("who", Type::Identity), ("x", Type::U32), ("y", Type::U32)],
+    );
+    let schema = schema([unit.rule(rule), numbers("zone", "id owner"), eye.private()]);
+    let units = (0..40_000).map(|n| {
+        (
+            "unit",
+            row![n, n % 200 * 10, n / 200 * 10, n % 200 / 10 + n / 2000 * 20],
+        )
+    });
+    let eyes = (0..200).map(|n| {
+        (
+            "eye",
+            row![viewer(n).1.identity, 50 + n % 20 * 100, 50 + n / 20 * 200],
+        )
+    });
+    let zones = |owner| (0..400).map(move |id| ("zone", row![id, owner]));
+    let mut bench = Bench::new(schema, units.chain(eyes).chain(zones(0)));
+    let query = Query::new("SELECT * FROM zone WHERE id IN (SELECT zone FROM unit)");
+    (0..200).for_each(|slot| _ = bench.subscribe(slot, numbered([query.clone()])));
+    Times(bench.commit(zones(1))).report("distance/commit");
+}
