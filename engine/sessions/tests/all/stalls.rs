@@ -55,7 +55,26 @@ pub mod forum {
         (first..first + AUTHORS).for_each(|who| cx.insert(&Banned { who }));
     }
 
-    module! { tables: [Post, Zone, Banned], calls: [Found, Ban] }
+    #[call]
+    pub fn spam(cx: &Context, first: u32) {
+        for id in first..first + 10_000 {
+            cx.insert(&Post {
+                id,
+                author: AUTHORS,
+                zone: id % 2000,
+                score: id % 20_000,
+            });
+        }
+    }
+
+    #[call]
+    pub fn toggle_ban(cx: &Context, who: u32) {
+        if !cx.delete::<Banned>(&who) {
+            cx.insert(&Banned { who });
+        }
+    }
+
+    module! { tables: [Post, Zone, Banned], calls: [Found, Ban, Spam, ToggleBan] }
 }
 
 fn calling(rig: &Rig, name: &str, arguments: Vec<u8>) -> Action {
@@ -96,6 +115,43 @@ fn a_read_that_a_ban_overtakes_ends_in_good_time() {
         of_all_rows < 200,
         "a ban slows the read from {of_no_rows} to {of_all_rows} ms"
     );
+}
+
+#[test]
+fn watchers_keep_up_with_four_changes_a_second_to_a_ban_of_200_000_rows() {
+    let mut rig = Rig::new(Config::default());
+    rig.publish(native_module(&forum::MODULE).to_vec());
+    let moderator = rig.join(hello(0, &[]));
+    rig.request(moderator, calling(&rig, "found", Vec::new()));
+    for first in (10_000u32..=200_000).step_by(10_000) {
+        rig.request(moderator, calling(&rig, "spam", first.to_bytes()));
+        rig.run_ms(1000);
+    }
+    assert_eq!(rig.rows("post"), 210_000);
+    let watchers = Vec::from_iter((1..=18).map(|n| {
+        let query = match n % 6 {
+            0 => format!("post WHERE zone = {n}"),
+            1 => format!("post WHERE score BETWEEN {n} AND 100"),
+            2 => format!("post ORDER BY score DESC LIMIT {n}"),
+            3 => format!("post WHERE zone = {n} ORDER BY score LIMIT 10"),
+            4 => format!("zone WHERE id IN (SELECT zone FROM post WHERE score < {n}00)"),
+            _ => format!("zone WHERE id NOT IN (SELECT zone FROM post WHERE score < {n}00)"),
+        };
+        rig.join(hello(n, &[&format!("SELECT * FROM {query}")]))
+    }));
+    rig.run_ms(3000);
+    let toggle = |rig: &mut Rig, peer, who: u32| {
+        rig.request(peer, calling(rig, "toggle_ban", who.to_bytes()))
+    };
+    for round in 1..=12 {
+        toggle(&mut rig, moderator, forum::AUTHORS);
+        (100..)
+            .zip(&watchers)
+            .for_each(|(who, &it)| toggle(&mut rig, it, who));
+        rig.run_ms(250);
+        let answered = watchers.iter().map(|&it| rig.heard(it).outcomes.len());
+        assert_eq!(Vec::from_iter(answered), [round; 18]);
+    }
 }
 
 /// A player moves its slow view once, beside so many whose views move too often to keep up.
