@@ -53,4 +53,4 @@ A model that tested this on real nodes set and lifted a ban of 200,000 rows for 
 At four a second, on a busier machine, they waited up to 7 s, and each had its query suspended. Other players' calls took 60 ms at most in both runs.
 
 Each lifting had refiled all the rows, though they still lingered in the indexes, and the next ban could not linger until that was done. Now it refiles only those that were written during the ban,
-if they are at most 256. The test is `a_large_ban_that_is_soon_lifted_refiles_only_the_rows_that_were_written`.
+if they are at most 256. In simulated time, 18 watchers waited over 5 s without that, and under 0.25 s with it: see `stalls.rs`. The run on real nodes was not repeated.

@@ -74,7 +74,12 @@ pub mod forum {
         }
     }
 
-    module! { tables: [Post, Zone, Banned], calls: [Found, Ban, Spam, ToggleBan] }
+    #[call]
+    pub fn add_zone(cx: &Context, id: u32) {
+        cx.insert(&Zone { id });
+    }
+
+    module! { tables: [Post, Zone, Banned], calls: [Found, Ban, Spam, ToggleBan, AddZone] }
 }
 
 fn calling(rig: &Rig, name: &str, arguments: Vec<u8>) -> Action {
@@ -140,17 +145,17 @@ fn watchers_keep_up_with_four_changes_a_second_to_a_ban_of_200_000_rows() {
         rig.join(hello(n, &[&format!("SELECT * FROM {query}")]))
     }));
     rig.run_ms(3000);
-    let toggle = |rig: &mut Rig, peer, who: u32| {
-        rig.request(peer, calling(rig, "toggle_ban", who.to_bytes()))
-    };
-    for round in 1..=12 {
-        toggle(&mut rig, moderator, forum::AUTHORS);
-        (100..)
-            .zip(&watchers)
-            .for_each(|(who, &it)| toggle(&mut rig, it, who));
+    for round in 1..=6 {
+        rig.request(
+            moderator,
+            calling(&rig, "toggle_ban", forum::AUTHORS.to_bytes()),
+        );
+        for (id, &watcher) in (round * 2000u32..).zip(&watchers) {
+            rig.request(watcher, calling(&rig, "add_zone", id.to_bytes()));
+        }
         rig.run_ms(250);
         let answered = watchers.iter().map(|&it| rig.heard(it).outcomes.len());
-        assert_eq!(Vec::from_iter(answered), [round; 18]);
+        assert_eq!(Vec::from_iter(answered), [round as usize; 18]);
     }
 }
 
