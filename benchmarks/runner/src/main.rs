@@ -5,6 +5,7 @@
 mod abuse;
 mod features;
 mod figures;
+mod outgoing;
 mod size;
 mod ticks;
 mod transfers;
@@ -19,6 +20,7 @@ fn main() -> Result<()> {
         match name.as_str() {
             "transfers" => transfers::throughput()?,
             "ticks" => ticks::run()?,
+            "outgoing" => outgoing::run()?,
             "sdks" => transfers::through_each_sdk()?,
             "size" => size::run(size::MILLIONS)?,
             name if let Some(millions) = name.strip_prefix("size/") => {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use worldkeep_admin::{LocalCluster, LocalOptions};
 use worldkeep_client::schema::Call;
 use worldkeep_client::{Config, Connection, Event, SocketOptions};
+use worldkeep_config::NodeConfig;
 
 /// Long enough to migrate the largest table on a busy machine.
 pub const PATIENCE: Duration = Duration::from_secs(300);
@@ -28,11 +29,19 @@ impl World {
         World::with_game("benchmarks/module")
     }
 
-    /// Runs the `worldkeep` program that is beside this one.
     pub fn with_game(path: &str) -> Result<Self> {
+        World::with_settings(path, |_| {})
+    }
+
+    /// Runs the `worldkeep` program that is beside this one.
+    pub fn with_settings(
+        path: &str,
+        edit: impl Fn(&mut NodeConfig) + Send + Sync + 'static,
+    ) -> Result<Self> {
         let module = worldkeep_devtools::build_module(in_repository(path))?;
         let program = std::env::current_exe()?.with_file_name("worldkeep");
-        let mut cluster = LocalCluster::start(LocalOptions::new(program))?;
+        let options = LocalOptions::new(program).configure(move |_, config| edit(config));
+        let mut cluster = LocalCluster::start(options)?;
         cluster.admin(0).publish(&module, Default::default())?;
         cluster.wait_until_agreed()?;
         Ok(World {

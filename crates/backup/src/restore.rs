@@ -26,6 +26,8 @@ pub struct Restored {
     /// When the last restored record ran.
     pub time: Timestamp,
     pub rows: usize,
+    /// The HTTP requests whose answers the game had not taken.
+    pub outgoing_requests: usize,
     /// About what the world takes of a voter's memory.
     pub memory_bytes: usize,
     /// The image carries this too, and every node that loads it checks it.
@@ -88,6 +90,7 @@ pub fn restore(backup: impl Read, point: Point) -> Result<Restored, BackupError>
         offset,
         time,
         rows,
+        outgoing_requests: world.outgoing_count(),
         memory_bytes,
         checksum,
         gaps,

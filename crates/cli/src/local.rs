@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail};
 use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use worldkeep_admin::{LocalCluster, LocalError, LocalOptions, PublishOptions, Status};
+use worldkeep_config::{OutgoingHost, SecretSource};
 
 use crate::requests::read_module;
 use crate::target::{NODES_FILE, remember_nodes};
@@ -46,6 +47,20 @@ pub struct Layout {
     /// Session threads for each node
     #[arg(long, default_value_t = 2)]
     threads: usize,
+    /// Let the game send HTTP requests to this host, with the secrets in these environment variables
+    #[arg(long, value_name = "URL[,VARIABLE...]", value_parser = allowed_host)]
+    allow_host: Vec<OutgoingHost>,
+}
+
+fn allowed_host(text: &str) -> Result<OutgoingHost, std::convert::Infallible> {
+    let mut parts = text.split(',').map(str::to_owned);
+    Ok(OutgoingHost {
+        host: parts.next().unwrap_or_default(),
+        ca: None,
+        secrets: parts
+            .map(|name| (name.clone(), SecretSource::Env(name)))
+            .collect(),
+    })
 }
 
 impl Layout {
@@ -56,6 +71,7 @@ impl Layout {
         guests: bool,
     ) -> Result<LocalCluster> {
         LocalCluster::check_directory(directory)?;
+        let hosts = self.allow_host.clone();
         let kept = LocalCluster::voters_in(directory);
         let voters = self.voters.or(kept).unwrap_or(usual_voters);
         if let Some(kept) = kept.filter(|kept| *kept != voters) {
@@ -69,7 +85,10 @@ impl Layout {
             .voters(voters)
             .edges(self.edges.into())
             .threads(self.threads)
-            .configure(move |_, config| config.sign_in.guests = guests);
+            .configure(move |_, config| {
+                config.sign_in.guests = guests;
+                config.outgoing.clone_from(&hosts);
+            });
         let options = if self.port == 0 {
             options
         } else {

@@ -60,6 +60,12 @@ impl Restore {
             restored.checksum,
             utc(restored.time)
         );
+        if restored.outgoing_requests > 0 {
+            progress(&format!(
+                "{} HTTP requests are pending in it; voters that allow their hosts will send them, with the keys that they had",
+                restored.outgoing_requests
+            ));
+        }
         if restored.ended_early && is_growing {
             progress(&format!("warning: {STILL_WRITTEN}"));
         }

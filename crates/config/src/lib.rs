@@ -4,6 +4,7 @@
 //! listener beyond loopback is encrypted unless the file says otherwise.
 
 mod check;
+mod outgoing;
 mod sections;
 mod variables;
 
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 pub use check::{is_host_and_port, is_trustworthy_url};
 pub use sections::{Admin, Clients, Encryption, Log, LogFormat, Oidc, Peer, Peers, SignIn, Xdp};
 
+pub use outgoing::{OutgoingHost, SecretSource};
 pub use sections::Proxy;
 pub use variables::Variables;
 
@@ -42,6 +44,10 @@ pub struct NodeConfig {
     pub admin: Admin,
     #[serde(default)]
     pub log: Log,
+    // Lets game logic reach other services; there is no gain to measure. Empty by default, since only the
+    // operator knows what a module may reach. See journal/outgoing-http.md.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub outgoing: Vec<OutgoingHost>,
 }
 
 /// Whether a node votes and keeps the log, or only holds client sockets.
@@ -87,6 +93,7 @@ impl NodeConfig {
             sign_in: SignIn::default(),
             admin: Admin::default(),
             log: Log::default(),
+            outgoing: Vec::new(),
         }
     }
 
@@ -147,7 +154,8 @@ impl NodeConfig {
             &mut self.clients.certificate,
             &mut self.clients.private_key,
         ];
-        for path in optional.into_iter().flatten().chain([&mut self.keys]) {
+        let of_hosts = self.outgoing.iter_mut().flat_map(OutgoingHost::paths);
+        for path in (optional.into_iter().flatten().chain(of_hosts)).chain([&mut self.keys]) {
             *path = base.join(&*path);
         }
     }

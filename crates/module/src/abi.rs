@@ -183,6 +183,11 @@ ops! {
     CountRange,
     /// A [`Range`], then a key. How many of its rows come before that one, as an optional `u64`.
     Rank,
+    /// A call's position, a [`Request`](crate::http::Request), then the call's arguments. A [`TimerId`]
+    /// and 1, or text and 0.
+    Fetch,
+    /// Nothing. A [`Response`](crate::http::Response) and 1, or text and 0.
+    Response,
 }
 
 /// The table and index that a request is about, where it has one.

@@ -29,6 +29,7 @@ mod derived;
 #[cfg(target_arch = "wasm32")]
 #[doc(hidden)]
 pub mod guest;
+pub mod http;
 mod index;
 mod instance;
 mod jobs;

@@ -7,12 +7,14 @@
 
 mod node;
 mod player;
+mod requests;
 mod stage;
 #[cfg(feature = "wasm")]
 mod wasm;
 mod world;
 
 pub use player::{CallError, SentCall, TestPlayer};
+pub use requests::TestRequest;
 pub use world::{Options, TestWorld};
 pub use worldkeep_client::protocol::TableRows;
 pub use worldkeep_client::{Predicted, Query, QueryError, QueryId};

@@ -14,7 +14,7 @@ use worldkeep_sessions::{
     Sockets, ViewsConfig,
 };
 use worldkeep_state::{Input, World};
-use worldkeep_writer::{Effect, Writer, WriterConfig};
+use worldkeep_writer::{Attempt, AttemptResult, Effect, Writer, WriterConfig};
 
 const BOOT: u64 = 1;
 const TERM: u64 = 1;
@@ -28,6 +28,8 @@ pub(crate) struct Node {
     pub shard: Shard,
     pub compiler: NativeCompiler,
     pub log: Vec<LogLine>,
+    /// At HTTP requests, until the test ends them.
+    pub attempts: Vec<Attempt>,
     pub game: Clock,
     pub network: Moment,
     writer_wake: Option<Moment>,
@@ -62,6 +64,7 @@ impl Node {
             shard: Shard::new(0, sessions, Arc::new(Names)),
             compiler: NativeCompiler::new(),
             log: Vec::new(),
+            attempts: Vec::new(),
             game,
             network: Moment(0),
             writer_wake: None,
@@ -133,7 +136,12 @@ impl Node {
                 }
             }
         }
+        (self.attempts).extend(std::iter::from_fn(|| self.writer.next_attempt()));
         busy
+    }
+
+    pub fn end_attempt(&mut self, position: usize, result: AttemptResult) {
+        (self.writer).end_attempt(self.attempts.remove(position).id, result);
     }
 
     fn compile(&self, module: &[u8]) -> Result<Box<dyn Logic>, CompileError> {
@@ -150,7 +158,12 @@ impl Node {
         let sweep = self.writer_wake.filter(|_| lingering);
         let sweep = sweep.map(|wake| self.game.wall + wake.since(self.game.now));
         let step = self.world().runs().next().map(|run| run.at);
-        let stops = [sweep, step, self.writer.next_firing()];
+        let stops = [
+            sweep,
+            step,
+            self.writer.next_firing(),
+            self.writer.next_attempt_due(),
+        ];
         stops.into_iter().flatten().min()
     }
 

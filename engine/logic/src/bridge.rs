@@ -8,13 +8,15 @@ use crate::former_calls::FormerCall;
 use crate::limits::Limits;
 use crate::log::{Log, line_text};
 use crate::walk::Walk;
-use crate::{Level, TimerId};
+use crate::{Level, TimerId, outgoing};
 use scans::{index_of, next_row, rank, rows_between, scan, write_rows};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use worldkeep_module::abi::{Conflict, Edge, Op, Range, Schedule, StepEnd, Subject};
 use worldkeep_schema::short::append;
-use worldkeep_schema::{CallId, Codec, DecodeError, Identity, Reader, Schema, TableId};
+use worldkeep_schema::{
+    CallId, Codec, DecodeError, Identity, Reader, Schema, TableId, write_bytes,
+};
 use worldkeep_state::{Place, Transaction, TransactionError};
 
 /// What ends an entry, other than a reply.
@@ -268,6 +270,22 @@ impl<'a, 'w> Bridge<'a, 'w> {
             }
             Op::Emit => answer(tx.emit(id()?, input)?, output),
             Op::Schedule => answer(schedule(tx, binding, &self.chained_walk, input)?, output),
+            Op::Fetch => {
+                let mut input = Reader::new(input);
+                let (call, request) = Codec::decode(&mut input)?;
+                let then = (listed(&binding.calls, call, "call")?, input.rest());
+                match outgoing::ask(tx, &request, then)? {
+                    Ok(id) => answer(id, output),
+                    Err(problem) => decline(&problem, output),
+                }
+            }
+            Op::Response => match tx.answer() {
+                Ok(response) => {
+                    output.extend_from_slice(response);
+                    Ok(1)
+                }
+                Err(problem) => decline(problem, output),
+            },
             Op::Cancel => Ok(tx.cancel(TimerId::from_bytes(input)?.0)?.into()),
             Op::StartStep => {
                 let run = tx.world().run(TimerId::from_bytes(input)?.0);
@@ -327,6 +345,11 @@ fn listed<Id: Copy>(ids: &[Id], position: u32, what: &str) -> Result<Id, Fault> 
 fn answer(value: impl Codec, output: &mut Vec<u8>) -> Result<u32, Fault> {
     value.encode(output);
     Ok(1)
+}
+
+fn decline(problem: &str, output: &mut Vec<u8>) -> Result<u32, Fault> {
+    write_bytes(output, problem.as_bytes());
+    Ok(0)
 }
 
 /// A conflict is the module's to handle. Any other error fails the call.

@@ -118,6 +118,7 @@ impl WriterPart {
             }
             ToWriter::Follow => self.writer.follow(),
             ToWriter::Inputs(inputs) => self.writer.inputs(clock, inputs),
+            ToWriter::AttemptEnded(ended) => self.writer.end_attempt(ended.0, ended.1),
             ToWriter::DiskFull(full) => self.writer.set_refusing(full),
             ToWriter::Applied(uptake) => {
                 (self.writer).applied_at(clock.now, uptake.index, uptake.round_trip);
@@ -161,6 +162,8 @@ impl Part for WriterPart {
                 Effect::Log(line) => Mail::ModuleLog(line),
             });
         }
+        let attempts = std::iter::from_fn(|| self.writer.next_attempt());
+        post.extend(attempts.map(|attempt| Mail::Attempt(attempt.into())));
         wake
     }
 }

@@ -100,13 +100,13 @@ impl World {
 impl Transaction<'_> {
     /// Takes the place of whatever had the run's id.
     pub fn put_run(&mut self, run: &Run) -> Result<(), TransactionError> {
-        self.cancel(run.timer.id)?;
+        self.take_timer_out(run.timer.id)?;
         self.put_encoded(RUNS, run)
     }
 
     /// Takes the place of whatever had the run's id.
     pub fn put_failure(&mut self, run: &Run) -> Result<(), TransactionError> {
-        self.cancel(run.timer.id)?;
+        self.take_timer_out(run.timer.id)?;
         self.put_encoded(FAILURES, run)
     }
 

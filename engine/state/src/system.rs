@@ -11,6 +11,8 @@ pub(crate) const TIMERS: TableId = TableId(TABLE_IDS_MAX as u16);
 pub(crate) const COUNTERS: TableId = TableId(TABLE_IDS_MAX as u16 + 1);
 pub(crate) const RUNS: TableId = TableId(TABLE_IDS_MAX as u16 + 2);
 pub(crate) const FAILURES: TableId = TableId(TABLE_IDS_MAX as u16 + 3);
+pub(crate) const REQUESTS: TableId = TableId(TABLE_IDS_MAX as u16 + 4);
+pub(crate) const FAILED_REQUESTS: TableId = TableId(TABLE_IDS_MAX as u16 + 5);
 
 #[inline]
 pub(crate) fn is_system(table: TableId) -> bool {
@@ -25,28 +27,31 @@ pub(crate) fn tables() -> Vec<TableDef> {
     ];
     let [timers, runs, failures] = timer_tables();
     let counters = table(COUNTERS, "$counters", counters, vec![0, 1]);
-    vec![timers, counters, runs, failures]
+    let [requests, failed_requests] = crate::outgoing_tables();
+    vec![timers, counters, runs, failures, requests, failed_requests]
 }
 
 /// The tables of scheduled work. Each row starts with the columns of a [`Timer`](crate::Timer).
 pub fn timer_tables() -> [TableDef; 3] {
-    let ordered = |id, name, columns, by: &[&str]| {
-        let mut def = table(id, name, columns, vec![0]);
-        let position = |name: &&str| def.column_named(name).expect("a column") as u16;
-        let columns = by.iter().map(position).collect();
-        def.indexes.push(IndexDef {
-            name: format!("by_{}", by[0]),
-            columns,
-            kind: IndexKind::Ordered,
-            unique: false,
-        });
-        def
-    };
     [
-        ordered(TIMERS, "$timers", timers::columns(), &["due"]),
-        ordered(RUNS, "$runs", runs::columns(), &["at"]),
-        ordered(FAILURES, "$failures", runs::columns(), &["call", "at"]),
+        ordered_table(TIMERS, "$timers", timers::columns(), &["due"]),
+        ordered_table(RUNS, "$runs", runs::columns(), &["at"]),
+        ordered_table(FAILURES, "$failures", runs::columns(), &["call", "at"]),
     ]
+}
+
+/// Its first column is its key, and it has one index.
+pub(crate) fn ordered_table(id: TableId, name: &str, columns: Vec<Field>, by: &[&str]) -> TableDef {
+    let mut def = table(id, name, columns, vec![0]);
+    let position = |name: &&str| def.column_named(name).expect("a column") as u16;
+    let columns = by.iter().map(position).collect();
+    def.indexes.push(IndexDef {
+        name: format!("by_{}", by[0]),
+        columns,
+        kind: IndexKind::Ordered,
+        unique: false,
+    });
+    def
 }
 
 fn table(id: TableId, name: &str, columns: Vec<Field>, key: Vec<u16>) -> TableDef {

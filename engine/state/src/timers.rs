@@ -1,6 +1,6 @@
 //! Timers that are waiting for their time.
 
-use crate::system::{FAILURES, RUNS, TIMERS};
+use crate::system::{FAILURES, REQUESTS, RUNS, TIMERS};
 use crate::{Transaction, TransactionError, World};
 use std::ops::Bound;
 use std::time::Duration;
@@ -200,8 +200,17 @@ impl Transaction<'_> {
         check_size(arguments.len())
     }
 
-    /// Removes a timer, whether it waits, is under way or has failed. Returns whether it was there.
+    /// Removes a timer, whether it waits, is under way or has failed, and the HTTP request whose answer
+    /// it takes. Returns whether it was there.
     pub fn cancel(&mut self, id: u64) -> Result<bool, TransactionError> {
+        if self.world().outgoing_count() > 0 {
+            self.remove_row(REQUESTS, &id.to_bytes())?;
+        }
+        self.take_timer_out(id)
+    }
+
+    /// For a timer that goes on in another table.
+    pub(crate) fn take_timer_out(&mut self, id: u64) -> Result<bool, TransactionError> {
         self.with_buffer(|this, key| {
             id.encode(key);
             Ok(this.remove_row(TIMERS, key)?

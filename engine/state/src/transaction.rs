@@ -62,6 +62,8 @@ pub struct Transaction<'a> {
     presence: Option<(Identity, bool)>,
     /// The session for which logic runs in it.
     pub session: Option<worldkeep_schema::StreamId>,
+    /// The HTTP request for whose answer it runs.
+    pub(crate) answered: Option<Box<crate::Outgoing>>,
 }
 
 impl World {
@@ -76,6 +78,7 @@ impl World {
             rollback,
             presence: None,
             session: None,
+            answered: None,
         }
     }
 }

@@ -112,6 +112,11 @@ impl Ledger {
         self.closed_bytes + self.batch.len() as u64
     }
 
+    /// How many of the [written bytes](Ledger::written_bytes) no longer wait for the log.
+    pub(crate) fn durable_bytes(&self) -> u64 {
+        self.closed_bytes - (self.ahead.iter().map(|it| it.batch.len() as u64)).sum::<u64>()
+    }
+
     pub(crate) fn ahead_bytes(&self) -> usize {
         self.ahead_bytes
     }

@@ -21,6 +21,7 @@ impl Writer {
             return self.refuse(ticket, None, Refusal::Forbidden);
         }
         self.purge_runs();
+        self.purge_failed_requests();
         self.purge_failed_publishes();
         // A commit would take an offset, and a feed that had stopped at the last one could not go on.
         let kept = report_kept(self.world()).join("\n");
@@ -47,6 +48,15 @@ impl Writer {
                 });
             }
         }
+    }
+
+    /// Their URLs may quote rows.
+    fn purge_failed_requests(&mut self) {
+        let time = self.ledger.time;
+        let (mut transaction, batch) = self.ledger.begin();
+        transaction.allow_bytes(usize::MAX);
+        (transaction.keep_failed_requests(0)).expect("it has no limit");
+        transaction.record(&Cause::Time(time), batch);
     }
 
     /// A node acknowledges such an outcome by itself, unless it stops or loses its link first.
@@ -124,7 +134,9 @@ fn report_kept(world: &World) -> Vec<String> {
         }
     });
     let rest = (unlisted > 0).then(|| format!("outcomes or timers of {unlisted} more calls"));
-    lines.take(LINES_MAX).chain(rest).collect()
+    let requests = Some(world.outgoing_count()).filter(|&count| count > 0);
+    let requests = requests.map(|count| format!("{count} HTTP requests in $requests"));
+    lines.take(LINES_MAX).chain(rest).chain(requests).collect()
 }
 
 fn may_quote_row(outcome: &Outcome, call: Option<CallId>) -> bool {

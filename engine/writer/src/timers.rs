@@ -234,6 +234,7 @@ impl Writer {
         let job_timer_bytes = (is_short && logic.is_job(timer.call))
             .then(|| self.ledger.begin().0.memory_of_timer(timer));
         let (mut transaction, batch) = self.ledger.begin();
+        transaction.hold_answer(timer.id);
         // A run is larger than the timer that it was, and must not pay for more than that would.
         if is_short && job_timer_bytes.is_none() && transaction.world().run(timer.id).is_some() {
             let restored =

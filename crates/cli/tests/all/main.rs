@@ -28,6 +28,7 @@ mod one_voter;
 mod operations;
 mod other_worlds;
 mod outcomes;
+mod outgoing;
 mod output;
 mod pipes;
 mod previous_module;

@@ -9,6 +9,7 @@ mod players;
 mod publishing;
 mod ranks;
 mod replacements;
+mod requests;
 mod scans;
 mod services;
 mod time;

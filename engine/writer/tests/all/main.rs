@@ -6,6 +6,7 @@ mod load;
 mod memory;
 mod migrations;
 mod outages;
+mod outgoing;
 mod publishing;
 mod purge;
 mod requests;

@@ -178,6 +178,7 @@ impl Rig {
             .with(&first::MODULE)
             .with(&second::MODULE)
             .with(&third::MODULE)
+            .with(&worldkeep_bench_mailer::MODULE)
             .with(&crate::ticks::game::MODULE)
             .with(&crate::waiters::game::MODULE)
             .with(&crate::memory::game::MODULE)

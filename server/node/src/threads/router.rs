@@ -184,6 +184,7 @@ impl Courier {
                     link,
                 ),
                 Mail::Reply { token, result } => self.router.reply(token, result),
+                Mail::Attempt(attempt) => crate::outgoing::send(&self.router, *attempt),
                 Mail::ModuleLog(line) => self.router.module_log.push(line),
                 Mail::Trace(note) => {
                     let question =
