@@ -77,6 +77,8 @@ pub struct Status {
     pub publish_progress: Option<f64>,
     /// How long the earliest timer has been due, by this node's wall clock.
     pub timer_delay_seconds: f64,
+    /// The rows of `$requests`.
+    pub outgoing_requests: u64,
     /// The rows of `$runs` and of `$failures`.
     pub timer_runs: u64,
     pub timer_failures: u64,

@@ -10,6 +10,7 @@ use worldkeep_log::{Job, Position};
 use worldkeep_logic::{CompileError, LogLine, Logic};
 use worldkeep_sessions::{Ask, Directions, Occupancy, Release};
 use worldkeep_state::{Module, World};
+use worldkeep_writer::{Attempt, AttemptId, AttemptResult};
 
 /// Mail in the order in which it was posted. The driver drains it.
 pub type Post = Vec<Mail>;
@@ -30,6 +31,8 @@ pub enum Mail {
     },
     /// Something that the game's logic logged, or a panic of its.
     ModuleLog(LogLine),
+    /// An HTTP request to send. Answer with [`ToWriter::AttemptEnded`].
+    Attempt(Box<Attempt>),
     /// For a driver that puts traces together. Others may drop it.
     Trace(TraceNote),
     /// The process must end, with this message.
@@ -92,6 +95,7 @@ pub enum ToWriter {
     },
     Follow,
     Inputs(Bytes),
+    AttemptEnded(Box<(AttemptId, AttemptResult)>),
     DiskFull(bool),
     Applied(Uptake),
     Time(Option<TimeBounds>),

@@ -25,7 +25,9 @@ impl Node {
             let held = world.is_some_and(|world| world.is_held());
             let due = world.and_then(|world| world.next_timer_due().filter(|_| !held));
             let timer_delay = due.map(|due| time.bounds().start().since(due));
-            let counts = world.map_or((0, 0), |world| (world.run_count(), world.failure_count()));
+            let counts = world.map_or([0; 3], |it| {
+                [it.run_count(), it.failure_count(), it.outgoing_count()]
+            });
             let term = world.map_or(0, |world| world.history_mark().term);
             (
                 committed.status(),
@@ -64,7 +66,8 @@ impl Node {
             .map(|shard| visit(shard, |shard| shard.sessions.status(clock::now())));
         let shards: Vec<_> = shards.collect();
 
-        let (committed, term, outcome_bytes, timer_delay, (runs, failures), held) = committed.await;
+        let (committed, term, outcome_bytes, timer_delay, [runs, failures, requests], held) =
+            committed.await;
         let datagram_counts = router.datagram_counts.iter();
         let mut status = Status {
             id: self.config.id,
@@ -83,6 +86,7 @@ impl Node {
             streams: committed.streams as u64,
             outcome_bytes: outcome_bytes as u64,
             timer_delay_seconds: timer_delay.unwrap_or_default().as_secs_f64(),
+            outgoing_requests: requests as u64,
             timer_runs: runs as u64,
             timer_failures: failures as u64,
             history_bytes: committed.history_bytes as u64,

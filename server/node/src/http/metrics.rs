@@ -149,6 +149,7 @@ fn plain_metrics(status: &Status) -> Vec<(&'static str, &'static str, f64)> {
         ("timer_delay_seconds", "How long the earliest timer has been due.", status.timer_delay_seconds),
         ("timer_runs", "Passes under way, and timers that wait for another try.", status.timer_runs as f64),
         ("timer_failures", "Failed timers and passes that are kept.", status.timer_failures as f64),
+        ("outgoing_requests", "The game's HTTP requests whose answers it has not taken yet.", status.outgoing_requests as f64),
         ("history_bytes", "Past commits kept for clients that resume.", status.history_bytes as f64),
         ("edges", "Edges fed through this node.", status.edges as f64),
         ("second_copies", "Edges to which this voter sends a second copy of the feed.", status.second_copies as f64),

@@ -123,6 +123,7 @@ impl Simulation {
             Mail::Link(link) => self.use_link(machine, link),
             Mail::Fatal(message) => self.exit(machine, &message)?,
             Mail::Reply { result, .. } => self.replied(result),
+            Mail::Attempt(_) => unreachable!("no simulated game makes an HTTP request"),
             Mail::ModuleLog(_) | Mail::Trace(_) => {}
             mail => self.post_to(machine, mail),
         }
