@@ -26,6 +26,19 @@ impl SmallBytes {
         SmallBytes::Inline(bytes.len() as u8, inline)
     }
 
+    /// The first eight bytes, filled up with zeros unless it has been [set](SmallBytes::set).
+    #[inline(always)]
+    pub(crate) fn head(&self) -> u64 {
+        let bytes: &[u8] = match self {
+            SmallBytes::Inline(_, inline) => inline,
+            SmallBytes::Heap(heap) => {
+                std::hint::cold_path();
+                heap
+            }
+        };
+        u64::from_be_bytes(*bytes.first_chunk().expect("both are longer"))
+    }
+
     /// What a string of this length takes from the allocator, which rounds sizes up.
     #[inline]
     pub(crate) fn heap_bytes(length: usize) -> usize {

@@ -3,15 +3,16 @@
 //! So a key's rank, and the row at a rank, take one descent. A range is just two ranks, which is
 //! why leaves need no links to their neighbours.
 
-use crate::small_bytes::{SmallBytes, compare};
+use crate::small_bytes::{INLINE_BYTES_MAX, SmallBytes, compare};
 use crate::{CacheLine, SlotId};
+use std::cmp::Ordering;
 use std::{mem, ops, slice};
 
 const ENTRIES_MAX: usize = 32;
 /// A node that falls below this joins a neighbour.
 const ENTRIES_MIN: usize = 10;
 /// A node's room changes by this many entries, so memory follows the rows in whatever order they come.
-const ROOM_STEP: usize = 4;
+const ROOM_STEP: usize = 8;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Tree {
@@ -233,16 +234,32 @@ fn rows_under<T>(entries: &[Entry<T>]) -> u32 {
     entries.iter().map(|entry| entry.rows).sum()
 }
 
-#[inline]
+#[inline(always)]
 fn count_below(entries: &[Entry<SlotId>], key: &[u8]) -> usize {
-    // A binary search would otherwise wait for one line after another.
-    (entries.iter()).for_each(|entry| CacheLine::of(entry).prefetch());
-    entries.partition_point(|entry| compare(&entry.key, key).is_lt())
+    count_while(entries, key, Ordering::is_lt)
 }
 
-#[inline]
+#[inline(always)]
 fn child_for(children: &[Entry<Node>], key: &[u8]) -> usize {
-    children[1..].partition_point(|child| compare(&child.key, key).is_le())
+    count_while(&children[1..], key, Ordering::is_le)
+}
+
+/// A walk over the keys' first words beats a binary search, which waits for one cache line after
+/// another. That is left for keys that agree there, or are too long to lie in the node.
+#[inline(always)]
+fn count_while<T>(entries: &[Entry<T>], key: &[u8], passes: impl Fn(Ordering) -> bool) -> usize {
+    let passes = |entry: &Entry<T>| passes(compare(&entry.key, key));
+    let head = match key.first_chunk() {
+        Some(_) if key.len() > INLINE_BYTES_MAX => return entries.partition_point(passes),
+        Some(&head) => u64::from_be_bytes(head),
+        None => SmallBytes::new(key).head(),
+    };
+    let lower = entries.iter().take_while(|it| it.key.head() < head).count();
+    match &entries[lower..] {
+        rest @ [_, second, ..] if second.key.head() == head => lower + rest.partition_point(passes),
+        [first, ..] if first.key.head() == head => lower + usize::from(passes(first)),
+        _ => lower,
+    }
 }
 
 fn insert_at<T>(entries: &mut Vec<T>, position: usize, entry: T) {

@@ -6,9 +6,15 @@ use std::collections::BTreeMap;
 
 type Model = BTreeMap<Vec<u8>, SlotId>;
 
-/// Keys ascend with their numbers. Some are shorter than a word, and some too long to lie in a node.
+/// Keys ascend with their numbers. Some are shorter than a word, some too long to lie in a node, and
+/// many differ only in how many zeros they end with.
 fn key(number: u32) -> Vec<u8> {
-    number.to_be_bytes().repeat(1 + number as usize % 9)
+    let zeros = if number / 50 % 2 == 1 { number % 50 } else { 0 };
+    [
+        &(number - zeros).to_be_bytes()[..],
+        &vec![0; zeros as usize],
+    ]
+    .concat()
 }
 
 /// Returns its depth.
