@@ -2,6 +2,7 @@
 
 mod build;
 mod dev;
+mod lines;
 mod new;
 mod sdk;
 mod statics;

@@ -260,7 +260,7 @@ impl<'a> Call<'a> {
                 #(#limits)*
 
                 #[inline]
-                fn run(self, cx: &::worldkeep_module::Context) -> ::core::result::Result<Self::Value, Self::Error> {
+                fn worldkeep_run(self, cx: &::worldkeep_module::Context) -> ::core::result::Result<Self::Value, Self::Error> {
                     #body
                 }
             }

@@ -53,7 +53,9 @@ pub trait Handler: Call + Listed {
     const DEADLINE_MS: Option<u32> = None;
     const WRITES_MIB: Option<u32> = None;
 
-    fn run(self, cx: &Context) -> Result<Self::Value, Self::Error>;
+    /// Backtraces leave it out by this name.
+    #[doc(hidden)]
+    fn worldkeep_run(self, cx: &Context) -> Result<Self::Value, Self::Error>;
 }
 
 #[diagnostic::on_unimplemented(
@@ -241,7 +243,7 @@ fn fields_of(ty: Type) -> Vec<Field> {
 }
 
 fn run_call<C: Handler>(cx: &Context, arguments: &[u8], reply: &mut Vec<u8>) {
-    write_reply(decode::<C>(arguments).run(cx), reply);
+    write_reply(decode::<C>(arguments).worldkeep_run(cx), reply);
 }
 
 #[inline(never)]

@@ -33,6 +33,8 @@ pub mod http;
 mod index;
 mod instance;
 mod jobs;
+#[doc(hidden)]
+pub mod lines;
 mod messages;
 #[cfg(doctest)]
 mod mistakes;

@@ -62,7 +62,7 @@ impl Node {
             writer,
             committed,
             shard: Shard::new(0, sessions, Arc::new(Names)),
-            compiler: NativeCompiler::new(),
+            compiler: NativeCompiler::with_backtraces(),
             log: Vec::new(),
             attempts: Vec::new(),
             game,

@@ -109,7 +109,7 @@ pub(crate) struct Bridge<'a, 'w> {
     /// Descriptions and conversions have none.
     transaction: Option<&'a mut Transaction<'w>>,
     binding: &'a Binding,
-    log: &'a mut Log,
+    pub log: &'a mut Log,
     derivations: &'a mut Derivations,
     pub limits: &'a Limits,
     pub first_scan: Option<Subject>,

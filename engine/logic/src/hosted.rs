@@ -108,23 +108,30 @@ impl<R: Runtime> Hosted<R> {
         let input = abi::Entry::Derive(kind.position).to_bytes();
         let built = self.runtime.enter(&input, &mut bridge).map(drop);
         self.runtime.keep();
+        // The call that needs the data fails in the same words, but in another place.
+        if let Err(fault) = &built
+            && !self.log.backtrace.is_empty()
+        {
+            (self.log).write_failure(fault.to_string(), transaction.world().time());
+        }
         self.log.end_entry(|| &kind.name);
         self.derivations.end_build(kind, built)
     }
 
     #[cold]
-    fn failure(&mut self, fault: Fault, context: &Context) -> Failure {
+    fn failure(&mut self, fault: Fault, context: &Context, publishes: bool) -> Failure {
         if let Fault::Restart = fault {
             self.log.forget_entry();
             return Failure::Restart;
         }
-        self.log.write_failure(&fault.to_string());
+        self.log.write_failure(fault.to_string(), context.now);
         if let Fault::Host(_) = fault {
             self.host_has_failed = true;
             return Failure::Host(fault.to_string());
         }
         // Only administrators can read why a timer failed.
-        Failure::Failed(fault.told_to(context.admin || context.timer.is_some()))
+        let text = fault.told_to(context.admin || context.timer.is_some());
+        Failure::Failed(text + if publishes { &self.log.backtrace } else { "" })
     }
 
     #[inline]
@@ -229,6 +236,7 @@ impl<R: Runtime> Logic for Hosted<R> {
             limits,
         );
         bridge.is_chained_step = chained_job.is_some();
+        bridge.log.backtrace.clear();
         let answer = derived.and_then(|()| self.runtime.enter(&self.input, &mut bridge));
         self.first_scan = bridge.first_scan;
         let shortened_step = bridge.shortened_step;
@@ -237,7 +245,7 @@ impl<R: Runtime> Logic for Hosted<R> {
         if let (Some(job), Some(step), Ok(Ok(()))) = (chained_job, shortened_step, &accepted) {
             accepted = (step.schedule_next((job, arguments), context.now, transaction)).map(Ok);
         }
-        let result = accepted.unwrap_or_else(|fault| Err(self.failure(fault, context)));
+        let result = accepted.unwrap_or_else(|fault| Err(self.failure(fault, context, publishes)));
         if result.is_err() {
             self.runtime.undo();
         }
@@ -261,10 +269,11 @@ impl<R: Runtime> Logic for Hosted<R> {
         let answer = self.runtime.enter(&self.input, &mut bridge);
         if let Err(fault @ Fault::Host(_)) = &answer {
             self.host_has_failed = true;
-            self.log.write_failure(&fault.to_string());
+            self.log
+                .write_failure(fault.to_string(), Default::default());
         }
         self.log.end_entry(|| name_of(&self.description, entry));
-        let answer = answer.map_err(|fault| fault.to_string())?;
+        let answer = answer.map_err(|fault| format!("{fault}{}", self.log.backtrace))?;
         out.extend_from_slice(answer.get(1..).unwrap_or_default());
         Ok(())
     }

@@ -1,7 +1,9 @@
 //! The module's log, from the call that wrote it until the writer takes it.
 
 use crate::Level;
+use crate::backtrace::Rations;
 use crate::limits::{LOG_LINE_BYTES_MAX, LOG_LINES_MAX};
+use worldkeep_schema::Timestamp;
 
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub struct LogLine {
@@ -16,6 +18,9 @@ pub(crate) struct Log {
     pub lines: Vec<LogLine>,
     /// Of the running entry, whose name is looked up only if there are any.
     pending: Vec<(Level, String)>,
+    /// Set by a runtime at each fault.
+    pub backtrace: String,
+    rations: Rations,
 }
 
 impl Log {
@@ -29,8 +34,11 @@ impl Log {
     }
 
     /// Unlike other lines, this is never dropped.
-    pub fn write_failure(&mut self, text: &str) {
-        self.pending.push((Level::Error, text.into()));
+    pub fn write_failure(&mut self, mut text: String, now: Timestamp) {
+        if !self.backtrace.is_empty() && self.rations.allow(&self.backtrace, now) {
+            text += &self.backtrace;
+        }
+        self.pending.push((Level::Error, text));
     }
 
     /// The entry will run again, and write its lines again.

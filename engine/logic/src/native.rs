@@ -1,5 +1,7 @@
 //! Runs modules that are linked into this process: for tests, the simulator and benchmarks.
 
+mod stack;
+
 use crate::bridge::{Bridge, Fault};
 use crate::hosted::{self, Runtime};
 use crate::log::line_text;
@@ -20,11 +22,20 @@ pub fn native_module(module: &Module) -> Vec<u8> {
 pub struct NativeCompiler {
     /// Each with the bytes that publish it.
     modules: Vec<(Vec<u8>, &'static Module)>,
+    backtraces: u32,
 }
 
 impl NativeCompiler {
     pub fn new() -> Self {
         Self::default()
+    }
+
+    /// Each module's first hundred faults get one. It takes milliseconds.
+    pub fn with_backtraces() -> Self {
+        NativeCompiler {
+            backtraces: 100,
+            ..Self::default()
+        }
     }
 
     #[must_use]
@@ -58,13 +69,26 @@ impl Compiler for NativeCompiler {
             )
         })?;
         capture_module_panics();
-        hosted::load(Native(Instance::new(module)))
+        hosted::load(Native {
+            instance: Instance::new(module),
+            backtraces_left: self.backtraces,
+        })
     }
 }
 
 thread_local! {
     static IN_MODULE: Cell<bool> = const { Cell::new(false) };
-    static FAULT: Cell<Option<Fault>> = const { Cell::new(None) };
+    static WANTS_BACKTRACE: Cell<bool> = const { Cell::new(false) };
+    /// With its backtrace.
+    static FAULT: Cell<Option<(Fault, String)>> = const { Cell::new(None) };
+}
+
+fn note_fault(fault: Fault) {
+    let is_wanted = WANTS_BACKTRACE.get() && !matches!(fault, Fault::Restart);
+    FAULT.set(Some((
+        fault,
+        is_wanted.then(stack::in_words).unwrap_or_default(),
+    )));
 }
 
 /// Only the panic hook knows a panic's file and line. Other panics go to the previous hook.
@@ -73,14 +97,17 @@ fn capture_module_panics() {
     INSTALLED.call_once(|| {
         let previous = panic::take_hook();
         panic::set_hook(Box::new(move |panic| match IN_MODULE.get() {
-            true => FAULT.set(Some(Fault::Panic(line_text(panic_text(panic).as_bytes())))),
+            true => note_fault(Fault::Panic(line_text(panic_text(panic).as_bytes()))),
             false => previous(panic),
         }));
     });
 }
 
 /// An instance holds only buffers, which each entry clears, so a fault needs no reset.
-struct Native(Instance);
+struct Native {
+    instance: Instance,
+    backtraces_left: u32,
+}
 
 impl Runtime for Native {
     /// A native module's statics are the process's own.
@@ -92,14 +119,21 @@ impl Runtime for Native {
 
     fn enter(&mut self, input: &[u8], bridge: &mut Bridge<'_, '_>) -> Result<&[u8], Fault> {
         IN_MODULE.set(true);
-        let instance = &mut self.0;
+        WANTS_BACKTRACE.set(self.backtraces_left > 0);
+        let (instance, host) = (&mut self.instance, &mut *bridge);
         let entered = panic::catch_unwind(AssertUnwindSafe(move || {
             // Moved out of the closure, so that the reply may outlive it.
-            { instance }.enter(input, bridge)
+            { instance }.enter(input, host)
         }));
         let was_in_module = IN_MODULE.replace(false);
         entered.map_err(|payload| match was_in_module {
-            true => FAULT.take().unwrap_or(Fault::Panic("panicked".into())),
+            true => {
+                let unknown = (Fault::Panic("panicked".into()), String::new());
+                let (fault, backtrace) = FAULT.take().unwrap_or(unknown);
+                self.backtraces_left -= u32::from(!backtrace.is_empty());
+                bridge.log.backtrace = backtrace;
+                fault
+            }
             // A panic while serving a request is our own bug, not the module's.
             false => panic::resume_unwind(payload),
         })
@@ -112,7 +146,7 @@ impl Host for Bridge<'_, '_> {
         let served = self.serve(op, subject, input, output);
         IN_MODULE.set(true);
         served.unwrap_or_else(|fault| {
-            FAULT.set(Some(fault));
+            note_fault(fault);
             panic::resume_unwind(Box::new(()))
         })
     }

@@ -1,3 +1,4 @@
+mod backtraces;
 mod conversions;
 mod derived;
 mod hostile;

@@ -27,11 +27,12 @@ pub fn native(module: &'static Module) -> Box<dyn Logic> {
 
 pub static WASM: LazyLock<WasmCompiler> = LazyLock::new(|| WasmCompiler::new().unwrap());
 
+pub static PROBE: LazyLock<Vec<u8>> = LazyLock::new(|| {
+    worldkeep_devtools::test_game(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/probe"))
+});
+
 pub fn wasm_probe() -> Box<dyn Logic> {
-    static BYTES: LazyLock<Vec<u8>> = LazyLock::new(|| {
-        worldkeep_devtools::test_game(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/probe"))
-    });
-    WASM.compile(&BYTES).unwrap()
+    WASM.compile(&PROBE).unwrap()
 }
 
 pub fn on_both_hosts(test: impl Fn(&mut Rig)) {

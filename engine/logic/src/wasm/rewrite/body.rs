@@ -5,6 +5,7 @@ use super::{I32, Survey, load_mark};
 use wasm_encoder::{BlockType, Function, InstructionSink, ValType};
 use wasmparser::{FuncValidator, FunctionBody, MemArg, Operator, ValidatorResources};
 use wasmtime::{Result, bail};
+use worldkeep_module::lines::Stretch;
 
 /// The locals that each function gains: an address, a length, and a value of each type.
 const ADDED: [ValType; 7] = [
@@ -22,6 +23,7 @@ pub(super) fn rewrite(
     body: &FunctionBody<'_>,
     validator: &mut FuncValidator<ValidatorResources>,
     survey: &Survey,
+    stretches: &mut [Stretch],
 ) -> Result<Function> {
     validator.read_locals(&mut body.get_binary_reader())?;
     let mut locals = Vec::new();
@@ -35,8 +37,14 @@ pub(super) fn rewrite(
     // The places on the operand stack that hold the frame's address.
     let mut frame_places = Vec::new();
     let mut operators = body.get_operators_reader()?;
+    let mut stretches = stretches.iter_mut().filter(|it| it.start > 0).peekable();
     while !operators.eof() {
         let (operator, start) = operators.read_with_offset()?;
+        if let Some(stretch) =
+            stretches.next_if(|it| body.range().start + it.start as usize <= start)
+        {
+            stretch.start = function.byte_len() as u32;
+        }
         let height = validator.operand_stack_height();
         let taken = (operator.operator_arity(validator)).map_or(height, |(taken, _)| taken);
         let first_taken = height.saturating_sub(taken);

@@ -15,6 +15,7 @@ use wasmparser::{
 };
 use wasmtime::{Result, bail};
 use worldkeep_module::abi::names;
+use worldkeep_module::lines::LineMap;
 
 const I32: ValType = ValType::I32;
 /// A mark for each card that a 32-bit address can name.
@@ -44,8 +45,9 @@ impl Survey {
     }
 }
 
-/// A module that has no statics, or no way to reach the world, stays as it is.
-pub(super) fn with_journal(module: &[u8]) -> Result<Cow<'_, [u8]>> {
+/// A module that has no statics, or no way to reach the world, stays as it is. Otherwise `lines`
+/// follows its code to the new places.
+pub(super) fn with_journal<'a>(module: &'a [u8], lines: &mut LineMap) -> Result<Cow<'a, [u8]>> {
     let survey = survey(module)?;
     let Some(request) = survey.request.filter(|_| !survey.has_no_statics) else {
         return Ok(module.into());
@@ -58,7 +60,15 @@ pub(super) fn with_journal(module: &[u8]) -> Result<Cow<'_, [u8]>> {
         sections.extend(payload.as_section());
         if let ValidPayload::Func(function, body) = validator.payload(&payload)? {
             let mut function = function.into_validator(allocations);
-            code.function(&body::rewrite(module, &body, &mut function, &survey)?);
+            let mapped = (lines.functions).binary_search_by_key(&function.index(), |it| it.0);
+            let stretches = mapped.map_or(&mut [][..], |at| &mut lines.functions[at].1);
+            code.function(&body::rewrite(
+                module,
+                &body,
+                &mut function,
+                &survey,
+                stretches,
+            )?);
             allocations = function.into_allocations();
         }
     }
