@@ -10,9 +10,13 @@ session the module runs both hooks in one entry. As two entries, a refusal by th
 | Stored with each session | Every game would log and back up its players' addresses and names. |
 | In the primary's memory | A failover loses them while the sessions go on. |
 | Sent with each call | Hundreds of bytes on a call of ten. |
-| Sent with the login, for its hooks alone | Chosen, and the only one built. A game stores what its calls need. |
+| Sent with the login, for its hooks alone | Built first. Games had to store what their calls needed, and a call over HTTP could not learn them at all. |
+| Stored, but only those that the module lists | Sessions from before a publish would lack a claim that it adds, and get a wrong answer. |
+| In the primary's memory, which asks the session's node for any that it lacks | Chosen. |
 
-A call over HTTP therefore cannot learn its token's claims, though `connect` can refuse it by them.
+A call that misses its claims is undone, and gets no outcome. The writer logs a refusal of its connection as `Unauthenticated`, which no `Open` ever gets, so the log needed no new record. The node
+answers with the claims, and repeats the connection's requests. That costs a session one more commit's time after each failover. A primary keeps no claims until some call has asked, so other games pay nothing there.
+`disconnect` may run when the node is gone, so it fails rather than read `None`.
 
 **Services.** The node that holds the session screens its requests, and plans its queries against a schema that has only the granted tables. Picking table names out of the text would have needed a second
 parser that agrees with the first. Beyond that node a service is an administrator, so no record changed. At first it also shared the administrators' time, until its identity [got a mark](bugs/service-passes-for-an-administrator.md).

@@ -188,6 +188,8 @@ ops! {
     Fetch,
     /// Nothing. A [`Response`](crate::http::Response) and 1, or text and 0.
     Response,
+    /// A name. The text of that claim of the calling session and 1, or 0.
+    Claim,
 }
 
 /// The table and index that a request is about, where it has one.

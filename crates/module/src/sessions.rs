@@ -42,16 +42,15 @@ impl Context<'_> {
         self.request(op, Subject::default(), write, |_, _| ());
     }
 
-    /// A claim of the token that is signing in: its text if it is a string, and otherwise its JSON.
-    ///
-    /// Panics outside the `connect` and `start_session` hooks. A world stores no token, so those must
-    /// keep in a table what later calls need.
-    #[track_caller]
+    /// A claim of the token with which this session last connected: its text if it is a string, and
+    /// otherwise its JSON. A timer has none, and the `disconnect` hook fails if it asks.
     pub fn claim(&self, name: &str) -> Option<String> {
-        assert!(
-            !self.claims.is_empty(),
-            "only the `connect` and `start_session` hooks have claims; keep what calls need in a table"
-        );
+        if self.claims.is_empty() {
+            let write = |out: &mut Vec<u8>| out.extend(name.bytes());
+            let read =
+                |count, text: &[u8]| (count > 0).then(|| String::from_utf8_lossy(text).into());
+            return self.request(Op::Claim, Subject::default(), write, read);
+        }
         let mut claims = decode::<Vec<(String, String)>>(self.claims).into_iter();
         claims.find_map(|(each, value)| (each == name).then_some(value))
     }

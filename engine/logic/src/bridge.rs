@@ -30,7 +30,7 @@ pub(crate) enum Fault {
     #[cfg_attr(not(feature = "wasm"), expect(dead_code))]
     #[error("the node has no memory left for the module: {0}")]
     Host(String),
-    #[error("the call needs derived data first")]
+    #[error("the call needs derived data or claims first")]
     Restart,
 }
 
@@ -113,6 +113,7 @@ pub(crate) struct Bridge<'a, 'w> {
     derivations: &'a mut Derivations,
     pub limits: &'a Limits,
     pub first_scan: Option<Subject>,
+    pub is_hook: bool,
     /// Whether the entry is a [chained step](crate::chained_step).
     pub is_chained_step: bool,
     pub shortened_step: Option<ShortenedStep>,
@@ -137,6 +138,7 @@ impl<'a, 'w> Bridge<'a, 'w> {
             derivations,
             limits,
             first_scan: None,
+            is_hook: false,
             is_chained_step: false,
             shortened_step: None,
             walk: Walk::default(),
@@ -305,6 +307,15 @@ impl<'a, 'w> Bridge<'a, 'w> {
                 )
             }
             Op::Session => answer(tx.session, output),
+            // A session may end long after its node has, and its token with it.
+            Op::Claim if self.is_hook && tx.session.is_some() => Err(Fault::Other(
+                "the `disconnect` hook has no claims; keep what it needs in a table".into(),
+            )),
+            Op::Claim => {
+                let claim = tx.claim(input).ok_or(Fault::Restart)?;
+                output.extend_from_slice(claim.unwrap_or_default());
+                Ok(claim.is_some().into())
+            }
             Op::OtherSessions => answer(tx.other_sessions(Identity::from_bytes(input)?), output),
             Op::EndSession => {
                 let mut input = Reader::new(input);

@@ -235,6 +235,7 @@ impl<R: Runtime> Logic for Hosted<R> {
             &mut self.derivations,
             limits,
         );
+        bridge.is_hook = matches!(entry, abi::Entry::Hook(_));
         bridge.is_chained_step = chained_job.is_some();
         bridge.log.backtrace.clear();
         let answer = derived.and_then(|()| self.runtime.enter(&self.input, &mut bridge));

@@ -128,6 +128,8 @@ pub(crate) enum News {
         sequence: u64,
         outcome: Outcome,
     },
+    /// The writer has dropped its requests, and can take them now.
+    Resend,
     /// The read is over.
     Answered,
     Close(CloseReason),

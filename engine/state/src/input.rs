@@ -93,7 +93,7 @@ pub enum Input {
         presence: bool,
         stream: Option<StreamId>,
         seen: Seen,
-        /// Those of its token, for the game's hooks. They are not logged.
+        /// Those of its token, for the game. They are not logged.
         claims: Vec<(String, String)>,
     },
     /// Frees the outcomes up to this sequence number. It has no receipt.
@@ -123,6 +123,8 @@ pub enum Input {
     },
     /// Skips stream IDs, if the next [is one that any world issues](crate::is_early_stream).
     SkipStreams,
+    /// Those of an open connection's token, which the writer has asked for. It is not logged.
+    Claims(Attachment, Vec<(String, String)>),
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -138,7 +140,8 @@ pub enum Receipt {
         epoch: u64,
         next_sequence: u64,
     },
-    /// Also comes for a connection that is open, when game logic ends its session.
+    /// Also comes for a connection that is open, when game logic ends its session. For such a one,
+    /// `Unauthenticated` ends nothing: it asks for [`Input::Claims`], and then for the requests again.
     OpenRefused {
         attachment: Attachment,
         reason: CloseReason,

@@ -35,6 +35,7 @@ pub struct World {
     /// The tables whose indexes may be behind, while that is allowed.
     pub(crate) postponed: Option<Vec<TableId>>,
     pub(crate) watch: Watch,
+    pub(crate) claims: crate::Claims,
     pub(crate) added_indexes: Option<Box<AddedIndexes>>,
 }
 
@@ -64,6 +65,7 @@ impl Default for World {
             key: Vec::new(),
             postponed: None,
             watch: Watch::default(),
+            claims: Default::default(),
             added_indexes: None,
         }
     }
@@ -84,6 +86,7 @@ impl Clone for World {
             key: Vec::new(),
             postponed: None,
             watch: Watch::default(),
+            claims: Default::default(),
             added_indexes: None,
         };
         self.images.ids().for_each(|image| copy.cancel_image(image));

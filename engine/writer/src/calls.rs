@@ -236,6 +236,9 @@ impl Writer {
             }
             Err(Failure::Restart) => {
                 drop(transaction);
+                if self.ledger.world.claims().take_miss() {
+                    return self.ask_for_claims(call.stream);
+                }
                 return self.run_call(ticket, call, sender);
             }
             Err(Failure::Host(_)) => unreachable!("it was not admitted"),

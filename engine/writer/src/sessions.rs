@@ -185,7 +185,10 @@ impl Writer {
                     stream,
                     seen,
                 ) {
-                    Ok(session) => return self.change_session(session, claims, when),
+                    Ok(session) => {
+                        self.change_session(session, claims, when)?;
+                        self.ledger.world.hear_claims(attachment, claims);
+                    }
                     Err(reason) => self.ledger.record(&Cause::OpenRefused(attachment, reason)),
                 }
             }
@@ -225,6 +228,9 @@ impl Writer {
                         .record(&Cause::Acknowledge(stream, acknowledged));
                 }
             }
+            Input::Claims(attachment, ref claims) => {
+                self.ledger.world.hear_claims(attachment, claims)
+            }
             Input::OpenWorld => self.lead.opens_world = true,
             Input::SkipStreams => {
                 if is_early_stream(self.world().next_stream()) {
@@ -238,6 +244,18 @@ impl Writer {
             | Input::MemoryLimit { .. } => {}
         }
         Ok(())
+    }
+
+    /// For a call that has been undone for want of them. Its node sends the call again too.
+    #[cold]
+    pub(crate) fn ask_for_claims(&mut self, stream: StreamId) {
+        let session = *self
+            .world()
+            .stream(stream)
+            .expect("it has called")
+            .session();
+        let reason = CloseReason::Unauthenticated(String::new());
+        (self.ledger).record(&Cause::OpenRefused(session.attachment, reason));
     }
 
     fn session_at(&self, stream: StreamId, epoch: u64) -> Option<Session> {

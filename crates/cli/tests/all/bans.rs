@@ -37,6 +37,29 @@ fn a_call_that_ends_its_own_session_still_gets_its_outcome() {
 }
 
 #[test]
+fn a_call_reads_its_tokens_claims_over_http_and_after_a_failover() {
+    let mut world = club();
+    let primary = world.cluster.primary().unwrap();
+    let standby = (primary + 1) % 3;
+    let [guide, judge] =
+        ["role=guide", "role=judge"].map(|it| world.run(&["token", "ann", "--claim", it]));
+    let mut game = world.connect(standby, guide.trim()).unwrap();
+    for (token, role) in [(&guide, "guide"), (&judge, "judge")] {
+        let web = world.cluster.admin(standby).with_token(token.trim());
+        let checked = web.call("check_role", json!([role])).unwrap();
+        assert_eq!(checked["outcome"], "committed");
+    }
+    let mut check = || {
+        let role = worldkeep_schema::Value::String("guide".into());
+        let checked = game.call_dynamic("check_role", vec![role]).unwrap();
+        assert!(checked.offset().is_some(), "{checked:?}");
+    };
+    check();
+    world.cluster.kill(primary);
+    check();
+}
+
+#[test]
 fn a_banned_player_gets_in_nowhere_and_can_be_thrown_out() {
     let world = club();
     let admin = world.cluster.admin(0).clone();

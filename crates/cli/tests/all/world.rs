@@ -30,7 +30,7 @@ pub fn options() -> LocalOptions {
 /// For a publish of one test game over another. It consents to no loss of data.
 pub fn stopping_clients() -> PublishOptions {
     let names = "wallet till buy echo crash member item relic join earn forge forge_with_id melt \
-                 inside resign arrivals remind_later";
+                 inside resign arrivals check_role remind_later";
     PublishOptions {
         consent: names.split(' ').map(|it| format!("clients:{it}")).collect(),
         dry_run: false,

@@ -1,7 +1,7 @@
 //! Only the newest device may play.
 
 use worldkeep_module::prelude::*;
-use worldkeep_testkit::{CallError, TestWorld};
+use worldkeep_testkit::TestWorld;
 
 #[table]
 struct Device {
@@ -26,8 +26,8 @@ fn platform(cx: &Context) -> Result<String> {
 }
 
 #[call]
-fn peek(cx: &Context) {
-    cx.claim("platform");
+fn peek(cx: &Context) -> Result<[Option<String>; 2]> {
+    Ok(["platform", "edition"].map(|name| cx.claim(name)))
 }
 
 fn connect(cx: &Context) -> Result<()> {
@@ -80,7 +80,8 @@ fn a_new_session_ends_the_old_one_and_the_player_stays_online() {
     assert_eq!(phone.call(Platform {}), Ok("phone".into()));
     assert_eq!(bo.call(Platform {}), Ok("console".into()));
     assert_eq!(world.rows::<Visit>().len(), 2);
-    assert!(matches!(phone.call(Peek {}), Err(CallError::Failed(_))));
+    assert_eq!(phone.call(Peek {}), Ok([Some("phone".into()), None]));
+    assert_eq!(on("cy", "tv").call(Peek {}), Ok([Some("tv".into()), None]));
     phone.disconnect();
     assert_eq!(world.rows::<Device>().len(), 1);
 }
@@ -118,4 +119,31 @@ fn a_session_that_either_hook_turns_away_changes_nothing() {
             edition: Some("gold".into())
         }]
     );
+}
+
+mod nosy {
+    use worldkeep_module::prelude::*;
+
+    #[call]
+    pub fn pry(cx: &Context) -> Result<()> {
+        info!(cx, "{:?}", cx.claim("role"));
+        cx.session()
+            .inspect(|_| _ = cx.after(Duration::ZERO, &Pry {}));
+        Ok(())
+    }
+
+    module! { calls: [Pry], disconnect: pry }
+}
+
+#[test]
+fn a_timer_has_no_claims_and_the_disconnect_hook_may_not_ask() {
+    let world = TestWorld::new(&nosy::MODULE);
+    let ada = world
+        .try_connect_with_claims("ada", &[("role", "guide")])
+        .unwrap();
+    ada.call(nosy::Pry {}).unwrap();
+    ada.disconnect();
+    let [call, timer, hook] = world.take_log().try_into().unwrap();
+    assert_eq!([call.text, timer.text], [r#"Some("guide")"#, "None"]);
+    assert!(hook.text.starts_with("the `disconnect` hook has no claims"));
 }

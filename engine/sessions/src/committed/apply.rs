@@ -183,6 +183,10 @@ impl Committed {
                     && let Some(viewer) = self.members.attached_to(stream.session().stream)
                 {
                     self.close(viewer, reason);
+                } else if let CloseReason::Unauthenticated(_) = reason
+                    && let Some(viewer) = self.members.send_claims(attachment, world)
+                {
+                    self.releases.open.tell(viewer, News::Resend);
                 }
             }
             Receipt::Detached { stream, epoch } => {

@@ -36,6 +36,8 @@ pub(super) struct Members {
 pub(super) struct Member {
     pub principal: Principal,
     pub grant: Option<std::sync::Arc<crate::Grant>>,
+    /// Encoded.
+    claims: Box<[u8]>,
     pub stage: Stage,
     pub has_queries: bool,
     /// A while after it last failed to catch up.
@@ -149,6 +151,7 @@ impl Members {
         let member = Member {
             principal: greeting.principal,
             grant: greeting.grant.clone(),
+            claims: greeting.claims.to_bytes().into(),
             stage,
             has_queries: false,
             doubted_until: Moment(0),
@@ -247,6 +250,14 @@ impl Members {
             clean,
         }
         .encode(&mut self.inputs);
+    }
+
+    /// Returns the connection, if it is this node's and still has the stream.
+    pub fn send_claims(&mut self, attachment: Attachment, world: &World) -> Option<Viewer> {
+        let viewer = self.attached_to(world.stream_attached_as(attachment)?.session().stream)?;
+        let claims = Codec::from_bytes(&self.members[&viewer].claims).expect("it encoded them");
+        Input::Claims(attachment, claims).encode(&mut self.inputs);
+        Some(viewer)
     }
 
     pub fn resend_all(&mut self) {

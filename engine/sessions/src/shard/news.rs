@@ -274,6 +274,10 @@ impl Shard {
             | (_, Phase::Greeting | Phase::Opening | Phase::Admitted | Phase::Ended) => {
                 return false;
             }
+            (News::Resend, Phase::Live(session)) => {
+                session.requests.resend(now, &mut self.uplink);
+                return false;
+            }
             (News::Schema(item), Phase::Live(_)) => {
                 let whole = self.shared.share(item);
                 return self.write_schema(slot as usize, &whole);

@@ -43,6 +43,7 @@ impl Writer {
         claims: &[(String, String)],
         when: When,
     ) -> Result<(), NotYet> {
+        self.ledger.world.claims().forget(session.stream);
         let mut needed = self.needed_for(&session);
         if needed != Needed::default() && matches!(self.modules.active(), Some(Compiled::Failed(_)))
         {

@@ -50,6 +50,11 @@ pub fn arrivals(_: &Context) -> Result<u32> {
     Ok(ARRIVALS.load(Ordering::Relaxed))
 }
 
+#[call]
+pub fn check_role(cx: &Context, role: String) {
+    assert_eq!(cx.claim("role"), Some(role));
+}
+
 fn enter(cx: &Context) -> Result<()> {
     ensure!(!cx.contains::<Banned>(&cx.caller()), "you are banned");
     cx.insert(&Inside { who: cx.caller() });
@@ -64,7 +69,7 @@ fn leave(cx: &Context) -> Result<()> {
 
 module! {
     tables: [Inside, Banned],
-    calls: [Ban, Pardon, Kick, Resign, Crash, Arrivals],
+    calls: [Ban, Pardon, Kick, Resign, Crash, Arrivals, CheckRole],
     connect: enter,
     disconnect: leave,
 }
