@@ -105,6 +105,8 @@ impl Node {
             certificate_expiry_seconds: self.certificate.as_ref().and_then(|it| it.seconds_left()),
             sign_ins_refused: self.doorkeeper.refused(),
             cpu_seconds: process::cpu_time().as_secs_f64(),
+            cpus: process::cpu_count() as u32,
+            machine: worldkeep_api::MachineTime::read(),
             restore_bytes_max: crate::memory::BUDGET.get().map(|it| it.restore_bytes_max()),
             rss_bytes: process::resident_bytes(),
             thread_busy_seconds: (process::cpu_time_of_threads().into_iter())
@@ -186,6 +188,8 @@ fn of_replica(replica: cluster::Status, uptime: Duration) -> Status {
         waiting_for: replica.waiting_for,
         erased: replica.erased.map(|erased| erased.to_string()),
         voters: replica.voters.into_iter().map(voter).collect(),
+        spares: replica.spares.into_iter().map(voter).collect(),
+        has_ready_spare: replica.has_ready_spare,
         edges: replica.descendants,
         second_copies: replica.second_copies as u64,
         sources: sources.map(|source| source.to_string()).collect(),

@@ -122,8 +122,8 @@ impl Simulation {
         match mail {
             Mail::Link(link) => self.use_link(machine, link),
             Mail::Fatal(message) => self.exit(machine, &message)?,
-            Mail::Reply { result, .. } => self.replied(result),
             Mail::Attempt(_) => unreachable!("no simulated game makes an HTTP request"),
+            Mail::Reply { token, result } => self.replied(token, result),
             Mail::ModuleLog(_) | Mail::Trace(_) => {}
             mail => self.post_to(machine, mail),
         }
@@ -305,7 +305,7 @@ impl Process {
         if changes_world {
             oracle.check_copy(position, world)?;
         }
-        if starts_serving && self.voter.is_some() {
+        if starts_serving && self.parts.replica.status().role.is_voter() {
             let (offset, needed) = (world.offset(), self.offset_at_start);
             check!(
                 OnlyTimeIsLost,
