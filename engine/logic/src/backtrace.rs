@@ -13,12 +13,30 @@ const REPEATS: Allowance = Allowance::new(Duration::from_secs(9), 1);
 const REPEAT_COST: Duration = Duration::from_secs(1);
 const REMEMBERED_MAX: usize = 1024;
 
+/// A function is no part of the game if its path begins with one of these.
+const LIBRARIES: [&str; 9] = [
+    "__rust",
+    "alloc::",
+    "core::",
+    "dlmalloc::",
+    "std::",
+    "worldkeep_logic::",
+    "worldkeep_module::",
+    "worldkeep_schema::",
+    "worldkeep_v1_",
+];
+
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) struct SourceLine<'a> {
     pub function: &'a str,
     /// Empty, or 0, if it is not known.
     pub file: &'a str,
     pub line: u32,
+}
+
+pub(crate) fn is_of_game(function: &str) -> bool {
+    let path = function.trim_start_matches('<');
+    !(LIBRARIES.iter().any(|it| path.starts_with(it)) || path.ends_with("worldkeep_run"))
 }
 
 /// Text to follow the failure's. It takes the innermost line first, and shows a recursion's once.

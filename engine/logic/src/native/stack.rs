@@ -3,16 +3,6 @@
 use crate::backtrace::{self, SourceLine};
 use std::backtrace::Backtrace;
 
-/// A function is no part of the game if its path begins with one of these.
-const LIBRARIES: [&str; 7] = [
-    "__rust",
-    "alloc::",
-    "core::",
-    "std::",
-    "worldkeep_logic::",
-    "worldkeep_module::",
-    "worldkeep_schema::",
-];
 const LIBRARY_DIRECTORIES: [&str; 3] = ["/rustc/", "/rustlib/", "/registry/"];
 
 /// The standard library gives its frames only as text: `7: function`, then perhaps `at file:line:column`.
@@ -41,9 +31,7 @@ pub(super) fn in_words() -> String {
         }
     }
     backtrace::in_words(frames.into_iter().filter(|frame| {
-        let path = frame.function.trim_start_matches('<');
-        !(LIBRARIES.iter().any(|it| path.starts_with(it))
-            || path.ends_with("worldkeep_run")
-            || LIBRARY_DIRECTORIES.iter().any(|it| frame.file.contains(it)))
+        backtrace::is_of_game(frame.function)
+            && !LIBRARY_DIRECTORIES.iter().any(|it| frame.file.contains(it))
     }))
 }

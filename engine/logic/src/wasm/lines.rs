@@ -9,7 +9,7 @@ use worldkeep_schema::Codec;
 /// Libraries' frames count too.
 pub(super) const FRAMES_MAX: usize = 64;
 
-/// It is empty unless `worldkeep build` made the module, just as it is.
+/// It is empty unless `worldkeep` built the module, just as it is.
 pub(super) fn map_of(module: &[u8]) -> LineMap {
     let (mut map, mut code_bytes) = (None, 0);
     for payload in Parser::new(0).parse_all(module).map_while(Result::ok) {
@@ -26,6 +26,9 @@ pub(super) fn map_of(module: &[u8]) -> LineMap {
 /// The map is the module's own word, so any number in it may lead nowhere, or in a circle.
 #[cold]
 pub(super) fn in_words(map: &LineMap, trace: &WasmBacktrace) -> String {
+    if map.functions.is_empty() {
+        return by_names(trace);
+    }
     let frame = |id: FrameId| map.frames.get(id.checked_sub(1)? as usize);
     let name = |number: u32| map.names.get(number as usize).map_or("", String::as_str);
     let innermost = trace.frames().iter().filter_map(|it| frame_at(map, it));
@@ -36,6 +39,14 @@ pub(super) fn in_words(map: &LineMap, trace: &WasmBacktrace) -> String {
         file: name(it.file),
         line: it.line,
     }))
+}
+
+/// Without a map, only the functions that were not inlined are known.
+fn by_names(trace: &WasmBacktrace) -> String {
+    let symbols = trace.frames().iter().filter_map(FrameInfo::func_name);
+    let names = Vec::from_iter(symbols.map(|it| format!("{:#}", rustc_demangle::demangle(it))));
+    let own = names.iter().filter(|name| backtrace::is_of_game(name));
+    backtrace::in_words(own.map(|function| SourceLine { function, file: "", line: 0 }))
 }
 
 fn frame_at(map: &LineMap, place: &FrameInfo) -> Option<FrameId> {
