@@ -25,7 +25,7 @@ use crate::sign_in::Doorkeeper;
 use crate::threads::sessions::{DATAGRAM_THREADS_MAX, Ports};
 use crate::threads::tunnels::Tunnels;
 use crate::threads::{self, Router, VoterAddresses};
-use crate::{NodeError, Program, SuccessorCheck, http};
+use crate::{NodeError, Program, SuccessorCheck, http, outgoing};
 
 /// What clients must leave, and the node's own files but for its session threads'.
 const OPEN_FILES_MIN: usize = FileUse::Client as usize + 64;
@@ -51,6 +51,7 @@ pub fn run(
     let keys = load_keys(&config)?;
     let certificate = Certificate::watch(&keys, &config.clients)?;
     let listener = listen("clients.listen", config.clients.listen)?;
+    outgoing::start(&config)?;
     let admission = admission(&config)?;
     let engine = engine_config(&config);
     let metrics = engine.sessions.metrics.clone();
@@ -101,6 +102,7 @@ pub fn check_files(
         (tls.and_then(|it| it.check_dates())).map_err(NodeError::Certificate)?;
     }
     admission(config)?;
+    outgoing::check(config)?;
     // Binding cannot show this while the running node holds the port.
     if let Some(address) = peers_address(config).filter(|it| overlap(*it, config.clients.listen)) {
         let cause = std::io::Error::new(ErrorKind::AddrInUse, "`clients.listen` has that port");
@@ -229,7 +231,7 @@ fn open_xdp_queues(config: &NodeConfig, udp: &[UdpSocket]) -> Vec<XdpSender> {
 
 fn admission(config: &NodeConfig) -> Result<Arc<Admission>, NodeError> {
     let files = process::raise_open_files_limit();
-    let files_min = OPEN_FILES_MIN + FILES_PER_SESSION_THREAD * session_threads(config);
+    let files_min = OPEN_FILES_MIN + FILES_PER_SESSION_THREAD * session_threads(config) + outgoing::files_needed(config);
     if files < files_min {
         return Err(NodeError::OpenFiles(files, files_min));
     }
