@@ -7,6 +7,7 @@
 //! that was unpacked from an archive, or copied with its times, counts as built already. That is
 //! why every local package is compiled from nothing. What comes from a registry or git is kept.
 
+use crate::lines::{Sources, with_line_map};
 use serde::Deserialize;
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -26,8 +27,9 @@ pub(crate) const LOCK_FILE: &str = ".worldkeep-lock";
 const PROFILE_SETTINGS: [&str; 6] = [
     "inherits='release'",
     "lto='fat'",
-    "debug=false",
-    "strip='debuginfo'",
+    // A small map of the game's own lines then takes their place.
+    "debug='line-tables-only'",
+    "strip='none'",
     "panic='abort'",
     // Gold that wraps around is worse than a failed call, and tests already run with checks.
     "overflow-checks=true",
@@ -51,6 +53,8 @@ pub enum BuildError {
     Compilation(PathBuf),
     #[error("cargo built no .wasm file for {}", .0.display())]
     NoArtifact(PathBuf),
+    #[error("cannot read the lines of the module that cargo built: {0}")]
+    Lines(String),
     #[error("cannot use {}: {source}", path.display())]
     File { path: PathBuf, source: io::Error },
 }
@@ -78,12 +82,18 @@ pub(crate) struct Findings {
     pub inputs: Vec<PathBuf>,
     /// When the last build script of a local package had ended, if there was one.
     pub scripts_ended: Option<SystemTime>,
+    /// A hash of those scripts' code.
+    pub scripts: u64,
 }
 
 pub(crate) fn build_crate(directory: &Path, reuse: Reuse) -> Result<Vec<u8>, BuildError> {
     let cargo = Cargo::new(directory)?;
     let _lock = cargo.prepare(reuse)?;
     cargo.build(&mut Findings::default())
+}
+
+pub(crate) fn hash_of(file: &Path) -> Option<u64> {
+    fs::read(file).ok().map(|content| xxh3_64(&content))
 }
 
 fn file_error(path: &Path) -> impl Fn(io::Error) -> BuildError {
@@ -98,6 +108,7 @@ fn file_error(path: &Path) -> impl Fn(io::Error) -> BuildError {
 #[serde(default)]
 struct Message {
     package_id: String,
+    manifest_path: PathBuf,
     target: serde_json::Value,
     filenames: Vec<PathBuf>,
     out_dir: Option<PathBuf>,
@@ -129,6 +140,24 @@ impl Diagnostic {
 fn without_outputs(files: impl Iterator<Item = PathBuf>, messages: &[Message]) -> Vec<PathBuf> {
     let made = Vec::from_iter(messages.iter().flat_map(|message| &message.out_dir));
     (files.filter(|path| !made.iter().any(|it| path.starts_with(it)))).collect()
+}
+
+/// The game's own packages are the local ones, but for the SDK.
+fn sources_of(module: &PathBuf, messages: &[Message]) -> Sources {
+    let directory = |message: &Message| Some(message.manifest_path.parent()?.to_owned());
+    let is_own = |message: &Message| {
+        let is_sdk =
+            ["worldkeep_module", "worldkeep_schema"].map(|it| message.target["name"] == it);
+        message.package_id.starts_with("path+") && !is_sdk.contains(&true)
+    };
+    let game = messages.iter().find(|it| it.filenames.contains(module));
+    Sources {
+        root: game.and_then(directory).unwrap_or_default(),
+        packages: (messages
+            .iter()
+            .filter_map(|it| Some((directory(it)?, is_own(it)))))
+        .collect(),
+    }
 }
 
 pub(crate) struct Cargo<'a> {
@@ -201,7 +230,9 @@ impl<'a> Cargo<'a> {
         let rule = rule.trim_end().replace("\\ ", "\0");
         let listed = (rule.split(' ').skip(1)).map(|path| PathBuf::from(path.replace('\0', " ")));
         findings.inputs = without_outputs(listed, &messages);
-        let mut bytes = fs::read(module).map_err(file_error(module))?;
+        let bytes = fs::read(module).map_err(file_error(module))?;
+        let mut bytes = with_line_map(&bytes, &sources_of(module, &messages))
+            .map_err(|error| BuildError::Lines(error.to_string()))?;
         let link_map = fs::read_to_string(link_map).unwrap_or_default();
         crate::statics::mark_if_none(&mut bytes, &link_map);
         Ok(bytes)
@@ -209,7 +240,7 @@ impl<'a> Cargo<'a> {
 
     /// Each crate has its own, which lasts through builds that have nothing to link.
     fn link_map(&self) -> Result<PathBuf, BuildError> {
-        let own = (self.directory.canonicalize()).map_err(file_error(self.directory))?;
+        let own = dunce::canonicalize(self.directory).map_err(file_error(self.directory))?;
         let name = format!(
             ".worldkeep-{:016x}.map",
             xxh3_64(own.as_os_str().as_encoded_bytes())
@@ -238,6 +269,8 @@ impl<'a> Cargo<'a> {
             if message.package_id.starts_with("path+") {
                 if message.target["kind"][0] == "custom-build" {
                     unfinished.insert(message.package_id.clone());
+                    let program = message.filenames.first().and_then(|it| hash_of(it));
+                    findings.scripts ^= program.unwrap_or_default();
                 } else if message.out_dir.is_some() {
                     unfinished.remove(&message.package_id);
                     findings.scripts_ended = Some(SystemTime::now());
@@ -253,10 +286,7 @@ impl<'a> Cargo<'a> {
         if status.success() {
             return Ok(messages);
         }
-        let directory = self
-            .directory
-            .canonicalize()
-            .map_err(file_error(self.directory))?;
+        let directory = dunce::canonicalize(self.directory).map_err(file_error(self.directory))?;
         let named = messages.iter().flat_map(|it| it.message.files());
         let files = named.flat_map(|file| directory.ancestors().map(move |root| root.join(file)));
         // A directory that is included by mistake may hold anything, even the world's own files.

@@ -4,6 +4,7 @@ mod build;
 mod dev;
 mod lines;
 mod new;
+mod script_outputs;
 mod sdk;
 mod statics;
 mod test_game;

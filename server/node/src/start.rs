@@ -231,7 +231,9 @@ fn open_xdp_queues(config: &NodeConfig, udp: &[UdpSocket]) -> Vec<XdpSender> {
 
 fn admission(config: &NodeConfig) -> Result<Arc<Admission>, NodeError> {
     let files = process::raise_open_files_limit();
-    let files_min = OPEN_FILES_MIN + FILES_PER_SESSION_THREAD * session_threads(config) + outgoing::files_needed(config);
+    let files_min = OPEN_FILES_MIN
+        + FILES_PER_SESSION_THREAD * session_threads(config)
+        + outgoing::files_needed(config);
     if files < files_min {
         return Err(NodeError::OpenFiles(files, files_min));
     }

@@ -46,12 +46,19 @@ fn by_names(trace: &WasmBacktrace) -> String {
     let symbols = trace.frames().iter().filter_map(FrameInfo::func_name);
     let names = Vec::from_iter(symbols.map(|it| format!("{:#}", rustc_demangle::demangle(it))));
     let own = names.iter().filter(|name| backtrace::is_of_game(name));
-    backtrace::in_words(own.map(|function| SourceLine { function, file: "", line: 0 }))
+    backtrace::in_words(own.map(|function| SourceLine {
+        function,
+        file: "",
+        line: 0,
+    }))
 }
 
 fn frame_at(map: &LineMap, place: &FrameInfo) -> Option<FrameId> {
     let function = (map.functions).binary_search_by_key(&place.func_index(), |it| it.0);
-    let (stretches, offset) = (&map.functions[function.ok()?].1, place.func_offset().unwrap_or(0));
+    let (stretches, offset) = (
+        &map.functions[function.ok()?].1,
+        place.func_offset().unwrap_or(0),
+    );
     let begun = stretches.partition_point(|it| it.start as usize <= offset);
     Some(stretches[..begun].last()?.frame)
 }

@@ -83,7 +83,10 @@ pub(crate) fn send(router: &Arc<Router>, attempt: Attempt) {
         router.voter.writer.send(Letter::Mail(mail));
     };
     let name = &attempt.id.host;
-    match SENDER.get().and_then(|(hosts, runtime)| Some((hosts.get(name)?, runtime))) {
+    match SENDER
+        .get()
+        .and_then(|(hosts, runtime)| Some((hosts.get(name)?, runtime)))
+    {
         Some((host, runtime)) => {
             runtime.spawn(async move { end(&attempt.id.host, host.attempt(&attempt).await) });
         }
@@ -177,8 +180,12 @@ impl Host {
             }
             body.extend_from_slice(&chunk);
         }
-        let headers = (answer.headers().iter())
-            .map(|(name, value)| (name.to_string(), String::from_utf8_lossy(value.as_bytes()).into()));
+        let headers = (answer.headers().iter()).map(|(name, value)| {
+            (
+                name.to_string(),
+                String::from_utf8_lossy(value.as_bytes()).into(),
+            )
+        });
         Ok(Response {
             status: answer.status().as_u16(),
             headers: headers.collect(),

@@ -18,9 +18,8 @@ impl Secrets {
                     std::fs::read_to_string(path).map_err(|it| format!("{}: {it}", path.display()))
                 }
                 // The variable's own error would quote it.
-                SecretSource::Env(variable) => {
-                    std::env::var(variable).map_err(|_| format!("the variable {variable} is not set"))
-                }
+                SecretSource::Env(variable) => std::env::var(variable)
+                    .map_err(|_| format!("the variable {variable} is not set")),
             };
             let value = value.map_err(|problem| format!("the secret `{name}`: {problem}"))?;
             match value.trim_start_matches('\u{feff}').trim() {
