@@ -136,6 +136,7 @@ enum Command {
         bytes_max: u64,
         #[arg(action = clap::ArgAction::Set)]
         spares_addresses: bool,
+        threads: usize,
     },
 }
 
@@ -151,9 +152,10 @@ fn main() -> ExitCode {
         Command::CompileForNode {
             bytes_max,
             spares_addresses,
+            threads,
         } => {
             allocator::stop_when_exhausted("out of memory".to_owned());
-            return worldkeep_node::compile_for_node(bytes_max, spares_addresses);
+            return worldkeep_node::compile_for_node(bytes_max, spares_addresses, threads);
         }
         Command::New(command) => command.run(),
         Command::Dev(command) => command.run(),

@@ -12,7 +12,7 @@ use worldkeep_logic::{CompileError, Compiler, Logic, WasmCompiler};
 use crate::process::{self, Priority};
 use crate::{Program, memory};
 
-/// The program must answer this, and the two arguments after it, with [`compile_for_node`].
+/// The program must answer this, and the three arguments after it, with [`compile_for_node`].
 pub const COMPILE_COMMAND: &str = "compile-for-node";
 /// The exit status with which the output is why the module is refused.
 const REFUSED: u8 = 3;
@@ -27,6 +27,8 @@ const IN_FORCE_TRIES: u32 = 3;
 const TRY_PAUSE: Duration = Duration::from_secs(1);
 /// The kernel's limit on data backs up the checks. It also counts room that is never written.
 const DATA_PER_HELD_BYTE: u64 = 3;
+/// A second thread needs room for three, so that a small voter can still compile a large function.
+const HELD_BYTES_PER_THREAD: u64 = 96 << 20;
 const CHECK_PERIOD: Duration = Duration::from_millis(10);
 /// Checks are counted, and not seconds, so that a pause of the whole machine fails nothing.
 const IDLE_CHECKS_MAX: u32 = 3000;
@@ -129,6 +131,8 @@ fn run_compiler(
     time_max: Duration,
     priority: Priority,
 ) -> io::Result<Result<Vec<u8>, CompileError>> {
+    let affordable = (bytes_max / HELD_BYTES_PER_THREAD).saturating_sub(1);
+    let threads = affordable.min(worldkeep_state::parallel::thread_count() as u64);
     // Ctrl-C is for the node, which goes on for a while.
     let mut child = worldkeep_system::shield_from_ctrl_c(&mut program.twin())
         .args([
@@ -136,6 +140,7 @@ fn run_compiler(
             &bytes_max.saturating_mul(DATA_PER_HELD_BYTE).to_string(),
             // The child must not choose, since the limits that it inherits may have changed.
             &spares_addresses.to_string(),
+            &threads.to_string(),
         ])
         // The allocator's first reserve would otherwise be larger than the limit.
         .env("MIMALLOC_ARENA_RESERVE", "32MiB")
@@ -219,11 +224,11 @@ fn await_output(
 }
 
 /// The compiler's own process: a module comes on standard input, and its machine code goes out.
-pub fn compile_for_node(bytes_max: u64, spares_addresses: bool) -> ExitCode {
+pub fn compile_for_node(bytes_max: u64, spares_addresses: bool, threads: usize) -> ExitCode {
     const BROKEN: u8 = 2;
     ExitCode::from(
         confine(bytes_max)
-            .and_then(|()| compile_input(spares_addresses))
+            .and_then(|()| compile_input(spares_addresses, threads))
             .unwrap_or(BROKEN),
     )
 }
@@ -245,10 +250,10 @@ fn confine(bytes_max: u64) -> io::Result<()> {
     Ok(setrlimit(Resource::Data, Rlimit { current, ..limit })?)
 }
 
-fn compile_input(spares_addresses: bool) -> io::Result<u8> {
+fn compile_input(spares_addresses: bool, threads: usize) -> io::Result<u8> {
     let mut module = Vec::new();
     io::stdin().read_to_end(&mut module)?;
-    let compiler = WasmCompiler::with_layout(spares_addresses);
+    let compiler = WasmCompiler::with_layout(spares_addresses).map(|it| it.on_at_most(threads));
     let (output, status) = match compiler.and_then(|it| it.machine_code(&module)) {
         Ok(machine_code) => (machine_code, 0),
         Err(CompileError::Module(problem)) => (problem.into_bytes(), REFUSED),
