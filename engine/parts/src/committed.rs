@@ -206,6 +206,7 @@ impl CommittedPart {
 
 impl Part for CommittedPart {
     type Message = ToCommitted;
+    const RECURSES: bool = true;
 
     fn handle(&mut self, clock: Clock, message: ToCommitted, post: &mut Post) {
         match message {

@@ -24,6 +24,7 @@ impl CompilerPart {
 
 impl Part for CompilerPart {
     type Message = Compilation;
+    const RECURSES: bool = true;
 
     fn handle(&mut self, _: Clock, job: Compilation, post: &mut Post) {
         let module = job.module;

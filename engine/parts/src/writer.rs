@@ -131,6 +131,7 @@ impl WriterPart {
 
 impl Part for WriterPart {
     type Message = ToWriter;
+    const RECURSES: bool = true;
 
     fn handle(&mut self, clock: Clock, message: ToWriter, post: &mut Post) {
         let mut admitted = self.inbox.admit(message);

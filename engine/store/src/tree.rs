@@ -3,8 +3,8 @@
 //! So a key's rank, and the row at a rank, take one descent. A range is just two ranks, which is
 //! why leaves need no links to their neighbours.
 
+use crate::SlotId;
 use crate::small_bytes::{INLINE_BYTES_MAX, SmallBytes, compare};
-use crate::{CacheLine, SlotId};
 use std::cmp::Ordering;
 use std::{mem, ops, slice};
 

@@ -34,13 +34,17 @@ pub(crate) enum Priority {
     Low,
 }
 
-/// Any part may have a module to run, which needs a large stack.
+/// As any Rust thread has.
+pub(crate) const STACK_BYTES: usize = 2 << 20;
+/// For a thread that runs modules or plans queries.
+pub(crate) const LARGE_STACK_BYTES: usize = WasmCompiler::THREAD_STACK_BYTES;
+
 pub(crate) fn spawn(
     name: impl Into<String>,
     priority: Priority,
     work: impl FnOnce() + Send + 'static,
 ) -> io::Result<()> {
-    spawn_with_stack(name, priority, WasmCompiler::THREAD_STACK_BYTES, work)
+    spawn_with_stack(name, priority, STACK_BYTES, work)
 }
 
 /// Only the pages that a thread touches cost memory, but a limit on data counts them all.

@@ -121,7 +121,11 @@ fn spawn_resting<P: Part + 'static>(
     turn_min: impl Fn() -> Duration + Send + 'static,
 ) -> io::Result<()> {
     let mailbox = Arc::clone(address);
-    process::spawn(name, priority, move || {
+    let stack_bytes = match P::RECURSES {
+        true => process::LARGE_STACK_BYTES,
+        false => process::STACK_BYTES,
+    };
+    process::spawn_with_stack(name, priority, stack_bytes, move || {
         let (mut letters, mut post, mut usage) = (Vec::new(), Post::new(), Usage::default());
         loop {
             let start = clock::read();

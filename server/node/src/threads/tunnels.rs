@@ -20,8 +20,6 @@ use crate::process::{self, Priority};
 
 /// Tunnels of the whole node that have brought no genuine datagram yet.
 const ON_TRIAL_MAX: usize = 1024;
-/// As any Rust thread has, since these run no module.
-const STACK_BYTES: usize = 2 << 20;
 const ON_TRIAL_PER_ADDRESS_MAX: usize = 64;
 /// Datagrams on their way from one thread to one other. Any more are lost, as in a socket.
 const QUEUED_MAX: usize = 8192;
@@ -148,7 +146,7 @@ impl Thread {
         (poll.registry()).register(&mut self.socket, Token(0), Interest::READABLE)?;
         let mailbox: Address = Mailbox::for_poll(&poll)?;
         let (address, name) = (Arc::clone(&mailbox), format!("tunnels-{}", self.number));
-        process::spawn_with_stack(name, Priority::Normal, STACK_BYTES, move || {
+        process::spawn(name, Priority::Normal, move || {
             let mut server = Server::new(self.number as u8, certificates);
             let (mut ready, mut orders) = (Events::with_capacity(2), Vec::new());
             loop {
