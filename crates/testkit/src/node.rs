@@ -131,7 +131,10 @@ impl Node {
                 }
                 Effect::Log(line) => {
                     // The test harness shows this if the test fails.
-                    eprintln!("[{:?} {}] {}", line.level, line.source, line.text);
+                    eprintln!(
+                        "[{:?} {}] {}{}",
+                        line.level, line.source, line.text, line.backtrace
+                    );
                     self.log.push(line);
                 }
             }

@@ -11,13 +11,15 @@ pub struct LogLine {
     /// The name of the call or hook.
     pub source: String,
     pub text: String,
+    /// For a failure, the game's own lines, in words that follow the text. It may be empty.
+    pub backtrace: String,
 }
 
 #[derive(Default)]
 pub(crate) struct Log {
     pub lines: Vec<LogLine>,
     /// Of the running entry, whose name is looked up only if there are any.
-    pending: Vec<(Level, String)>,
+    pending: Vec<(Level, String, String)>,
     /// Set by a runtime at each fault.
     pub backtrace: String,
     rations: Rations,
@@ -26,19 +28,18 @@ pub(crate) struct Log {
 impl Log {
     pub fn write(&mut self, level: Level, text: &[u8]) {
         if self.pending.len() < LOG_LINES_MAX {
-            self.pending.push((level, line_text(text)));
+            self.pending.push((level, line_text(text), String::new()));
         } else if self.pending.len() == LOG_LINES_MAX {
             let notice = format!("lines after the first {LOG_LINES_MAX} were dropped");
-            self.pending.push((Level::Warn, notice));
+            self.pending.push((Level::Warn, notice, String::new()));
         }
     }
 
     /// Unlike other lines, this is never dropped.
-    pub fn write_failure(&mut self, mut text: String, now: Timestamp) {
-        if !self.backtrace.is_empty() && self.rations.allow(&self.backtrace, now) {
-            text += &self.backtrace;
-        }
-        self.pending.push((Level::Error, text));
+    pub fn write_failure(&mut self, text: String, now: Timestamp) {
+        let is_shown = self.rations.allow(&self.backtrace, now);
+        let backtrace = if is_shown { &self.backtrace } else { "" };
+        self.pending.push((Level::Error, text, backtrace.into()));
     }
 
     /// The entry will run again, and write its lines again.
@@ -51,11 +52,15 @@ impl Log {
         if self.pending.is_empty() {
             return;
         }
-        let lines = self.pending.drain(..).map(|(level, text)| LogLine {
-            level,
-            source: source().into(),
-            text,
-        });
+        let lines = self
+            .pending
+            .drain(..)
+            .map(|(level, text, backtrace)| LogLine {
+                level,
+                source: source().into(),
+                text,
+                backtrace,
+            });
         self.lines.extend(lines);
     }
 }

@@ -111,6 +111,7 @@ impl Writer {
             level: Level::Error,
             source: name.into(),
             text,
+            backtrace: String::new(),
         });
     }
 

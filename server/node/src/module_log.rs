@@ -27,7 +27,7 @@ impl ModuleLog {
             time,
             level,
             source: line.source,
-            text: line.text,
+            text: line.text + &line.backtrace,
         });
     }
 

@@ -164,7 +164,13 @@ fn requests_reach_only_allowed_hosts_outlive_the_primary_and_leave_no_secret_beh
     assert_eq!(failed.len(), 5);
 
     let backup = directory.path().join("backup");
-    world.run(&["backup", backup.to_str().unwrap()]);
+    let config = world.cluster.node_directory(0).join("node.toml");
+    world.run(&[
+        "backup",
+        backup.to_str().unwrap(),
+        "--config",
+        config.to_str().unwrap(),
+    ]);
     assert_no_secret_in(&backup);
     (0..3).for_each(|node| assert_no_secret_in(world.cluster.node_directory(node)));
 }

@@ -81,9 +81,9 @@ fn a_new_session_ends_the_old_one_and_the_player_stays_online() {
     assert_eq!(bo.call(Platform {}), Ok("console".into()));
     assert_eq!(world.rows::<Visit>().len(), 2);
     assert_eq!(phone.call(Peek {}), Ok([Some("phone".into()), None]));
-    assert_eq!(on("cy", "tv").call(Peek {}), Ok([Some("tv".into()), None]));
     phone.disconnect();
     assert_eq!(world.rows::<Device>().len(), 1);
+    assert_eq!(on("cy", "tv").call(Peek {}), Ok([Some("tv".into()), None]));
 }
 
 #[test]

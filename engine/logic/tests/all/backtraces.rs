@@ -15,12 +15,9 @@ fn place(function: &str, text: &str) -> String {
     format!("; in {function} at src/lib.rs:{line}")
 }
 
-/// What the log has beyond what the caller is told.
 fn backtrace(rig: &mut Rig, call: impl Call) -> String {
-    rig.context.admin = true;
-    let told = rig.attempt(call).err().unwrap();
-    let logged = rig.logic.take_log().pop().unwrap().text;
-    logged.strip_prefix(&told).unwrap().into()
+    assert!(!rig.attempt(call).err().unwrap().contains("; in "));
+    rig.logic.take_log().pop().unwrap().backtrace
 }
 
 fn with_section(module: &[u8], name: &str, content: &[u8]) -> Vec<u8> {
