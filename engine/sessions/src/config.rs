@@ -10,6 +10,8 @@ const MIB: usize = 1 << 20;
 /// Figures are for one shard unless they say otherwise.
 #[derive(Clone, Debug)]
 pub struct Config {
+    /// How many the node has.
+    pub shards: u16,
     /// So many frames leave at once. More wait for a few milliseconds, and grow.
     pub frames_at_once_per_second: u64,
     /// The packet budget. Above it frames wait for as long as it takes.
@@ -50,6 +52,7 @@ pub struct Config {
 impl Default for Config {
     fn default() -> Self {
         Config {
+            shards: 1,
             frames_at_once_per_second: 100_000,
             frames_per_second: 100_000,
             hold_max: Duration::from_millis(35),

@@ -263,6 +263,7 @@ fn engine_config(config: &NodeConfig) -> worldkeep_parts::Config {
     let seed = u64::from_le_bytes(random_bytes());
     let mut engine = worldkeep_parts::Config::new(cluster_config(config), shards as u16, seed);
     let frames = config.clients.frames_per_second_max.unwrap_or(u64::MAX);
+    engine.sessions.shards = shards as u16;
     engine.sessions.frames_per_second = frames.div_ceil(shards as u64);
     engine.sessions.frames_at_once_per_second = FRAMES_AT_ONCE.div_ceil(shards as u64);
     engine.sessions.stopwatch = engine.writer.stopwatch;

@@ -44,6 +44,8 @@ pub(crate) struct LinkQuality {
     has_missed_answer: bool,
     /// When the last packet to be answered had left, and how long it was queued. It is taken once.
     pub delay: Option<(Moment, Duration)>,
+    /// The packets that were missed since this was last taken.
+    pub losses: u16,
     round_trip: Duration,
     deviation: Duration,
     /// The least of this period and the last. A route may have grown longer for good.
@@ -73,6 +75,7 @@ impl LinkQuality {
             timed_at: Moment(0),
             has_missed_answer: false,
             delay: None,
+            losses: 0,
             round_trip: ROUND_TRIP_FIRST,
             deviation: ROUND_TRIP_FIRST / 4,
             round_trip_min: Duration::MAX,
@@ -137,6 +140,14 @@ impl LinkQuality {
             true => self.copies,
             false => 0,
         }
+    }
+
+    pub fn copies_repairs(&self) -> bool {
+        self.copied_until > 0 && !self.is_congested()
+    }
+
+    pub fn forget_losses(&mut self) {
+        (self.loss, self.copied_until) = (0.0, 0);
     }
 
     /// Whether the packet that is about to leave should be timed.
@@ -219,6 +230,8 @@ impl LinkQuality {
         let lost = (packets_missing.wrapping_sub(self.packets_missing) as i16).max(0);
         let sent = packets_sent - std::mem::replace(&mut self.packets_sent, packets_sent);
         self.packets_missing = packets_missing;
+        // A peer that lies counts for no more than its own packets.
+        self.losses = (self.losses).saturating_add(sent.min(lost as u64) as u16);
         let span = (packets_sent as f32).clamp(COPIED_AT_FIRST as f32, LOSS_PACKETS);
         self.loss =
             (self.loss * (1.0 - sent as f32 / span).max(0.0) + f32::from(lost) / span).min(1.0);

@@ -163,6 +163,17 @@ impl<A: Copy + Eq> Path<A> {
         self.quality.delay.take()
     }
 
+    /// How many more packets the peer has missed since the last call.
+    #[inline]
+    pub fn take_losses(&mut self) -> u16 {
+        std::mem::take(&mut self.quality.losses)
+    }
+
+    /// For when the sender's own network is full. Until the next loss, nothing is sent twice over.
+    pub fn forget_losses(&mut self) {
+        self.quality.forget_losses();
+    }
+
     /// The memory outside this value that a packet will touch, for an owner that fetches it ahead.
     /// Zero stands for none.
     #[inline]

@@ -93,7 +93,7 @@ impl Pacer {
             unseen_hold: UNSEEN_HOLD_MIN,
             at_once: Budget::new(config.frames_at_once_per_second),
             limit: Budget::new(config.frames_per_second),
-            congestion: Congestion::new(config.hold_max),
+            congestion: Congestion::new(config.hold_max, config.shards),
         }
     }
 
@@ -172,6 +172,14 @@ impl Pacer {
     /// False while frames wait for the thread, the network or the operator's limit.
     pub fn has_room(&self, now: Moment) -> bool {
         self.hold(now) <= UNSEEN_AGE + 2 * TICK && self.congestion.hold() < UNSEEN_HOLD_MIN
+    }
+
+    pub fn is_network_full(&self, now: Moment) -> bool {
+        self.congestion.is_full(now)
+    }
+
+    pub fn learn_loss(&mut self, packets: u16) {
+        self.congestion.hear_loss(packets);
     }
 
     pub fn learn_delay(

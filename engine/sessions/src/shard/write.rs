@@ -44,6 +44,16 @@ impl Shard {
         self.pacer.has_room(now)
     }
 
+    /// Whether it is the node's own network that delays or drops packets, which copies would add to.
+    pub fn is_network_full(&self, now: Moment) -> bool {
+        self.pacer.is_network_full(now)
+    }
+
+    /// A client has missed so many more packets. If many do, frames are held longer.
+    pub fn learn_loss(&mut self, packets: u16) {
+        self.pacer.learn_loss(packets);
+    }
+
     /// The round trip of a packet that left at `sent_at` was `delay` longer than its client's least.
     /// If many are, frames are held longer.
     pub fn learn_delay(&mut self, now: Moment, sent_at: Moment, delay: Duration) {

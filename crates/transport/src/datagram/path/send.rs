@@ -313,7 +313,7 @@ impl<A: Copy + Eq> Path<A> {
         let is_recent = now.since(repaired_at) < self.quality.round_trip() + ACK_WAIT / 2;
         let mut floor = kept.start.max(if is_recent { repaired_until } else { 0 });
         // A second loss would cost another round trip.
-        let times = if self.quality.is_congested() { 1 } else { 2 };
+        let times = 1 + u8::from(self.quality.copies_repairs());
         for gap in std::mem::take(&mut self.sending.gaps) {
             for piece in pieces(gap.start.max(floor)..gap.end.min(kept.end)) {
                 if !self.outgoing.may_repeat(&piece) {

@@ -1,9 +1,10 @@
 //! Finds how long frames must be held for the node's own network to keep up.
 //!
 //! A network that is given more packets than it can pass queues them, and every round trip through
-//! it grows. One client's delay is its own link's, and a steady spread of delays is how these
-//! clients are. Only a rise that many of them show at once is the node's to answer. A round trip
-//! that began or ended while this thread stood still says nothing of the network.
+//! it grows. Once the queue is full, it drops them. One client's delay or loss is its own link's,
+//! and a steady spread of them is how these clients are. Only a rise that many of them show at once
+//! is the node's to answer. A round trip that began or ended while this thread stood still says
+//! nothing of the network.
 
 use super::TICK;
 use std::collections::VecDeque;
@@ -12,23 +13,34 @@ use worldkeep_schema::Moment;
 
 /// Delays are judged this many at a time.
 const WINDOW: usize = 128;
-/// A window's delay is one that two in five reach.
-const RANK: usize = WINDOW * 3 / 5;
-/// The usual delay is the least of this period and the last.
+/// In a shorter window, answers that came together would be all that it shows.
+const WINDOW_TIME_MIN: Duration = Duration::from_millis(40);
+/// The usual delay and loss are the least of this period and the last.
 const USUAL_PERIOD: Duration = Duration::from_secs(15);
 /// A smaller rise is noise.
 const RISE_MIN: Duration = Duration::from_millis(6);
+/// No players' rhythm of polling makes such a rise, and it costs more than waiting for repairs does.
+const RISE_LONG: Duration = Duration::from_millis(25);
+/// A rise in the share of lost frames that shows a full queue: with a rise in delay, and without.
+const LOSS_WITH_QUEUE: f32 = 0.02;
+const LOSS_ALONE: f32 = 0.08;
 /// About the time from a frame to a busy client's next change, which no hold shortens.
 const QUIET: Duration = Duration::from_millis(8);
 /// A step lengthens the time between a client's frames by this much.
 const STEP: f32 = 1.25;
 /// If the last was not enough.
 const FURTHER_STEP: f32 = 1.6;
-/// The hold halves in this time, in case the network has room again.
-const HALF_LIFE: Duration = Duration::from_secs(12);
+/// If the hold was enough, and has shrunk too far.
+const STEP_BACK: f32 = 1.15;
+/// The hold shrinks ever faster, in case the network has room again. It is halved after this time.
+const HALVED_AFTER: Duration = Duration::from_secs(8);
+/// Long enough for every busy client to get a frame.
+const FULL_MIN: Duration = Duration::from_millis(300);
+/// Loss that the longest hold has not cured in this time is taken for the clients' own.
+const CURE_MAX: Duration = Duration::from_secs(2);
 /// If a client gets fewer frames a second, no hold would join them.
 const CLIENT_RATE_MIN: f32 = 12.0;
-/// So few frames a second fill no network.
+/// So few frames a second fill no network. A thread with fewer answers only a long rise.
 const FEW_FRAMES: f32 = 10_000.0;
 /// A thread that writes more than that takes its turns closer together, unless it is stalled.
 const STALL_MIN: Duration = Duration::from_millis(4);
@@ -38,19 +50,42 @@ const STALLS_KEPT: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub(super) struct Congestion {
     hold_max: Duration,
+    /// This thread's share of [`FEW_FRAMES`].
+    few_frames: f32,
     delays: Vec<Duration>,
-    /// When this window began, and how many frames had been written by then.
+    /// The packets that were missed since this window began.
+    lost: u64,
+    /// When its first delay came, and how many frames had been written by then.
     window_start: (Moment, u64),
     /// For this period and the last.
-    usual: [Option<Duration>; 2],
+    usual: [Option<Trouble>; 2],
     usual_since: Moment,
     last_rise: Duration,
     /// The hold that the last step set, and when.
     step: (Duration, Moment),
+    /// Whether the last window called for a step, and since when all have.
+    stepping_since: Option<Moment>,
     hold: Duration,
+    full_until: Moment,
     last_turn: Moment,
     /// When each began, and when what had piled up in it was surely dealt with. They do not overlap.
     stalls: VecDeque<(Moment, Moment)>,
+}
+
+#[derive(Clone, Copy)]
+struct Trouble {
+    delay: Duration,
+    /// As a share of the frames.
+    loss: f32,
+}
+
+impl Trouble {
+    fn least(self, other: Option<Self>) -> Self {
+        other.map_or(self, |other| Trouble {
+            delay: self.delay.min(other.delay),
+            loss: self.loss.min(other.loss),
+        })
+    }
 }
 
 /// The shard's figures as of now.
@@ -61,9 +96,10 @@ pub(super) struct Load {
 }
 
 impl Congestion {
-    pub fn new(hold_max: Duration) -> Self {
+    pub fn new(hold_max: Duration, shards: u16) -> Self {
         Congestion {
             hold_max,
+            few_frames: FEW_FRAMES / f32::from(shards),
             ..Congestion::default()
         }
     }
@@ -72,6 +108,11 @@ impl Congestion {
     #[inline]
     pub fn hold(&self) -> Duration {
         self.hold
+    }
+
+    /// Whether the network has a long or overflowing queue.
+    pub fn is_full(&self, now: Moment) -> bool {
+        now < self.full_until
     }
 
     pub fn begin_turn(&mut self, now: Moment) {
@@ -98,11 +139,16 @@ impl Congestion {
     fn relax(&mut self, now: Moment) {
         let (hold, since) = self.step;
         if !self.hold.is_zero() {
-            self.hold = hold.mul_f32(0.5f32.powf(now.since(since).div_duration_f32(HALF_LIFE)));
+            let halvings = now.since(since).div_duration_f32(HALVED_AFTER).powi(2);
+            self.hold = hold.mul_f32(0.5f32.powf(halvings));
             if self.hold < TICK {
                 self.hold = Duration::ZERO;
             }
         }
+    }
+
+    pub fn hear_loss(&mut self, packets: u16) {
+        self.lost += u64::from(packets);
     }
 
     /// The round trip of a packet that left at `sent_at` was `delay` longer than its client's least.
@@ -112,138 +158,65 @@ impl Congestion {
         if sent_at < self.step.1 || self.was_stalled(sent_at) || self.was_stalled(now) {
             return;
         }
+        if self.delays.is_empty() {
+            (self.window_start, self.lost) = ((now, load.frames), 0);
+        }
         self.delays.push(delay);
-        if self.delays.len() < WINDOW {
+        let (start, frames_before) = self.window_start;
+        if self.delays.len() < WINDOW || now.since(start) < WINDOW_TIME_MIN {
             return;
         }
-        let delay = *self.delays.select_nth_unstable(RANK).1;
+        // Two in five reach it.
+        let rank = self.delays.len() * 3 / 5;
+        let frames = (load.frames - frames_before) as f32;
+        let trouble = Trouble {
+            delay: *self.delays.select_nth_unstable(rank).1,
+            loss: self.lost as f32 / frames.max(1.0),
+        };
         self.delays.clear();
-        let rise = delay - self.usual_with(now, delay);
-        let is_draining = rise < std::mem::replace(&mut self.last_rise, rise).mul_f32(0.9);
-        let (start, frames) = std::mem::replace(&mut self.window_start, (now, load.frames));
-        let rate = (load.frames - frames) as f32 / now.since(start).as_secs_f32();
-        let is_busy = rate > FEW_FRAMES.max(CLIENT_RATE_MIN * load.connections as f32);
-        // To hold frames for longer than they would queue is no gain.
+        self.judge(now, trouble, frames / now.since(start).as_secs_f32(), &load);
+    }
+
+    /// `rate` is in frames a second.
+    fn judge(&mut self, now: Moment, trouble: Trouble, rate: f32, load: &Load) {
+        let usual = self.usual_with(now, trouble);
+        let (rise, loss) = (trouble.delay - usual.delay, trouble.loss - usual.loss);
+        let last_rise = std::mem::replace(&mut self.last_rise, rise);
+        let stepping_since = self.stepping_since.take();
+        if rate <= (self.few_frames).max(CLIENT_RATE_MIN * load.connections as f32) {
+            return;
+        }
+        let rise_min = if rate > FEW_FRAMES { RISE_MIN } else { RISE_LONG };
+        let has_queue = rise > rise_min && rise >= last_rise.mul_f32(0.9);
+        let overflows = loss > if has_queue { LOSS_WITH_QUEUE } else { LOSS_ALONE };
         let hold = load.hold.max(self.hold);
-        if rise > RISE_MIN.max(hold) && is_busy && !is_draining {
-            let step = if start == self.step.1 {
-                FURTHER_STEP
-            } else {
-                STEP
-            };
-            self.hold = ((hold + QUIET).mul_f32(step) - QUIET).min(self.hold_max);
+        let stretched = |step| ((hold + QUIET).mul_f32(step) - QUIET).min(self.hold_max);
+        // To hold frames for longer than they would queue is no gain.
+        if overflows || has_queue && rise > hold {
+            self.hold = stretched(stepping_since.map_or(STEP, |_| FURTHER_STEP));
+            (self.step, self.stepping_since) = ((self.hold, now), stepping_since.or(Some(now)));
+        } else if has_queue && last_rise <= rise_min && !self.hold.is_zero() {
+            self.hold = stretched(STEP_BACK).min(self.step.0);
             self.step = (self.hold, now);
+        }
+        if overflows || has_queue && rise > RISE_LONG {
+            self.full_until = now + rise + FULL_MIN;
+        }
+        if !has_queue && stepping_since.is_some_and(|since| now.since(since) > CURE_MAX) {
+            let loss = trouble.loss;
+            self.usual = [Some(Trouble { loss, ..usual }); 2];
         }
     }
 
-    fn usual_with(&mut self, now: Moment, delay: Duration) -> Duration {
+    fn usual_with(&mut self, now: Moment, trouble: Trouble) -> Trouble {
         if now.since(self.usual_since) >= USUAL_PERIOD {
             (self.usual, self.usual_since) = ([None, self.usual[0]], now);
         }
-        let least = self.usual[0].map_or(delay, |least| least.min(delay));
+        let least = trouble.least(self.usual[0]);
         self.usual[0] = Some(least);
-        self.usual[1].map_or(least, |last| last.min(least))
+        least.least(self.usual[1])
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    const CLIENTS: usize = 500;
-
-    /// Plays a minute in which clients get a frame every `period_ms` plus the hold, through a queue
-    /// that passes `capacity` a second. Returns each millisecond's hold and queue, in ms.
-    fn play(capacity: f64, period_ms: f64, own_delay_ms: impl Fn(u64) -> f64) -> Vec<(f64, f64)> {
-        let (mut congestion, mut answers) =
-            (Congestion::new(Duration::from_millis(35)), VecDeque::new());
-        let (mut frames, mut queue_ms, mut log) = (0.0, 0.0f64, Vec::new());
-        let mut rng = fastrand::Rng::with_seed(16);
-        for ms in 1..=60_000 {
-            let now = Moment(ms * 1000);
-            congestion.begin_turn(now);
-            let hold_ms = congestion.hold().as_secs_f64() * 1000.0;
-            // The first second is quiet.
-            let period_ms = if ms < 1000 { 250.0 } else { period_ms };
-            let written = CLIENTS as f64 / (period_ms + hold_ms);
-            frames += written;
-            queue_ms = (queue_ms + written / capacity * 1000.0 - 1.0).max(0.0);
-            // Each client times five packets a second, and answers with its next acknowledgement.
-            for _ in 0..2 + ms % 2 {
-                let delay_ms = queue_ms + own_delay_ms(ms) * rng.f64();
-                let wait = delay_ms as usize + rng.usize(..200);
-                answers.resize(answers.len().max(wait + 1), Vec::new());
-                answers[wait].push((now, Duration::from_secs_f64(delay_ms / 1000.0)));
-            }
-            for (sent_at, delay) in answers.pop_front().expect("some were just added") {
-                let load = Load {
-                    frames: frames as u64,
-                    connections: CLIENTS,
-                    hold: congestion.hold(),
-                };
-                congestion.hear(now, sent_at, delay, load);
-            }
-            log.push((hold_ms, queue_ms));
-        }
-        log
-    }
-
-    fn p99(values: impl Iterator<Item = f64>) -> f64 {
-        let mut values: Vec<_> = values.collect();
-        values.sort_by(f64::total_cmp);
-        values[values.len() * 99 / 100]
-    }
-
-    #[test]
-    fn frames_are_held_until_a_narrow_network_keeps_up() {
-        // Unheld, these clients get 38,500 frames a second.
-        for (capacity, needed_ms) in [(36_000.0, 0.9), (30_000.0, 3.7), (20_000.0, 12.0)] {
-            let log = play(capacity, 13.0, |_| 2.0);
-            let wait = p99(log[5000..].iter().map(|(hold, queue)| hold + queue));
-            assert!(wait < 2.0 * needed_ms + 16.0, "{wait} ms at {capacity}");
-        }
-    }
-
-    #[test]
-    fn clients_that_poll_once_a_frame_cause_no_hold() {
-        let log = play(1e6, 13.0, |_| 17.0);
-        assert_eq!(p99(log.iter().map(|(hold, _)| *hold)), 0.0);
-    }
-
-    #[test]
-    fn a_delay_that_holding_does_not_cure_is_answered_only_for_a_while() {
-        let log = play(1e6, 13.0, |ms| if ms < 5000 { 0.0 } else { 20.0 });
-        let longest = log.iter().map(|(hold, _)| *hold).fold(0.0, f64::max);
-        assert!((1.0..22.0).contains(&longest), "{longest}");
-        assert!(log.last().unwrap().0 < longest / 4.0);
-    }
-
-    #[test]
-    fn a_thread_that_loses_its_processor_now_and_then_holds_nothing() {
-        let mut congestion = Congestion::new(Duration::from_millis(35));
-        let mut unread = Vec::new();
-        for ms in 1..10_000 {
-            let now = Moment(ms * 1000);
-            unread.extend([now; 5]);
-            if ms > 1000 && ms % 200 < 60 {
-                continue;
-            }
-            for sent_at in unread.drain(..) {
-                let load = Load {
-                    frames: 40 * ms,
-                    connections: CLIENTS,
-                    hold: Duration::ZERO,
-                };
-                congestion.hear(now, sent_at, now.since(sent_at), load);
-            }
-            congestion.begin_turn(now);
-            assert_eq!(congestion.hold(), Duration::ZERO);
-        }
-    }
-
-    #[test]
-    fn few_frames_are_not_held_whatever_the_delay() {
-        let log = play(1000.0, 60.0, |_| 0.0);
-        assert_eq!(p99(log.iter().map(|(hold, _)| *hold)), 0.0);
-    }
-}
+mod tests;

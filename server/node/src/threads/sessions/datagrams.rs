@@ -59,6 +59,7 @@ pub(super) struct Datagrams {
     pub is_readable: bool,
     /// Whether the packet budget has room for copies that leave alone.
     pub has_room: bool,
+    pub is_network_full: bool,
     pub timers: Timers,
     outgoing: Vec<u8>,
     message: Vec<u8>,
@@ -91,6 +92,7 @@ impl Datagrams {
             thread: thread as u8,
             is_readable: false,
             has_room: true,
+            is_network_full: false,
             timers: Timers::new(),
             outgoing: Vec::new(),
             message: Vec::new(),
@@ -166,6 +168,9 @@ impl Datagrams {
         act: impl FnOnce(&mut Path<Peer>, &mut Output<'_>),
     ) -> io::Result<()> {
         let has_room = self.has_room;
+        if self.is_network_full {
+            client.path.forget_losses();
+        }
         let mut output = Output {
             datagrams: self,
             wire,

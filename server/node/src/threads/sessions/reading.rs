@@ -139,6 +139,7 @@ impl Inbound {
             shard.received(clock, connection, message);
         };
         let taken = (client.path).receive_datagram(clock.now, from, datagram, &mut deliver);
+        shard.learn_loss(client.path.take_losses());
         if let Some((sent_at, delay)) = client.path.take_delay() {
             shard.learn_delay(clock.now, sent_at, delay);
         }
