@@ -37,6 +37,12 @@ pub struct Status {
     /// Names confirmed entries that another node has held, and that this voter's history lacks.
     pub erased: Option<String>,
     pub voters: Vec<VoterStatus>,
+    /// The machines in this voter's file that have no seat, if it names a spare.
+    pub spares: Vec<VoterStatus>,
+    /// On the primary: a spare could take a seat now.
+    pub has_ready_spare: bool,
+    /// The world was founded with one voter. See [`Status::ONE_VOTER`].
+    pub has_one_voter: bool,
     /// Edges fed through this node.
     pub edges: u64,
     /// Edges to which this voter sends a second copy of the feed.
@@ -148,6 +154,9 @@ pub struct Status {
 
     /// User and system time of the whole process.
     pub cpu_seconds: f64,
+    /// Those that the process may use.
+    pub cpus: u32,
+    pub machine: crate::MachineTime,
     pub rss_bytes: u64,
     /// Time on a CPU, by the thread's name.
     pub thread_busy_seconds: std::collections::BTreeMap<String, f64>,
@@ -166,9 +175,18 @@ pub struct TracedCalls {
 }
 
 impl Status {
+    /// What an operator is told of a world with one voter.
+    pub const ONE_VOTER: &str =
+        "This world has one voter. It survives a crash, but not a lost disk, so keep backups.";
+
     /// Whether this is a voter, and another has been removed with no successor yet.
     pub fn has_empty_seat(&self) -> bool {
         self.id.is_some() && self.voters.len() == 2
+    }
+
+    /// Whether this is the primary of a world with a spare, which could not take a seat now.
+    pub fn lacks_ready_spare(&self) -> bool {
+        self.role == Role::Primary && !self.spares.is_empty() && !self.has_ready_spare
     }
 }
 
@@ -182,10 +200,16 @@ pub enum Role {
     Standby,
     Candidate,
     Primary,
+    /// It keeps a copy of the log, and takes the seat of a voter that stays away.
+    Spare,
     Edge,
 }
 
 impl Role {
+    pub fn is_voter(self) -> bool {
+        !matches!(self, Self::Spare | Self::Edge)
+    }
+
     /// The name used in JSON.
     pub fn name(self) -> &'static str {
         match self {
@@ -193,6 +217,7 @@ impl Role {
             Self::Standby => "standby",
             Self::Candidate => "candidate",
             Self::Primary => "primary",
+            Self::Spare => "spare",
             Self::Edge => "edge",
         }
     }

@@ -17,9 +17,13 @@ const PEER_PORT: u16 = 7500;
 pub struct Init {
     /// Where to put them
     directory: PathBuf,
-    /// A voter's host name or IP address; give three [default: all on loopback]
+    /// A voter's host name or IP address; give three, or one for a world that need not survive a lost disk
+    /// [default: three on loopback]
     #[arg(long = "voter", value_name = "HOST")]
     voters: Vec<String>,
+    /// The host of a fourth machine, which takes the seat of a voter that stays away
+    #[arg(long, value_name = "HOST")]
+    spare: Option<String>,
     /// An edge's host name or IP address; give any number
     #[arg(long = "edge", value_name = "HOST")]
     edges: Vec<String>,
@@ -37,25 +41,31 @@ impl Init {
             self.voters = vec![Ipv4Addr::LOCALHOST.to_string(); 3];
         }
         ensure!(
-            self.voters.len() == 3,
-            "a world has exactly three voters, so give --voter three times"
+            matches!(self.voters.len(), 1 | 3),
+            "a world has three voters or one, so give --voter three times or once"
+        );
+        ensure!(
+            self.spare.is_none() || self.voters.len() == 3,
+            "a spare needs three voters"
         );
         let places = self.places()?;
         let keys = self.directory.join("keys");
         self.check_directory(places.len())?;
         WorldKeys::create(&keys)?;
-        let voters = (1..=3).zip(&places).map(|(id, place)| Peer {
-            id,
-            address: place.address(PEER_PORT),
-        });
+        let voters = (1..)
+            .zip(&places[..self.log_keepers()])
+            .map(|(id, place)| Peer {
+                id,
+                address: place.address(PEER_PORT),
+            });
         let (voters, mut urls): (Vec<_>, _) = (voters.collect(), Vec::new());
         for (number, place) in (1..).zip(&places) {
-            let config = match number {
-                1..=3 => NodeConfig::voter(number, "keys", format!("data{number}")),
-                _ => NodeConfig::edge("keys"),
+            let config = match number as usize <= voters.len() {
+                true => NodeConfig::voter(number, "keys", format!("data{number}")),
+                false => NodeConfig::edge("keys"),
             };
             let config = place.settle(config, &voters);
-            let file = self.directory.join(file_name(number as usize));
+            let file = self.directory.join(self.file_name(number as usize));
             config
                 .save(&file)
                 .with_context(|| format!("cannot write {}", file.display()))?;
@@ -71,6 +81,9 @@ impl Init {
             );
         }
         remember_nodes(&keys, &urls)?;
+        if voters.len() == 1 {
+            show!("{}", worldkeep_admin::Status::ONE_VOTER);
+        }
         show!(
             "Start each with `worldkeep node FILE`, then run `worldkeep found --keys {}`.",
             keys.display()
@@ -78,9 +91,17 @@ impl Init {
         Ok(())
     }
 
+    /// The voters and the spare.
+    fn log_keepers(&self) -> usize {
+        self.voters.len() + usize::from(self.spare.is_some())
+    }
+
     fn check_directory(&self, nodes: usize) -> Result<()> {
-        let others = ["keys", "nodes", "data1", "data2", "data3"].map(String::from);
-        for name in others.into_iter().chain((1..=nodes).map(file_name)) {
+        let others = ["keys", "nodes", "data1", "data2", "data3", "data4"].map(String::from);
+        for name in others
+            .into_iter()
+            .chain((1..=nodes).map(|node| self.file_name(node)))
+        {
             let path = self.directory.join(name);
             ensure!(
                 !path.exists(),
@@ -93,7 +114,7 @@ impl Init {
 
     fn places(&self) -> Result<Vec<Place>> {
         let mut places: Vec<Place> = Vec::new();
-        for host in self.voters.iter().chain(&self.edges) {
+        for host in self.voters.iter().chain(&self.spare).chain(&self.edges) {
             let is_name = !host.is_empty()
                 && host
                     .chars()
@@ -126,13 +147,13 @@ impl Init {
         }
         Ok(places)
     }
-}
 
-/// Nodes are numbered from 1, voters first.
-fn file_name(node: usize) -> String {
-    match node {
-        1..=3 => format!("voter{node}.toml"),
-        _ => format!("edge{}.toml", node - 3),
+    /// Nodes are numbered from 1, voters first.
+    fn file_name(&self, node: usize) -> String {
+        match node.saturating_sub(self.log_keepers()) {
+            0 => format!("voter{node}.toml"),
+            edge => format!("edge{edge}.toml"),
+        }
     }
 }
 
@@ -156,7 +177,8 @@ impl Place {
         config.clients.names = vec![self.host.clone()];
         config.peers.listen = Some(SocketAddr::new(ip, PEER_PORT + self.step));
         config.peers.advertise = config.id.is_none().then(|| self.address(PEER_PORT));
-        config.peers.voters = voters.to_vec();
+        config.peers.voters = voters.iter().take(3).cloned().collect();
+        config.peers.spare = voters.get(3).cloned();
         config
     }
 }

@@ -47,6 +47,9 @@ impl Status {
                     .chain(rows)
                     .collect::<Vec<_>>(),
             );
+            if statuses.iter().flatten().any(|it| it.has_one_voter) {
+                show!("{}", worldkeep_admin::Status::ONE_VOTER);
+            }
         }
         fleet.check_one_world(&statuses)?;
         let serving = statuses
@@ -118,6 +121,10 @@ fn row(node: &Api, status: &Result<worldkeep_admin::Status, ApiError>) -> Vec<St
     notes.extend(silent.map(|voter| format!("voter {} is silent", voter.id)));
     if status.has_empty_seat() {
         notes.push("a seat is empty until `worldkeep replace-voter` fills it".into());
+    }
+    if status.lacks_ready_spare() {
+        let spares = status.spares.iter();
+        notes.extend(spares.map(|spare| format!("the spare, voter {}, is not ready", spare.id)));
     }
     notes.extend(status.erased.clone());
     notes.extend(status.memory_refusal.clone());

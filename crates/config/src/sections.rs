@@ -103,6 +103,25 @@ impl Default for Clients {
 }
 
 impl Clients {
+    /// What the URLs by which clients reach this very node may have between `//` and their path.
+    pub fn authorities(&self) -> Vec<String> {
+        let (own, port) = (self.listen.ip(), self.listen.port());
+        let mut hosts = self.names.clone();
+        hosts.extend((!own.is_unspecified()).then(|| own.to_string()));
+        hosts.extend(own.is_loopback().then(|| "localhost".to_owned()));
+        let mut all = Vec::new();
+        // Behind a proxy, they are none of the players' business.
+        for host in hosts.iter().filter(|_| self.proxy.is_none()) {
+            let host = match host.contains(':') {
+                true => format!("[{host}]"),
+                false => host.to_ascii_lowercase(),
+            };
+            all.push(format!("{host}:{port}"));
+            all.extend(matches!(port, 80 | 443).then_some(host));
+        }
+        all
+    }
+
     /// Whether clients must speak TLS.
     pub fn encrypted(&self) -> bool {
         self.tls
@@ -147,8 +166,12 @@ pub struct Peers {
     /// For an edge that listens: the `host:port` at which other edges reach it, if not `listen`.
     pub advertise: Option<String>,
     pub tls: Encryption,
-    /// All three voters, at the addresses by which this node reaches them.
+    /// All three voters or the only one, at the addresses by which this node reaches them.
     pub voters: Vec<Peer>,
+    // Off by default, since it takes a fourth machine. It restores a lost third copy with no operator, so set
+    // it for any world that nobody watches at all hours. See journal/spare.md.
+    /// A fourth machine with `role = "voter"`. Whichever of the four has no seat is the spare.
+    pub spare: Option<Peer>,
     /// How many edges this node feeds before it sends newcomers down the tree.
     pub edges_max: Option<NonZero<usize>>,
     /// How many messages a second it sends to those edges together.

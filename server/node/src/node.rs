@@ -99,6 +99,7 @@ impl Node {
             async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
         tokio::spawn(Arc::clone(&self).keep_reporting());
         tokio::spawn(Arc::clone(&self).keep_history());
+        tokio::spawn(Arc::clone(&self).keep_fullness_known());
         tokio::spawn(Arc::clone(&self).finish_starting());
         tokio::spawn(Arc::clone(&self).keep_watch());
         tokio::spawn(Arc::clone(&self).keep_memory_limit_known());
@@ -126,10 +127,17 @@ impl Node {
         while self.client_count() > 0 && began.elapsed() < DRAIN_MAX {
             sleep(DRAIN_CHECK_PERIOD).await;
         }
-        if self.replica_status().await.role == Role::Primary
+        let status = self.replica_status().await;
+        if status.role == Role::Primary
+            && !status.has_one_voter
             && let Err(error) = self.router.command(Command::HandOver { to: None }).await
         {
             tracing::warn!(%error, "leaving without a successor");
+        }
+        if self.config.id.is_some() && self.router.command(Command::PrepareToStop).await.is_err() {
+            tracing::warn!(
+                "leaving while another voter is neither at work nor out; a restart may wait for it"
+            );
         }
     }
 

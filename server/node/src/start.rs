@@ -161,12 +161,14 @@ fn load_keys(config: &NodeConfig) -> Result<WorldKeys, NodeError> {
 }
 
 pub(crate) fn cluster_config(config: &NodeConfig) -> worldkeep_cluster::Config {
-    let voters = config.peers.voters.iter().map(|voter| Member {
+    let member = |voter: &worldkeep_config::Peer| Member {
         id: VoterId(voter.id),
         address: voter.address.clone(),
-    });
+    };
+    let voters = config.peers.voters.iter().map(member);
     let boot = u64::from_le_bytes(random_bytes());
     let mut cluster = worldkeep_cluster::Config::new(boot, voters.collect());
+    cluster.spare = config.peers.spare.as_ref().map(member);
     cluster.tuning.redial_max = worldkeep_net::Links::redial_max();
     if let Some(edges) = config.peers.edges_max {
         cluster.tuning.voter_fanout = edges.get();
@@ -266,6 +268,7 @@ fn engine_config(config: &NodeConfig) -> worldkeep_parts::Config {
     engine.sessions.shards = shards as u16;
     engine.sessions.frames_per_second = frames.div_ceil(shards as u64);
     engine.sessions.frames_at_once_per_second = FRAMES_AT_ONCE.div_ceil(shards as u64);
+    engine.client_names = config.clients.authorities();
     engine.sessions.stopwatch = engine.writer.stopwatch;
     // A program may be run by a user who may not read it.
     engine.sessions.build = (Program::this().and_then(|it| it.build())).unwrap_or_else(|error| {
@@ -365,13 +368,7 @@ fn spawn_parts(
             &router,
         )?;
     }
-    threads::spawn(
-        "committed",
-        Priority::High,
-        parts.committed,
-        &router.committed,
-        &router,
-    )?;
+    threads::spawn_committed(parts.committed, &router)?;
     let tunnels = Tunnels::spawn(udp.split_off(udp.len() / 2), &router)?;
     let mut xdp = xdp.into_iter();
     let mut ports = udp.into_iter().zip(tunnels).map(|(socket, tunnels)| Ports {

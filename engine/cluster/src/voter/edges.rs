@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use worldkeep_schema::Moment;
 
-use super::consensus::{Consensus, Contact};
+use super::consensus::Contact;
 use super::{Phase, Voter};
 use crate::context::Context;
 use crate::inputs::Due;
@@ -19,7 +19,7 @@ impl Voter {
     pub(super) fn pass_inputs(&mut self, cx: &mut Context) {
         let (id, durable) = (self.store.id(), self.durable());
         self.reporter.advance(cx, &self.release, durable);
-        let contact = self.phase.consensus().and_then(Consensus::contact);
+        let contact = self.phase.contact();
         let previous = std::mem::replace(&mut self.route, contact);
         let primary = contact
             .zip(self.store.roster())
@@ -122,7 +122,7 @@ impl Voter {
             disks_full: self.phase.consensus().is_some_and(|it| it.disks_full()),
             term: self.store.term(),
             primary,
-            is_last_resort: is_primary && distance.is_none(),
+            is_last_resort: is_primary && distance.is_none() && !self.store.is_sole_voter(),
             tip: self.route.map_or(0, |contact| contact.commit).max(durable),
             roster_version: self.store.roster().map_or(0, Roster::version),
             distance_micros: distance.unwrap_or_default().as_micros() as u32,

@@ -49,8 +49,8 @@ pub struct Bot {
     /// The phases in which it has seen a stall while healthy.
     stalled_in: Vec<usize>,
     pub client: Option<ClientId>,
-    /// The node that it was last welcomed by.
-    pub node: usize,
+    /// The node that it last heard from.
+    node: usize,
     /// Has a cache that follows the world.
     following: bool,
     span: Option<Span>,
@@ -126,7 +126,7 @@ impl Bot {
         match event {
             Event::Update(update) => {
                 match update.cause {
-                    Cause::Transaction => self.take_delivery(update, scorer),
+                    Cause::Transaction => self.take_delivery(update, client.node(), scorer),
                     Cause::Snapshot => self.take_snapshot(client, scorer, briefing),
                     Cause::Queries(_) | Cause::Restored(_) => {}
                 }
@@ -152,13 +152,16 @@ impl Bot {
     }
 
     #[inline]
-    fn take_delivery(&mut self, update: &Update, scorer: &mut Scorer) {
+    fn take_delivery(&mut self, update: &Update, node: usize, scorer: &mut Scorer) {
+        if std::mem::replace(&mut self.node, node) != node {
+            scorer.count(|counts| &mut counts.moves);
+        }
         let healthy = self.is_healthy();
         if let Some(span) = self.span.as_mut().filter(|_| !update.changes.is_empty()) {
             let stamp = Stamp::from_tag(update.tag);
             diary::note_delivery(span, update, stamp);
             let classes = scorer::classify(update.changes, update.call.is_some());
-            if let Some(due) = scorer.delivery(update.offset, stamp, classes, healthy, self.node) {
+            if let Some(due) = scorer.delivery(update.offset, stamp, classes, healthy, node) {
                 self.note_stall(due, scorer);
             }
         }
@@ -171,6 +174,7 @@ impl Bot {
             .as_ref()
             .and_then(|timeline| timeline.phase_at(at));
         if let Some(phase) = phase.filter(|phase| !self.stalled_in.contains(phase)) {
+            scorer.results.players_stalled += u64::from(self.stalled_in.is_empty());
             self.stalled_in.push(phase);
             scorer.results.phases[phase].counts.players_stalled += 1;
         }
