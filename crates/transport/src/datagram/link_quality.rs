@@ -64,7 +64,7 @@ pub(crate) struct LinkQuality {
     /// The number of the last packet to have copies, and how many.
     copied_until: u64,
     copies: u8,
-    has_lost: bool,
+    pub has_lost: bool,
 }
 
 impl LinkQuality {

@@ -163,6 +163,12 @@ impl<A: Copy + Eq> Path<A> {
         self.quality.delay.take()
     }
 
+    /// Whether the peer has ever missed a packet by this route.
+    #[inline]
+    pub fn has_lost(&self) -> bool {
+        self.quality.has_lost
+    }
+
     /// How many more packets the peer has missed since the last call.
     #[inline]
     pub fn take_losses(&mut self) -> u16 {

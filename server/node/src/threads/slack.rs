@@ -7,11 +7,18 @@
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
-/// The slack is half of the time for which frames are held beyond this.
+/// Frames that are held no longer leave no slack.
 const HOLD_WITHOUT_SLACK: Duration = Duration::from_millis(3);
 /// A shorter sleep saves less than it costs.
 const SLACK_MIN: Duration = Duration::from_micros(600);
-const SLACK_MAX: Duration = Duration::from_millis(3);
+/// There is more only if frames are held so long that the processors must be short.
+const SLACK_USUAL: Duration = Duration::from_millis(2);
+const SLACK_MAX: Duration = Duration::from_millis(4);
+
+/// For a session thread's sockets. Each read that brings a call wakes the replica's thread.
+pub(crate) fn between_reads(hold: Duration) -> Duration {
+    (hold / 12).min(SLACK_MAX)
+}
 
 /// Each session thread's, in microseconds.
 pub(crate) struct Slack(Box<[AtomicU32]>);
@@ -23,9 +30,9 @@ impl Slack {
 
     /// Takes how long a shard's oldest frame has waited, and returns how long its thread may rest.
     pub fn report(&self, shard: usize, hold: Duration) -> Duration {
-        let slack =
-            Some(hold.saturating_sub(HOLD_WITHOUT_SLACK) / 2).filter(|&slack| slack >= SLACK_MIN);
-        let slack = slack.unwrap_or_default().min(SLACK_MAX);
+        let slack = hold.saturating_sub(HOLD_WITHOUT_SLACK) / 2;
+        let slack = Some(slack.min((hold / 8).clamp(SLACK_USUAL, SLACK_MAX)));
+        let slack = slack.filter(|&it| it >= SLACK_MIN).unwrap_or_default();
         self.0[shard].store(slack.as_micros() as u32, Ordering::Relaxed);
         slack
     }

@@ -273,6 +273,7 @@ impl Clients {
     pub fn tend_paths(&mut self, now: Moment, shard: &mut Shard) -> Option<Moment> {
         let datagrams = self.datagrams.as_mut()?;
         datagrams.has_room = shard.has_room(now);
+        datagrams.is_busy = !shard.hold(now).is_zero();
         datagrams.is_network_full = shard.is_network_full(now);
         for keys in datagrams.timers.take_due(now).chunks(PATHS_AT_ONCE) {
             self.prefetch_sockets(keys.iter().copied());

@@ -59,6 +59,8 @@ pub(super) struct Datagrams {
     pub is_readable: bool,
     /// Whether the packet budget has room for copies that leave alone.
     pub has_room: bool,
+    /// While frames are held to save packets, only a link that has lost one gets such copies.
+    pub is_busy: bool,
     pub is_network_full: bool,
     pub timers: Timers,
     outgoing: Vec<u8>,
@@ -92,6 +94,7 @@ impl Datagrams {
             thread: thread as u8,
             is_readable: false,
             has_room: true,
+            is_busy: false,
             is_network_full: false,
             timers: Timers::new(),
             outgoing: Vec::new(),
@@ -167,7 +170,7 @@ impl Datagrams {
         (wire, scratch): (&mut Wire, &mut Scratch),
         act: impl FnOnce(&mut Path<Peer>, &mut Output<'_>),
     ) -> io::Result<()> {
-        let has_room = self.has_room;
+        let has_room = self.has_room && (!self.is_busy || client.path.has_lost());
         if self.is_network_full {
             client.path.forget_losses();
         }

@@ -18,7 +18,7 @@ use worldkeep_net::Wire;
 use worldkeep_parts::{Part, Post, ShardPart};
 
 use super::tunnels::{Queued, Tunnel};
-use super::{Courier, Router};
+use super::{Courier, Router, slack};
 use crate::admission::Ticket;
 use crate::clock;
 use crate::process::{self, Priority};
@@ -27,8 +27,6 @@ use datagrams::Datagrams;
 pub(crate) use datagrams::{Carrier, DatagramCounts, Ports, THREADS_MAX as DATAGRAM_THREADS_MAX};
 
 const EVENTS_PER_TURN: usize = 512;
-/// However often mail comes, a thread with slack wakes only so often in that time.
-const RESTS_IN_SLACK: u32 = 3;
 
 /// Connections for a session thread.
 pub(crate) enum ToSessions {
@@ -88,7 +86,7 @@ pub(crate) fn spawn(
     let mut clients = Clients::new(poll.registry().try_clone()?, datagrams.transpose()?);
     process::spawn(format!("sessions-{number}"), Priority::Normal, move || {
         let (mut letters, mut post) = (Vec::new(), Post::new());
-        let (mut first_letters, mut rested_at) = (Vec::new(), clock::now());
+        let (mut first_letters, mut read_at) = (Vec::new(), clock::now());
         let mut ready = Events::with_capacity(EVENTS_PER_TURN);
         loop {
             let clock = clock::read();
@@ -101,16 +99,24 @@ pub(crate) fn spawn(
             courier.deliver(&mut post, None);
             let unread = clients.have_unread().then_some(clock.now);
             let wake = wakes.into_iter().chain([unread]).flatten().min();
-            let slack = router.slack.report(number, part.sessions.hold(clock.now));
-            let mut timeout = wake.map(clock::until);
-            if !slack.is_zero() && timeout != Some(Duration::ZERO) {
-                // Otherwise each call would wake this thread, and then the replica's. A release
-                // ends the rest, so results leave at once, and all threads pass calls on together.
+            let hold = part.sessions.hold(clock.now);
+            let slack = router.slack.report(number, hold);
+            let next_read = read_at + slack::between_reads(hold);
+            let timeout = wake.map(clock::until);
+            let rests = !slack.is_zero() && timeout != Some(Duration::ZERO);
+            if rests {
+                // A release ends the rest, so that results leave at once.
                 mailbox.wait(Some(slack), &mut first_letters);
-                std::thread::sleep(clock::until(rested_at + slack / RESTS_IN_SLACK));
-                (rested_at, timeout) = (clock::now(), Some(Duration::ZERO));
+                std::thread::sleep(clock::until(next_read));
             }
-            mailbox.wait_with_sockets(&mut poll, &mut ready, timeout, &mut letters);
+            if slack.is_zero() || unread.is_some() || clock::now() >= next_read {
+                let timeout = if rests { Some(Duration::ZERO) } else { timeout };
+                mailbox.wait_with_sockets(&mut poll, &mut ready, timeout, &mut letters);
+                read_at = clock::now();
+            } else {
+                ready.clear();
+                mailbox.wait(Some(Duration::ZERO), &mut letters);
+            }
 
             let clock = clock::read();
             if clients.serve(clock, &ready, &mut part.sessions) {

@@ -1,44 +1,91 @@
-
 use super::*;
 
 const CLIENTS: usize = 500;
 
-/// Plays a minute in which clients get a frame every `period_ms` plus the hold, through a queue
-/// that passes `capacity` a second. Returns each millisecond's hold and queue, in ms.
-fn play(capacity: f64, period_ms: f64, own_delay_ms: impl Fn(u64) -> f64) -> Vec<(f64, f64)> {
-    let (mut congestion, mut answers) = (
-        Congestion::new(Duration::from_millis(35), 1),
-        VecDeque::new(),
-    );
-    let (mut frames, mut queue_ms, mut log) = (0.0, 0.0f64, Vec::new());
-    let mut rng = fastrand::Rng::with_seed(16);
-    for ms in 1..=60_000 {
-        let now = Moment(ms * 1000);
-        congestion.begin_turn(now);
-        let hold_ms = congestion.hold().as_secs_f64() * 1000.0;
-        // The first second is quiet.
-        let period_ms = if ms < 1000 { 250.0 } else { period_ms };
-        let written = CLIENTS as f64 / (period_ms + hold_ms);
-        frames += written;
-        queue_ms = (queue_ms + written / capacity * 1000.0 - 1.0).max(0.0);
-        // Each client times five packets a second, and answers with its next acknowledgement.
-        for _ in 0..2 + ms % 2 {
-            let delay_ms = queue_ms + own_delay_ms(ms) * rng.f64();
-            let wait = delay_ms as usize + rng.usize(..200);
-            answers.resize(answers.len().max(wait + 1), Vec::new());
-            answers[wait].push((now, Duration::from_secs_f64(delay_ms / 1000.0)));
+/// A queue that passes `capacity` frames a second, and clients that get one every `period_ms` plus the hold.
+#[derive(Clone, Copy)]
+struct Network {
+    capacity: f64,
+    period_ms: f64,
+    queue_max_ms: f64,
+    /// What the clients' own links lose from the fifth second on.
+    own_loss: f64,
+    shards: u16,
+}
+
+const WIDE: Network = Network {
+    capacity: 1e6,
+    period_ms: 13.0,
+    queue_max_ms: f64::MAX,
+    own_loss: 0.0,
+    shards: 1,
+};
+
+struct Millisecond {
+    hold_ms: f64,
+    queue_ms: f64,
+    /// As a share of the frames.
+    dropped: f64,
+    is_full: bool,
+}
+
+impl Network {
+    /// Plays a minute.
+    fn play(self, own_delay_ms: impl Fn(u64) -> f64) -> Vec<Millisecond> {
+        let mut congestion = Congestion::new(Duration::from_millis(35), self.shards);
+        let (mut answers, mut log) = (VecDeque::new(), Vec::new());
+        let (mut frames, mut queue_ms) = (0.0, 0.0f64);
+        let (mut rng, mut unreported) = (fastrand::Rng::with_seed(16), 0.0f64);
+        for ms in 1..=60_000 {
+            let now = Moment(ms * 1000);
+            congestion.begin_turn(now);
+            let hold_ms = congestion.hold().as_secs_f64() * 1000.0;
+            // The first second is quiet.
+            let period_ms = if ms < 1000 { 250.0 } else { self.period_ms };
+            let written = CLIENTS as f64 / (period_ms + hold_ms);
+            frames += written;
+            let added_ms = written / self.capacity * 1000.0;
+            let wanted_ms = (queue_ms + added_ms - 1.0).max(0.0);
+            queue_ms = wanted_ms.min(self.queue_max_ms);
+            let dropped = (wanted_ms - queue_ms) / added_ms;
+            unreported += written * (dropped + if ms < 5000 { 0.0 } else { self.own_loss });
+            congestion.hear_loss(unreported as u16);
+            unreported = unreported.fract();
+            // Each client times five packets a second, and answers with its next acknowledgement.
+            for _ in 0..2 + ms % 2 {
+                let delay_ms = queue_ms + own_delay_ms(ms) * rng.f64();
+                let wait = delay_ms as usize + rng.usize(..200);
+                answers.resize(answers.len().max(wait + 1), Vec::new());
+                answers[wait].push((now, Duration::from_secs_f64(delay_ms / 1000.0)));
+            }
+            for (sent_at, delay) in answers.pop_front().expect("some were just added") {
+                let load = Load {
+                    frames: frames as u64,
+                    connections: CLIENTS,
+                    hold: congestion.hold(),
+                };
+                congestion.hear(now, sent_at, delay, load);
+            }
+            log.push(Millisecond {
+                hold_ms,
+                queue_ms,
+                dropped,
+                is_full: congestion.is_full(now),
+            });
         }
-        for (sent_at, delay) in answers.pop_front().expect("some were just added") {
-            let load = Load {
-                frames: frames as u64,
-                connections: CLIENTS,
-                hold: congestion.hold(),
-            };
-            congestion.hear(now, sent_at, delay, load);
-        }
-        log.push((hold_ms, queue_ms));
+        log
     }
-    log
+}
+
+/// Returns each millisecond's hold and queue.
+fn play(capacity: f64, period_ms: f64, own_delay_ms: impl Fn(u64) -> f64) -> Vec<(f64, f64)> {
+    let network = Network {
+        capacity,
+        period_ms,
+        ..WIDE
+    };
+    let log = network.play(own_delay_ms);
+    log.iter().map(|it| (it.hold_ms, it.queue_ms)).collect()
 }
 
 fn p99(values: impl Iterator<Item = f64>) -> f64 {
@@ -98,4 +145,39 @@ fn a_thread_that_loses_its_processor_now_and_then_holds_nothing() {
 fn few_frames_are_not_held_whatever_the_delay() {
     let log = play(1000.0, 60.0, |_| 0.0);
     assert_eq!(p99(log.iter().map(|(hold, _)| *hold)), 0.0);
+}
+
+#[test]
+fn frames_are_held_for_a_network_whose_queue_is_too_short_to_show() {
+    for queue_max_ms in [0.0, 3.0, 10.0] {
+        let network = Network {
+            capacity: 15_000.0,
+            queue_max_ms,
+            ..WIDE
+        };
+        let log = network.play(|_| 2.0);
+        let dropped = log[5000..].iter().map(|it| it.dropped).sum::<f64>() / 55_000.0;
+        assert!(dropped < 0.03, "{dropped} with {queue_max_ms} ms");
+        assert!(log.iter().any(|it| it.is_full));
+    }
+}
+
+#[test]
+fn loss_on_the_clients_own_links_is_answered_only_if_heavy_and_only_for_a_while() {
+    let [light, heavy] = [0.05, 0.2].map(|own_loss| Network { own_loss, ..WIDE }.play(|_| 2.0));
+    assert!(light.iter().all(|it| it.hold_ms == 0.0 && !it.is_full));
+    assert!(heavy[9000..].iter().all(|it| !it.is_full));
+    assert_eq!(heavy[30_000].hold_ms, 0.0);
+}
+
+#[test]
+fn many_threads_with_few_frames_each_answer_a_long_queue() {
+    let network = Network {
+        capacity: 6_500.0,
+        period_ms: 60.0,
+        shards: 12,
+        ..WIDE
+    };
+    let queue_ms = p99(network.play(|_| 2.0)[5000..].iter().map(|it| it.queue_ms));
+    assert!(queue_ms < 80.0, "{queue_ms}");
 }
