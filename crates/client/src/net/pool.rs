@@ -11,6 +11,7 @@ use super::timers::Timers;
 use super::{Conditions, SocketOptions, Traffic};
 use crate::{Changes, Client, Error, Event};
 use mio::{Events, Poll, Token};
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -20,6 +21,8 @@ use worldkeep_schema::{Burst, CacheLine, Moment, Timestamp};
 const INPUT_BYTES: usize = 64 << 10;
 /// Few enough that `poll` returns within about a millisecond under load.
 const EVENTS_PER_POLL: usize = 128;
+/// Clients that read again wait for a round with time to spare, but one goes at least this often.
+const RESUME_GAP_MAX: Duration = Duration::from_millis(20);
 const LOOK_UP_RECHECK: Duration = Duration::from_millis(2);
 const WAKER: Token = Token(usize::MAX);
 
@@ -46,6 +49,9 @@ pub struct Pool {
     free: Vec<usize>,
     /// Slots with work that no socket event will announce.
     queue: Vec<usize>,
+    /// Slots that are to read again. Each has a backlog, and all at once would hold up the others.
+    resuming: VecDeque<usize>,
+    resumed_at: Moment,
     timers: Timers,
     started: Instant,
     /// The time for which the machine was suspended, which `Instant` leaves out on some systems.
@@ -78,6 +84,8 @@ impl Pool {
             slots: Vec::new(),
             free: Vec::new(),
             queue: Vec::new(),
+            resuming: VecDeque::new(),
+            resumed_at: Moment(0),
             timers: Timers::default(),
             started,
             slept: Duration::ZERO,
@@ -141,6 +149,7 @@ impl Pool {
             .iter()
             .for_each(|socket| self.shared.past_traffic += socket.traffic());
         self.timers.set(id.0, None);
+        self.resuming.retain(|&at| at != id.0);
         self.free.push(id.0);
     }
 
@@ -195,8 +204,26 @@ impl Pool {
     }
 
     /// A client that is not reading still sends. It does not notice that its node has gone.
+    /// Clients that start to read again together do so one in each poll.
     pub fn set_reading(&mut self, id: ClientId, reading: bool) {
         self.read_clock();
+        self.resuming.retain(|&at| at != id.0);
+        match reading && !self.touch(id).reading {
+            true => self.resuming.push_back(id.0),
+            false => self.set_reading_now(id, reading),
+        }
+    }
+
+    fn resume_one(&mut self) {
+        let is_turn = self.queue.len() < EVENTS_PER_POLL * 3 / 4
+            || self.shared.now.since(self.resumed_at) >= RESUME_GAP_MAX;
+        if let Some(at) = self.resuming.pop_front_if(|_| is_turn) {
+            self.resumed_at = self.shared.now;
+            self.set_reading_now(ClientId(at), true);
+        }
+    }
+
+    fn set_reading_now(&mut self, id: ClientId, reading: bool) {
         let now = self.shared.now;
         let slot = self.touch(id);
         slot.reading = reading;
@@ -244,7 +271,7 @@ impl Pool {
             handler(id, client, event);
         });
         let timeout = match self.timers.next() {
-            _ if handled || !self.queue.is_empty() => Duration::ZERO,
+            _ if handled || !self.queue.is_empty() || !self.resuming.is_empty() => Duration::ZERO,
             Some(due) => timeout.min(due.since(self.shared.now)),
             None => timeout,
         };
@@ -295,6 +322,7 @@ impl Pool {
                 }
             }
         }
+        self.resume_one();
         self.fire_timers();
         Ok(())
     }
@@ -412,6 +440,23 @@ impl Pool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn clients_that_read_again_together_take_turns() {
+        let mut pool = Pool::new().unwrap();
+        let ids = [0; 3].map(|_| {
+            let client = Client::new(crate::Config::new(["ws://127.0.0.1:1"]));
+            pool.add(client, SocketOptions::default()).unwrap()
+        });
+        for reading in [false, true] {
+            ids.iter().for_each(|&id| pool.set_reading(id, reading));
+        }
+        pool.set_reading(ids[1], false);
+        for expected in [[true, false, false], [true, false, true]] {
+            pool.wait(Duration::ZERO).unwrap();
+            assert_eq!(ids.map(|id| pool.touch(id).reading), expected);
+        }
+    }
 
     #[test]
     fn the_time_for_which_the_machine_slept_counts() {
