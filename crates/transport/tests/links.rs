@@ -311,6 +311,25 @@ fn a_node_hears_of_a_delay_that_outlasts_several_timed_packets() {
 }
 
 #[test]
+fn a_node_counts_losses_and_sends_no_copies_for_those_that_it_forgets() {
+    let mut rig = Rig::new(GOOD, 1);
+    rig.play(5);
+    rig.link.loss = [0.1; 2];
+    rig.play(5);
+    rig.link.loss = [0.0; 2];
+    rig.play(1);
+    let node = &mut rig.ends[NODE];
+    let losses = [node.path.take_losses(), node.path.take_losses()];
+    assert!(matches!(losses, [15..100, 0]), "{losses:?}");
+    node.path.forget_losses();
+    let copies = |rig: &Rig| rig.ends[NODE].datagrams_sent - rig.ends[NODE].sent.len();
+    let before = copies(&rig);
+    rig.play(3);
+    assert!(copies(&rig) < before + 10, "{}", copies(&rig) - before);
+    rig.assert_all_arrives();
+}
+
+#[test]
 fn a_clean_link_costs_one_packet_a_frame_and_few_acknowledgements() {
     let mut rig = Rig::new(GOOD, 1);
     rig.play(100);
