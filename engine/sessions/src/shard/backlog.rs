@@ -27,6 +27,7 @@ const PERIODS_GROWING_MAX: usize = 4;
 const TURN_MAX: Duration = Duration::from_millis(50);
 /// Closing a socket, and admitting its client who comes straight back, costs as much as many frames.
 const THINNED_PER_FLUSH: usize = 8;
+const PREFETCHED_CALLERS_MAX: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Backlog {
@@ -52,6 +53,12 @@ struct Period {
 impl Shard {
     /// What it has no room or time for now is read by later flushes.
     pub fn release(&mut self, now: Moment, release: &Arc<Release>) {
+        let callers = release.notices.iter().filter_map(|notice| match notice {
+            Notice::Committed { viewer, .. } if viewer.shard == self.number => Some(viewer.slot),
+            _ => None,
+        });
+        let callers = Vec::from_iter(callers.take(PREFETCHED_CALLERS_MAX).map(ConnectionId));
+        self.prefetch(callers.iter().copied());
         self.backlog.releases.push_back(release.clone());
         self.read_backlog(now);
     }

@@ -30,8 +30,9 @@ pub(super) struct Pacer {
     held: VecDeque<Held>,
     urgent: VecDeque<Entry>,
     urgent_in_a_row: u8,
-    /// How many of the first held frames [`Pacer::take_upcoming`] has named.
-    named: usize,
+    /// How many of the first frames of each kind [`Pacer::take_upcoming`] has named.
+    named_held: usize,
+    named_urgent: usize,
     hold_max: Duration,
     unseen: Unseen,
     /// For a frame that begins now.
@@ -86,7 +87,8 @@ impl Pacer {
             held: VecDeque::new(),
             urgent: VecDeque::new(),
             urgent_in_a_row: 0,
-            named: 0,
+            named_held: 0,
+            named_urgent: 0,
             hold_max: config.hold_max,
             unseen: Unseen::default(),
             unseen_hold: HOLD_MIN,
@@ -137,9 +139,10 @@ impl Pacer {
         loop {
             let is_held_turn = self.urgent.is_empty() || self.urgent_in_a_row + 1 >= HELD_TURN;
             let entry = if is_held_turn && self.held_due().is_some_and(|due| due <= now) {
-                (self.named, self.urgent_in_a_row) = (self.named.saturating_sub(1), 0);
+                (self.named_held, self.urgent_in_a_row) = (self.named_held.saturating_sub(1), 0);
                 self.held.pop_front()?.entry
             } else if let Some(entry) = self.urgent.pop_front() {
+                self.named_urgent = self.named_urgent.saturating_sub(1);
                 self.urgent_in_a_row = HELD_TURN.min(self.urgent_in_a_row + 1);
                 entry
             } else {
@@ -155,14 +158,25 @@ impl Pacer {
         }
     }
 
-    /// The slots of the next held frames to leave, or none while some that it named still wait.
-    pub fn take_upcoming(&mut self) -> impl Iterator<Item = u32> {
-        let mut count = 0;
-        if self.named == 0 {
-            count = self.held.len().min(UPCOMING_MAX);
-            self.named = count;
+    /// The slots of the next frames to leave. It names none of a kind while some that it named still wait.
+    pub fn take_upcoming(&mut self, now: Moment) -> impl Iterator<Item = u32> {
+        let mut counts = [0; 2];
+        if self.named_urgent == 0 {
+            counts[0] = self.urgent.len().min(UPCOMING_MAX);
+            self.named_urgent = counts[0];
         }
-        self.held.range(..count).map(|held| held.entry.slot)
+        if self.named_held == 0 && self.held_due().is_some_and(|due| due <= now) {
+            counts[1] = self.held.len().min(UPCOMING_MAX);
+            self.named_held = counts[1];
+        }
+        let held = self.held.range(..counts[1]).map(|held| &held.entry);
+        (self.urgent.range(..counts[0]).chain(held)).map(|entry| entry.slot)
+    }
+
+    /// Whether [`Pacer::take_upcoming`] may have any.
+    #[inline]
+    pub fn has_unnamed(&self) -> bool {
+        self.named_held == 0 || self.named_urgent == 0 && !self.urgent.is_empty()
     }
 
     /// Counts a frame that was written.

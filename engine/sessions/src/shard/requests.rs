@@ -16,7 +16,7 @@ use worldkeep_protocol::{Action, CloseReason, Edit, Replacement, Request, Welcom
 use worldkeep_schema::limits::{
     ARGUMENT_BYTES_MAX, LARGE_REQUEST_BYTES_MIN, MODULE_BYTES_MAX, REQUESTS_IN_FLIGHT_MAX,
 };
-use worldkeep_schema::{Codec, Moment, Refusal, StreamId};
+use worldkeep_schema::{Burst, CacheLine, Codec, Moment, Refusal, StreamId};
 use worldkeep_state::{Input, MemoryLimit};
 
 /// A piece of inputs travels as one message between nodes. It passes this size by one request at
@@ -164,6 +164,16 @@ impl Requests {
             limit: CallLimit::default(),
             overdue: Overdue::default(),
             rate: UsualRate::default(),
+        }
+    }
+
+    /// Where its next request will go, which is mostly where the oldest is too.
+    #[inline]
+    pub fn prefetch(&self, burst: &mut Burst) {
+        let (pending, sizes) = (self.pending.as_slices().0, self.sizes.as_slices().0);
+        if self.sizes.capacity() > 0 {
+            burst.add(CacheLine::of(&pending[pending.len()..]));
+            burst.add(CacheLine::of(sizes));
         }
     }
 

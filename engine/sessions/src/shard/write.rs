@@ -23,10 +23,12 @@ impl Shard {
         self.tend_backlog(now);
         self.pacer.begin_turn(now);
         for _ in 0..FRAMES_PER_FLUSH {
+            if self.pacer.has_unnamed() {
+                self.prefetch_upcoming(now, sockets);
+            }
             let Some(slot) = self.pacer.next(now, &mut self.frames) else {
                 break;
             };
-            self.prefetch_upcoming(sockets);
             self.write_short_frame(now, slot, sockets);
         }
         self.write_long_frames(now, sockets);
@@ -79,8 +81,8 @@ impl Shard {
 
     /// The kernel's work on each frame pushes the others out of the cache, and waiting for many
     /// at once takes little longer than for one.
-    fn prefetch_upcoming(&mut self, sockets: &impl Sockets) {
-        let upcoming: Vec<_> = self.pacer.take_upcoming().map(ConnectionId).collect();
+    fn prefetch_upcoming(&mut self, now: Moment, sockets: &impl Sockets) {
+        let upcoming: Vec<_> = self.pacer.take_upcoming(now).map(ConnectionId).collect();
         if upcoming.is_empty() {
             return;
         }
@@ -98,6 +100,20 @@ impl Shard {
         }
         burst.fetch();
         sockets.prefetch(&upcoming);
+    }
+
+    /// A hint that these connections, which may have ended, are about to be heard from or answered.
+    pub fn prefetch(&self, connections: impl Iterator<Item = ConnectionId> + Clone) {
+        let connections = connections.filter_map(|it| self.connections.get(it.0 as usize));
+        let mut burst = Burst::default();
+        connections.clone().for_each(|it| burst.add_whole(it));
+        burst.fetch();
+        for connection in connections {
+            if let Phase::Live(session) = &connection.phase {
+                session.requests.prefetch(&mut burst);
+            }
+        }
+        burst.fetch();
     }
 
     fn part_bytes(&self, slot: u32) -> usize {

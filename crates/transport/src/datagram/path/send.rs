@@ -26,6 +26,7 @@ const GAP_AGE_MAX: Duration = millis(400);
 const ACKS_END_AFTER: Duration = Duration::from_secs(2);
 /// Routers and proxies forget a connection that is idle.
 const RELIABLE_IDLE_MAX: Duration = Duration::from_secs(20);
+const NEVER: Moment = Moment(u64::MAX);
 
 impl<A: Copy + Eq> Path<A> {
     #[inline]
@@ -140,17 +141,13 @@ impl<A: Copy + Eq> Path<A> {
             .next_copy_due(self.policies().0)
             .filter(|_| self.copies_alone(has_room));
         let copy = copy.map(|due| due.max(self.sending.copies_after));
-        [
-            probe,
-            copy,
-            self.acks.next(),
-            self.question_due(),
-            self.failure_due(),
-            self.check_due(),
-        ]
-        .into_iter()
-        .flatten()
-        .min()
+        // It runs for every packet, and an iterator over these would go through memory.
+        let at = |time: Option<Moment>| time.unwrap_or(NEVER);
+        let wake = (at(probe).min(at(copy)).min(at(self.acks.next())))
+            .min(at(self.question_due()))
+            .min(at(self.failure_due()))
+            .min(at(self.check_due()));
+        (wake != NEVER).then_some(wake)
     }
 
     #[inline]

@@ -232,7 +232,9 @@ impl Clients {
                 .map_while(|buffer| datagrams.receive(buffer))
                 .collect();
             let keys = received.iter().map(|(bytes, _)| Datagrams::key_of(bytes));
-            self.prefetch_sockets(keys.flatten());
+            self.prefetch_sockets(keys.clone().flatten());
+            let inbound = keys.filter_map(|key| self.sockets.get(key?)?.inbound.as_ref());
+            shard.prefetch(inbound.map(|it| it.connection));
             for (datagram, from) in received {
                 self.take_datagram(clock, from, datagram, shard);
             }
