@@ -29,9 +29,12 @@ mod derived;
 #[cfg(target_arch = "wasm32")]
 #[doc(hidden)]
 pub mod guest;
+pub mod http;
 mod index;
 mod instance;
 mod jobs;
+#[doc(hidden)]
+pub mod lines;
 mod messages;
 #[cfg(doctest)]
 mod mistakes;

@@ -1,6 +1,6 @@
-//! Lets an administrator's one-off query read `$timers`, `$runs` and `$failures`.
+//! Lets an administrator's one-off query read the tables of timers and of HTTP requests.
 //!
-//! Those store a call as its id and its arguments as bytes. Here both are given their types: the
+//! The former store a call as its id and its arguments as bytes. Here both are given their types: the
 //! call becomes an enum of the calls' names, and the arguments an enum of their parameters.
 
 use crate::once;
@@ -10,7 +10,7 @@ use worldkeep_schema::{
     CallDef, Codec, Field, Principal, Reader, RowLayout, Schema, TableDef, Type, write_varint,
 };
 use worldkeep_search::Snapshot;
-use worldkeep_state::{Timer, World, timer_tables};
+use worldkeep_state::{Timer, World, outgoing_tables, timer_tables};
 
 /// What is answered here is read in one piece, so a `$` in a string or a comment must not count.
 pub(crate) fn may_be_named(query: &Query, principal: Principal) -> bool {
@@ -49,6 +49,7 @@ fn catalog(world: &World) -> Catalog {
             (table.indexes).retain(|index| !index.columns.contains(&(call as u16)));
             table
         }));
+    schema.tables.extend(outgoing_tables());
     Catalog::new(&schema)
 }
 

@@ -232,7 +232,9 @@ impl Clients {
                 .map_while(|buffer| datagrams.receive(buffer))
                 .collect();
             let keys = received.iter().map(|(bytes, _)| Datagrams::key_of(bytes));
-            self.prefetch_sockets(keys.flatten());
+            self.prefetch_sockets(keys.clone().flatten());
+            let inbound = keys.filter_map(|key| self.sockets.get(key?)?.inbound.as_ref());
+            shard.prefetch(inbound.map(|it| it.connection));
             for (datagram, from) in received {
                 self.take_datagram(clock, from, datagram, shard);
             }
@@ -273,6 +275,8 @@ impl Clients {
     pub fn tend_paths(&mut self, now: Moment, shard: &mut Shard) -> Option<Moment> {
         let datagrams = self.datagrams.as_mut()?;
         datagrams.has_room = shard.has_room(now);
+        datagrams.is_busy = !shard.hold(now).is_zero();
+        datagrams.is_network_full = shard.is_network_full(now);
         for keys in datagrams.timers.take_due(now).chunks(PATHS_AT_ONCE) {
             self.prefetch_sockets(keys.iter().copied());
             for &key in keys {
