@@ -5,12 +5,8 @@
 //!
 //! Methods that take a `row` expect one that [`RowLayout::check`] accepts, and panic otherwise.
 
-use crate::short::{append, common_length, copy, same};
+use crate::short::{append, common_length, copy, differing, same};
 use crate::{DecodeError, Field, Reader, Type};
-
-const SHORT_ROW_BYTES_MAX: usize = 56;
-/// Room for such a row and its mask.
-const SHORT_PATCH_BYTES: usize = 64;
 
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub struct RowLayout {
@@ -27,6 +23,10 @@ struct Column {
     width: Width,
     /// A first byte below this is a whole value.
     one_byte_below: u16,
+    /// A value that is not compound has this many bytes, and one more for as long as the last has
+    /// the bit `goes_on`. So finding its end needs no jump by its width. A compound one has 0.
+    least_bytes: u8,
+    goes_on: u8,
     /// Boxed, so that the columns of a row lie in few cache lines.
     ty: Box<Type>,
 }
@@ -122,21 +122,50 @@ impl FromIterator<ColumnMask> for ColumnMask {
 }
 
 impl Column {
+    fn new(ty: &Type) -> Self {
+        let width = match ty {
+            Type::U8 | Type::I8 => Width::Fixed(1),
+            Type::F32 => Width::Fixed(4),
+            Type::F64 => Width::Fixed(8),
+            Type::Identity => Width::Fixed(16),
+            Type::U16 | Type::I16 => Width::Varint(16),
+            Type::U32 | Type::I32 => Width::Varint(32),
+            Type::U64 | Type::I64 | Type::Timestamp | Type::Duration => Width::Varint(64),
+            Type::Bool => Width::Bool,
+            _ => Width::Compound,
+        };
+        let (least_bytes, goes_on) = match width {
+            Width::Varint(_) => (1, 0x80),
+            Width::Fixed(length) => (length, 0),
+            Width::Bool => (1, 0),
+            Width::Compound => (0, 0),
+        };
+        Column {
+            width,
+            one_byte_below: match ty {
+                Type::U8 | Type::I8 => 0x100,
+                ty if ty.is_integer() => 0x80,
+                Type::Bool => 2,
+                Type::Option(_) => 1,
+                _ => 0,
+            },
+            least_bytes,
+            goes_on,
+            ty: Box::new(ty.clone()),
+        }
+    }
+
     /// Where this column's value ends, if it starts at `start` in a valid row.
     #[inline(always)]
     fn end(&self, row: &[u8], start: usize) -> usize {
-        match self.width {
-            Width::Varint(_) => {
-                let mut last = start;
-                while row[last] >= 0x80 {
-                    last += 1;
-                }
-                last + 1
-            }
-            Width::Fixed(length) => start + usize::from(length),
-            Width::Bool => start + 1,
-            Width::Compound => start + self.compound_length(&row[start..]),
+        if self.least_bytes == 0 {
+            return start + self.compound_length(&row[start..]);
         }
+        let mut last = start + usize::from(self.least_bytes) - 1;
+        while row[last] & self.goes_on != 0 {
+            last += 1;
+        }
+        last + 1
     }
 
     /// Takes this column's value off the front of a valid row.
@@ -174,6 +203,8 @@ impl Column {
         Ok(Reader::new(rest).span(|reader| self.ty.skip(reader))?.len())
     }
 
+    /// Cold, so that loops over columns keep their values in registers.
+    #[cold]
     fn compound_length(&self, rest: &[u8]) -> usize {
         self.checked_length(rest).expect("a valid row")
     }
@@ -196,28 +227,7 @@ fn skip_varint(reader: &mut Reader<'_>, bits: u8) -> Result<(), DecodeError> {
 
 impl RowLayout {
     pub fn new(columns: &[Field], key: &[u16]) -> Self {
-        let columns = columns.iter().map(|field| Column {
-            ty: Box::new(field.ty.clone()),
-            one_byte_below: match field.ty {
-                Type::U8 | Type::I8 => 0x100,
-                ref ty if ty.is_integer() => 0x80,
-                Type::Bool => 2,
-                Type::Option(_) => 1,
-                _ => 0,
-            },
-            width: match field.ty {
-                Type::U8 | Type::I8 => Width::Fixed(1),
-                Type::F32 => Width::Fixed(4),
-                Type::F64 => Width::Fixed(8),
-                Type::Identity => Width::Fixed(16),
-                Type::U16 | Type::I16 => Width::Varint(16),
-                Type::U32 | Type::I32 => Width::Varint(32),
-                Type::U64 | Type::I64 | Type::Timestamp | Type::Duration => Width::Varint(64),
-                Type::Bool => Width::Bool,
-                _ => Width::Compound,
-            },
-        });
-        let columns = Vec::from_iter(columns);
+        let columns = Vec::from_iter(columns.iter().map(|field| Column::new(&field.ty)));
         RowLayout {
             key_width: columns
                 .first()
@@ -352,6 +362,27 @@ impl RowLayout {
         }
     }
 
+    /// The values of `columns` as a little-endian number, if together they have at most `bytes_max` of 8 bytes.
+    #[inline]
+    pub fn number_of(&self, row: &[u8], columns: ColumnMask, bytes_max: usize) -> Option<u64> {
+        let (mut left, mut start, mut number, mut length) = (columns.0, 0, 0, 0);
+        for column in &self.columns {
+            if left == 0 {
+                break;
+            }
+            let end = column.end(row, start);
+            while left & 1 == 1 && start < end {
+                if length == bytes_max {
+                    return None;
+                }
+                number |= u64::from(row[start]) << (8 * length);
+                (start, length) = (start + 1, length + 1);
+            }
+            (start, left) = (end, left >> 1);
+        }
+        Some(number)
+    }
+
     /// Appends the sort key of `columns`, in that order.
     pub fn write_ordered(&self, row: &[u8], columns: &[u16], out: &mut Vec<u8>) {
         for column in columns.iter().map(|&column| usize::from(column)) {
@@ -417,51 +448,53 @@ impl RowLayout {
         new: &[u8],
         out: &mut Vec<u8>,
     ) -> Result<ColumnMask, DecodeError> {
-        match self.write_short_patch(old, new, out) {
+        let start = out.len();
+        match self.write_even_patch(old, new, out) {
             Some(changed) => Ok(ColumnMask(changed.into())),
-            None => self.write_any_patch(old, new, out),
+            None => {
+                out.truncate(start);
+                self.write_any_patch(old, new, out)
+            }
         }
     }
 
-    /// For short rows in which each value keeps its length. Otherwise, or if `new` is no row, it
-    /// writes nothing.
-    #[inline]
-    fn write_short_patch(&self, old: &[u8], new: &[u8], out: &mut Vec<u8>) -> Option<u64> {
-        if old.len() != new.len() || old.len().max(self.columns.len()) > SHORT_ROW_BYTES_MAX {
+    /// For rows of up to 64 columns in which each value keeps its length. Otherwise, or if `new` is
+    /// no row, it gives up.
+    #[inline(never)]
+    fn write_even_patch(&self, old: &[u8], new: &[u8], out: &mut Vec<u8>) -> Option<u64> {
+        if old.len() != new.len() || self.columns.len() > 64 {
             return None;
         }
-        let (mask_at, mask_bytes) = (out.len(), self.mask_bytes());
-        out.extend_from_slice(&[0; SHORT_PATCH_BYTES]);
-        let patch: &mut [u8; SHORT_PATCH_BYTES] = out.last_chunk_mut()?;
-        let (mut start, mut length, mut changed, mut bit) = (0, mask_bytes, 0_u64, 1);
-        for column in &self.columns {
-            if start < old.len() && u16::from(old[start] | new[start]) < column.one_byte_below {
-                let differs = old[start] != new[start];
-                patch[length % SHORT_PATCH_BYTES] = new[start];
-                length += usize::from(differs);
-                changed |= if differs { bit } else { 0 };
-                start += 1;
-            } else {
-                let end = column.end(old, start);
-                let value = &new[start..end];
-                if !same(&old[start..end], value) {
-                    if !column.has_as_value(value) {
-                        out.truncate(mask_at);
-                        return None;
-                    }
-                    copy(&mut patch[length..length + value.len()], value);
-                    length += value.len();
-                    changed |= bit;
-                }
-                start = end;
+        let (mask_at, mask_bytes, differing) = (out.len(), self.mask_bytes(), differing(old, new));
+        out.extend_from_slice(&[0; 8]);
+        out.truncate(mask_at + mask_bytes);
+        let (mut end, mut changed) = (0, 0_u64);
+        for (position, column) in self.columns.iter().enumerate() {
+            let start = end;
+            end = column.end(old, start);
+            if end <= differing.start {
+                continue;
             }
-            bit <<= 1;
+            match new[start..end] {
+                [value] if value == old[start] => {}
+                [value] if u16::from(value) < column.one_byte_below => {
+                    out.push(value);
+                    changed |= 1 << position;
+                }
+                ref value if same(value, &old[start..end]) => {}
+                ref value => {
+                    column.has_as_value(value).then(|| append(out, value))?;
+                    changed |= 1 << position;
+                }
+            }
+            if end >= differing.end {
+                break;
+            }
         }
         match mask_bytes {
-            1 => patch[0] = changed as u8,
-            _ => patch[..mask_bytes].copy_from_slice(&changed.to_le_bytes()[..mask_bytes]),
+            1 => out[mask_at] = changed as u8,
+            _ => out[mask_at..][..mask_bytes].copy_from_slice(&changed.to_le_bytes()[..mask_bytes]),
         }
-        out.truncate(mask_at + length);
         Some(changed)
     }
 
@@ -497,17 +530,25 @@ impl RowLayout {
     }
 
     /// Reads the mask that opens a patch.
-    #[inline]
+    #[inline(always)]
     pub fn read_mask(&self, reader: &mut Reader<'_>) -> Result<ColumnMask, DecodeError> {
-        let bytes = reader.take(self.mask_bytes())?;
+        if let count @ 1..=8 = self.columns.len() {
+            let mask = u32::from(reader.byte()?);
+            return match mask >> count {
+                0 => Ok(ColumnMask(mask.into())),
+                _ => Err(DecodeError::UnknownColumn),
+            };
+        }
+        self.long_mask(reader.take(self.mask_bytes())?)
+    }
+
+    fn long_mask(&self, bytes: &[u8]) -> Result<ColumnMask, DecodeError> {
         let unused_bits = 8 * bytes.len() - self.columns.len();
         if (bytes.last()).is_some_and(|last| (last.leading_zeros() as usize) < unused_bits) {
             return Err(DecodeError::UnknownColumn);
         }
-        Ok(ColumnMask(match *bytes {
-            [only] => only.into(),
-            _ => (bytes.iter().rev()).fold(0, |mask, &byte| mask << 8 | u128::from(byte)),
-        }))
+        let mask = (bytes.iter().rev()).fold(0, |mask, &byte| mask << 8 | u128::from(byte));
+        Ok(ColumnMask(mask))
     }
 
     /// Reads and checks a patch, and returns the columns in it.
@@ -523,17 +564,59 @@ impl RowLayout {
     }
 
     /// Reads and checks a patch, appends `old` with it applied, and returns the columns in it.
-    #[inline]
+    #[inline(always)]
     pub fn apply_patch(
         &self,
-        mut old: &[u8],
+        old: &[u8],
         patch: &mut Reader<'_>,
         out: &mut Vec<u8>,
     ) -> Result<ColumnMask, DecodeError> {
-        let mask = self.read_mask(patch)?;
-        // Most values keep their length, so they are written over a copy of the old row.
-        let (mut left, mut end, mut copy_at) = (mask.0, 0, out.len());
+        let (mask, start) = (self.read_mask(patch)?, out.len());
         append(out, old);
+        let length = match self.apply_even_patch(mask, patch.rest(), &mut out[start..]) {
+            Some(length) => length,
+            None => {
+                out.truncate(start);
+                self.apply_any_patch(old, mask, patch.rest(), out)?
+            }
+        };
+        patch.take(length).map(|_| mask)
+    }
+
+    /// Writes valid values over others of the same length, and returns their bytes. Otherwise it gives up.
+    #[inline(never)]
+    fn apply_even_patch(&self, mask: ColumnMask, values: &[u8], row: &mut [u8]) -> Option<usize> {
+        let (mut left, mut end, mut taken) = (u64::try_from(mask.0).ok()?, 0, 0);
+        for column in &self.columns {
+            let start = end;
+            end = column.end(row, start);
+            if left & 1 == 1 {
+                let first = *values.get(taken)?;
+                if end == start + 1 && u16::from(first) < column.one_byte_below {
+                    row[start] = first;
+                } else {
+                    let value = values[taken..].get(..end - start)?;
+                    (column.has_as_value(value)).then(|| copy(&mut row[start..end], value))?;
+                }
+                taken += end - start;
+            }
+            left >>= 1;
+            if left == 0 {
+                break;
+            }
+        }
+        Some(taken)
+    }
+
+    /// Returns the bytes of the values.
+    fn apply_any_patch(
+        &self,
+        old: &[u8],
+        mask: ColumnMask,
+        values: &[u8],
+        out: &mut Vec<u8>,
+    ) -> Result<usize, DecodeError> {
+        let (mut patch, mut left, mut copied, mut end) = (Reader::new(values), mask.0, 0, 0);
         for column in &self.columns {
             if left == 0 {
                 break;
@@ -541,24 +624,14 @@ impl RowLayout {
             let start = end;
             end = column.end(old, start);
             if left & 1 == 1 {
-                let rest = patch.rest();
-                column.skip(patch)?;
-                match patch.read_since(rest) {
-                    &[value] if end == start + 1 => out[copy_at + start] = value,
-                    value if end == start + value.len() => {
-                        copy(&mut out[copy_at + start..copy_at + end], value)
-                    }
-                    value => {
-                        out.truncate(copy_at + start);
-                        out.extend_from_slice(value);
-                        (old, end, copy_at) = (&old[end..], 0, out.len());
-                        out.extend_from_slice(old);
-                    }
-                }
+                append(out, &old[copied..start]);
+                append(out, patch.span(|patch| column.skip(patch))?);
+                copied = end;
             }
             left >>= 1;
         }
-        Ok(mask)
+        append(out, &old[copied..]);
+        Ok(patch.read_since(values).len())
     }
 
     #[inline]

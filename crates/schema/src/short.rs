@@ -4,6 +4,7 @@
 //! costs more than the work, and in WebAssembly a copy even leaves the module.
 
 use std::mem::MaybeUninit;
+use std::ops::Range;
 
 /// The first and the last `N` bytes, which between them cover any length up to twice that.
 #[inline(always)]
@@ -42,6 +43,23 @@ pub fn common_length(left: &[u8], right: &[u8]) -> usize {
         common += 1;
     }
     common
+}
+
+/// A range outside which two strings of one length are the same.
+#[inline(always)]
+pub fn differing(left: &[u8], right: &[u8]) -> Range<usize> {
+    let (length, word) = (left.len(), |bytes: &[u8; 8]| u64::from_le_bytes(*bytes));
+    let half = |bytes: &[u8; 4]| u32::from_le_bytes(*bytes);
+    let (before, after) = if let Some(((a, b), (c, d))) = ends(left).zip(ends(right)) {
+        let (first, last) = (word(a) ^ word(c), word(b) ^ word(d));
+        (first.trailing_zeros(), last.leading_zeros())
+    } else if let Some(((a, b), (c, d))) = ends(left).zip(ends(right)) {
+        let (first, last) = (half(a) ^ half(c), half(b) ^ half(d));
+        (first.trailing_zeros(), last.leading_zeros())
+    } else {
+        (0, 0)
+    };
+    before as usize / 8..length - after as usize / 8
 }
 
 /// As `copy_from_slice`.
@@ -112,6 +130,7 @@ mod tests {
                 assert!(!same(&bytes, &copied), "byte {at} of {length}");
                 assert_eq!(common_length(&bytes, &copied), at);
                 assert_eq!(common_length(&bytes, &bytes[..at]), at);
+                assert!(differing(&bytes, &copied).contains(&at));
                 copied[at] ^= 0x80;
             }
         }

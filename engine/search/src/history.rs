@@ -141,21 +141,17 @@ impl History {
         });
         block.bytes.push(tag.len() as u8);
         append(&mut block.bytes, tag);
-        changes.for_each(|change| {
-            let start = block.bytes.len() as u32;
-            let lengths = [change.old, change.new].map(|row| {
-                row.map_or(0, |row| {
-                    append(&mut block.bytes, row);
-                    row.len() as u32 + 1
-                })
-            });
+        let length_of = |row: Option<&[u8]>| row.map_or(0, |row| row.len() as u32 + 1);
+        for change in changes {
             block.entries.push(Entry {
-                start,
-                lengths,
+                start: block.bytes.len() as u32,
+                lengths: [length_of(change.old), length_of(change.new)],
                 table: change.table,
                 commit,
             });
-        });
+            append(&mut block.bytes, change.old.unwrap_or_default());
+            append(&mut block.bytes, change.new.unwrap_or_default());
+        }
     }
 
     #[cold]

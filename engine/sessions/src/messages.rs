@@ -137,7 +137,7 @@ pub(crate) enum News {
 impl Release {
     pub(crate) fn keep(&mut self, bytes: &[u8]) -> Range<u32> {
         let start = self.bytes.len() as u32;
-        self.bytes.extend_from_slice(bytes);
+        worldkeep_schema::short::append(&mut self.bytes, bytes);
         start..self.bytes.len() as u32
     }
 

@@ -20,7 +20,7 @@ pub struct Applied {
     pub changes_runs: bool,
     tag: Range<usize>,
     changes: Vec<StoredChange>,
-    events: Vec<(TableId, Range<usize>)>,
+    events: Vec<StoredChange>,
     pub(crate) bytes: Vec<u8>,
     pub(crate) lookahead: Lookahead,
 }
@@ -68,9 +68,22 @@ impl Applied {
         (0..self.changes.len()).map(|position| self.change(position))
     }
 
+    /// The changes, and then the events as if they were inserted.
     #[inline]
+    pub fn changes_and_events(&self) -> impl ExactSizeIterator<Item = Change<'_>> + Clone {
+        (0..self.changes.len() + self.events.len()).map(
+            #[inline(always)]
+            |position| self.change(position),
+        )
+    }
+
+    /// By its position in [`Applied::changes_and_events`].
+    #[inline(always)]
     pub fn change(&self, position: usize) -> Change<'_> {
-        let change = &self.changes[position];
+        let change = match self.changes.get(position) {
+            Some(change) => change,
+            None => &self.events[position - self.changes.len()],
+        };
         let row = |range: Range<usize>| (!range.is_empty()).then(|| &self.bytes[range]);
         Change {
             table: change.table,
@@ -85,7 +98,7 @@ impl Applied {
     pub fn events(&self) -> impl ExactSizeIterator<Item = (TableId, &[u8])> + Clone {
         self.events
             .iter()
-            .map(|(table, row)| (*table, &self.bytes[row.clone()]))
+            .map(|it| (it.table, &self.bytes[it.new_start..it.end]))
     }
 
     #[inline]
@@ -108,7 +121,13 @@ impl Applied {
 
     pub(crate) fn push_event(&mut self, table: TableId, row: &[u8]) {
         let row = self.keep(row);
-        self.events.push((table, row));
+        self.events.push(StoredChange {
+            table,
+            old_start: row.start,
+            new_start: row.start,
+            end: row.end,
+            columns: ColumnMask::ALL,
+        });
     }
 
     #[inline]

@@ -1,11 +1,23 @@
 //! An outcome as a record holds it and a stream keeps it: followed by the request that it is of.
 
 use worldkeep_protocol::Origin;
-use worldkeep_schema::{CallId, Codec, DecodeError, Outcome, Reader, write_varint};
+use worldkeep_schema::{
+    CallId, Codec, DecodeError, Offset, Outcome, Reader, write_bytes, write_varint,
+};
+
+/// The variant of nearly every outcome, which is coded in line here.
+const COMMITTED: u8 = 0;
 
 #[inline(always)]
 pub fn write_kept(outcome: &Outcome, origin: Origin, out: &mut Vec<u8>) {
-    outcome.encode(out);
+    match outcome {
+        Outcome::Committed { offset, value } => {
+            out.push(COMMITTED);
+            write_varint(out, offset.0);
+            write_bytes(out, value);
+        }
+        _ => outcome.encode(out),
+    }
     write_varint(out, origin.call.map_or(0, |call| u64::from(call.0) + 1));
     write_varint(out, origin.mark);
 }
@@ -13,7 +25,21 @@ pub fn write_kept(outcome: &Outcome, origin: Origin, out: &mut Vec<u8>) {
 #[inline(always)]
 pub(crate) fn read_kept(bytes: &[u8]) -> Result<(Outcome, Origin), DecodeError> {
     let mut reader = Reader::new(bytes);
-    let outcome = Outcome::decode(&mut reader)?;
+    let outcome = match reader.byte()? {
+        COMMITTED => Outcome::Committed {
+            offset: Offset(reader.varint()?),
+            value: match reader.bytes()? {
+                [] => Vec::new(),
+                value => value.into(),
+            },
+        },
+        _ => {
+            let mut whole = Reader::new(bytes);
+            let outcome = Outcome::decode(&mut whole)?;
+            reader = whole;
+            outcome
+        }
+    };
     // Format 1 has no origins.
     if reader.is_empty() {
         return Ok((outcome, Origin::default()));

@@ -127,14 +127,22 @@ impl<'a> Scan<'a> {
     #[inline(always)]
     fn read_cause(&mut self, batch: &mut Reader<'_>) -> Option<()> {
         let terms = &self.world.terms;
-        let stream_of = |cause: Cause<'_>| match cause {
-            Cause::Request { request, .. } => Some(request.stream),
-            Cause::Acknowledge(stream, _) => Some(stream),
-            _ => None,
-        };
         let stream = match Cause::is_short_request(batch.rest()) {
-            true => stream_of(Cause::read_short_request(terms, batch).ok()?.0),
-            false => stream_of(Cause::read(terms, batch).ok()?.0),
+            true => {
+                let ((request, ..), _) = Cause::read_short_request(terms, batch).ok()?;
+                Some(request.stream)
+            }
+            false => {
+                // A copy, so that the batch's reader can stay in registers.
+                let mut rest = batch.clone();
+                let (cause, _) = Cause::read(terms, &mut rest).ok()?;
+                *batch = rest;
+                match cause {
+                    Cause::Request { request, .. } => Some(request.stream),
+                    Cause::Acknowledge(stream, _) => Some(stream),
+                    _ => None,
+                }
+            }
         };
         stream.inspect(|&stream| self.prefetcher.want_stream(stream));
         self.records += 1;

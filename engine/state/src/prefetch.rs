@@ -5,7 +5,7 @@
 //! changes the world, and no wish is wrong.
 
 use crate::{Stream, World};
-use smallvec::SmallVec;
+use arrayvec::ArrayVec;
 use worldkeep_schema::StreamId;
 use worldkeep_store::{KeyHash, SlotId, Table};
 
@@ -17,7 +17,8 @@ pub struct Prefetcher<'w> {
     long_rows: Group<(&'w Table, SlotId)>,
 }
 
-pub(crate) type Group<T> = SmallVec<[T; Prefetcher::GROUP]>;
+/// A group's last call may want more than is left of it. What does not fit even so is not fetched.
+pub(crate) type Group<T> = ArrayVec<T, { 2 * Prefetcher::GROUP }>;
 
 impl<'w> Prefetcher<'w> {
     /// A pass over this many streams or rows takes longer than a miss, and their lines stay cached.
@@ -40,12 +41,12 @@ impl<'w> Prefetcher<'w> {
 
     #[inline]
     pub fn want_stream(&mut self, id: StreamId) {
-        self.streams.push(id);
+        _ = self.streams.try_push(id);
     }
 
     #[inline]
     pub fn want_key(&mut self, table: &'w Table, key: &[u8]) {
-        self.keys.push((table, table.hash(key)));
+        _ = self.keys.try_push((table, table.hash(key)));
     }
 
     /// The first pass: the lines that name the slots.
@@ -106,6 +107,6 @@ impl<'w> Prefetcher<'w> {
 fn fetch_row<'w>(table: &'w Table, slot: SlotId, long_rows: &mut Group<(&'w Table, SlotId)>) {
     table.row_line(slot).prefetch();
     if table.has_long_rows() {
-        long_rows.push((table, slot));
+        _ = long_rows.try_push((table, slot));
     }
 }

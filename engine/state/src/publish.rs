@@ -8,7 +8,7 @@
 use crate::drafts::draft_of;
 use crate::record::mismatch;
 use crate::transaction::{check_row, load_row};
-use crate::undo::Step;
+use crate::undo::RareStep;
 use crate::{
     Applied, Cause, Published, RecordError, RuleIndexes, Transaction, Undo, World, memory_of_fills,
     memory_of_indexes, room_after,
@@ -225,7 +225,7 @@ impl World {
         transaction.world.pending.size_bytes_max = usize::MAX;
         let installed = transaction
             .world
-            .install(&mut Reader::new(&bytes), Some(&mut transaction.undo.steps));
+            .install(&mut Reader::new(&bytes), Some(transaction.undo));
         installed.map_err(|error| match error {
             RecordError::Mismatch(problem) => problem,
             other => other.to_string(),
@@ -252,7 +252,7 @@ impl World {
         &mut self,
         cause: &Cause<'_>,
         for_undo: bool,
-    ) -> Result<Step, RecordError> {
+    ) -> Result<RareStep, RecordError> {
         let drafts = match cause {
             Cause::Piece(_) => Vec::new(),
             _ => self.end_preparations(for_undo),
@@ -267,14 +267,14 @@ impl World {
             }
             _ => self.staged = Staged::default(),
         }
-        Ok(Step::Modules(Box::new(before)))
+        Ok(RareStep::Modules(Box::new(before)))
     }
 
     /// [`World::define_tables`] must follow.
     fn install(
         &mut self,
         reader: &mut Reader<'_>,
-        steps: Option<&mut Vec<Step>>,
+        undo: Option<&mut crate::Undo>,
     ) -> Result<Published, RecordError> {
         let schema = Schema::decode(reader)?;
         schema.validate().map_err(mismatch)?;
@@ -322,7 +322,7 @@ impl World {
             .iter()
             .filter(|id| !fills.contains_key(id))
             .chain(&dropped)
-            .filter_map(|&id| self.take_table(id, steps.is_some()))
+            .filter_map(|&id| self.take_table(id, undo.is_some()))
             .collect();
         let added_columns = (fills.into_iter())
             .map(|(id, fills)| {
@@ -334,8 +334,8 @@ impl World {
         drafted
             .iter()
             .for_each(|&id| self.move_table(draft_of(id), id));
-        if let Some(steps) = steps {
-            steps.push(Step::Migrated(Box::new(Replaced {
+        if let Some(undo) = undo {
+            undo.push_rare(RareStep::Migrated(Box::new(Replaced {
                 catalog,
                 tables,
                 drafted,

@@ -71,6 +71,9 @@ pub enum Cause<'a> {
     },
 }
 
+/// With the last sequence number that it acknowledges, and its outcome.
+type EndedRequest<'a> = (RequestId, u64, &'a [u8]);
+
 const TIME: u8 = 1;
 const REQUEST: u8 = 2;
 const TIMER: u8 = 3;
@@ -164,18 +167,12 @@ impl<'a> Cause<'a> {
     pub(crate) fn read_short_request(
         terms: &Terms,
         reader: &mut Reader<'a>,
-    ) -> Result<(Self, bool), DecodeError> {
+    ) -> Result<(EndedRequest<'a>, bool), DecodeError> {
         let header = reader.byte()?;
         let (mut request, acknowledged, outcome) = read_ending(reader)?;
         let stream = terms.lengthen((header % SHORT_REQUEST).into(), request.stream.0);
         request.stream = stream.ok_or(DecodeError::BadInteger)?;
-        let cause = Cause::Request {
-            request,
-            acknowledged,
-            call: None,
-            outcome,
-        };
-        Ok((cause, header & TAKES_OFFSET != 0))
+        Ok(((request, acknowledged, outcome), header & TAKES_OFFSET != 0))
     }
 
     /// Also returns whether the record takes an offset.
@@ -184,7 +181,15 @@ impl<'a> Cause<'a> {
         reader: &mut Reader<'a>,
     ) -> Result<(Self, bool), DecodeError> {
         if Self::is_short_request(reader.rest()) {
-            return Self::read_short_request(terms, reader);
+            let ((request, acknowledged, outcome), takes_offset) =
+                Self::read_short_request(terms, reader)?;
+            let cause = Cause::Request {
+                request,
+                acknowledged,
+                call: None,
+                outcome,
+            };
+            return Ok((cause, takes_offset));
         }
         let header = reader.byte()?;
         let cause = match header & !TAKES_OFFSET {
@@ -238,7 +243,7 @@ fn write_ending(request: RequestId, acknowledged: u64, outcome: &[u8], out: &mut
 }
 
 #[inline(always)]
-fn read_ending<'a>(reader: &mut Reader<'a>) -> Result<(RequestId, u64, &'a [u8]), DecodeError> {
+fn read_ending<'a>(reader: &mut Reader<'a>) -> Result<EndedRequest<'a>, DecodeError> {
     let request = RequestId {
         stream: StreamId(reader.varint()?),
         sequence: reader.varint()?,

@@ -9,7 +9,7 @@ use crate::record::{mismatch, op};
 use crate::system::{RUNS, is_system};
 use crate::{Applied, Cause, Receipt, RecordError, Status, World};
 use worldkeep_schema::short::append;
-use worldkeep_schema::{ColumnMask, DecodeError, Outcome, Reader, TableId, TableKind};
+use worldkeep_schema::{ColumnMask, DecodeError, Outcome, Reader, RequestId, TableId, TableKind};
 use worldkeep_store::{SlotId, Store, Table};
 
 impl World {
@@ -21,15 +21,19 @@ impl World {
     ) -> Result<(), RecordError> {
         applied.clear();
         applied.lookahead.before_record(self, batch.rest());
-        // Each arm gets its own copy of the code, and the first has none for other causes.
-        match Cause::is_short_request(batch.rest()) {
-            true => self.apply_record(
-                Cause::read_short_request(&self.terms, batch)?,
-                batch,
-                applied,
-            ),
-            false => self.apply_other_record(batch, applied),
+        if Cause::is_short_request(batch.rest()) {
+            let ((request, acknowledged, outcome), takes_offset) =
+                Cause::read_short_request(&self.terms, batch)?;
+            applied.offset = takes_offset.then(|| self.offset().next());
+            self.apply_operations(batch, applied)?;
+            describe_outcome(request, outcome, applied)?;
+            self.end_request(request, acknowledged, outcome, None)?;
+        } else {
+            self.apply_other_record(batch, applied)?;
         }
+        self.position.offset = applied.offset.unwrap_or(self.offset());
+        self.follow_in_added_indexes(applied);
+        Ok(())
     }
 
     #[inline(never)]
@@ -38,28 +42,14 @@ impl World {
         batch: &mut Reader<'_>,
         applied: &mut Applied,
     ) -> Result<(), RecordError> {
-        self.apply_record(Cause::read(&self.terms, batch)?, batch, applied)
-    }
-
-    #[inline(always)]
-    fn apply_record(
-        &mut self,
-        (cause, takes_offset): (Cause<'_>, bool),
-        batch: &mut Reader<'_>,
-        applied: &mut Applied,
-    ) -> Result<(), RecordError> {
-        if takes_offset {
-            applied.offset = Some(self.offset().next());
-        }
+        let (cause, takes_offset) = Cause::read(&self.terms, batch)?;
+        applied.offset = takes_offset.then(|| self.offset().next());
         if let Cause::Publish { .. } = cause {
             self.replay_migration(applied)?;
         }
         self.apply_operations(batch, applied)?;
         self.describe_cause(&cause, applied)?;
-        self.apply_cause(&cause, None)?;
-        self.position.offset = applied.offset.unwrap_or(self.offset());
-        self.follow_in_added_indexes(applied);
-        Ok(())
+        self.apply_cause(&cause, None)
     }
 
     /// The cause of the record at the front of `batch`, which must be the next to apply.
@@ -89,7 +79,6 @@ impl World {
         Ok(())
     }
 
-    #[inline(always)]
     fn describe_cause(&self, cause: &Cause<'_>, applied: &mut Applied) -> Result<(), RecordError> {
         if let Cause::Request { call, .. } = *cause {
             applied.call = call;
@@ -100,20 +89,7 @@ impl World {
             }
             | Cause::Publish {
                 request, outcome, ..
-            } => {
-                let (outcome, origin) = read_kept(outcome)?;
-                applied.call = applied.call.or(origin.call);
-                let offset = match outcome {
-                    Outcome::Committed { offset, .. } => Some(offset),
-                    _ => None,
-                };
-                if offset != applied.offset {
-                    return Err(mismatch(format!(
-                        "request {request} is at the wrong offset"
-                    )));
-                }
-                applied.receipt = Some(Receipt::Outcome { request, outcome });
-            }
+            } => describe_outcome(request, outcome, applied)?,
             Cause::Term(term) | Cause::UnbrokenTerm(term) => applied.term = Some(term),
             Cause::Timer(call) => applied.call = Some(call),
             Cause::Session(session) => {
@@ -217,6 +193,27 @@ impl World {
         applied.changes_runs |= id == RUNS;
         Ok(())
     }
+}
+
+#[inline(always)]
+fn describe_outcome(
+    request: RequestId,
+    outcome: &[u8],
+    applied: &mut Applied,
+) -> Result<(), RecordError> {
+    let (outcome, origin) = read_kept(outcome)?;
+    applied.call = applied.call.or(origin.call);
+    let offset = match outcome {
+        Outcome::Committed { offset, .. } => Some(offset),
+        _ => None,
+    };
+    if offset != applied.offset {
+        return Err(mismatch(format!(
+            "request {request} is at the wrong offset"
+        )));
+    }
+    applied.receipt = Some(Receipt::Outcome { request, outcome });
+    Ok(())
 }
 
 #[inline(always)]

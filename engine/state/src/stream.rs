@@ -219,15 +219,13 @@ impl Stream {
     /// Drops the outcomes up to `sequence`, first showing them to `keep` for undo.
     #[inline(always)]
     pub(crate) fn acknowledge(&mut self, sequence: u64, keep: impl FnOnce(&[u8])) {
-        let mut reader = Reader::new(&self.kept[self.start..]);
-        while self.acknowledged < sequence {
-            self.acknowledged += 1;
-            let outcome = reader.bytes().expect("a kept outcome");
-            self.kept_sum = self
-                .kept_sum
-                .wrapping_sub(outcome_hash(self.acknowledged, outcome));
+        let mut left = 0;
+        // Mostly it drops all, and then need not read any.
+        if sequence + 1 == self.next_sequence {
+            (self.acknowledged, self.kept_sum) = (sequence, 0);
+        } else {
+            left = self.pass_outcomes(sequence);
         }
-        let left = reader.rest().len();
         let end = self.kept.len() - left;
         keep(&self.kept[self.start..end]);
         self.start = end;
@@ -239,6 +237,17 @@ impl Stream {
             self.start = 0;
         }
         self.give_back_room();
+    }
+
+    /// Returns the bytes of those after `sequence`.
+    fn pass_outcomes(&mut self, sequence: u64) -> usize {
+        let mut reader = Reader::new(&self.kept[self.start..]);
+        while self.acknowledged < sequence {
+            self.acknowledged += 1;
+            let hash = outcome_hash(self.acknowledged, reader.bytes().expect("a kept outcome"));
+            self.kept_sum = self.kept_sum.wrapping_sub(hash);
+        }
+        reader.rest().len()
     }
 
     pub(crate) fn unacknowledge(&mut self, dropped: &[u8]) {

@@ -59,8 +59,9 @@ impl Streams {
     /// As [`Streams::find`], for a stream that is in use and will soon be looked for again.
     #[inline(always)]
     pub(crate) fn find_and_remember(&mut self, id: StreamId) -> Option<SlotId> {
+        let likely = self.likely_slot(id);
         let (slot, _) = self.find(id)?;
-        if slot != self.likely_slot(id) {
+        if slot != likely {
             self.remember(id, slot);
         }
         Some(slot)
@@ -122,7 +123,7 @@ impl Streams {
     }
 
     /// `change` must leave the session alone.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn change_requests<T>(
         &mut self,
         slot: SlotId,

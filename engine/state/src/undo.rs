@@ -15,6 +15,8 @@ pub struct Undo {
     pub(crate) start: Option<Position>,
     pub(crate) steps: Vec<Step>,
     pub(crate) bytes: Vec<u8>,
+    /// One for each [`Step::Rare`]. So a step owns nothing, and forgetting them takes no pass.
+    rare_steps: Vec<RareStep>,
 }
 
 #[derive(Debug)]
@@ -27,6 +29,11 @@ pub(crate) enum Step {
     Ended(StreamId),
     /// These outcomes were dropped.
     Acknowledged(StreamId, Range<usize>),
+    Rare,
+}
+
+#[derive(Debug)]
+pub(crate) enum RareStep {
     Issued(StreamId),
     SessionChanged(Box<Session>),
     Forgotten(Box<Stream>),
@@ -43,6 +50,7 @@ impl Undo {
     pub fn clear(&mut self) {
         self.start = None;
         self.steps.clear();
+        self.rare_steps.clear();
         self.bytes.clear();
     }
 
@@ -53,6 +61,11 @@ impl Undo {
 
     pub fn size_bytes(&self) -> usize {
         self.bytes.len() + size_of_val(&self.steps[..])
+    }
+
+    pub(crate) fn push_rare(&mut self, step: RareStep) {
+        self.steps.push(Step::Rare);
+        self.rare_steps.push(step);
     }
 
     #[inline]
@@ -95,19 +108,25 @@ impl World {
                 Step::Acknowledged(stream, dropped) => {
                     self.undo_requests(stream, |stream| stream.unacknowledge(&undo.bytes[dropped]));
                 }
-                Step::Issued(stream) => drop(self.streams.remove(stream)),
-                Step::SessionChanged(before) => drop(self.streams.set_session(*before)),
-                Step::Forgotten(stream) => self.streams.insert(*stream),
-                Step::Modules(before) => {
-                    let drafts;
-                    (self.module, self.staged, drafts) = *before;
-                    drafts.into_iter().for_each(|draft| self.store.add(draft));
-                }
-                Step::Drafted(table) => self.undo_preparation(table, true),
-                Step::Indexed(table) => self.undo_preparation(table, false),
-                Step::TermBegun(before) => self.terms = *before,
-                Step::Migrated(replaced) => self.undo_migration(*replaced),
+                Step::Rare => self.undo_rare(undo.rare_steps.pop().expect("it was pushed too")),
             }
+        }
+    }
+
+    fn undo_rare(&mut self, step: RareStep) {
+        match step {
+            RareStep::Issued(stream) => drop(self.streams.remove(stream)),
+            RareStep::SessionChanged(before) => drop(self.streams.set_session(*before)),
+            RareStep::Forgotten(stream) => self.streams.insert(*stream),
+            RareStep::Modules(before) => {
+                let drafts;
+                (self.module, self.staged, drafts) = *before;
+                drafts.into_iter().for_each(|draft| self.store.add(draft));
+            }
+            RareStep::Drafted(table) => self.undo_preparation(table, true),
+            RareStep::Indexed(table) => self.undo_preparation(table, false),
+            RareStep::TermBegun(before) => self.terms = *before,
+            RareStep::Migrated(replaced) => self.undo_migration(*replaced),
         }
     }
 

@@ -8,7 +8,7 @@ use crate::streams::Streams;
 use crate::terms::{Terms, skipped_streams};
 use crate::timers::Watch;
 use crate::touched::Pending;
-use crate::undo::Step;
+use crate::undo::{RareStep, Step};
 use crate::{Attachment, Cause, Module, RecordError, Stream, Undo, system};
 use std::sync::Arc;
 use worldkeep_schema::{
@@ -308,8 +308,8 @@ impl World {
                     self.position.last_stream = session.stream;
                 }
                 match self.streams.set_session(session) {
-                    Some(before) => Step::SessionChanged(Box::new(before)),
-                    None => Step::Issued(session.stream),
+                    Some(before) => RareStep::SessionChanged(Box::new(before)),
+                    None => RareStep::Issued(session.stream),
                 }
             }
             Cause::Forget(stream) => {
@@ -317,7 +317,7 @@ impl World {
                     .streams
                     .remove(stream)
                     .ok_or_else(|| no_stream(stream))?;
-                Step::Forgotten(Box::new(forgotten))
+                RareStep::Forgotten(Box::new(forgotten))
             }
             Cause::Term(term) => self.begin_term(term, skipped_streams(term))?,
             Cause::UnbrokenTerm(term) => self.begin_term(term, 0)?,
@@ -337,13 +337,13 @@ impl World {
             }
         };
         if let Some(undo) = undo {
-            undo.steps.push(step);
+            undo.push_rare(step);
         }
         Ok(())
     }
 
-    #[inline]
-    fn end_request(
+    #[inline(always)]
+    pub(crate) fn end_request(
         &mut self,
         request: RequestId,
         acknowledged: u64,
@@ -364,7 +364,7 @@ impl World {
         })
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn stream_slot(&mut self, id: StreamId) -> Result<SlotId, RecordError> {
         self.streams
             .find_and_remember(id)

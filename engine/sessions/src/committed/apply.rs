@@ -82,12 +82,17 @@ impl Committed {
             .views
             .commit(&loaded.world, &self.applied, &mut release.deltas);
         let evicted = loaded.views.take_evicted();
+        let mut attached = None;
+        if let Some(Receipt::Outcome { request, .. }) = &self.applied.receipt {
+            attached = self.members.attached_to(request.stream);
+            self.applied.receipt.take_if(|_| attached.is_none());
+        }
         // An evicted caller gets its changes later, so its outcome must wait for them.
         let caller = match &self.applied.receipt {
             Some(Receipt::Outcome {
                 request,
                 outcome: Outcome::Committed { value, .. },
-            }) => (self.members.attached_to(request.stream))
+            }) => attached
                 .filter(|caller| evicted.iter().all(|(viewer, _)| viewer != caller))
                 .filter(|caller| !self.behind.contains_key(caller))
                 .map(|caller| (caller, request.sequence, value)),

@@ -10,7 +10,7 @@ use crate::topics::GroupId;
 use worldkeep_query::Catalog;
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 use worldkeep_search::work;
-use worldkeep_state::{Change, World};
+use worldkeep_state::{Applied, Change, World};
 
 /// One that is yet to be made. All of a commit's are asked for first, so that their waits for memory overlap.
 pub(super) struct LookUp {
@@ -42,7 +42,8 @@ impl Audience {
                 return false;
             }
             for &group in &interest.selecting {
-                let is_keyed = self.topics[group].for_each_code(table, &change, |code, sides| {
+                let topics = &self.topics[group];
+                let is_keyed = topics.for_each_code(table, &change, |code, sides| {
                     bytes += change.new.or(change.old).map_or(0, <[u8]>::len);
                     self.look_ups.push(LookUp {
                         code,
@@ -51,7 +52,7 @@ impl Audience {
                         sides,
                     });
                 });
-                if !is_keyed && self.topics[group].may_have(world, table, &change) {
+                if !is_keyed && topics.may_have(world, table, &change) {
                     return false;
                 }
             }
@@ -66,12 +67,7 @@ impl Audience {
     /// Writes the operations for the same changes. Returns false, and
     /// has then changed nothing, if the commit needs [`Audience::commit`] after all.
     #[inline]
-    pub fn end_keyed<'a>(
-        &mut self,
-        catalog: &Catalog,
-        mut changes: impl Iterator<Item = Change<'a>>,
-        deltas: &mut Deltas,
-    ) -> bool {
+    pub fn end_keyed(&mut self, catalog: &Catalog, applied: &Applied, deltas: &mut Deltas) -> bool {
         for &LookUp {
             code,
             row,
@@ -102,10 +98,8 @@ impl Audience {
                 .all(|it| self.topics[it.topic].row_count().is_none_or(has_room));
         if fits {
             self.tried += hits.len() * (work::SEARCH + work::HIT);
-            let mut next_row = 0;
             for hits in hits.chunk_by_mut(|left, right| left.row == right.row) {
-                let skipped = hits[0].row - std::mem::replace(&mut next_row, hits[0].row + 1);
-                let change = changes.nth(skipped as usize).expect("it was looked up");
+                let change = applied.change(hits[0].row as usize);
                 self.write_shared(catalog, &change, hits, deltas);
                 hits.iter()
                     .for_each(|hit| _ = self.count(catalog, &change, hit));

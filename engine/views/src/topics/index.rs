@@ -89,18 +89,7 @@ pub(super) fn short_code<'k>(values: impl Iterator<Item = &'k [u8]>) -> Option<u
 
 #[inline]
 pub(super) fn short_code_of_row((table, row): (&Table, &[u8]), columns: ColumnMask) -> Option<u64> {
-    let (mut values, mut left) = (table.layout().split(row), columns.0);
-    // Unlike `Table::values`, this shifts the mask by one place at a time, which takes two instructions.
-    short_code(std::iter::from_fn(|| {
-        while left != 0 {
-            let (value, is_wanted) = (values.next(), left & 1 == 1);
-            left >>= 1;
-            if is_wanted {
-                return value;
-            }
-        }
-        None
-    }))
+    table.layout().number_of(row, columns, SHORT_KEY_BYTES)
 }
 
 impl Filing {

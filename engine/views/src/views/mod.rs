@@ -22,7 +22,7 @@ use hashbrown::{HashMap, HashSet};
 use std::collections::VecDeque;
 use worldkeep_query::{Catalog, Table};
 use worldkeep_schema::limits::TRANSACTION_BYTES_MAX;
-use worldkeep_schema::{ColumnMask, Offset, TableId};
+use worldkeep_schema::{Offset, TableId};
 use worldkeep_search::{Budget, History, Snapshot};
 use worldkeep_state::{Applied, Change, Published, World};
 
@@ -93,18 +93,6 @@ impl Past {
     }
 }
 
-/// The rows that a commit wrote, then its events as if they were inserted.
-#[inline]
-fn changes_of(applied: &Applied) -> impl Iterator<Item = Change<'_>> + Clone {
-    let events = applied.events().map(|(table, row)| Change {
-        table,
-        old: None,
-        new: Some(row),
-        columns: ColumnMask(u128::MAX),
-    });
-    applied.changes().chain(events)
-}
-
 impl Views {
     /// After the world is replaced, as by a restore, make a new one.
     pub fn new(world: &World, limits: Limits) -> Views {
@@ -148,8 +136,8 @@ impl Views {
 
     #[inline]
     fn write_commit(&mut self, world: &World, applied: &Applied, deltas: &mut Deltas) {
-        let (audience, changes) = (&mut self.audience, changes_of(applied));
-        let rows = applied.changes().len() + applied.events().len();
+        let (audience, changes) = (&mut self.audience, applied.changes_and_events());
+        let rows = changes.len();
         let has_viewers = audience.len() > 0;
         audience
             .loads
@@ -157,9 +145,9 @@ impl Views {
         let is_keyed =
             has_viewers && audience.begin_keyed(world, &self.past.catalog, changes.clone());
         // Meanwhile the memory for its look-ups arrives.
-        self.remember(world, applied, changes.clone());
+        self.remember(world, applied, changes);
         if has_viewers
-            && !(is_keyed && self.audience.end_keyed(&self.past.catalog, changes, deltas))
+            && !(is_keyed && self.audience.end_keyed(&self.past.catalog, applied, deltas))
         {
             self.route(world, applied, deltas);
         }
@@ -200,7 +188,7 @@ impl Views {
         let unused = Budget::new(0);
         (self.audience).commit(
             self.past.latest(world, &unused),
-            changes_of(applied),
+            applied.changes_and_events(),
             deltas,
         );
     }
@@ -213,8 +201,9 @@ impl Views {
         published: &Published,
         deltas: &mut Deltas,
     ) {
-        let sizes =
-            changes_of(applied).map(|change| change.new.or(change.old).map_or(0, <[u8]>::len));
+        let sizes = applied
+            .changes_and_events()
+            .map(|change| change.new.or(change.old).map_or(0, <[u8]>::len));
         let oversized = sizes.sum::<usize>() > TRANSACTION_BYTES_MAX;
         if !published.schema_changed && published.rewritten.is_empty() && !oversized {
             return self.write_commit(world, applied, deltas);
@@ -223,7 +212,7 @@ impl Views {
         let mut alterations = Alterations::new(&old, &self.past.catalog, published);
         let mut reshaped_events = alterations.tables_without_past();
         reshaped_events.retain(|&it| old.get(it).is_some_and(Table::holds_events));
-        for change in changes_of(applied).filter(|_| oversized) {
+        for change in applied.changes_and_events().filter(|_| oversized) {
             alterations.add_whole(change.table);
         }
         let without_past = alterations.tables_without_past();
@@ -242,7 +231,7 @@ impl Views {
         self.remember(
             world,
             applied,
-            changes_of(applied).skip(applied.changes().count()),
+            applied.changes_and_events().skip(applied.changes().count()),
         );
     }
 

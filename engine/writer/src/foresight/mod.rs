@@ -11,7 +11,7 @@ use crate::intake::Intake;
 use crate::lines::Lines;
 use crate::turns::Payer;
 use arguments::KeyArguments;
-use smallvec::SmallVec;
+use arrayvec::ArrayVec;
 use trails::Trails;
 use worldkeep_schema::Reader;
 use worldkeep_state::{CacheLine, CallInput, Hints, Prefetcher, Transaction, World};
@@ -76,7 +76,7 @@ impl Foresight {
         let lines = coming.pieces().flat_map(|piece| piece.chunks(64));
         (lines.take(INPUT_LINES_AHEAD)).for_each(|line| CacheLine::of(line).prefetch());
         let mut prefetcher = Prefetcher::new(world);
-        let mut trails = SmallVec::<[&Hints; Prefetcher::GROUP]>::new();
+        let mut trails = ArrayVec::<&Hints, { Prefetcher::GROUP }>::new();
         'scan: for mut piece in coming.pieces().map(Reader::new) {
             while !piece.is_empty() {
                 let Ok(Some(call)) = CallInput::read(&mut piece) else {
