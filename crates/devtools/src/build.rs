@@ -78,12 +78,18 @@ pub(crate) struct Findings {
     pub inputs: Vec<PathBuf>,
     /// When the last build script of a local package had ended, if there was one.
     pub scripts_ended: Option<SystemTime>,
+    /// A hash of those scripts' code.
+    pub scripts: u64,
 }
 
 pub(crate) fn build_crate(directory: &Path, reuse: Reuse) -> Result<Vec<u8>, BuildError> {
     let cargo = Cargo::new(directory)?;
     let _lock = cargo.prepare(reuse)?;
     cargo.build(&mut Findings::default())
+}
+
+pub(crate) fn hash_of(file: &Path) -> Option<u64> {
+    fs::read(file).ok().map(|content| xxh3_64(&content))
 }
 
 fn file_error(path: &Path) -> impl Fn(io::Error) -> BuildError {
@@ -209,7 +215,7 @@ impl<'a> Cargo<'a> {
 
     /// Each crate has its own, which lasts through builds that have nothing to link.
     fn link_map(&self) -> Result<PathBuf, BuildError> {
-        let own = (self.directory.canonicalize()).map_err(file_error(self.directory))?;
+        let own = dunce::canonicalize(self.directory).map_err(file_error(self.directory))?;
         let name = format!(
             ".worldkeep-{:016x}.map",
             xxh3_64(own.as_os_str().as_encoded_bytes())
@@ -238,6 +244,8 @@ impl<'a> Cargo<'a> {
             if message.package_id.starts_with("path+") {
                 if message.target["kind"][0] == "custom-build" {
                     unfinished.insert(message.package_id.clone());
+                    let program = message.filenames.first().and_then(|it| hash_of(it));
+                    findings.scripts ^= program.unwrap_or_default();
                 } else if message.out_dir.is_some() {
                     unfinished.remove(&message.package_id);
                     findings.scripts_ended = Some(SystemTime::now());
@@ -253,10 +261,7 @@ impl<'a> Cargo<'a> {
         if status.success() {
             return Ok(messages);
         }
-        let directory = self
-            .directory
-            .canonicalize()
-            .map_err(file_error(self.directory))?;
+        let directory = dunce::canonicalize(self.directory).map_err(file_error(self.directory))?;
         let named = messages.iter().flat_map(|it| it.message.files());
         let files = named.flat_map(|file| directory.ancestors().map(move |root| root.join(file)));
         // A directory that is included by mistake may hold anything, even the world's own files.
