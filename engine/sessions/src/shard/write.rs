@@ -23,10 +23,12 @@ impl Shard {
         self.tend_backlog(now);
         self.pacer.begin_turn(now);
         for _ in 0..FRAMES_PER_FLUSH {
+            if self.pacer.has_unnamed() {
+                self.prefetch_upcoming(now, sockets);
+            }
             let Some(slot) = self.pacer.next(now, &mut self.frames) else {
                 break;
             };
-            self.prefetch_upcoming(sockets);
             self.write_short_frame(now, slot, sockets);
         }
         self.write_long_frames(now, sockets);
@@ -42,6 +44,16 @@ impl Shard {
     /// Whether there is room for packets that are not needed, such as copies.
     pub fn has_room(&self, now: Moment) -> bool {
         self.pacer.has_room(now)
+    }
+
+    /// Whether it is the node's own network that delays or drops packets, which copies would add to.
+    pub fn is_network_full(&self, now: Moment) -> bool {
+        self.pacer.is_network_full(now)
+    }
+
+    /// A client has missed so many more packets. If many do, frames are held longer.
+    pub fn learn_loss(&mut self, packets: u16) {
+        self.pacer.learn_loss(packets);
     }
 
     /// The round trip of a packet that left at `sent_at` was `delay` longer than its client's least.
@@ -69,8 +81,8 @@ impl Shard {
 
     /// The kernel's work on each frame pushes the others out of the cache, and waiting for many
     /// at once takes little longer than for one.
-    fn prefetch_upcoming(&mut self, sockets: &impl Sockets) {
-        let upcoming: Vec<_> = self.pacer.take_upcoming().map(ConnectionId).collect();
+    fn prefetch_upcoming(&mut self, now: Moment, sockets: &impl Sockets) {
+        let upcoming: Vec<_> = self.pacer.take_upcoming(now).map(ConnectionId).collect();
         if upcoming.is_empty() {
             return;
         }
@@ -81,11 +93,27 @@ impl Shard {
             burst.add_whole(&self.connections[slot]);
         }
         burst.fetch();
-        for bytes in slots.map(|slot| self.frames[slot].bytes()) {
+        for slot in slots {
+            self.connections[slot].packing.prefetch(&mut burst);
+            let bytes = self.frames[slot].bytes();
             burst.add_whole(&bytes[..bytes.len().min(PREFETCHED_BYTES_MAX)]);
         }
         burst.fetch();
         sockets.prefetch(&upcoming);
+    }
+
+    /// A hint that these connections, which may have ended, are about to be heard from or answered.
+    pub fn prefetch(&self, connections: impl Iterator<Item = ConnectionId> + Clone) {
+        let connections = connections.filter_map(|it| self.connections.get(it.0 as usize));
+        let mut burst = Burst::default();
+        connections.clone().for_each(|it| burst.add_whole(it));
+        burst.fetch();
+        for connection in connections {
+            if let Phase::Live(session) = &connection.phase {
+                session.requests.prefetch(&mut burst);
+            }
+        }
+        burst.fetch();
     }
 
     fn part_bytes(&self, slot: u32) -> usize {
@@ -130,9 +158,10 @@ impl Shard {
             let frame = frame.take(Some(now));
             self.write_sealed(now, slot, frame, sockets);
         } else if let len @ 1.. = frame.bytes().len() {
-            let sent = sockets.send(ConnectionId(slot), frame.bytes());
+            let message = (connection.packing).pack(frame.bytes(), &mut self.packing_room);
+            let (sent, sent_bytes) = (sockets.send(ConnectionId(slot), message), message.len());
             frame.clear();
-            self.note_sent(now, slot, sent, (len, len), || Blocked {
+            self.note_sent(now, slot, sent, (sent_bytes, len), || Blocked {
                 since: now,
                 own_bytes: len,
                 portions: Vec::new(),
@@ -183,11 +212,17 @@ impl Shard {
             self.heard(now, id);
         }
         let shared = |bytes: Vec<u8>| SharedFrame::new(bytes.into(), &frame.portions);
+        let (packing, mut sent_bytes) = (&mut self.connections[slot as usize].packing, frame.len);
+        let mut send = |plain: &[u8]| {
+            let message = packing.pack(plain, &mut self.packing_room);
+            sent_bytes = message.len();
+            sockets.send(id, message)
+        };
         let (sent, kept_bytes, portions) = if frame.portions.is_empty() {
-            (sockets.send(id, &frame.bytes), frame.len, Vec::new())
+            (send(&frame.bytes), frame.len, Vec::new())
         } else if frame.len <= JOINED_BYTES_MAX {
             let joined = shared(frame.bytes).into_bytes();
-            (sockets.send(id, &joined), frame.len, Vec::new())
+            (send(&joined), frame.len, Vec::new())
         } else {
             (
                 sockets.send_shared(id, shared(frame.bytes)),
@@ -195,7 +230,7 @@ impl Shard {
                 frame.portions,
             )
         };
-        self.note_sent(now, slot, sent, (frame.len, own_bytes), || Blocked {
+        self.note_sent(now, slot, sent, (sent_bytes, own_bytes), || Blocked {
             since: now,
             own_bytes: kept_bytes,
             portions,

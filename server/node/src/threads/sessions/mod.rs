@@ -10,6 +10,7 @@ mod timers;
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use mio::{Events, Poll};
 use tokio::sync::mpsc::UnboundedSender;
@@ -17,7 +18,7 @@ use worldkeep_net::Wire;
 use worldkeep_parts::{Part, Post, ShardPart};
 
 use super::tunnels::{Queued, Tunnel};
-use super::{Courier, Router};
+use super::{Courier, Router, slack};
 use crate::admission::Ticket;
 use crate::clock;
 use crate::process::{self, Priority};
@@ -85,6 +86,7 @@ pub(crate) fn spawn(
     let mut clients = Clients::new(poll.registry().try_clone()?, datagrams.transpose()?);
     process::spawn(format!("sessions-{number}"), Priority::Normal, move || {
         let (mut letters, mut post) = (Vec::new(), Post::new());
+        let (mut first_letters, mut read_at) = (Vec::new(), clock::now());
         let mut ready = Events::with_capacity(EVENTS_PER_TURN);
         loop {
             let clock = clock::read();
@@ -97,11 +99,24 @@ pub(crate) fn spawn(
             courier.deliver(&mut post, None);
             let unread = clients.have_unread().then_some(clock.now);
             let wake = wakes.into_iter().chain([unread]).flatten().min();
-            // Otherwise each call and each release would wake this thread, and then the replica's.
-            let slack = router.slack.report(number, part.sessions.hold(clock.now));
-            std::thread::sleep(wake.map_or(slack, clock::until).min(slack));
+            let hold = part.sessions.hold(clock.now);
+            let slack = router.slack.report(number, hold);
+            let next_read = read_at + slack::between_reads(hold);
             let timeout = wake.map(clock::until);
-            mailbox.wait_with_sockets(&mut poll, &mut ready, timeout, &mut letters);
+            let rests = !slack.is_zero() && timeout != Some(Duration::ZERO);
+            if rests {
+                // A release ends the rest, so that results leave at once.
+                mailbox.wait(Some(slack), &mut first_letters);
+                std::thread::sleep(clock::until(next_read));
+            }
+            if slack.is_zero() || unread.is_some() || clock::now() >= next_read {
+                let timeout = if rests { Some(Duration::ZERO) } else { timeout };
+                mailbox.wait_with_sockets(&mut poll, &mut ready, timeout, &mut letters);
+                read_at = clock::now();
+            } else {
+                ready.clear();
+                mailbox.wait(Some(Duration::ZERO), &mut letters);
+            }
 
             let clock = clock::read();
             if clients.serve(clock, &ready, &mut part.sessions) {
@@ -109,7 +124,7 @@ pub(crate) fn spawn(
                 part.poll(clock, &mut post);
                 courier.deliver(&mut post, None);
             }
-            for letter in letters.drain(..) {
+            for letter in first_letters.drain(..).chain(letters.drain(..)) {
                 if let Some(local) = letter.open(&mut part, clock, &mut post) {
                     clients.handle(clock, local, &mut part.sessions);
                 }
