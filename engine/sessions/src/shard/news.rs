@@ -30,7 +30,6 @@ impl Shard {
         if from == 0 {
             self.prefetch_frames(release);
         }
-        let wall = self.wall_time(now);
         let mut transaction = TransactionHead::default();
         for (number, notice) in (from..).zip(&release.notices[from..]) {
             match notice {
@@ -50,7 +49,6 @@ impl Shard {
                         time: *time,
                         tag: release.kept(tag),
                     };
-                    self.pacer.set_age(wall.since((*time).into()));
                     self.fan_out(now, release, *steps, transaction);
                 }
                 Notice::Committed {

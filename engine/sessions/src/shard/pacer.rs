@@ -103,8 +103,6 @@ impl Pacer {
         self.unseen_hold = self.unseen.hold_for(age);
     }
 
-    pub fn set_age(&mut self, _: Duration) {}
-
     /// A call took this long from its arrival until its commit came back.
     pub fn note_commit(&mut self, took: Duration) {
         self.unseen.note_commit(took);
