@@ -238,6 +238,14 @@ impl Pacer {
         Some(due.min(since + self.hold_max))
     }
 
+    /// The part of [`Pacer::hold`] that is not for the network's sake.
+    pub fn processor_hold(&self, now: Moment) -> Duration {
+        match self.hold(now) {
+            hold if hold <= self.congestion.hold() + 2 * TICK => hold.min(UNSEEN),
+            hold => hold,
+        }
+    }
+
     /// How long the oldest frame has waited.
     pub fn hold(&self, now: Moment) -> Duration {
         self.held

@@ -46,6 +46,12 @@ impl Shard {
         self.pacer.has_room(now)
     }
 
+    /// How long frames are held to save the processor's time. A narrow network is no reason to work
+    /// in larger bursts.
+    pub fn processor_hold(&self, now: Moment) -> Duration {
+        self.pacer.processor_hold(now)
+    }
+
     /// Whether it is the node's own network that delays or drops packets, which copies would add to.
     pub fn is_network_full(&self, now: Moment) -> bool {
         self.pacer.is_network_full(now)

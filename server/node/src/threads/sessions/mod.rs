@@ -99,7 +99,7 @@ pub(crate) fn spawn(
             courier.deliver(&mut post, None);
             let unread = clients.have_unread().then_some(clock.now);
             let wake = wakes.into_iter().chain([unread]).flatten().min();
-            let hold = part.sessions.hold(clock.now);
+            let hold = part.sessions.processor_hold(clock.now);
             let slack = router.slack.report(number, hold);
             let next_read = read_at + slack::between_reads(hold);
             let timeout = wake.map(clock::until);
