@@ -27,6 +27,11 @@ const DRAIN_CHECK_PERIOD: Duration = Duration::from_millis(20);
 const FAREWELL_MAX: Duration = Duration::from_secs(19);
 /// The rest of that is for the hand-over, whoever is still connected.
 const DRAIN_MAX: Duration = Duration::from_secs(13);
+/// One busy node can take so many clients a second. A drain goes faster only to have asked them all
+/// in the first of these times, or in the second once the farewell has begun.
+const DRAINED_PER_SECOND: f32 = 700.0;
+const LEISURELY_ASKING: Duration = Duration::from_secs(60);
+const HURRIED_ASKING: Duration = Duration::from_secs(9);
 
 /// What the process should do once [`run`](crate::run) returns.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -96,12 +101,18 @@ impl Node {
         tokio::spawn(Arc::clone(&self).keep_watch());
         tokio::spawn(Arc::clone(&self).keep_memory_limit_known());
         tokio::spawn(Arc::clone(&self).keep_reporting_memory());
-        let exit = tokio::select! {
+        let mut exit = tokio::select! {
             () = stop_signal() => Exit::Stop,
             () = self.restart.notified() => Exit::Restart,
         };
         tracing::info!(?exit, "leaving");
         self.set_leaving();
+        if exit == Exit::Restart {
+            tokio::select! {
+                () = self.thin_out() => {}
+                () = stop_signal() => exit = Exit::Stop,
+            }
+        }
         let deadline = tokio::time::Instant::now() + FAREWELL_MAX;
         let farewell = async {
             _ = timeout_at(deadline, self.step_aside()).await;
@@ -113,8 +124,18 @@ impl Node {
         })
     }
 
-    async fn step_aside(&self) {
+    /// Drains until so few clients are left that the farewell need not hurry them.
+    async fn thin_out(&self) {
         self.set_draining(true).await;
+        let few = (DRAINED_PER_SECOND * HURRIED_ASKING.as_secs_f32()) as usize;
+        let began = Instant::now();
+        while self.client_count() > few && began.elapsed() < LEISURELY_ASKING {
+            sleep(DRAIN_CHECK_PERIOD).await;
+        }
+    }
+
+    async fn step_aside(&self) {
+        self.set_drain(true, HURRIED_ASKING).await;
         let began = Instant::now();
         while self.client_count() > 0 && began.elapsed() < DRAIN_MAX {
             sleep(DRAIN_CHECK_PERIOD).await;
@@ -134,6 +155,12 @@ impl Node {
     }
 
     pub async fn set_draining(&self, draining: bool) {
+        self.set_drain(draining, LEISURELY_ASKING).await
+    }
+
+    async fn set_drain(&self, draining: bool, asking: Duration) {
+        let needed = self.client_count() as f32 / asking.as_secs_f32();
+        let pace = needed.max(DRAINED_PER_SECOND) / self.router.shards.len() as f32;
         // All threads are told before the first wait, at which a caller who hangs up would end this.
         let visits = {
             let mut flag = self.draining.lock().expect("a panic ends the process");
@@ -141,7 +168,8 @@ impl Node {
             let draining = *flag;
             let tell = |shard| {
                 visit(shard, move |shard: &mut ShardPart| {
-                    shard.sessions.set_draining(draining)
+                    shard.sessions.set_draining(draining);
+                    shard.sessions.pace_drain(pace);
                 })
             };
             Vec::from_iter(self.router.shards.iter().map(tell))

@@ -57,6 +57,7 @@ impl Committed {
         update: Update,
     ) -> Result<(), CloseReason> {
         if let Some(greeting) = behind.greeting.take() {
+            self.count_welcome(viewer);
             behind.outcomes = self.welcome(viewer, &greeting)?;
         }
         let release = &mut self.releases.open;

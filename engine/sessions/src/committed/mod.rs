@@ -51,8 +51,7 @@ pub struct Committed {
     loaded: Option<Loaded>,
     serving: bool,
     members: Members,
-    /// Clients that wait to move here, with their worlds and offsets.
-    movers: BTreeMap<Viewer, (WorldId, Offset)>,
+    movers: movers::Movers,
     recent_logins: RecentLogins,
     /// With their snapshots and queries, which take turns with live traffic.
     players: Players,
@@ -115,7 +114,7 @@ impl Committed {
     pub fn new(config: Config, views_config: ViewsConfig, boot: u64) -> Self {
         Committed {
             members: Members::new(boot, config.resend_after),
-            movers: BTreeMap::new(),
+            movers: Default::default(),
             recent_logins: RecentLogins::new(config.greeting_max),
             config,
             views_config,
@@ -193,7 +192,7 @@ impl Committed {
     pub fn ask(&mut self, now: Moment, Ask { viewer, question }: Ask) {
         self.now = now;
         match question {
-            Question::Move(world, offset) => _ = self.movers.insert(viewer, (world, offset)),
+            Question::Move(world, offset) => self.movers.add(viewer, world, offset),
             Question::Open(greeting) => match self.admit(&greeting) {
                 Ok(()) => {
                     let loaded = self.loaded.as_ref().expect("only a world admits");
@@ -214,7 +213,7 @@ impl Committed {
                 }
             }
             Question::Leave { clean } => {
-                self.movers.remove(&viewer);
+                self.movers.remove(viewer);
                 self.remove(viewer, clean);
                 self.releases.open.tell(viewer, News::Left);
             }

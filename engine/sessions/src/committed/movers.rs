@@ -1,22 +1,81 @@
-//! Accepts a client from another node only once this one has come as far as its cache. So a node
-//! that is slow or behind gets none: they play on where they are.
+//! Accepts a client from another node only once this one can serve it at once: it has come as far as
+//! the client's cache, and has few others to resume. Until then the client plays on where it is.
 
 use super::{Committed, not_serving};
 use crate::messages::News;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 use worldkeep_protocol::CloseReason;
+use worldkeep_schema::{Moment, Offset, WorldId};
+use worldkeep_views::Viewer;
+
+/// So many may be between their nodes. Each commit is replayed for each of them, so past a number
+/// that depends on the rate of commits, resumes fall ever further behind.
+const WINDOW_MIN: usize = 32;
+const WINDOW_MAX: usize = 224;
+/// The window narrows while so many tasks wait for the thread, and widens four times as slowly.
+const BACKLOG: usize = 16;
+const STEPS_PER_PLACE: usize = 4;
+/// One who has not been welcomed by then gives up its place.
+const PLACE_KEPT: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(super) struct Movers {
+    waiting: VecDeque<(Viewer, WorldId, Offset)>,
+    accepted: BTreeMap<Viewer, Moment>,
+    widening: usize,
+}
+
+impl Movers {
+    pub fn add(&mut self, viewer: Viewer, world: WorldId, offset: Offset) {
+        self.waiting.push_back((viewer, world, offset));
+    }
+
+    pub fn remove(&mut self, viewer: Viewer) {
+        self.waiting.retain(|it| it.0 != viewer);
+        self.accepted.remove(&viewer);
+    }
+
+    fn places(&self) -> usize {
+        (WINDOW_MIN + self.widening / STEPS_PER_PLACE).saturating_sub(self.accepted.len())
+    }
+}
 
 impl Committed {
     pub(super) fn answer_movers(&mut self) {
+        let (movers, now) = (&mut self.movers, self.now);
+        if movers.waiting.is_empty() {
+            return;
+        }
+        movers.accepted.retain(|_, at| now.since(*at) < PLACE_KEPT);
+        let mut places = movers.places();
         let loaded = self.loaded.as_ref().filter(|_| self.serving);
-        self.movers.retain(|&viewer, &mut (world, offset)| {
+        movers.waiting.retain(|&(viewer, world, offset)| {
             let answer = match loaded {
                 None => News::Close(not_serving()),
                 Some(loaded) if loaded.id != world => News::Close(CloseReason::OtherWorld),
-                Some(loaded) if loaded.world.offset() < offset => return true,
-                Some(_) => News::MoveAccepted,
+                Some(loaded) if loaded.world.offset() < offset || places == 0 => return true,
+                Some(_) => {
+                    places -= 1;
+                    movers.accepted.insert(viewer, now);
+                    News::MoveAccepted
+                }
             };
             self.releases.open.tell(viewer, answer);
             false
         });
+    }
+
+    pub(super) fn count_welcome(&mut self, viewer: Viewer) {
+        let movers = &mut self.movers;
+        let was_full = movers.places() == 0;
+        if movers.accepted.remove(&viewer).is_none() {
+            return;
+        }
+        let widest = (WINDOW_MAX - WINDOW_MIN) * STEPS_PER_PLACE;
+        movers.widening = match self.players.waiting() + self.behind.len() >= BACKLOG {
+            true => movers.widening.saturating_sub(STEPS_PER_PLACE),
+            false => widest.min(movers.widening + usize::from(was_full)),
+        };
     }
 }

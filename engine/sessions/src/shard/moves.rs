@@ -16,9 +16,8 @@ pub const DIRECTIONS_PERIOD: Duration = Duration::from_secs(1);
 const FIRST_REST: Duration = Duration::from_secs(2);
 const REST_DOUBLINGS_MAX: u8 = 8;
 const DESTINATIONS_PER_MOVE: usize = 3;
-/// A drain asks so many clients a second, or as many as it takes to ask all in the longest time.
+/// A drain asks so many clients a second, unless it is given a pace.
 const DRAINED_PER_SECOND: f32 = 200.0;
-const DRAIN_ASKING_MAX: Duration = Duration::from_secs(6);
 const DRAIN_REST: Duration = Duration::from_millis(250);
 /// After so many attempts in a drain, any node will do. By then a proxy has heard of the drain too.
 const CHOOSY_ASKS: u8 = 5;
@@ -155,9 +154,12 @@ impl Shard {
         if std::mem::replace(&mut moves.occupancy.is_draining, draining) != draining {
             // Other nodes may have opened since. If not, the primary says so again at once.
             (moves.directions.destinations).take_if(|all| all.is_empty());
-            let needed = moves.occupancy.players as f32 / DRAIN_ASKING_MAX.as_secs_f32();
-            (moves.per_second, moves.directions.send) = (needed.max(DRAINED_PER_SECOND), 0);
+            (moves.per_second, moves.directions.send) = (DRAINED_PER_SECOND, 0);
         }
+    }
+
+    pub fn pace_drain(&mut self, clients_per_second: f32) {
+        self.moves.per_second = clients_per_second;
     }
 
     pub fn follow(&mut self, directions: Directions) {

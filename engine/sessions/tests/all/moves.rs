@@ -78,6 +78,24 @@ fn a_node_that_is_behind_answers_once_it_has_caught_up() {
 }
 
 #[test]
+fn a_crowd_is_let_in_as_fast_as_it_is_welcomed_or_gives_up_its_places() {
+    let mut rig = Rig::new(Config::default());
+    let peers = Vec::from_iter((0..40).map(|it| request(&mut rig, &it.to_string(), 0, true)));
+    let accepted = |rig: &Rig| {
+        peers
+            .iter()
+            .filter(|it| !rig.wire(**it).frames.is_empty())
+            .count()
+    };
+    assert_eq!(accepted(&rig), 32);
+    rig.send(peers[0], &ClientMessage::Hello(mobile(0)));
+    rig.run_ms(50);
+    assert_eq!(accepted(&rig), 33);
+    rig.run_ms(1000);
+    assert_eq!(accepted(&rig), 40);
+}
+
+#[test]
 fn clients_are_asked_one_by_one_and_those_who_stay_ever_more_rarely() {
     let mut rig = Rig::new(Config::default());
     let rooted = rig.join(hello(99, &[]));
