@@ -68,6 +68,10 @@ pub enum Message {
     QueriesSuspended(Vec<String>),
     QueryRestored,
     CallLimit(Option<u64>),
+    Move {
+        is_urgent: bool,
+    },
+    MoveAccepted,
 }
 
 impl Shape {
@@ -104,6 +108,10 @@ pub fn message(input: &mut Reader) -> Result<Message> {
         10 => Message::QueriesSuspended(input.list(query_error)?),
         11 => input.number().map(|_| Message::QueryRestored)?,
         12 => Message::CallLimit(input.option(Reader::number)?),
+        14 => Message::Move {
+            is_urgent: input.list(Reader::text).and_then(|_nodes| input.flag())?,
+        },
+        15 => Message::MoveAccepted,
         other => bail!("unknown message {other}"),
     })
 }

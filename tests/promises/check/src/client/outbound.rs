@@ -129,3 +129,8 @@ pub fn lookup(stream: u64, sequence: u64) -> Vec<u8> {
 pub fn goodbye() -> Vec<u8> {
     sized(kind(6))
 }
+
+pub fn move_request(token: &str, world: &[u8], offset: u64, is_urgent: bool) -> Vec<u8> {
+    let start = kind(8).bytes(token).raw(world);
+    sized(start.numbers(&[offset, is_urgent.into()]))
+}

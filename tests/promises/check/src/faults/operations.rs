@@ -27,9 +27,7 @@ pub const FAULTS: &[Fault] = &[
         drain(stage, stage.primary()?)
     }),
     ("the primary is asked to stop", terminate),
-    ("a rolling restart", |stage| {
-        stage.cluster.target.cli(&["rolling-restart"]).map(drop)
-    }),
+    ("a rolling restart", restart_in_turn),
     (
         "a rolling restart meets a bad file",
         restart_with_a_bad_file,
@@ -65,6 +63,13 @@ fn hand_over_to(stage: &mut Stage) -> Result<()> {
         terms[0] == terms[1],
         "a hand-over to the primary itself caused an election: {terms:?}"
     );
+    Ok(())
+}
+
+fn restart_in_turn(stage: &mut Stage) -> Result<()> {
+    let moves = stage.load.moves();
+    stage.cluster.target.cli(&["rolling-restart"])?;
+    ensure!(stage.load.moves() > moves, "no player was moved");
     Ok(())
 }
 

@@ -30,6 +30,7 @@ struct Shared {
     /// For each client, the highest nonce that it saw committed.
     newest_commits: [AtomicU64; PLAYERS + 1],
     refusals: AtomicU64,
+    moves: AtomicU64,
     /// Whether half of the players watch long values, and half of them keep to limits.
     tests_extensions: bool,
     call_limits: Mutex<[Option<u64>; PLAYERS]>,
@@ -61,6 +62,7 @@ impl Load {
             nonces: AtomicU64::new(1),
             newest_commits: Default::default(),
             refusals: AtomicU64::new(0),
+            moves: AtomicU64::new(0),
             tests_extensions,
             call_limits: Default::default(),
         });
@@ -90,6 +92,11 @@ impl Load {
     /// Calls refused for load or for space so far.
     pub fn refusals(&self) -> u64 {
         self.shared.refusals.load(SeqCst)
+    }
+
+    /// Moves that nodes have asked for and accepted so far.
+    pub fn moves(&self) -> u64 {
+        self.shared.moves.load(SeqCst)
     }
 
     /// The limits on calls in flight that players have now.

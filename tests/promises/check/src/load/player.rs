@@ -20,6 +20,7 @@ use std::time::{Duration, Instant};
 const SLOW_READERS: [usize; 2] = [0, WEBSOCKET_PLAYERS];
 /// These never leave a node of their own accord.
 const STEADY_PLAYERS: [usize; 7] = [0, 1, 2, 3, 8, 9, 10];
+const MOVES: u64 = 16;
 const PATIENCE: Duration = Duration::from_secs(2);
 const TURN: Duration = Duration::from_millis(15);
 pub const TEMPORARY: [&str; 5] = [
@@ -49,6 +50,8 @@ pub struct Player {
     settled: u64,
     /// The connection before this one, still open.
     stale: Option<Socket>,
+    /// A node that has accepted its move.
+    next: Option<(String, Socket)>,
     link: Link,
 }
 
@@ -62,6 +65,8 @@ struct Link {
     asked: VecDeque<Asked>,
     outbox: Vec<u8>,
     closed: Option<String>,
+    /// It has been asked to move, urgently or not.
+    urgency: Option<bool>,
 }
 
 #[derive(Debug)]
@@ -73,6 +78,13 @@ enum Asked {
 
 fn sql(views: &[View]) -> Vec<String> {
     views.iter().map(|view| view.sql()).collect()
+}
+
+/// The kind of a reason to close.
+fn temporary(reason: &str) -> Result<&str> {
+    let kind = reason.split(':').next().unwrap_or_default();
+    ensure!(TEMPORARY.contains(&kind), "sent away for good: {reason}");
+    Ok(kind)
 }
 
 impl Player {
@@ -106,18 +118,14 @@ impl Player {
             acknowledged: 0,
             settled: 0,
             stale: None,
+            next: None,
             link: Link::default(),
         }
     }
 
     pub fn run(mut self) -> History {
         while !self.is_done() {
-            let node = self.shared.any_node(&mut self.rng);
-            let opened = match self.number < WEBSOCKET_PLAYERS {
-                true => Socket::open(&node, PATIENCE),
-                false => Socket::open_with_datagrams(&node, PATIENCE, true, &mut self.rng),
-            };
-            let Ok(mut socket) = opened else {
+            let Some((node, mut socket)) = self.next.take().or_else(|| self.dial()) else {
                 sleep(Duration::from_millis(30));
                 continue;
             };
@@ -129,7 +137,7 @@ impl Player {
                 .extend(socket.path.as_ref().map(|path| path.counts));
             match ending {
                 Ok(reason) => {
-                    if reason == "left" {
+                    if reason == "left" || reason == "moved" {
                         self.stale = Some(socket);
                     } else {
                         drop(socket);
@@ -146,6 +154,47 @@ impl Player {
             sleep(Duration::from_millis(self.rng.u64(..40)));
         }
         self.history
+    }
+
+    fn dial(&mut self) -> Option<(String, Socket)> {
+        let node = self.shared.any_node(&mut self.rng);
+        let opened = match self.number < WEBSOCKET_PLAYERS {
+            true => Socket::open(&node, PATIENCE),
+            false => Socket::open_with_datagrams(&node, PATIENCE, true, &mut self.rng),
+        };
+        Some((node, opened.ok()?))
+    }
+
+    /// Asks any node, even its own, whatever was suggested. Returns whether it was accepted.
+    fn try_to_move(&mut self, is_urgent: bool) -> Result<bool> {
+        let welcome = self.welcome.as_ref().context("a Move before the Welcome")?;
+        let offset = self.cache.offset.context("a Move before any rows")?;
+        let request = outbound::move_request(&self.token, &welcome.world, offset, is_urgent);
+        let Some((node, mut socket)) = self.dial() else {
+            return Ok(false);
+        };
+        let _ = socket.send(request);
+        while let Ok(frame) = socket.poll() {
+            let Some(frame) = frame else { continue };
+            match &Cache::default().read_frame(&frame)?[..] {
+                [] => continue,
+                [Heard::Message(Message::MoveAccepted)] => {
+                    self.shared.moves.fetch_add(1, SeqCst);
+                    self.next = Some((node, socket));
+                    return Ok(true);
+                }
+                [.., Heard::Message(Message::Close(reason))] => {
+                    return temporary(reason).map(|_| false);
+                }
+                other => bail!("{node} answered a MoveRequest with {other:?}"),
+            }
+        }
+        Ok(false)
+    }
+
+    /// The others are closed by a drain, as older clients are.
+    fn can_move(&self) -> bool {
+        self.number % 2 == 1
     }
 
     fn is_slow_reader(&self) -> bool {
@@ -203,8 +252,10 @@ impl Player {
 
     /// Gives the reason why the connection ended. An error is a breach of the protocol.
     fn converse(&mut self, socket: &mut Socket) -> Result<String> {
+        let mut hello = self.hello();
+        hello.features |= if self.can_move() { MOVES } else { 0 };
         self.link = Link {
-            outbox: self.hello().encode(),
+            outbox: hello.encode(),
             ..Link::default()
         };
         let mut turn = Instant::now();
@@ -226,6 +277,11 @@ impl Player {
             }
             if let Some(reason) = self.link.closed.take() {
                 return Ok(reason);
+            }
+            if let Some(is_urgent) = self.link.urgency.take()
+                && self.try_to_move(is_urgent)?
+            {
+                return Ok("moved".into());
             }
             if self.link.ready && turn.elapsed() > TURN {
                 turn = Instant::now();
@@ -371,9 +427,11 @@ impl Player {
                 self.link.ready = true;
             }
             Heard::Message(Message::Close(reason)) => {
-                let kind = reason.split(':').next().unwrap_or_default();
-                ensure!(TEMPORARY.contains(&kind), "sent away for good: {reason}");
-                self.link.closed = Some(kind.into());
+                self.link.closed = Some(temporary(&reason)?.into());
+            }
+            Heard::Message(Message::Move { is_urgent }) => {
+                ensure!(self.can_move(), "a Move without its feature");
+                self.link.urgency = Some(is_urgent);
             }
             Heard::Message(answer) => self.on_answer(answer)?,
         }
