@@ -1,7 +1,8 @@
 //! Which node to try next, and when.
 //!
 //! The first retry is at once and goes to a random other node, so that a lost node's clients
-//! spread out. Later ones go round the list, with a growing, jittered delay.
+//! spread out. Later ones go round the list, with a growing, jittered delay. That spares nodes which
+//! answer, so those that cannot be reached are passed over, and cost one delay a round.
 
 use crate::Config;
 use std::time::Duration;
@@ -25,6 +26,9 @@ pub(crate) struct Dialer {
     node_count: usize,
     failures: u32,
     timeouts: u32,
+    delays: u32,
+    /// Attempts in a row that reached no node, counting the one under way until it does.
+    unreached: usize,
     live_since: Option<Moment>,
     /// Set from when a live node falls silent until another is live.
     connect_patience: Option<Duration>,
@@ -49,12 +53,18 @@ impl Dialer {
             node_count,
             failures: 0,
             timeouts: 0,
+            delays: 0,
+            unreached: 1,
             live_since: None,
             connect_patience: None,
             // With no delay at all, a connection that fails at once would never let the driver go.
             delay_max: config.retry_delay_max.max(Duration::from_millis(1)),
             random,
         }
+    }
+
+    pub fn opened(&mut self) {
+        self.unreached = 0;
     }
 
     pub fn live(&mut self, now: Moment) {
@@ -81,7 +91,7 @@ impl Dialer {
     }
 
     pub fn forget_failures(&mut self) {
-        (self.failures, self.timeouts) = (0, 0);
+        (self.failures, self.timeouts, self.delays) = (0, 0, 0);
     }
 
     /// The first of the `named` nodes that the game has listed, or else any other. The present one
@@ -111,10 +121,14 @@ impl Dialer {
         };
         self.node = next % self.node_count;
         self.failures = self.failures.saturating_add(1);
-        let Some(doublings) = self.failures.checked_sub(2) else {
+        let is_passed_over = !self.unreached.is_multiple_of(self.node_count);
+        self.unreached += 1;
+        if self.failures == 1 {
             return now;
-        };
-        let delay = (FIRST_DELAY * (1 << doublings.min(16))).min(self.delay_max);
+        }
+        let doublings = if is_passed_over { 0 } else { self.delays };
+        self.delays = (self.delays + u32::from(!is_passed_over)).min(16);
+        let delay = (FIRST_DELAY * (1 << doublings)).min(self.delay_max);
         now + delay.mul_f64(0.5 + self.random.f64() / 2.0)
     }
 }

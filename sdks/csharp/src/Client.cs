@@ -234,7 +234,7 @@ namespace Worldkeep
             if (expires is TimeSpan patience)
             {
                 request.ExpiresHere = Clock.Now + patience.TotalMilliseconds;
-                request.FixExpiry(ServerTime);
+                request.FixExpiry(session.ServerClock.TimeForExpiry(Clock.Now));
             }
             return Submit(call, request);
         }

@@ -110,6 +110,13 @@ namespace Worldkeep.Tests
             Check.Equal("b0 a0 b1", string.Join(" ", dials.Select(dial => dial.Address.Host + dial.Unserved)));
         }
 
+        public static void NodesThatCannotBeReachedCostOneDelayARound()
+        {
+            var dialer = new Dialer(new[] { "a", "b", "c" }, 0, 1000);
+            var delays = Enumerable.Range(0, 60).Select(_ => dialer.Lost(0, isNodeAtFault: true)).ToList();
+            Check.Equal(10, delays.Skip(30).Count(delay => delay >= 500));
+        }
+
         public static void AttemptsGoRoundANamesAddressesThoughItsServerTurnsThem()
         {
             var (dialer, tried) = (new Dialer(new[] { "a" }, 0, 0), "");

@@ -290,7 +290,7 @@ export class Calls {
   constructor(
     saved: Saved | null,
     private readonly manualAcknowledge: boolean,
-    private readonly clock: { readonly time: number | null },
+    private readonly clock: { readonly timeForExpiry: number | null },
   ) {
     if (saved) this.restore(saved);
   }
@@ -475,7 +475,7 @@ export class Calls {
     call.prediction = options.predict;
     if (options.expiresMs !== undefined) {
       call.expires = performance.now() + options.expiresMs;
-      call.fixExpiry(this.clock.time);
+      call.fixExpiry(this.clock.timeForExpiry);
     }
     call.changesBefore = changesBefore;
     if (this.manualAcknowledge) call.finished = this.watchOutcome(call);
@@ -634,7 +634,7 @@ export class Calls {
     this.epoch = epoch;
     this.identity = this.hasSwitched ? null : identity;
     for (const call of this.pending) {
-      call.fixExpiry(Number(welcome.time) / 1000);
+      call.fixExpiry(this.clock.timeForExpiry);
       call.owner ??= this.identity;
       if (this.identity !== null && call.owner !== identity) call.cancel();
       if (call.sequence) {

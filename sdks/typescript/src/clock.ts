@@ -17,6 +17,9 @@ interface Sample {
 export class ServerClock {
   /** What the node's clock showed when `performance.now()` was 0. */
   private origin: number | null = null;
+  /** The most that it can have shown, by the Welcome and the time of its Hello. */
+  private latestOrigin = 0;
+  private greetedAt = 0;
   /** Newest first. They outlast a connection, since the next one's first may wait behind its backlog. */
   private samples: Sample[] = [];
   /** On this connection. */
@@ -28,6 +31,16 @@ export class ServerClock {
     return this.origin === null ? null : this.origin + performance.now();
   }
 
+  /** Until a `Ping` is answered it errs on the late side, so a delayed Welcome shortens no call's life. */
+  get timeForExpiry(): number | null {
+    if (this.origin === null || this.samples.length > 0) return this.time;
+    return this.latestOrigin + performance.now();
+  }
+
+  greeted(): void {
+    this.greetedAt = performance.now();
+  }
+
   get roundTrip(): number | null {
     return this.answers === 0 ? null : (this.samples[0]?.roundTrip ?? null);
   }
@@ -35,6 +48,7 @@ export class ServerClock {
   welcomed({ time, features }: Welcome): void {
     // The Welcome took a while to come, so it is at least that late.
     this.origin = Math.max(this.origin ?? -Infinity, Number(time) / 1000 - performance.now());
+    this.latestOrigin = Number(time) / 1000 - this.greetedAt;
     this.due = features & Feature.Clock ? 0 : Infinity;
     this.answers = 0;
     this.askedAt = null;

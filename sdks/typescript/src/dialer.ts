@@ -2,7 +2,8 @@
  * Which node to try next, and when.
  *
  * The first retry is at once and goes to a random other node, so that a lost node's clients spread
- * out. Later ones go round the list, with a growing, jittered delay.
+ * out. Later ones go round the list, with a growing, jittered delay. That spares nodes which answer,
+ * so those that cannot be reached are passed over, and cost one delay a round.
  */
 
 import { PATH } from "./protocol.js";
@@ -21,6 +22,9 @@ export class Dialer {
   private readonly urls: readonly string[];
   private failures = 0;
   private timeouts = 0;
+  private delays = 0;
+  /** Attempts in a row that reached no node, counting the one under way until it does. */
+  private unreached = 1;
   /** For a move. Unless the client is there now, that failed. */
   private lastChosen: number | null = null;
   private liveSince: number | null = null;
@@ -61,6 +65,10 @@ export class Dialer {
     return Math.min(1 + Math.floor(this.timeouts / this.urls.length), PATIENCE_MAX);
   }
 
+  opened(): void {
+    this.unreached = 0;
+  }
+
   live(): void {
     this.liveSince ??= performance.now();
   }
@@ -70,7 +78,7 @@ export class Dialer {
   }
 
   forgetFailures(): void {
-    this.failures = this.timeouts = 0;
+    this.failures = this.timeouts = this.delays = 0;
   }
 
   /** Picks the next node, and returns how many milliseconds to wait before trying it. */
@@ -80,8 +88,12 @@ export class Dialer {
     this.liveSince = null;
     const step = this.failures === 0 ? 1 + Math.floor(Math.random() * (count - 1)) : 1;
     this.node = (nodeAtFault ? this.node + step : (this.preferred ?? this.node)) % count;
+    const isPassedOver = this.unreached++ % count !== 0;
     if (++this.failures === 1) return 0;
-    const delay = Math.min(FIRST_DELAY_MS * 2 ** (this.failures - 2), this.delayMaxMs);
+    const delay = Math.min(
+      FIRST_DELAY_MS * 2 ** (isPassedOver ? 0 : this.delays++),
+      this.delayMaxMs,
+    );
     return delay * (0.5 + Math.random() / 2);
   }
 }

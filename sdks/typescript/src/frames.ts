@@ -235,12 +235,12 @@ export class FrameReader {
 
   private welcome(welcome: wire.Welcome): void {
     const { state } = this;
+    state.clock.welcomed(welcome);
     state.calls.welcomed(welcome);
     state.calls.lookUpLeft(state.questions);
     state.history.enterTerm(welcome.term);
     state.resumable &&= welcome.build === state.nodeBuild;
     state.nodeBuild = welcome.build;
-    state.clock.welcomed(welcome);
     state.identity = welcome.identity;
     if (state.token === this.tokenSent) state.token = welcome.token ?? state.token;
     this.phase = "syncing";

@@ -264,6 +264,8 @@ export class Session {
 
   private hello(handshakeMs: number, hasMoved: boolean): void {
     this.hasRenewedForMove = false;
+    this.dialer.opened();
+    this.state.clock.greeted();
     this.linkPatienceMs = Math.min(HANDSHAKES_OF_PATIENCE * handshakeMs, LINK_PATIENCE_MAX_MS);
     if (this.state.calls.mustLeaveNow) {
       this.state.calls.loseStream();

@@ -4,6 +4,7 @@ import { once } from "node:events";
 import type { AddressInfo } from "node:net";
 import { test } from "node:test";
 import { WebSocketServer } from "ws";
+import { ServerClock } from "../dist/clock.js";
 import { Dialer } from "../dist/dialer.js";
 import { Client } from "../dist/node.js";
 
@@ -51,4 +52,21 @@ test("in Node, an address that opens and does not serve is followed by the name'
   await new Promise((done) => client.on("disconnected", () => reached.length === 3 && done(null)));
   await client.close();
   assert.deepEqual(reached, [...hosts, hosts[0]]);
+});
+
+test("nodes that cannot be reached cost one delay a round, and others one each", () => {
+  const dialer = new Dialer(["a:1", "b:1", "c:1"], 0, 1000);
+  const longDelays = (attempt: () => void) =>
+    Array.from({ length: 30 }, () => (attempt(), dialer.lost(true))).filter((ms) => ms >= 500);
+  longDelays(() => {});
+  assert.equal(longDelays(() => {}).length, 10);
+  assert.equal(longDelays(() => dialer.opened()).length, 30);
+});
+
+test("a delayed Welcome shortens no call's life", async () => {
+  const clock = new ServerClock();
+  clock.greeted();
+  await new Promise((resolve) => setTimeout(resolve, 50));
+  clock.welcomed({ time: 0n, features: 0 } as never);
+  assert(Number(clock.timeForExpiry) >= 45);
 });

@@ -426,6 +426,8 @@ impl Client {
 
     fn hello(&mut self, now: Moment) -> Effect {
         let rest = &mut *self.rest;
+        rest.dialer.opened();
+        rest.clock.greeted(now);
         if rest.calls.must_leave_now() {
             rest.calls.lose_stream();
             rest.resumable = false;

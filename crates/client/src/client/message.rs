@@ -132,7 +132,9 @@ impl Client {
         self.rest.resumable &= welcome.build == self.rest.node_build;
         self.rest.node_build = welcome.build;
         self.rest.clock.welcomed(now, &welcome);
-        self.rest.calls.fix_expiries(now, welcome.time);
+        if let Some(time) = self.rest.clock.time_for_expiry(now) {
+            self.rest.calls.fix_expiries(now, time);
+        }
         self.rest.identity = Some(welcome.identity);
         self.rest.renewal.start_afresh();
         if let Some(token) = welcome.token.filter(|_| !self.rest.token_is_new) {

@@ -356,7 +356,7 @@ impl Client {
             now = now.max(moment + instant.elapsed());
         }
         let mut expiry = Expiry::After(now, patience);
-        if let Some(time) = self.server_time(now) {
+        if let Some(time) = self.rest.clock.time_for_expiry(now) {
             expiry.fix(now, time);
         }
         self.rest.calls.expire(ticket, expiry);

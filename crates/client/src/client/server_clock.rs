@@ -15,6 +15,9 @@ const PERIOD: Duration = Duration::from_secs(10);
 pub(super) struct ServerClock {
     /// What the node's clock showed at `Moment(0)`.
     origin: Option<Timestamp>,
+    /// The most that it can have shown, by the Welcome and the time of its Hello.
+    latest_origin: Option<Timestamp>,
+    greeted_at: Moment,
     /// Oldest first. They outlast a connection, since the next one's first may wait behind its backlog.
     samples: VecDeque<Sample>,
     /// On this connection.
@@ -35,6 +38,18 @@ impl ServerClock {
         Some(self.origin? + now.since(Moment(0)))
     }
 
+    /// Until a `Ping` is answered it errs on the late side, so a delayed Welcome shortens no call's life.
+    pub fn time_for_expiry(&self, now: Moment) -> Option<Timestamp> {
+        match self.samples.is_empty() {
+            true => Some(self.latest_origin? + now.since(Moment(0))),
+            false => self.time(now),
+        }
+    }
+
+    pub fn greeted(&mut self, now: Moment) {
+        self.greeted_at = now;
+    }
+
     pub fn round_trip(&self) -> Option<Duration> {
         (self.answers > 0).then_some(self.samples.back()?.round_trip)
     }
@@ -43,6 +58,7 @@ impl ServerClock {
         *self = ServerClock {
             // The Welcome took a while to come, so it is at least that late.
             origin: self.origin.max(Some(welcome.time - now.since(Moment(0)))),
+            latest_origin: Some(welcome.time - self.greeted_at.since(Moment(0))),
             due: welcome.features.has(Features::CLOCK).then_some(now),
             samples: std::mem::take(&mut self.samples),
             ..ServerClock::default()

@@ -45,7 +45,10 @@ fn retries_go_round_all_nodes_with_a_bounded_growing_delay() {
     let mut harness = Harness::live(config());
     let attempt = |_| {
         harness.cut();
-        harness.dial()
+        let dialled = harness.dial();
+        harness.client.connected(harness.now);
+        harness.sent();
+        dialled
     };
     let (nodes, delays): (Vec<_>, Vec<_>) = (0..20).map(attempt).unzip();
     assert!(
@@ -56,6 +59,18 @@ fn retries_go_round_all_nodes_with_a_bounded_growing_delay() {
     assert!(delays[0].is_zero() && delays[..7].is_sorted());
     let (max, late) = (config().retry_delay_max, &delays[8..]);
     assert!(late.iter().all(|delay| (max / 2..=max).contains(delay)) && late[0] != late[1]);
+}
+
+#[test]
+fn nodes_that_cannot_be_reached_cost_one_delay_a_round() {
+    let mut harness = Harness::live(config());
+    let delays = Vec::from_iter((0..60).map(|_| {
+        harness.cut();
+        harness.dial().1
+    }));
+    let max = config().retry_delay_max;
+    let mut rounds = delays[30..].windows(3).map(|it| it.iter().sum());
+    assert!(rounds.all(|round: Duration| max / 2 < round && round < max.mul_f64(1.1)));
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Predictions, interpolation, expiry, and blocks that keep to a frame's budget.
 
-use crate::frames::Frame;
+use crate::frames::{Frame, welcome};
 use crate::harness::{Harness, Hero, Pay, config, hero, heroes};
 use std::time::Duration;
 use worldkeep_client::schema::{Codec, Outcome, Timestamp};
@@ -75,6 +75,19 @@ fn a_saved_call_keeps_its_expiry() {
     let mut config = config();
     config.saved = Some(saved);
     assert_eq!(Harness::live(config).sent(), first.sent());
+}
+
+#[test]
+fn a_delayed_welcome_shortens_no_calls_life() {
+    let mut harness = Harness::new(config());
+    harness.greet();
+    (harness.client.call_within(&Pay { amount: 1 }, 250 * MS)).unwrap();
+    harness.now = harness.now + 350 * MS;
+    harness.receive(Frame::from(0).message(welcome(1, 1, 0)));
+    (harness.client.call_within(&Pay { amount: 1 }, 250 * MS)).unwrap();
+    let calls = harness.client.save().unwrap().requests.into_iter();
+    let expiries = Vec::from_iter(calls.filter_map(|it| it.call?.expires));
+    assert_eq!(expiries, [250_000, 600_000].map(Timestamp));
 }
 
 #[test]

@@ -36,7 +36,8 @@ namespace Worldkeep
     /// <summary>Which node to try next, and when. Times are in milliseconds.</summary>
     /// <remarks>
     /// The first retry is at once and goes to a random other node, so that a lost node's clients spread out. Later ones go
-    /// round the list, with a growing, jittered delay.
+    /// round the list, with a growing, jittered delay. That spares nodes which answer, so those that cannot be reached are
+    /// passed over, and cost one delay a round.
     /// </remarks>
     internal sealed class Dialer
     {
@@ -50,7 +51,9 @@ namespace Worldkeep
         private readonly double delayMax;
         // Mono seeds from the clock, which would send clients that start together the same way.
         private readonly Random random = new Random(Guid.NewGuid().GetHashCode());
-        private int failures, timeouts;
+        private int failures, timeouts, delays;
+        /// <summary>Attempts in a row that reached no node, counting the one under way until it does.</summary>
+        private int unreached = 1;
         /// <summary>For a move. Unless the client is there now, that failed.</summary>
         private int lastChosen = -1;
         private double? liveSince;
@@ -78,6 +81,8 @@ namespace Worldkeep
         /// </summary>
         public int Patience => Math.Min(1 + timeouts / dials.Length, PatienceMax);
 
+        public void Opened() => unreached = 0;
+
         public void Live(double now) => (liveSince, acceptPatience) = (liveSince ?? now, null);
 
         /// <summary>
@@ -103,7 +108,7 @@ namespace Worldkeep
 
         public void TimedOut() => timeouts++;
 
-        public void ForgetFailures() => failures = timeouts = 0;
+        public void ForgetFailures() => failures = timeouts = delays = 0;
 
         /// <summary>Picks the next node, and returns when to try it.</summary>
         public double Lost(double now, bool isNodeAtFault)
@@ -113,8 +118,9 @@ namespace Worldkeep
             liveSince = null;
             int step = failures == 0 ? 1 + random.Next(dials.Length - 1) : 1;
             Node = (isNodeAtFault ? Node + step : preferred ?? Node) % dials.Length;
+            bool isPassedOver = unreached++ % dials.Length != 0;
             if (++failures == 1) return now;
-            return now + Math.Min(FirstDelay * Math.Pow(2, failures - 2), delayMax) * (0.5 + random.NextDouble() / 2);
+            return now + Math.Min(FirstDelay * Math.Pow(2, isPassedOver ? 0 : delays++), delayMax) * (0.5 + random.NextDouble() / 2);
         }
 
         private static Dial DialOf(string node)

@@ -320,7 +320,7 @@ namespace Worldkeep
             LoseStream();
         }
 
-        public void Welcomed(Welcome welcome)
+        public void Welcomed(Welcome welcome, Timestamp? time)
         {
             if (stream == 0) (world, stream) = (welcome.World, welcome.Stream);
             ulong settled = Math.Max(Settled, welcome.Acknowledged);
@@ -330,7 +330,7 @@ namespace Worldkeep
             (tokenWelcomed, shutOuts) = (welcome.Token ?? tokenSent, 0);
             (Settled, Acknowledged, Expected) = (settled, Math.Max(Acknowledged, welcome.Acknowledged), welcome.Acknowledged + 1);
             told = welcome.Acknowledged;
-            foreach (var call in pending) call.FixExpiry(new Timestamp(welcome.Time));
+            foreach (var call in pending) call.FixExpiry(time);
             (epoch, identity) = (welcome.Mark, hasSwitched ? null : welcome.Identity);
             nextSequence = Math.Max(welcome.NextSequence, (pending.FindLast(request => request.HasNumber)?.Id.Sequence ?? 0) + 1);
             foreach (var request in pending)

@@ -19,6 +19,9 @@ namespace Worldkeep
         private readonly List<(double Origin, double RoundTrip)> samples = new();
         /// <summary>What the node's clock showed when <see cref="Clock.Now"/> was 0.</summary>
         private double? origin;
+        /// <summary>The most that it can have shown, by the Welcome and the time of its Hello.</summary>
+        private double? latestOrigin;
+        private double greetedAt;
         private double? due, askedAt;
         /// <summary>On this connection.</summary>
         private int answers;
@@ -26,12 +29,20 @@ namespace Worldkeep
         public TimeSpan? RoundTrip =>
             answers == 0 ? null : TimeSpan.FromTicks((long)(samples[0].RoundTrip * TimeSpan.TicksPerMillisecond));
 
-        public Timestamp? Time(double now) => origin is double known ? new Timestamp((long)((known + now) * 1000)) : null;
+        public Timestamp? Time(double now) => At(origin + now);
+
+        /// <summary>Until a `Ping` is answered it errs on the late side, so a delayed Welcome shortens no call's life.</summary>
+        public Timestamp? TimeForExpiry(double now) => At((samples.Count == 0 ? latestOrigin : origin) + now);
+
+        private static Timestamp? At(double? time) => time is double known ? new Timestamp((long)(known * 1000)) : null;
+
+        public void Greeted(double now) => greetedAt = now;
 
         public void Welcomed(double now, long micros, bool answersPings)
         {
             // The Welcome took a while to come, so it is at least that late.
             origin = Math.Max(origin ?? double.MinValue, micros / 1000.0 - now);
+            latestOrigin = micros / 1000.0 - greetedAt;
             (due, askedAt) = (answersPings ? now : null, null);
             answers = 0;
         }

@@ -111,12 +111,12 @@ namespace Worldkeep
 
         public void Welcomed(Welcome welcome)
         {
-            Requests.Welcomed(welcome);
+            ServerClock.Welcomed(Clock.Now, welcome.Time, (welcome.Features & Wire.ClockFeature) != 0);
+            Requests.Welcomed(welcome, ServerClock.TimeForExpiry(Clock.Now));
             Requests.LookUpLeft(Questions);
             EnterTerm(welcome.Term);
             isResumable &= welcome.Build == nodeBuild;
             nodeBuild = welcome.Build;
-            ServerClock.Welcomed(Clock.Now, welcome.Time, (welcome.Features & Wire.ClockFeature) != 0);
             (Identity, hasAskedForToken) = (welcome.Identity, false);
             if (token == tokenSent) token = welcome.Token ?? token;
             if (phase != Phase.Closing) Enter(Phase.Syncing);

@@ -224,6 +224,8 @@ namespace Worldkeep
             Subscriptions.WriteHelloEnd(HistoryMark.Write(outgoing, History).Varint(Requests.Settled));
             outgoing.Varint(nodeBuild);
             Questions.AskAgain();
+            Dialer.Opened();
+            ServerClock.Greeted(Clock.Now);
             Send(outgoing.Length);
             acknowledgedAt = sentAt;
             Enter(Phase.Greeting);
