@@ -35,6 +35,9 @@ A finer form was weighed, and not built. Two microtasks that queue themselves ag
 But a helper that saves and then returns the value to a `Promise.all` is inside them, and so is a queue that starts and saves the next purchase. A repeat has the same request ID, so a game can
 pass over it. A loss it cannot see. The repeat therefore stays.
 
+**No SDK can do better.** After `const value = await first`, one program shows the value and another puts it into a variable for later. Neither touches the SDK, and both then save.
+The saves are equal, yet a reload must report the outcome only to the second. So the game has to say which it is, as `take` does.
+
 | Other option | Trouble |
 | --- | --- |
 | `acknowledge()` covers every promise that has resolved | It loses the outcome of the second and third programs, which the manual promises to keep |

@@ -23,7 +23,9 @@ acknowledgements are cumulative and the game has asked for it to be kept.
 
 **What is left.** A move that waits unsent at a save, or is loaded from one, looks like a purchase without a label, and needs an acknowledgement too.
 No rule in a client can end either stall without a loss, since the world forgets a stream's outcomes only in order. The world would have to keep chosen
-outcomes past a later acknowledgement. That changes its records, its checkpoints and the Welcome, and was not built.
+outcomes past a later acknowledgement. That changes its records, its checkpoints and the Welcome, and was not built. Going on with a second stream would
+log the player in anew, and lose the outcome after an hour. The cheapest true mend seems to be a request whose outcome is a copy of an earlier one. It needs no new record,
+but each SDK would have to look for that copy after a restart. It was not built either.
 
 **Tests.** The scenario `09-moves-need-no-acknowledgement`, and "unread outcomes without a label need no acknowledgement", which was expected to fail. Nine scenarios used the
 stall to keep a call unsent. Their 256 calls now have a label. What is left is expected to fail, in "the unacknowledged outcome of a ... call holds no later call up".
