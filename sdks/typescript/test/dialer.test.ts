@@ -67,6 +67,6 @@ test("a delayed Welcome shortens no call's life", async () => {
   const clock = new ServerClock();
   clock.greeted();
   await new Promise((resolve) => setTimeout(resolve, 50));
-  clock.welcomed({ time: 0n, features: 0 } as never);
+  clock.welcomed({ time: 0n, features: 0n } as never);
   assert(Number(clock.timeForExpiry) >= 45);
 });
