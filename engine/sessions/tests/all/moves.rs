@@ -84,7 +84,7 @@ fn a_crowd_is_let_in_as_fast_as_it_is_welcomed_or_gives_up_its_places() {
     let accepted = |rig: &Rig| {
         peers
             .iter()
-            .filter(|it| !rig.wire(**it).frames.is_empty())
+            .filter(|it| !rig.heard(**it).messages.is_empty())
             .count()
     };
     assert_eq!(accepted(&rig), 32);
