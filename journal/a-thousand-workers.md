@@ -11,3 +11,7 @@ some always come late, stall or vanish.
 | How such a run ends | With status 3 | With 0, a script would take a partial audit for a whole one |
 | When clocks are set | In turns, 5 ms apart, after the logins and then every 10 s | All at once, they queue at the coordinator, and that wait goes into every error bound |
 | What error is stated | The worst and the median | One stalled machine sets the worst, and says nothing of the rest |
+
+It was tried with 1,000 workers and 40 edges as processes on twelve shared cores, with 2,000 players. Half of the workers started before the coordinator, three never came,
+two were killed in play, and some workers and edges were stopped for 300 ms all the while. The run ended with a clean audit of 1,995 players and a report of 400 kB.
+The clocks' error was 0.13 ms at the median, and 13 ms at worst. Latencies meant nothing there. A worker wakes 250 times a second, so that many on one machine need `--polls-per-second 10`.
