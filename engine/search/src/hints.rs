@@ -98,20 +98,22 @@ impl<'a> Snapshot<'a, '_> {
     }
 
     /// Of the filter's rows with `value` in `columns`. It has the rule's keys too, if an index allows.
+    /// `None` if the rule hides them all.
     fn place_of(
         self,
         filter: &Filter,
         (columns, value): (ColumnMask, &Key),
     ) -> Option<(Option<usize>, HashKey)> {
         let table = self.catalog.table(filter.table);
-        let with = |equal, key| Filter {
-            equal,
-            key,
+        let leading = filter.gate().keys & filter.guard.as_ref()?.leading;
+        let keys = Filter {
+            equal: leading,
+            key: filter.key_in(leading, table),
             ..Filter::all(filter.table)
         };
-        let leading = filter.gate().keys & filter.guard.as_ref()?.leading;
-        let both = with(columns, value.clone())
-            .with_key_of(&with(leading, filter.key_in(leading, table)), table)?;
+        let both = filter
+            .permissible((columns, value), table)?
+            .with_key_of(&keys, table)?;
         (table.hashed(both.equal, &both.key))
             .filter(|(index, _)| self.stored(table).has_index(index.unwrap_or(0)))
             .or_else(|| table.hashed(columns, value))

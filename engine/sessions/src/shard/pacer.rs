@@ -6,6 +6,7 @@
 //! up to `hold_max`. A caller's own result goes before them all.
 
 mod congestion;
+mod unseen;
 
 use super::ShardStatus;
 use super::outbox::OpenFrame;
@@ -13,6 +14,7 @@ use crate::Config;
 use congestion::{Congestion, Load};
 use std::collections::VecDeque;
 use std::time::Duration;
+use unseen::{HOLD_MIN, UNSEEN, Unseen};
 use worldkeep_schema::Moment;
 
 /// How much unused budget is saved up.
@@ -21,11 +23,6 @@ const BURST: Duration = Duration::from_millis(4);
 const TICK: Duration = Duration::from_millis(1);
 const UPCOMING_MAX: usize = 32;
 
-/// To save the processor's time, a frame may wait until its first transaction is this old.
-/// See journal/frame-holding.md.
-const UNSEEN_AGE: Duration = Duration::from_millis(14);
-/// It may wait this long even if the commit was slow, or this node's clock is ahead.
-const UNSEEN_HOLD_MIN: Duration = Duration::from_millis(5);
 /// One frame in this many is a held one if any is due, so that snapshots cannot starve live traffic.
 const HELD_TURN: u8 = 8;
 
@@ -33,9 +30,11 @@ pub(super) struct Pacer {
     held: VecDeque<Held>,
     urgent: VecDeque<Entry>,
     urgent_in_a_row: u8,
-    /// How many of the first held frames [`Pacer::take_upcoming`] has named.
-    named: usize,
+    /// How many of the first frames of each kind [`Pacer::take_upcoming`] has named.
+    named_held: usize,
+    named_urgent: usize,
     hold_max: Duration,
+    unseen: Unseen,
     /// For a frame that begins now.
     unseen_hold: Duration,
     at_once: Budget,
@@ -88,18 +87,27 @@ impl Pacer {
             held: VecDeque::new(),
             urgent: VecDeque::new(),
             urgent_in_a_row: 0,
-            named: 0,
+            named_held: 0,
+            named_urgent: 0,
             hold_max: config.hold_max,
-            unseen_hold: UNSEEN_HOLD_MIN,
+            unseen: Unseen::default(),
+            unseen_hold: HOLD_MIN,
             at_once: Budget::new(config.frames_at_once_per_second),
             limit: Budget::new(config.frames_per_second),
-            congestion: Congestion::new(config.hold_max),
+            congestion: Congestion::new(config.hold_max, config.shards),
         }
     }
 
-    /// The transactions that are being delivered ran this long ago.
-    pub fn set_age(&mut self, age: Duration) {
-        self.unseen_hold = UNSEEN_AGE.saturating_sub(age).max(UNSEEN_HOLD_MIN);
+    /// The transactions that are being delivered ran this long ago, give or take any constant.
+    pub fn set_age_micros(&mut self, age: i64) {
+        self.unseen_hold = self.unseen.hold_for(age);
+    }
+
+    pub fn set_age(&mut self, _: Duration) {}
+
+    /// A call took this long from its arrival until its commit came back.
+    pub fn note_commit(&mut self, took: Duration) {
+        self.unseen.note_commit(took);
     }
 
     #[inline]
@@ -131,9 +139,10 @@ impl Pacer {
         loop {
             let is_held_turn = self.urgent.is_empty() || self.urgent_in_a_row + 1 >= HELD_TURN;
             let entry = if is_held_turn && self.held_due().is_some_and(|due| due <= now) {
-                (self.named, self.urgent_in_a_row) = (self.named.saturating_sub(1), 0);
+                (self.named_held, self.urgent_in_a_row) = (self.named_held.saturating_sub(1), 0);
                 self.held.pop_front()?.entry
             } else if let Some(entry) = self.urgent.pop_front() {
+                self.named_urgent = self.named_urgent.saturating_sub(1);
                 self.urgent_in_a_row = HELD_TURN.min(self.urgent_in_a_row + 1);
                 entry
             } else {
@@ -149,14 +158,25 @@ impl Pacer {
         }
     }
 
-    /// The slots of the next held frames to leave, or none while some that it named still wait.
-    pub fn take_upcoming(&mut self) -> impl Iterator<Item = u32> {
-        let mut count = 0;
-        if self.named == 0 {
-            count = self.held.len().min(UPCOMING_MAX);
-            self.named = count;
+    /// The slots of the next frames to leave. It names none of a kind while some that it named still wait.
+    pub fn take_upcoming(&mut self, now: Moment) -> impl Iterator<Item = u32> {
+        let mut counts = [0; 2];
+        if self.named_urgent == 0 {
+            counts[0] = self.urgent.len().min(UPCOMING_MAX);
+            self.named_urgent = counts[0];
         }
-        self.held.range(..count).map(|held| held.entry.slot)
+        if self.named_held == 0 && self.held_due().is_some_and(|due| due <= now) {
+            counts[1] = self.held.len().min(UPCOMING_MAX);
+            self.named_held = counts[1];
+        }
+        let held = self.held.range(..counts[1]).map(|held| &held.entry);
+        (self.urgent.range(..counts[0]).chain(held)).map(|entry| entry.slot)
+    }
+
+    /// Whether [`Pacer::take_upcoming`] may have any.
+    #[inline]
+    pub fn has_unnamed(&self) -> bool {
+        self.named_held == 0 || self.named_urgent == 0 && !self.urgent.is_empty()
     }
 
     /// Counts a frame that was written.
@@ -171,7 +191,15 @@ impl Pacer {
 
     /// False while frames wait for the thread, the network or the operator's limit.
     pub fn has_room(&self, now: Moment) -> bool {
-        self.hold(now) <= UNSEEN_AGE + 2 * TICK && self.congestion.hold() < UNSEEN_HOLD_MIN
+        self.hold(now) <= UNSEEN + 2 * TICK && self.congestion.hold() < HOLD_MIN
+    }
+
+    pub fn is_network_full(&self, now: Moment) -> bool {
+        self.congestion.is_full(now)
+    }
+
+    pub fn learn_loss(&mut self, packets: u16) {
+        self.congestion.hear_loss(packets);
     }
 
     pub fn learn_delay(

@@ -12,7 +12,7 @@ use crate::cache::Cache;
 use crate::stage::{Stage, principal};
 use crate::tables::{self, encode};
 use fastrand::Rng;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt::Debug;
 use worldkeep_protocol::QueryId;
 use worldkeep_schema::{Schema, TableDef, TableId, TableKind, Type, Value, Visibility};
@@ -143,7 +143,7 @@ fn key_of(table: &TableDef, row: &[Value]) -> Vec<u8> {
 }
 
 impl World {
-    fn visible(&self) -> Vec<BTreeSet<Vec<u8>>> {
+    fn visible(&self) -> Vec<Vec<Vec<u8>>> {
         let schema = self.stage.world.schema();
         let named = (schema.tables.iter()).filter(|t| t.visibility != Visibility::Private);
         let rows = |table: &TableDef| {
@@ -151,11 +151,9 @@ impl World {
                 .sqlite
                 .answer(schema, &Select::whole(table), principal(PLAYER));
             // Equal events count for as many as there are.
-            let count = rows.len().to_le_bytes().to_vec();
-            rows.into_iter()
-                .map(|(_, row)| row)
-                .chain([count])
-                .collect()
+            let mut rows = Vec::from_iter(rows.into_iter().map(|(_, row)| row));
+            rows.sort();
+            rows
         };
         named.map(rows).collect()
     }
@@ -368,4 +366,19 @@ fn a_row_that_a_ban_has_just_hidden_costs_as_a_missing_one_by_its_primary_key() 
 #[test]
 fn a_resumed_join_tries_no_value_that_was_written_after_a_ban() {
     play(712_234, &mut Tally::new());
+}
+
+#[test]
+fn a_join_that_is_bound_just_after_a_ban_passes_none_of_its_rows() {
+    play(2_000_530, &mut Tally::new());
+}
+
+#[test]
+fn a_banned_row_costs_the_same_whether_or_not_it_passes_the_rest_of_its_rule() {
+    play(1_002_001_858, &mut Tally::new());
+}
+
+#[test]
+fn a_resume_from_the_commit_of_a_ban_passes_no_later_write_to_its_rows() {
+    play(1_003_004_498, &mut Tally::new());
 }
