@@ -22,7 +22,7 @@ These are single runs of 7 s of `steady.toml`, on three idle EPYC machines of fa
 The collapses were first put down to one squad having the towns' players. But players are shuffled. The last CPU takes the disk's interrupts on these machines,
 and with the bots off it no squad stood out. With only 4 CPUs left, the committed threads starved.
 
-## What a node does
+## What a node did
 
 A busy session thread claims [the CPU that it is on](bugs/nodes-in-containers-claim-the-same-cpus.md), by a name that other nodes see, and leaves it if it has to wait there. Light threads keep off claimed CPUs. That is lifted for
 a thread that is busy or waits, and for all if no CPU is left to claim. The last rule follows a run on 4 CPUs that took 35 ms against 25, and has not been measured itself.
@@ -60,6 +60,19 @@ Pinning does not account for the gain. The layout was switched from outside ever
 | Session threads pinned too | 151, 326, 309, not traced | 32, 30, 33, 31 |
 
 Nor does the nodes' own placement show on a quiet host: 30.5 ms without it, and 31.6 with it. It has not been compared on a busy one. If it gains nothing there, it should go.
+
+## Placement is removed
+
+It showed no gain on a busy host or on few cores either. These are single runs of 7 to 10 s, with p99 in ms. Commit 4066a6aa still has it.
+
+| Run | With it | Other threads always kept off | Without it |
+| --- | --- | --- | --- |
+| 40,000 players on 32 cores, quiet; the three differ in other settings | 31, 43, 36 | | 36 |
+| 46,000 on 8 cores by AF_XDP, quiet | 80 | | 76 |
+| 44,000 likewise, while the host took 1 to 1.6 cores | 163 | 123 | 102 |
+| 32,000 by sockets on that host | | 82 | 72 |
+
+It wrote up to 9% more frames. But the run with 43 ms had single seconds of 120 and 129 with nothing stolen, where the run without it stayed under 43.
 
 ## What is left
 

@@ -1,5 +1,7 @@
 # Nodes in containers claim the same CPUs
 
+Nodes [no longer place their threads](../runner-layout.md#placement-is-removed).
+
 A model that tested [thread placement](../runner-layout.md) found this by reading. A claim is an abstract socket's name, and those belong to a network namespace.
 So nodes in containers on one machine see none of each other's claims. Each put its busy session threads on the first CPUs. They all waited, left, and five seconds
 later went to the next CPUs together.

@@ -383,8 +383,6 @@ fn spawn_parts(
     for (number, (shard, poll)) in parts.shards.into_iter().zip(shard_polls).enumerate() {
         threads::sessions::spawn(number, shard, poll, ports.next(), &router)?;
     }
-    #[cfg(target_os = "linux")]
-    threads::placement::spawn()?;
     threads::replica::spawn(parts.replica, replica_poll, links, token_clock, &router)?;
     Ok(router)
 }

@@ -1,8 +1,6 @@
 //! One thread for each part of the engine, and the mail between them.
 
 mod outgoing;
-#[cfg(target_os = "linux")]
-pub(crate) mod placement;
 pub(crate) mod replica;
 mod router;
 pub(crate) mod sessions;
