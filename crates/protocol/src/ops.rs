@@ -182,12 +182,20 @@ pub fn write_message(out: &mut Vec<u8>, message: &ServerMessage) {
 
 /// All of a [`ServerMessage::Block`] but its operations, which must follow.
 pub fn write_block_start(out: &mut Vec<u8>, block: &Block, operation_bytes: usize) {
-    let header = |length| message_header(length + operation_bytes as u64);
+    write_message_start(
+        out,
+        &ServerMessage::Block(block.clone(), Vec::new()),
+        operation_bytes,
+    );
+}
+
+/// `message` must end with an empty list of bytes. So many must follow in its place.
+pub fn write_message_start(out: &mut Vec<u8>, message: &ServerMessage, bytes: usize) {
+    let header = |length| message_header(length + bytes as u64);
     write_sized(out, header, |out| {
-        ServerMessage::Block(block.clone(), Vec::new()).encode(out);
-        // That ended with the length of no operations.
+        message.encode(out);
         out.pop();
-        write_varint(out, operation_bytes as u64);
+        write_varint(out, bytes as u64);
     });
 }
 

@@ -106,8 +106,8 @@ pub(crate) enum News {
     Schema(Bytes),
     /// Encoded items that announce no offset.
     Items(Bytes),
-    /// Like `Items`, but large enough to be counted as a snapshot is.
-    Bulk(Bytes),
+    /// The start and the rest of one item, which is large enough to be counted as a snapshot is.
+    Bulk(Vec<u8>, Bytes),
     Block {
         block: Block,
         ops: Vec<u8>,
@@ -150,7 +150,7 @@ impl Release {
     pub(crate) fn tell(&mut self, viewer: Viewer, news: News) {
         self.owned_bytes += size_of::<News>()
             + match &news {
-                News::Items(bytes) | News::Bulk(bytes) => bytes.len(),
+                News::Items(bytes) | News::Bulk(_, bytes) => bytes.len(),
                 News::Block { ops, .. } | News::Replay { ops, .. } => ops.len(),
                 _ => 0,
             };

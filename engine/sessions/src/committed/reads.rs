@@ -61,12 +61,19 @@ impl Committed {
     pub(super) fn answer(&mut self, viewer: Viewer, ticket: u32, query: &Query) -> bool {
         let principal = self.principal_of(viewer);
         let Loaded { world, views, .. } = self.loaded.as_mut().expect("members need a world");
-        let Some(rows) = views.answer(world, (viewer, principal), query) else {
+        let Some(mut rows) = views.answer(world, (viewer, principal), query) else {
             return false;
         };
+        let body = rows.as_mut().ok().map(|it| std::mem::take(&mut it.rows));
+        let (message, mut start) = (ServerMessage::Rows { ticket, rows }, Vec::new());
+        // Copying megabytes would hold up the thread.
+        match &body {
+            Some(body) => ops::write_message_start(&mut start, &message, body.len()),
+            None => ops::write_message(&mut start, &message),
+        }
         self.end_read(
             viewer,
-            Some(News::Bulk(item(&ServerMessage::Rows { ticket, rows }))),
+            Some(News::Bulk(start, body.unwrap_or_default().into())),
         );
         true
     }

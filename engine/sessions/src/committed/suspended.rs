@@ -54,7 +54,7 @@ impl Retries {
         }
         release.tell(
             viewer,
-            News::Bulk(item(&ServerMessage::QueriesSuspended(left_out))),
+            News::Bulk(Vec::new(), item(&ServerMessage::QueriesSuspended(left_out))),
         );
     }
 

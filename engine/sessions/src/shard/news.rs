@@ -288,12 +288,12 @@ impl Shard {
                     .notice_resume(items, &mut self.known_layouts);
                 frame.items().extend_from_slice(items);
             }
-            (News::Bulk(item), Phase::Live(_)) => {
+            (News::Bulk(start, rest), Phase::Live(_)) => {
                 frame.answer(
                     &mut connection.sealed,
                     &mut self.shared,
                     &self.config,
-                    (&[], item),
+                    (start, rest),
                 );
             }
             (News::Block { block, ops }, Phase::Live(_)) => {
