@@ -75,3 +75,17 @@ Reading the datagrams of 32 clients before serving any (b74847aa) gave 10.73 aga
 
 Three quarters of a session thread is now the kernel. The most for one function is a tenth, where the receiver's `epoll` is told. AF_XDP showed no gain:
 4.5 and 5.1 µs against afed090d's 4.6, all in overloaded runs on the link that spares the receiver's half.
+
+## The floor
+
+This is a saturated session thread's profile with 28,000 players on 8 cores, over the link that spares the receiver's half. A frame took about 8.5 µs.
+
+| Part | Share | What is left to gain (estimate) |
+| --- | --- | --- |
+| The kernel | 67% | Little. No function passes 6%, but for a filter of that machine's kernel that takes 11% and does not run on loopback. Finding the route takes 4%, and a connected socket for each client would be as cold |
+| Sealing and opening | 4% | 3%, with a cipher of our own that seals several packets at once. Not built |
+| Fan-out | 7% | 2% |
+| Paths, copying, fetching ahead | 12% | 5% |
+| Calls, sweeps and the rest | 10% | 3% |
+
+So by sockets the floor is about an eighth lower. Most samples in `send` were cache misses on frames that nothing had fetched ahead: callers' own results. Those, and the connections that calls and commits touch, are now fetched too.

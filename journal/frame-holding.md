@@ -170,3 +170,25 @@ So the rests stay, while frames are held. The aim of 4 cores at 20 ms was missed
 
 Congestion control now drops each round trip that began or ended while its thread stood still for 4 ms. In the peak's runs on loopback, with up to 4.8 cores
 taken by the host, twelve threads took two steps in all.
+
+## By the calls' own time
+
+A transaction's age needs the primary's clock, and [on separate machines](full-networks.md) the clocks differ by more than the hold. Each thread already times one of its calls every 20 ms.
+The hold is now 14 ms less that time, and at least 5. A transaction's age counts only by how much it exceeds the usual one.
+
+## Waking once for each batch
+
+A resting session thread slept for 1 ms at a time, whatever came. Now it sleeps until a release comes, so results leave at once, and all threads pass their calls on together.
+These are single runs of 8 s with 8,000 players on an idle 32-core EPYC of family 25. The bots' cost for a frame, which did not change, shows how the machine drifted.
+
+| The writer's rest | Cores: replicas; all | Bots' µs | p99; own p50 (ms) |
+| --- | --- | --- | --- |
+| b06eb46d: 2 ms | 0.75; 4.1 | 14.8 | 18.6; 3.9 |
+| 2 ms (kept) | 0.61; 4.1 | 15.4 | 19.6; 3.8 |
+| 2.6 ms, and 0.5 ms more hold | 0.57; 4.1 | 15.9 | 21.5; 4.7 |
+| 3 ms | 0.48; 3.6 | 14.2 | 21.0; 4.9 |
+
+We had expected 0.8 cores from this, and it saves about 0.15. The earlier figure of 5 cores was not reproduced with any build.
+
+On 8 cores, saturated session threads woke the replica at every turn, for a few calls. So a thread now reads its sockets only twelve times in a hold, and the writer rests for an eighth
+of a long one. A stall now means 6 ms.

@@ -5,3 +5,53 @@
 There a packet costs far more than on loopback, and the edges' networks pass about as many as the edges send. One machine cannot show how such a network's delay
 depends on its load. So the first round holds frames for a different fixed time on each of 20 edges, and asks which hold gives the least p99, and what a node could measure to find it.
 Later rounds ask whether the rule that comes of this finds that hold, how it compares with afed090d, and how few cores then hold 50 ms.
+
+## What they answered
+
+All runs are 8 s of the peak's steady phase, with TLS, an MTU of 1,500 and clean audits. Traffic goes through tunnels that use the nodes' own cores.
+Equal runs differ by 20 ms, so most trials gave each setting to some edges of one run. Figures are the p99 of the median edge in each group, in ms.
+
+| Trial, on 3 voters of 6 cores and 20 edges of 4 | Settings | Runs |
+| --- | --- | --- |
+| The hold | its own rule; fixed at 10; 14; 19; 25 ms | 38, 39, 46, 50, 51 and 54, 44, 45, 49, 54 |
+| The least hold, later | 2; 5; 8; 12 ms | 57, 53, 50, 54 and 48, 48, 47, 45 |
+| Session threads | 1; 2; 3 | 44, 49, 42 |
+| A rise in delay is answered | at once; if seen twice; never | 44, 51, 42 and 43, 42, 42 and 47, 39, 41 |
+
+Our guess was that fewer packets would shorten every link, and so pay for a longer hold. They did not: a bare echo took about 4 ms at the median whatever the hold.
+Without any answer to delay the worst edges had 59, 87 and 103 ms, against 68, 57 and 62, so the rule stays. Less than half as many messages of feed and calls changed neither p99 nor the primary's
+time in the kernel, which was 1.5 to 2.1 cores. The standbys spend 1.3 to 1.6 there under both builds. We take most of that for the tunnel's waking and sleeping.
+
+**Each edge held its frames for 5 or 14 ms by chance.** The rule compared a transaction's time with the edge's clock, and those machines' clocks were up to 26 ms apart.
+A node now [times its own calls](frame-holding.md#by-the-calls-own-time).
+
+| The worst class's p99; an own result's p50 | afed090d | e3962299 |
+| --- | --- | --- |
+| 98 server cores, in turn | 64; 24.8 and 57; 19.3 and 53; 18.2 | 65; 22.3 and 53; 16.0 |
+| The same, with the trials above | | 48 to 61; 15.3 to 22.8 |
+| 48 cores: voters of 4, and 12 edges of 3 | 103; 30.5 | 1,278; 25.3 and 89; 25.1 and 78; 24.8 |
+
+So there is a gain of a tenth at most, and no size held 50 ms reliably. The new build's module lacked the mark that spares the writer a journal of statics, which costs the writer about 15%.
+The hosts decide more than we do. Five links at 1.8 ms and a sync are 10 ms of the best run's 14.7, and each run with an own result over 20 ms had a voter that lost about a core to its host.
+The tail is one or two edges whose machine, or whose bots' machine, lost as much.
+
+In the run with 1,278 ms one edge lost 1.3 of its 3 cores. Its network then queued half a second even at the longest hold, 2,000 of its players fell back to WebSockets, which cost more, and
+their late calls were scored for all watchers. afed090d's one run did not meet such a host.
+
+## Short queues
+
+One edge with 3,000 players sent through `tc`'s token bucket, limited in bytes or in packets. Both release builds ran side by side on a busy machine, for 10 s.
+With a queue of 400 ms, b06eb46d did no worse than afed090d. With one of 30 ms it had 401 against 127 ms at 75 Mbit/s, and 758 against 171 at 60,000 packets a second.
+
+The queue overflowed before the delay passed the hold, so the hold stopped growing. Each loss then began 512 packets' worth of copies for that client, which doubled its bytes.
+The copies of a connection's first 128 packets did the same for the first seconds of every run.
+
+| Change | Why |
+| --- | --- |
+| A rise in loss lengthens the hold: of 2% with a queue, or 8% alone | Clients' own 2 to 5% must not. Lighter congestion begins copies, and so soon passes 8% |
+| While the network is full, paths forget their losses and send nothing twice | A lossy client earns its copies back with its next loss |
+| A busy node sends a copy alone only to a client that has lost a packet | The others' first copies ride with later frames |
+| The hold shrinks ever faster, and steps back at the first sign of a queue | A false step is gone in about 15 s, not 40 |
+| A thread with few frames answers a long queue, if the node has many | With 16 threads, 160,000 frames a second went unchecked |
+
+These were measured together only. The same two runs then had 127 against 131, and 75 against 60.

@@ -79,3 +79,6 @@ It wrote up to 9% more frames. But the run with 43 ms had single seconds of 120 
 At the peak a call's own result takes 5 ms, and the other players' frames wait about 19. The classes other than own results are within 2 ms of each other. All twelve
 session threads are saturated, the bots take 11.3 cores, and all other threads 2.6. Fifteen session threads and thirteen for the bots wrote 6% more frames, but took
 41 ms, since the session threads then waited for CPUs. The worst seconds are those in which a phase begins or ends, or slow readers come back.
+
+Both of those were at least in part the bots' own. At each phase's ends they asked the kernel twice about every socket, and now ask only about those that were used. And 500 slow readers read their
+backlogs in one round of the pool, where they now take turns. These change the measurement, not the servers.

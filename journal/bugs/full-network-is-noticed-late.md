@@ -18,6 +18,6 @@ The mend's first form also made Rust clients take late answers to packets that t
 The figures above are of the first form.
 
 **Left.** A queue still builds up in the first second. In `action.toml`, whose clients answer with every call, one stood for over a second, and p99 was 193 ms in one run of two. afed090d had such a run too, with 115.
-With 3,000 players on a link of 105 Mbit/s, p99 was 171 to 403 ms against afed090d's 73 to 186. That was a debug build against a release one, on a loaded machine, and was not traced.
+Narrow links with short queues were worse than under afed090d. [That is mended](../full-networks.md#short-queues). A network that halves its pace still queues 200 ms for half a second.
 
 **Tests.** `a_node_hears_of_recent_delays_though_acknowledgements_are_rare` fails without the mend.
