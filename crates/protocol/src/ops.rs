@@ -60,7 +60,7 @@ pub enum Item<'a> {
     Unknown,
 }
 
-#[inline]
+#[inline(always)]
 pub fn read_item<'a>(reader: &mut Reader<'a>) -> Result<Item<'a>, DecodeError> {
     let header = reader.varint()?;
     let argument = header >> KIND_BITS;

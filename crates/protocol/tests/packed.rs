@@ -3,9 +3,9 @@
 mod traffic;
 
 use traffic::{Script, Traffic};
-use worldkeep_protocol::Parts;
 use worldkeep_protocol::packed::{Layouts, PLAIN_BYTES_MAX, Packer, Room, UnpackError, Unpacker};
-use worldkeep_schema::{Codec, Type};
+use worldkeep_protocol::{Block, Millis, Parts, ServerMessage, ops};
+use worldkeep_schema::{Codec, Offset, TableId, Type};
 
 /// Checks that each message unpacks to its frame.
 fn pack(Traffic { shapes, frames }: &Traffic) -> Vec<Vec<u8>> {
@@ -97,6 +97,26 @@ fn the_length_does_not_tell_whether_two_texts_agree() {
         )
     };
     assert_eq!(lengths(1), lengths(26));
+}
+
+#[test]
+fn the_rows_that_answer_a_change_of_queries_are_packed() {
+    let (mut script, mut rows) = (Script::default(), Vec::new());
+    script.add_table(1, &[Type::U8, Type::U64], &[0]);
+    script.start_frame();
+    (0..=u8::MAX).for_each(|id| ops::write_insert(&mut rows, TableId(1), &[id, 7]));
+    let block = Block {
+        offset: Offset(9),
+        time: Millis(9),
+        reset: false,
+        has_all_events: false,
+        shapes: script.traffic.shapes.clone(),
+    };
+    ops::write_message(
+        &mut script.traffic.frames[0],
+        &ServerMessage::Block(block, rows),
+    );
+    assert!(share_left(&script.traffic) < 0.5);
 }
 
 #[test]

@@ -152,7 +152,8 @@ impl Changes {
         let slot = self
             .touched()
             .find(|slot| slot.row_type == TypeId::of::<R>())?;
-        (&*slot.list as &dyn Any).downcast_ref()
+        // SAFETY: a slot holds a list of its row type. Asking the list would take a call.
+        Some(unsafe { &*std::ptr::from_ref(&*slot.list).cast() })
     }
 
     /// `hint` remembers where the list was, which saves a search among hundreds of tables.
@@ -160,18 +161,22 @@ impl Changes {
     pub(super) fn list_mut<R: Clone + Send + 'static>(&mut self, hint: &mut usize) -> &mut List<R> {
         let is_ours = |slot: &Slot| slot.row_type == TypeId::of::<R>();
         if !self.lists.get(*hint).is_some_and(is_ours) {
-            *hint = (self.lists.iter().position(is_ours)).unwrap_or_else(|| self.add::<R>());
+            *hint = self.find_or_add::<R>();
         }
         let slot = &mut self.lists[*hint];
         if !slot.touched {
             slot.touched = true;
             self.touched.push(*hint);
         }
-        let list = (&mut *slot.list as &mut dyn Any).downcast_mut();
-        list.expect("a slot holds a list of its row type")
+        // SAFETY: as in `list`.
+        unsafe { &mut *std::ptr::from_mut(&mut *slot.list).cast() }
     }
 
-    fn add<R: Clone + Send + 'static>(&mut self) -> usize {
+    #[cold]
+    fn find_or_add<R: Clone + Send + 'static>(&mut self) -> usize {
+        if let Some(at) = (self.lists.iter()).position(|slot| slot.row_type == TypeId::of::<R>()) {
+            return at;
+        }
         self.lists.push(Slot {
             row_type: TypeId::of::<R>(),
             touched: false,

@@ -186,13 +186,13 @@ impl<B: Binding> Store<B> {
         };
         let row = entry.into_mut();
         let mut new = row.clone();
-        let patch = is_splice.then(|| match &self.encodings {
-            None => self.binding.splice_to_patch(row, body),
-            Some(encodings) => encodings.splice_to_patch(body.read_since(start), body),
-        });
-        let touched = match patch.transpose()? {
-            None => self.binding.patch(&mut new, body)?,
-            Some(patch) => {
+        let touched = match is_splice {
+            false => self.binding.patch(&mut new, body)?,
+            true => {
+                let patch = match &self.encodings {
+                    None => self.binding.splice_to_patch(row, body)?,
+                    Some(encodings) => encodings.splice_to_patch(body.read_since(start), body)?,
+                };
                 let mut spliced = Reader::new(&patch);
                 let touched = self.binding.patch(&mut new, &mut spliced)?;
                 spliced.finish().map(|()| touched)?

@@ -1,4 +1,4 @@
-//! One player's half minute in two kinds of game, each of which commits 60 times a millisecond.
+//! One player's half minute in three kinds of game, each of which commits 60 times a millisecond.
 
 use crate::traffic::{Script, Traffic};
 use fastrand::Rng;
@@ -84,6 +84,21 @@ pub fn grid(seed: u64) -> Traffic {
                     (*x, *y) = ((*x + random.u8(1..20)) % 128, (*y + random.u8(..20)) % 128);
                 },
             ),
+        }
+    })
+}
+
+/// A tick moves the same thousand rows in every frame.
+pub fn swarm(seed: u64) -> Traffic {
+    let (random, mut script) = (&mut Rng::with_seed(seed), Script::default());
+    script.add_table(1, &[Type::U32, Type::U16, Type::U16], &[0]);
+    let mut bodies =
+        Vec::from_iter((0..1000_u32).map(|id| (id, random.u16(..2000), random.u16(..2000))));
+    run(script, random, (0.5, 0), |script, random| {
+        for body in &mut bodies {
+            update(script, 0, body, |it| {
+                *it = (it.0, it.1 + random.u16(1..9), it.2 + random.u16(..9))
+            });
         }
     })
 }

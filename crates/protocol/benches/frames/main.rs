@@ -91,6 +91,7 @@ fn report(game: &str, players: Vec<Traffic>) {
 
 fn main() {
     report("grid", (0..PLAYERS).map(games::grid).collect());
+    report("swarm", (0..PLAYERS).map(games::swarm).collect());
     report("arena", (0..PLAYERS).map(games::arena).collect());
     for path in std::env::args().skip(1).filter(|it| !it.starts_with('-')) {
         let bytes = std::fs::read(&path).expect("a file");

@@ -4,10 +4,13 @@
 
 use super::heads::{Head, TAG_BYTES_MAX};
 use super::patterns::PATTERN_BYTES_MAX;
-use crate::{TableShape, ops, splice};
+use crate::{Millis, TableShape, ops, splice};
 use foldhash::fast::FixedState;
 use std::hash::{BuildHasher, Hash};
-use worldkeep_schema::{ColumnMask, Reader, RowLayout, Type};
+use worldkeep_schema::{Codec, ColumnMask, Offset, Reader, RowLayout, Type};
+
+/// The number of [`ServerMessage::Block`](crate::ServerMessage::Block).
+const BLOCK: u8 = 4;
 
 /// What a packer needs of a connection's shapes.
 #[derive(Debug, Default)]
@@ -15,6 +18,8 @@ pub struct Layouts {
     /// Sorted.
     ids: Vec<u16>,
     tables: Vec<Table>,
+    /// The length of their shapes in a block.
+    shape_bytes: usize,
 }
 
 #[derive(Debug)]
@@ -93,6 +98,7 @@ impl Layouts {
         shapes.sort_by_key(|shape| shape.table);
         Layouts {
             ids: shapes.iter().map(|shape| shape.table.0).collect(),
+            shape_bytes: shapes.iter().map(|shape| shape.to_bytes().len()).sum(),
             tables: shapes.into_iter().map(Table::new).collect(),
         }
     }
@@ -100,6 +106,16 @@ impl Layouts {
     #[inline(always)]
     fn table(&self, id: u64) -> Option<&Table> {
         self.tables.get(self.ids.binary_search(&(id as u16)).ok()?)
+    }
+
+    /// The rows at the end of the answer to a change of queries. A snapshot's would use up the lowest
+    /// numbers, which are the cheapest, for patterns that are seldom needed again.
+    fn operations_in<'a>(&self, message: &'a [u8]) -> Option<&'a [u8]> {
+        let mut fields = Reader::new(message.strip_prefix(&[BLOCK])?);
+        let (_, _, is_snapshot, _) = <(Offset, Millis, bool, bool)>::decode(&mut fields).ok()?;
+        fields.varint().and(fields.take(self.shape_bytes)).ok()?;
+        let operations = fields.bytes().ok()?;
+        (!is_snapshot && fields.is_empty()).then_some(operations)
     }
 
     /// Reads past one item, unless it cannot tell where that ends.
@@ -112,8 +128,14 @@ impl Layouts {
         let (mut key_end, mut mask_end) = (0, 0);
         let table = match kind {
             ops::TRANSACTION => return read_head(reader, argument as usize),
-            ops::COMMITTED | ops::MESSAGE => {
-                return reader.take(argument as usize).ok().map(|_| Item::Other);
+            ops::COMMITTED => return reader.take(argument as usize).ok().map(|_| Item::Other),
+            ops::MESSAGE => {
+                let message = reader.rest().get(..argument as usize)?;
+                let operations = self.operations_in(message).unwrap_or_default();
+                return reader
+                    .take(message.len() - operations.len())
+                    .ok()
+                    .map(|_| Item::Other);
             }
             ops::OUTCOME => return reader.bytes().ok().map(|_| Item::Other),
             _ => self.table(argument)?,

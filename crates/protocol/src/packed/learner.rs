@@ -80,6 +80,36 @@ impl Guesses {
     }
 }
 
+/// Lets rows have patterns of their own only as far as those have paid. Where values jump about, or rows
+/// come and go, they would save nothing and cost both ends a wait for memory at each use.
+#[derive(Clone, Debug, Default)]
+pub struct RowAccount {
+    debt_bits: i16,
+}
+
+impl RowAccount {
+    const DEBT_BITS_MAX: i16 = 2048;
+    const PATTERN_BITS: i16 = 128;
+    /// The longer number, and something for the wait.
+    const USE_BITS: i16 = 16;
+
+    /// Whether one more may be made. Asking often enough gets one, since traffic changes.
+    pub fn ask(&mut self) -> bool {
+        let is_granted = self.debt_bits < Self::DEBT_BITS_MAX;
+        self.debt_bits -= i16::from(!is_granted);
+        is_granted
+    }
+
+    pub fn note_pattern(&mut self) {
+        self.debt_bits += Self::PATTERN_BITS;
+    }
+
+    pub fn note_use(&mut self, bits: u32, bits_without: u32) {
+        let debt_bits = self.debt_bits + Self::USE_BITS + bits as i16 - bits_without as i16;
+        self.debt_bits = debt_bits.clamp(-8 * Self::DEBT_BITS_MAX, 2 * Self::DEBT_BITS_MAX);
+    }
+}
+
 /// The hole of one byte of a new pattern for many rows. It guesses that other rows have numbers of
 /// this one's size, but that rows which come into view together agree in their smallest.
 pub fn first_width(operation: &Operation, at: usize) -> u32 {

@@ -3,8 +3,8 @@
 use super::bits::{BitWriter, ByteWriter, Room, bit_length};
 use super::heads::Head;
 use super::items::{Item, Layouts, Operation};
-use super::learner::{Guesses, Index, first_width, next_width};
-use super::patterns::{WORDS_MAX, Word, first_bytes, overwrite, word_of};
+use super::learner::{Guesses, Index, RowAccount, first_width, next_width};
+use super::patterns::{WORDS_MAX, Word, first_bytes, hole_bits, overwrite, word_of};
 use super::{Memory, PLAIN_BYTES_MAX, PREFIX, SHORT_START_MIN, action};
 use crate::ops;
 use worldkeep_schema::{Burst, Reader};
@@ -23,6 +23,7 @@ pub struct Packer {
     memory: Memory,
     index: Index,
     guesses: Guesses,
+    row_account: RowAccount,
     turned_away: u16,
     /// Whether a head was the last thing written. The next action then shares its step.
     follows_head: bool,
@@ -30,6 +31,7 @@ pub struct Packer {
 
 enum Choice {
     Known(usize),
+    KnownForRow(usize),
     NewForForm,
     /// With the row's hash.
     NewForRow(u32),
@@ -177,7 +179,8 @@ impl Packer {
         if operation.is_update() && (operation.length > 8 || operation.has_opaque_key) {
             let row = operation.row();
             match self.find(row, operation) {
-                Some(number) => return Some(Choice::Known(number)),
+                Some(number) => return Some(Choice::KnownForRow(number)),
+                None if !self.row_account.ask() => {}
                 None if word_count <= ROW_WORDS_MAX => return Some(Choice::NewForRow(row)),
                 None => self.turned_away = self.turned_away.saturating_add(1),
             }
@@ -209,11 +212,16 @@ impl Packer {
         let out = &mut writer;
         let number = match choice {
             Choice::Known(number) => self.fill(number, operation, out),
+            Choice::KnownForRow(number) => {
+                self.note_use_for_row(number, operation);
+                self.fill(number, operation, out)
+            }
             Choice::NewForForm => {
                 let number = self.add(operation, |at| first_width(operation, at), out);
                 self.index.set(operation.form, number)
             }
             Choice::NewForRow(row) => {
+                self.row_account.note_pattern();
                 // It starts with the holes that the first row of its form has come to have.
                 let first_row = !operation.form;
                 let number = match self.find(first_row, operation) {
@@ -232,7 +240,13 @@ impl Packer {
         writer
     }
 
-    #[inline(always)]
+    fn note_use_for_row(&mut self, number: usize, operation: &Operation) {
+        let form = self.find(operation.form, operation);
+        let mut bits = |number| hole_bits(self.memory.patterns.get(number).expect("it was found"));
+        (self.row_account).note_use(bits(number), form.map_or(8 * operation.length as u32, bits));
+    }
+
+    #[inline]
     fn fill(&mut self, number: usize, operation: &Operation, out: &mut BitWriter) -> usize {
         let words = self.memory.patterns.get(number).expect("it was found");
         if (words.iter().enumerate()).all(|(at, word)| word.misfit(word_at(operation, at)) == 0) {

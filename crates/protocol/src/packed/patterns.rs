@@ -165,6 +165,11 @@ impl Patterns {
     }
 }
 
+#[inline]
+pub fn hole_bits(words: &[Word]) -> u32 {
+    words.iter().map(|word| word.starts().1).sum()
+}
+
 /// Gives a pattern these bytes outside its holes.
 #[inline]
 pub fn overwrite(words: &mut [Word], bytes: &[u8]) {
