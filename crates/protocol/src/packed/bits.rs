@@ -156,7 +156,6 @@ impl<'a> BitReader<'a> {
             worldkeep_schema::short::copy(start, bytes);
             bytes = padded;
         }
-        assert!(bytes.len() >= 8);
         BitReader {
             bytes,
             position: 0,
@@ -168,8 +167,9 @@ impl<'a> BitReader<'a> {
     #[inline(always)]
     pub fn peek(&self) -> u64 {
         let at = (self.position / 8).min(self.bytes.len() - 8);
-        let word = self.bytes[at..].first_chunk().expect("eight bytes or more");
-        u64::from_le_bytes(*word).wrapping_shr((self.position - 8 * at) as u32)
+        // SAFETY: there are eight bytes or more, and `at` is at least eight before their end.
+        let word = unsafe { *self.bytes.as_ptr().add(at).cast() };
+        u64::from_le_bytes(word).wrapping_shr((self.position - 8 * at) as u32)
     }
 
     #[cold]

@@ -14,6 +14,7 @@ mod items;
 mod learner;
 mod pack;
 mod patterns;
+mod processor;
 mod unpack;
 
 pub use bits::Room;

@@ -5,6 +5,7 @@ use super::heads::Head;
 use super::items::{Item, Layouts, Operation};
 use super::learner::{Guesses, Index, RowAccount, first_width, next_width};
 use super::patterns::{WORDS_MAX, Word, first_bytes, hole_bits, overwrite, word_of};
+use super::processor::Processor;
 use super::{Memory, PLAIN_BYTES_MAX, PREFIX, SHORT_START_MIN, action};
 use crate::ops;
 use worldkeep_schema::{Burst, Reader};
@@ -41,6 +42,20 @@ impl Packer {
     /// Returns the message to send, which is `frame` itself if that is too long or has nothing to pack.
     /// Once a message is dropped, no later one can be unpacked.
     pub fn pack<'a>(&mut self, frame: &'a [u8], layouts: &Layouts, room: &'a mut Room) -> &'a [u8] {
+        Processor::run(
+            #[inline(always)]
+            |processor| self.pack_on(processor, frame, layouts, room),
+        )
+    }
+
+    #[inline(always)]
+    fn pack_on<'a>(
+        &mut self,
+        processor: Processor,
+        frame: &'a [u8],
+        layouts: &Layouts,
+        room: &'a mut Room,
+    ) -> &'a [u8] {
         let mut reader = Reader::new(frame);
         let (Ok(from), ..=PLAIN_BYTES_MAX) = (reader.varint(), frame.len()) else {
             return frame;
@@ -59,7 +74,7 @@ impl Packer {
             let is_head = u64::from(*first) % (1 << ops::KIND_BITS) == ops::TRANSACTION;
             if !is_head
                 && before.is_empty()
-                && let Some(length) = self.fill_guess(rest, &mut out)
+                && let Some(length) = self.fill_guess(rest, &mut out, processor)
             {
                 reader = Reader::new(&rest[length..]);
             } else {
@@ -141,17 +156,26 @@ impl Packer {
 
     /// Writes the operation that `rest` starts with and returns its length, if the guessed pattern fits.
     #[inline(always)]
-    fn fill_guess(&mut self, rest: &[u8], out: &mut BitWriter) -> Option<usize> {
+    fn fill_guess(
+        &mut self,
+        rest: &[u8],
+        out: &mut BitWriter,
+        processor: Processor,
+    ) -> Option<usize> {
         let start = word_of(rest, 8);
         let number = usize::from(*self.guesses.for_start(start)).checked_sub(1)?;
         let [first, others @ ..] = self.memory.patterns.get(number)? else {
             return None;
         };
         let length = Some(first.length()).filter(|&length| length <= rest.len())?;
-        let holes = gather_if_rigid(first, first_bytes(start, length))?;
+        let holes = gather_if_rigid(first, first_bytes(start, length), processor)?;
         let further = match others {
             [] => None,
-            [second] => Some(gather_if_rigid(second, word_of(&rest[8..], length - 8))?),
+            [second] => Some(gather_if_rigid(
+                second,
+                word_of(&rest[8..], length - 8),
+                processor,
+            )?),
             _ => return None,
         };
         first.fits = first.fits.saturating_add(1);
@@ -263,7 +287,7 @@ impl Packer {
     fn write_holes(&mut self, number: usize, operation: &Operation, out: &mut BitWriter) {
         let words = self.memory.patterns.get(number).expect("it was found");
         for (at, word) in words.iter().enumerate().filter(|it| it.1.has_holes()) {
-            match word.gather(word_at(operation, at)) {
+            match word.gather(word_at(operation, at), Processor::ANY) {
                 (bits, count @ ..=56) => out.bits(bits, count),
                 (bits, count) => {
                     out.bits(bits & 0xff, 8);
@@ -340,9 +364,9 @@ impl Packer {
 
 /// `None` unless the bytes fit, and are then sure to have their varints end where the pattern's did.
 #[inline(always)]
-fn gather_if_rigid(word: &Word, bytes: u64) -> Option<(u64, u32)> {
+fn gather_if_rigid(word: &Word, bytes: u64, processor: Processor) -> Option<(u64, u32)> {
     match word.misfit(bytes) == 0 && !word.has_whole_hole() {
-        true => Some(word.gather(bytes)),
+        true => Some(word.gather(bytes, processor)),
         false => None,
     }
 }

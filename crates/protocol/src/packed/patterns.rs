@@ -1,6 +1,7 @@
 //! A connection's patterns. A pattern is up to 64 bytes, and the low bits of each byte are its hole.
 
 use super::bits::BitReader;
+use super::processor::Processor;
 use worldkeep_schema::Burst;
 
 pub const PATTERN_BYTES_MAX: usize = 64;
@@ -88,7 +89,10 @@ impl Word {
 
     /// The bits that `bytes` have in the holes, and their count.
     #[inline(always)]
-    pub fn gather(&self, bytes: u64) -> (u64, u32) {
+    pub fn gather(&self, bytes: u64, processor: Processor) -> (u64, u32) {
+        if let Some(bits) = processor.extract(bytes, self.holes()) {
+            return (bits, self.holes().count_ones());
+        }
         let (starts, count) = self.starts();
         let parts = (bytes ^ self.bytes).to_le_bytes().into_iter().zip(starts);
         let bits = parts.fold(0, |bits, (part, start)| bits | u64::from(part) << start);
@@ -97,13 +101,18 @@ impl Word {
 
     /// Its bytes, with the next bits in their holes.
     #[inline(always)]
-    pub fn fill(&self, input: &mut BitReader) -> u64 {
+    pub fn fill(&self, input: &mut BitReader, processor: Processor) -> u64 {
+        let (holes, mut ahead) = (self.holes(), *input);
+        if let Some(bits) = processor.deposit(ahead.wide_bits(holes.count_ones()), holes) {
+            *input = ahead;
+            return bits | self.bytes;
+        }
         if !self.has_holes() {
             return self.bytes;
         }
         let (starts, count) = self.starts();
         let bits = input.wide_bits(count);
-        u64::from_le_bytes(starts.map(|start| (bits >> start) as u8)) & self.holes() | self.bytes
+        u64::from_le_bytes(starts.map(|start| (bits >> start) as u8)) & holes | self.bytes
     }
 }
 

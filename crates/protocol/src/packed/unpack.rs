@@ -2,6 +2,7 @@
 
 use super::bits::{BitReader, ByteWriter, Room, bit_length};
 use super::patterns::{WORDS_MAX, Word, overwrite};
+use super::processor::Processor;
 use super::{Memory, PLAIN_BYTES_MAX, PREFIX, SHORT_START_MIN, action};
 use worldkeep_schema::{Burst, DecodeError, Reader};
 
@@ -43,7 +44,7 @@ impl Unpacker {
                 reader.rest()
             }
         };
-        self.0.read_steps(steps, room)
+        self.0.unpack(steps, room)
     }
 
     /// Names what unpacking a frame is likely to read, besides the unpacker itself.
@@ -54,10 +55,19 @@ impl Unpacker {
 }
 
 impl Memory {
+    fn unpack<'a>(&mut self, steps: &[u8], room: &'a mut Room) -> Result<&'a [u8], UnpackError> {
+        Processor::run(
+            #[inline(always)]
+            |processor| self.read_steps(steps, room, processor),
+        )
+    }
+
+    #[inline(always)]
     fn read_steps<'a>(
         &mut self,
         steps: &[u8],
         room: &'a mut Room,
+        processor: Processor,
     ) -> Result<&'a [u8], UnpackError> {
         let mut out = ByteWriter::new(room);
         out.varint(self.offset);
@@ -75,7 +85,7 @@ impl Memory {
                 _ => input.number(&mut self.actions)?,
             };
             match action.checked_sub(action::FILL) {
-                Some(number) => self.fill(number as usize, &mut input, &mut out)?,
+                Some(number) => self.fill(number as usize, &mut input, &mut out, processor)?,
                 None => (input, out) = self.act(action, input, out)?,
             }
             if out.len() > PLAIN_BYTES_MAX {
@@ -91,11 +101,12 @@ impl Memory {
         number: usize,
         input: &mut BitReader,
         out: &mut ByteWriter,
+        processor: Processor,
     ) -> Result<(), UnpackError> {
         let words = self.pattern(number)?;
         let mut left = words[0].length();
         for word in words {
-            out.word(word.fill(input), left.min(8));
+            out.word(word.fill(input, processor), left.min(8));
             left = left.wrapping_sub(8);
         }
         Ok(())
@@ -133,7 +144,7 @@ impl Memory {
                 let number = self.patterns.add(length);
                 let words = self.pattern(number)?;
                 (0..length).try_for_each(|at| read_byte(words, at, input))?;
-                self.fill(number, input, out)?;
+                self.fill(number, input, out, Processor::ANY)?;
             }
             action::NEW_LIKE => {
                 let number = self.patterns.add_like(input.bits(number_bits) as usize);
@@ -152,7 +163,7 @@ impl Memory {
                         break;
                     }
                 }
-                self.fill(number, input, out)?;
+                self.fill(number, input, out, Processor::ANY)?;
             }
         }
         match self.patterns.word_count() {
