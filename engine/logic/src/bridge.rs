@@ -8,13 +8,15 @@ use crate::former_calls::FormerCall;
 use crate::limits::Limits;
 use crate::log::{Log, line_text};
 use crate::walk::Walk;
-use crate::{Level, TimerId};
+use crate::{Level, TimerId, outgoing};
 use scans::{index_of, next_row, rank, rows_between, scan, write_rows};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use worldkeep_module::abi::{Conflict, Edge, Op, Range, Schedule, StepEnd, Subject};
 use worldkeep_schema::short::append;
-use worldkeep_schema::{CallId, Codec, DecodeError, Identity, Reader, Schema, TableId};
+use worldkeep_schema::{
+    CallId, Codec, DecodeError, Identity, Reader, Schema, TableId, write_bytes,
+};
 use worldkeep_state::{Place, Transaction, TransactionError};
 
 /// What ends an entry, other than a reply.
@@ -28,7 +30,7 @@ pub(crate) enum Fault {
     #[cfg_attr(not(feature = "wasm"), expect(dead_code))]
     #[error("the node has no memory left for the module: {0}")]
     Host(String),
-    #[error("the call needs derived data first")]
+    #[error("the call needs derived data or claims first")]
     Restart,
 }
 
@@ -107,10 +109,11 @@ pub(crate) struct Bridge<'a, 'w> {
     /// Descriptions and conversions have none.
     transaction: Option<&'a mut Transaction<'w>>,
     binding: &'a Binding,
-    log: &'a mut Log,
+    pub log: &'a mut Log,
     derivations: &'a mut Derivations,
     pub limits: &'a Limits,
     pub first_scan: Option<Subject>,
+    pub is_hook: bool,
     /// Whether the entry is a [chained step](crate::chained_step).
     pub is_chained_step: bool,
     pub shortened_step: Option<ShortenedStep>,
@@ -135,6 +138,7 @@ impl<'a, 'w> Bridge<'a, 'w> {
             derivations,
             limits,
             first_scan: None,
+            is_hook: false,
             is_chained_step: false,
             shortened_step: None,
             walk: Walk::default(),
@@ -268,6 +272,22 @@ impl<'a, 'w> Bridge<'a, 'w> {
             }
             Op::Emit => answer(tx.emit(id()?, input)?, output),
             Op::Schedule => answer(schedule(tx, binding, &self.chained_walk, input)?, output),
+            Op::Fetch => {
+                let mut input = Reader::new(input);
+                let (call, request) = Codec::decode(&mut input)?;
+                let then = (listed(&binding.calls, call, "call")?, input.rest());
+                match outgoing::ask(tx, &request, then)? {
+                    Ok(id) => answer(id, output),
+                    Err(problem) => decline(&problem, output),
+                }
+            }
+            Op::Response => match tx.answer() {
+                Ok(response) => {
+                    output.extend_from_slice(response);
+                    Ok(1)
+                }
+                Err(problem) => decline(problem, output),
+            },
             Op::Cancel => Ok(tx.cancel(TimerId::from_bytes(input)?.0)?.into()),
             Op::StartStep => {
                 let run = tx.world().run(TimerId::from_bytes(input)?.0);
@@ -287,6 +307,15 @@ impl<'a, 'w> Bridge<'a, 'w> {
                 )
             }
             Op::Session => answer(tx.session, output),
+            // A session may end long after its node has, and its token with it.
+            Op::Claim if self.is_hook && tx.session.is_some() => Err(Fault::Other(
+                "the `disconnect` hook has no claims; keep what it needs in a table".into(),
+            )),
+            Op::Claim => {
+                let claim = tx.claim(input).ok_or(Fault::Restart)?;
+                output.extend_from_slice(claim.unwrap_or_default());
+                Ok(claim.is_some().into())
+            }
             Op::OtherSessions => answer(tx.other_sessions(Identity::from_bytes(input)?), output),
             Op::EndSession => {
                 let mut input = Reader::new(input);
@@ -327,6 +356,11 @@ fn listed<Id: Copy>(ids: &[Id], position: u32, what: &str) -> Result<Id, Fault> 
 fn answer(value: impl Codec, output: &mut Vec<u8>) -> Result<u32, Fault> {
     value.encode(output);
     Ok(1)
+}
+
+fn decline(problem: &str, output: &mut Vec<u8>) -> Result<u32, Fault> {
+    write_bytes(output, problem.as_bytes());
+    Ok(0)
 }
 
 /// A conflict is the module's to handle. Any other error fails the call.
