@@ -92,6 +92,12 @@ pub fn read_item<'a>(reader: &mut Reader<'a>) -> Result<Item<'a>, DecodeError> {
     })
 }
 
+/// Reads the header of an item that is taken to be a row operation.
+#[inline]
+pub fn read_table(reader: &mut Reader<'_>) -> Option<TableId> {
+    Some(TableId((reader.varint().ok()? >> KIND_BITS) as u16))
+}
+
 fn read_message<'a>(reader: &mut Reader<'a>, length: usize) -> Result<Item<'a>, DecodeError> {
     let length = if length == 0 {
         reader.rest().len()

@@ -1,7 +1,7 @@
 //! One table's rows, for any way of decoding them.
 
 use super::encodings::Encodings;
-use super::{Change, Changes};
+use super::{Cache, Change, Changes};
 use crate::Reason;
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
@@ -9,7 +9,7 @@ use hashbrown::hash_table::{Entry, OccupiedEntry};
 use std::any::Any;
 use std::collections::HashMap;
 use std::hash::{BuildHasher, Hash};
-use worldkeep_protocol::TableShape;
+use worldkeep_protocol::{TableShape, ops};
 use worldkeep_schema::{Burst, CacheLine, Codec, Reader};
 
 /// Of a larger table, too little of what is fetched ahead would be used.
@@ -68,6 +68,8 @@ pub(super) trait AnyStore: Any + Send {
     fn encoded_shape(&self) -> &[u8];
     #[cfg_attr(not(feature = "net"), expect(dead_code))]
     fn prefetch_rows(&self, burst: &mut Burst);
+    /// Asks for the memory of the row whose key these bytes may start with.
+    fn prefetch_row(&self, bytes: &[u8]);
     /// On an error the rows are as they were.
     fn apply(
         &mut self,
@@ -86,6 +88,19 @@ pub(super) trait AnyStore: Any + Send {
         cursor: &mut Cursor,
         changes: &mut Changes,
     ) -> bool;
+}
+
+impl Cache {
+    /// Fetches the rows that a frame will change side by side, before the first is needed.
+    /// `starts` are where operations may start in `frame`. A wrong one does no harm.
+    #[inline]
+    pub(crate) fn look_ahead(&self, frame: &[u8], starts: impl Iterator<Item = usize>) {
+        for mut body in starts.map(|start| Reader::new(&frame[start..])) {
+            if let Some(entry) = ops::read_table(&mut body).and_then(|table| self.entry(table)) {
+                entry.store.prefetch_row(body.rest());
+            }
+        }
+    }
 }
 
 /// How many rows go between two looks at the clock.
@@ -110,6 +125,8 @@ pub(super) struct Store<B: Binding> {
     pub rows: HashTable<B::Row>,
     pub binding: B,
     list_hint: usize,
+    /// Whether a row starts with its key, as all other operations do.
+    has_leading_key: bool,
     /// Where the hash table's rows end and its control bytes start. It is only ever a hint.
     middle: usize,
     /// Only ever compared, and a tenth of the size of a decoded shape.
@@ -131,6 +148,7 @@ impl<B: Binding> Store<B> {
             encodings: (!binding.is_exact()).then(|| Box::new(Encodings::new(shape))),
             binding,
             list_hint: 0,
+            has_leading_key: (0..).zip(&shape.key).all(|(at, &column)| at == column),
             middle: 0,
             encoded_shape: shape.to_bytes().into(),
         }
@@ -266,6 +284,22 @@ impl<B: Binding<Row: Send> + Send> AnyStore for Store<B> {
         let row_bytes = if_few(buckets * size_of::<B::Row>());
         let start = CacheLine::at(self.middle.saturating_sub(row_bytes));
         burst.add_span(start, row_bytes + if_few(buckets));
+    }
+
+    fn prefetch_row(&self, bytes: &[u8]) {
+        // A program's own codec must see only real keys, and one that allocates costs more than the wait.
+        if self.has_leading_key
+            && !std::mem::needs_drop::<B::Key>()
+            && !B::has_own_codec()
+            && let Ok(key) = self.binding.read_key(&mut Reader::new(bytes))
+        {
+            let bucket = hash(&key) as usize & (self.rows.num_buckets() - 1);
+            let before_middle = (bucket + 1) * size_of::<B::Row>();
+            CacheLine::at(self.middle.saturating_sub(before_middle)).prefetch();
+            // A row whose bucket was taken lies a little lower.
+            CacheLine::at(self.middle.saturating_sub(before_middle + 64)).prefetch();
+            CacheLine::at(self.middle + bucket).prefetch();
+        }
     }
 
     fn apply(

@@ -94,7 +94,11 @@ impl Client {
         // A handler may serve another client, or the thread may be ending.
         let mut room = ROOM.try_with(Cell::take).unwrap_or_default();
         let rest = match self.rest.unpacker.unpack(&frame, &mut room) {
-            Ok(frame) => self.receive_plain(now, frame, changes, handler, is_late),
+            Ok(frame) => {
+                self.cache
+                    .look_ahead(frame, self.rest.unpacker.take_operation_starts());
+                self.receive_plain(now, frame, changes, handler, is_late)
+            }
             Err(error) => {
                 self.lose(now, broken(error.to_string()), handler);
                 None

@@ -7,7 +7,11 @@ use super::{Memory, PLAIN_BYTES_MAX, PREFIX, SHORT_START_MIN, action};
 use worldkeep_schema::{Burst, DecodeError, Reader};
 
 #[derive(Clone, Debug, Default)]
-pub struct Unpacker(Memory);
+pub struct Unpacker {
+    memory: Memory,
+    /// A bit for each of the last frame's first bytes, which is set if a pattern was filled there.
+    starts: u128,
+}
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, thiserror::Error)]
 pub enum UnpackError {
@@ -29,9 +33,9 @@ impl Unpacker {
         frame: &'a [u8],
         room: &'a mut Room,
     ) -> Result<&'a [u8], UnpackError> {
-        let offset = &mut self.0.offset;
+        let offset = &mut self.memory.offset;
         let steps = match frame {
-            [first @ ..0x80, steps @ ..] if self.0.has_short_starts => (u64::from(*first)
+            [first @ ..0x80, steps @ ..] if self.memory.has_short_starts => (u64::from(*first)
                 == *offset % SHORT_START_MIN)
                 .then_some(steps)
                 .ok_or(UnpackError::Gap)?,
@@ -40,22 +44,31 @@ impl Unpacker {
                     return Ok(frame);
                 };
                 *offset = reader.varint()?;
-                self.0.has_short_starts |= *offset >= SHORT_START_MIN;
+                self.memory.has_short_starts |= *offset >= SHORT_START_MIN;
                 reader.rest()
             }
         };
-        self.0.unpack(steps, room)
+        self.read(steps, room)
+    }
+
+    /// Where some of the last frame's first row operations start. It is only a hint.
+    #[inline]
+    pub fn take_operation_starts(&mut self) -> impl Iterator<Item = usize> + use<> {
+        let mut left = std::mem::take(&mut self.starts);
+        std::iter::from_fn(move || {
+            let start = left.trailing_zeros() as usize;
+            left &= left.checked_sub(1)?;
+            Some(start)
+        })
     }
 
     /// Names what unpacking a frame is likely to read, besides the unpacker itself.
     #[inline]
     pub fn prefetch(&self, burst: &mut Burst) {
-        self.0.patterns.prefetch(burst);
+        self.memory.patterns.prefetch(burst);
     }
-}
 
-impl Memory {
-    fn unpack<'a>(&mut self, steps: &[u8], room: &'a mut Room) -> Result<&'a [u8], UnpackError> {
+    fn read<'a>(&mut self, steps: &[u8], room: &'a mut Room) -> Result<&'a [u8], UnpackError> {
         Processor::run(
             #[inline(always)]
             |processor| self.read_steps(steps, room, processor),
@@ -69,32 +82,37 @@ impl Memory {
         room: &'a mut Room,
         processor: Processor,
     ) -> Result<&'a [u8], UnpackError> {
+        let (memory, mut starts) = (&mut self.memory, 0);
         let mut out = ByteWriter::new(room);
-        out.varint(self.offset);
+        out.varint(memory.offset);
         let padded = &mut [0; 8];
         let mut input = BitReader::new(steps, padded);
         while input.has_more()? {
             let start = input.peek();
             input.skip(2 - start as u32 % 2);
             if start % 2 == 1 {
-                let advance = self.heads.read(&mut input, &mut out)?;
-                self.offset = self.offset.wrapping_add(advance.into());
+                let advance = memory.heads.read(&mut input, &mut out)?;
+                memory.offset = memory.offset.wrapping_add(advance.into());
             }
             let action = match start % 4 {
-                0b10 => action::FILL + u32::from(self.last_pattern),
-                _ => input.number(&mut self.actions)?,
+                0b10 => action::FILL + u32::from(memory.last_pattern),
+                _ => input.number(&mut memory.actions)?,
             };
+            starts |= u128::from(action >= action::NEW).unbounded_shl(out.len() as u32);
             match action.checked_sub(action::FILL) {
-                Some(number) => self.fill(number as usize, &mut input, &mut out, processor)?,
-                None => (input, out) = self.act(action, input, out)?,
+                Some(number) => memory.fill(number as usize, &mut input, &mut out, processor)?,
+                None => (input, out) = memory.act(action, input, out)?,
             }
             if out.len() > PLAIN_BYTES_MAX {
                 return Err(UnpackError::TooLarge);
             }
         }
+        self.starts = starts;
         Ok(out.finish())
     }
+}
 
+impl Memory {
     #[inline(always)]
     fn fill(
         &mut self,
