@@ -13,13 +13,14 @@ const SPAN_MS_MIN = 256;
 /** More than a head and a pattern make. */
 const STEP_BYTES_MAX = 128;
 /** Up to this, a loop beats making a view to copy from. */
-const SHORT_COPY_MAX = 48;
+const SHORT_COPY_MAX = 128;
 
 const Action = { Copy: 0, TagLength: 1, Forget: 2, New: 3, NewLike: 4, Fill: 6 } as const;
 
 const input = new BitReader();
 /** Frames are cut from this one after another, since an array for each would cost more than unpacking. */
 let out = new Uint8Array(0);
+let outView = new DataView(out.buffer);
 let length = 0;
 
 export class Unpacker {
@@ -56,6 +57,7 @@ export class Unpacker {
 
     if (length + PLAIN_BYTES_MAX + STEP_BYTES_MAX > out.length) {
       out = new Uint8Array(4 * PLAIN_BYTES_MAX);
+      outView = new DataView(out.buffer);
       length = 0;
     }
     const start = length;
@@ -200,10 +202,15 @@ function readCell(): number {
 
 function copy(count: number): void {
   const start = input.skipBytes(count);
-  const from = input.bytes;
-  const to = out;
-  if (count > SHORT_COPY_MAX) to.set(from.subarray(start, start + count), length);
-  else for (let at = 0, next = length; at < count; at++) to[next++] = from[start + at] as number;
+  if (count > SHORT_COPY_MAX) out.set(input.bytes.subarray(start, start + count), length);
+  else {
+    const from = input.view;
+    const to = outView;
+    // Both have room for the last word to run over.
+    for (let at = 0, base = length; at < count; at += 4) {
+      to.setInt32(base + at, from.getInt32(start + at, true), true);
+    }
+  }
   length += count;
 }
 

@@ -1,5 +1,5 @@
 //! Newer x86 processors move bits into and out of holes in one instruction. With those, and their other
-//! instructions for bits, packing and unpacking take about two thirds of the time.
+//! instructions for bits, packing and unpacking take a tenth to a third less time.
 
 /// Set only where the processor has such instructions. It is a constant in inlined code.
 #[derive(Clone, Copy)]

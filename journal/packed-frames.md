@@ -1,0 +1,77 @@
+# Packing frames
+
+## The problem
+
+At Emberfall's peak a delivery took 18 bytes of payload, of which about 4 were values. At an assumed $0.05 a GB, and $4 an hour for 98 cores, one
+byte less in each of 4.8 million deliveries a second saves $0.87 an hour. That buys 21 cores, or 4 µs for each delivery. So prices alone would
+allow almost any coding. Two other things set the budget: session threads limit the peak's p99, and no SDK may lose over a fifth of its rate.
+
+## The traffic
+
+A model recorded what one bot in 29 received. The machine was shared, so `steady.toml` ran with all its players at a quarter of its rates for 32 s,
+and `action.toml` at an eighth for 20 s. Times and tags were then scaled back, and frames cut anew at 20 and 10 ms. That gave 17.9 and 22.1 bytes
+a delivery, close to real runs. `./bench frames` makes up the other games.
+
+| Bytes for a delivery | steady | action | grid | arena: floats, long keys, text |
+| --- | --- | --- | --- | --- |
+| Plain | 17.9 | 22.1 | 18.5 | 35.1 |
+| Made once for all watchers | 15.4 | 19.7 | 16.1 | 30.6 |
+| **Made for each connection (kept)** | **9.3** | **12.5** | **9.4** | **13.9** |
+| The same, with no patterns for single rows | 9.9 | | | |
+| The same, with a pattern for every row | 10.2 | | | |
+
+## Made once: built and removed
+
+Commit e0ac86fc has it in `benches/frames/shared.rs`, and da871cec removes it. One byte names an operation's kind, table and columns. Numbers and floats
+are differences from the old row, and an insert has only the columns in which it differs from the last. It was built as a coder and a decoder of whole frames,
+and never put into the views. It did not see snapshots, so a row's first update went whole, which costs it a few tenths of a byte.
+
+It saved 11 to 14%. Half of a delivery is the transaction's head, and in the arena half is the key. What either costs depends on what *this* client got before.
+Its unoptimised coder took 140 to 340 ns, which about 80 watchers would share, and its decoder 120 to 280 with a look-up that an SDK makes anyway.
+So at the peak it would cost no cores and save $2.20 an hour. The other costs about half a core, or $0.02, and saves $7.50.
+
+Differences from the cached row would also have reached into each SDK's handling of other schema versions, own codecs and NaNs, where a mistake is a wrong cache.
+
+## Made for each connection
+
+It is a layer below the items. A session thread packs a finished frame as it leaves, and an SDK unpacks it to the same bytes.
+
+- Views, outboxes and caches did not change, and the committed thread does nothing for it. Outboxes may still share, cut and drop frames.
+- Its one promise is that the bytes come back, whatever they are. The packer uses shapes only to guess where items end.
+- It reads only what the client is sent, so it cannot show a hidden row. Patterns that a shard's clients share would have saved memory, but are learned from others' rows.
+- Text is never compared between rows. Otherwise whoever sees a player's packets and writes rows could guess a secret from their lengths. Numbers are compared, so
+  lengths do tell a little more about them than their varints did.
+- It stayed behind a feature bit. Plain frames are needed anyway, so that costs one test of a flag, and HTTP's sessions, scripts and a new SDK need no unpacker.
+
+| Of steady's 9.3 bytes | Bytes | Bits each time |
+| --- | --- | --- |
+| Keys and values | 4.0 | 25 |
+| The tag | 1.45 | 11.6 |
+| The offset; the time | 1.0; 0.55 | 8.2; 4.4 |
+| Naming patterns | 1.0 | 6.3, or 2 for a repeat |
+| Making and changing patterns, mostly in a connection's first seconds | 0.9 | |
+| Frames' starts, padding and results | 0.4 | |
+
+The goal of 6.8 bytes is out of this design's reach: the first three rows are already near the randomness of what they carry. Going on would take short names for
+the rows of a view, and leaving a cell without naming its rows. Both need the cache.
+
+## What was tried on the way
+
+| Change | Result |
+| --- | --- |
+| A pattern for every row, as its short name | Worse by 0.9 bytes. A short key takes 16 bits and a name 9, and a row leaves before that repays the pattern |
+| Patterns for rows with long updates, without a limit | The same bytes as now. But the Rust client's benchmark has random values, so they saved nothing there and halved its rate. `RowAccount` now makes them only while they pay |
+| Thresholds for widening a hole, doubled and halved | 9.32 to 9.34 bytes |
+| Starting holes at 4 bits for rows' patterns; at each value's size for inserts | 9.6 either way |
+| Trying the pattern that the last such start had, before reading columns; writing without checks | Packing went from 119 to 74 ns, and unpacking from 68 to 50. They were timed together, and the timing changed to the best of eight runs |
+| `pext`, `pdep` and their like, where the processor has them | A tenth less for packing, and a sixth to a third for unpacking |
+| Fewer virtual calls in the Rust client; fetching a row beside its control byte | Under a tenth each. The second was dropped |
+| Fetching all of a frame's rows first, from where the unpacker saw operations start | 245 ns a delivery against 430 to 490, with 400 clients on a thread. Plain frames took 375 |
+
+I guessed 25 ns to pack a delivery and 15 to unpack it. Both are three times that: about 400 instructions, with no one place to blame. A first pass over a frame's keys
+had [failed before](client-hot-path.md), since it parsed each frame twice.
+
+One bug was found by reading. A packed frame may start with one byte below 128 once offsets have passed 127. At first the unpacker's own count of the offset decided that. But a packer with
+stale shapes can take a row's bytes for a head, and a young world's next heartbeat would then have looked packed. Only an offset that a frame names counts now.
+
+Not built: arithmetic coding, which no SDK's budget would allow, and holes that follow a row's last value, for an estimated 0.1 bytes in Emberfall and 8% in the arena.
