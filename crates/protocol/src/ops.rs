@@ -60,7 +60,7 @@ pub enum Item<'a> {
     Unknown,
 }
 
-#[inline]
+#[inline(always)]
 pub fn read_item<'a>(reader: &mut Reader<'a>) -> Result<Item<'a>, DecodeError> {
     let header = reader.varint()?;
     let argument = header >> KIND_BITS;
@@ -90,6 +90,12 @@ pub fn read_item<'a>(reader: &mut Reader<'a>) -> Result<Item<'a>, DecodeError> {
         },
         _ => read_message(reader, length()?)?,
     })
+}
+
+/// Reads the header of an item that is taken to be a row operation.
+#[inline]
+pub fn read_table(reader: &mut Reader<'_>) -> Option<TableId> {
+    Some(TableId((reader.varint().ok()? >> KIND_BITS) as u16))
 }
 
 fn read_message<'a>(reader: &mut Reader<'a>, length: usize) -> Result<Item<'a>, DecodeError> {
