@@ -8,6 +8,7 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 
 use mio::{Events, Poll, Token, Waker};
+#[cfg(target_os = "linux")]
 use rustix::event::{PollFd, PollFlags};
 
 /// The token of the event that announces mail to a thread that waits on sockets.
@@ -95,6 +96,7 @@ impl<M> Mailbox<M> {
     }
 
     /// The same without the rounding, for one more system call.
+    #[cfg(target_os = "linux")]
     pub fn wait_exactly_with_sockets(
         &self,
         poll: &mut Poll,
@@ -110,6 +112,18 @@ impl<M> Mailbox<M> {
             }
             poll.poll(events, Some(Duration::ZERO))
         });
+    }
+
+    /// macOS does not round, and Windows cannot help it.
+    #[cfg(not(target_os = "linux"))]
+    pub fn wait_exactly_with_sockets(
+        &self,
+        poll: &mut Poll,
+        events: &mut Events,
+        timeout: Duration,
+        mail: &mut Vec<M>,
+    ) {
+        self.wait_with_sockets(poll, events, Some(timeout), mail);
     }
 
     fn wait_in(
