@@ -48,6 +48,15 @@ namespace Worldkeep
         /// </summary>
         public RemoteCertificateValidationCallback ValidateCertificate { get; set; }
 
+        /// <summary>
+        /// Opens each WebSocket in the client's place, which then uses no thread, socket or datagram. Unity's web builds set it to
+        /// the browser's.
+        /// </summary>
+        public Func<Uri, IPolledSocket> OpenSocket { get; set; }
+#if UNITY_WEBGL && !UNITY_EDITOR
+            = address => new BrowserSocket(address);
+#endif
+
         /// <summary>How long a node may be silent, beyond what a long link adds.</summary>
         public TimeSpan SilenceMax { get; set; } = TimeSpan.FromSeconds(1.5);
 
@@ -57,7 +66,12 @@ namespace Worldkeep
         public int PendingCallsMax { get; set; } = 4096;
 
         internal Func<Dial, ClientOptions, FrameDecoder, ManualResetEventSlim, Link> OpenLink { get; set; } =
-            (dial, options, decoder, arrival) => new SocketLink(dial, options, decoder, arrival);
+            (dial, options, decoder, arrival) => options.OpenSocket == null
+                ? new SocketLink(dial, options, decoder, arrival)
+                : new PolledLink(() => options.OpenSocket(AsWebSocket(dial.Address)), decoder, arrival);
+
+        private static Uri AsWebSocket(Uri address) =>
+            address.Scheme is "http" or "https" ? new Uri("ws" + address.AbsoluteUri.Substring("http".Length)) : address;
 
         internal ClientOptions Copy() => (ClientOptions)MemberwiseClone();
     }

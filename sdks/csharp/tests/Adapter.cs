@@ -44,7 +44,7 @@ namespace Worldkeep.Tests
         private readonly Dictionary<string, CallView> calls = new Dictionary<string, CallView>();
         private readonly Queue<TaskCompletionSource<string>> tokenRequests = new Queue<TaskCompletionSource<string>>();
 
-        public static void Run()
+        public static void Run(Func<Uri, IPolledSocket> openSocket)
         {
             var lines = new BlockingCollection<string>();
             new Thread(() =>
@@ -54,7 +54,7 @@ namespace Worldkeep.Tests
                 lines.CompleteAdding();
             })
             { IsBackground = true }.Start();
-            var adapter = new Adapter((JsonObject)Json.Parse(lines.Take()));
+            var adapter = new Adapter((JsonObject)Json.Parse(lines.Take()), openSocket);
             while (!lines.IsCompleted)
             {
                 try
@@ -70,7 +70,7 @@ namespace Worldkeep.Tests
             }
         }
 
-        private Adapter(JsonObject options)
+        private Adapter(JsonObject options, Func<Uri, IPolledSocket> openSocket)
         {
             string bindings = (string)options.Get("bindings");
             client = new Client(new ClientOptions
@@ -80,6 +80,7 @@ namespace Worldkeep.Tests
                 FreshToken = options.Get("fresh_token") is true ? AskForToken : null,
                 PreferredNode = (int?)(decimal?)options.Get("node"),
                 Saved = options.Get("saved") is string saved ? Hex.Parse(saved) : null,
+                OpenSocket = openSocket,
                 Presence = options.Get("presence") is not false,
                 ManualAcknowledge = options.Get("manual_acknowledge") is true,
                 Tables = bindings switch { "none" => new TableDef[0], "gold_only" => new TableDef[] { Purses }, _ => Tables.All },

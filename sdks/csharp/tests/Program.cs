@@ -10,7 +10,8 @@ namespace Worldkeep.Tests
             CultureInfo.DefaultThreadCurrentCulture = CultureInfo.InvariantCulture;
             switch (arguments.Length > 0 ? arguments[0] : "")
             {
-                case "adapter": Adapter.Run(); return 0;
+                case "adapter": Adapter.Run(null); return 0;
+                case "polled-adapter": Adapter.Run(address => new PlatformSocket(address)); return 0;
                 case "trace": Trace.Run(); return 0;
                 case "recodes": Recodes.Run(); return 0;
                 case "bench": Bench.Run(); return 0;
@@ -18,7 +19,7 @@ namespace Worldkeep.Tests
                 case "uplink": StalledUplink.Run(arguments[1].Split(','), arguments[2]); return 0;
                 case "unit": return Check.RunAll() ? 0 : 1;
                 default:
-                    Console.Error.WriteLine("Choose adapter, trace, recodes, bench, load, uplink or unit.");
+                    Console.Error.WriteLine("Choose adapter, polled-adapter, trace, recodes, bench, load, uplink or unit.");
                     return 2;
             }
         }

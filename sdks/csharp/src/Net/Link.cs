@@ -57,6 +57,9 @@ namespace Worldkeep
         /// <summary>Sends the first bytes as one message. It never waits.</summary>
         public abstract void Send(byte[] bytes, int count);
 
+        /// <summary>Gives a link without threads its turn.</summary>
+        public virtual void Poll() { }
+
         public virtual void Close()
         {
             isClosed = true;
@@ -98,11 +101,27 @@ namespace Worldkeep
             }
         }
 
-        public void AwaitReadingAhead()
+        public virtual void AwaitReadingAhead()
         {
             lock (room)
             {
                 while (IsReadingAhead) Monitor.Wait(room, (int)Math.Max(readAhead.Until - Clock.Now, 1));
+            }
+        }
+
+        protected bool IsFull
+        {
+            get
+            {
+                lock (room) return decoded - taken > BacklogMax && !IsReadingAhead;
+            }
+        }
+
+        protected virtual void AwaitRoom()
+        {
+            lock (room)
+            {
+                while (IsFull && !isClosed) Monitor.Wait(room);
             }
         }
 
@@ -149,8 +168,8 @@ namespace Worldkeep
                 decoded += count;
                 arrival.Set();
                 Monitor.PulseAll(room);
-                while (decoded - taken > BacklogMax && !IsReadingAhead && !isClosed) Monitor.Wait(room);
             }
+            AwaitRoom();
             Heard();
             Interlocked.Decrement(ref decoders);
         }
