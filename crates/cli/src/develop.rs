@@ -154,6 +154,8 @@ enum Language {
     Typescript,
     #[value(alias = "cs")]
     Csharp,
+    #[value(alias = "c", alias = "c++")]
+    Cpp,
 }
 
 impl Generate {
@@ -172,6 +174,7 @@ impl Generate {
             Language::Rust => worldkeep_codegen::rust(&schema),
             Language::Typescript => worldkeep_codegen::typescript(&schema),
             Language::Csharp => worldkeep_codegen::csharp(&schema),
+            Language::Cpp => worldkeep_codegen::cpp(&schema),
         }?;
         let out = self.out.as_ref();
         let Some(out) = out.filter(|out| !crate::files::is_standard_output(out)) else {

@@ -37,6 +37,8 @@ enum Own {
         /// The arguments, the value and the error.
         signature: fn() -> [Type; 3],
     },
+    /// Bindings of another language. It meets other releases as a Rust type does.
+    Described(Arc<CallDef>),
     Named(Box<(String, [Type; 3])>),
 }
 
@@ -48,6 +50,11 @@ impl Target {
             signature: signature_of::<C>,
         };
         let (id, version) = (None, None);
+        Target { own, id, version }
+    }
+
+    pub fn described(call: Arc<CallDef>) -> Self {
+        let (own, id, version) = (Own::Described(call), None, None);
         Target { own, id, version }
     }
 
@@ -68,6 +75,7 @@ impl Target {
     pub fn name(&self) -> &str {
         match &self.own {
             Own::Typed { name, .. } => name,
+            Own::Described(call) => &call.name,
             Own::Named(named) => &named.0,
         }
     }
@@ -75,6 +83,7 @@ impl Target {
     pub fn own_signature(&self) -> [Type; 3] {
         match &self.own {
             Own::Typed { signature, .. } => signature(),
+            Own::Described(call) => call.signature(),
             Own::Named(named) => named.1.clone(),
         }
     }
@@ -114,10 +123,14 @@ impl Target {
         if self.name() != C::NAME && version.is_none_or(|it| it.name != C::NAME) {
             return None;
         }
-        let (at, gone) = (1 + usize::from(is_error), version.map(|it| &it.gone[..]));
-        let reading = Crossing::Reading(gone.unwrap_or_default());
-        let recode = reading.recode(&self.signature()[at], &signature_of::<C>()[at]);
-        recode.ok()?.convert(bytes).ok().map(Cow::Owned)
+        let wanted = &signature_of::<C>()[1 + usize::from(is_error)];
+        self.convert_result(bytes, is_error, wanted).map(Cow::Owned)
+    }
+
+    pub fn convert_result(&self, bytes: &[u8], is_error: bool, wanted: &Type) -> Option<Vec<u8>> {
+        let reading = Crossing::Reading(self.version.as_ref().map_or(&[], |it| &it.gone));
+        let recode = reading.recode(&self.signature()[1 + usize::from(is_error)], wanted);
+        recode.ok()?.convert(bytes).ok()
     }
 
     fn ask_for(&mut self, version: Option<&Arc<CallDef>>) {

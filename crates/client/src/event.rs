@@ -5,7 +5,9 @@ use crate::catalog::Target;
 use crate::{CallError, Changes, DynamicRow, Reason};
 use std::borrow::Cow;
 use worldkeep_protocol::{Found, QueryError, QueryId, Rows, TableShape};
-use worldkeep_schema::{Call, Codec, DecodeError, Offset, Outcome, RequestId, Row, Timestamp};
+use worldkeep_schema::{
+    Call, CallDef, Codec, DecodeError, Offset, Outcome, RequestId, Row, Timestamp, Type,
+};
 
 /// Matches an answer to what was asked. It means nothing outside its client.
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
@@ -111,6 +113,27 @@ impl Finished {
     /// made with types that `C` does not fit, its value or error is [`CallError::Undecodable`].
     pub fn result<C: Call>(&self) -> Result<C::Value, CallError<C::Error>> {
         self.decode_with(|bytes, is_error| self.target.as_ref()?.result_for::<C>(bytes, is_error))
+    }
+
+    /// The call's name. A publish has none.
+    pub fn name(&self) -> Option<&str> {
+        self.target.as_ref().map(Target::name)
+    }
+
+    /// The value or the error, encoded in the types of `call` or else in those that it was made with.
+    /// `None` if there is none, or it does not fit.
+    pub fn described_result(&self, call: Option<&CallDef>) -> Option<(Vec<u8>, Type)> {
+        let (bytes, is_error) = match self.outcome.as_ref()? {
+            Outcome::Committed { value, .. } => (value, false),
+            Outcome::Rejected(error) => (error, true),
+            _ => return None,
+        };
+        let Some(target) = &self.target else {
+            return Some((bytes.clone(), Type::String));
+        };
+        let [_, value, error] = call.map_or_else(|| target.own_signature(), CallDef::signature);
+        let wanted = if is_error { error } else { value };
+        Some((target.convert_result(bytes, is_error, &wanted)?, wanted))
     }
 
     #[cfg(feature = "net")]

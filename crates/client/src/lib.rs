@@ -27,7 +27,7 @@ mod queries;
 mod saved;
 mod token;
 
-pub use cache::{Cache, Change, Changes, DynamicRow, List, Table};
+pub use cache::{Cache, Change, Changes, DynamicRow, List, RowConverter, Table};
 pub use client::{Client, Effect, Handler, Status};
 pub use config::Config;
 pub use error::{CallError, Error, Reason};

@@ -171,7 +171,7 @@ fn schema_for_csharp() -> Schema {
 }
 
 #[test]
-fn the_committed_csharp_bindings_are_current() {
+fn the_committed_csharp_and_cpp_bindings_are_current() {
     let compiler = NativeCompiler::new().with(&MODULE);
     let conformance = compiler.compile(&native_module(&MODULE)).unwrap();
     for (schema, name) in [
@@ -180,6 +180,8 @@ fn the_committed_csharp_bindings_are_current() {
     ] {
         let path = format!("sdks/csharp/tests/Generated/{name}.cs");
         check_file(&path, &worldkeep_codegen::csharp(schema).unwrap());
+        let path = format!("sdks/c/tests/generated/{}.h", name.to_lowercase());
+        check_file(&path, &worldkeep_codegen::cpp(schema).unwrap());
     }
 }
 

@@ -105,6 +105,56 @@ impl Value {
             _ => scalar_from_json(json, ty).ok_or_else(mismatch),
         }
     }
+
+    /// A query's parameter, whose type the JSON itself must tell.
+    /// JSON has too few types, so the others are named: `{"identity": "..."}`. Any other object is a
+    /// struct or a variant.
+    pub fn parameter_from_json(json: &Json) -> Result<Value, String> {
+        let (ty, json) = match json {
+            Json::Null => return Ok(Value::NONE),
+            Json::Bool(_) => (Type::Bool, json),
+            Json::String(_) => (Type::String, json),
+            Json::Number(number) if number.is_u64() => (Type::U64, json),
+            Json::Number(number) if number.is_i64() => (Type::I64, json),
+            // The whole numbers just below the least `i64` round to it, and would match its rows.
+            Json::Number(number) if number.as_f64() == Some(i64::MIN as f64) => {
+                return Err(format!(
+                    "it is out of range, or would be rounded to {}",
+                    i64::MIN
+                ));
+            }
+            Json::Number(_) => (Type::F64, json),
+            Json::Array(items) => {
+                return (items
+                    .iter()
+                    .map(Self::parameter_from_json)
+                    .collect::<Result<_, _>>())
+                .map(Value::List);
+            }
+            Json::Object(object) => match Vec::from_iter(object)[..] {
+                [(name, json)] if let Some(ty) = type_named(name) => (ty, json),
+                _ => {
+                    let named = |(name, json): (&String, _)| {
+                        Ok((name.clone(), Self::parameter_from_json(json)?))
+                    };
+                    return (object.iter().map(named).collect::<Result<_, _>>()).map(Value::Named);
+                }
+            },
+        };
+        Value::from_json(json, &ty).map_err(|error| error.0)
+    }
+}
+
+fn type_named(name: &str) -> Option<Type> {
+    Some(match name {
+        "u64" => Type::U64,
+        "i64" => Type::I64,
+        "bytes" => Type::Bytes,
+        "identity" => Type::Identity,
+        "timestamp" => Type::Timestamp,
+        "duration" => Type::Duration,
+        _ => return None,
+    })
 }
 
 fn integer_json(value: i128) -> Json {

@@ -112,7 +112,13 @@ impl DynamicTable {
         &self.0.0
     }
 
-    fn layout(&self) -> &RowLayout {
+    /// The bytes must be a row of this shape.
+    pub(super) fn row(&self, bytes: Vec<u8>) -> DynamicRow {
+        let table = self.clone();
+        DynamicRow { table, bytes }
+    }
+
+    pub(super) fn layout(&self) -> &RowLayout {
         &self.0.1
     }
 
@@ -147,10 +153,7 @@ impl Binding for DynamicTable {
     }
 
     fn read_row(&self, reader: &mut Reader<'_>) -> Result<DynamicRow, Reason> {
-        Ok(DynamicRow {
-            bytes: self.layout().read_row(reader)?.to_vec(),
-            table: self.clone(),
-        })
+        Ok(self.row(self.layout().read_row(reader)?.to_vec()))
     }
 
     fn read_key(&self, reader: &mut Reader<'_>) -> Result<Vec<u8>, Reason> {

@@ -4,11 +4,12 @@ use crate::Reason;
 use std::cell::Cell;
 use worldkeep_protocol::TableShape;
 use worldkeep_schema::{
-    Codec, Crossing, DecodeError, Field, KeyRecodes, Reader, Recode, RecodeError, Row, RowLayout,
-    Source, counterpart,
+    Crossing, DecodeError, Field, KeyRecodes, Reader, Recode, RecodeError, RowLayout, Source,
+    counterpart,
 };
 
 pub(super) struct Mapping {
+    table: String,
     layout: RowLayout,
     /// A [`Recode::Struct`].
     row: Recode,
@@ -22,22 +23,25 @@ pub(super) struct Mapping {
 }
 
 impl Mapping {
-    /// `None` if `R` reads the shape's bytes as they are.
-    pub fn new<R: Row>(shape: &TableShape, needs_key: bool) -> Result<Option<Self>, Reason> {
-        let fields = R::columns();
-        let is_key_same = !needs_key || shape.key == R::KEY;
+    /// `None` if a row type with these fields reads the shape's bytes as they are.
+    pub fn new(
+        shape: &TableShape,
+        fields: &[Field],
+        key: Option<&[u16]>,
+    ) -> Result<Option<Self>, Reason> {
+        let is_key_same = key.is_none_or(|key| shape.key == key);
         if is_key_same && fields == shape.columns {
             return Ok(None);
         }
-        let keys = needs_key.then(|| {
-            KeyRecodes::new((&shape.columns, &shape.key), (&fields, R::KEY), &shape.gone)
+        let keys = key.map(|key| {
+            KeyRecodes::new((&shape.columns, &shape.key), (fields, key), &shape.gone)
                 .map_err(|problem| format!("the key of `{}` {problem}", shape.name))
         });
         let keys = keys.transpose().map_err(Reason::Incompatible)?;
         let mut columns = Vec::from_iter(shape.columns.iter().map(|_| None));
         let (mut sources, mut is_same) = (Vec::new(), is_key_same && fields.len() == columns.len());
         for (at, field) in fields.iter().enumerate() {
-            let source = find_source(shape, field, &fields).map_err(Reason::Incompatible)?;
+            let source = find_source(shape, field, fields).map_err(Reason::Incompatible)?;
             if let Source::Old(column, recode) = &source {
                 let back = Crossing::Sending(&[]).recode(&field.ty, &shape.columns[*column].ty);
                 columns[*column] = Some((at, back.ok().filter(|_| !recode.is_lossy())));
@@ -50,6 +54,7 @@ impl Mapping {
             new: sources,
         };
         Ok((!is_same).then(|| Mapping {
+            table: shape.name.clone(),
             layout: shape.layout(),
             checks_keys: keys.as_ref().is_some_and(|it| it.to_client.is_lossy()),
             row,
@@ -64,33 +69,55 @@ impl Mapping {
         (self.columns.iter().flatten()).all(|(_, back)| back.is_some())
     }
 
-    pub fn read_row<R: Row>(&self, reader: &mut Reader<'_>) -> Result<R, Reason> {
+    pub fn read_row<R>(
+        &self,
+        reader: &mut Reader<'_>,
+        decode: impl FnOnce(&[u8]) -> Result<R, DecodeError>,
+    ) -> Result<R, Reason> {
         if let Some(keys) = self.keys.as_ref().filter(|_| self.checks_keys) {
             let mut worlds = Vec::new();
             (self.layout).write_key(self.layout.read_row(&mut reader.clone())?, &mut worlds);
             let own = keys.to_client.convert(&worlds);
             if own.and_then(|own| keys.to_world.convert(&own)) != Ok(worlds) {
-                return Err(does_not_fit::<R>("the row type cannot hold its whole key"));
+                return Err(does_not_fit(
+                    &self.table,
+                    "the row type cannot hold its whole key",
+                ));
             }
         }
-        self.read::<R, _>(&self.row, reader, R::from_bytes)
+        self.read(&self.row, reader, decode)
     }
 
     /// `None` if it has a variant that `R` lacks.
-    pub fn read_event<R: Row>(&self, reader: &mut Reader<'_>) -> Result<Option<R>, Reason> {
-        self.read_if_known::<R, _>(&self.row, reader, R::from_bytes)
+    pub fn read_event<R>(
+        &self,
+        reader: &mut Reader<'_>,
+        decode: impl FnOnce(&[u8]) -> Result<R, DecodeError>,
+    ) -> Result<Option<R>, Reason> {
+        self.read_if_known(&self.row, reader, decode)
     }
 
-    pub fn convert_row<R: Row>(&self, row: &[u8]) -> Result<Vec<u8>, Reason> {
-        self.row.convert(row).map_err(does_not_fit::<R>)
+    pub fn convert_row(&self, row: &[u8]) -> Result<Vec<u8>, Reason> {
+        self.row
+            .convert(row)
+            .map_err(|it| does_not_fit(&self.table, it))
     }
 
-    pub fn read_key<R: Row>(&self, reader: &mut Reader<'_>) -> Result<R::Key, Reason> {
+    pub fn read_key<K>(
+        &self,
+        reader: &mut Reader<'_>,
+        decode: impl FnOnce(&[u8]) -> Result<K, DecodeError>,
+    ) -> Result<K, Reason> {
         let keys = self.keys.as_ref().expect("a cached table has a key");
-        self.read::<R, _>(&keys.to_client, reader, R::Key::from_bytes)
+        self.read(&keys.to_client, reader, decode)
     }
 
-    pub fn patch<R: Row>(&self, row: &mut R, reader: &mut Reader<'_>) -> Result<bool, Reason> {
+    /// `set` gets the number and the new value of each field that changes.
+    pub fn patch(
+        &self,
+        reader: &mut Reader<'_>,
+        mut set: impl FnMut(usize, &[u8]) -> Result<(), DecodeError>,
+    ) -> Result<bool, Reason> {
         let mask = self.layout.read_mask(reader)?;
         let mut touched = false;
         for column in (0..self.columns.len()).filter(|&column| mask.contains(column)) {
@@ -98,8 +125,7 @@ impl Mapping {
                 (&self.columns[column], &self.row)
                 && let Source::Old(_, recode) = &new[*field]
             {
-                let decode = |own: &[u8]| row.decode_column(*field, &mut Reader::new(own));
-                self.read::<R, _>(recode, reader, decode)?;
+                self.read(recode, reader, |own: &[u8]| set(*field, own))?;
                 touched = true;
             } else {
                 self.layout.column_type(column).skip(reader)?;
@@ -120,19 +146,23 @@ impl Mapping {
     }
 
     #[inline]
-    fn read<R: Row, T>(
+    fn read<T>(
         &self,
         recode: &Recode,
         reader: &mut Reader<'_>,
         decode: impl FnOnce(&[u8]) -> Result<T, DecodeError>,
     ) -> Result<T, Reason> {
-        let unknown =
-            || does_not_fit::<R>("its variant is new, and the enum has no #[unknown] one");
-        (self.read_if_known::<R, T>(recode, reader, decode)?).ok_or_else(unknown)
+        let unknown = || {
+            does_not_fit(
+                &self.table,
+                "its variant is new, and the enum has no #[unknown] one",
+            )
+        };
+        (self.read_if_known(recode, reader, decode)?).ok_or_else(unknown)
     }
 
     #[inline]
-    fn read_if_known<R: Row, T>(
+    fn read_if_known<T>(
         &self,
         recode: &Recode,
         reader: &mut Reader<'_>,
@@ -141,10 +171,12 @@ impl Mapping {
         let mut own = self.scratch.take();
         own.clear();
         let value = match recode.apply(reader, &mut own) {
-            Ok(()) => decode(&own).map(Some).map_err(does_not_fit::<R>),
+            Ok(()) => decode(&own)
+                .map(Some)
+                .map_err(|it| does_not_fit(&self.table, it)),
             Err(RecodeError::Malformed(error)) => Err(error.into()),
             Err(RecodeError::UnknownVariant(_)) => Ok(None),
-            Err(error) => Err(does_not_fit::<R>(error)),
+            Err(error) => Err(does_not_fit(&self.table, error)),
         };
         self.scratch.set(own);
         value
@@ -169,6 +201,6 @@ fn find_source(shape: &TableShape, field: &Field, fields: &[Field]) -> Result<So
 }
 
 /// For bytes that are valid in the world's types but not in the program's.
-pub(super) fn does_not_fit<R: Row>(error: impl std::fmt::Display) -> Reason {
-    Reason::Incompatible(format!("a value in `{}` does not fit: {error}", R::TABLE))
+pub(super) fn does_not_fit(table: &str, error: impl std::fmt::Display) -> Reason {
+    Reason::Incompatible(format!("a value in `{table}` does not fit: {error}"))
 }

@@ -4,6 +4,7 @@
 //! undone, so a program never sees a state that the world did not have.
 
 mod changes;
+mod described;
 mod dynamic;
 mod encodings;
 mod list;
@@ -13,6 +14,7 @@ mod store;
 mod typed;
 
 pub use changes::{Change, Changes};
+pub use described::RowConverter;
 pub use dynamic::DynamicRow;
 pub(crate) use dynamic::DynamicTable;
 pub use list::List;

@@ -36,20 +36,27 @@ impl<'a, R: Row> Table<'a, R> {
     }
 }
 
-type Bind = fn(&TableShape) -> Result<Box<dyn AnyStore>, Reason>;
+type Bind = dyn Fn(&TableShape) -> Result<Box<dyn AnyStore>, Reason> + Send + Sync;
 
 /// The program's row types, by table name.
 #[derive(Clone, Default)]
-pub(crate) struct RowTypes(Arc<BTreeMap<&'static str, Bind>>);
+pub(crate) struct RowTypes(Arc<BTreeMap<String, Arc<Bind>>>);
 
 impl RowTypes {
     pub fn register<R: Row + Send>(&mut self) {
-        Arc::make_mut(&mut self.0).insert(R::TABLE, |shape| {
-            Ok(Box::new(Store::new(
-                TypedTable::<R>::new(shape, true)?,
-                shape,
-            )))
-        });
+        self.insert(
+            R::TABLE.into(),
+            Arc::new(|shape| {
+                Ok(Box::new(Store::new(
+                    TypedTable::<R>::new(shape, true)?,
+                    shape,
+                )))
+            }),
+        );
+    }
+
+    pub(super) fn insert(&mut self, table: String, bind: Arc<Bind>) {
+        Arc::make_mut(&mut self.0).insert(table, bind);
     }
 
     pub(super) fn bind(&self, shape: &TableShape) -> Result<Box<dyn AnyStore>, Reason> {
@@ -83,7 +90,7 @@ impl<R: Row> TypedTable<R> {
     fn new(shape: &TableShape, needs_key: bool) -> Result<Self, Reason> {
         Ok(TypedTable {
             column_count: shape.columns.len(),
-            mapping: Mapping::new::<R>(shape, needs_key)?.map(Box::new),
+            mapping: Mapping::new(shape, &R::columns(), needs_key.then_some(R::KEY))?.map(Box::new),
             row: PhantomData,
         })
     }
@@ -101,7 +108,7 @@ fn read_own<R: Row, T>(
     read(reader).map_err(|error| {
         let layout = RowLayout::new(&R::columns(), R::KEY);
         check(&layout, &mut Reader::new(start))
-            .map_or_else(Reason::from, |()| does_not_fit::<R>(error))
+            .map_or_else(Reason::from, |()| does_not_fit(R::TABLE, error))
     })
 }
 
@@ -124,7 +131,7 @@ impl<R: Row> Binding for TypedTable<R> {
             None => read_own::<R, _>(reader, R::decode, |layout, it| {
                 layout.read_row(it).map(drop)
             }),
-            Some(mapping) => mapping.read_row(reader),
+            Some(mapping) => mapping.read_row(reader, R::from_bytes),
         }
     }
 
@@ -134,21 +141,23 @@ impl<R: Row> Binding for TypedTable<R> {
             None => read_own::<R, _>(reader, R::Key::decode, |layout, it| {
                 layout.read_key(it).map(drop)
             }),
-            Some(mapping) => mapping.read_key::<R>(reader),
+            Some(mapping) => mapping.read_key(reader, R::Key::from_bytes),
         }
     }
 
     fn read_event(&self, reader: &mut Reader<'_>) -> Result<Option<R>, Reason> {
         match &self.mapping {
             None => self.read_row(reader).map(Some),
-            Some(mapping) => mapping.read_event(reader),
+            Some(mapping) => mapping.read_event(reader, R::from_bytes),
         }
     }
 
     #[inline]
     fn patch(&self, row: &mut R, reader: &mut Reader<'_>) -> Result<bool, Reason> {
         if let Some(mapping) = &self.mapping {
-            return mapping.patch(row, reader);
+            return mapping.patch(reader, |at, own| {
+                row.decode_column(at, &mut Reader::new(own))
+            });
         }
         let patch = |reader: &mut Reader<'_>| {
             let mask = reader.take(self.column_count.div_ceil(8))?;
@@ -187,7 +196,7 @@ impl<R: Row> Binding for TypedTable<R> {
     fn source(&self, row: &[u8]) -> Result<Vec<u8>, Reason> {
         match &self.mapping {
             None => Ok(row.to_vec()),
-            Some(mapping) => mapping.convert_row::<R>(row),
+            Some(mapping) => mapping.convert_row(row),
         }
     }
 

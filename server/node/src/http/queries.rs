@@ -98,7 +98,7 @@ pub(super) fn bind(
 ) -> Result<Query, HttpError> {
     let mut query = Query::new(text);
     for (name, json) in parameters.unwrap_or_default() {
-        let value = parameter(&json)
+        let value = Value::parameter_from_json(&json)
             .map_err(|problem| HttpError::bad_request(format!("parameter `{name}`: {problem}")))?;
         query = query.bind(name, value);
     }
@@ -177,49 +177,6 @@ async fn session_to_read(
         gateway.freshness.wait(&gateway.node, age).await?;
     }
     Ok(session)
-}
-
-/// JSON has too few types, so the others are named: `{"identity": "..."}`. Any other object is a
-/// struct or a variant.
-fn parameter(json: &JsonValue) -> Result<Value, String> {
-    let (ty, json) = match json {
-        JsonValue::Null => return Ok(Value::NONE),
-        JsonValue::Bool(_) => (Type::Bool, json),
-        JsonValue::String(_) => (Type::String, json),
-        JsonValue::Number(number) if number.is_u64() => (Type::U64, json),
-        JsonValue::Number(number) if number.is_i64() => (Type::I64, json),
-        // The whole numbers just below the least `i64` round to it, and would match its rows.
-        JsonValue::Number(number) if number.as_f64() == Some(i64::MIN as f64) => {
-            return Err(format!(
-                "it is out of range, or would be rounded to {}",
-                i64::MIN
-            ));
-        }
-        JsonValue::Number(_) => (Type::F64, json),
-        JsonValue::Array(items) => {
-            return (items.iter().map(parameter).collect::<Result<_, _>>()).map(Value::List);
-        }
-        JsonValue::Object(object) => match Vec::from_iter(object)[..] {
-            [(name, json)] if let Some(ty) = type_named(name) => (ty, json),
-            _ => {
-                let named = |(name, json): (&String, _)| Ok((name.clone(), parameter(json)?));
-                return (object.iter().map(named).collect::<Result<_, _>>()).map(Value::Named);
-            }
-        },
-    };
-    Value::from_json(json, &ty).map_err(|error| error.0)
-}
-
-fn type_named(name: &str) -> Option<Type> {
-    Some(match name {
-        "u64" => Type::U64,
-        "i64" => Type::I64,
-        "bytes" => Type::Bytes,
-        "identity" => Type::Identity,
-        "timestamp" => Type::Timestamp,
-        "duration" => Type::Duration,
-        _ => return None,
-    })
 }
 
 /// Written row by row, since a tree of JSON values takes many times the memory of its text.

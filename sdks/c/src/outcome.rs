@@ -1,0 +1,153 @@
+//! How a call ended.
+
+use std::ffi::{c_char, c_void};
+
+use worldkeep_client::{Finished, Found};
+use worldkeep_schema::{Outcome, Reader, Refusal, Type, Value};
+
+use crate::bindings::Bindings;
+use crate::border::{Text, guarded, return_text, wk_bytes};
+use crate::calls::wk_request;
+use wk_outcome_kind::*;
+
+#[repr(C)]
+#[derive(Clone, Copy, Default)]
+pub enum wk_outcome_kind {
+    /// It may have run, and the world no longer knows.
+    #[default]
+    WK_UNKNOWN,
+    /// Its changes are at `offset`, and `result` is its value.
+    WK_COMMITTED,
+    /// The game said no, and `result` is its error. Nothing changed.
+    WK_REJECTED,
+    /// The logic panicked or passed a limit. Nothing changed.
+    WK_FAILED,
+    /// It never ran, and never will.
+    WK_REFUSED,
+    /// Another client with the same save used its ID, perhaps for the same purpose. This call never ran.
+    WK_ID_TAKEN,
+    /// Its result does not fit the bindings. It committed if `offset` is not 0.
+    WK_UNDECODABLE,
+    /// Only from a look-up: it may still run.
+    WK_PENDING,
+    /// Only from a look-up: it was acknowledged, has expired or is another's.
+    WK_GONE,
+}
+
+#[repr(C)]
+#[derive(Default)]
+pub struct wk_outcome {
+    pub kind: wk_outcome_kind,
+    pub ticket: u64,
+    pub label: u64,
+    pub request: wk_request,
+    pub offset: u64,
+    /// The call's name. It is empty for a publish or a look-up.
+    pub call: *const c_char,
+    /// Encoded in the bindings' type. That of a look-up has the type that the call had when it ran.
+    pub result: wk_bytes,
+    /// For `wk_result_json`.
+    pub result_type: *const c_void,
+    /// A refusal's name, such as `Overloaded` or `Expired`.
+    pub refusal: *const c_char,
+    /// Whether a refused call may succeed later.
+    pub is_temporary: bool,
+    /// Why it failed or was refused, in words.
+    pub message: *const c_char,
+}
+
+impl wk_outcome {
+    pub(crate) fn of_call(call: &Finished, bindings: &Bindings, show: impl FnOnce(&wk_outcome)) {
+        let name = call.name().unwrap_or_default();
+        let (result, c_name) = (
+            call.described_result(bindings.calls.get(name).map(|it| &**it)),
+            Text::new(name),
+        );
+        let known = wk_outcome {
+            kind: if call.id_taken {
+                WK_ID_TAKEN
+            } else {
+                WK_UNKNOWN
+            },
+            ticket: call.ticket.0,
+            label: call.label,
+            request: wk_request {
+                stream: call.request.stream.0,
+                sequence: call.request.sequence,
+            },
+            call: c_name.as_ptr(),
+            ..Default::default()
+        };
+        known.with(call.outcome.as_ref(), |mut it| {
+            match (&result, it.kind) {
+                (Some((bytes, ty)), _) => {
+                    (it.result, it.result_type) =
+                        (wk_bytes::of(bytes), std::ptr::from_ref(ty).cast())
+                }
+                (None, WK_COMMITTED | WK_REJECTED) => {
+                    (it.kind, it.result) = (WK_UNDECODABLE, wk_bytes::default())
+                }
+                (None, _) => {}
+            }
+            show(&it)
+        });
+    }
+
+    pub(crate) fn of_lookup(ticket: u64, found: &Found, show: impl FnOnce(&wk_outcome)) {
+        let (kind, outcome) = match found {
+            Found::Outcome(outcome) => (WK_UNKNOWN, Some(outcome)),
+            Found::Pending => (WK_PENDING, None),
+            Found::Gone => (WK_GONE, None),
+        };
+        let known = wk_outcome {
+            kind,
+            ticket,
+            call: c"".as_ptr(),
+            ..Default::default()
+        };
+        known.with(outcome, |it| show(&it));
+    }
+
+    fn with(mut self, outcome: Option<&Outcome>, show: impl FnOnce(wk_outcome)) {
+        let (mut name, mut message) = (None, None);
+        match outcome {
+            Some(Outcome::Committed { offset, value }) => {
+                (self.kind, self.offset, self.result) =
+                    (WK_COMMITTED, offset.0, wk_bytes::of(value))
+            }
+            Some(Outcome::Rejected(error)) => {
+                (self.kind, self.result) = (WK_REJECTED, wk_bytes::of(error))
+            }
+            Some(Outcome::Failed(words)) => {
+                (self.kind, message) = (WK_FAILED, Some(Text::new(&**words)))
+            }
+            Some(Outcome::Refused(refusal)) => {
+                (self.kind, self.is_temporary) = (WK_REFUSED, refusal.is_temporary());
+                message = Some(Text::new(refusal.to_string()));
+                name = Some(match refusal {
+                    Refusal::Other(other) => Text::new(&*other.name),
+                    _ => Text::of_variant(refusal),
+                });
+            }
+            None => {}
+        }
+        [self.refusal, self.message] =
+            [&name, &message].map(|it| it.as_ref().map_or(c"".as_ptr(), Text::as_ptr));
+        show(self)
+    }
+}
+
+/// The value or the error of a call that has finished.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn wk_result_json(outcome: Option<&wk_outcome>) -> *const c_char {
+    guarded(|| {
+        let outcome = outcome.ok_or("the outcome is NULL")?;
+        let ty = outcome
+            .result_type
+            .cast::<Type>()
+            .as_ref()
+            .ok_or("this outcome has no result of a known type")?;
+        let value = Value::read(ty, &mut Reader::new(outcome.result.get()))?;
+        Ok(return_text(value.to_json(ty).to_string()))
+    })
+}

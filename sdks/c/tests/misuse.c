@@ -1,0 +1,32 @@
+// The headers are plain C, and bad input gets an error that names its cause.
+
+#include <assert.h>
+#include <string.h>
+
+#include "generated/conformance.h"
+
+#define FAILS(call, words) assert(!(call) && strstr(wk_last_error(), words))
+
+int main(void) {
+    // The client is never polled, so it dials nothing.
+    const char *node = "ftp://node.invalid", *row_type = "account(id, silver)";
+    const wk_bytes junk = {(const uint8_t *)"\xff\xff", 2}, bindings = {game_bindings, sizeof game_bindings};
+    FAILS(wk_open(NULL), "NULL");
+    FAILS(wk_open(&(wk_options){.nodes = &node, .node_count = 1}), "bad node address");
+    FAILS(wk_open(&(wk_options){.bindings = junk}), "the bindings cannot be read");
+    FAILS(wk_open(&(wk_options){.saved = junk}), "the save cannot be read");
+    FAILS(wk_open(&(wk_options){.bindings = bindings, .row_types = &row_type, .row_type_count = 1}), "silver");
+    FAILS(wk_poll(NULL, 0, NULL, NULL), "NULL");
+    FAILS(wk_row_json(NULL), "NULL");
+
+    node = "ws://node.invalid";
+    const wk_client *client = wk_open(&(wk_options){.nodes = &node, .node_count = 1, .bindings = bindings});
+    FAILS(wk_call(client, "open", junk, NULL), "bad arguments for `open`");
+    FAILS(wk_call(client, "\xff", junk, NULL), "utf-8");
+    FAILS(wk_call_json(client, "open", "{\"id\": 1}", NULL), "`gold` is missing");
+    FAILS(wk_call_json(client, "fly", NULL, NULL), "until the client is live");
+    FAILS(wk_subscribe(client, (wk_query){.sql = "SELECT * FROM account", .parameters = "[]"}), "no JSON object");
+    assert(wk_cancel(client, wk_call_json(client, "open", "{\"id\": 1, \"gold\": 2, \"zone\": 3}", NULL)));
+    wk_free(client);
+    wk_free(NULL);
+}
