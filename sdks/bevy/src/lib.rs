@@ -8,7 +8,8 @@ use bevy_ecs::prelude::{Message, Mut, Resource, World};
 pub use worldkeep_client as client;
 use worldkeep_client::schema::Row;
 use worldkeep_client::{
-    Change, Changes, Client, Config, Connection, Error, Event, Finished, QueryError, QueryRows, Reason, SocketOptions, Ticket,
+    Change, Changes, Client, Config, Connection, Error, Event, Finished, QueryError, QueryRows,
+    Reason, SocketOptions, Ticket,
 };
 
 /// Insert it to connect, and remove it to log out. The cache moves only in `PreUpdate` and `Last`.
@@ -92,7 +93,11 @@ impl WorldkeepPlugin {
     #[must_use]
     pub fn table<R: Row + Send + Sync>(mut self) -> Self {
         self.tables.push(Table {
-            register: |app| _ = app.add_message::<RowChanged<R>>().add_message::<Emitted<R>>(),
+            register: |app| {
+                _ = app
+                    .add_message::<RowChanged<R>>()
+                    .add_message::<Emitted<R>>()
+            },
             report: |changes, world| {
                 for change in changes.of::<R>() {
                     world.write_message(RowChanged(change.clone()));
@@ -120,9 +125,13 @@ impl WorldkeepPlugin {
     fn report(&self, event: Event<'_>, world: &mut World) {
         let notice = match event {
             Event::Update(update) => {
-                return (self.tables.iter()).for_each(|table| (table.report)(update.changes, world));
+                return (self.tables.iter())
+                    .for_each(|table| (table.report)(update.changes, world));
             }
-            Event::Finished(call) => return _ = world.write_message(CallFinished(call.clone())),
+            Event::Finished(call) => {
+                world.write_message(CallFinished(call.clone()));
+                return;
+            }
             Event::Connected { .. } => Notice::Connected,
             Event::Disconnected { reason, .. } => Notice::Disconnected(reason.clone()),
             Event::Stopped(reason) => Notice::Stopped(reason.clone()),
@@ -140,7 +149,9 @@ impl Plugin for WorldkeepPlugin {
         let (polling, sending) = (self.clone(), self.clone());
         app.add_message::<CallFinished>()
             .add_message::<Notice>()
-            .add_systems(PreUpdate, move |world: &mut World| polling.drive(world, Some(polling.budget)))
+            .add_systems(PreUpdate, move |world: &mut World| {
+                polling.drive(world, Some(polling.budget))
+            })
             .add_systems(Last, move |world: &mut World| sending.drive(world, None));
     }
 }
