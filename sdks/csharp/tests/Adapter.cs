@@ -11,7 +11,7 @@ using Bindings;
 namespace Worldkeep.Tests
 {
     /// <summary>The client, driven by JSON lines, for the conformance suite.</summary>
-    internal sealed class Adapter
+    internal sealed partial class Adapter
     {
         private struct Purse
         {
@@ -81,6 +81,7 @@ namespace Worldkeep.Tests
                 PreferredNode = (int?)(decimal?)options.Get("node"),
                 Saved = options.Get("saved") is string saved ? Hex.Parse(saved) : null,
                 OpenSocket = openSocket,
+                RetryDelayMax = Clock.Watch.IsRunning ? new ClientOptions().RetryDelayMax : TimeSpan.Zero,
                 Presence = options.Get("presence") is not false,
                 ManualAcknowledge = options.Get("manual_acknowledge") is true,
                 Tables = bindings switch { "none" => new TableDef[0], "gold_only" => new TableDef[] { Purses }, _ => Tables.All },

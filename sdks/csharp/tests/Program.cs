@@ -12,6 +12,7 @@ namespace Worldkeep.Tests
             {
                 case "adapter": Adapter.Run(null); return 0;
                 case "polled-adapter": Adapter.Run(address => new PlatformSocket(address)); return 0;
+                case "scripted": Adapter.RunScripted(); return 0;
                 case "trace": Trace.Run(); return 0;
                 case "recodes": Recodes.Run(); return 0;
                 case "bench": Bench.Run(); return 0;
@@ -19,7 +20,7 @@ namespace Worldkeep.Tests
                 case "uplink": StalledUplink.Run(arguments[1].Split(','), arguments[2]); return 0;
                 case "unit": return Check.RunAll() ? 0 : 1;
                 default:
-                    Console.Error.WriteLine("Choose adapter, polled-adapter, trace, recodes, bench, load, uplink or unit.");
+                    Console.Error.WriteLine("Choose adapter, polled-adapter, scripted, trace, recodes, bench, load, uplink or unit.");
                     return 2;
             }
         }

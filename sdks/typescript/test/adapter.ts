@@ -17,6 +17,7 @@ import {
 } from "worldkeep";
 import { calls, tables } from "./generated/conformance.js";
 import { fromJson, toJson } from "./json.js";
+import { ScriptedLink, stopTheClock } from "./scripted-link.js";
 
 interface Options {
   nodes: string[];
@@ -61,7 +62,7 @@ class Adapter {
   private readonly rowTypes = new Map<string, Type>();
   private readonly tokenRequests: ((token: string) => void)[] = [];
 
-  constructor(private readonly options: Options) {
+  constructor(private readonly options: Options, readonly link?: ScriptedLink) {
     const bindings = { none: [], gold_only: [tables.account.pick("id", "gold")] };
     const freshToken = () => {
       print("asked", {});
@@ -76,6 +77,7 @@ class Adapter {
       presence: options.presence ?? true,
       manualAcknowledge: options.manual_acknowledge ?? false,
       tables: options.bindings ? bindings[options.bindings] : tables,
+      ...link?.options,
     });
     this.client = client;
     const savedCall = (_: unknown, at: number) => calls[options.saved_calls?.[at] ?? "transfer"];
@@ -258,10 +260,12 @@ function print(event: string, fields: object): void {
   console.log(JSON.stringify({ event, ...fields }));
 }
 
+const settle = process.argv.includes("scripted") ? stopTheClock() : null;
 let adapter: Adapter | undefined;
-createInterface({ input: process.stdin })
-  .on("line", (line) => {
-    if (adapter) void adapter.obey(JSON.parse(line));
-    else adapter = new Adapter(JSON.parse(line));
-  })
-  .on("close", () => process.exit());
+const lines = createInterface({ input: process.stdin }).on("close", () => process.exit());
+lines.on("line", (line) => {
+  const command = JSON.parse(line);
+  if (!adapter || command.do === "start") adapter = new Adapter(command, settle ? new ScriptedLink(print) : undefined);
+  else if (!adapter.link?.obey(command)) void adapter.obey(command);
+  void settle?.().then(() => print("done", {}));
+});

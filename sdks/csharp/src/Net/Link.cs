@@ -6,7 +6,7 @@ namespace Worldkeep
 {
     internal static class Clock
     {
-        private static readonly Stopwatch Watch = Stopwatch.StartNew();
+        public static readonly Stopwatch Watch = Stopwatch.StartNew();
 
         /// <summary>In milliseconds.</summary>
         public static double Now => Watch.ElapsedTicks * (1000.0 / Stopwatch.Frequency);

@@ -3,6 +3,7 @@
 #[rustfmt::skip]
 mod bindings;
 mod report;
+mod scripted;
 
 use anyhow::{Context, Result, bail};
 use bindings::{
@@ -11,7 +12,7 @@ use bindings::{
 use report::{AccountGold, Reporter};
 use serde_json::Value as Json;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use std::sync::mpsc::{self, Receiver, TryRecvError};
+use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::time::Duration;
 use worldkeep_client::{
     Client, Config, Event, Pool, Publish, Query, QueryChange, QueryId, Saved, SocketOptions,
@@ -23,6 +24,9 @@ use worldkeep_schema::{Call, Codec, RequestId, StreamId, Value};
 struct Slip;
 
 fn main() -> Result<()> {
+    if std::env::args().any(|it| it == "scripted") {
+        return scripted::run();
+    }
     let mut pool = Pool::new()?;
     let (waker, (sender, lines)) = (pool.waker(), mpsc::channel());
     std::thread::spawn(move || {
@@ -31,13 +35,8 @@ fn main() -> Result<()> {
         }
     });
     let options: Json = serde_json::from_str(&lines.recv()?)?;
-    let (mut config, (asked, token_requests)) = (configure(&options)?, mpsc::channel());
-    if options["fresh_token"] == true {
-        config = config.fresh_token(move |request| {
-            println!("{}", serde_json::json!({"event": "asked"}));
-            _ = asked.send(request);
-        });
-    }
+    let (asked, token_requests) = mpsc::channel();
+    let config = configure(&options, asked)?;
     let id = pool.add(Client::new(config), SocketOptions::default())?;
     let mut reporter = Reporter::default();
     for (name, ticket) in options["saved_calls"]
@@ -91,7 +90,7 @@ fn main() -> Result<()> {
     }
 }
 
-fn configure(options: &Json) -> Result<Config> {
+fn configure(options: &Json, asked: Sender<TokenRequest>) -> Result<Config> {
     let nodes: Vec<String> = serde_json::from_value(options["nodes"].clone())?;
     let mut config = Config::new(nodes).token(text(&options["token"])?);
     config.preferred_node = options["node"].as_u64().map(|node| node as usize);
@@ -99,6 +98,12 @@ fn configure(options: &Json) -> Result<Config> {
     config.manual_acknowledge = options["manual_acknowledge"] == true;
     if let Some(saved) = options["saved"].as_str() {
         config.saved = Some(Saved::from_bytes(&hex::decode(saved)?)?);
+    }
+    if options["fresh_token"] == true {
+        config = config.fresh_token(move |request| {
+            println!("{}", serde_json::json!({"event": "asked"}));
+            _ = asked.send(request);
+        });
     }
     Ok(match options["bindings"].as_str() {
         Some("none") => config,
