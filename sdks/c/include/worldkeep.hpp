@@ -23,9 +23,7 @@ struct Options {
     bool without_presence = false, manual_acknowledge = false, renews_tokens = false, websocket_only = false;
 };
 
-template <class Row> struct Change {
-    std::optional<Row> before, after;
-};
+template <class Row> struct Change { std::optional<Row> before, after; };
 
 namespace detail {
 
@@ -44,7 +42,8 @@ inline std::string_view table_of(const wk_row *row) {
 
 // Empty unless the outcome is that of a `Call` which committed.
 template <class Call> std::optional<typename Call::wk_value> value_of(const wk_outcome *outcome) {
-    if (!outcome || outcome->kind != WK_COMMITTED || std::strcmp(outcome->call, Call::wk_name) != 0) return std::nullopt;
+    if (!outcome || outcome->kind != WK_COMMITTED || std::strcmp(outcome->call, Call::wk_name) != 0)
+        return std::nullopt;
     return decode<typename Call::wk_value>(outcome->result);
 }
 
@@ -83,15 +82,17 @@ public:
     // A handler takes a `const wk_event &`. If it throws, it still gets the poll's other events, and the
     // first exception then comes out of the poll.
     template <class Handler> bool poll(Duration wait, Handler &&handler) {
-        return with_callback<wk_event>(handler, [&](auto call, void *it) { return wk_poll(*this, wait.count(), call, it); });
+        return with_callback<wk_event>(
+            handler, [&](auto callback, void *it) { return wk_poll(*this, wait.count(), callback, it); });
     }
 
     template <class Handler> bool poll_within(Duration budget, Handler &&handler) {
-        return with_callback<wk_event>(handler, [&](auto call, void *it) { return wk_poll_within(*this, budget.count(), call, it); });
+        return with_callback<wk_event>(
+            handler, [&](auto callback, void *it) { return wk_poll_within(*this, budget.count(), callback, it); });
     }
 
     template <class Handler> bool flush(Handler &&handler) {
-        return with_callback<wk_event>(handler, [&](auto call, void *it) { return wk_flush(*this, call, it); });
+        return with_callback<wk_event>(handler, [&](auto callback, void *it) { return wk_flush(*this, callback, it); });
     }
 
     template <class Call> Ticket call(const Call &arguments, wk_call_options options = {}) {
@@ -124,7 +125,9 @@ public:
     template <class Row> std::vector<Row> rows() const {
         std::vector<Row> found;
         const auto add = [&](const wk_row &row) { keep(found, read_own<Row>(&row)); };
-        with_callback<wk_row>(add, [&](auto call, void *it) { return wk_each_row(*this, detail::table_of<Row>().c_str(), call, it); });
+        with_callback<wk_row>(add, [&](auto callback, void *it) {
+            return wk_each_row(*this, detail::table_of<Row>().c_str(), callback, it);
+        });
         return found;
     }
 
@@ -132,7 +135,7 @@ public:
     template <class Row> std::optional<std::vector<Row>> list(uint32_t id) const {
         std::vector<const wk_row *> listed;
         const auto add = [&](const wk_row &row) { listed.push_back(&row); };
-        with_callback<wk_row>(add, [&](auto call, void *it) { return wk_each_listed(*this, id, call, it); });
+        with_callback<wk_row>(add, [&](auto callback, void *it) { return wk_each_listed(*this, id, callback, it); });
         return read_all<Row>(listed.data(), listed.size());
     }
 
@@ -197,7 +200,9 @@ private:
         auto guarded = [&](const Item &item) { visit(item); };
 #endif
         using Guarded = decltype(guarded);
-        void (*callback)(void *, const Item *) = [](void *context, const Item *item) { (*static_cast<Guarded *>(context))(*item); };
+        void (*callback)(void *, const Item *) = [](void *context, const Item *item) {
+            (*static_cast<Guarded *>(context))(*item);
+        };
         const bool result = run(callback, &guarded) != 0;
 #ifdef __cpp_exceptions
         if (thrown) std::rethrow_exception(thrown);

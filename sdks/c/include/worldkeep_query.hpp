@@ -30,11 +30,15 @@ inline std::string json_string(std::string_view text) {
 
 inline void append_item(std::string &items, const std::string &item) { items += (items.empty() ? "" : ",") + item; }
 
-inline std::string json_member(std::string_view name, const std::string &json) { return json_string(name) + ':' + json; }
+inline std::string json_member(std::string_view name, const std::string &json) {
+    return json_string(name) + ':' + json;
+}
 
 // In the JSON of the HTTP API, where `{"identity": ...}` and the like give a value its type.
 template <class T> std::string parameter(const T &value) {
-    [[maybe_unused]] const auto named = [](const char *name, const std::string &json) { return '{' + json_member(name, json) + '}'; };
+    [[maybe_unused]] const auto named = [](const char *name, const std::string &json) {
+        return '{' + json_member(name, json) + '}';
+    };
     std::string items;
     if constexpr (std::is_same_v<T, bool>) {
         return value ? "true" : "false";
@@ -63,7 +67,8 @@ template <class T> std::string parameter(const T &value) {
         for (const typename T::value_type &element : value) append_item(items, parameter(element));
         return '[' + items + ']';
     } else if constexpr (is_array<T>) {
-        for (size_t at = 0; at < value.size(); at++) append_item(items, json_member(std::to_string(at), parameter(value[at])));
+        for (size_t at = 0; at < value.size(); at++)
+            append_item(items, json_member(std::to_string(at), parameter(value[at])));
         return '{' + items + '}';
     } else if constexpr (is_union<T>) {
         return std::visit([&](const auto &payload) { return named(payload.wk_name, parameter(payload)); }, value.value);

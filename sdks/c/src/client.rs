@@ -4,12 +4,12 @@ use std::cell::{Cell, RefCell, RefMut};
 use std::collections::VecDeque;
 use std::ffi::{c_char, c_void};
 use std::sync::mpsc::{self, Receiver};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use worldkeep_client::{
     Client, ClientId, Config, Event, Pool, Saved, SocketOptions, Status, TokenRequest, Trust, Waker,
 };
-use worldkeep_schema::Codec;
+use worldkeep_schema::{Codec, Timestamp};
 
 use crate::bindings::Bindings;
 use crate::border::{Fallible, guarded, return_bytes, return_text, slice, text, wk_bytes};
@@ -63,6 +63,7 @@ pub struct wk_client {
     pool: RefCell<Pool>,
     /// The client, while a poll has lent it to a handler.
     lent: Cell<*mut Client>,
+    link: Cell<Option<LinkReading>>,
     waker: Waker,
     new_token_requests: Receiver<TokenRequest>,
     token_requests: RefCell<VecDeque<TokenRequest>>,
@@ -70,7 +71,26 @@ pub struct wk_client {
     pub(crate) last_converter: LastConverter,
 }
 
+/// What only the pool knows, kept for the handlers that it calls.
+#[derive(Clone, Copy)]
+struct LinkReading {
+    taken_at: Instant,
+    server_time: Option<Timestamp>,
+    uses_datagrams: bool,
+}
+
 impl wk_client {
+    fn read_link(&self) -> LinkReading {
+        if let Ok(pool) = self.pool.try_borrow() {
+            self.link.set(Some(LinkReading {
+                taken_at: Instant::now(),
+                server_time: pool.server_time(ID),
+                uses_datagrams: pool.uses_datagrams(ID),
+            }));
+        }
+        self.link.get().expect("each poll begins with a reading")
+    }
+
     fn pool(&self) -> Fallible<RefMut<'_, Pool>> {
         Ok((self.pool.try_borrow_mut()).or(Err("this cannot be done inside a handler"))?)
     }
@@ -88,6 +108,7 @@ impl wk_client {
         (handler, context): (wk_handler, *mut c_void),
         turn: impl FnOnce(&mut Pool, &mut dyn FnMut(ClientId, &mut Client, Event<'_>)) -> T,
     ) -> Fallible<T> {
+        self.read_link();
         let listener = Listener::new(handler, context, &self.bindings);
         let result = turn(&mut *self.pool()?, &mut |_, client, event| {
             let _loan = Loan(&self.lent);
@@ -148,6 +169,7 @@ pub unsafe extern "C" fn wk_open(options: Option<&wk_options>) -> *const wk_clie
             waker: pool.waker(),
             pool: pool.into(),
             lent: Cell::default(),
+            link: Cell::default(),
             new_token_requests,
             token_requests: RefCell::default(),
             bindings,
@@ -294,17 +316,17 @@ pub unsafe extern "C" fn wk_node(client: Option<&wk_client>) -> usize {
     tell(client, |it| it.node())
 }
 
-/// It cannot be asked inside a handler.
 #[unsafe(no_mangle)]
 pub extern "C" fn wk_uses_datagrams(client: Option<&wk_client>) -> bool {
-    enter(client, |it| Ok(it.pool()?.uses_datagrams(ID)))
+    enter(client, |it| Ok(it.read_link().uses_datagrams))
 }
 
-/// The nodes' clock, in microseconds since 1970. It cannot be asked inside a handler.
+/// The nodes' clock, in microseconds since 1970.
 #[unsafe(no_mangle)]
 pub extern "C" fn wk_server_time(client: Option<&wk_client>) -> i64 {
     enter(client, |it| {
-        Ok(it.pool()?.server_time(ID).ok_or(NOT_WELCOMED)?.0)
+        let link = it.read_link();
+        Ok((link.server_time.ok_or(NOT_WELCOMED)? + link.taken_at.elapsed()).0)
     })
 }
 

@@ -30,9 +30,10 @@ template <class... T, class Visit> void each_of(Visit visit) { (visit(T{}), ...)
 
 template <class Visit> void with_call_named(const std::string &name, Visit visit) {
     using namespace game;
-    each_of<Appraise, Crash, Keep, March, Open, Post, Relocate, Remove, Reset, Train, Transfer, WriteNote>([&](auto call) {
-        if (name == call.wk_name) visit(call);
-    });
+    each_of<Appraise, Crash, Keep, March, Open, Post, Relocate, Remove, Reset, Train, Transfer, WriteNote>(
+        [&](auto call) {
+            if (name == call.wk_name) visit(call);
+        });
 }
 
 void print(const Json &line) { std::cout << line << std::endl; }
@@ -133,8 +134,11 @@ struct Adapter {
         wk_call_options how = {command.value("label", uint64_t{0}), 0};
         if (command.contains("expires_ms")) how.expires_micros = 1 + 1000 * command["expires_ms"].get<uint64_t>();
         wk::Ticket ticket = 0;
-        if (options["bindings"] == "none") ticket = wk_call_json(client, name.c_str(), command["arguments"].dump().c_str(), &how);
-        else with_call_named(name, [&](auto type) { ticket = client.call(parse<decltype(type)>(command["arguments"]), how); });
+        if (options["bindings"] == "none")
+            ticket = wk_call_json(client, name.c_str(), command["arguments"].dump().c_str(), &how);
+        else
+            with_call_named(name,
+                            [&](auto type) { ticket = client.call(parse<decltype(type)>(command["arguments"]), how); });
         must(ticket);
         if (command["cancel"] == true) wk_cancel(client, ticket);
         if (command["save"] == true) save();
@@ -173,40 +177,58 @@ struct Adapter {
             if (!has_type(row)) tables[std::string(wk::detail::table_of(row))].push_back(untyped(row));
         each_row_type([&](auto type) {
             using Row = decltype(type);
-            for (const Row &row : client.rows<Row>()) tables[wk::detail::table_of<Row>()].push_back(show(found_again(row)));
+            for (const Row &row : client.rows<Row>())
+                tables[wk::detail::table_of<Row>()].push_back(show(found_again(row)));
         });
-        print({{"event", "state"}, {"node", wk_node(client)}, {"identity", show(client.identity())}, {"tables", tables},
+        print({{"event", "state"},
+               {"node", wk_node(client)},
+               {"identity", show(client.identity())},
+               {"tables", tables},
                {"datagrams", wk_uses_datagrams(client)}});
     }
 
     // So that the scenarios try keys too.
     template <class Row> Row found_again(const Row &row) { return row; }
     game::Pet found_again(const game::Pet &row) { return client.find<game::Pet>(row.id).value(); }
-    game::Sample found_again(const game::Sample &row) { return client.find<game::Sample>({row.name, row.number}).value(); }
+    game::Sample found_again(const game::Sample &row) {
+        return client.find<game::Sample>({row.name, row.number}).value();
+    }
 
     void step(const char *name, const wk_event &event) {
         Json changes = Json::array(), events = Json::array();
         for (size_t at = 0; at < event.change_count; at++) {
             const auto [before, after] = event.changes[at];
             if (const wk_row *row = after ? after : before; !has_type(row))
-                changes.push_back({{"table", wk::detail::table_of(row)}, {"old", untyped(before)}, {"new", untyped(after)}});
+                changes.push_back(
+                    {{"table", wk::detail::table_of(row)}, {"old", untyped(before)}, {"new", untyped(after)}});
         }
         for (size_t at = 0; at < event.row_count; at++)
-            if (const wk_row *row = event.rows[at]; !has_type(row)) events.push_back({{"table", wk::detail::table_of(row)}, {"row", untyped(row)}});
+            if (const wk_row *row = event.rows[at]; !has_type(row))
+                events.push_back({{"table", wk::detail::table_of(row)}, {"row", untyped(row)}});
         each_row_type([&](auto type) {
             using Row = decltype(type);
             const std::string &table = wk::detail::table_of<Row>();
-            for (const auto &it : client.changes<Row>(event)) changes.push_back({{"table", table}, {"old", show(it.before)}, {"new", show(it.after)}});
+            for (const auto &it : client.changes<Row>(event))
+                changes.push_back({{"table", table}, {"old", show(it.before)}, {"new", show(it.after)}});
             for (const auto &it : client.emitted<Row>(event)) events.push_back({{"table", table}, {"row", show(it)}});
         });
-        print({{"event", name}, {"offset", event.offset}, {"time_ms", event.time / 1000}, {"own", event.outcome != nullptr},
-               {"tag", show(wk::Bytes(event.tag.data, event.tag.data + event.tag.size))}, {"lacks_events", event.lacks_events},
-               {"changes", changes}, {"events", events}});
+        print({{"event", name},
+               {"offset", event.offset},
+               {"time_ms", event.time / 1000},
+               {"own", event.outcome != nullptr},
+               {"tag", show(wk::Bytes(event.tag.data, event.tag.data + event.tag.size))},
+               {"lacks_events", event.lacks_events},
+               {"changes", changes},
+               {"events", events}});
     }
 
     void outcome(const char *name, const wk_outcome *it) {
-        static const char *kinds[] = {"unknown", "committed", "rejected", "failed", "refused", "id_taken", "undecodable", "pending", "gone"};
-        Json line = {{"event", name}, {"outcome", kinds[it->kind]}, {"label", it->label}, {"cache_offset", wk_offset(client)},
+        static const char *kinds[] = {"unknown",  "committed",   "rejected", "failed", "refused",
+                                      "id_taken", "undecodable", "pending",  "gone"};
+        Json line = {{"event", name},
+                     {"outcome", kinds[it->kind]},
+                     {"label", it->label},
+                     {"cache_offset", wk_offset(client)},
                      {"request", std::to_string(it->request.stream) + "-" + std::to_string(it->request.sequence)}};
         if (it->offset) line["offset"] = it->offset;
         if (it->kind == WK_REFUSED) line["refusal"] = it->refusal;
@@ -224,7 +246,9 @@ struct Adapter {
         std::string reason = event.reason;
         for (const char *own : {"Network", "Protocol", "Incompatible", "Dropped", "Closed"})
             if (reason == own) reason[0] = static_cast<char>(std::tolower(reason[0]));
-        print({{"event", name}, {"reason", reason == "NodeSilent" ? "silent" : reason}, {"message", event.message},
+        print({{"event", name},
+               {"reason", reason == "NodeSilent" ? "silent" : reason},
+               {"message", event.message},
                {"denial", reason == "Denied" ? Json(event.message) : Json()}});
     }
 
@@ -256,7 +280,10 @@ struct Adapter {
         case WK_STOPPED: ending("stopped", event); break;
         case WK_TOKEN_NEEDED: print({{"event", "asked"}}); break;
         }
-        if (options["save_on"] == (event.kind == WK_FINISHED ? "finished" : event.kind == WK_CONNECTED ? "connected" : "")) save();
+        if (options["save_on"] == (event.kind == WK_FINISHED    ? "finished"
+                                   : event.kind == WK_CONNECTED ? "connected"
+                                                                : ""))
+            save();
         if (event.kind == WK_TRANSACTION && event.outcome && options["save_in_updates"] == true) {
             save();
             wk_acknowledge(client);

@@ -12,7 +12,8 @@ using Json = nlohmann::json;
 inline wk::Bytes from_hexadecimal(const std::string &text) {
     const auto digit = [](char letter) { return letter <= '9' ? letter - '0' : letter - 'a' + 10; };
     wk::Bytes bytes;
-    for (size_t at = 0; at < text.size(); at += 2) bytes.push_back(static_cast<uint8_t>(16 * digit(text[at]) + digit(text[at + 1])));
+    for (size_t at = 0; at < text.size(); at += 2)
+        bytes.push_back(static_cast<uint8_t>(16 * digit(text[at]) + digit(text[at + 1])));
     return bytes;
 }
 
@@ -40,7 +41,8 @@ template <class T> Json show(const T &value) {
         return list;
     } else if constexpr (is_union<T>) {
         const auto variant = [](auto payload) {
-            return std::is_empty_v<decltype(payload)> ? Json(payload.wk_name) : Json::object({{payload.wk_name, show(payload)}});
+            return std::is_empty_v<decltype(payload)> ? Json(payload.wk_name)
+                                                      : Json::object({{payload.wk_name, show(payload)}});
         };
         return std::visit(variant, value.value);
     } else {
@@ -83,7 +85,9 @@ template <class T> T parse(const Json &json) {
             if (json.contains(payload.wk_name)) value.value = parse<decltype(payload)>(json.at(payload.wk_name));
         });
     } else {
-        each_field(value, [&](const char *name, auto &field) { field = parse<std::decay_t<decltype(field)>>(name ? json.at(name) : json); });
+        each_field(value, [&](const char *name, auto &field) {
+            field = parse<std::decay_t<decltype(field)>>(name ? json.at(name) : json);
+        });
     }
     return value;
 }

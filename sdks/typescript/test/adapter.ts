@@ -62,7 +62,10 @@ class Adapter {
   private readonly rowTypes = new Map<string, Type>();
   private readonly tokenRequests: ((token: string) => void)[] = [];
 
-  constructor(private readonly options: Options, readonly link?: ScriptedLink) {
+  constructor(
+    private readonly options: Options,
+    readonly link?: ScriptedLink,
+  ) {
     const bindings = { none: [], gold_only: [tables.account.pick("id", "gold")] };
     const freshToken = () => {
       print("asked", {});
@@ -265,7 +268,8 @@ let adapter: Adapter | undefined;
 const lines = createInterface({ input: process.stdin }).on("close", () => process.exit());
 lines.on("line", (line) => {
   const command = JSON.parse(line);
-  if (!adapter || command.do === "start") adapter = new Adapter(command, settle ? new ScriptedLink(print) : undefined);
+  if (!adapter || command.do === "start")
+    adapter = new Adapter(command, settle ? new ScriptedLink(print) : undefined);
   else if (!adapter.link?.obey(command)) void adapter.obey(command);
   void settle?.().then(() => print("done", {}));
 });

@@ -14,7 +14,8 @@ export class ScriptedLink {
     openSocket: () => {
       this.print("dialled", {});
       this.socket = Object.assign(new EventTarget(), {
-        send: (bytes: Uint8Array) => this.print("sent", { bytes: Buffer.from(bytes).toString("hex") }),
+        send: (bytes: Uint8Array) =>
+          this.print("sent", { bytes: Buffer.from(bytes).toString("hex") }),
         close() {},
       });
       return this.socket as unknown as Socket;
@@ -24,7 +25,8 @@ export class ScriptedLink {
   /** Returns whether the command was for the link. */
   obey({ do: verb, bytes = "" }: { do: string; bytes?: string }): boolean {
     const name = { open: "open", frame: "message", cut: "close" }[verb];
-    if (name) this.socket.dispatchEvent(new MessageEvent(name, { data: Buffer.from(bytes, "hex") }));
+    if (name)
+      this.socket.dispatchEvent(new MessageEvent(name, { data: Buffer.from(bytes, "hex") }));
     return name !== undefined;
   }
 }

@@ -9,7 +9,7 @@ use worldkeep_protocol::{ClientMessage, Features};
 use worldkeep_schema::{Codec, Reader};
 
 /// An SDK may give these by a promise, so they have an order only among their own kind.
-const ANSWERS: [&str; 4] = ["changed", "rows", "found", "asked"];
+const ANSWERS: [&str; 3] = ["changed", "found", "asked"];
 
 pub struct Pair {
     rust: Scripted,
@@ -54,6 +54,10 @@ fn essence(events: &[Value]) -> Result<BTreeMap<&'static str, Vec<String>>> {
         let kind = event["event"].as_str().context("an event has no kind")?;
         let (name, lines) = match kind {
             "sent" => ("link", messages(&bytes_of(event)?)?),
+            // Rust answers a change of queries with an update, even if it has nothing.
+            "queries" if event["changes"] == json!([]) && event["lacks_events"] == false => {
+                continue;
+            }
             "dialled" => ("link", vec![kind.into()]),
             _ => (
                 ANSWERS
@@ -87,6 +91,7 @@ fn messages(bytes: &[u8]) -> Result<Vec<String>> {
 }
 
 fn told(mut event: Value) -> String {
+    event.sort_all_objects();
     if let Some(Value::Array(changes)) = event.get_mut("changes") {
         changes.sort_by_cached_key(Value::to_string);
     }

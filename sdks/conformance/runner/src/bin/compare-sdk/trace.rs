@@ -30,7 +30,7 @@ struct Trace<'a> {
     connection: Option<BareConnection<'a>>,
     on_their_way: VecDeque<Vec<u8>>,
     is_closed: bool,
-    /// Changes of queries, one-off queries and look-ups.
+    /// Changes of queries, and look-ups. One-off queries are left out, since each SDK numbers them its own way.
     unanswered: usize,
     saves: Vec<Value>,
     requests: Vec<Value>,
@@ -78,7 +78,7 @@ impl Trace<'_> {
                     self.on_their_way.clear();
                 }
                 "sent" => self.on_their_way.push_back(bytes_of(&event)?),
-                "changed" | "rows" | "found" => self.unanswered -= 1,
+                "changed" | "found" => self.unanswered -= 1,
                 "finished" => self.requests.push(event["request"].clone()),
                 "saved" => self.saves.push(event),
                 _ => {}
@@ -114,10 +114,9 @@ impl Trace<'_> {
             1 => json!({"do": "acknowledge"}),
             _ if self.is_closed => return self.reconnect(),
             2 => json!({"do": "change", "drop": [self.rng.u8(..3)]}),
-            3 | 4 => {
+            3..=5 => {
                 json!({"do": "change", "set": {self.rng.u8(..3).to_string(): self.rng.choice(QUERIES)}})
             }
-            5 => json!({"do": "query", "query": self.rng.choice(&QUERIES[..6])}),
             6 if !self.requests.is_empty() => {
                 json!({"do": "lookup", "name": "transfer", "request": self.rng.choice(&self.requests)})
             }
@@ -129,11 +128,7 @@ impl Trace<'_> {
                 })
             }
         };
-        self.unanswered += usize::from(
-            ["change", "query", "lookup"]
-                .iter()
-                .any(|it| command["do"] == *it),
-        );
+        self.unanswered += usize::from(["change", "lookup"].iter().any(|it| command["do"] == *it));
         self.command(command)
     }
 
