@@ -13,6 +13,8 @@ mod wasm;
 mod world;
 
 pub use player::{CallError, SentCall, TestPlayer};
+#[doc(hidden)]
+pub use stage::BareConnection;
 pub use world::{Options, TestWorld};
 pub use worldkeep_client::protocol::TableRows;
 pub use worldkeep_client::{Predicted, Query, QueryError, QueryId};

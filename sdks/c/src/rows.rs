@@ -81,6 +81,18 @@ pub unsafe extern "C" fn wk_each_listed(
     })
 }
 
+/// The value of a list that is a `COUNT(*)`. It is 0 until the list is served.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn wk_count(client: Option<&wk_client>, query: u32) -> u64 {
+    ask(client, |it| {
+        Ok(it
+            .cache()
+            .list(QueryId(query))
+            .and_then(|list| list.count())
+            .ok_or("no such count is being served")?)
+    })
+}
+
 /// The cached row of one of the bindings' tables with this encoded key, or NULL.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn wk_find_row(

@@ -165,8 +165,9 @@ struct Adapter {
         wk_each_listed(client, id, collect, &listed);
         Json rows = Json::array();
         for (const wk_row *row : listed) rows.push_back(untyped(row));
+        const bool is_count = !rows.empty() && rows[0].contains("count(*)");
         if (is_typed) rows = show(must(client.list<AccountGold>(id)));
-        print({{"event", "list"}, {"rows", rows}, {"count", rows.empty() ? Json() : rows[0].value("count", Json())}});
+        print({{"event", "list"}, {"rows", rows}, {"count", is_count ? Json(wk_count(client, id)) : Json()}});
     }
 
     void report() {

@@ -35,7 +35,8 @@ use worldkeep_protocol::{
 };
 use worldkeep_schema::limits::{ARGUMENT_BYTES_MAX, MODULE_BYTES_MAX};
 use worldkeep_schema::{
-    Call, Codec, Identity, Moment, Offset, RequestId, Schema, StreamId, Timestamp, Value, WorldId,
+    Call, CallDef, Codec, Identity, Moment, Offset, RequestId, Schema, StreamId, Timestamp, Value,
+    WorldId,
 };
 
 /// Takes a client's events. It may read the cache and make requests.
@@ -353,7 +354,31 @@ impl Client {
         call: &C,
         patience: Duration,
     ) -> Result<Ticket, Error> {
-        let (ticket, mut now) = (self.call(call)?, self.now());
+        let ticket = self.call(call)?;
+        self.expire_within(ticket, patience);
+        Ok(ticket)
+    }
+
+    /// A call that is described at run time, as in the bindings of another language, with its encoded
+    /// arguments. `patience` is as in [`Client::call_within`].
+    pub fn call_described(
+        &mut self,
+        call: &Arc<CallDef>,
+        arguments: Vec<u8>,
+        label: u64,
+        patience: Option<Duration>,
+    ) -> Result<Ticket, Error> {
+        (call.arguments_type().check(&arguments)).map_err(|error| Error::BadArguments {
+            call: call.name.clone(),
+            problem: error.to_string(),
+        })?;
+        let ticket = self.push_call(Target::described(call.clone()), arguments, label)?;
+        patience.inspect(|&patience| self.expire_within(ticket, patience));
+        Ok(ticket)
+    }
+
+    fn expire_within(&mut self, ticket: Ticket, patience: Duration) {
+        let mut now = self.now();
         // In a handler, the time that the driver told is as old as the poll.
         if let Some((moment, instant)) = self.rest.system_clock {
             now = now.max(moment + instant.elapsed());
@@ -363,7 +388,6 @@ impl Client {
             expiry.fix(now, time);
         }
         self.rest.calls.expire(ticket, expiry);
-        Ok(ticket)
     }
 
     /// As [`Client::call_within`], with a time on the nodes' clock.

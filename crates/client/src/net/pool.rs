@@ -306,7 +306,7 @@ impl Pool {
     }
 
     /// Sends what is waiting, and gives the WebSocket all that a datagram may have lost.
-    pub(super) fn flush_reliably(&mut self, id: ClientId) {
+    pub fn flush_reliably(&mut self, id: ClientId) {
         self.flush(|_, _, _| {});
         if let Some(Slot {
             socket: Some(socket),

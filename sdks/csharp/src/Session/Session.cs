@@ -131,6 +131,8 @@ namespace Worldkeep
         /// <summary>Does all that needs no step: wishes, timers and sending.</summary>
         public void Tend()
         {
+            link?.Poll();
+            attempt?.Link.Poll();
             double now = Clock.Now;
             if (wish != Wish.None) Grant(now);
             if (attempt != null) TendMove(now);
@@ -441,6 +443,17 @@ namespace Worldkeep
         }
 
         /// <summary>Whatever the game's function throws ends up in the task.</summary>
-        private async Task<string> AskForToken() => await options.FreshToken().ConfigureAwait(false);
+        /// <summary>It awaits nothing, since a web build has no pool of threads to go on in.</summary>
+        private Task<string> AskForToken()
+        {
+            try
+            {
+                return options.FreshToken() ?? Task.FromResult("");
+            }
+            catch (Exception error)
+            {
+                return Task.FromException<string>(error);
+            }
+        }
     }
 }

@@ -5,6 +5,7 @@ use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Lines, Write};
 use std::process::{Child, ChildStdout, Command, Stdio};
+use worldkeep_client::Saved;
 use worldkeep_protocol::{ClientMessage, Features};
 use worldkeep_schema::{Codec, Reader};
 
@@ -53,11 +54,12 @@ fn essence(events: &[Value]) -> Result<BTreeMap<&'static str, Vec<String>>> {
     for event in events {
         let kind = event["event"].as_str().context("an event has no kind")?;
         let (name, lines) = match kind {
-            "sent" => ("link", messages(&bytes_of(event)?)?),
+            "sent" => ("link", messages(&bytes_of(&event["bytes"])?)?),
             // Rust answers a change of queries with an update, even if it has nothing.
             "queries" if event["changes"] == json!([]) && event["lacks_events"] == false => {
                 continue;
             }
+            "saved" => ("events", vec![saved(event)?]),
             "dialled" => ("link", vec![kind.into()]),
             _ => (
                 ANSWERS
@@ -73,8 +75,8 @@ fn essence(events: &[Value]) -> Result<BTreeMap<&'static str, Vec<String>>> {
     Ok(sequences)
 }
 
-pub fn bytes_of(event: &Value) -> Result<Vec<u8>> {
-    Ok(hex::decode(event["bytes"].as_str().context("no bytes")?)?)
+pub fn bytes_of(digits: &Value) -> Result<Vec<u8>> {
+    Ok(hex::decode(digits.as_str().context("no bytes")?)?)
 }
 
 /// Each SDK packs its messages, picks its features and times its pings as suits its platform.
@@ -84,10 +86,21 @@ fn messages(bytes: &[u8]) -> Result<Vec<String>> {
         let mut message = ClientMessage::decode(&mut reader)?;
         if let ClientMessage::Hello(hello) = &mut message {
             hello.features = Features::default();
+            hello.queries.sort_by_key(|(id, _)| *id);
         }
         lines.extend((message != ClientMessage::Ping).then(|| format!("{message:?}")));
     }
     Ok(lines)
+}
+
+/// Without the calls' types, to which the SDKs give different names.
+fn saved(event: &Value) -> Result<String> {
+    let mut saved = Saved::from_bytes(&bytes_of(&event["saved"])?)?;
+    // A mark means nothing until its request has a number.
+    (saved.requests.iter_mut().filter(|it| it.sequence == 0)).for_each(|it| it.mark = 0);
+    let calls = saved.requests.iter_mut().filter_map(|it| it.call.take());
+    let calls = Vec::from_iter(calls.map(|it| (it.name, it.arguments)));
+    Ok(format!("{saved:?} of {calls:?} with {}", event["token"]))
 }
 
 fn told(mut event: Value) -> String {

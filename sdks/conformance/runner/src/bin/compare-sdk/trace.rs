@@ -77,7 +77,7 @@ impl Trace<'_> {
                     (self.is_dialling, self.connection) = (kind == "dialled", None);
                     self.on_their_way.clear();
                 }
-                "sent" => self.on_their_way.push_back(bytes_of(&event)?),
+                "sent" => self.on_their_way.push_back(bytes_of(&event["bytes"])?),
                 "changed" | "found" => self.unanswered -= 1,
                 "finished" => self.requests.push(event["request"].clone()),
                 "saved" => self.saves.push(event),

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use serde_json::{Value as Json, json};
 use std::sync::mpsc;
 use std::time::Duration;
-use worldkeep_client::{Client, Effect, Event};
+use worldkeep_client::{Client, Effect, Event, Status};
 use worldkeep_schema::Moment;
 
 const NOW: Moment = Moment(1);
@@ -38,7 +38,14 @@ pub fn run() -> Result<()> {
             "cut" => client.disconnected(NOW, "cut", &mut handler(reporter)),
             _ => obey(&command, false, client, options, token_requests, reporter)?,
         }
-        while let Some(effect) = client.poll(NOW, &mut handler(reporter)) {
+        // A retry waits for a moment, even with no delay set.
+        let now = |client: &Client| {
+            (client
+                .next_wake()
+                .filter(|_| client.status() == Status::Offline))
+            .map_or(NOW, |it| it.max(NOW))
+        };
+        while let Some(effect) = client.poll(now(client), &mut handler(reporter)) {
             let line = match effect {
                 Effect::Connect { .. } => json!({"event": "dialled"}),
                 Effect::Send(bytes) => json!({"event": "sent", "bytes": hex::encode(bytes)}),
