@@ -262,10 +262,9 @@ uint64_t wk_offset(const struct wk_client *client);
 // The position of the node that the client is on, or will try next.
 size_t wk_node(const struct wk_client *client);
 
-// It cannot be asked inside a handler.
 bool wk_uses_datagrams(const struct wk_client *client);
 
-// The nodes' clock, in microseconds since 1970. It cannot be asked inside a handler.
+// The nodes' clock, in microseconds since 1970.
 int64_t wk_server_time(const struct wk_client *client);
 
 uint64_t wk_round_trip_micros(const struct wk_client *client);
@@ -304,6 +303,9 @@ size_t wk_each_row(const struct wk_client *client, const char *table, wk_row_vis
 
 // Visits the rows of the list with this id, in its order. Returns their number.
 size_t wk_each_listed(const struct wk_client *client, uint32_t query, wk_row_visitor visit, void *context);
+
+// The value of a list that is a `COUNT(*)`. It is 0 until the list is served.
+uint64_t wk_count(const struct wk_client *client, uint32_t query);
 
 // The cached row of one of the bindings' tables with this encoded key, or NULL.
 const struct wk_row *wk_find_row(const struct wk_client *client, const char *table, struct wk_bytes key);

@@ -29,6 +29,7 @@ struct Trace<'a> {
     is_dialling: bool,
     connection: Option<BareConnection<'a>>,
     on_their_way: VecDeque<Vec<u8>>,
+    is_welcomed: bool,
     is_closed: bool,
     /// Changes of queries, and look-ups. One-off queries are left out, since each SDK numbers them its own way.
     unanswered: usize,
@@ -53,6 +54,7 @@ pub fn play(pair: &mut Pair, seed: u64) -> Result<()> {
         is_dialling: false,
         connection: None,
         on_their_way: VecDeque::new(),
+        is_welcomed: false,
         is_closed: false,
         unanswered: 0,
         saves: Vec::new(),
@@ -76,7 +78,9 @@ impl Trace<'_> {
                 kind @ ("dialled" | "stopped") => {
                     (self.is_dialling, self.connection) = (kind == "dialled", None);
                     self.on_their_way.clear();
+                    self.is_welcomed = false;
                 }
+                "connected" => self.is_welcomed = true,
                 "sent" => self.on_their_way.push_back(bytes_of(&event["bytes"])?),
                 "changed" | "found" => self.unanswered -= 1,
                 "finished" => self.requests.push(event["request"].clone()),
@@ -102,6 +106,8 @@ impl Trace<'_> {
             .then(|| connection.receive())
             .flatten()
         {
+            // C# still reads a Welcome that comes after its Goodbye.
+            Some(Some(_)) if self.is_closed && !self.is_welcomed => Ok(()),
             Some(Some(frame)) => self.command(json!({"do": "frame", "bytes": hex::encode(frame)})),
             Some(None) => self.command(json!({"do": "cut"})),
             None => Ok(()),
@@ -175,6 +181,10 @@ impl Trace<'_> {
     }
 
     fn reconnect(&mut self) -> Result<()> {
+        // TypeScript would end the logout at once, where the others wait for the node.
+        if self.is_closed && self.connection.is_some() {
+            return self.carry();
+        }
         self.is_closed = false;
         self.command(json!({"do": "reconnect"}))
     }
