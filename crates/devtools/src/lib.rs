@@ -2,6 +2,7 @@
 
 mod build;
 mod dev;
+mod lines;
 mod new;
 mod script_outputs;
 mod sdk;

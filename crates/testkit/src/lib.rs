@@ -7,12 +7,14 @@
 
 mod node;
 mod player;
+mod requests;
 mod stage;
 #[cfg(feature = "wasm")]
 mod wasm;
 mod world;
 
 pub use player::{CallError, SentCall, TestPlayer};
+pub use requests::TestRequest;
 #[doc(hidden)]
 pub use stage::BareConnection;
 pub use world::{Options, TestWorld};

@@ -40,6 +40,7 @@ namespace Worldkeep.Tests
         }
 
         private readonly Client client;
+        private readonly bool hasDatagrams;
         private readonly Dictionary<string, TableView> tables = new Dictionary<string, TableView>();
         private readonly Dictionary<string, CallView> calls = new Dictionary<string, CallView>();
         private readonly Queue<TaskCompletionSource<string>> tokenRequests = new Queue<TaskCompletionSource<string>>();
@@ -73,6 +74,7 @@ namespace Worldkeep.Tests
         private Adapter(JsonObject options, Func<Uri, IPolledSocket> openSocket)
         {
             string bindings = (string)options.Get("bindings");
+            hasDatagrams = openSocket == null;
             client = new Client(new ClientOptions
             {
                 Nodes = ((object[])options["nodes"]).Cast<string>(),
@@ -198,8 +200,9 @@ namespace Worldkeep.Tests
                 case "report":
                     var rows = new JsonObject();
                     foreach (string name in client.Cache.TableNames) rows[name] = TableNamed(name).Rows();
-                    Print("state", new JsonObject { ["node"] = client.Node, ["identity"] = client.Identity, ["tables"] = rows,
-                        ["datagrams"] = client.UsesDatagrams });
+                    var state = new JsonObject { ["node"] = client.Node, ["identity"] = client.Identity, ["tables"] = rows };
+                    if (hasDatagrams) state["datagrams"] = client.UsesDatagrams;
+                    Print("state", state);
                     break;
                 case "acknowledge": client.Acknowledge(); break;
                 case "reconnect": client.Reconnect(); break;
