@@ -141,12 +141,14 @@ fn a_row_that_is_taken_for_a_head_does_not_make_a_young_worlds_plain_frame_look_
     assert_eq!(pack(&script.traffic)[1], [5]);
 }
 
+/// The first two name their offsets, which the reader of plain frames checks.
 #[test]
 fn a_missing_frame_is_noticed() {
     let messages = pack(&updates(Type::U32, Type::U8, 1, || 0_u8));
     let (mut unpacker, room) = (Unpacker::default(), &mut Room::default());
     unpacker.unpack(&messages[0], room).unwrap();
-    assert_eq!(unpacker.unpack(&messages[2], room), Err(UnpackError::Gap));
+    unpacker.unpack(&messages[1], room).unwrap();
+    assert_eq!(unpacker.unpack(&messages[3], room), Err(UnpackError::Gap));
 }
 
 #[test]
