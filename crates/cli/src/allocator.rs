@@ -4,9 +4,11 @@ use std::alloc::{GlobalAlloc, Layout};
 use std::sync::OnceLock;
 
 use mimalloc::MiMalloc;
-use mimalloc::sys::mi_option_arena_reserve;
+use mimalloc::sys::{mi_option_arena_max_object_size, mi_option_arena_reserve};
 
 const RESERVE_KIB_MIN: u64 = 32 << 10;
+/// The size of its pages for objects of middling size.
+const BLOCK_KIB_MIN: u64 = 512;
 
 static LAST_WORDS: OnceLock<String> = OnceLock::new();
 
@@ -24,14 +26,16 @@ pub fn stop_when_exhausted(line: String) {
 static BEFORE_FIRST_ALLOCATION: extern "C" fn() = fit_to_limits;
 
 /// The allocator reserves 1 GiB at a time. A limit counts all of that, and may leave nothing for
-/// stacks and modules.
+/// stacks and modules. It never gives a reserve back either, so large blocks are mapped by themselves.
 extern "C" fn fit_to_limits() {
     if let Some(limit) = worldkeep_node::least_memory_limit() {
-        let kib = (limit / 64 / 1024).max(RESERVE_KIB_MIN) as _;
-        mimalloc::option_set(
-            mi_option_arena_reserve,
-            mimalloc::option_get(mi_option_arena_reserve).min(kib),
-        );
+        for (option, share, kib_min) in [
+            (mi_option_arena_reserve, 64, RESERVE_KIB_MIN),
+            (mi_option_arena_max_object_size, 1024, BLOCK_KIB_MIN),
+        ] {
+            let kib = (limit / share / 1024).max(kib_min) as _;
+            mimalloc::option_set(option, mimalloc::option_get(option).min(kib));
+        }
     }
 }
 
