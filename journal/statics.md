@@ -32,6 +32,9 @@ One run of `./bench logic` on three cores of a busy machine, with the three taki
 So a panic became cheaper with statics than without, since no instance is thrown away. The journal also replaced the retired instance and its trials, which
 [refusals for memory](bugs/refused-timers-slow-every-call.md) had needed, and the new instance for each check of a login.
 
+**Publishing.** The rewriting made a game of 350 tables with one static take 12.1 and 11.6 s to publish, to three voters that shared 12 cores. Compiling its functions on up to eight threads made that 4.3 and 4.5 s,
+in turn with those. A voter with one core gains nothing. One check for a run of stores to the same struct would help there too, and was not tried.
+
 ## Derived data
 
 A `LazyLock` is now undone with the call that first used it, counts against that call's deadline, and knows nothing of tables. Hence `Derived`.

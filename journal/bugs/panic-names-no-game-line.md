@@ -1,6 +1,6 @@
 # A panic inside `core` names no line of the game
 
-Found by a model that wrote a game as a studio would. **Still open.**
+Found by a model that wrote a game as a studio would.
 
 **How it shows.** Subtracting two `Duration`s panics in `core`, and the log names only that file. A missed deadline names no place at all.
 
@@ -14,5 +14,15 @@ A panic then logged `in misbehave at src/lib.rs:169`, inlined functions included
 
 Any player who finds a panic could so hold up the writer. The likely cause is that wasmtime reads the tables anew for each frame; that was not profiled.
 
-**Not tried.** Capture only now and then, with `WasmBacktrace::force_capture` in the panic's request and the deadline's callback. Or log the frames' offsets alone,
-and look their lines up on another thread.
+**Mend.** The build reads those tables once, and replaces them with a map of the game's own lines. That is exact only at calls, aborts and the starts of functions and loops, since a backtrace can point nowhere else.
+A loop takes the first line inside it, which mended the empty loop. The rewriting for statics moves the map's offsets along. A trap then costs wasmtime's walk over the frames, and two binary searches for each.
+
+| On a busy machine | Before | Now |
+| --- | --- | --- |
+| A panic in a game with statics; without | 3.5; 84 µs | 13; 109 µs |
+| A module of 350 tables | about 4.4 MB | 4.5 MB, or 17.4 with the compiler's tables |
+| Building it, in single runs | 77 s | 103 and 147 s |
+
+The two columns were not run in turn. Capturing only now and then, and looking lines up on another thread, were only reasoned about: both would keep the large tables in every log and backup.
+
+The backtrace was first part of the log line's text, which broke two tests that compare that, as a game's may. It is now a field of its own. The test kit's native host takes the standard library's backtrace.

@@ -235,6 +235,9 @@ impl<'a> Cargo<'a> {
             .map_err(|error| BuildError::Lines(error.to_string()))?;
         let link_map = fs::read_to_string(link_map).unwrap_or_default();
         crate::statics::mark_if_none(&mut bytes, &link_map);
+        // So the file can be published as it is. It is a link to Cargo's own copy, which each build renews.
+        (fs::remove_file(module).and_then(|()| fs::write(module, &bytes)))
+            .map_err(file_error(module))?;
         Ok(bytes)
     }
 

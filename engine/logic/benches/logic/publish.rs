@@ -6,8 +6,9 @@ use std::fs;
 use std::path::Path;
 use std::time::{Duration, Instant};
 use worldkeep_logic::{Compiler, WasmCompiler};
+use worldkeep_module::abi::names::NO_STATICS;
 use worldkeep_protocol::{Action, Publish};
-use worldkeep_schema::{Clock, Codec, Identity, Offset, StreamId};
+use worldkeep_schema::{Clock, Codec, Identity, Offset};
 use worldkeep_state::{Attachment, Input};
 use worldkeep_writer::{Effect, Writer, WriterConfig};
 
@@ -98,8 +99,8 @@ fn build() -> Vec<u8> {
 fn drive(writer: &mut Writer, compiler: &WasmCompiler, input: Input) -> Duration {
     let mut input = Some(input.to_bytes());
     let (mut effects, mut longest) = (Vec::new(), Duration::ZERO);
-    let mut compiled = None;
-    while input.is_some() || !effects.is_empty() {
+    let (mut compiled, mut has_work) = (None, true);
+    while has_work || !effects.is_empty() {
         let started = Instant::now();
         if let Some(input) = input.take() {
             writer.inputs(Clock::default(), input.into());
@@ -113,7 +114,7 @@ fn drive(writer: &mut Writer, compiler: &WasmCompiler, input: Input) -> Duration
                 Effect::Log(_) => {}
             }
         }
-        writer.poll(Clock::default());
+        has_work = writer.poll(Clock::default()) == Some(Clock::default().now);
         effects.extend(std::iter::from_fn(|| writer.next_effect()));
         longest = longest.max(started.elapsed());
         // A node does this on another thread.
@@ -145,6 +146,12 @@ pub fn run() {
         claims: Vec::new(),
     };
     drive(&mut writer, &compiler, open);
+    let stream = writer
+        .world()
+        .stream_attached_as(attachment)
+        .unwrap()
+        .session()
+        .stream;
 
     let started = Instant::now();
     let first = build();
@@ -152,10 +159,18 @@ pub fn run() {
     report("large/size", first.len() as f64 / 1e6, "MB");
     // A custom section makes it another module, which is staged and compiled like any other.
     let second = [&first[..], b"\0\x02\x01v"].concat();
-    for (sequence, name, module) in [(1, "first", first), (2, "code_only", second)] {
+    // Without its last section it is rewritten as a game with statics is.
+    assert!(first.ends_with(NO_STATICS.as_bytes()));
+    let third = first[..first.len() - NO_STATICS.len() - 3].to_vec();
+    let modules = [
+        ("first", first),
+        ("code_only", second),
+        ("with_statics", third),
+    ];
+    for (sequence, (name, module)) in (1..).zip(modules) {
         let action = Action::Publish(Publish::new(module));
         let request = Input::Request {
-            stream: StreamId(1),
+            stream,
             epoch: 1,
             sequence,
             acknowledged: 0,
