@@ -21,7 +21,7 @@ A loop takes the first line inside it, which mended the empty loop. The rewritin
 | --- | --- | --- |
 | A panic in a game with statics; without | 3.5; 84 µs | 13; 109 µs |
 | A module of 350 tables | about 4.4 MB | 4.5 MB, or 17.4 with the compiler's tables |
-| Building it, in single runs | 77 s | 103 and 147 s |
+| CPU time to build it from nothing and read its schema, in one run | 115 s | 164 s |
 
 The two columns were not run in turn. Capturing only now and then, and looking lines up on another thread, were only reasoned about: both would keep the large tables in every log and backup.
 
