@@ -30,11 +30,10 @@ const QUIET: Duration = Duration::from_millis(8);
 const STEP: f32 = 1.25;
 /// If the last was not enough.
 const FURTHER_STEP: f32 = 1.6;
-/// If a network that is known to be narrow queues more again, by at least so much.
-const SMALL_STEP: f32 = 1.12;
-const GROWTH_MIN: Duration = Duration::from_millis(4);
+/// If the hold was enough, and has shrunk too far.
+const STEP_BACK: f32 = 1.15;
 /// The hold shrinks ever faster, in case the network has room again. It is halved after this time.
-const HALVED_AFTER: Duration = Duration::from_secs(10);
+const HALVED_AFTER: Duration = Duration::from_secs(8);
 /// Long enough for every busy client to get a frame.
 const FULL_MIN: Duration = Duration::from_millis(300);
 /// Loss that the longest hold has not cured in this time is taken for the clients' own.
@@ -62,8 +61,6 @@ pub(super) struct Congestion {
     usual: [Option<Trouble>; 2],
     usual_since: Moment,
     last_rise: Duration,
-    /// The least since the last step.
-    answered_rise: Duration,
     /// The hold that the last step set, and when.
     step: (Duration, Moment),
     /// Whether the last window called for a step, and since when all have.
@@ -207,18 +204,9 @@ impl Congestion {
         if overflows || has_queue && rise > hold {
             self.hold = stretched(stepping_since.map_or(STEP, |_| FURTHER_STEP));
             (self.step, self.stepping_since) = ((self.hold, now), stepping_since.or(Some(now)));
-        } else if has_queue && !self.hold.is_zero() && rise > self.answered_rise + GROWTH_MIN {
-            // A single rise may be a passing stall, so it only brings back a hold that was enough.
-            let hold_max = if last_rise > rise_min {
-                self.hold_max
-            } else {
-                self.step.0
-            };
-            self.hold = stretched(SMALL_STEP).min(hold_max);
+        } else if has_queue && last_rise <= rise_min && !self.hold.is_zero() {
+            self.hold = stretched(STEP_BACK).min(self.step.0);
             self.step = (self.hold, now);
-        }
-        if self.step.1 == now || rise < self.answered_rise {
-            self.answered_rise = rise;
         }
         if overflows || has_queue && rise > RISE_LONG {
             self.full_until = now + rise + FULL_MIN;
