@@ -89,3 +89,11 @@ This is a saturated session thread's profile with 28,000 players on 8 cores, ove
 | Calls, sweeps and the rest | 10% | 3% |
 
 So by sockets the floor is about an eighth lower. Most samples in `send` were cache misses on frames that nothing had fetched ahead: callers' own results. Those, and the connections that calls and commits touch, are now fetched too.
+
+These switches took turns seven times in one overloaded run of 13,000 players on a busy machine. The first three are about the same build, and show the noise.
+
+| | Median µs for a frame |
+| --- | --- |
+| As built; fetching 12 ahead, not 32; without placed threads | 12.5; 11.8; 11.6 |
+| Without fetching callers ahead | 13.3 |
+| Reading the sockets at every turn, which makes own results 2 ms quicker | 13.5 |

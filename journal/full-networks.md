@@ -55,3 +55,18 @@ The copies of a connection's first 128 packets did the same for the first second
 | A thread with few frames answers a long queue, if the node has many | With 16 threads, 160,000 frames a second went unchecked |
 
 These were measured together only. The same two runs then had 127 against 131, and 75 against 60.
+
+These later pairs had real-time priority, which quieted the machine. The new build also has packed frames, which are much of its gain where bytes are limited.
+
+| The link; its queue | afed090d | e3962299 |
+| --- | --- | --- |
+| 65 Mbit/s; 400 ms and 30 ms | 274; 387 | 98; 57 |
+| 55 Mbit/s; 10 ms | 1,851 | 84 |
+| 70,000 packets a second; 400, 30 and 3 ms | 50; 48; 50 | 80; 48; 50 |
+| No limit, but 4,000 players who each lose 2% | 33 | 34 |
+
+For the 80 we tried a further small step whenever a known queue grew (cda83df4). It had 95 and 87 against afed090d's 66 and 81, gained nothing in the tests' model, and was removed.
+So a long queue that is limited in packets may still be somewhat worse than it was.
+
+That model showed another fault. Each step waits for its own packets to cross the queue, so a network with a third of the room queued over 3 s before the hold was long enough.
+Now three rising windows of earlier packets call for the longest hold at once, and the queue reaches 1.1 s. That was run only in the model.

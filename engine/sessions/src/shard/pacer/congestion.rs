@@ -65,11 +65,28 @@ pub(super) struct Congestion {
     step: (Duration, Moment),
     /// Whether the last window called for a step, and since when all have.
     stepping_since: Option<Moment>,
+    before_step: BeforeStep,
     hold: Duration,
     full_until: Moment,
     last_turn: Moment,
     /// When each began, and when what had piled up in it was surely dealt with. They do not overlap.
     stalls: VecDeque<(Moment, Moment)>,
+}
+
+/// Of the packets that left before the last step.
+#[derive(Default)]
+struct BeforeStep {
+    delays: Vec<Duration>,
+    /// In the last three windows, oldest first.
+    rises: [Duration; 3],
+}
+
+/// Empties a window, and returns the delay that two in five reach.
+fn take_common(delays: &mut Vec<Duration>) -> Duration {
+    let rank = delays.len() * 3 / 5;
+    let delay = *delays.select_nth_unstable(rank).1;
+    delays.clear();
+    delay
 }
 
 #[derive(Clone, Copy)]
@@ -154,9 +171,11 @@ impl Congestion {
     /// The round trip of a packet that left at `sent_at` was `delay` longer than its client's least.
     pub fn hear(&mut self, now: Moment, sent_at: Moment, delay: Duration, load: Load) {
         self.note_running(now);
-        // What left before the last step does not show whether that was enough.
-        if sent_at < self.step.1 || self.was_stalled(sent_at) || self.was_stalled(now) {
+        if self.was_stalled(sent_at) || self.was_stalled(now) {
             return;
+        }
+        if sent_at < self.step.1 {
+            return self.hear_from_before_step(delay);
         }
         if self.delays.is_empty() {
             (self.window_start, self.lost) = ((now, load.frames), 0);
@@ -166,15 +185,33 @@ impl Congestion {
         if self.delays.len() < WINDOW || now.since(start) < WINDOW_TIME_MIN {
             return;
         }
-        // Two in five reach it.
-        let rank = self.delays.len() * 3 / 5;
         let frames = (load.frames - frames_before) as f32;
         let trouble = Trouble {
-            delay: *self.delays.select_nth_unstable(rank).1,
+            delay: take_common(&mut self.delays),
             loss: self.lost as f32 / frames.max(1.0),
         };
-        self.delays.clear();
         self.judge(now, trouble, frames / now.since(start).as_secs_f32(), &load);
+    }
+
+    /// It does not show whether the step was enough. But a queue that has grown this long and this
+    /// steadily is no passing stall, and would grow on for as long as it delays the next step.
+    fn hear_from_before_step(&mut self, delay: Duration) {
+        let before = &mut self.before_step;
+        before.delays.push(delay);
+        if let (WINDOW, Some(usual)) = (before.delays.len(), self.usual[0]) {
+            let usual = usual.least(self.usual[1]).delay;
+            before.rises.rotate_left(1);
+            before.rises[2] = take_common(&mut before.delays).saturating_sub(usual);
+            let [first, second, third] = before.rises;
+            if RISE_LONG < first && first < second && second.max(2 * self.hold_max) < third {
+                self.step.0 = self.hold_max;
+            }
+        }
+    }
+
+    fn take_step(&mut self, now: Moment, hold: Duration) {
+        (self.hold, self.step) = (hold, (hold, now));
+        self.before_step = BeforeStep::default();
     }
 
     /// `rate` is in frames a second.
@@ -202,11 +239,13 @@ impl Congestion {
         let stretched = |step| ((hold + QUIET).mul_f32(step) - QUIET).min(self.hold_max);
         // To hold frames for longer than they would queue is no gain.
         if overflows || has_queue && rise > hold {
-            self.hold = stretched(stepping_since.map_or(STEP, |_| FURTHER_STEP));
-            (self.step, self.stepping_since) = ((self.hold, now), stepping_since.or(Some(now)));
+            self.take_step(
+                now,
+                stretched(stepping_since.map_or(STEP, |_| FURTHER_STEP)),
+            );
+            self.stepping_since = stepping_since.or(Some(now));
         } else if has_queue && last_rise <= rise_min && !self.hold.is_zero() {
-            self.hold = stretched(STEP_BACK).min(self.step.0);
-            self.step = (self.hold, now);
+            self.take_step(now, stretched(STEP_BACK).min(self.step.0));
         }
         if overflows || has_queue && rise > RISE_LONG {
             self.full_until = now + rise + FULL_MIN;

@@ -181,3 +181,11 @@ fn many_threads_with_few_frames_each_answer_a_long_queue() {
     let queue_ms = p99(network.play(|_| 2.0)[5000..].iter().map(|it| it.queue_ms));
     assert!(queue_ms < 80.0, "{queue_ms}");
 }
+
+#[test]
+fn a_network_with_far_too_little_room_is_answered_before_its_queue_takes_seconds() {
+    let log = play(14_000.0, 13.0, |_| 2.0);
+    let longest = log.iter().map(|(_, queue)| *queue).fold(0.0, f64::max);
+    let late = p99(log[10_000..].iter().map(|(_, queue)| *queue));
+    assert!(longest < 1200.0 && late < 50.0, "{longest} {late}");
+}
