@@ -75,6 +75,11 @@ pub fn time_ticks(plan: &Plan, options: &Options) -> Result<()> {
     rig.finish(watchers)
 }
 
+fn sign_of_life() -> Bytes {
+    let node_boot = NODE_BOOT;
+    Input::Alive { node_boot }.to_bytes().into()
+}
+
 struct Rig {
     cluster: LocalCluster,
     follower: Follower,
@@ -124,7 +129,15 @@ impl Rig {
     }
 
     fn add_watchers(&mut self, plan: &Plan, options: &Options) -> Result<Watchers> {
-        let watchers = Watchers::start(&self.cluster, EDGE, plan, options.clients)?;
+        let watchers = std::thread::scope(|scope| {
+            let start = scope.spawn(|| Watchers::start(&self.cluster, EDGE, plan, options.clients));
+            // On a busy machine that takes longer than the lease on this process's sessions.
+            while !start.is_finished() {
+                self.follower.send_inputs(sign_of_life());
+                std::thread::sleep(SIGN_OF_LIFE_PERIOD);
+            }
+            start.join().expect("no client panics")
+        })?;
         self.catch_up()?;
         Ok(watchers)
     }
@@ -143,6 +156,7 @@ impl Rig {
             ("primary", primary, "replica"),
             ("standby", standby, "writer"),
             ("standby", standby, "committed"),
+            ("other-standby", (standby + 1) % EDGE, "committed"),
             ("edge", EDGE, "committed"),
         ];
         let cpu_times = |rig: &Self| -> Result<Vec<_>> {
@@ -219,10 +233,7 @@ impl Rig {
     fn follow(&mut self) -> Result<()> {
         if Instant::now() >= self.next_sign_of_life {
             self.next_sign_of_life = Instant::now() + SIGN_OF_LIFE_PERIOD;
-            let alive = Input::Alive {
-                node_boot: NODE_BOOT,
-            };
-            self.follower.send_inputs(alive.to_bytes().into());
+            self.follower.send_inputs(sign_of_life());
         }
         match self.follower.next(Duration::from_millis(5))? {
             Some(Followed::Image(Restore::Begin { .. })) => self.image.clear(),

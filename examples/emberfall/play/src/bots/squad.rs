@@ -228,8 +228,29 @@ impl<'a> Squad<'a> {
             let busy = |bot: &Bot| !bot.calls.is_empty() || !has_caught_up(bot, pool, played_until);
             let is_quiet = self.now() > scorer.last_scored.max(timeline.end()) + QUIET;
             if is_quiet && !self.troubles.is_recovering() && !bots.iter().any(busy) {
-                break;
+                return Ok(());
             }
+        }
+        self.tell_late_from_lost()
+    }
+
+    /// A call that still waits has failed the run. Listening for as long as outcomes keep coming only
+    /// shows whether its own was late or lost.
+    fn tell_late_from_lost(&mut self) -> Result<()> {
+        let waiting =
+            |squad: &Self| -> usize { squad.roster.bots.iter().map(|bot| bot.calls.len()).sum() };
+        let overdue = waiting(self);
+        let (mut left, mut heard_at) = (overdue, self.now());
+        while left > 0 && self.now() < heard_at + DRAIN_PATIENCE {
+            self.listen(None)?;
+            if waiting(self) < left {
+                (left, heard_at) = (waiting(self), self.now());
+            }
+        }
+        if let late @ 1.. = overdue - left {
+            self.roster.scorer.results.evidence.complaints.push(format!(
+                "{late} calls ended only over {DRAIN_PATIENCE:?} after the last phase"
+            ));
         }
         Ok(())
     }
