@@ -158,14 +158,21 @@ impl<'a, 'w> Bridge<'a, 'w> {
         output.clear();
         let id = || listed(&self.binding.tables, subject.table, "table");
         match (op, &mut self.transaction) {
-            (Op::Get, Some(tx)) => {
-                let row = tx.get(id()?, input)?;
+            (Op::Get, _) => {
+                let row = self.get(subject, input)?;
                 append(output, row.unwrap_or_default());
                 Ok(row.is_some().into())
             }
             (Op::Update, Some(tx)) => written(tx.update(id()?, input), output),
             _ => self.serve_other(op, subject, input, output),
         }
+    }
+
+    /// Serves [`Op::Get`] without a copy.
+    #[inline(always)]
+    pub fn get(&mut self, subject: Subject, key: &[u8]) -> Result<Option<&[u8]>, Fault> {
+        let tx = self.transaction.as_mut().ok_or_else(outside_a_call)?;
+        Ok(tx.get(listed(&self.binding.tables, subject.table, "table")?, key)?)
     }
 
     /// Apart, so that the commonest requests need no large frame.
@@ -182,11 +189,7 @@ impl<'a, 'w> Bridge<'a, 'w> {
         let index = subject.index as usize;
         let tx = match (op, &mut self.transaction) {
             (Op::Panic, _) => return Err(Fault::Panic(line_text(input))),
-            (_, None) => {
-                return Err(Fault::Other(
-                    "the module used the world outside a call".into(),
-                ));
-            }
+            (_, None) => return Err(outside_a_call()),
             (_, Some(transaction)) => &mut **transaction,
         };
         match op {
@@ -344,6 +347,11 @@ impl<'a, 'w> Bridge<'a, 'w> {
             Op::Get | Op::Update | Op::Panic => unreachable!("it was answered above"),
         }
     }
+}
+
+#[cold]
+fn outside_a_call() -> Fault {
+    Fault::Other("the module used the world outside a call".into())
 }
 
 #[inline]

@@ -3,14 +3,16 @@
 //! Logic asks for one row at a time, so a search of a large table waits for two cache misses in a
 //! row: the index's, and the row's. A right guess spares the first. A wrong one changes no answer.
 
-use worldkeep_schema::Reader;
-use worldkeep_store::{KeyHash, SlotId, Table};
+use worldkeep_schema::{Codec, Reader};
+use worldkeep_store::{Burst, KeyHash, SlotId, Table};
 
 /// A sweep may pass over a few slots, which are vacant or whose rows it leaves alone.
 const STRIDE_MAX: u32 = 4;
 /// A table with fewer rows has its index in the cache.
 const BLOCKS: usize = 4096;
 const BLOCK_BITS_MIN: u32 = 6;
+/// One prefetch alone would hold the processor up as long as the miss, to translate its address.
+const NEW_KEYS_FETCHED: u64 = 16;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Cursor {
@@ -24,6 +26,8 @@ pub(crate) struct Cursor {
     distance: Trust,
     /// The key of the last search, if it was a number.
     number: u64,
+    /// The last number that was written and had no row.
+    new_number: u64,
 }
 
 /// Whether a way of guessing has lately been right.
@@ -85,6 +89,20 @@ impl Cursor {
             }
         }
         self.jump(table, key, hash)
+    }
+
+    /// While new keys count up, as a counter's do, it fetches the places of the next in the index.
+    pub(crate) fn note_new_key(&mut self, table: &Table, key: &[u8]) {
+        if let Ok(number) = u64::from_bytes(key)
+            && std::mem::replace(&mut self.new_number, number) == number.wrapping_sub(1)
+            && number.is_multiple_of(NEW_KEYS_FETCHED)
+        {
+            let mut burst = Burst::default();
+            for ahead in 1..=NEW_KEYS_FETCHED {
+                burst.add(table.index_line(table.hash_of_number(number.wrapping_add(ahead))));
+            }
+            burst.fetch();
+        }
     }
 
     fn jump<'a>(&mut self, table: &'a Table, key: &[u8], hash: KeyHash) -> Option<&'a [u8]> {

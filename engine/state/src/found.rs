@@ -114,7 +114,10 @@ impl Found {
         let cursor = &mut self.cursors[usize::from(id.0) % CURSORS];
         let mut hints = self.hints.iter().filter(|hint| hint.table == id);
         let row = (hints.find_map(|hint| cursor.move_to(hint.slot, table, key)))
-            .or_else(|| cursor.find(table, key, table.hash(key), &mut self.plain_searches))?;
-        Some((cursor.slot, row))
+            .or_else(|| cursor.find(table, key, table.hash(key), &mut self.plain_searches));
+        if row.is_none() {
+            cursor.note_new_key(table, key);
+        }
+        Some((cursor.slot, row?))
     }
 }

@@ -2,6 +2,7 @@
 
 use crate::memory::Sizes;
 use crate::record::{op, write_op};
+use crate::system::is_system;
 use crate::{Ending, Found, TransactionError, Undo, memory_of_indexes, memory_to_write};
 use hashbrown::{DefaultHashBuilder, HashTable};
 use std::hash::{BuildHasher, Hasher};
@@ -9,7 +10,7 @@ use std::ops::Range;
 use worldkeep_schema::limits::whole_rows_bytes_max;
 use worldkeep_schema::short::{append, same};
 use worldkeep_schema::{ColumnMask, DecodeError, TableId, write_varint};
-use worldkeep_store::Table;
+use worldkeep_store::{SlotId, Table};
 
 /// Up to this many keys are searched one by one, which beats a hash table.
 const LINEAR_KEYS_MAX: usize = 16;
@@ -17,17 +18,21 @@ const LINEAR_KEYS_MAX: usize = 16;
 const OVERHEAD_BYTES: usize = 4;
 /// Room for more keys than this is given back after a transaction.
 const KEPT_KEYS_MAX: usize = 1 << 17;
+/// The engine's tables share the last, and the game's the others.
+const SWEEPS: usize = 16;
 
 /// Lives in the world between transactions only so that its buffers are reused.
 #[derive(Debug, Default)]
 pub(crate) struct Pending {
     touched: Vec<Touched>,
-    /// Positions in `touched`, once it is too long to search.
+    /// Positions in `touched`, once it is too long to search. It catches up when it is needed.
     by_key: HashTable<u32>,
     hasher: DefaultHashBuilder,
     keys: Vec<u8>,
     /// A bit for each key in `touched`, which spares most searches of it.
     key_bits: u64,
+    /// By table, a slot from which on no row has been written. So a sweep needs no search.
+    unwritten_from: [u32; SWEEPS],
     /// The net change to each key, and then the last draft.
     operations: Vec<u8>,
     /// Whether a key was written twice, so that those changes have gaps or are out of order.
@@ -110,6 +115,7 @@ impl Pending {
         self.keys.clear();
         self.operations.clear();
         (self.is_tangled, self.draft_start, self.key_bits) = (false, 0, 0);
+        self.unwritten_from = [0; SWEEPS];
         self.events.clear();
         self.tag.clear();
         self.found.clear();
@@ -139,14 +145,17 @@ impl Pending {
         &mut self,
         table: &Table,
         key: &[u8],
-        current: Option<&[u8]>,
+        current: Option<(SlotId, &[u8])>,
         new: Option<&[u8]>,
         undo: &mut Undo,
     ) -> Result<(), TransactionError> {
+        let (slot, current) = current.unzip();
+        let is_first_write = self.sweep_to(table.def().id, slot.filter(|_| new.is_some()));
         let row_bytes = (new.map_or(0, <[u8]>::len)).max(current.map_or(0, <[u8]>::len));
         let first_byte = key.first().map_or(0, |&byte| u16::from(byte));
         let bit = 1 << (first_byte.wrapping_add(table.def().id.0) % 64);
-        if self.key_bits & bit != 0
+        if !is_first_write
+            && self.key_bits & bit != 0
             && let Some(position) = self.find(table.def().id, key)
         {
             return self.touch_again(position, table, new, row_bytes, undo);
@@ -170,17 +179,21 @@ impl Pending {
             room_end: operation.end,
             operation,
         });
-        if self.touched.len() > LINEAR_KEYS_MAX {
-            let hash_at = |&position: &u32| {
-                let Touched { table, key, .. } = &self.touched[position as usize];
-                hash(&self.hasher, *table, &self.keys[key.clone()])
-            };
-            for position in self.by_key.len() as u32..self.touched.len() as u32 {
-                self.by_key
-                    .insert_unique(hash_at(&position), position, hash_at);
-            }
-        }
         Ok(())
+    }
+
+    /// Takes the slot of an update, and returns whether that is past all that were written. An insert
+    /// or a delete may put a written row into any slot, and so may a publish.
+    #[inline(always)]
+    fn sweep_to(&mut self, table: TableId, updated: Option<SlotId>) -> bool {
+        let from = &mut self.unwritten_from[match is_system(table) {
+            true => SWEEPS - 1,
+            false => usize::from(table.0) % (SWEEPS - 1),
+        }];
+        let updated = updated.filter(|_| self.size_bytes_max != usize::MAX);
+        let is_past = updated.is_some_and(|slot| slot.0 >= *from);
+        *from = updated.map_or(u32::MAX, |slot| (slot.0 + 1).max(*from));
+        is_past
     }
 
     /// Puts the key's new net change in the place of its last, or behind all others if it is longer.
@@ -228,10 +241,17 @@ impl Pending {
     }
 
     #[inline]
-    fn find(&self, table: TableId, key: &[u8]) -> Option<usize> {
+    fn find(&mut self, table: TableId, key: &[u8]) -> Option<usize> {
         let is_it = |each: &Touched| each.table == table && same(&self.keys[each.key.clone()], key);
-        if self.by_key.is_empty() {
+        if self.touched.len() <= LINEAR_KEYS_MAX {
             return self.touched.iter().position(is_it);
+        }
+        let hash_at = |&position: &u32| {
+            let Touched { table, key, .. } = &self.touched[position as usize];
+            hash(&self.hasher, *table, &self.keys[key.clone()])
+        };
+        for position in self.by_key.len() as u32..self.touched.len() as u32 {
+            (self.by_key).insert_unique(hash_at(&position), position, hash_at);
         }
         let found = self
             .by_key

@@ -262,7 +262,7 @@ impl Transaction<'_> {
             _ => {}
         }
         check_unique(table, row, changed, &mut pending.index_key)?;
-        pending.touch(table, key, old, Some(row), self.undo)?;
+        pending.touch(table, key, slot.zip(old), Some(row), self.undo)?;
         pending.write(table, |table| match slot {
             Some(slot) => table.replace(slot, row, changed),
             None => _ = table.insert(row),
@@ -283,11 +283,10 @@ impl Transaction<'_> {
         let Some((slot, old)) = pending.found.for_write(table, key) else {
             return Ok(false);
         };
-        let old = Some(old);
         pending
-            .draft(table, key, old, None)
+            .draft(table, key, Some(old), None)
             .expect("no row to check");
-        pending.touch(table, key, old, None, self.undo)?;
+        pending.touch(table, key, Some((slot, old)), None, self.undo)?;
         pending.write(table, |table| table.remove(slot));
         Ok(true)
     }

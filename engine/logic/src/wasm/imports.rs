@@ -73,7 +73,22 @@ fn request(
     // does not use it. No request runs the module, so there is no second reference.
     let bridge = unsafe { guest.bridge.ok_or_else(too_early)?.as_mut() };
     let input = slice(memory, input, input_length)?;
-    let count = bridge.serve(op, Subject { table, index }, input, &mut guest.output)?;
+    let subject = Subject { table, index };
+    let count = match op {
+        Op::Get => match bridge.get(subject, input)? {
+            None => return Ok(0),
+            Some(row) if row.len() <= output_capacity as usize && guest.journal.is_none() => {
+                copy_in(memory, output, row)?;
+                return Ok(1 << 32 | row.len() as u64);
+            }
+            Some(row) => {
+                guest.output.clear();
+                short::append(&mut guest.output, row);
+                1
+            }
+        },
+        _ => bridge.serve(op, subject, input, &mut guest.output)?,
+    };
     let length = guest.output.len();
     if length > 0 && length <= output_capacity as usize {
         match guest.journal {

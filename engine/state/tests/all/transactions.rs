@@ -1,7 +1,7 @@
 //! What a transaction refuses, and what its record holds.
 
 use crate::history::{ACCOUNTS, CALL, EVENTS, Row, describe, schema, table};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use worldkeep_schema::limits::{ROW_BYTES_MAX, TABLE_IDS_MAX, TRANSACTION_BYTES_MAX};
 use worldkeep_schema::{
@@ -282,5 +282,25 @@ fn guessed_slots_and_repeated_writes_change_no_answer_and_no_record() {
         );
         let differing = (0..8000).filter(|id| before.get(id) != model.get(id));
         assert_eq!(applied.changes().len(), differing.count());
+    }
+}
+
+#[test]
+fn sweeps_that_overlap_or_meet_moved_rows_change_each_key_once() {
+    let (mut world, mut random) = (World::with_schema(schema()), fastrand::Rng::with_seed(1));
+    for _ in 0..500 {
+        let applied = commit(&mut world, |transaction| {
+            for _ in 0..random.usize(1..4) {
+                for id in (random.u8(..40)..).take(random.usize(..30)) {
+                    if random.u8(..40) == 0 {
+                        transaction.delete(ACCOUNTS, &[random.u8(..70)]).unwrap();
+                    }
+                    let row = row(id.into(), id, random.usize(..4));
+                    transaction.upsert(ACCOUNTS, &row).unwrap();
+                }
+            }
+        });
+        let keys = BTreeSet::from_iter(applied.changes().map(|it| it.new.or(it.old).unwrap()[0]));
+        assert_eq!(keys.len(), applied.changes().len());
     }
 }
