@@ -108,7 +108,7 @@ impl Transaction<'_> {
         self.table(id)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get(&mut self, id: TableId, key: &[u8]) -> Result<Option<&[u8]>, TransactionError> {
         let World { store, pending, .. } = &mut *self.world;
         let table = store.table(id).filter(|_| !is_system(id));

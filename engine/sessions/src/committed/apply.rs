@@ -75,9 +75,6 @@ impl Committed {
     fn publish_transaction(&mut self, offset: Offset) {
         let loaded = self.loaded.as_mut().expect("a record was applied");
         let release = &mut self.releases.open;
-        if let Some(Receipt::Outcome { request, .. }) = &self.applied.receipt {
-            self.members.prefetch(request.stream);
-        }
         let steps = loaded
             .views
             .commit(&loaded.world, &self.applied, &mut release.deltas);

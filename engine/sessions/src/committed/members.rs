@@ -122,12 +122,6 @@ impl Members {
         self.by_stream.get(stream.0)
     }
 
-    /// A hint that [`Members::attached_to`] follows.
-    #[inline]
-    pub fn prefetch(&self, stream: StreamId) {
-        self.by_stream.prefetch(stream.0);
-    }
-
     pub fn lease(&self) -> (u64, Moment) {
         (self.node_boot, self.resend_at)
     }

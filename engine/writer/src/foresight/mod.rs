@@ -16,9 +16,6 @@ use trails::Trails;
 use worldkeep_schema::Reader;
 use worldkeep_state::{CacheLine, CallInput, Hints, Prefetcher, Transaction, World};
 
-/// Other threads wrote the inputs, so about a group's worth of them is fetched too.
-const INPUT_LINES_AHEAD: usize = Prefetcher::GROUP / 2;
-
 #[derive(Default)]
 pub(crate) struct Foresight {
     trails: Trails,
@@ -73,8 +70,6 @@ impl Foresight {
     #[inline(never)]
     fn look(&mut self, coming: Coming<'_>, world: &World) {
         (self.inputs_ahead, self.will_run) = (0, coming.will_run);
-        let lines = coming.pieces().flat_map(|piece| piece.chunks(64));
-        (lines.take(INPUT_LINES_AHEAD)).for_each(|line| CacheLine::of(line).prefetch());
         let mut prefetcher = Prefetcher::new(world);
         let mut trails = ArrayVec::<&Hints, { Prefetcher::GROUP }>::new();
         'scan: for mut piece in coming.pieces().map(Reader::new) {
