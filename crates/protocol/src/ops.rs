@@ -60,7 +60,7 @@ pub enum Item<'a> {
     Unknown,
 }
 
-#[inline]
+#[inline(always)]
 pub fn read_item<'a>(reader: &mut Reader<'a>) -> Result<Item<'a>, DecodeError> {
     let header = reader.varint()?;
     let argument = header >> KIND_BITS;
@@ -90,6 +90,12 @@ pub fn read_item<'a>(reader: &mut Reader<'a>) -> Result<Item<'a>, DecodeError> {
         },
         _ => read_message(reader, length()?)?,
     })
+}
+
+/// Reads the header of an item that is taken to be a row operation.
+#[inline]
+pub fn read_table(reader: &mut Reader<'_>) -> Option<TableId> {
+    Some(TableId((reader.varint().ok()? >> KIND_BITS) as u16))
 }
 
 fn read_message<'a>(reader: &mut Reader<'a>, length: usize) -> Result<Item<'a>, DecodeError> {
@@ -182,12 +188,20 @@ pub fn write_message(out: &mut Vec<u8>, message: &ServerMessage) {
 
 /// All of a [`ServerMessage::Block`] but its operations, which must follow.
 pub fn write_block_start(out: &mut Vec<u8>, block: &Block, operation_bytes: usize) {
-    let header = |length| message_header(length + operation_bytes as u64);
+    write_message_start(
+        out,
+        &ServerMessage::Block(block.clone(), Vec::new()),
+        operation_bytes,
+    );
+}
+
+/// `message` must end with an empty list of bytes. So many must follow in its place.
+pub fn write_message_start(out: &mut Vec<u8>, message: &ServerMessage, bytes: usize) {
+    let header = |length| message_header(length + bytes as u64);
     write_sized(out, header, |out| {
-        ServerMessage::Block(block.clone(), Vec::new()).encode(out);
-        // That ended with the length of no operations.
+        message.encode(out);
         out.pop();
-        write_varint(out, operation_bytes as u64);
+        write_varint(out, bytes as u64);
     });
 }
 

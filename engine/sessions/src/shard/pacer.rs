@@ -103,8 +103,6 @@ impl Pacer {
         self.unseen_hold = self.unseen.hold_for(age);
     }
 
-    pub fn set_age(&mut self, _: Duration) {}
-
     /// A call took this long from its arrival until its commit came back.
     pub fn note_commit(&mut self, took: Duration) {
         self.unseen.note_commit(took);
@@ -238,6 +236,14 @@ impl Pacer {
             .max(self.limit.has_room_at())
             .max(since + self.congestion.hold());
         Some(due.min(since + self.hold_max))
+    }
+
+    /// The part of [`Pacer::hold`] that is not for the network's sake.
+    pub fn processor_hold(&self, now: Moment) -> Duration {
+        match self.hold(now) {
+            hold if hold <= self.congestion.hold() + 2 * TICK => hold.min(UNSEEN),
+            hold => hold,
+        }
     }
 
     /// How long the oldest frame has waited.
