@@ -93,6 +93,20 @@ impl CallLimit {
         });
     }
 
+    /// For a surging connection whose call has waited long. While others are being refused, its own
+    /// refusal is likely to come, and need not be waited for.
+    pub fn foresee_refusal(&mut self, now: Moment, refused_at: Moment) {
+        if self.limit.is_none() && now < refused_at + ROOM_AFTER {
+            self.limit = Some(Limit {
+                paused_at: now - PAUSE_FIRST / PAUSE_CALLS,
+                pause_ends: now,
+                is_paused: false,
+                ran: 0,
+                ran_before: 0,
+            });
+        }
+    }
+
     /// `refused_at` is the time of the shard's latest refusal.
     pub fn advance(&mut self, now: Moment, refused_at: Moment, holds_some: bool) {
         let Some(limit) = &mut self.limit else {

@@ -33,6 +33,8 @@ const FIRST_WAITS_MAX: u32 = 15;
 const DOUBLINGS_MAX: u8 = 4;
 /// How long word of a full uplink holds, unless it is repeated.
 const FULL_FOR: Duration = Duration::from_millis(150);
+/// A call that has waited this long while others are refused is likely to be in line at the writer.
+const LONG_WAIT: Duration = Duration::from_millis(50);
 
 /// The shard's side of all connections' requests.
 #[derive(Default)]
@@ -270,6 +272,12 @@ impl Requests {
         if now < uplink.full_until && self.sizes.len() > 1 && self.window.is_some() {
             let seed = self.seed(sequence);
             (self.limit).note_refusal(now, self.rate.is_surging(), seed);
+        }
+        if now.since(self.waiting_since) > LONG_WAIT
+            && self.window.is_some()
+            && self.rate.is_surging()
+        {
+            self.limit.foresee_refusal(now, uplink.refused_at);
         }
         Ok(Worth::Something)
     }
