@@ -10,6 +10,7 @@ use worldkeep_client::{Client, CloseReason, Effect as ClientEffect, Event, Finis
 use worldkeep_logic::{Compiler, NativeCompiler, native_module};
 use worldkeep_protocol::ServerMessage;
 use worldkeep_protocol::ops::{Item, read_item};
+use worldkeep_protocol::packed::{Room, Unpacker};
 use worldkeep_schema::{Clock, Identity, Moment, Principal, Reader, Timestamp, WorldId};
 use worldkeep_sessions::{
     Authenticator, Committed, CommittedOutput, Config, ConnectionId, Sent, Shard, ShardOutput,
@@ -34,6 +35,9 @@ pub struct Rig {
     pub finished: Vec<(usize, Finished)>,
     /// Which clients ignore the limit on their calls.
     ignores_limit: fn(usize) -> bool,
+    /// By connection, for those clients, which get plain frames.
+    unpackers: Vec<Unpacker>,
+    room: Room,
     writer: Writer,
     writer_free_at: Moment,
     committed: Committed,
@@ -119,6 +123,8 @@ impl Rig {
             clients: (0..=players).map(client).collect(),
             finished: Vec::new(),
             ignores_limit,
+            unpackers: (0..=players).map(|_| Unpacker::default()).collect(),
+            room: Room::default(),
             writer: Writer::new(WriterConfig {
                 stopwatch: Some(|| {
                     SPENT.set(SPENT.get() + LAP.get());
@@ -210,7 +216,8 @@ impl Rig {
         } {}
         for (ConnectionId(slot), mut frame) in frames.0 {
             if (self.ignores_limit)(slot as usize) {
-                frame = without_limits(&frame);
+                let plain = self.unpackers[slot as usize].unpack(&frame, &mut self.room);
+                frame = without_limits(plain.unwrap());
             }
             let mut handler = noting(slot as usize, &mut self.finished);
             self.clients[slot as usize].received(now, &frame, &mut handler);

@@ -431,7 +431,7 @@ fn a_table_whose_keys_change_is_rewritten_at_once() {
         .unwrap();
     assert_eq!(
         (table.len(), rig.committed.store().tables().count()),
-        (ROWS as usize, 5)
+        (ROWS as usize, 1 + World::new().store().tables().count())
     );
     assert!(table.get(&(ROWS + 7).to_bytes()).is_some() && table.get(&[7]).is_none());
 }
