@@ -243,3 +243,24 @@ fn a_field_is_found_by_name_at_any_depth_and_each_refusal_names_its_cause() {
             .contains("as a list")
     );
 }
+
+#[test]
+fn a_list_moves_to_another_table_with_the_same_columns() {
+    for count in [3, 30_000] {
+        let tables = [
+            numbers("bid", "id price"),
+            numbers("ask", "id seller lot price"),
+        ];
+        let mut stage = Stage::new(schema(tables));
+        stage.fill("bid", count, |n| row![n, n]);
+        stage.fill("ask", count, |n| row![n + 1, 7, 8, 1]);
+        for table in ["bid", "ask", "bid"] {
+            let mut query = Query::new(format!("SELECT id, price FROM {table} WHERE price <> 9"));
+            query.list = Some(0);
+            stage.set(1, 0, query.clone()).unwrap();
+            stage.set(2, 0, query).unwrap();
+            let fresh = stage.disconnect(2).rows();
+            assert!(stage.caches[&1].rows() == fresh, "{count} {table}");
+        }
+    }
+}
