@@ -39,12 +39,14 @@ What is left: under a branch that is open to all, lingering rows can be tried fo
 
 ## A longer hunt
 
-Three more seeds differed, each by a few rows of work. All have a ban, and each is now a test.
+Five more causes showed in about 56,000 seeds, by at most 300 rows of work. Each is now a test. At that rate, others are likely to be left.
 
 | Seed | Cause | Mend |
 | --- | --- | --- |
 | 2000530 | A joined table's filter also reaches one commit back. Bound just after a ban, it passed the banned rows, though it listed that ban itself. | A value that the filter's own rule excludes is not looked up. |
 | 1003004498 | The same filter followed the later changes to those rows. The first mend had looked only at the indexes. | The same, for the history's chains. |
 | 1002001858 | A read in slices counted a banned row that it found by its primary key, if that had been written since. | It costs nothing, like a missing one. |
+| 1003007469 | A commit lifted a ban, and left a viewer behind while binding it. Its new topics had no holder, so they counted as going, and were tried on the old values. | They are set apart. |
+| 2011870 | Under a remainder, rows from the history were tried in the order of their bytes, which decided where a budget ended. | They go by their primary keys. |
 
 Seed 3003004 was the test's own fault: it compared visible events as a set.

@@ -1,13 +1,14 @@
 //! The rows of one filter at a snapshot's offset, all in one go.
 
-use crate::Snapshot;
 use crate::budget::{Budget, work};
 use crate::partners::Known;
 use crate::route::{Route, Sought};
 use crate::sieve::Sieve;
 use crate::stored::Stored;
+use crate::{Snapshot, primary_key};
 use std::collections::BTreeMap;
 use worldkeep_query::{Filter, Link};
+use worldkeep_schema::ColumnMask;
 
 pub(crate) struct Scan<'a, 'f> {
     sieve: Sieve<'a, 'f>,
@@ -79,8 +80,13 @@ impl<'a: 'f, 'f> Scan<'a, 'f> {
         }
         let present = self.rewritten.iter().filter(|it| *it.1).map(|it| *it.0);
         // A value that is not filed here can look like a row's first, since not all its changes were met.
-        let shown = present.filter(|row| is_it(row));
-        self.restored = shown.filter(|row| self.sieve.passes(row, false)).collect();
+        self.restored = present.filter(|row| is_it(row)).collect();
+        // The order of hidden rows must not decide where a budget ends.
+        if filter.safe_columns() != ColumnMask::ALL {
+            self.restored
+                .sort_by_cached_key(|row| primary_key(sought.table, row));
+        }
+        self.restored.retain(|row| self.sieve.passes(row, false));
     }
 
     fn add_unfiled(&mut self, snapshot: Snapshot<'a, '_>, sought: &Sought<'a, 'f>) {

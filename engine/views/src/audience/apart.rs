@@ -119,9 +119,14 @@ impl<'a> Apart<'a> {
         };
         apart.retain(|&mut id| {
             let mut permits = permits(after, topics, id).into_iter();
+            // Its viewer was left behind while it was being bound, so it has neither side of the commit.
+            let is_abandoned = topics[id].born == after.offset && is_gone(topics, id);
             !permitted.contains(&id)
                 && permits.any(|it| {
-                    is_past || shows_others(id) || is_written_under(it, is_gone(topics, id))
+                    is_past
+                        || is_abandoned
+                        || shows_others(id)
+                        || is_written_under(it, is_gone(topics, id))
                 })
         });
         let has_feed_apart = |id: &TopicId| {

@@ -382,3 +382,13 @@ fn a_banned_row_costs_the_same_whether_or_not_it_passes_the_rest_of_its_rule() {
 fn a_resume_from_the_commit_of_a_ban_passes_no_later_write_to_its_rows() {
     play(1_003_004_498, &mut Tally::new());
 }
+
+#[test]
+fn rows_of_the_past_are_not_tried_in_the_order_of_their_hidden_values() {
+    play(2_011_870, &mut Tally::new());
+}
+
+#[test]
+fn a_commit_that_lifts_a_ban_on_a_field_tries_no_value_that_it_overwrites() {
+    play(1_003_007_469, &mut Tally::new());
+}
