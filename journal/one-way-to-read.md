@@ -79,3 +79,19 @@ The kinds with a slow bystander, churn, logins, reconnects, calls and a client t
 
 When all 40,000 players reconnect, p99 with nobody left out fell from 17 to 19 s to 11.5 to 13.4 s, at 34542aed. More of them got a snapshot in place of a resume:
 14,527, 16,594 and 15,469, against 14,482, 14,031 and 13,061. Neither that nor the remaining wait was traced.
+
+### Again, at 6681ad61
+
+One run of each kind for each commit, in turn, three at a time on ten cores each. These are other players' calls, p99 in ms, beside 1 connection and beside 1,000. Alone they took 2.5 to 4.3 ms.
+
+| Kind | afed090d | 6681ad61 |
+| --- | --- | --- |
+| `followers` | 97, 102 | 3.7, 4.0 |
+| `rankings` | 2.8, 10.4 | 3.2, 7.7 |
+| `large-queries` | 12.3, 7.3 | 6.7, 9.3 |
+| `sorts` | 4.1, 5.9 | 3.4, 7.9 |
+| `churn-of-keys` | 4.2, 5.4 | 3.7, 7.3 |
+| `wide-joins` | 3.0, 3.9 | 4.0, 7.3 |
+| `churn-of-texts` | 3.2, 3.2 | 6.0, 8.5 |
+
+So the last two are worse, and three more may be. Seven other kinds were within 1.3 ms. The host was noisy for `logins`, `reconnects`, `not-reading` and `slow-calls`, and the kinds with a slow view gave no figures.

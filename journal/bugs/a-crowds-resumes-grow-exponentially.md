@@ -20,3 +20,6 @@ if those take under half as much. Snapshots for every crowd would be far worse f
 A snapshot replays no old deliveries, so those no longer count toward the first figure. Outcomes still do. The committed threads were still 62 to 80% busy over the phase, and that was not traced further.
 
 **Test.** `a_crowd_gets_snapshots_only_if_its_resumes_take_longer`, in the views' `resumes.rs`.
+
+**Later.** The last to arrive still resumed, since few were waiting by then. In one profile they were 8% of the clients and half the work. They now count as part of the crowd.
+In three runs at 6681ad61, which has other changes too, p99 with nobody left out was 2.7, 2.9 and 3.5 s over 25 s. The sixth second had 51, 50 and 47 ms, against 37, 51 and 52 before.

@@ -39,7 +39,7 @@ What is left: under a branch that is open to all, lingering rows can be tried fo
 
 ## A longer hunt
 
-Five more causes showed in about 56,000 seeds, by at most 300 rows of work. Each is now a test. At that rate, others are likely to be left.
+Six more causes showed in about 56,000 seeds, by at most 300 rows of work. Each is now a test. At that rate, others are likely to be left.
 
 | Seed | Cause | Mend |
 | --- | --- | --- |
@@ -48,5 +48,6 @@ Five more causes showed in about 56,000 seeds, by at most 300 rows of work. Each
 | 1002001858 | A read in slices counted a banned row that it found by its primary key, if that had been written since. | It costs nothing, like a missing one. |
 | 1003007469 | A commit lifted a ban, and left a viewer behind while binding it. Its new topics had no holder, so they counted as going, and were tried on the old values. | They are set apart. |
 | 2011870 | Under a remainder, rows from the history were tried in the order of their bytes, which decided where a budget ended. | They go by their primary keys. |
+| 2013870 | A write to a banned row counted as one under its key, and so set a moving topic apart. | The ban is tried too. |
 
 Seed 3003004 was the test's own fault: it compared visible events as a set.

@@ -102,7 +102,7 @@ impl<'a> Apart<'a> {
                 .or_insert_with_key(|(permit, _)| {
                     let changes = changes.clone().filter(|it| it.table == permit.table);
                     let mut hidden = changes.filter_map(|it| if is_gone { it.new } else { it.old });
-                    hidden.any(|row| permit.permits(after.catalog.table(permit.table), row))
+                    hidden.any(|row| after.permits(permit, row))
                 })
         };
         // In the past, later commits may have written under them too.

@@ -392,3 +392,10 @@ fn rows_of_the_past_are_not_tried_in_the_order_of_their_hidden_values() {
 fn a_commit_that_lifts_a_ban_on_a_field_tries_no_value_that_it_overwrites() {
     play(1_003_007_469, &mut Tally::new());
 }
+
+#[test]
+fn a_write_to_a_banned_row_sets_no_moving_topic_apart() {
+    for seed in [2_013_068, 2_013_870] {
+        play(seed, &mut Tally::new());
+    }
+}
