@@ -3,9 +3,9 @@
 mod traffic;
 
 use traffic::{Script, Traffic};
-use worldkeep_protocol::Parts;
 use worldkeep_protocol::packed::{Layouts, PLAIN_BYTES_MAX, Packer, Room, UnpackError, Unpacker};
-use worldkeep_schema::{Codec, Type};
+use worldkeep_protocol::{Block, Millis, Parts, ServerMessage, ops};
+use worldkeep_schema::{Codec, Offset, TableId, Type};
 
 /// Checks that each message unpacks to its frame.
 fn pack(Traffic { shapes, frames }: &Traffic) -> Vec<Vec<u8>> {
@@ -100,6 +100,26 @@ fn the_length_does_not_tell_whether_two_texts_agree() {
 }
 
 #[test]
+fn the_rows_that_answer_a_change_of_queries_are_packed() {
+    let (mut script, mut rows) = (Script::default(), Vec::new());
+    script.add_table(1, &[Type::U8, Type::U64], &[0]);
+    script.start_frame();
+    (0..=u8::MAX).for_each(|id| ops::write_insert(&mut rows, TableId(1), &[id, 7]));
+    let block = Block {
+        offset: Offset(9),
+        time: Millis(9),
+        reset: false,
+        has_all_events: false,
+        shapes: script.traffic.shapes.clone(),
+    };
+    ops::write_message(
+        &mut script.traffic.frames[0],
+        &ServerMessage::Block(block, rows),
+    );
+    assert!(share_left(&script.traffic) < 0.5);
+}
+
+#[test]
 fn parts_and_long_frames_go_as_they_are() {
     let mut traffic = updates(Type::U32, Type::U8, 1, || 0_u8);
     let first = traffic.frames[0].clone();
@@ -121,12 +141,14 @@ fn a_row_that_is_taken_for_a_head_does_not_make_a_young_worlds_plain_frame_look_
     assert_eq!(pack(&script.traffic)[1], [5]);
 }
 
+/// The first two name their offsets, which the reader of plain frames checks.
 #[test]
 fn a_missing_frame_is_noticed() {
     let messages = pack(&updates(Type::U32, Type::U8, 1, || 0_u8));
     let (mut unpacker, room) = (Unpacker::default(), &mut Room::default());
     unpacker.unpack(&messages[0], room).unwrap();
-    assert_eq!(unpacker.unpack(&messages[2], room), Err(UnpackError::Gap));
+    unpacker.unpack(&messages[1], room).unwrap();
+    assert_eq!(unpacker.unpack(&messages[3], room), Err(UnpackError::Gap));
 }
 
 #[test]
