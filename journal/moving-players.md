@@ -36,3 +36,17 @@ One drain, which had two nodes to go to, stalled nobody. The later ones sent abo
 Each commit is replayed once for every client that is between nodes. Past some number of them the replays fall behind, which keeps more clients waiting, and so on.
 So a node now accepts only 32 at a time, and more only while its thread has no backlog, which long round trips need. The others play on where they are.
 A drain asks 700 a second, and a restart takes the time for that. Only a stop hurries, since a service manager will not wait.
+
+## What it gives
+
+The aim was that a rolling restart at the peak stalls under 0.1% of players. **It is missed.** These are `peak.toml` on three voters and an edge, with the bots on the same 32 cores.
+
+| Run | CPU time that the host withheld | Stalled | Healthy clients disconnected | Slowest delivery |
+| --- | --- | --- | --- | --- |
+| a6238d5b | 161 s | 37% | none, in 51,000 moves and 93 s | 460 ms |
+| The same, overloaded before the restart began | 618 s | 100% | 10,400 | never |
+
+Both audits were clean. No run without a restart was made on that host, so its part in the stalls is not known. With 4,000 players, a move paused a client for 10 ms at the median, and 53 ms at p99.
+
+In overload, attempts time out and are repeated while new clients are still asked, which adds load and ends in disconnects. Letting failed attempts slow the drain
+is the next thing to try. The measurement also needs bots on machines of their own, since each move costs them a new connection.
