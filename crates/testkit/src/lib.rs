@@ -15,6 +15,8 @@ mod world;
 
 pub use player::{CallError, SentCall, TestPlayer};
 pub use requests::TestRequest;
+#[doc(hidden)]
+pub use stage::BareConnection;
 pub use world::{Options, TestWorld};
 pub use worldkeep_client::protocol::TableRows;
 pub use worldkeep_client::{Predicted, Query, QueryError, QueryId};
