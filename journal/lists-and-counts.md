@@ -29,4 +29,4 @@ Where an index holds just the counted rows, the first count takes logarithmic ti
 ## Left
 
 Pages that end only at their `LIMIT` are ranges without an upper end. A write is compared with the boundary of every page that begins below it, so a thousand different open pages
-cost it a thousand comparisons. Filing each by its boundary would mend that, but would refile it whenever the boundary moves.
+cost it 0.3 to 1 ms. Filing each by its boundary would mend that, but would refile it whenever the boundary moves.

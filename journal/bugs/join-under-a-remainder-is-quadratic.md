@@ -32,5 +32,6 @@ The first guess was that these permits took too long to list, but six times the 
 written row would then be tried against all of them.
 
 **Second mend.** Permits are filed by their ranges, as topics are, and list their joined values. A commit searches only for the watchers who list the written value, and once for each.
+In the views' benchmark `distance`, which is like that run, 500 writes take 0.46 s of CPU. The first two permits are never listed, so each write still searches under those.
 
 **Test.** `a_join_passes_a_table_with_a_remainder_only_a_few_times` and `a_write_to_a_joined_table_searches_only_near_those_who_see_a_partner`, in the views' `rule_indexes.rs`.
