@@ -50,4 +50,7 @@ Six more causes showed in about 56,000 seeds, by at most 300 rows of work. Each 
 | 2011870 | Under a remainder, rows from the history were tried in the order of their bytes, which decided where a budget ended. | They go by their primary keys. |
 | 2013870 | A write to a banned row counted as one under its key, and so set a moving topic apart. | The ban is tried too. |
 
+Seed 3014209 still differs, by one row of work. Under a remainder, a search may take the rule's keys from an ordered index that goes on with a hidden column. It passes the same rows
+in either world, but in another order, and so ends its slices elsewhere. A mend has to give such a rule an index of its own.
+
 Seed 3003004 was the test's own fault: it compared visible events as a set.

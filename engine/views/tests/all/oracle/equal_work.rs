@@ -399,3 +399,9 @@ fn a_write_to_a_banned_row_sets_no_moving_topic_apart() {
         play(seed, &mut Tally::new());
     }
 }
+
+#[test]
+#[should_panic = "turn 33: setting"]
+fn known_issue_an_index_that_sorts_by_a_hidden_column_decides_where_a_slice_ends() {
+    play(3_014_209, &mut Tally::new());
+}
