@@ -129,4 +129,4 @@ Phases without a fault took from 28 to 782 ms, so only large differences would s
 
 ## Not done
 
-The seven controllers of overload are all still there.
+The seven controllers of overload are [all still there](fewer-controllers.md). [Later work](wake-ups.md) widened the writer.
