@@ -28,7 +28,7 @@ and never put into the views. It did not see snapshots, so a row's first update 
 
 It saved 11 to 14%. Half of a delivery is the transaction's head, and in the arena half is the key. What either costs depends on what *this* client got before.
 Its unoptimised coder took 140 to 340 ns, which about 80 watchers would share, and its decoder 120 to 280 with a look-up that an SDK makes anyway.
-So at the peak it would cost no cores and save $2.20 an hour. The other costs about half a core, or $0.02, and saves $7.50.
+So at the peak it would cost no cores and save $2.20 an hour. The other costs about one and a half, or $0.06, and saves $7.50.
 
 Differences from the cached row would also have reached into each SDK's handling of other schema versions, own codecs and NaNs, where a mistake is a wrong cache.
 
@@ -55,6 +55,25 @@ It is a layer below the items. A session thread packs a finished frame as it lea
 The goal of 6.8 bytes is out of this design's reach: the first three rows are already near the randomness of what they carry. Going on would take short names for
 the rows of a view, and leaving a cell without naming its rows. Both need the cache.
 
+## In real runs
+
+On an idle machine of 32 cores, in runs of 12 s taken in turn. "Plain" is the same build with bots that do not ask for packing.
+
+| | Payload bytes a delivery | Wire bytes a player-second | Session µs a frame | Bots' µs a frame | p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| steady, afed090d | 16.85 | 4,270; 4,220 | 10.0; 10.5 | 10.6; 11.2 | 41; 53 |
+| steady, plain | 18.0 | 4,480; 4,670 | 9.1; 8.0 | 9.1; 7.8 | 37; 30 |
+| steady, packed | 9.35 | 3,180; 3,250 | 9.9; 9.4 | 9.6; 8.9 | 40; 38 |
+| action, plain | 22.1 | 24,100 | 11.3 | 13.8 | 29 |
+| action, packed | 12.45 | 16,400 | 12.5 | 15.2 | 29 |
+
+In `./bench caches` on that machine, the median rate with packed frames over that with plain ones was 0.80 to 1.00 in Rust, 0.83 to 1.01 in TypeScript
+(two runs, without sockets), 0.82 to 1.03 on .NET and 0.96 to 1.16 on Mono. Single runs differed by up to a half. With only 20 Rust clients, whose rows all stay
+in the processor's cache, it was about 0.63 on a busy machine.
+
+Packing costs a session thread 0.8 to 1.4 µs a frame, where the benchmark of the coder alone predicts 0.3. The rest was not traced. The likely cause is the 23 further cache lines
+that each frame fetches. Those threads are saturated there, so they send 7 to 13% fewer frames, and p99 rises.
+
 ## What was tried on the way
 
 | Change | Result |
@@ -66,7 +85,7 @@ the rows of a view, and leaving a cell without naming its rows. Both need the ca
 | Trying the pattern that the last such start had, before reading columns; writing without checks | Packing went from 119 to 74 ns, and unpacking from 68 to 50. They were timed together, and the timing changed to the best of eight runs |
 | `pext`, `pdep` and their like, where the processor has them | A tenth less for packing, and a sixth to a third for unpacking |
 | Fewer virtual calls in the Rust client; fetching a row beside its control byte | Under a tenth each. The second was dropped |
-| Fetching all of a frame's rows first, from where the unpacker saw operations start | 245 ns a delivery against 430 to 490, with 400 clients on a thread. Plain frames took 375 |
+| Fetching all of a frame's rows first, from where the unpacker saw operations start | 245 ns a delivery against 430 to 490, with 400 clients on a thread. Plain frames took 375. That was on a busy machine; on an idle one, plain frames were still quicker |
 
 I guessed 25 ns to pack a delivery and 15 to unpack it. Both are three times that: about 400 instructions, with no one place to blame. A first pass over a frame's keys
 had [failed before](client-hot-path.md), since it parsed each frame twice.

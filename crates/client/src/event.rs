@@ -67,7 +67,7 @@ pub struct Update<'a> {
     /// time away. Also set when a query on events takes effect after a lost connection, and a call
     /// that was made after it may have run already, or if an event has a variant that its row type lacks.
     pub lacks_events: bool,
-    /// Its size on the wire.
+    /// Its size before the node packed it.
     pub bytes: usize,
 }
 
