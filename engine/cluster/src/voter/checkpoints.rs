@@ -1,7 +1,8 @@
 //! Writes a voter's checkpoints: its own, a peer's, or the one that founds a world.
 //!
 //! One is written at a time, no more than a window ahead of the disk. The log is pruned only up to
-//! the checkpoint before the newest, so a peer that lags a little never needs one.
+//! the checkpoint before the newest, so a peer that lags a little never needs one. A voter
+//! that has none loads a peer's as it comes, and uses that state once the checkpoint is saved.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -59,6 +60,8 @@ struct Writing {
     unwritten: VecDeque<usize>,
     /// Whether only the log's growth has called for it.
     is_routine: bool,
+    /// Whether its chunks also go to committed state.
+    is_being_loaded: bool,
     bytes: u64,
     /// When the next chunk is due, if it is paced.
     next_chunk_at: Moment,
@@ -127,6 +130,14 @@ impl Checkpoints {
         self.writing.as_ref().is_some_and(|writing| !writing.is_own)
     }
 
+    /// Whether committed state has been sent every chunk of this checkpoint.
+    pub fn has_loaded(&self, position: Position) -> bool {
+        self.writing.as_ref().is_some_and(|it| {
+            let is_finishing = it.position == position && matches!(it.source, Source::Finishing);
+            is_finishing && it.is_being_loaded && it.bytes > 0
+        })
+    }
+
     pub fn download(&self) -> Option<&Download> {
         match &self.writing.as_ref()?.source {
             Source::Peer(download) => Some(download),
@@ -151,6 +162,7 @@ impl Checkpoints {
             }),
         });
         let is_own = matches!(source, Source::Image { .. });
+        let is_being_loaded = self.newest.is_none() && matches!(source, Source::Peer(_));
         if !is_own {
             cx.disk(Job::RushCheckpoint);
         }
@@ -160,6 +172,7 @@ impl Checkpoints {
             is_own,
             unwritten: VecDeque::new(),
             is_routine: false,
+            is_being_loaded,
             bytes: 0,
             next_chunk_at: cx.now,
         });
@@ -290,6 +303,7 @@ impl Checkpoints {
         self.writing.take_if(|w| {
             w.position == checkpoint.position && matches!(w.source, Source::Finishing)
         });
+        (self.writing.iter_mut()).for_each(|writing| writing.is_being_loaded = false);
         self.newest
             .replace(checkpoint)
             .map(|previous| previous.position)
@@ -318,7 +332,13 @@ impl Checkpoints {
     }
 
     /// `in_demand`: peers still need the newest checkpoint, or the log before it.
-    pub fn advance(&mut self, cx: &mut Context, store: &Store, release: &Release, in_demand: bool) {
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        store: &Store,
+        release: &mut Release,
+        in_demand: bool,
+    ) {
         if self.writing.is_none() && self.is_due(cx, release, in_demand) {
             self.take_now(cx, store, release);
             (self.writing.iter_mut()).for_each(|writing| writing.is_routine = true);
@@ -336,7 +356,7 @@ impl Checkpoints {
         if self
             .writing
             .as_mut()
-            .is_some_and(|writing| !writing.advance(cx, store, is_paced))
+            .is_some_and(|writing| !writing.advance(cx, store, release, is_paced))
         {
             self.abandon(cx);
         }
@@ -374,11 +394,24 @@ impl Writing {
     }
 
     /// Returns whether it is worth going on.
-    fn advance(&mut self, cx: &mut Context, store: &Store, is_paced: bool) -> bool {
+    fn advance(
+        &mut self,
+        cx: &mut Context,
+        store: &Store,
+        release: &mut Release,
+        is_paced: bool,
+    ) -> bool {
         while (!is_paced || cx.is_due(self.next_chunk_at))
             && self.unwritten.iter().sum::<usize>() < cx.tuning.window_bytes
+            && (!self.is_being_loaded || release.has_room(cx))
             && let Some(chunk) = self.next_chunk(cx)
         {
+            if self.is_being_loaded {
+                if self.bytes == 0 {
+                    release.begin_image(cx);
+                }
+                release.image_chunk(cx, chunk.clone());
+            }
             self.write(cx, chunk);
         }
         match &mut self.source {

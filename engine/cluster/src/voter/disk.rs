@@ -67,6 +67,7 @@ impl Voter {
             ));
         }
         self.learn(cx, lineage);
+        let is_loaded = self.checkpoints.has_loaded(position);
         let previous = self.checkpoints.saved(cx, checkpoint);
         if self.store.log.covers(position) {
             return self.prune(cx, previous);
@@ -79,6 +80,10 @@ impl Voter {
                 primary.stop_leading(cx);
             }
             **consensus = Consensus::new(cx, &mut self.store, consensus.seat(), position.index);
+        }
+        if is_loaded {
+            self.release.end_image(cx, position);
+            return self.checkpoints.image_loaded(&self.release);
         }
         self.loader = self
             .checkpoints
@@ -107,7 +112,7 @@ impl Voter {
         self.checkpoints.advance(
             cx,
             &self.store,
-            &self.release,
+            &mut self.release,
             self.uploads.is_busy() || self.feed.needs(newest),
         );
         if cx.tick(&mut self.next_space_check, cx.tuning.patience()) {

@@ -19,6 +19,8 @@ use super::{HttpError, Shared};
 use crate::memory::BUDGET;
 
 const PARTS_AHEAD: usize = 16;
+/// The most that replication takes in one chunk.
+const CHUNK_BYTES_MAX: usize = 4 << 20;
 const FOUNDING_CHECK_PERIOD: Duration = Duration::from_millis(10);
 const OPENING_CHECK_PERIOD: Duration = Duration::from_millis(50);
 /// Long enough for a failover.
@@ -109,12 +111,18 @@ fn checked_image(parts: impl Iterator<Item = Bytes>, held: bool) -> Result<Vec<B
     let room = BUDGET.get().map_or(u64::MAX, |it| it.restore_bytes_max());
     let mut loader = ImageLoader::within(room as usize).for_images_only();
     let (mut unread, mut is_empty) = (Vec::new(), true);
+    // Making the image again takes as long as loading it, so it is kept unless it must change.
+    let mut kept = (!held).then(Vec::new);
     for part in parts {
         is_empty &= part.is_empty();
         unread.extend_from_slice(&part);
         let (mut reader, mut loaded) = (Reader::new(&unread), 0);
         while let Ok(chunk) = reader.bytes() {
             loader.push(chunk)?;
+            kept.take_if(|_| chunk.len() > CHUNK_BYTES_MAX);
+            if let Some(kept) = &mut kept {
+                kept.push(Bytes::copy_from_slice(chunk));
+            }
             loaded = unread.len() - reader.rest().len();
         }
         unread.drain(..loaded);
@@ -127,7 +135,7 @@ fn checked_image(parts: impl Iterator<Item = Bytes>, held: bool) -> Result<Vec<B
     if held {
         world.hold();
     }
-    Ok(world.image().collect())
+    Ok((kept.filter(|_| !is_empty)).unwrap_or_else(|| world.image().collect()))
 }
 
 /// Answers once the opening has committed. A world that is open stays so.
