@@ -25,6 +25,7 @@ memory, since an old disk would bring a stored consent back. The command goes to
 | How it follows | The edges' feed has no disk behind it. A learner in raft-rs needs a fourth place in every table of seats. | The restart rule's copying, asking the primary for commits only. The primary sends a third copy of the log. |
 | The replaced machine | It could stop, as after `replace-voter`. Then 31 s of maintenance would need a new number, new files and a person, and a StatefulSet could never settle. | It becomes the spare. Seats now go by a round and then by the number. The round fits in numbers that were stored already, so no format changed. |
 | Whether it serves | One that did not could never be ready, which stops a rollout. One that claimed to be would get players. | It serves, through the code of a standby. |
+| When | At first only a voter that was out lost its seat. But one whose disk hangs still answers, and is never put out. | When the primary has not seen the voter fit for 30 s, while the other standby and the spare are. |
 | How many | With two, both replaced machines and one old disk make a whole old world, with no file to say otherwise. | One. Any three of the four then include two present voters. |
 
 No file changes when a seat does, so three old disks could have served an old world beside the machine that took the seat. Voters that all restart now listen for the

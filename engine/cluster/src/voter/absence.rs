@@ -203,12 +203,6 @@ impl Voter {
         }
     }
 
-    /// Whether the voter in this seat is out, and would be without any urgency.
-    pub(super) fn stays_away(&self, cx: &Context, seat: Seat) -> bool {
-        self.store.standings().of(seat) == Standing::Out
-            && self.absences[seat.0].silent_for(cx) >= cx.tuning.silence_max
-    }
-
     /// Whether both of the pair have this seat's voter out, or it has shown `since` then that it takes part.
     pub(super) fn is_settled(&self, cx: &Context, seat: Seat, since: Moment) -> bool {
         let absence = &self.absences[seat.0];

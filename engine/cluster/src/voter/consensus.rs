@@ -143,9 +143,11 @@ impl Consensus {
     }
 
     /// What was heard from this seat was said by a voter that has left it.
-    pub fn seat_changed(&mut self, store: &Store, seat: Seat) {
+    pub fn seat_changed(&mut self, cx: &Context, store: &Store, seat: Seat) {
         if let Some(primary) = &mut self.primary {
             *primary.standby(seat) = Default::default();
+            // The newcomer is given as long as its predecessor was.
+            primary.standby(seat).fit_at = Some(cx.now);
             self.library.forget(store, seat);
         }
     }
@@ -233,6 +235,7 @@ impl Consensus {
                 Raft::Alive { health, challenge } => {
                     let standby = primary.standby(from);
                     (standby.health, standby.challenge) = (*health, Some(*challenge));
+                    standby.fit_at = health.fit.then_some(cx.now).or(standby.fit_at);
                 }
                 Raft::Appended { .. } | Raft::Rejected { .. } => {}
                 _ => return,

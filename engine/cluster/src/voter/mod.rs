@@ -328,7 +328,7 @@ impl Voter {
         {
             let holder = |roster: &Roster, seat| (roster.voter(seat), roster.tenure(seat));
             let changed = Seat::all().filter(|it| holder(&before, *it) != holder(after, *it));
-            changed.for_each(|seat| consensus.seat_changed(&self.store, seat));
+            changed.for_each(|seat| consensus.seat_changed(cx, &self.store, seat));
         }
         self.keep_links(cx);
     }

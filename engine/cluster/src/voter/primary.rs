@@ -55,6 +55,7 @@ enum Duty {
 pub(super) struct Standby {
     pub heard_at: Option<Moment>,
     pub health: Health,
+    pub fit_at: Option<Moment>,
     /// What it wants echoed with word of the primary's syncs.
     pub challenge: Option<u64>,
     /// The highest commit index that it was sent, or could work out.
@@ -132,6 +133,16 @@ impl Primary {
     pub fn hears(&self, cx: &Context, seat: Seat) -> bool {
         let heard_at = self.standbys[seat.0].heard_at.or(Some(self.elected_at));
         cx.is_recent(heard_at, 2 * cx.tuning.election_timeout)
+    }
+
+    /// A seat whose voter has long been away or unable to keep up, while the other standby is fit.
+    pub fn failing_seat(&self, cx: &Context) -> Option<Seat> {
+        let is_failing = |seat: &Seat| {
+            let fit_at = self.standbys[seat.0].fit_at.or(Some(self.elected_at));
+            !cx.is_recent(fit_at, cx.tuning.silence_max)
+        };
+        let fit = self.active(cx).filter(|(_, health)| health.fit);
+        fit.map(|(seat, _)| self.seat.third(seat)).find(is_failing)
     }
 
     /// Whether to step down: no standby answers, or a hand-over has failed.

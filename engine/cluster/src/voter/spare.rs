@@ -1,7 +1,7 @@
 //! The spare: a machine that the configuration lists, and that has no seat.
 //!
 //! It copies the primary's commits, and serves clients as a standby does. It has no part in Raft. The
-//! primary gives it the seat of a voter that has long been [out](super::absence), as an operator would,
+//! primary gives it the seat of a voter that has long been away or unfit, as an operator would,
 //! and it then follows the restart rule like any newcomer. The machine that it replaced is the next spare.
 
 use bytes::Bytes;
@@ -178,6 +178,8 @@ impl Voter {
         match (message, &mut self.phase) {
             (Message::Leads { term }, Phase::Spare(spare)) => {
                 self.release.accompanied(cx, 0);
+                // Its answer makes up for any lost receipt for calls.
+                cx.send(from, Message::BulkPing(cx.now.0));
                 spare.hear_primary(cx, &self.store, from, term);
                 Ok(())
             }
@@ -259,8 +261,8 @@ impl Voter {
             && !cx.is_recent(self.seat_offered_at, 5 * cx.tuning.patience())
             && let Some(spare) = self.ready_spare(cx).cloned()
             && let Some(roster) = self.store.roster()
-            && let Some(seat) =
-                Seat::all().find(|it| roster.voter(*it).is_none() || self.stays_away(cx, *it))
+            && let Some(seat) = (Seat::all().find(|it| roster.voter(*it).is_none()))
+                .or_else(|| self.phase.consensus()?.primary()?.failing_seat(cx))
         {
             let (old, new) = (roster.tenure(seat).voter, spare.id);
             if self.replace(cx, old, spare).is_ok() {

@@ -259,8 +259,7 @@ impl Steps {
             .unwrap();
         let is_ready =
             world.disk(spare).roster == own.disk.roster || flaw == Some(Flaw::SpareHasOldRoster);
-        let is_due =
-            is_ready && are_linked && ours == Out && usize::from(world.newest) + 1 < ROSTERS;
+        let is_due = is_ready && are_linked && usize::from(world.newest) + 1 < ROSTERS;
         // The founders are alike, so the first to be replaced is the third.
         self.add(is_due && (third == 2 || world.newest > 0), |it| {
             it.commit([one, other]);

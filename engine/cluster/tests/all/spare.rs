@@ -77,6 +77,32 @@ fn the_spare_serves_through_a_failover_and_not_while_it_is_cut_off() {
 }
 
 #[test]
+fn calls_go_on_through_the_spare_after_a_window_of_them_was_lost() {
+    let mut cluster = with_spare(7, tiny());
+    let primary = cluster.leader().unwrap();
+    cluster.network.bulk_cuts.insert((4, primary));
+    cluster.submit_repeats(4, 400);
+    cluster.run(ms(100));
+    cluster.network.bulk_cuts.clear();
+    cluster.round_trip(4);
+}
+
+#[test]
+fn a_voter_whose_disk_hangs_is_replaced_though_it_answers() {
+    for role in 0..2 {
+        let mut cluster = with_spare(6, tiny());
+        let sick = cluster.roles()[role];
+        cluster.machine(sick).disk_stalled_until = cluster.now + ms(40_000);
+        cluster.run_loaded(ms(100));
+        cluster.run(ms(34_000));
+        assert_eq!(cluster.status(4).role, Role::Standby);
+        cluster.settle();
+        cluster.run(ms(90_000));
+        assert_eq!(with_role(&cluster, Role::Spare), [sick]);
+    }
+}
+
+#[test]
 fn a_spare_that_is_not_ready_gets_no_seat() {
     let mut cluster = with_spare(3, tiny());
     let [primary, _, gone] = cluster.roles();
