@@ -1,7 +1,9 @@
 //! The module's log, from the call that wrote it until the writer takes it.
 
 use crate::Level;
+use crate::backtrace::Rations;
 use crate::limits::{LOG_LINE_BYTES_MAX, LOG_LINES_MAX};
+use worldkeep_schema::Timestamp;
 
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub struct LogLine {
@@ -9,28 +11,35 @@ pub struct LogLine {
     /// The name of the call or hook.
     pub source: String,
     pub text: String,
+    /// For a failure, the game's own lines, in words that follow the text. It may be empty.
+    pub backtrace: String,
 }
 
 #[derive(Default)]
 pub(crate) struct Log {
     pub lines: Vec<LogLine>,
     /// Of the running entry, whose name is looked up only if there are any.
-    pending: Vec<(Level, String)>,
+    pending: Vec<(Level, String, String)>,
+    /// Set by a runtime at each fault.
+    pub backtrace: String,
+    rations: Rations,
 }
 
 impl Log {
     pub fn write(&mut self, level: Level, text: &[u8]) {
         if self.pending.len() < LOG_LINES_MAX {
-            self.pending.push((level, line_text(text)));
+            self.pending.push((level, line_text(text), String::new()));
         } else if self.pending.len() == LOG_LINES_MAX {
             let notice = format!("lines after the first {LOG_LINES_MAX} were dropped");
-            self.pending.push((Level::Warn, notice));
+            self.pending.push((Level::Warn, notice, String::new()));
         }
     }
 
     /// Unlike other lines, this is never dropped.
-    pub fn write_failure(&mut self, text: &str) {
-        self.pending.push((Level::Error, text.into()));
+    pub fn write_failure(&mut self, text: String, now: Timestamp) {
+        let is_shown = self.rations.allow(&self.backtrace, now);
+        let backtrace = if is_shown { &self.backtrace } else { "" };
+        self.pending.push((Level::Error, text, backtrace.into()));
     }
 
     /// The entry will run again, and write its lines again.
@@ -43,11 +52,15 @@ impl Log {
         if self.pending.is_empty() {
             return;
         }
-        let lines = self.pending.drain(..).map(|(level, text)| LogLine {
-            level,
-            source: source().into(),
-            text,
-        });
+        let lines = self
+            .pending
+            .drain(..)
+            .map(|(level, text, backtrace)| LogLine {
+                level,
+                source: source().into(),
+                text,
+                backtrace,
+            });
         self.lines.extend(lines);
     }
 }

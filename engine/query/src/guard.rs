@@ -151,6 +151,20 @@ impl Filter {
         })
     }
 
+    /// The rows with `key` in `columns`, unless the rule's tests rule those out.
+    pub fn permissible(&self, (columns, key): (ColumnMask, &Key), table: &Table) -> Option<Filter> {
+        let rows = Filter {
+            equal: columns,
+            key: key.clone(),
+            ..Filter::all(self.table)
+        };
+        let tests = self.guard.iter().flat_map(|guard| &guard.tests);
+        let mut decided = tests.filter(|test| columns.includes(test.columns()));
+        decided
+            .all(|test| test.holds(|column| rows.fixed_value(table, column)))
+            .then_some(rows)
+    }
+
     #[inline]
     fn matches_key_in(&self, columns: ColumnMask, table: &Table, row: &[u8]) -> bool {
         if columns == self.equal {

@@ -128,6 +128,8 @@ pub(crate) enum News {
         sequence: u64,
         outcome: Outcome,
     },
+    /// The writer has dropped its requests, and can take them now.
+    Resend,
     /// The read is over.
     Answered,
     Close(CloseReason),
@@ -137,7 +139,7 @@ pub(crate) enum News {
 impl Release {
     pub(crate) fn keep(&mut self, bytes: &[u8]) -> Range<u32> {
         let start = self.bytes.len() as u32;
-        self.bytes.extend_from_slice(bytes);
+        worldkeep_schema::short::append(&mut self.bytes, bytes);
         start..self.bytes.len() as u32
     }
 

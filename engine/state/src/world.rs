@@ -8,7 +8,7 @@ use crate::streams::Streams;
 use crate::terms::{Terms, skipped_streams};
 use crate::timers::Watch;
 use crate::touched::Pending;
-use crate::undo::Step;
+use crate::undo::{RareStep, Step};
 use crate::{Attachment, Cause, Module, RecordError, Stream, Undo, system};
 use std::sync::Arc;
 use worldkeep_schema::{
@@ -35,6 +35,7 @@ pub struct World {
     /// The tables whose indexes may be behind, while that is allowed.
     pub(crate) postponed: Option<Vec<TableId>>,
     pub(crate) watch: Watch,
+    pub(crate) claims: crate::Claims,
     pub(crate) added_indexes: Option<Box<AddedIndexes>>,
 }
 
@@ -64,6 +65,7 @@ impl Default for World {
             key: Vec::new(),
             postponed: None,
             watch: Watch::default(),
+            claims: Default::default(),
             added_indexes: None,
         }
     }
@@ -84,6 +86,7 @@ impl Clone for World {
             key: Vec::new(),
             postponed: None,
             watch: Watch::default(),
+            claims: Default::default(),
             added_indexes: None,
         };
         self.images.ids().for_each(|image| copy.cancel_image(image));
@@ -308,8 +311,8 @@ impl World {
                     self.position.last_stream = session.stream;
                 }
                 match self.streams.set_session(session) {
-                    Some(before) => Step::SessionChanged(Box::new(before)),
-                    None => Step::Issued(session.stream),
+                    Some(before) => RareStep::SessionChanged(Box::new(before)),
+                    None => RareStep::Issued(session.stream),
                 }
             }
             Cause::Forget(stream) => {
@@ -317,7 +320,7 @@ impl World {
                     .streams
                     .remove(stream)
                     .ok_or_else(|| no_stream(stream))?;
-                Step::Forgotten(Box::new(forgotten))
+                RareStep::Forgotten(Box::new(forgotten))
             }
             Cause::Term(term) => self.begin_term(term, skipped_streams(term))?,
             Cause::UnbrokenTerm(term) => self.begin_term(term, 0)?,
@@ -337,13 +340,13 @@ impl World {
             }
         };
         if let Some(undo) = undo {
-            undo.steps.push(step);
+            undo.push_rare(step);
         }
         Ok(())
     }
 
-    #[inline]
-    fn end_request(
+    #[inline(always)]
+    pub(crate) fn end_request(
         &mut self,
         request: RequestId,
         acknowledged: u64,
@@ -364,7 +367,7 @@ impl World {
         })
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn stream_slot(&mut self, id: StreamId) -> Result<SlotId, RecordError> {
         self.streams
             .find_and_remember(id)

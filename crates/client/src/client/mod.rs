@@ -28,6 +28,7 @@ use crate::{Cache, Changes, Config, Error, Event, Predicted, Publish, Reason, Sa
 use drive::{Phase, Session};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use worldkeep_protocol::packed::Unpacker;
 use worldkeep_protocol::{
     Action, Block, ClientMessage, HistoryMark, Parts, QUERIES_BYTES_MAX, Query, QueryChange,
     QueryError, QueryId,
@@ -62,6 +63,7 @@ struct Rest {
     /// As of the last block.
     watches_events: bool,
     parts: Parts,
+    unpacker: Unpacker,
     /// A block that is being applied over several polls.
     unfinished_block: Option<Box<(Block, Staging)>>,
     clock: server_clock::ServerClock,
@@ -123,6 +125,7 @@ impl Client {
             allows_moves: false,
             watches_events: false,
             parts: Parts::default(),
+            unpacker: Unpacker::default(),
             unfinished_block: None,
             clock: Default::default(),
             resumable: false,
@@ -356,7 +359,7 @@ impl Client {
             now = now.max(moment + instant.elapsed());
         }
         let mut expiry = Expiry::After(now, patience);
-        if let Some(time) = self.server_time(now) {
+        if let Some(time) = self.rest.clock.time_for_expiry(now) {
             expiry.fix(now, time);
         }
         self.rest.calls.expire(ticket, expiry);

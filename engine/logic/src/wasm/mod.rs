@@ -6,6 +6,7 @@
 
 mod imports;
 mod journal;
+mod lines;
 mod meter;
 mod rewrite;
 mod ticker;
@@ -17,9 +18,14 @@ use crate::{CompileError, Compiler, Logic};
 use imports::Guest;
 use journal::Journal;
 use meter::Meter;
+use std::num::NonZero;
 use ticker::Ticker;
-use wasmtime::{Config, Engine, InstancePre, Linker, Memory, Module, Store, Trap, TypedFunc};
+use wasmtime::{
+    Config, Engine, InstancePre, Linker, Memory, Module, Store, Trap, TypedFunc, WasmBacktrace,
+};
 use worldkeep_module::abi::names;
+use worldkeep_module::lines::LineMap;
+use worldkeep_schema::{Codec, Reader};
 use worldkeep_system::Limit;
 
 /// Enough for the input of most calls.
@@ -31,11 +37,16 @@ const FRAMES_BYTES_MAX: usize = 4 << 20;
 const GROWTH_BYTES: u64 = 128 << 20;
 const GUARD_BYTES: u64 = 64 << 10;
 
+const THREADS_MAX: usize = 8;
+/// Compiling this much takes about a fifth of a second.
+const MODULE_BYTES_PER_THREAD: usize = 128 << 10;
+
 /// Compiles modules to machine code.
 pub struct WasmCompiler {
     linker: Linker<Guest>,
     ticker: Ticker,
     spares_addresses: bool,
+    threads: usize,
 }
 
 impl WasmCompiler {
@@ -64,9 +75,7 @@ impl WasmCompiler {
             .max_wasm_stack(FRAMES_BYTES_MAX)
             // Unused, but it must not be the smaller.
             .async_stack_size(Self::THREAD_STACK_BYTES)
-            // A panic names its own file and line, and a backtrace would slow every failure.
-            .wasm_backtrace_max_frames(None)
-            .generate_address_map(false)
+            .wasm_backtrace_max_frames(NonZero::new(lines::FRAMES_MAX))
             .native_unwind_info(cfg!(windows))
             // Spares each indirect call a check.
             .table_lazy_init(false)
@@ -83,7 +92,15 @@ impl WasmCompiler {
             linker: imports::linker(&engine)?,
             ticker: Ticker::start(engine)?,
             spares_addresses,
+            threads: THREADS_MAX,
         })
+    }
+
+    /// Each thread takes the memory for one function at a time.
+    #[must_use]
+    pub fn on_at_most(self, threads: usize) -> Self {
+        let threads = threads.clamp(1, THREADS_MAX);
+        WasmCompiler { threads, ..self }
     }
 
     /// The costly part of compiling, whose time and memory have no bound.
@@ -91,17 +108,29 @@ impl WasmCompiler {
         if !module.starts_with(b"\0asm") {
             return Err(CompileError::Module("it is not a WebAssembly file".into()));
         }
-        (rewrite::with_journal(module))
-            .and_then(|module| self.linker.engine().precompile_module(&module))
-            .map_err(|error| refuse("it is not valid WebAssembly", error))
+        let threads = rayon::ThreadPoolBuilder::new()
+            .num_threads(
+                self.threads
+                    .min(module.len().div_ceil(MODULE_BYTES_PER_THREAD)),
+            )
+            .stack_size(Self::THREAD_STACK_BYTES)
+            .build()
+            .map_err(|error| CompileError::Host(format!("cannot start a thread: {error}")))?;
+        let (mut lines, engine) = (lines::map_of(module), self.linker.engine());
+        let code = (rewrite::with_journal(module, &mut lines))
+            .and_then(|module| threads.install(|| engine.precompile_module(&module)))
+            .map_err(|error| refuse("it is not valid WebAssembly", error))?;
+        Ok([lines.to_bytes(), code].concat())
     }
 
     /// # Safety
     ///
     /// `machine_code` must be all that [`WasmCompiler::machine_code`] returned, in this program.
     pub unsafe fn load(&self, machine_code: &[u8]) -> Result<Box<dyn Logic>, CompileError> {
+        let mut reader = Reader::new(machine_code);
+        let lines = LineMap::decode(&mut reader).expect("the code begins with its map");
         // SAFETY: the caller vouches for the code.
-        let module = unsafe { Module::deserialize(self.linker.engine(), machine_code) }.map_err(
+        let module = unsafe { Module::deserialize(self.linker.engine(), reader.rest()) }.map_err(
             |error| {
                 CompileError::Host(format!(
                     "this node could not load its machine code: {error:#}"
@@ -119,6 +148,7 @@ impl WasmCompiler {
             .map_err(|error| refuse("it needs something that a module is not given", error))?;
         hosted::load(Wasm {
             linked,
+            lines,
             ticker: self.ticker.clone(),
             instance: None,
         })
@@ -139,6 +169,7 @@ fn refuse(why: &str, error: wasmtime::Error) -> CompileError {
 
 struct Wasm {
     linked: InstancePre<Guest>,
+    lines: LineMap,
     ticker: Ticker,
     instance: Option<Instance>,
 }
@@ -165,6 +196,8 @@ impl Runtime for Wasm {
     fn enter(&mut self, input: &[u8], bridge: &mut Bridge<'_, '_>) -> Result<&[u8], Fault> {
         let reply = self.run(input, bridge).map_err(|error| {
             (self.instance).take_if(|it| journal::with(&mut it.store, Journal::undo).is_none());
+            let trace = (error.downcast_ref()).map(|trace| lines::in_words(&self.lines, trace));
+            bridge.log.backtrace = trace.unwrap_or_default();
             fault_from(error)
         })?;
         let instance = self.instance.as_ref().expect("it has just run");
@@ -248,8 +281,11 @@ fn fault_from(error: wasmtime::Error) -> Fault {
     if let Some(fault) = error.downcast_ref::<Fault>() {
         return fault.clone();
     }
+    // Wasmtime puts its backtrace before the causes, and a player may be shown these.
+    let causes = error.chain().skip(error.is::<WasmBacktrace>().into());
+    let causes = Vec::from_iter(causes.map(ToString::to_string)).join(": ");
     if is_of_host(&error) {
-        return Fault::Host(format!("{error:#}"));
+        return Fault::Host(causes);
     }
     Fault::Other(match error.downcast_ref::<Trap>() {
         Some(Trap::StackOverflow) => "the module overflowed its stack".into(),
@@ -259,7 +295,7 @@ fn fault_from(error: wasmtime::Error) -> Fault {
                 .into()
         }
         Some(Trap::UnreachableCodeReached) => "the module aborted".into(),
-        _ => format!("the module stopped: {error:#}"),
+        _ => format!("the module stopped: {causes}"),
     })
 }
 

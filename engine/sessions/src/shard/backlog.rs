@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 use worldkeep_protocol::CloseReason;
-use worldkeep_schema::Moment;
+use worldkeep_schema::{Moment, Timestamp};
 
 /// What a delivery costs besides its bytes, as a number of bytes.
 pub(super) const DELIVERY_COST: usize = 16;
@@ -27,6 +27,7 @@ const PERIODS_GROWING_MAX: usize = 4;
 const TURN_MAX: Duration = Duration::from_millis(50);
 /// Closing a socket, and admitting its client who comes straight back, costs as much as many frames.
 const THINNED_PER_FLUSH: usize = 8;
+const PREFETCHED_CALLERS_MAX: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Backlog {
@@ -52,6 +53,12 @@ struct Period {
 impl Shard {
     /// What it has no room or time for now is read by later flushes.
     pub fn release(&mut self, now: Moment, release: &Arc<Release>) {
+        let callers = release.notices.iter().filter_map(|notice| match notice {
+            Notice::Committed { viewer, .. } if viewer.shard == self.number => Some(viewer.slot),
+            _ => None,
+        });
+        let callers = Vec::from_iter(callers.take(PREFETCHED_CALLERS_MAX).map(ConnectionId));
+        self.prefetch(callers.iter().copied());
         self.backlog.releases.push_back(release.clone());
         self.read_backlog(now);
     }
@@ -117,6 +124,7 @@ impl Shard {
             && let Some(release) = self.backlog.releases.pop_front()
         {
             let from = std::mem::take(&mut self.backlog.notices_read);
+            self.note_age(now, &release.notices[from..]);
             let end = self.read_release(now, &release, from);
             if let Some(period) = &mut self.backlog.period {
                 period.notices_read += end - from;
@@ -125,6 +133,16 @@ impl Shard {
                 self.backlog.notices_read = end;
                 return self.backlog.releases.push_front(release);
             }
+        }
+    }
+
+    fn note_age(&mut self, now: Moment, notices: &[Notice]) {
+        let first = notices.iter().find_map(|notice| match notice {
+            Notice::Transaction { time, .. } => Some(Timestamp::from(*time)),
+            _ => None,
+        });
+        if let Some(time) = first {
+            (self.pacer).set_age_micros((now.0 as i64).saturating_sub(time.0));
         }
     }
 

@@ -30,7 +30,6 @@ impl Shard {
         if from == 0 {
             self.prefetch_frames(release);
         }
-        let wall = self.wall_time(now);
         let mut transaction = TransactionHead::default();
         for (number, notice) in (from..).zip(&release.notices[from..]) {
             match notice {
@@ -50,7 +49,6 @@ impl Shard {
                         time: *time,
                         tag: release.kept(tag),
                     };
-                    self.pacer.set_age(wall.since((*time).into()));
                     self.fan_out(now, release, *steps, transaction);
                 }
                 Notice::Committed {
@@ -274,11 +272,20 @@ impl Shard {
             | (_, Phase::Greeting | Phase::Opening | Phase::Admitted | Phase::Ended) => {
                 return false;
             }
+            (News::Resend, Phase::Live(session)) => {
+                session.requests.resend(now, &mut self.uplink);
+                return false;
+            }
             (News::Schema(item), Phase::Live(_)) => {
                 let whole = self.shared.share(item);
                 return self.write_schema(slot as usize, &whole);
             }
-            (News::Items(items), Phase::Live(_)) => frame.items().extend_from_slice(items),
+            (News::Items(items), Phase::Live(_)) => {
+                connection
+                    .packing
+                    .notice_resume(items, &mut self.known_layouts);
+                frame.items().extend_from_slice(items);
+            }
             (News::Bulk(item), Phase::Live(_)) => {
                 frame.answer(
                     &mut connection.sealed,
@@ -288,6 +295,7 @@ impl Shard {
                 );
             }
             (News::Block { block, ops }, Phase::Live(_)) => {
+                (connection.packing).use_shapes(&block.shapes, &mut self.known_layouts);
                 let mut start = Vec::new();
                 ops::write_block_start(&mut start, block, ops.len());
                 frame.answer(

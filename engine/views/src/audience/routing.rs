@@ -6,7 +6,7 @@ use crate::cause::Cause;
 use crate::deltas::{Sides, TopicId};
 use crate::topics::{Fit, GroupId, Topics};
 use foldhash::fast::FixedState;
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use smallvec::SmallVec;
 use std::cell::{Cell, RefCell};
 use worldkeep_query::{Filter, Gate, Link, LinkTurn, Selection, Table};
@@ -138,6 +138,11 @@ impl<'a, 'b> Router<'a, 'b> {
         if let Some(own_key) = group.own_key(table, row)
             && let Some(joined) = Filter::joining(far, (table, row), link.on.iter().copied())
         {
+            let mut tried = HashSet::<_, FixedState>::default();
+            let mut check = |topic, fit| match fit {
+                Fit::Maybe if !tried.insert(topic) => check(topic, Fit::No),
+                _ => check(topic, fit),
+            };
             self.search_for(Cause::Group(id), snapshot, |snapshot| {
                 for partners in group.permitted_partners(joined, far) {
                     snapshot.for_each(&partners, |partner| {
@@ -189,9 +194,10 @@ impl<'a, 'b> Router<'a, 'b> {
         let due = |turn| {
             links
                 .iter()
-                .filter(move |link| filter.turn_of(link) == turn)
+                .enumerate()
+                .filter(move |(_, link)| filter.turn_of(link) == turn)
         };
-        let holds_once = |link: &'t Link| {
+        let holds_once = |(_, link): (usize, &'t Link)| {
             let found = known.get(link).copied().or_else(|| holds(link));
             known.extend(found.map(|holds| (link, holds)));
             found == Some(true)
@@ -208,7 +214,18 @@ impl<'a, 'b> Router<'a, 'b> {
         is_shown
             && filter.matches_key(table, row)
             && filter.passes_tests(table, row)
-            && due(LinkTurn::Last).all(|link| holds(link) == Some(true))
+            && due(LinkTurn::Last).all(|(at, link)| {
+                match topics
+                    .group_of(id)
+                    .may_have_partner((at, link), (table, row))
+                {
+                    true => holds(link) == Some(true),
+                    false => {
+                        self.count_try(Some(cause), work::LOOKUP);
+                        link.kind.negated
+                    }
+                }
+            })
     }
 
     /// Runs a search for the topics with one cause. `None` if it was too long, which breaks them.

@@ -217,13 +217,15 @@ namespace Worldkeep
                 isResumable = false;
             }
             link.Decoder.Announced = isResumable ? Cache.Offset : 0;
-            outgoing.Count((int)ClientMessage.Hello).Count(Wire.Version).Varint(Wire.ClockFeature | Wire.MovesFeature);
+            outgoing.Count((int)ClientMessage.Hello).Count(Wire.Version).Varint(Wire.ClockFeature | Wire.PackedFeature | Wire.MovesFeature);
             outgoing.String(token).Bool(options.Presence);
             Requests.WriteResume(outgoing, isResumable ? Cache.Offset : (ulong?)null, token);
             Subscriptions.WriteHello(outgoing.Varint(Requests.Catalog?.Hash ?? 0), isResumable);
             Subscriptions.WriteHelloEnd(HistoryMark.Write(outgoing, History).Varint(Requests.Settled));
             outgoing.Varint(nodeBuild);
             Questions.AskAgain();
+            Dialer.Opened();
+            ServerClock.Greeted(Clock.Now);
             Send(outgoing.Length);
             acknowledgedAt = sentAt;
             Enter(Phase.Greeting);
