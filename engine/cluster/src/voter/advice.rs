@@ -83,6 +83,8 @@ impl Voter {
         let (end, lost_through) = (self.store.log.end(), self.store.lost_through());
         let known = self.store.incarnations();
         let is_new = known.is_first_run(self.store.id(), known.include(cx.boot));
+        let is_needed_for_roster =
+            (self.store.coming_roster()).is_some_and(|it| it.seat(silent).is_some());
         match self.partners(cx).next() {
             Some((partner, theirs))
                 if lost_through > end
@@ -98,7 +100,7 @@ impl Voter {
             _ if self.needs(silent) => {
                 "start it, with an empty directory if its disk is lost".into()
             }
-            partner if partner.is_none() || self.store.coming_roster().is_some() => {
+            partner if partner.is_none() || is_needed_for_roster => {
                 "start it, or if it is gone for good, remove it".into()
             }
             _ => format!(

@@ -290,6 +290,7 @@ impl Recovery {
                     third.end > own.end.max(theirs.end)
                         || (pair.iter()).all(|it| !it.has_commits_of(&third))
                 }
+                None if absent.is_some() && absent == store.goes_on_without => false,
                 None if is_heard => cx.is_recent(Some(self.began_at), 3 * patience),
                 None => !theirs.is_checked && cx.is_recent(Some(self.began_at), patience),
             };

@@ -122,6 +122,17 @@ fn the_word_also_lets_a_voter_that_was_out_stand_in() {
 }
 
 #[test]
+fn a_word_to_one_of_a_pair_that_needed_none_does_not_hold_up_the_other() {
+    let (mut cluster, [told, other, gone]) = pair_and_third(6);
+    for voter in [told, other] {
+        cluster.cut_power(voter);
+        cluster.start(voter);
+    }
+    (cluster.command(told, Command::GoOnWithout(VoterId(gone)))).unwrap();
+    cluster.round_trip(other);
+}
+
+#[test]
 fn the_word_is_refused_while_the_third_is_heard_and_ends_with_the_run() {
     let mut cluster = Cluster::new(4, Tuning::default(), 0);
     let go_on = || Command::GoOnWithout(VoterId(3));
