@@ -71,4 +71,36 @@ Against the last release in turn, on 32 idle cores, with 20 million rows, no sec
 | A restore | 10.69, 11.09, 10.73 | 3.79, 3.82, 3.88 | 2.8 |
 | A backup | 5.76, 3.65, 3.50 | 0.83, 0.88, 0.90 | 4.1 |
 
-The aim was 3 times, and 4 for a backup. A restore and an empty voter fall short. Both save a checkpoint before they load it; loading it as it arrives is untried.
+The aim was 3 times, and 4 for a backup. A restore and an empty voter fell short. Both saved a checkpoint before they loaded it.
+
+## Loading a checkpoint as it arrives
+
+A voter with no checkpoint now loads a peer's while it writes it, and builds its indexes while the file is read back. A founder also keeps the image that it was
+sent, and no longer makes it again. The two were timed together, against the last release in turn, on 32 cores and at 20 million rows:
+
+| Seconds | afed090d | Now | Ratio of the medians |
+| --- | --- | --- | ---: |
+| An empty voter | 5.69, 4.15, 4.15 | 1.21, 0.99, 1.36 | 3.4 |
+| A restore | cut short, 10.43, 12.29 | 3.46, 3.56, 3.64 | 3.2, but 2.9 against the quicker run |
+| A voter restarts | 3.30, 3.84, 3.28 | 1.01, 0.81, 1.10 | 3.3 |
+| A cold start | 6.42, 5.87, 5.87 | 1.79, 1.68, 2.04 | 3.3 |
+
+I had guessed that making the image again cost half a second, but the whole restore gained only a quarter. A timeline then showed that the command's imaging, its upload and the
+founder's loading took turns. They now overlap. At 10 million rows on 12 busy cores, that step took 3.24, 1.23, 0.92 and 0.47 s before, and 0.85, 0.89, 0.42 and 0.41 after.
+The quietest pair's totals did not differ. About half of what is left is the other two voters' fetching and reading back. The command's pass to measure the image could go only with
+a chunked upload, which not every proxy passes.
+
+One whole run at 100 million rows, with 300 players, before that last change:
+
+| Step | Seconds | The longest wait of a call, ms |
+| --- | ---: | ---: |
+| Growth | 289 | 64 |
+| A checkpoint on each voter in turn | 27.4 | 88 |
+| A backup | 6.3 | 29 |
+| A voter restarts; with an added index | 4.2; 10.2 | 19; 40 |
+| An empty voter | 4.7 | 42 |
+| A new edge; with the index | 2.9; 10.5 | 8; 9 |
+| A failover; a rollout | | 59; 15 |
+| An index is added | 40.4 | 37 |
+| A cold start | 7.8 | |
+| A restore | 14.5 | |

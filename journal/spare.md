@@ -39,4 +39,6 @@ fourth for 1 s. If it has a seat they copy its log, and if it is the spare they 
 - A true word from the operator is not enough if it lets in a voter that was out. The absent voter's disk still has that one out, and one more lost disk
   then loses commits. No rule closes that without the absent voter, and `remove-voter` has always had it. The manual now counts that disk as the one that is lost.
 
+The simulator then found [two](bugs/calls-stall-on-the-spare.md) [stops](bugs/consent-strands-the-partner.md) in 5,500 runs with old and empty disks, and no loss.
+
 The first model had restarts and consent as states of their own, and did not finish in a minute. A machine that is down allows no step that a running one does not, so both went.

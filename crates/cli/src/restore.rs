@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::io::{self, BufReader, Read};
 use std::path::PathBuf;
+use std::sync::mpsc;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
@@ -16,6 +17,8 @@ use crate::outcome::{self, show_done};
 use crate::target::{Target, ready_node};
 use crate::terminal::progress;
 
+/// That is 16 MiB, which a voter gathers before it stops reading to load them.
+const CHUNKS_AHEAD: usize = 64;
 const STILL_WRITTEN: &str = "the file has no end mark yet, since it is still being written";
 const CUT_SHORT: &str = "the file has no end mark, so it may lack the latest commits: its \
                          recording did not finish, or this copy of it was cut short";
@@ -86,10 +89,7 @@ impl Restore {
         check_room(&fleet, restored.memory_bytes as u64)?;
         let founding = Founding {
             image_bytes: restored.image.lengths().iter().map(framed_length).sum(),
-            image: Box::new(Framed {
-                image: restored.image,
-                unread: VecDeque::new(),
-            }),
+            image: Box::new(Framed::new(restored.image)?),
             held: self.hold || restored.is_before_end,
         };
         // Every node that loads the image checks its checksum before it serves.
@@ -160,18 +160,32 @@ fn check_room(fleet: &Fleet, world_bytes: u64) -> Result<()> {
 
 /// An image's chunks, each behind its length.
 struct Framed {
-    image: Image,
+    chunks: mpsc::Receiver<Vec<u8>>,
     unread: VecDeque<u8>,
+}
+
+impl Framed {
+    /// A thread makes the next chunks while earlier ones are sent.
+    fn new(mut image: Image) -> io::Result<Self> {
+        let (sender, chunks) = mpsc::sync_channel(CHUNKS_AHEAD);
+        std::thread::Builder::new().spawn(move || {
+            _ = image.try_for_each(|chunk| {
+                let mut framed = Vec::new();
+                write_bytes(&mut framed, &chunk);
+                sender.send(framed)
+            });
+            // The upload's end must not wait until the world is freed.
+            drop(sender);
+        })?;
+        let unread = VecDeque::new();
+        Ok(Self { chunks, unread })
+    }
 }
 
 impl Read for Framed {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        if self.unread.is_empty()
-            && let Some(chunk) = self.image.next()
-        {
-            let mut framed = Vec::new();
-            write_bytes(&mut framed, &chunk);
-            self.unread = framed.into();
+        if self.unread.is_empty() {
+            self.unread = self.chunks.recv().unwrap_or_default().into();
         }
         self.unread.read(buffer)
     }

@@ -18,7 +18,8 @@ use super::extract::{Admin, Empty, JsonBody, Options, next_part};
 use super::{HttpError, Shared};
 use crate::memory::BUDGET;
 
-const PARTS_AHEAD: usize = 16;
+/// Enough for the upload to go on while the rows that were gathered are loaded.
+const PARTS_AHEAD: usize = 64;
 /// The most that replication takes in one chunk.
 const CHUNK_BYTES_MAX: usize = 4 << 20;
 const FOUNDING_CHECK_PERIOD: Duration = Duration::from_millis(10);
