@@ -85,6 +85,10 @@ sent, and no longer makes it again. The two were timed together, against the las
 | A voter restarts | 3.30, 3.84, 3.28 | 1.01, 0.81, 1.10 | 3.3 |
 | A cold start | 6.42, 5.87, 5.87 | 1.79, 1.68, 2.04 | 3.3 |
 
+At first small checkpoints were loaded so too, which gains nothing. That shifted the random draws of every simulated founding, and two tests of `cluster` failed at 457d8f57.
+In `a_standby_that_pauses_is_not_felt…` a call took 12.3 ms, against a limit of 12. In `a_disk_of_the_erased_history_is_kept_out_while_there_is_no_primary` a voter still served,
+probably the one that had never stopped, which that test gives 1 ms to hear the erased disk. Both pass now that small checkpoints go the old way, but neither case was traced or mended.
+
 I had guessed that making the image again cost half a second, but the whole restore gained only a quarter. A timeline then showed that the command's imaging, its upload and the
 founder's loading took turns. They now overlap. At 10 million rows on 12 busy cores, that step took 3.24, 1.23, 0.92 and 0.47 s before, and 0.85, 0.89, 0.42 and 0.41 after.
 The quietest pair's totals did not differ. About half of what is left is the other two voters' fetching and reading back. The command's pass to measure the image could go only with

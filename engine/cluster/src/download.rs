@@ -61,6 +61,10 @@ impl Download {
         self.manifest.position.0
     }
 
+    pub fn exceeds_window(&self, cx: &Context) -> bool {
+        self.manifest.data_bytes > cx.tuning.window_bytes as u64
+    }
+
     pub fn is_complete(&self) -> bool {
         self.delivered == self.manifest.chunk_count
     }

@@ -2,7 +2,7 @@
 //!
 //! One is written at a time, no more than a window ahead of the disk. The log is pruned only up to
 //! the checkpoint before the newest, so a peer that lags a little never needs one. A voter
-//! that has none loads a peer's as it comes, and uses that state once the checkpoint is saved.
+//! that has none loads a large one as it comes, and uses that state once the checkpoint is saved.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -162,7 +162,8 @@ impl Checkpoints {
             }),
         });
         let is_own = matches!(source, Source::Image { .. });
-        let is_being_loaded = self.newest.is_none() && matches!(source, Source::Peer(_));
+        let is_being_loaded = self.newest.is_none()
+            && matches!(&source, Source::Peer(download) if download.exceeds_window(cx));
         if !is_own {
             cx.disk(Job::RushCheckpoint);
         }
