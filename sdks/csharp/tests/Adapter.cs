@@ -11,7 +11,7 @@ using Bindings;
 namespace Worldkeep.Tests
 {
     /// <summary>The client, driven by JSON lines, for the conformance suite.</summary>
-    internal sealed class Adapter
+    internal sealed partial class Adapter
     {
         private struct Purse
         {
@@ -40,11 +40,12 @@ namespace Worldkeep.Tests
         }
 
         private readonly Client client;
+        private readonly bool hasDatagrams;
         private readonly Dictionary<string, TableView> tables = new Dictionary<string, TableView>();
         private readonly Dictionary<string, CallView> calls = new Dictionary<string, CallView>();
         private readonly Queue<TaskCompletionSource<string>> tokenRequests = new Queue<TaskCompletionSource<string>>();
 
-        public static void Run()
+        public static void Run(Func<Uri, IPolledSocket> openSocket)
         {
             var lines = new BlockingCollection<string>();
             new Thread(() =>
@@ -54,7 +55,7 @@ namespace Worldkeep.Tests
                 lines.CompleteAdding();
             })
             { IsBackground = true }.Start();
-            var adapter = new Adapter((JsonObject)Json.Parse(lines.Take()));
+            var adapter = new Adapter((JsonObject)Json.Parse(lines.Take()), openSocket);
             while (!lines.IsCompleted)
             {
                 try
@@ -70,9 +71,10 @@ namespace Worldkeep.Tests
             }
         }
 
-        private Adapter(JsonObject options)
+        private Adapter(JsonObject options, Func<Uri, IPolledSocket> openSocket)
         {
             string bindings = (string)options.Get("bindings");
+            hasDatagrams = openSocket == null;
             client = new Client(new ClientOptions
             {
                 Nodes = ((object[])options["nodes"]).Cast<string>(),
@@ -80,6 +82,8 @@ namespace Worldkeep.Tests
                 FreshToken = options.Get("fresh_token") is true ? AskForToken : null,
                 PreferredNode = (int?)(decimal?)options.Get("node"),
                 Saved = options.Get("saved") is string saved ? Hex.Parse(saved) : null,
+                OpenSocket = openSocket,
+                RetryDelayMax = Clock.Watch.IsRunning ? new ClientOptions().RetryDelayMax : TimeSpan.Zero,
                 Presence = options.Get("presence") is not false,
                 ManualAcknowledge = options.Get("manual_acknowledge") is true,
                 Tables = bindings switch { "none" => new TableDef[0], "gold_only" => new TableDef[] { Purses }, _ => Tables.All },
@@ -196,8 +200,9 @@ namespace Worldkeep.Tests
                 case "report":
                     var rows = new JsonObject();
                     foreach (string name in client.Cache.TableNames) rows[name] = TableNamed(name).Rows();
-                    Print("state", new JsonObject { ["node"] = client.Node, ["identity"] = client.Identity, ["tables"] = rows,
-                        ["datagrams"] = client.UsesDatagrams });
+                    var state = new JsonObject { ["node"] = client.Node, ["identity"] = client.Identity, ["tables"] = rows };
+                    if (hasDatagrams) state["datagrams"] = client.UsesDatagrams;
+                    Print("state", state);
                     break;
                 case "acknowledge": client.Acknowledge(); break;
                 case "reconnect": client.Reconnect(); break;

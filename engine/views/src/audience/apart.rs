@@ -102,7 +102,7 @@ impl<'a> Apart<'a> {
                 .or_insert_with_key(|(permit, _)| {
                     let changes = changes.clone().filter(|it| it.table == permit.table);
                     let mut hidden = changes.filter_map(|it| if is_gone { it.new } else { it.old });
-                    hidden.any(|row| permit.permits(after.catalog.table(permit.table), row))
+                    hidden.any(|row| after.permits(permit, row))
                 })
         };
         // In the past, later commits may have written under them too.
@@ -119,9 +119,14 @@ impl<'a> Apart<'a> {
         };
         apart.retain(|&mut id| {
             let mut permits = permits(after, topics, id).into_iter();
+            // Its viewer was left behind while it was being bound, so it has neither side of the commit.
+            let is_abandoned = topics[id].born == after.offset && is_gone(topics, id);
             !permitted.contains(&id)
                 && permits.any(|it| {
-                    is_past || shows_others(id) || is_written_under(it, is_gone(topics, id))
+                    is_past
+                        || is_abandoned
+                        || shows_others(id)
+                        || is_written_under(it, is_gone(topics, id))
                 })
         });
         let has_feed_apart = |id: &TopicId| {

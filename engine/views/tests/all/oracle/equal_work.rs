@@ -382,3 +382,26 @@ fn a_banned_row_costs_the_same_whether_or_not_it_passes_the_rest_of_its_rule() {
 fn a_resume_from_the_commit_of_a_ban_passes_no_later_write_to_its_rows() {
     play(1_003_004_498, &mut Tally::new());
 }
+
+#[test]
+fn rows_of_the_past_are_not_tried_in_the_order_of_their_hidden_values() {
+    play(2_011_870, &mut Tally::new());
+}
+
+#[test]
+fn a_commit_that_lifts_a_ban_on_a_field_tries_no_value_that_it_overwrites() {
+    play(1_003_007_469, &mut Tally::new());
+}
+
+#[test]
+fn a_write_to_a_banned_row_sets_no_moving_topic_apart() {
+    for seed in [2_013_068, 2_013_870] {
+        play(seed, &mut Tally::new());
+    }
+}
+
+#[test]
+#[should_panic = "turn 33: setting"]
+fn known_issue_an_index_that_sorts_by_a_hidden_column_decides_where_a_slice_ends() {
+    play(3_014_209, &mut Tally::new());
+}
