@@ -25,6 +25,7 @@ memory, since an old disk would bring a stored consent back. The command goes to
 | How it follows | The edges' feed has no disk behind it. A learner in raft-rs needs a fourth place in every table of seats. | The restart rule's copying, asking the primary for commits only. The primary sends a third copy of the log. |
 | The replaced machine | It could stop, as after `replace-voter`. Then 31 s of maintenance would need a new number, new files and a person, and a StatefulSet could never settle. | It becomes the spare. Seats now go by a round and then by the number. The round fits in numbers that were stored already, so no format changed. |
 | Whether it serves | One that did not could never be ready, which stops a rollout. One that claimed to be would get players. | It serves, through the code of a standby. |
+| When | At first only a voter that was out lost its seat. But one whose disk hangs still answers, and is never put out. | When the primary has not seen the voter fit for 30 s, while the other standby and the spare are. |
 | How many | With two, both replaced machines and one old disk make a whole old world, with no file to say otherwise. | One. Any three of the four then include two present voters. |
 
 No file changes when a seat does, so three old disks could have served an old world beside the machine that took the seat. Voters that all restart now listen for the
@@ -37,5 +38,7 @@ fourth for 1 s. If it has a seat they copy its log, and if it is the spare they 
 - A machine may get a seat only once its disk says that it has lost its last one. Otherwise it, an emptied spare and one old disk start the founders' world again.
 - A true word from the operator is not enough if it lets in a voter that was out. The absent voter's disk still has that one out, and one more lost disk
   then loses commits. No rule closes that without the absent voter, and `remove-voter` has always had it. The manual now counts that disk as the one that is lost.
+
+The simulator then found [two](bugs/calls-stall-on-the-spare.md) [stops](bugs/consent-strands-the-partner.md) in 5,500 runs with old and empty disks, and no loss.
 
 The first model had restarts and consent as states of their own, and did not finish in a minute. A machine that is down allows no step that a running one does not, so both went.
