@@ -144,6 +144,9 @@ impl Crowd {
     fn poll(&mut self) -> Result<()> {
         self.pool.poll(Duration::ZERO, |id, _, event| {
             let (act, succeeded) = match event {
+                Event::Finished(finished) if id == self.players[SLOW_VIEWER as usize] => {
+                    (Act::SlowMove, finished.offset().is_some())
+                }
                 Event::Finished(finished) => (Act::Call, finished.offset().is_some()),
                 Event::Rows { rows, .. } => (Act::Query, rows.is_ok()),
                 Event::Connected { .. } => (Act::Reconnect, true),

@@ -32,7 +32,7 @@ pub enum Misdeed {
     StopReading,
 }
 
-pub const KINDS: [Kind; 21] = [
+pub const KINDS: [Kind; 23] = [
     doing("small-queries", Misdeed::Ask(|_| lowest(1_000))),
     doing("large-queries", Misdeed::Ask(|_| lowest(290_000))),
     doing("scans", Misdeed::Ask(scan)),
@@ -47,6 +47,8 @@ pub const KINDS: [Kind; 21] = [
     watching("forms", forms),
     watching("followers", followers),
     watching("rankings", rankings),
+    watching("pages", pages),
+    watching("counts", counts),
     watching("wide-joins", wide_joins),
     Kind {
         misdeed: Misdeed::LogInAnew,
@@ -177,6 +179,24 @@ fn rankings(rng: &mut Rng) -> Vec<Query> {
             .bind("limit", rng.u32(300..700))
     };
     (0..2).map(top).collect()
+}
+
+/// Each starts at another of the units that move.
+fn pages(rng: &mut Rng) -> Vec<Query> {
+    const PAGE: &str = "SELECT * FROM unit WHERE (score, id) > (:score, 0) ORDER BY score LIMIT 20";
+    let page = |_| Query::list(PAGE).bind("score", rng.i32(0..MOVING_SCORES));
+    (0..480).map(page).collect()
+}
+
+/// No index applies all their conditions, so each reads 2,000 rows, and is tried on every commit.
+fn counts(rng: &mut Rng) -> Vec<Query> {
+    const COUNT: &str = "SELECT COUNT(*) FROM unit WHERE score BETWEEN :low AND :high AND x > y";
+    let count = |_| {
+        Query::list(COUNT)
+            .bind("low", -rng.i32(1..))
+            .bind("high", 2 * MOVING_SCORES)
+    };
+    (0..480).map(count).collect()
 }
 
 /// Each commit is joined to a whole column of the map.
