@@ -50,7 +50,8 @@ Six more causes showed in about 56,000 seeds, by at most 300 rows of work. Each 
 | 2011870 | Under a remainder, rows from the history were tried in the order of their bytes, which decided where a budget ended. | They go by their primary keys. |
 | 2013870 | A write to a banned row counted as one under its key, and so set a moving topic apart. | The ban is tried too. |
 
-Seed 3014209 still differs, by one row of work. Under a remainder, a search may take the rule's keys from an ordered index that goes on with a hidden column. It passes the same rows
-in either world, but in another order, and so ends its slices elsewhere. A mend has to give such a rule an index of its own.
+Seed 3014209 differed by one row of work. Under a remainder, a search took the rule's keys from an ordered index that went on with a hidden column. It passed the same rows
+in either world, but in another order, and so ended its slices elsewhere. Such a rule now gets a copy of the index that ends before that column, and a search prefers it.
+The declared one still serves while the copy is built. We expected a join to show far more, by stopping at its first visible partner, but a search that meets hidden rows never stops early.
 
-Seed 3003004 was the test's own fault: it compared visible events as a set.
+Seed 3003004 was the test's own fault: it compared visible events as a set. It now compares them in order, and also those that the player gets.

@@ -74,6 +74,12 @@ impl Guard {
         }
     }
 
+    /// The columns in whose order a search may pass hidden rows. That order decides where its slices end.
+    #[inline]
+    pub fn sorting_columns(&self, table: &Table) -> ColumnMask {
+        self.steering_columns() | table.key_columns()
+    }
+
     #[inline]
     pub fn is_only_keys(&self) -> bool {
         self.gate.flag.is_none() && !self.has_remainder()

@@ -47,6 +47,8 @@ pub(crate) struct Merit {
     pub is_led_by_rule: bool,
     pub known_columns: usize,
     pub ranged: bool,
+    /// The order of the hidden rows that it meets shows none of their values.
+    has_safe_order: bool,
     is_flagged: bool,
 }
 
@@ -158,6 +160,8 @@ impl<'a> Sought<'a, '_> {
                 .is_none_or(|it| has_flag && prefix(known_columns).includes(it.leading)),
             known_columns,
             ranged,
+            has_safe_order: steered == ColumnMask::ALL
+                || guard.is_none_or(|it| it.sorting_columns(self.table).includes(path.mask)),
             is_flagged,
         };
         let is_useful = known_columns > 0 || path.ordered || path.columns.is_empty();
@@ -213,6 +217,7 @@ impl<'a> Sought<'a, '_> {
             merit: Merit {
                 is_led_by_rule: guard
                     .is_none_or(|it| it.leading.is_empty() && it.gate.flag.is_none()),
+                has_safe_order: true,
                 ..Merit::default()
             },
         };

@@ -16,6 +16,8 @@ pub(crate) struct WantedIndex {
     pub flag: Option<Arc<Flag>>,
     /// Whether no ordered index will do.
     pub must_hash: bool,
+    /// The columns by which one that serves may go on to sort.
+    pub may_sort_by: ColumnMask,
 }
 
 impl WantedIndex {
@@ -26,6 +28,7 @@ impl WantedIndex {
             sorted: Vec::new(),
             flag: None,
             must_hash: false,
+            may_sort_by: ColumnMask::ALL,
         }
     }
 
@@ -36,6 +39,7 @@ impl WantedIndex {
             && path.known_prefix(self.leading) == count
             && (path.ordered || path.mask == self.leading)
             && path.columns[count..].starts_with(&self.sorted)
+            && self.may_sort_by.includes(path.mask)
     }
 }
 
@@ -57,8 +61,10 @@ impl Rule {
                 must_hash: true,
                 ..WantedIndex::on(table.id(), gate.keys | hint.columns())
             }));
+            let may_sort_by = parts.guard.sorting_columns(table);
             let copy = |leading, sorted| WantedIndex {
                 flag: gate.flag.clone(),
+                may_sort_by,
                 sorted,
                 ..WantedIndex::on(table.id(), leading)
             };
@@ -70,6 +76,7 @@ impl Rule {
                 let others = path
                     .columns
                     .iter()
+                    .take_while(|&&it| may_sort_by.contains(it.into()))
                     .filter(|&&it| !leading.contains(it.into()));
                 match (path.ordered, has_keys_alone) {
                     (true, false) => wanted.push(copy(leading, others.copied().collect())),
@@ -79,6 +86,23 @@ impl Rule {
                 has_keys_alone |= path.ordered;
             }
             wanted.extend((!has_keys_alone).then(|| copy(leading, Vec::new())));
+            // A search that lacks the values of the rule's links falls back on the declared indexes.
+            let unlinked = gate.keys | parts.guard.compared | parts.guard.revealed;
+            for path in table
+                .paths()
+                .iter()
+                .filter(|it| leading != gate.keys && it.ordered)
+            {
+                if path.known_prefix(unlinked) > 0 {
+                    copies.push(WantedIndex {
+                        flag: None,
+                        ..copy(
+                            ColumnMask(0),
+                            path.columns[..path.known_prefix(may_sort_by)].to_vec(),
+                        )
+                    });
+                }
+            }
         }
         let looked_up = self.parts.iter().flat_map(|parts| &parts.looked_up);
         for (id, columns) in looked_up.copied().chain(self.viewers_keys(catalog)) {

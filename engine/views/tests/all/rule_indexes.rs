@@ -6,9 +6,9 @@ use crate::tables::{Table, numbers, schema, table};
 use fastrand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use worldkeep_protocol::Query;
+use worldkeep_protocol::{Query, QueryId};
 use worldkeep_query::{Catalog, check_rules};
-use worldkeep_schema::{Codec, Reader, TableId, Type};
+use worldkeep_schema::{Codec, Reader, TableId, Type, Value};
 use worldkeep_state::{Fill, Migration};
 use worldkeep_views::Limits;
 
@@ -467,5 +467,82 @@ fn a_large_ban_that_is_soon_lifted_refiles_only_the_rows_that_were_written() {
         let query = Query::new("SELECT * FROM post WHERE zone IN (:n, :n + 10)").bind("n", n);
         let work = stage.work(|stage| assert_eq!(stage.ask(1, query).unwrap().len(), 3));
         assert!(work < 1000, "{work}");
+    }
+}
+
+#[test]
+fn under_a_remainder_an_index_that_goes_on_with_a_hidden_column_gets_a_shorter_copy() {
+    let unit = |index| numbers("unit", "id x gold").ordered(index);
+    let copies =
+        |unit| Vec::from_iter(notes(unit).into_iter().filter(|it| it.starts_with("index")));
+    assert_eq!(
+        copies(unit("x gold").rule(NEAR)),
+        ["index `unit` by (x) for a rule"]
+    );
+    assert_eq!(copies(unit("x id").rule(NEAR)), [""; 0]);
+    assert_eq!(
+        copies(unit("x gold").rule(&format!("{NEAR} REVEALING gold"))),
+        [""; 0]
+    );
+    assert_eq!(copies(unit("x gold").rule("x = 1")), [""; 0]);
+}
+
+/// Author 0 has enough rows to linger, so they stay filed while it is banned.
+#[test]
+fn a_resume_is_exact_across_a_large_ban_that_was_soon_lifted() {
+    let texts = [
+        "SELECT * FROM shout WHERE zone < 20",
+        "SELECT * FROM shout WHERE zone = 3",
+        "SELECT * FROM shout ORDER BY zone LIMIT 9",
+        "SELECT COUNT(*) FROM shout",
+        "SELECT COUNT(*) FROM shout WHERE zone = 3",
+        "SELECT * FROM zone WHERE id IN (SELECT zone FROM shout)",
+        "SELECT z.* FROM zone z JOIN shout s ON z.id = s.zone",
+        "SELECT z.* FROM zone z JOIN shout s ON z.id = s.zone WHERE s.id = 1",
+    ];
+    // A binding lists the bans if their column is optional, and otherwise joins to them.
+    for who in [Type::U32, Type::Option(Box::new(Type::U32))] {
+        let author = match who {
+            Type::U32 => Value::from(0),
+            _ => Value::Option(Some(Box::new(0.into()))),
+        };
+        let shout = numbers("shout", "id author zone").ordered("zone");
+        let banned = table("banned", &[("id", Type::U32), ("who", who)]).private();
+        let tables = [shout.rule(NOT_BANNED), banned, numbers("zone", "id")];
+        let (mut stage, mut rng) = (Stage::new(schema(tables)), Rng::with_seed(1));
+        stage.fill("shout", 1500, |n| row![n, u32::from(n % 5 == 0), n]);
+        stage.fill("zone", 30, |id| row![id]);
+        let clients = || (10..).zip(texts.map(Query::list));
+        clients().for_each(|(client, query)| stage.set(client, 0, query).unwrap());
+        let mut earlier = Vec::new();
+        for turn in 0..12 {
+            earlier.push((stage.world.offset(), stage.caches.clone()));
+            stage.commit(|writes| {
+                match turn % 4 {
+                    0 => writes.put("banned", row![0, author.clone()]),
+                    2 => writes.delete("banned", 0),
+                    _ => {}
+                }
+                writes.delete("shout", 10 + turn);
+                for id in [1, rng.u32(..10), rng.u32(..10)] {
+                    writes.put("shout", row![id, rng.u32(..4) / 3, rng.u32(..6)]);
+                }
+            });
+            stage.catch_up();
+            assert_eq!(stage.evicted, []);
+            for (client, query) in clients() {
+                stage.set(1, 0, query.clone()).unwrap();
+                let fresh = stage.disconnect(1).rows();
+                assert!(stage.caches[&client].rows() == fresh, "{turn}: {query:?}");
+                for (from, caches) in earlier.iter().rev().take(5) {
+                    let resumed = stage.resume(1, &[(QueryId(0), query.clone())], *from);
+                    let mut cache = caches[&client].clone();
+                    let missed = resumed.unwrap().expect("it is replayed").transactions;
+                    missed.iter().for_each(|it| cache.apply(&it.ops));
+                    stage.disconnect(1);
+                    assert!(cache.rows() == fresh, "{turn}, from {from}: {query:?}");
+                }
+            }
+        }
     }
 }

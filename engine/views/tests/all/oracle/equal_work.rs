@@ -147,13 +147,15 @@ impl World {
         let schema = self.stage.world.schema();
         let named = (schema.tables.iter()).filter(|t| t.visibility != Visibility::Private);
         let rows = |table: &TableDef| {
-            let rows = self
+            let mut rows = self
                 .sqlite
                 .answer(schema, &Select::whole(table), principal(PLAYER));
-            // Equal events count for as many as there are.
-            let mut rows = Vec::from_iter(rows.into_iter().map(|(_, row)| row));
-            rows.sort();
-            rows
+            match table.kind {
+                TableKind::Rows => rows.sort_by(|left, right| left.1.cmp(&right.1)),
+                // In the order of their emission.
+                TableKind::Events => rows.sort(),
+            }
+            Vec::from_iter(rows.into_iter().map(|(_, row)| row))
         };
         named.map(rows).collect()
     }
@@ -237,14 +239,15 @@ fn write_twins(rng: &mut Rng, worlds: &mut [World; 2], (table, differing): &Diff
     differs
 }
 
-/// Does the same in both worlds. It must have the same outcome, and take the same work.
+/// Does the same in both worlds. It must have the same outcome, take the same work, and bring the same events in the same order.
 fn in_both<T: PartialEq + Debug>(
     worlds: &mut [World; 2],
     what: &str,
     act: impl Fn(&mut World) -> T,
 ) -> T {
     let work = |world: &World| [world.stage.views.work(), world.stage.views.commit_work()];
-    let [left, right] = worlds.each_mut().map(|world| (act(world), work(world)));
+    let events = |world: &World| Some(world.stage.caches.get(&PLAYER)?.events.clone());
+    let [left, right] = (worlds.each_mut()).map(|world| (act(world), work(world), events(world)));
     assert_eq!(left, right, "{what}\n{:?}", worlds[0].stage.world.schema());
     left.0
 }
@@ -401,7 +404,6 @@ fn a_write_to_a_banned_row_sets_no_moving_topic_apart() {
 }
 
 #[test]
-#[should_panic = "turn 33: setting"]
-fn known_issue_an_index_that_sorts_by_a_hidden_column_decides_where_a_slice_ends() {
+fn no_index_that_sorts_by_a_hidden_column_decides_where_a_slice_ends() {
     play(3_014_209, &mut Tally::new());
 }
