@@ -112,6 +112,9 @@ pub struct TableShape {
     /// A list's: positions in `columns`, and whether each descends.
     #[codec(attribute = 2)]
     pub order: Vec<(u16, bool)>,
+    /// The name of a list's table, so that a list which moves to another starts afresh.
+    #[codec(attribute = 3)]
+    pub source: String,
 }
 
 impl TableShape {
@@ -125,7 +128,18 @@ impl TableShape {
             key: table.key.clone(),
             gone: table.gone.clone(),
             order: Vec::new(),
+            source: String::new(),
         }
+    }
+
+    /// Whether a cache keeps its rows on going from one to the other. A publish that adds or drops a
+    /// column which was not chosen changes `gone`, and no row.
+    pub fn is_same_as(&self, other: &TableShape) -> bool {
+        let gone = other.gone.clone();
+        TableShape {
+            gone,
+            ..self.clone()
+        } == *other
     }
 
     pub fn layout(&self) -> RowLayout {

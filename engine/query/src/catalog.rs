@@ -389,6 +389,7 @@ impl Table {
             gone: left_out.chain(&self.definition.gone).cloned().collect(),
             table: self.id(),
             order: Vec::new(),
+            source: String::new(),
             name: self.name().to_owned(),
             kind: self.definition.kind,
             key: (0..chosen.len() as u16).filter(in_key).collect(),

@@ -131,6 +131,7 @@ pub(crate) fn answer(
             key: vec![0],
             gone: Vec::new(),
             order: Vec::new(),
+            source: String::new(),
         },
         count: lines.len() as u64,
         rows,

@@ -97,6 +97,11 @@ const UNPAUSED_BYTES_MAX = 16 << 10;
 const UNPAUSED_ROWS_MAX = 1024;
 const NO_ROWS: readonly Row[] = Object.freeze([]);
 
+/** A publish that adds or drops a column which was not chosen changes `gone`, and no row. */
+function textOf(shape: Shape): string {
+  return JSON.stringify({ ...shape, gone: undefined });
+}
+
 class Store {
   readonly name: string;
   readonly shapeText: string;
@@ -108,7 +113,7 @@ class Store {
     readonly map = new RowMap<Row>(),
   ) {
     this.name = binding.shape.name;
-    this.shapeText = JSON.stringify(binding.shape);
+    this.shapeText = textOf(binding.shape);
     this.holdsEvents = binding.shape.kind.tag === "Events";
     this.sorted = new SortedRows(binding.shape);
   }
@@ -323,7 +328,7 @@ export class RowCache implements Cache {
 
   private holding(shape: Shape): Store | undefined {
     const store = this.byId.get(shape.id);
-    return store?.shapeText === JSON.stringify(shape) ? store : undefined;
+    return store?.shapeText === textOf(shape) ? store : undefined;
   }
 }
 

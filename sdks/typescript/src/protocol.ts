@@ -208,7 +208,11 @@ const table = {
 };
 const shape = numbered(
   c.u16,
-  withAttributes(c.struct(table), { gone, order: [2, c.list(c.tuple(c.u16, c.bool))] }),
+  withAttributes(c.struct(table), {
+    gone,
+    order: [2, c.list(c.tuple(c.u16, c.bool))],
+    source: [3, c.string],
+  }),
 );
 const index = c.struct({
   name: nameCodec,

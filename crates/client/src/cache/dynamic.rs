@@ -87,7 +87,8 @@ fn read(ty: &Type, bytes: &[u8]) -> Value {
 
 impl PartialEq for DynamicRow {
     fn eq(&self, other: &Self) -> bool {
-        self.bytes == other.bytes && self.shape() == other.shape()
+        let (ours, theirs) = (self.shape(), other.shape());
+        self.bytes == other.bytes && (&ours.name, &ours.columns) == (&theirs.name, &theirs.columns)
     }
 }
 

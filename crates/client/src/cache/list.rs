@@ -19,7 +19,7 @@ impl<'a> List<'a> {
     }
 
     /// In the query's order, matching columns by name. This sorts and decodes them, so keep the result
-    /// until [`Changes::of_list`](crate::Changes::of_list) has something.
+    /// until [`Changes::of_list`](crate::Changes::of_list) has something, or the query is replaced.
     pub fn rows<R: Row>(self) -> Result<Vec<R>, Reason> {
         decode_rows(self.0.binding.shape(), self.dynamic_rows())
     }

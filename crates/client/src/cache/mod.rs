@@ -177,7 +177,9 @@ impl Entry {
     }
 
     fn has_shape(&self, shape: &TableShape) -> bool {
-        self.id == shape.table && self.store.encoded_shape() == shape.to_bytes()
+        self.id == shape.table
+            && TableShape::from_bytes(self.store.encoded_shape())
+                .is_ok_and(|it| it.is_same_as(shape))
     }
 }
 

@@ -12,6 +12,7 @@ pub fn shape<R: Row>(table: u16) -> TableShape {
         table: TableId(table),
         name: R::TABLE.into(),
         order: Vec::new(),
+        source: String::new(),
         kind: TableKind::Rows,
         columns: R::columns(),
         key: R::KEY.into(),

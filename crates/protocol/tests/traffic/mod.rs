@@ -27,6 +27,7 @@ impl Script {
             key: key.to_vec(),
             gone: Vec::new(),
             order: Default::default(),
+            source: String::new(),
         });
     }
 

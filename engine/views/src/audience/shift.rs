@@ -54,7 +54,7 @@ impl Shift {
         (out, room): (&mut Vec<u8>, usize),
     ) -> bool {
         let bytes_max = out.len() + room;
-        let mut known: SmallVec<[([TableId; 2], Overlaps); 4]> = SmallVec::new();
+        let mut known: SmallVec<[(TableId, Overlaps); 4]> = SmallVec::new();
         let removed = lacking(&self.old, &self.new).map(|topic| (false, self.turn_of(topic)));
         let added = lacking(&self.new, &self.old).map(|topic| (true, self.turn_of(topic)));
         let mut moved: SmallVec<[_; PREFETCHED_TOPICS_MAX]> = removed.chain(added).collect();
@@ -78,8 +78,7 @@ impl Shift {
             let found = found.next().flatten();
             let table = topics.group_of(topic).form.table;
             let shape = topics.role(topic).shape().expect("it is watched");
-            // A list may move to another table with the same columns.
-            let position = known.iter().position(|it| it.0 == [shape, table]);
+            let position = known.iter().position(|(id, _)| *id == shape);
             let position = position.unwrap_or_else(|| {
                 let held = self
                     .old
@@ -87,13 +86,11 @@ impl Shift {
                     .copied()
                     .chain(lacking(&self.new, &self.old));
                 let held = held.filter(|id| apart.is_none_or(|it| !it.by_topic.contains_key(id)));
-                let held =
-                    held.filter(|&id| shape == table || topics.group_of(id).form.table == table);
                 // A client with hundreds of lists would otherwise pass all its topics for each, uncounted.
                 snapshot
                     .budget
                     .spend(usize::from(shape != table) * (self.old.len() + self.new.len()) / 8);
-                known.push(([shape, table], Overlaps::new(topics, shape, held)));
+                known.push((shape, Overlaps::new(topics, shape, held)));
                 known.len() - 1
             });
             let overlaps = &known[position].1;

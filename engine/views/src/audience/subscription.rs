@@ -199,6 +199,7 @@ impl Subscription {
         TableShape {
             table: self.shape_id(),
             name: self.query.id.list_name(),
+            source: table.name().to_owned(),
             ..shape
         }
     }

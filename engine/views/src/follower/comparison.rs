@@ -284,7 +284,7 @@ impl Comparison {
         }
         let mut key = Key::from_slice(&shape.0.to_be_bytes());
         key.extend_from_slice(&primary_key(table, row));
-        let row = topics.group_of(topic).encoder().narrow(table, row);
+        let row = self.tables[&shape].encoder.narrow(table, row);
         (latest.budget).spend(work::GATHERED_ROW + row.len() / work::BYTES_PER_ROW);
         if self.rows[side].insert(&key, &row) {
             *self.bytes_by_query.entry(query).or_default() += row.len();

@@ -46,8 +46,10 @@ impl Cache {
     }
 
     pub fn reshape(&mut self, shapes: Vec<TableShape>) {
-        let stays =
-            |table| (self.shapes.iter()).any(|old| old.table == table && shapes.contains(old));
+        let stays = |table| {
+            (self.shapes.iter())
+                .any(|old| old.table == table && shapes.iter().any(|it| it.is_same_as(old)))
+        };
         self.by_key.retain(|(table, _), _| stays(*table));
         self.shapes = shapes;
     }

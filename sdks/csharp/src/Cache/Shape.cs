@@ -14,6 +14,8 @@ namespace Worldkeep
         public readonly string[] Gone;
         /// <summary>A list's.</summary>
         public readonly SortColumn[] Order;
+        private readonly string source;
+        /// <summary>Of its kind, columns and key.</summary>
         private readonly byte[] encoding;
 
         internal sealed class SortColumn
@@ -24,10 +26,10 @@ namespace Worldkeep
 
         public Shape(Reader reader)
         {
-            int start = reader.Position;
             Id = (int)reader.Varint(ushort.MaxValue);
             var named = new Named(reader);
-            (Name, Gone) = (named.Name, named.Gone);
+            (Name, Gone, source) = (named.Name, named.Gone, named.Attribute(3)?.String());
+            int start = reader.Position;
             HoldsEvents = reader.Variant(2) == 1;
             Row = WireType.ReadFields(reader);
             Key = reader.List(r => r.Variant(Row.Fields.Count));
@@ -38,6 +40,16 @@ namespace Worldkeep
 
         public static Shape[] ReadAll(Reader reader) => reader.List(r => new Shape(r));
 
-        public bool IsSameAs(Shape other) => other != null && encoding.SequenceEqual(other.encoding);
+        /// <summary>A publish that adds or drops a column which was not chosen changes <see cref="Gone"/>, and no row.</summary>
+        public bool IsSameAs(Shape other)
+        {
+            if (other == null || Id != other.Id || Name != other.Name || source != other.source) return false;
+            if (Order.Length != other.Order.Length) return false;
+            for (int at = 0; at < Order.Length; at++)
+            {
+                if (Order[at].Column != other.Order[at].Column || Order[at].Descends != other.Order[at].Descends) return false;
+            }
+            return encoding.SequenceEqual(other.encoding);
+        }
     }
 }
