@@ -34,6 +34,21 @@ The profiles afterwards were led by waits for memory, so fewer instructions gain
 **Not built.** A thread that decodes ahead of replay could take 7% of an edge's thread, and hand it back through another core's cache. Finding slots there would race with the writes. Routing on another thread
 needs the world as of each commit that moves a view. A hint of region was not tried.
 
+## Against afed090d
+
+`./bench width` ran in turn on 12 cores of a machine whose load average was 50 to 320. **So the rates mean little, and no quiet machine has confirmed any of this.** The times are CPU time.
+
+| µs | afed090d | Soon after c78fe212 | Medians |
+| --- | --- | --- | --- |
+| The writer, for a commit | 3.63, 2.84, 2.96, 3.23, 3.11 | 2.09, 2.94, 3.10, 2.36 | 0.85 |
+| An edge's committed thread | 3.15, 2.89, 2.74, 2.70, 2.88 | 1.46, 1.97, 1.93, 1.76 | 0.64 |
+| A standby's | 1.47, 1.42, 1.29, 1.47, 1.34 | 0.85, 1.12, 1.26, 1.07 | 0.77 |
+| The writer, for a row in ticks of 10 in key order | 1.62, 1.29, 1.24 | 0.64, 1.00, 1.04 | 0.78 |
+| The same in ticks of 5,000 | 0.90, 0.73, 0.74 | 0.38, 0.34, 0.45 | 0.51 |
+
+The mix made 82, 170, 250, 221 and 232 thousand commits a second, against 236, 211, 271 and 330. So neither 1.4 times the commits nor half of the edge's time is shown.
+A fifth run got stuck with calls under way, as one earlier run had. The benchmark never repeats an input, so an election or a lapsed lease would do that, but neither run was traced.
+
 ## Each prefetch, on the whole workload
 
 Real nodes switched one piece off at a time, by turns, within one run of `./bench width`. These are times in percent in two runs. A switch that did nothing read 99 to 100 on the writer, and 95 to 103 on the edge.
