@@ -28,6 +28,8 @@ From a fresh clone, with the tools installed, it took 9 minutes 13 s and 172 CPU
 | C# | 320 | 4 |
 | Known issues | 93 | 6 |
 
+Three steps came later, and were timed alone from nothing: the check for Windows and macOS takes 17 CPU-minutes, the Bevy plugin 5, and the C library 2.5.
+
 Over half of the Rust tests' CPU goes to the seeded simulations of the cluster, the views and the sessions. Their profiles are flat.
 
 ## What did not help
