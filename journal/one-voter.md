@@ -27,8 +27,8 @@ at the founding. After that a disk refuses a list of the other length.
 - A loss needed two disks that knew of it. One is enough here, or damage would be silent.
 - A founding listened for a live world only while it waited for the others' consent. With nobody to ask, it would not have listened at all.
 
-An old disk is treated as a rollback of all disks. Waiting at every start for edges that might know better would cost each restart
-seconds, and would still depend on which edge dials in time.
+An old disk was first treated as a rollback of all disks, to spare each restart a wait for edges that might know better.
+That [lost commits which an edge still held](bugs/a-sole-voter-serves-an-old-disk.md).
 
 Raft still runs, with two of its three members removed at the start, so checkpoints and the feed needed no change.
 The first version let it campaign as usual. A real voter's log then showed the same term after a restart: a lone candidate wins within

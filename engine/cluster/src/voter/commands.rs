@@ -71,7 +71,7 @@ impl Voter {
             | Command::Replace { .. }
             | Command::Remove(_)
             | Command::GoOnWithout(_)
-                if self.store.is_sole_voter() =>
+                if self.store.roster().and_then(Roster::sole_voter).is_some() =>
             {
                 Err(CommandError::SoleVoter)
             }

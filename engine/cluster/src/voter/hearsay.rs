@@ -158,6 +158,10 @@ impl Hearsay {
         self.misses_a_disk |= self.terms.is_empty() && lost_through != Position::default();
     }
 
+    fn awaits_edges(&self) -> bool {
+        self.misses_a_disk && !self.has_heard_edges
+    }
+
     fn give_up(&mut self) {
         if self.commits != Landmarks::default() {
             self.given_up = std::mem::take(&mut self.commits).last();
@@ -178,8 +182,7 @@ impl Hearsay {
             }
             Raft::Solicit { end, .. } => self.missing(store).is_some_and(|it| end.0 < it),
             Raft::Vote { granted, .. } => {
-                let awaits_edges = self.misses_a_disk && !self.has_heard_edges;
-                granted && (awaits_edges || self.missing(store).is_some())
+                granted && (self.awaits_edges() || self.missing(store).is_some())
             }
             _ => false,
         }
@@ -274,12 +277,12 @@ impl Voter {
     fn heed_unproved_edge(&mut self, cx: &Context) {
         // One that is out may yet answer during the restart rule.
         let is_unheard = |out| self.phase.consensus().is_some() && !self.reports.contains_key(&out);
-        let is_pair = self.voter_done_without().is_some_and(is_unheard)
-            || (self.contacts.members().len() < VOTERS && !self.store.is_sole_voter());
+        let are_fewer = self.voter_done_without().is_some_and(is_unheard)
+            || self.contacts.members().len() < VOTERS;
         let (hearsay, is_serving) = (&mut self.hearsay, self.release.is_serving());
         hearsay.has_heard_edges |= !cx.is_recent(Some(self.started_at), cx.tuning.redial_max);
         hearsay.note_lost_data(self.store.lost_through());
-        hearsay.misses_a_disk |= is_pair && hearsay.terms.is_empty();
+        hearsay.misses_a_disk |= are_fewer && hearsay.terms.is_empty();
         hearsay.misses_a_disk &= !is_serving;
         let counts = |world| (is_serving || hearsay.misses_a_disk) && cx.world == Some(world);
         match hearsay.unproved.take_if(|(world, _)| counts(*world)) {
@@ -287,6 +290,11 @@ impl Voter {
             Some((_, commits)) => hearsay.hear(&self.store, commits),
             None => {}
         }
+    }
+
+    /// Other voters hold back their votes meanwhile, but a world's only voter needs none.
+    pub(super) fn listens_for_edges(&self) -> bool {
+        self.store.is_sole_voter() && self.hearsay.awaits_edges()
     }
 
     pub(super) fn look_for_missing_commit(&mut self, cx: &mut Context) {

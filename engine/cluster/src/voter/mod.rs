@@ -408,6 +408,7 @@ impl Voter {
         let durable = self.durable();
         if !self.is_claiming()
             && !self.listens_for_spare(cx)
+            && !self.listens_for_edges()
             && let Phase::Recovering(recovery) = &mut self.phase
             && recovery.advance(
                 cx,
@@ -559,6 +560,9 @@ impl Voter {
             serving: self.release.is_serving(),
             waiting_for: match (self.checkpoints.download(), &self.phase) {
                 (Some(download), _) if !self.release.is_serving() => Some(download.describe()),
+                _ if self.listens_for_edges() => {
+                    Some("word from any edge or backup that is ahead of its disk".into())
+                }
                 (_, Phase::Recovering(recovery)) => self
                     .joining_awaits(cx)
                     .or_else(|| self.claim_awaits(cx))

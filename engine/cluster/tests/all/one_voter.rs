@@ -86,12 +86,49 @@ fn damage_to_its_log_waits_for_an_operator() {
 }
 
 #[test]
-fn an_old_disk_stops_the_edges_that_saw_more() {
+fn an_old_disk_waits_for_an_operator_beside_an_edge_that_saw_more() {
+    for seed in 0..8 {
+        let (restarts, is_given_up) = (seed / 2, seed % 2 == 0);
+        let mut cluster = world_of_one(seed, Tuning::default(), 1);
+        cluster.tuning.redial_max = ms(2_200);
+        let (old, referee) = (copies(&mut cluster, [1]), cluster.referee.clone());
+        for _ in 0..restarts {
+            cluster.cut_power(1);
+            cluster.start(1);
+            cluster.settle();
+        }
+        cluster.round_trip(FIRST_EDGE);
+        let latest = copies(&mut cluster, [1]);
+        if is_given_up {
+            cluster.referee = referee;
+        }
+        restart_from(&mut cluster, old);
+        assert_waits_for_operator(&mut cluster, &[1]);
+        cluster.cut_power(1);
+        cluster.start(1);
+        assert_waits_for_operator(&mut cluster, &[1]);
+        if is_given_up {
+            cluster.machine(FIRST_EDGE).may_stop = true;
+            cluster.command(1, Command::AcceptLoss).unwrap();
+            cluster.run(ms(5_000));
+            let fatal = cluster.machine(FIRST_EDGE).fatal.clone();
+            assert_eq!(fatal, Some(Fatal::HistoryChanged));
+            assert!(cluster.is_serving(1));
+        } else {
+            restart_from(&mut cluster, latest);
+            cluster.settle();
+        }
+    }
+}
+
+#[test]
+fn an_old_disk_stops_the_edges_that_tell_of_more_too_late() {
     let mut cluster = world_of_one(3, Tuning::default(), 1);
     let (old, referee) = (copies(&mut cluster, [1]), cluster.referee.clone());
     cluster.round_trip(FIRST_EDGE);
     cluster.machine(FIRST_EDGE).may_stop = true;
     cluster.referee = referee;
+    cluster.pause(FIRST_EDGE, cluster.now + ms(1_000));
     restart_from(&mut cluster, old);
     cluster.run(ms(5_000));
     assert_eq!(
@@ -124,6 +161,12 @@ fn it_gets_no_further_voter() {
     ] {
         assert_eq!(cluster.command(1, command), Err(CommandError::SoleVoter));
     }
+    cluster.voters = vec![1, 2, 3];
+    restart_from(&mut cluster, [empty(2), empty(3)]);
+    cluster.run(ms(5_000));
+    let result = cluster.command(2, Command::GoOnWithout(VoterId(1)));
+    assert_eq!(result, Err(CommandError::SoleVoter));
+    assert!(cluster.is_serving(1) && !cluster.is_serving(2));
     let (founded, listed) = (1, 3);
     let expected = ConfigError::OtherVoterCount { founded, listed };
     assert_eq!(refusal(&mut cluster, &[1, 2, 3]), Some(expected));

@@ -1,4 +1,4 @@
-//! Three voters, an edge and perhaps a spare on this machine, run as an operator would run them.
+//! Three voters or one, an edge and perhaps a spare on this machine, run as an operator would run them.
 
 mod long_link;
 pub mod node;
@@ -15,13 +15,14 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-/// Positions in [`Cluster::nodes`].
+/// Positions in [`Cluster::nodes`], in a world of three voters.
 pub const VOTERS: Range<usize> = 0..3;
 pub const EDGE: usize = 3;
 pub const SPARE: usize = 4;
 
 pub struct Cluster {
     pub nodes: Vec<Node>,
+    pub voters: Vec<usize>,
     pub network: Network,
     pub target: Target,
     pub directory: PathBuf,
@@ -35,13 +36,15 @@ impl Cluster {
             .arg(directory))?;
         let mut cluster = Cluster {
             nodes: Vec::new(),
+            voters: Vec::from_iter(0..chapter.voters),
             network: Network::new(chapter.long_links),
             target: Target::new(&directory.join("keys"), Vec::new())?,
             directory: directory.into(),
             subnet: [fastrand::u8(16..), fastrand::u8(..)],
         };
         let spare = chapter.has_spare.then_some(Some(4));
-        for id in [Some(1), Some(2), Some(3), None].into_iter().chain(spare) {
+        let voters = (1..).take(chapter.voters).map(Some);
+        for id in voters.chain([None]).chain(spare) {
             let mut node = cluster.new_node(id)?;
             node.small_disk = chapter.small_disks;
             cluster.target.nodes.push(node.clients.to_string());
@@ -69,7 +72,7 @@ impl Cluster {
 
     pub fn configure(&self, from: usize) -> Result<()> {
         let mut voters = Vec::new();
-        for to in VOTERS.chain(SPARE..self.nodes.len()) {
+        for to in (0..self.voters.len()).chain(SPARE..self.nodes.len()) {
             let address = self
                 .network
                 .relay(self.host(250), (from, to), self.nodes[to].peers)?;

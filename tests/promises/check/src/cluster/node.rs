@@ -77,7 +77,7 @@ impl Node {
             .map(|(id, address)| format!("{{ id = {id}, address = '{address}' }}"))
             .collect();
         let spare = String::from_iter(voters.get(3).map(|it| format!("peers.spare = {it}\n")));
-        let (voters, clients) = (voters[..3].join(", "), self.clients);
+        let (voters, clients) = (voters[..voters.len().min(3)].join(", "), self.clients);
         let text = format!(
             "{role}\nkeys = '../keys'\npeers.voters = [{voters}]\n{spare}clients.listen = '{clients}'\nclients.threads = 2\n"
         );

@@ -69,7 +69,7 @@ fn one_after_another(stage: &mut Stage) -> Result<()> {
 pub fn blackout(stage: &mut Stage) -> Result<()> {
     eventually("a power cut loses a write", || {
         let lost = stage
-            .cut_power(&[0, 1, 2])
+            .cut_all_power()
             .and_then(|lost| stage.recover().map(|()| lost));
         ensure!(!matches!(lost, Ok(0)), "the preloaded library saw none");
         Ok(lost.map(drop))

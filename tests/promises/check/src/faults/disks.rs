@@ -127,7 +127,7 @@ fn sync_fails(stage: &mut Stage) -> Result<()> {
 }
 
 /// Stops the voter for it, and lets the world go on afterwards.
-fn copy_disk(stage: &mut Stage, voter: usize) -> Result<PathBuf> {
+pub fn copy_disk(stage: &mut Stage, voter: usize) -> Result<PathBuf> {
     let data = stage.cluster.nodes[voter].data();
     let copy = data.with_extension("old");
     stage.kill(voter)?;

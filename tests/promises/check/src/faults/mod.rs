@@ -7,6 +7,7 @@ mod edges;
 mod long_links;
 mod mayhem;
 mod network;
+mod one_voter;
 mod operations;
 mod pressure;
 mod readers;
@@ -28,6 +29,7 @@ pub type Fault = (&'static str, fn(&mut Stage) -> Result<()>);
 pub struct Chapter {
     pub name: &'static str,
     pub faults: &'static [Fault],
+    pub voters: usize,
     pub small_disks: bool,
     pub long_links: bool,
     pub has_spare: bool,
@@ -40,6 +42,7 @@ const fn chapter(name: &'static str, faults: &'static [Fault]) -> Chapter {
     Chapter {
         name,
         faults,
+        voters: 3,
         small_disks: false,
         long_links: false,
         has_spare: false,
@@ -63,6 +66,10 @@ pub const CHAPTERS: &[Chapter] = &[
         ..chapter("operations", operations::FAULTS)
     },
     chapter("two-voters", two_voters::FAULTS),
+    Chapter {
+        voters: 1,
+        ..chapter("one-voter", one_voter::FAULTS)
+    },
     chapter("mayhem", mayhem::FAULTS),
     Chapter {
         long_links: true,
@@ -137,6 +144,14 @@ impl Stage {
             lost += self.cluster.nodes[voter].lose_unsynced(&mut self.rng)?;
         }
         Ok(lost)
+    }
+
+    fn cut_all_power(&mut self) -> Result<usize> {
+        self.cut_power(&self.cluster.voters.clone())
+    }
+
+    fn set_all_disks(&self, mode: &str) -> Result<()> {
+        (self.cluster.voters.iter()).try_for_each(|&voter| self.cluster.nodes[voter].set_disk(mode))
     }
 
     pub fn recover(&mut self) -> Result<()> {

@@ -2,7 +2,7 @@
 
 use super::{Fault, Stage};
 use crate::client::http::list;
-use crate::cluster::{EDGE, VOTERS};
+use crate::cluster::EDGE;
 use crate::load::Mix;
 use crate::target::eventually;
 use anyhow::{Context, Result, ensure};
@@ -22,7 +22,7 @@ pub const FAULTS: &[Fault] = &[
         migrate(stage, |stage| stage.kill(stage.primary()?))
     }),
     ("all voters lose power during a migration", |stage| {
-        migrate(stage, |stage| stage.cut_power(&[0, 1, 2]).map(drop))
+        migrate(stage, |stage| stage.cut_all_power().map(drop))
     }),
     ("the primary dies during an overload", overload),
 ];
@@ -35,19 +35,17 @@ fn fill_until(stage: &mut Stage, what: &str, done: impl Fn(&Stage) -> Result<boo
     filled
 }
 
-fn during_checkpoint(stage: &mut Stage) -> Result<()> {
-    VOTERS
-        .into_iter()
-        .try_for_each(|voter| stage.cluster.nodes[voter].set_disk("checkpoint-hung"))?;
+pub fn during_checkpoint(stage: &mut Stage) -> Result<()> {
+    stage.set_all_disks("checkpoint-hung")?;
     fill_until(stage, "a checkpoint is being written", |stage| {
-        Ok(VOTERS.into_iter().any(|voter| {
+        Ok(stage.cluster.voters.iter().any(|&voter| {
             stage.cluster.nodes[voter]
                 .data()
                 .join("checkpoint.unfinished")
                 .exists()
         }))
     })?;
-    stage.cut_power(&[0, 1, 2]).map(drop)
+    stage.cut_all_power().map(drop)
 }
 
 fn falls_behind(stage: &mut Stage) -> Result<()> {
@@ -81,13 +79,11 @@ fn has_levels(stage: &Stage) -> Result<bool> {
 }
 
 /// Publishes the other version of the module, which adds a column to the large rows or drops it.
-fn migrate(stage: &mut Stage, interrupt: fn(&mut Stage) -> Result<()>) -> Result<()> {
+pub fn migrate(stage: &mut Stage, interrupt: fn(&mut Stage) -> Result<()>) -> Result<()> {
     let (target, wanted) = (stage.cluster.target.clone(), !has_levels(stage)?);
     let module = if wanted { "next.wasm" } else { "first.wasm" };
     // On slow disks the pieces of a module and of a migration take a while to get through the log.
-    VOTERS
-        .into_iter()
-        .try_for_each(|voter| stage.cluster.nodes[voter].set_disk("slow"))?;
+    stage.set_all_disks("slow")?;
     let published = thread::scope(|scope| {
         let publisher = scope.spawn(|| target.publish(module));
         stage.wait(100..1500);
