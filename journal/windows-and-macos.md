@@ -27,4 +27,4 @@ conda-forge has the standard libraries for MSVC and Apple silicon, but nothing h
 checks types with a C compiler that does nothing. For Wine, the standard library for MinGW is built from source. That takes too long for CI.
 
 The conformance suite found one fault under Wine. Windows must read a socket until it would block, so after a slow handler the client took the
-node's latest heartbeat, dated it at the start of the turn, and then gave the node up as silent. A short read now ends the turn on every system.
+node's latest heartbeat, dated it at the start of the turn, and then gave the node up as silent. Linux had [the same fault](bugs/a-slow-handler-counts-as-the-nodes-silence.md).

@@ -270,6 +270,15 @@ impl Client {
         }
     }
 
+    /// A round that the driver dated at `began` has lasted until `ended`, and what was heard or begun
+    /// in it may be as late as that.
+    #[cfg(feature = "net")]
+    pub(crate) fn round_was_long(&mut self, began: Moment, ended: Moment) {
+        if self.session.heard_at == began {
+            self.session.heard_at = ended;
+        }
+    }
+
     /// The program is about to use the client. After a long pause this tells a new save from an old
     /// one, whose calls another process may have run.
     pub fn note_time(&mut self, now: Moment) {

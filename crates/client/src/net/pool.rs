@@ -23,6 +23,8 @@ const INPUT_BYTES: usize = 64 << 10;
 const EVENTS_PER_POLL: usize = 128;
 /// Clients that read again wait for a round with time to spare, but one goes at least this often.
 const RESUME_GAP_MAX: Duration = Duration::from_millis(20);
+/// A shorter round takes too little from a node's time to answer to be worth correcting.
+const LONG_ROUND: Duration = Duration::from_millis(50);
 const LOOK_UP_RECHECK: Duration = Duration::from_millis(2);
 const WAKER: Token = Token(usize::MAX);
 
@@ -380,12 +382,27 @@ impl Pool {
             self.serve(at, handler);
             if let Some(panic) = (self.slots[at].as_mut()).and_then(|slot| slot.client.take_panic())
             {
-                self.queue.drain(..=position);
+                self.end_round(position + 1);
                 self.shared.deadline = None;
                 std::panic::resume_unwind(panic);
             }
         }
-        self.queue.drain(..round);
+        self.end_round(round);
+    }
+
+    /// The clock is read once for a round, so a slow handler's time would count as the nodes' silence.
+    fn end_round(&mut self, served: usize) {
+        if served > 0
+            && let took = self.shared.instant.elapsed()
+            && took >= LONG_ROUND
+        {
+            for &at in &self.queue[..served] {
+                if let Some(slot) = &mut self.slots[at] {
+                    (slot.client).round_was_long(self.shared.now, self.shared.now + took);
+                }
+            }
+        }
+        self.queue.drain(..served);
     }
 
     #[inline]
@@ -455,6 +472,27 @@ mod tests {
         for expected in [[true, false, false], [true, false, true]] {
             pool.wait(Duration::ZERO).unwrap();
             assert_eq!(ids.map(|id| pool.touch(id).reading), expected);
+        }
+    }
+
+    #[test]
+    fn a_long_round_is_not_held_against_the_node() {
+        let node = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut config = crate::Config::new([format!("ws://{}", node.local_addr().unwrap())]);
+        config.silence_max = Duration::from_mins(10);
+        let (mut pool, long) = (Pool::new().unwrap(), Duration::from_hours(2));
+        let id = (pool.add(Client::new(config), SocketOptions::default())).unwrap();
+        // The first round dials. The second hears nothing, so it excuses nothing.
+        for is_silent in [false, true] {
+            pool.started -= long;
+            pool.shared.instant -= long;
+            pool.touch(id);
+            pool.serve_queue(&mut |_, _, _| {});
+            pool.read_clock();
+            assert_eq!(
+                pool.client(id).is_out_of_patience(pool.shared.now),
+                is_silent
+            );
         }
     }
 

@@ -290,10 +290,6 @@ impl Socket {
             };
             heard = true;
             self.unwrap_layers(&buffer[..length], sink)?;
-            // What came while a slow handler ran is left for the next turn, which knows the time.
-            if length < buffer.len() && !self.ending {
-                break;
-            }
         }
         Ok(heard)
     }
