@@ -29,17 +29,20 @@ Files are compared by `ctime`, which no archive sets back. The hashes, and build
 
 A game without a build script cannot miss a save of a watched file. With one, three saves of one file in three builds in a row, each before the scripts ended,
 passed for its output, and an editor that saves by itself does just that. But every build runs every script. So a file that the same scripts' code
-has left alone in one good build is not theirs, and new content in it now always causes another build.
+has left alone in one good build is not theirs, and new content in it causes another build.
 
 What remains is a file that is saved during each of the first three builds of a script. Nothing tells that from a script that writes the time,
-so `dev` says that it counts the file as output. The price is a script that starts to write the time into a file when only its input has changed:
-`dev` then builds until it is restarted.
+so `dev` says that it counts the file as output.
+
+That rule made `dev` build for ever if only an input set a script writing the time. So a file that was left alone counts as output too, after ten builds in a row.
+Counting only changes since the script's program was linked would tell saves apart better. It was not built: it compares times across file systems,
+and a coarse clock would bring the endless builds back.
 
 A script that writes source costs three builds at the start, as before or one more, and then one for each save in place of two.
 
 Building from a private copy of the source would leave no doubt at all. It was only reasoned about: it breaks paths that lead out of the package, scripts that ask git,
 and the file names in the compiler's messages.
 
-**Tests.** `a_build_script_that_names_no_input_and_writes_the_time_has_a_last_build`, `a_save_that_is_undone_and_made_again_during_two_builds_in_a_row_is_published`,
+**Tests.** `a_build_script_that_an_input_sets_writing_the_time_has_a_last_build`, `a_build_script_that_names_no_input_and_writes_the_time_has_a_last_build`, `a_save_that_is_undone_and_made_again_during_two_builds_in_a_row_is_published`,
  `a_save_that_is_undone_and_made_again_during_its_build_is_published`, `a_file_that_an_earlier_build_included_stays_watched`,
 `a_build_script_that_writes_source_does_not_cause_builds_without_end` and `an_old_file_that_is_swapped_in_during_a_build_is_published`.

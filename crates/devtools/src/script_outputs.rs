@@ -1,6 +1,6 @@
 //! Tells a file that build scripts write from one that is saved while they run.
 //!
-//! Every build runs every script. So a file that the same scripts have once left alone is not theirs.
+//! Every build runs every script. So a file that the same scripts have once left alone is seldom theirs.
 
 use crate::build::{Findings, hash_of};
 use crate::watched::Fingerprint;
@@ -9,6 +9,8 @@ use std::path::PathBuf;
 
 /// An output has changed while the scripts ran in this many builds in a row.
 const REWRITES_MIN: u32 = 3;
+/// The same for new content in a file that they have left alone. Another input can set them writing it.
+const REWRITES_OF_LEFT_ALONE_MIN: u32 = 10;
 
 #[derive(Default)]
 pub(crate) struct ScriptOutputs {
@@ -42,7 +44,10 @@ impl ScriptOutputs {
         changed.keys().all(|file| {
             let was_left_alone = self.left_alone.get(file) == Some(&build.scripts);
             (self.rewritten.get(file)).is_some_and(|it| {
-                it.count >= REWRITES_MIN && !(it.has_new_content && was_left_alone)
+                match it.has_new_content && was_left_alone {
+                    true => it.count >= REWRITES_OF_LEFT_ALONE_MIN,
+                    false => it.count >= REWRITES_MIN,
+                }
             })
         })
     }

@@ -426,6 +426,27 @@ fn a_build_script_that_names_no_input_and_writes_the_time_has_a_last_build() {
 }
 
 #[test]
+fn a_build_script_that_an_input_sets_writing_the_time_has_a_last_build() {
+    let script = r#"fn main() {
+        println!("cargo::rerun-if-changed=mode");
+        if std::fs::read_to_string("mode").unwrap() == "stamped" {
+            std::fs::write("stamp", format!("the-stamp {:?}", std::time::SystemTime::now())).unwrap();
+        }
+    }"#;
+    let files = [
+        ("game/Cargo.toml", ALONE),
+        ("game/build.rs", script),
+        ("game/mode", "plain"),
+        ("game/stamp", "the-first"),
+        ("game/src/lib.rs", &showing("include_str!(\"../stamp\")")),
+    ];
+    // The second save only lets time pass.
+    let saves = [("game/mode", "stamped"), ("unwatched", "")];
+    let builds = develop(&files, &saves, &["the-first", "the-stamp", "the-stamp"]);
+    assert!(builds <= 11, "builds do not end: {builds}");
+}
+
+#[test]
 fn a_build_script_may_write_a_file_that_is_no_longer_included() {
     let [included, plain] = ["include_str!(\"../stamp\")", "\"the-plain\""].map(showing);
     let files = [
