@@ -96,7 +96,7 @@ fn structure(names: &Names, name: &str, fields: &[Field], extras: &str) -> Strin
     let (mut members, mut visits) = (String::new(), String::new());
     for field in fields {
         let (mut member, known_as) = match &*field.name {
-            "" => ("value".into(), "nullptr".into()),
+            "" => ("value".to_owned(), "nullptr".into()),
             own if own.starts_with(|it: char| it.is_ascii_alphabetic())
                 && !own.starts_with("wk_") =>
             {
@@ -104,6 +104,10 @@ fn structure(names: &Names, name: &str, fields: &[Field], extras: &str) -> Strin
             }
             own => (format!("item{own}"), format!("\"{own}\"")),
         };
+        // A name in capitals may be any header's macro.
+        if !member.contains(char::is_lowercase) {
+            member.push('_');
+        }
         while !taken.insert(String::clone(&member)) {
             member.push('_');
         }

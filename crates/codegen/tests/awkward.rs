@@ -185,6 +185,14 @@ fn the_committed_csharp_and_cpp_bindings_are_current() {
     }
 }
 
+#[test]
+fn a_cpp_field_has_no_macros_name() {
+    let columns = fields([("EOF", Type::Bool), ("errno", Type::Bool)]);
+    let (tables, calls) = (vec![table(0, "t", columns, &[0])], Vec::new());
+    let header = worldkeep_codegen::cpp(&Schema { tables, calls }).unwrap();
+    assert!(header.contains("bool EOF_;\n    bool errno_;"), "{header}");
+}
+
 fn check_file(path: &str, text: &str) {
     let path = Path::new(env!("CARGO_MANIFEST_DIR"))
         .join("../..")

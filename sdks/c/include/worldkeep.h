@@ -5,7 +5,7 @@
 // - What it returns lasts until this thread next calls a function that returns text or bytes.
 //   What it hands to a callback lasts until that returns.
 // - One thread at a time may use a client. Only wk_wake may be called beside it.
-// - A callback may use the client, but must not poll it, free it, throw or jump.
+// - A callback may use the client and even free it, but cannot poll it, and must not throw or jump.
 
 #pragma once
 
@@ -230,7 +230,7 @@ uint64_t wk_publish(const struct wk_client *client,
 // The client connects when it is polled, and again whenever it has to.
 const struct wk_client *wk_open(const struct wk_options *options);
 
-// Logs out without waiting, and cancels the pending calls.
+// Logs out without waiting, and cancels the pending calls. A callback that does this is not called again.
 void wk_free(const struct wk_client *client);
 
 // Sends what is waiting, waits so long for anything to happen, and hands it to `handler`.

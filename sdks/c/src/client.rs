@@ -1,6 +1,6 @@
 //! Opening, polling and closing a client.
 
-use std::cell::{Cell, RefCell, RefMut};
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::ffi::{c_char, c_void};
 use std::sync::mpsc::{self, Receiver};
@@ -63,6 +63,10 @@ pub struct wk_client {
     pool: RefCell<Pool>,
     /// The client, while a poll has lent it to a handler.
     lent: Cell<*mut Client>,
+    /// How many functions are under way that may call back into C.
+    callers: Cell<usize>,
+    /// A callback has freed it. The last of those functions does so in fact.
+    pub(crate) is_freed: Cell<bool>,
     link: Cell<Option<LinkReading>>,
     waker: Waker,
     new_token_requests: Receiver<TokenRequest>,
@@ -91,10 +95,6 @@ impl wk_client {
         self.link.get().expect("each poll begins with a reading")
     }
 
-    fn pool(&self) -> Fallible<RefMut<'_, Pool>> {
-        Ok((self.pool.try_borrow_mut()).or(Err("this cannot be done inside a handler"))?)
-    }
-
     /// `work` must not call back into C.
     pub(crate) unsafe fn with<T>(&self, work: impl FnOnce(&mut Client) -> T) -> T {
         match self.lent.get().as_mut() {
@@ -108,9 +108,12 @@ impl wk_client {
         (handler, context): (wk_handler, *mut c_void),
         turn: impl FnOnce(&mut Pool, &mut dyn FnMut(ClientId, &mut Client, Event<'_>)) -> T,
     ) -> Fallible<T> {
+        if self.callers.get() > 1 {
+            return Err("a client cannot be polled or flushed inside its own callback".into());
+        }
         self.read_link();
-        let listener = Listener::new(handler, context, &self.bindings);
-        let result = turn(&mut *self.pool()?, &mut |_, client, event| {
+        let listener = Listener::new(handler, context, self);
+        let result = turn(&mut self.pool.borrow_mut(), &mut |_, client, event| {
             let _loan = Loan(&self.lent);
             self.lent.set(client);
             listener.tell(event);
@@ -137,6 +140,28 @@ pub(crate) fn enter<T: Default>(
     work: impl FnOnce(&wk_client) -> Fallible<T>,
 ) -> T {
     guarded(|| work(client.ok_or("the client is NULL")?))
+}
+
+/// For `work` that calls back into C, which may free the client.
+pub(crate) unsafe fn enter_and_hold<T: Default>(
+    client: *const wk_client,
+    work: impl FnOnce(&wk_client) -> Fallible<T>,
+) -> T {
+    let Some(it) = client.as_ref() else {
+        return enter(None, work);
+    };
+    let outer = it.callers.replace(it.callers.get() + 1);
+    let result = guarded(|| work(it));
+    it.callers.set(outer);
+    if outer == 0 && it.is_freed.get() {
+        guarded(|| {
+            let mut pool = Box::from_raw(client.cast_mut()).pool.into_inner();
+            pool.client_mut(ID).close();
+            pool.flush_reliably(ID);
+            Ok(())
+        });
+    }
+    result
 }
 
 pub(crate) unsafe fn ask<T: Default>(
@@ -169,6 +194,8 @@ pub unsafe extern "C" fn wk_open(options: Option<&wk_options>) -> *const wk_clie
             waker: pool.waker(),
             pool: pool.into(),
             lent: Cell::default(),
+            callers: Cell::default(),
+            is_freed: Cell::default(),
             link: Cell::default(),
             new_token_requests,
             token_requests: RefCell::default(),
@@ -189,6 +216,9 @@ unsafe fn configure(options: &wk_options, bindings: &Bindings) -> Fallible<Confi
     );
     let mut config = Config::new(&nodes).token(text(options.token)?);
     config.preferred_node = nodes.iter().position(|it| *it == preferred);
+    if config.preferred_node.is_none() && !preferred.is_empty() {
+        return Err(format!("the preferred node `{preferred}` is not one of `nodes`").into());
+    }
     config.presence = !options.without_presence;
     config.manual_acknowledge = options.manual_acknowledge;
     let saved = options.saved.unless_empty().map(Saved::from_bytes);
@@ -202,30 +232,23 @@ unsafe fn configure(options: &wk_options, bindings: &Bindings) -> Fallible<Confi
     Ok(config)
 }
 
-/// Logs out without waiting, and cancels the pending calls.
+/// Logs out without waiting, and cancels the pending calls. A callback that does this is not called again.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn wk_free(client: *const wk_client) {
-    guarded(|| {
-        if let Some(it) = client.as_ref() {
-            let mut pool = it.pool()?;
-            pool.client_mut(ID).close();
-            pool.flush_reliably(ID);
-            drop(pool);
-            drop(Box::from_raw(client.cast_mut()));
-        }
-        Ok(())
-    })
+    if !client.is_null() {
+        enter_and_hold(client, |it| Ok(it.is_freed.replace(true)));
+    }
 }
 
 /// Sends what is waiting, waits so long for anything to happen, and hands it to `handler`.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn wk_poll(
-    client: Option<&wk_client>,
+    client: *const wk_client,
     wait_micros: u64,
     handler: wk_handler,
     context: *mut c_void,
 ) -> bool {
-    enter(client, |it| {
+    enter_and_hold(client, |it| {
         let wait = Duration::from_micros(wait_micros);
         it.drive((handler, context), |pool, tell| pool.poll(wait, tell))??;
         Ok(true)
@@ -235,12 +258,12 @@ pub unsafe extern "C" fn wk_poll(
 /// For a game loop: does not wait, and applies whole transactions until the budget is spent.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn wk_poll_within(
-    client: Option<&wk_client>,
+    client: *const wk_client,
     budget_micros: u64,
     handler: wk_handler,
     context: *mut c_void,
 ) -> bool {
-    enter(client, |it| {
+    enter_and_hold(client, |it| {
         let budget = Duration::from_micros(budget_micros);
         it.drive((handler, context), |pool, tell| {
             pool.poll_within(budget, tell)
@@ -252,11 +275,11 @@ pub unsafe extern "C" fn wk_poll_within(
 /// Sends the calls that would otherwise wait for the next poll.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn wk_flush(
-    client: Option<&wk_client>,
+    client: *const wk_client,
     handler: wk_handler,
     context: *mut c_void,
 ) -> bool {
-    enter(client, |it| {
+    enter_and_hold(client, |it| {
         it.drive((handler, context), |pool, tell| pool.flush(tell))?;
         Ok(true)
     })
@@ -366,8 +389,9 @@ pub unsafe extern "C" fn wk_set_token(client: Option<&wk_client>, token: *const 
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn wk_answer_token(client: Option<&wk_client>, token: *const c_char) -> bool {
     enter(client, |it| {
+        let token = text(token)?;
         let request = it.token_requests.borrow_mut().pop_front();
-        request.ok_or("no token is needed")?.answer(text(token)?);
+        request.ok_or("no token is needed")?.answer(token);
         Ok(true)
     })
 }

@@ -4,8 +4,8 @@ use std::ffi::{c_char, c_void};
 
 use worldkeep_client::{Cause, CloseReason, DynamicRow, Event, QueryError, Reason, Update};
 
-use crate::bindings::Bindings;
 use crate::border::{Text, wk_bytes};
+use crate::client::wk_client;
 use crate::outcome::wk_outcome;
 use crate::rows::wk_row;
 use wk_event_kind::*;
@@ -81,7 +81,7 @@ pub struct wk_event {
 pub struct Listener<'a> {
     handler: wk_handler,
     context: *mut c_void,
-    bindings: &'a Bindings,
+    client: &'a wk_client,
 }
 
 pub type wk_handler = Option<unsafe extern "C" fn(context: *mut c_void, event: *const wk_event)>;
@@ -95,11 +95,11 @@ fn event(kind: wk_event_kind, ticket: u64) -> wk_event {
 }
 
 impl<'a> Listener<'a> {
-    pub fn new(handler: wk_handler, context: *mut c_void, bindings: &'a Bindings) -> Self {
+    pub fn new(handler: wk_handler, context: *mut c_void, client: &'a wk_client) -> Self {
         Self {
             handler,
             context,
-            bindings,
+            client,
         }
     }
 
@@ -110,7 +110,7 @@ impl<'a> Listener<'a> {
     pub unsafe fn tell(&self, happened: Event<'_>) {
         match happened {
             Event::Update(update) => self.update(&update),
-            Event::Finished(call) => wk_outcome::of_call(call, self.bindings, |outcome| {
+            Event::Finished(call) => wk_outcome::of_call(call, &self.client.bindings, |outcome| {
                 self.hand_over(wk_event {
                     outcome,
                     ..event(WK_FINISHED, call.ticket.0)
@@ -180,7 +180,7 @@ impl<'a> Listener<'a> {
         };
         let emitted = update.changes.dynamic_events();
         match update.call {
-            Some(call) => wk_outcome::of_call(call, self.bindings, |outcome| {
+            Some(call) => wk_outcome::of_call(call, &self.client.bindings, |outcome| {
                 self.with_rows(wk_event { outcome, ..step }, emitted)
             }),
             None => self.with_rows(step, emitted),
@@ -219,7 +219,7 @@ impl<'a> Listener<'a> {
     }
 
     unsafe fn hand_over(&self, event: wk_event) {
-        if let Some(handler) = self.handler {
+        if let Some(handler) = self.handler.filter(|_| !self.client.is_freed.get()) {
             handler(self.context, &event);
         }
     }

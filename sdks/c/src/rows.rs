@@ -6,7 +6,7 @@ use std::ffi::{c_char, c_void};
 use worldkeep_client::{Cache, DynamicRow, QueryId, RowConverter};
 
 use crate::border::{Fallible, guarded, return_bytes, return_text, text, wk_bytes};
-use crate::client::{ask, enter, wk_client};
+use crate::client::{ask, enter, enter_and_hold, wk_client};
 
 /// One from the cache lasts until the client is next polled or flushed, or the handler returns.
 pub struct wk_row {
@@ -30,11 +30,11 @@ pub type wk_row_visitor = Option<unsafe extern "C" fn(context: *mut c_void, row:
 pub struct LastConverter(RefCell<Option<(String, RowConverter)>>);
 
 unsafe fn visit_each(
-    client: Option<&wk_client>,
+    client: *const wk_client,
     (visit, context): (wk_row_visitor, *mut c_void),
     choose: impl FnOnce(&Cache) -> Fallible<Vec<&DynamicRow>>,
 ) -> usize {
-    enter(client, |it| {
+    enter_and_hold(client, |it| {
         let rows: Fallible<Vec<_>> = it.with(|client| {
             Ok(choose(client.cache())?
                 .into_iter()
@@ -44,7 +44,8 @@ unsafe fn visit_each(
         });
         let rows = rows?;
         if let Some(visit) = visit {
-            rows.iter().for_each(|row| visit(context, *row));
+            let wanted = rows.iter().take_while(|_| !it.is_freed.get());
+            wanted.for_each(|row| visit(context, *row));
         }
         Ok(rows.len())
     })
@@ -53,7 +54,7 @@ unsafe fn visit_each(
 /// Visits the cached rows of a table, or all if it is NULL, in no order. Returns their number.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn wk_each_row(
-    client: Option<&wk_client>,
+    client: *const wk_client,
     table: *const c_char,
     visit: wk_row_visitor,
     context: *mut c_void,
@@ -69,7 +70,7 @@ pub unsafe extern "C" fn wk_each_row(
 /// Visits the rows of the list with this id, in its order. Returns their number.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn wk_each_listed(
-    client: Option<&wk_client>,
+    client: *const wk_client,
     query: u32,
     visit: wk_row_visitor,
     context: *mut c_void,

@@ -7,8 +7,17 @@
 
 #define FAILS(call, words) assert(!(call) && strstr(wk_last_error(), words))
 
+static int events;
+
+static void free_in_handler(void *client, const wk_event *event) {
+    FAILS(wk_poll(client, 0, NULL, NULL), "inside its own callback");
+    wk_free(client);
+    assert(event->kind == WK_FINISHED || event->kind == WK_STOPPED);
+    events++;
+}
+
 int main(void) {
-    // The client is never polled, so it dials nothing.
+    // The client is closed before it is polled, so it dials nothing.
     const char *node = "ftp://node.invalid", *row_type = "account(id, silver)";
     const wk_bytes junk = {(const uint8_t *)"\xff\xff", 2}, bindings = {game_bindings, sizeof game_bindings};
     FAILS(wk_open(NULL), "NULL");
@@ -20,6 +29,7 @@ int main(void) {
     FAILS(wk_row_json(NULL), "NULL");
 
     node = "ws://node.invalid";
+    FAILS(wk_open(&(wk_options){.nodes = &node, .node_count = 1, .preferred_node = "node"}), "not one of `nodes`");
     const wk_client *client = wk_open(&(wk_options){.nodes = &node, .node_count = 1, .bindings = bindings});
     FAILS(wk_call(client, "open", junk, NULL), "bad arguments for `open`");
     FAILS(wk_call(client, "\xff", junk, NULL), "utf-8");
@@ -27,6 +37,7 @@ int main(void) {
     FAILS(wk_call_json(client, "fly", NULL, NULL), "until the client is live");
     FAILS(wk_subscribe(client, (wk_query){.sql = "SELECT * FROM account", .parameters = "[]"}), "no JSON object");
     assert(wk_cancel(client, wk_call_json(client, "open", "{\"id\": 1, \"gold\": 2, \"zone\": 3}", NULL)));
-    wk_free(client);
+    wk_close(client);
+    assert(wk_poll(client, 0, free_in_handler, (void *)client) && events == 1);
     wk_free(NULL);
 }
