@@ -44,7 +44,14 @@ fn a_call_reads_its_tokens_claims_over_http_and_after_a_failover() {
     let [guide, judge] =
         ["role=guide", "role=judge"].map(|it| world.run(&["token", "ann", "--claim", it]));
     let mut game = world.connect(standby, guide.trim()).unwrap();
-    for (token, role) in [(&guide, "guide"), (&judge, "judge")] {
+    let [clerk, chief] = ["role=clerk", "role=chief"]
+        .map(|it| world.run(&["token", "bo", "--admin", "--claim", it]));
+    for (token, role) in [
+        (&guide, "guide"),
+        (&judge, "judge"),
+        (&chief, "chief"),
+        (&clerk, "clerk"),
+    ] {
         let web = world.cluster.admin(standby).with_token(token.trim());
         let checked = web.call("check_role", json!([role])).unwrap();
         assert_eq!(checked["outcome"], "committed");

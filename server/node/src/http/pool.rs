@@ -105,6 +105,25 @@ impl Pool {
         caller: &Caller,
         stream: Option<StreamId>,
     ) -> Result<Lease, HttpError> {
+        self.take_if(caller, stream, |_| true).await
+    }
+
+    /// A call may read claims, so its session must have been opened with the caller's very token.
+    pub async fn take_for_call(
+        &self,
+        caller: &Caller,
+        stream: Option<StreamId>,
+    ) -> Result<Lease, HttpError> {
+        (self.take_if(caller, stream, |idle| idle.token == caller.token)).await
+    }
+
+    /// An idle session that does not fit is opened again, on its stream.
+    async fn take_if(
+        &self,
+        caller: &Caller,
+        stream: Option<StreamId>,
+        fits: impl Fn(&Session) -> bool,
+    ) -> Result<Lease, HttpError> {
         let key = key(caller, stream);
         let mut idle = std::iter::from_fn(|| self.take_idle(key))
             // A draining node is about to close it, perhaps with a request under way.
@@ -112,7 +131,7 @@ impl Pool {
                 (session.catch_up() && !self.node.is_draining()).then_some(session)
             });
         match idle {
-            Some(session) if caller.principal.admin => {
+            Some(session) if caller.principal.admin && fits(&session) => {
                 Ok(Lease::new(session, self.way_back(caller, key), false))
             }
             // Only opening a session runs the connect hook, which may have banned its player since.
@@ -177,7 +196,7 @@ impl Pool {
 
     /// A session for a request whose caller gave no ID, and will be told one.
     pub async fn take_unique(&self, caller: &Caller) -> Result<Lease, HttpError> {
-        match self.take(caller, None).await? {
+        match self.take_for_call(caller, None).await? {
             mut session if is_early_stream(session.stream) => {
                 session.stay_out();
                 self.open_unique(caller).await

@@ -98,7 +98,7 @@ impl Gateway {
         id: RequestId,
         request: &impl Request,
     ) -> Result<Lease, HttpError> {
-        let session = self.pool.take(caller, Some(id.stream)).await?;
+        let session = self.pool.take_for_call(caller, Some(id.stream)).await?;
         // Another node may have served the stream since, and this one not have heard yet. So the
         // caller is told that the ID is unused only after asking the primary.
         let is_next = id.sequence == session.next_sequence;

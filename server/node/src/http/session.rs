@@ -55,6 +55,8 @@ pub(super) struct Session {
     kept: VecDeque<Kept>,
     /// The marks of the outcomes from earlier connections that have yet to arrive.
     earlier_marks: VecDeque<u64>,
+    /// The one with which it was opened.
+    pub token: String,
     pub schema: Arc<Schema>,
     pub stream: StreamId,
     pub next_sequence: u64,
@@ -109,6 +111,7 @@ impl Session {
             acknowledged: 0,
             kept: VecDeque::new(),
             earlier_marks: VecDeque::new(),
+            token: String::new(),
             schema,
             stream: StreamId(0),
             next_sequence: 0,
@@ -141,6 +144,7 @@ impl Session {
             frames: sender,
         }));
         let mut session = Self::new(thread, Arc::clone(&node.router.committed), number, frames);
+        session.token = token.into();
         let resume = stream.map(|stream| Resume {
             world,
             stream,
