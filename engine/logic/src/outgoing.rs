@@ -132,12 +132,23 @@ fn check(request: &Request, bytes: usize) -> Result<OutgoingSummary, String> {
             return Err(format!("the header `{name}` has a control character"));
         }
     }
+    let host = host_of(&url)?;
+    if has_dot_segment(&url) {
+        return Err("its path has a segment that is `.` or `..`".into());
+    }
     Ok(OutgoingSummary {
-        host: host_of(&url)?,
+        host,
         method: request.method.clone(),
         url,
         ..OutgoingSummary::default()
     })
+}
+
+/// No escaping hides one from the sender or the host, so a player named `..` would reach another path.
+fn has_dot_segment(url: &str) -> bool {
+    let before_query = &url[..url.find(['?', '#']).unwrap_or(url.len())];
+    let plain = before_query.to_ascii_lowercase().replace("%2e", ".");
+    (plain.split(['/', '\\'])).any(|segment| matches!(segment, "." | ".."))
 }
 
 /// A URL's scheme, name and port in one spelling, such as `https://store.example`.
@@ -168,6 +179,7 @@ mod tests {
         let host = |request: Request| check(&request, request.to_bytes().len()).map(|it| it.host);
         for (url, expected) in [
             ("HTTPS://Store.Example:443/a@b", "https://store.example"),
+            ("https://a.example/.../.a/..%2F?b=/../", "https://a.example"),
             ("http://[::1]:8080?x", "http://[::1]:8080"),
             ("https://a.example:80#@b.example", "https://a.example:80"),
         ] {
@@ -179,6 +191,9 @@ mod tests {
             (Request::get("https://a.example/a b"), "not valid"),
             (Request::get("https://a.example@b.example"), "no user"),
             (Request::get("https://a." + secret("S") + "/"), "or secret"),
+            (Request::get("https://a.example/a/../b"), "`..`"),
+            (Request::get("https://a.example/a/.?b"), "`..`"),
+            (Request::get(r"https://a.example/a\%2E%2e"), "`..`"),
             (Request::new("trace", "https://a.example"), "its method"),
             (get().header("Host", "b.example"), "cannot set"),
             (get().header("a", "b\r\nhost: c"), "control character"),
