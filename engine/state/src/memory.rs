@@ -5,7 +5,7 @@
 
 use crate::stream::KEPT_ROOM_FACTOR;
 use crate::streams::STREAM_BYTES;
-use crate::system::{COUNTERS, RUNS, TIMERS};
+use crate::system::{COUNTERS, REQUESTS, RUNS, TIMERS};
 use crate::timers::stored;
 use crate::{Cause, Stream, Timer, Transaction, World};
 use std::collections::BTreeMap;
@@ -290,9 +290,12 @@ impl Transaction<'_> {
                 _ => (bytes, rows),
             };
             let table = self.world.known_table(id);
+            let bytes = memory_of(table) as isize - bytes as isize;
+            // An answer is stored however full the world is, so it must pay for nothing as it goes.
+            let frees_answer = id == REQUESTS && self.answered.is_some();
             Growth {
                 table,
-                bytes: memory_of(table) as isize - bytes as isize,
+                bytes: if frees_answer { bytes.max(0) } else { bytes },
                 rows: table.len() as isize - rows as isize,
                 timer: sizes.last_timer.filter(|_| id == TIMERS),
             }

@@ -1,5 +1,6 @@
 //! HTTP requests leave only when durable, and each is answered once through any failovers.
 
+use crate::memory::set_limit;
 use crate::rig::{ADMIN, Client, Rig, millis, publish};
 use fastrand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
@@ -168,4 +169,51 @@ fn a_restored_world_sends_nothing_while_held_then_keeps_old_keys_and_makes_new_o
     rig.send_and_settle(&worldkeep_state::Input::OpenWorld);
     let [old, new] = attempts(&mut rig).try_into().unwrap();
     assert!(old.key == pending[0] && new.key != lost[0]);
+}
+
+#[test]
+fn an_answer_pays_for_no_rows_in_a_full_world() {
+    let (mut rig, mut client) = mailer();
+    rig.ask(&mut client, letters(&rig, "a", 0, 100));
+    set_limit(&mut rig, 1, 1, &[]);
+    let answer_at_length = |rig: &mut Rig| {
+        for _ in 0..10 {
+            for attempt in attempts(rig) {
+                let mut response = echo(&attempt).unwrap();
+                response.body.resize(5000, b'x');
+                rig.primary.end_attempt(attempt.id, Ok(response));
+            }
+            rig.run_for(millis(500), millis(10));
+        }
+        let table = rig.committed.schema().table_named("answer").unwrap().id;
+        rig.committed.table(table).unwrap().len()
+    };
+    let stored = answer_at_length(&mut rig);
+    assert_eq!(stored, 0);
+    assert_eq!(rig.committed.answer_count_for("https://a.example"), 64);
+
+    set_limit(&mut rig, 1, 1 << 30, &[]);
+    assert_eq!(answer_at_length(&mut rig), 100);
+    assert_eq!(rig.committed.outgoing_count(), 0);
+}
+
+#[test]
+fn an_answer_outlasts_full_disks_and_a_purge_forgets_its_failure() {
+    let (mut rig, mut admin) = mailer();
+    rig.ask(&mut admin, letters(&rig, "a", 0, 1));
+    let [attempt] = attempts(&mut rig).try_into().unwrap();
+    rig.primary.set_refusing(true);
+    let response = echo(&attempt).map(|it| Response { status: 404, ..it });
+    rig.primary.end_attempt(attempt.id, response);
+    rig.run_for(millis(2000), millis(100));
+    assert!(attempts(&mut rig).is_empty() && answered(&rig).is_empty());
+    rig.primary.set_refusing(false);
+    rig.settle();
+    assert_eq!(answered(&rig), [0]);
+
+    let failed = worldkeep_state::outgoing_tables()[1].id;
+    let failures = |rig: &Rig| rig.committed.store().table(failed).unwrap().len();
+    assert_eq!(failures(&rig), 1);
+    rig.ask(&mut admin, Action::Purge);
+    assert_eq!(failures(&rig), 0);
 }
