@@ -69,13 +69,32 @@ impl Secrets {
 
 /// What follows the secret, if `text` begins with it. Any of its bytes may be escaped.
 fn after<'a>(text: &'a [u8], secret: &[u8]) -> Option<&'a [u8]> {
-    let escaped = || (secret.iter()).try_fold(text, |text, &byte| after_byte(text, byte));
-    let plain = (text[0] == secret[0]).then(|| text.strip_prefix(secret));
-    plain.flatten().or_else(escaped)
+    // A `%` or a backslash may stand for itself or begin an escape, so both readings are followed.
+    let readings = |text, byte| {
+        after_escape(text, byte)
+            .into_iter()
+            .chain(after_plain(text, byte))
+    };
+    let mut rests: Vec<&[u8]> = readings(text, secret[0]).collect();
+    for &byte in &secret[1..] {
+        if rests.is_empty() {
+            break;
+        }
+        rests = rests.iter().flat_map(|it| readings(it, byte)).collect();
+        rests.sort_by_key(|it| it.len());
+        rests.dedup_by_key(|it| it.len());
+    }
+    rests.first().copied()
 }
 
-/// Takes the spellings of URLs, forms and JSON.
-fn after_byte(text: &[u8], byte: u8) -> Option<&[u8]> {
+/// A form spells a space as `+`.
+fn after_plain(text: &[u8], byte: u8) -> Option<&[u8]> {
+    let (&first, rest) = text.split_first()?;
+    (first == byte || (first, byte) == (b'+', b' ')).then_some(rest)
+}
+
+/// Takes the escapes of URLs and JSON.
+fn after_escape(text: &[u8], byte: u8) -> Option<&[u8]> {
     let is_hex_of_byte = |digits: [u8; 2]| hex::decode(digits).is_ok_and(|it| it == [byte]);
     match *text {
         [b'%', high, low, ref rest @ ..] | [b'\\', b'u', b'0', b'0', high, low, ref rest @ ..]
@@ -88,7 +107,6 @@ fn after_byte(text: &[u8], byte: u8) -> Option<&[u8]> {
         {
             Some(rest)
         }
-        [first, ref rest @ ..] if first == byte || (first, byte) == (b'+', b' ') => Some(rest),
         _ => None,
     }
 }
