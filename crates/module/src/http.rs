@@ -98,10 +98,23 @@ impl Request {
 
     /// Adds a parameter to the URL, and escapes it.
     pub fn query(mut self, name: &str, value: impl Into<Text>) -> Self {
+        self.drop_fragment();
         let starts_query = |part: &Part| matches!(part, Part::Plain(it) if it.contains(&b'?'));
         let has_query = self.url.0.iter().any(starts_query);
         self.url = self.url + if has_query { "&" } else { "?" } + field(name, value.into());
         self
+    }
+
+    /// Nothing from a `#` on is ever sent, so a parameter must not follow one.
+    fn drop_fragment(&mut self) {
+        for (index, part) in self.url.0.iter_mut().enumerate() {
+            if let Part::Plain(text) = part
+                && let Some(start) = text.iter().position(|&it| it == b'#')
+            {
+                text.truncate(start);
+                return self.url.0.truncate(index + 1);
+            }
+        }
     }
 
     /// Replaces any header of that name.

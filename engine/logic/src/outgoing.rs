@@ -209,6 +209,12 @@ mod tests {
     }
 
     #[test]
+    fn a_parameter_is_not_lost_behind_a_fragment() {
+        let request = Request::get("https://a.example/b#c?" + secret("S")).query("d", "e");
+        assert_eq!(check(&request, 0).unwrap().url, "https://a.example/b?d=e");
+    }
+
+    #[test]
     fn no_bytes_from_a_module_make_the_check_panic() {
         let request = (Request::post("https://a.example:1/" + secret("S")))
             .header("id", request_key())
