@@ -72,6 +72,8 @@ pub(super) struct Session {
     /// The Goodbye went before the Welcome came, so nothing that this connection brings is read.
     pub is_left_unwelcomed: bool,
     pub bytes_received: u64,
+    /// Whether the next frame is the rest of one that a budget cut short.
+    pub awaits_rest: bool,
     /// When the calls that a limit of 0 holds are refused.
     pub refusal_due: Option<Moment>,
     wish: Option<Wish>,
@@ -113,6 +115,7 @@ impl Session {
             is_in_block: false,
             is_left_unwelcomed: false,
             bytes_received: 0,
+            awaits_rest: false,
             refusal_due: None,
             wish: None,
             reopens: false,
@@ -539,6 +542,7 @@ impl Client {
         (self.session.held_over, self.session.refusal_due) = (None, None);
         (self.rest.unfinished_block, self.session.is_in_block) = (None, false);
         (self.rest.parts, self.rest.unpacker) = Default::default();
+        self.session.awaits_rest = false;
         (self.rest.link_patience, self.rest.uploads) = Default::default();
         if let Some(catalog) = &self.rest.catalog
             && let Some(call) = self.rest.calls.newest()

@@ -86,7 +86,9 @@ impl Client {
             return None;
         }
         self.heard(now);
-        self.session.bytes_received += frame.len() as u64;
+        if !std::mem::take(&mut self.session.awaits_rest) {
+            self.session.bytes_received += frame.len() as u64;
+        }
         let frame = self.rest.parts.join(frame).unwrap_or_else(|error| {
             self.lose(now, error.into(), handler);
             None
@@ -122,7 +124,7 @@ impl Client {
             Ok(Some(bytes_left)) => {
                 let mut rest = self.session.announced.0.to_bytes();
                 rest.extend_from_slice(&frame[frame.len() - bytes_left..]);
-                self.session.bytes_received -= rest.len() as u64;
+                self.session.awaits_rest = true;
                 Some(rest)
             }
             Err(reason) => {

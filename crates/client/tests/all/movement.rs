@@ -129,3 +129,21 @@ fn a_large_block_takes_several_polls_and_shows_at_once() {
         assert_eq!(Vec::from_iter(changes), [5001, 1]);
     }
 }
+
+#[test]
+fn a_packed_frame_takes_several_polls_and_its_bytes_count_once() {
+    use worldkeep_protocol::packed::{Layouts, Packer, Room};
+    let mut harness = Harness::live(config());
+    let frame = (0..500).fold(Frame::from(10), |frame, at| set_gold(frame, 5 + at % 2));
+    let (layouts, room) = (Layouts::new(&[heroes()]), &mut Room::default());
+    let packed = Packer::default().pack(&frame.0, &layouts, room);
+    let bytes = harness.client.bytes_received() + packed.len() as u64;
+    let (mut rest, mut offsets) = (Some(packed.to_vec()), Vec::new());
+    while let Some(frame) = rest {
+        let mut note = |_: &mut Client, event: Event<'_>| harness.seen.note(event);
+        rest = (harness.client).received_within(harness.now, &frame, &mut note, || true);
+        offsets.push(harness.client.offset().0);
+        assert_eq!(harness.client.bytes_received(), bytes);
+    }
+    assert_eq!(offsets, Vec::from_iter(11..=510));
+}
