@@ -5,7 +5,7 @@ mod traffic;
 use traffic::{Script, Traffic};
 use worldkeep_protocol::packed::{Layouts, PLAIN_BYTES_MAX, Packer, Room, UnpackError, Unpacker};
 use worldkeep_protocol::{Block, Millis, Parts, ServerMessage, ops};
-use worldkeep_schema::{Codec, Offset, TableId, Type};
+use worldkeep_schema::{Codec, Offset, Reader, TableId, Type};
 
 /// Checks that each message unpacks to its frame.
 fn pack(Traffic { shapes, frames }: &Traffic) -> Vec<Vec<u8>> {
@@ -36,6 +36,19 @@ fn updates<V: Codec>(key: Type, value: Type, rows: u32, mut next: impl FnMut() -
         script.change(0, Some(&old), Some(&new));
     }
     script.traffic
+}
+
+fn write_block(script: &mut Script, reset: bool, rows: Vec<u8>) {
+    script.offset = 9;
+    let block = Block {
+        offset: Offset(9),
+        time: Millis(9),
+        reset,
+        has_all_events: false,
+        shapes: script.traffic.shapes.clone(),
+    };
+    let frame = script.traffic.frames.last_mut().unwrap();
+    ops::write_message(frame, &ServerMessage::Block(block, rows));
 }
 
 fn share_left(traffic: &Traffic) -> f64 {
@@ -105,17 +118,7 @@ fn the_rows_that_answer_a_change_of_queries_are_packed() {
     script.add_table(1, &[Type::U8, Type::U64], &[0]);
     script.start_frame();
     (0..=u8::MAX).for_each(|id| ops::write_insert(&mut rows, TableId(1), &[id, 7]));
-    let block = Block {
-        offset: Offset(9),
-        time: Millis(9),
-        reset: false,
-        has_all_events: false,
-        shapes: script.traffic.shapes.clone(),
-    };
-    ops::write_message(
-        &mut script.traffic.frames[0],
-        &ServerMessage::Block(block, rows),
-    );
+    write_block(&mut script, false, rows);
     assert!(share_left(&script.traffic) < 0.5);
 }
 
@@ -141,14 +144,43 @@ fn a_row_that_is_taken_for_a_head_does_not_make_a_young_worlds_plain_frame_look_
     assert_eq!(pack(&script.traffic)[1], [5]);
 }
 
-/// The first two name their offsets, which the reader of plain frames checks.
 #[test]
-fn a_missing_frame_is_noticed() {
-    let messages = pack(&updates(Type::U32, Type::U8, 1, || 0_u8));
-    let (mut unpacker, room) = (Unpacker::default(), &mut Room::default());
-    unpacker.unpack(&messages[0], room).unwrap();
-    unpacker.unpack(&messages[1], room).unwrap();
-    assert_eq!(unpacker.unpack(&messages[3], room), Err(UnpackError::Gap));
+fn a_missing_or_doubled_frame_is_noticed_whatever_its_offsets() {
+    for advance in [1, 128, 5000] {
+        let mut script = Script::default();
+        script.add_table(1, &[Type::U8], &[0]);
+        for id in 0..128 {
+            script.start_frame();
+            script.transaction(advance, 0, &[]);
+            script.change(0, None, Some(&[id]));
+        }
+        let (mut unpacker, room) = (Unpacker::default(), &mut Room::default());
+        let messages = pack(&script.traffic);
+        let from = |frame: &[u8]| Reader::new(frame).varint();
+        for (next, plain) in messages.iter().zip(&script.traffic.frames) {
+            for other in messages.iter().filter(|&it| !std::ptr::eq(it, next)) {
+                match unpacker.clone().unpack(other, room) {
+                    // Before short starts are allowed, it is a plain frame that leaves a gap.
+                    Ok(frame) => assert!(frame == other && from(frame) != from(plain)),
+                    Err(error) => assert_eq!(error, UnpackError::Gap),
+                }
+            }
+            unpacker.unpack(next, room).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_snapshot_may_take_the_offset_back_to_where_plain_frames_look_packed() {
+    let mut script = Script::default();
+    script.add_table(1, &[Type::U8], &[0]);
+    script.offset = 5000;
+    script.start_frame();
+    write_block(&mut script, true, Vec::new());
+    script.transaction(1, 0, &[]);
+    script.change(0, None, Some(&[1]));
+    script.start_frame();
+    assert_eq!(pack(&script.traffic)[1], [10]);
 }
 
 #[test]
@@ -160,10 +192,13 @@ fn a_few_bytes_cannot_stand_for_many() {
     let (mut unpacker, room) = (Unpacker::default(), &mut Room::default());
     unpacker.unpack(&pack(&script.traffic)[0], room).unwrap();
     // Each of these bytes repeats the operation four times.
-    let repeats = |count| [&[0x83, 0, 0][..], &vec![0xaa; count]].concat();
-    assert_eq!(unpacker.unpack(&repeats(2), room).map(<[u8]>::len), Ok(17));
+    let repeats = |frame, count| [&[0x83, 0, 0, frame][..], &vec![0xaa; count]].concat();
     assert_eq!(
-        unpacker.unpack(&repeats(9000), room),
+        unpacker.unpack(&repeats(1, 2), room).map(<[u8]>::len),
+        Ok(17)
+    );
+    assert_eq!(
+        unpacker.unpack(&repeats(2, 9000), room),
         Err(UnpackError::TooLarge)
     );
 }

@@ -27,6 +27,8 @@ export class Unpacker {
   /** Where the last packed frame ended, as far as its heads tell. */
   private offset = 0;
   private hasShortStarts = false;
+  /** Of packed frames, mod 128. */
+  private count = 0;
   private tagLength = 0;
   private spanMs = 0;
   private readonly elapsed = new Series();
@@ -43,17 +45,18 @@ export class Unpacker {
   /** Takes each of the connection's frames in turn, and returns it plain. */
   unpack(frame: Uint8Array): Uint8Array {
     const first = frame[0] ?? PREFIX;
-    if (first < SHORT_START_MIN && this.hasShortStarts) {
-      if (first !== this.offset % SHORT_START_MIN)
-        throw new DecodeError("a packed frame does not continue from the last one");
-      input.start(frame, 1);
-    } else if (first === PREFIX && frame[1] === 0) {
+    let countAt = 0;
+    if (first === PREFIX && frame[1] === 0) {
       const reader = new Reader(frame);
       reader.skip(2);
       this.offset = reader.number();
       this.hasShortStarts ||= this.offset >= SHORT_START_MIN;
-      input.start(frame, reader.position);
-    } else return frame;
+      countAt = reader.position;
+    } else if (first >= SHORT_START_MIN || !this.hasShortStarts) return frame;
+    if (frame[countAt] !== this.count)
+      throw new DecodeError("a packed frame does not continue from the last one");
+    this.count = (this.count + 1) % SHORT_START_MIN;
+    input.start(frame, countAt + 1);
 
     if (length + PLAIN_BYTES_MAX + STEP_BYTES_MAX > out.length) {
       out = new Uint8Array(4 * PLAIN_BYTES_MAX);

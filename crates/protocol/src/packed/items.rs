@@ -108,17 +108,33 @@ impl Layouts {
         self.tables.get(self.ids.binary_search(&(id as u16)).ok()?)
     }
 
-    /// The rows at the end of the answer to a change of queries. A snapshot's would use up the lowest
-    /// numbers, which are the cheapest, for patterns that are seldom needed again.
-    fn operations_in<'a>(&self, message: &'a [u8]) -> Option<&'a [u8]> {
-        let mut fields = Reader::new(message.strip_prefix(&[BLOCK])?);
-        let (_, _, is_snapshot, _) = <(Offset, Millis, bool, bool)>::decode(&mut fields).ok()?;
-        fields.varint().and(fields.take(self.shape_bytes)).ok()?;
-        let operations = fields.bytes().ok()?;
-        (!is_snapshot && fields.is_empty()).then_some(operations)
+    /// The rows at the end of the answer to a change of queries.
+    fn operations_in<'a>(&self, mut shapes: Reader<'a>) -> Option<&'a [u8]> {
+        shapes.varint().and(shapes.take(self.shape_bytes)).ok()?;
+        shapes.bytes().ok().filter(|_| shapes.is_empty())
     }
 
-    /// Reads past one item, unless it cannot tell where that ends.
+    /// Stops before a block's rows, so that they are read as items.
+    ///
+    /// Nothing is packed from a snapshot on. A connection's first one may take the offset back below 128,
+    /// as in a world that began anew, so its frame must not allow short starts.
+    #[inline(always)]
+    fn read_message<'a>(&self, reader: &mut Reader<'a>, length: usize) -> Option<Item<'a>> {
+        let mut operations = None;
+        if let [BLOCK, fields @ ..] = reader.rest().get(..length)? {
+            let mut fields = Reader::new(fields);
+            let (_, _, false, _) = <(Offset, Millis, bool, bool)>::decode(&mut fields).ok()? else {
+                return None;
+            };
+            operations = self.operations_in(fields);
+        }
+        reader
+            .take(length - operations.map_or(0, <[u8]>::len))
+            .ok()?;
+        Some(Item::Other)
+    }
+
+    /// Reads past one item, unless the rest of the frame must go as it is.
     #[inline(always)]
     pub(super) fn read_item<'a>(&self, reader: &mut Reader<'a>) -> Option<Item<'a>> {
         let rest = reader.rest();
@@ -129,14 +145,7 @@ impl Layouts {
         let table = match kind {
             ops::TRANSACTION => return read_head(reader, argument as usize),
             ops::COMMITTED => return reader.take(argument as usize).ok().map(|_| Item::Other),
-            ops::MESSAGE => {
-                let message = reader.rest().get(..argument as usize)?;
-                let operations = self.operations_in(message).unwrap_or_default();
-                return reader
-                    .take(message.len() - operations.len())
-                    .ok()
-                    .map(|_| Item::Other);
-            }
+            ops::MESSAGE => return self.read_message(reader, argument as usize),
             ops::OUTCOME => return reader.bytes().ok().map(|_| Item::Other),
             _ => self.table(argument)?,
         };

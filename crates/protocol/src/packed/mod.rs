@@ -49,9 +49,18 @@ struct Memory {
     /// Whether a packed frame has named a high enough offset. `offset` cannot tell, since a packer with
     /// the wrong layouts may take any bytes for a head.
     has_short_starts: bool,
+    /// Of packed frames, mod 128. Each one repeats it, so that a client notices if one is missing or doubled.
+    count: u8,
     heads: heads::Heads,
     patterns: patterns::Patterns,
     last_pattern: u16,
     actions: bits::Scale,
     lengths: bits::Scale,
+}
+
+impl Memory {
+    #[inline(always)]
+    fn count_frame(&mut self) {
+        self.count = (self.count + 1) % SHORT_START_MIN as u8;
+    }
 }

@@ -61,12 +61,11 @@ impl Packer {
             return frame;
         };
         let mut start = ByteWriter::new(room);
-        if from == self.memory.offset && self.memory.has_short_starts {
-            start.word(from % SHORT_START_MIN, 1);
-        } else {
+        if from != self.memory.offset || !self.memory.has_short_starts {
             start.bytes(&PREFIX);
             start.varint(from);
         }
+        start.word(self.memory.count.into(), 1);
         let (items, mut offset) = (reader.rest(), from);
         let (mut out, mut unwritten) = (BitWriter::new(start), items);
         while let rest @ [first, ..] = reader.rest() {
@@ -117,6 +116,7 @@ impl Packer {
             ) = Default::default();
         }
         self.memory.offset = offset;
+        self.memory.count_frame();
         self.memory.has_short_starts |= from >= SHORT_START_MIN;
         out.finish()
     }

@@ -33,21 +33,20 @@ impl Unpacker {
         frame: &'a [u8],
         room: &'a mut Room,
     ) -> Result<&'a [u8], UnpackError> {
-        let offset = &mut self.memory.offset;
-        let steps = match frame {
-            [first @ ..0x80, steps @ ..] if self.memory.has_short_starts => (u64::from(*first)
-                == *offset % SHORT_START_MIN)
-                .then_some(steps)
-                .ok_or(UnpackError::Gap)?,
+        let counted = match frame {
+            [..0x80, ..] if self.memory.has_short_starts => frame,
             _ => {
                 let Some(mut reader) = frame.strip_prefix(&PREFIX).map(Reader::new) else {
                     return Ok(frame);
                 };
-                *offset = reader.varint()?;
-                self.memory.has_short_starts |= *offset >= SHORT_START_MIN;
+                self.memory.offset = reader.varint()?;
+                self.memory.has_short_starts |= self.memory.offset >= SHORT_START_MIN;
                 reader.rest()
             }
         };
+        let steps = counted.strip_prefix(&[self.memory.count]);
+        let steps = steps.ok_or(UnpackError::Gap)?;
+        self.memory.count_frame();
         self.read(steps, room)
     }
 

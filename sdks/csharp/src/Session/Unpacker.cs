@@ -27,6 +27,8 @@ namespace Worldkeep
         /// <summary>Where the last packed frame ended, as far as its heads tell.</summary>
         private ulong offset;
         private bool hasShortStarts;
+        /// <summary>Of packed frames, mod 128.</summary>
+        private int frameCount;
         private int tagLength, spanMillis, elapsedScale, actionScale, lengthScale;
         /// <summary>Eight for each word of the patterns: a byte with zeros in its hole, plus 256 times the hole's width.</summary>
         private ushort[] cells = new ushort[8 * 32];
@@ -38,18 +40,15 @@ namespace Worldkeep
         public Reader Unpack(Reader frame)
         {
             byte first = frame.Left > 0 ? frame.Buffer[frame.Position] : Prefix;
-            if (first < ShortStartMin && hasShortStarts)
-            {
-                if (frame.Byte() != offset % ShortStartMin)
-                    throw new DecodeException("a packed frame does not continue from the last one");
-            }
-            else if (first == Prefix && frame.Left >= 2 && frame.Buffer[frame.Position + 1] == 0)
+            if (first == Prefix && frame.Left >= 2 && frame.Buffer[frame.Position + 1] == 0)
             {
                 frame.Skip(2);
                 offset = frame.Varint();
                 hasShortStarts |= offset >= ShortStartMin;
             }
-            else return frame;
+            else if (first >= ShortStartMin || !hasShortStarts) return frame;
+            if (frame.Byte() != frameCount) throw new DecodeException("a packed frame does not continue from the last one");
+            frameCount = (frameCount + 1) % ShortStartMin;
 
             output.Clear().Varint(offset);
             for (input.Start(frame); input.HasMore();)
