@@ -196,7 +196,8 @@ impl<B: Binding> Store<B> {
         &mut self,
         body: &mut Reader<'_>,
         is_splice: bool,
-    ) -> Result<Option<Change<B::Row>>, Reason> {
+        changes: &mut Vec<Change<B::Row>>,
+    ) -> Result<(), Reason> {
         let start = body.rest();
         let key = self.binding.read_key(body)?;
         let Some(entry) = Self::find(&mut self.rows, &key) else {
@@ -217,13 +218,14 @@ impl<B: Binding> Store<B> {
             }
         };
         if !touched {
-            return Ok(None);
+            return Ok(());
         }
         if B::key(&new) != key {
             return Err(self.mismatch("an update of a key"));
         }
         let old = std::mem::replace(row, new.clone());
-        Ok(Some(Change::Update { old, new }))
+        changes.push(Change::Update { old, new });
+        Ok(())
     }
 
     fn bucket_of(&self, key: &B::Key) -> Option<usize> {
@@ -326,7 +328,7 @@ impl<B: Binding<Row: Send> + Send> AnyStore for Store<B> {
             }
             Operation::Update | Operation::Splice => {
                 let is_splice = matches!(operation, Operation::Splice);
-                list.changes.extend(self.update(body, is_splice)?)
+                self.update(body, is_splice, &mut list.changes)?
             }
             Operation::Delete => match self.take(&self.binding.read_key(body)?) {
                 Some(row) => list.changes.push(Change::Delete(row)),

@@ -98,18 +98,23 @@ impl<R: Row> TypedTable<R> {
 
 /// Reads with a row type that has exactly the world's types. Its codec may still refuse a valid value,
 /// and then another connection would not help. `check` tells that from a node's fault.
-#[inline]
+#[inline(always)]
 fn read_own<R: Row, T>(
     reader: &mut Reader<'_>,
     read: impl FnOnce(&mut Reader<'_>) -> Result<T, DecodeError>,
-    check: fn(&RowLayout, &mut Reader<'_>) -> Result<(), DecodeError>,
+    check: Check,
 ) -> Result<T, Reason> {
     let start = reader.rest();
-    read(reader).map_err(|error| {
-        let layout = RowLayout::new(&R::columns(), R::KEY);
-        check(&layout, &mut Reader::new(start))
-            .map_or_else(Reason::from, |()| does_not_fit(R::TABLE, error))
-    })
+    read(reader).map_err(|error| explain::<R>(start, error, check))
+}
+
+type Check = fn(&RowLayout, &mut Reader<'_>) -> Result<(), DecodeError>;
+
+#[cold]
+fn explain<R: Row>(bytes: &[u8], error: DecodeError, check: Check) -> Reason {
+    let layout = RowLayout::new(&R::columns(), R::KEY);
+    check(&layout, &mut Reader::new(bytes))
+        .map_or_else(Reason::from, |()| does_not_fit(R::TABLE, error))
 }
 
 impl<R: Row> Binding for TypedTable<R> {
@@ -125,7 +130,7 @@ impl<R: Row> Binding for TypedTable<R> {
         row.key()
     }
 
-    #[inline]
+    #[inline(always)]
     fn read_row(&self, reader: &mut Reader<'_>) -> Result<R, Reason> {
         match &self.mapping {
             None => read_own::<R, _>(reader, R::decode, |layout, it| {
@@ -135,7 +140,7 @@ impl<R: Row> Binding for TypedTable<R> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn read_key(&self, reader: &mut Reader<'_>) -> Result<R::Key, Reason> {
         match &self.mapping {
             None => read_own::<R, _>(reader, R::Key::decode, |layout, it| {
@@ -152,7 +157,7 @@ impl<R: Row> Binding for TypedTable<R> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn patch(&self, row: &mut R, reader: &mut Reader<'_>) -> Result<bool, Reason> {
         if let Some(mapping) = &self.mapping {
             return mapping.patch(reader, |at, own| {

@@ -15,7 +15,12 @@ use worldkeep_schema::{Codec, Moment, Offset, Outcome, Reader};
 thread_local! {
     /// Where all of a thread's clients unpack their frames.
     static ROOM: Cell<Room> = Cell::default();
+    /// Counts the frames of all its clients.
+    static TURN: Cell<u32> = const { Cell::new(0) };
 }
+
+/// After so few frames of other clients, a client's rows are still in the processor's cache.
+const WARM_TURNS_MAX: u32 = 32;
 
 /// A transaction whose operations are being applied.
 struct Open<'a> {
@@ -97,8 +102,12 @@ impl Client {
         let mut room = ROOM.try_with(Cell::take).unwrap_or_default();
         let rest = match self.rest.unpacker.unpack(&frame, &mut room) {
             Ok(frame) => {
-                self.cache
-                    .look_ahead(frame, self.rest.unpacker.take_operation_starts());
+                let starts = self.rest.unpacker.take_operation_starts();
+                let turn = TURN.replace(TURN.get().wrapping_add(1));
+                if turn.wrapping_sub(std::mem::replace(&mut self.rest.turn, turn)) > WARM_TURNS_MAX
+                {
+                    self.cache.look_ahead(frame, starts);
+                }
                 self.receive_plain(now, frame, changes, handler, is_late)
             }
             Err(error) => {

@@ -65,6 +65,8 @@ struct Rest {
     watches_events: bool,
     parts: Parts,
     unpacker: Unpacker,
+    /// How many frames its thread had received before its last one.
+    turn: u32,
     /// A block that is being applied over several polls.
     unfinished_block: Option<Box<(Block, Staging)>>,
     clock: server_clock::ServerClock,
@@ -127,6 +129,7 @@ impl Client {
             watches_events: false,
             parts: Parts::default(),
             unpacker: Unpacker::default(),
+            turn: 0,
             unfinished_block: None,
             clock: Default::default(),
             resumable: false,

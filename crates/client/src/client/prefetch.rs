@@ -12,6 +12,7 @@ impl Client {
         if step == 0 {
             burst.add_whole(&self.rest.parts);
             burst.add_whole(&self.rest.unpacker);
+            burst.add_whole(&self.rest.turn);
         } else if step == 1 {
             self.rest.unpacker.prefetch(burst);
         }

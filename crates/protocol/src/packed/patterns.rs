@@ -17,6 +17,8 @@ pub struct Word {
     bytes: u64,
     /// Four bits for each hole.
     widths: u32,
+    /// Their sum. The next step can then be read before the holes are worked out.
+    hole_bits: u8,
     /// The pattern's bytes in its first word, and 0 in the others.
     length: u8,
     /// Only the packer counts this, in a first word: the uses since the last change.
@@ -59,6 +61,7 @@ impl Word {
     /// `high` has the bits above the hole.
     #[inline]
     pub fn set(&mut self, byte: usize, width: u32, high: u32) {
+        self.hole_bits = self.hole_bits - self.width(byte) as u8 + width as u8;
         self.widths = self.widths & !(15 << (4 * byte)) | width << (4 * byte);
         self.bytes = self.bytes & !(255 << (8 * byte)) | u64::from(high << width) << (8 * byte);
     }
@@ -77,41 +80,38 @@ impl Word {
         bytes & !self.holes() ^ self.bytes
     }
 
-    /// Where each hole's bits start among those of all holes, and how many those are.
+    /// Where each hole's bits start among those of all holes.
     #[inline(always)]
-    fn starts(&self) -> ([u8; 8], u32) {
+    fn starts(&self) -> [u8; 8] {
         let halves = u64::from(self.widths) & 0xffff | u64::from(self.widths >> 16) << 32;
         let pairs = (halves | halves << 8) & 0x00ff_00ff_00ff_00ff;
         let widths = (pairs | pairs << 4) & 0x0f0f_0f0f_0f0f_0f0f;
-        let ends = widths.wrapping_mul(0x0101_0101_0101_0101);
-        ((ends << 8).to_le_bytes(), (ends >> 56) as u32)
+        widths.wrapping_mul(0x0101_0101_0101_0100).to_le_bytes()
     }
 
     /// The bits that `bytes` have in the holes, and their count.
     #[inline(always)]
     pub fn gather(&self, bytes: u64, processor: Processor) -> (u64, u32) {
         if let Some(bits) = processor.extract(bytes, self.holes()) {
-            return (bits, self.holes().count_ones());
+            return (bits, self.hole_bits.into());
         }
-        let (starts, count) = self.starts();
+        let starts = self.starts();
         let parts = (bytes ^ self.bytes).to_le_bytes().into_iter().zip(starts);
         let bits = parts.fold(0, |bits, (part, start)| bits | u64::from(part) << start);
-        (bits, count)
+        (bits, self.hole_bits.into())
     }
 
     /// Its bytes, with the next bits in their holes.
     #[inline(always)]
     pub fn fill(&self, input: &mut BitReader, processor: Processor) -> u64 {
-        let (holes, mut ahead) = (self.holes(), *input);
-        if let Some(bits) = processor.deposit(ahead.wide_bits(holes.count_ones()), holes) {
-            *input = ahead;
+        let (holes, bits) = (self.holes(), input.wide_bits(self.hole_bits.into()));
+        if let Some(bits) = processor.deposit(bits, holes) {
             return bits | self.bytes;
         }
         if !self.has_holes() {
             return self.bytes;
         }
-        let (starts, count) = self.starts();
-        let bits = input.wide_bits(count);
+        let starts = self.starts();
         u64::from_le_bytes(starts.map(|start| (bits >> start) as u8)) & holes | self.bytes
     }
 }
@@ -176,7 +176,7 @@ impl Patterns {
 
 #[inline]
 pub fn hole_bits(words: &[Word]) -> u32 {
-    words.iter().map(|word| word.starts().1).sum()
+    words.iter().map(|word| u32::from(word.hole_bits)).sum()
 }
 
 /// Gives a pattern these bytes outside its holes.
