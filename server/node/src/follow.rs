@@ -42,6 +42,7 @@ pub struct Follower {
     /// While it catches up: how many images have begun since one was complete.
     images_begun: u32,
     turned_at: Instant,
+    has_new_route: bool,
 }
 
 /// Starts to follow the voters in `config`, which may be any node's. It listens on nothing.
@@ -68,6 +69,7 @@ pub fn follow(config: &NodeConfig) -> Result<Follower, NodeError> {
         stalled_for: None,
         images_begun: 0,
         turned_at: Instant::now(),
+        has_new_route: false,
     })
 }
 
@@ -83,9 +85,15 @@ impl Follower {
         self.stalled_for = Some(Duration::ZERO);
     }
 
-    /// Passes encoded inputs toward the writer, as an edge does for its clients. They may be lost.
+    /// Passes encoded inputs toward the writer, as an edge does for its clients. They leave during
+    /// [`Follower::next`], and may be lost.
     pub fn send_inputs(&mut self, inputs: bytes::Bytes) {
         self.replica.handle(clock::now(), Event::Inputs(inputs));
+    }
+
+    /// Whether inputs may have been lost since this was last asked, and should be sent again now.
+    pub fn take_route_change(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_route)
     }
 
     /// How long it has been catching up without progress. Batches are none until the voters have
@@ -150,6 +158,7 @@ impl Follower {
                 Effect::Send { to, lane, message } => self.links.send(to, lane, &message),
                 Effect::Dial { peer, address } => self.links.dial(peer, address),
                 Effect::HangUp(peer) => self.links.hang_up(peer),
+                Effect::RouteChanged => self.has_new_route = true,
                 effect => self.pending.push_back(effect),
             }
         }

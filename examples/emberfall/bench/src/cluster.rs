@@ -4,70 +4,61 @@
 //! This process joins them as one more edge, whose players have no sockets. It keeps a fixed number
 //! of their calls under way. The other edge has real clients, which only watch.
 
+use crate::injector::Injector;
 use crate::script::{self, CALLS_PER_ROUND};
 use crate::seed::{self, Host};
-use crate::stage::{NODE_BOOT, Stage};
+use crate::stage::Stage;
 use crate::watchers::Watchers;
 use crate::{Options, native_logic, report, ticks};
-use anyhow::{Context, Result, ensure};
-use bytes::Bytes;
+use anyhow::{Context, Result};
 use emberfall::plan::Plan;
 use std::time::{Duration, Instant};
 use worldkeep_admin::{LocalCluster, LocalOptions};
-use worldkeep_cluster::Restore;
-use worldkeep_node::{Followed, Follower};
-use worldkeep_schema::{Codec, Outcome, Reader};
-use worldkeep_state::{Applied, ImageLoader, Input, Receipt, World};
 
 const EDGE: usize = 3;
 /// Enough to keep the writer busy through a slow sync, and too few for any to be refused.
 const CALLS_UNDER_WAY: u64 = 15_000;
-const SIGN_OF_LIFE_PERIOD: Duration = Duration::from_millis(500);
-const PATIENCE: Duration = Duration::from_secs(30);
 
 pub fn time_calls(plan: &Plan, options: &Options) -> Result<()> {
     let mut rig = Rig::start()?;
-    seed::standard_world(&mut rig, plan)?;
-    let (start, seconds) = (rig.world.clone(), options.seconds);
-    let script = std::thread::scope(|scope| {
-        let rehearsal = scope
-            .spawn(|| script::rehearse(plan, &mut Stage::new(start, native_logic()?), seconds));
-        while !rehearsal.is_finished() {
-            rig.follow()?;
-        }
-        rehearsal.join().expect("the rehearsal does not panic")
+    seed::standard_world(&mut rig.injector, plan)?;
+    let (start, seconds) = (rig.injector.world.clone(), options.seconds);
+    let script = rig.injector.follow_during(|| {
+        script::rehearse(plan, &mut Stage::new(start, native_logic()?), seconds)
     })?;
     let watchers = rig.add_watchers(plan, options)?;
     // The timers end before the calls do, or their own pace would be measured.
     let lasts = Duration::from_secs(seconds.into()) / 5;
-    rig.run(&[script::start_timers(&rig.world, rig.world.time(), lasts)])?;
-    rig.measure("width/calls", ("commit", 1), |rig| {
+    let world = &rig.injector.world;
+    let timers = script::start_timers(world, world.time(), lasts);
+    rig.injector.run(&[timers])?;
+    rig.measure("width/calls", ("commit", 1), |injector| {
         for round in &script.rounds[1..] {
-            rig.follow_until(|rig| rig.under_way < CALLS_UNDER_WAY)?;
-            rig.under_way += CALLS_PER_ROUND;
-            (round.iter()).for_each(|piece| rig.follower.send_inputs(piece.clone()));
+            injector.follow_until(|it| it.under_way < CALLS_UNDER_WAY)?;
+            injector.under_way += CALLS_PER_ROUND;
+            (round.iter()).for_each(|piece| injector.send(piece.clone()));
         }
-        rig.follow_until(|rig| rig.under_way == 0)
+        injector.follow_until(|it| it.under_way == 0)
     })?;
-    let share = rig.not_committed as f64 / script.calls as f64;
+    let share = rig.injector.not_committed as f64 / script.calls as f64;
     report("width/calls/not-committed", share * 100.0, "%");
     rig.finish(watchers)
 }
 
 pub fn time_ticks(plan: &Plan, options: &Options) -> Result<()> {
     let mut rig = Rig::start()?;
-    ticks::seed(&mut rig, plan, options)?;
+    ticks::seed(&mut rig.injector, plan, options)?;
     let watchers = rig.add_watchers(plan, options)?;
     for (order, order_name) in ticks::ORDERS {
         for size in ticks::ROWS_PER_TICK {
-            let (input, count) = ticks::start(&rig.world, order, size, options.seconds);
-            let end = rig.world.offset().0 + 1 + count;
+            let (input, count) = ticks::start(&rig.injector.world, order, size, options.seconds);
+            let end = rig.injector.world.offset().0 + 1 + count;
             rig.measure(
                 &format!("width/ticks/{order_name}/{size}"),
                 ("row", size),
-                |rig| {
-                    rig.run(&[input])?;
-                    rig.follow_until(|rig| rig.world.offset().0 == end)
+                |injector| {
+                    injector.run(&[input])?;
+                    injector.follow_until(|it| it.world.offset().0 == end)
                 },
             )?;
         }
@@ -75,34 +66,9 @@ pub fn time_ticks(plan: &Plan, options: &Options) -> Result<()> {
     rig.finish(watchers)
 }
 
-fn sign_of_life() -> Bytes {
-    let node_boot = NODE_BOOT;
-    Input::Alive { node_boot }.to_bytes().into()
-}
-
 struct Rig {
     cluster: LocalCluster,
-    follower: Follower,
-    image: Vec<Bytes>,
-    world: World,
-    applied: Applied,
-    is_current: bool,
-    /// The inputs that await their receipts.
-    under_way: u64,
-    not_committed: u64,
-    next_sign_of_life: Instant,
-}
-
-impl Host for Rig {
-    fn world(&self) -> &World {
-        &self.world
-    }
-
-    fn run(&mut self, inputs: &[Bytes]) -> Result<()> {
-        self.under_way += inputs.len() as u64;
-        (inputs.iter()).for_each(|input| self.follower.send_inputs(input.clone()));
-        self.follow_until(|rig| rig.under_way == 0)
-    }
+    injector: Injector,
 }
 
 impl Rig {
@@ -112,33 +78,15 @@ impl Rig {
         let mut cluster = LocalCluster::start(LocalOptions::new(program).edges(1))?;
         cluster.admin(0).publish(&module, Default::default())?;
         cluster.wait_until_agreed()?;
-        let mut rig = Rig {
-            follower: worldkeep_node::follow(cluster.config(0))?,
-            cluster,
-            image: Vec::new(),
-            world: World::new(),
-            applied: Applied::default(),
-            is_current: false,
-            under_way: 0,
-            not_committed: 0,
-            next_sign_of_life: Instant::now(),
-        };
-        rig.catch_up()?;
-        seed::log_in_admin(&mut rig)?;
-        Ok(rig)
+        let mut injector = Injector::join(worldkeep_node::follow(cluster.config(0))?)?;
+        seed::log_in_admin(&mut injector)?;
+        Ok(Rig { cluster, injector })
     }
 
     fn add_watchers(&mut self, plan: &Plan, options: &Options) -> Result<Watchers> {
-        let watchers = std::thread::scope(|scope| {
-            let start = scope.spawn(|| Watchers::start(&self.cluster, EDGE, plan, options.clients));
-            // On a busy machine that takes longer than the lease on this process's sessions.
-            while !start.is_finished() {
-                self.follower.send_inputs(sign_of_life());
-                std::thread::sleep(SIGN_OF_LIFE_PERIOD);
-            }
-            start.join().expect("no client panics")
-        })?;
-        self.catch_up()?;
+        let start = || Watchers::start(&self.cluster, EDGE, plan, options.clients);
+        let watchers = self.injector.follow_during(start)?;
+        self.injector.catch_up()?;
         Ok(watchers)
     }
 
@@ -147,7 +95,7 @@ impl Rig {
         &mut self,
         name: &str,
         (unit, per_commit): (&str, u32),
-        load: impl FnOnce(&mut Self) -> Result<()>,
+        load: impl FnOnce(&mut Injector) -> Result<()>,
     ) -> Result<()> {
         let primary = self.cluster.primary()?;
         let standby = (primary + 1) % EDGE;
@@ -165,11 +113,15 @@ impl Rig {
                 .map(|&(_, node, thread)| rig.cpu_time(node, thread)))
             .collect()
         };
-        let (before, first, started) = (cpu_times(self)?, self.world.offset(), Instant::now());
-        load(self)?;
-        let (last, edge) = (self.world.offset(), self.cluster.admin(EDGE));
+        let (before, first, started) = (
+            cpu_times(self)?,
+            self.injector.world.offset(),
+            Instant::now(),
+        );
+        load(&mut self.injector)?;
+        let (last, edge) = (self.injector.world.offset(), self.cluster.admin(EDGE));
         while edge.status()?.offset < last.0 {
-            self.follow()?;
+            self.injector.follow()?;
         }
         let count = (last.0 - first.0) as f64 * f64::from(per_commit);
         report(
@@ -205,64 +157,10 @@ impl Rig {
     }
 
     fn finish(mut self, watchers: Watchers) -> Result<()> {
-        self.follow_until(|rig| rig.world.timer_count() == 0)?;
-        watchers.finish(&self.world)?;
+        self.injector
+            .follow_until(|it| it.world.timer_count() == 0)?;
+        watchers.finish(&self.injector.world)?;
         self.cluster.wait_until_agreed()?;
-        Ok(())
-    }
-
-    fn catch_up(&mut self) -> Result<()> {
-        self.is_current = false;
-        self.follower.catch_up();
-        self.follow_until(|rig| rig.is_current)
-    }
-
-    fn follow_until(&mut self, is_done: impl Fn(&Self) -> bool) -> Result<()> {
-        let started = Instant::now();
-        while !is_done(self) {
-            ensure!(
-                started.elapsed() < PATIENCE,
-                "the cluster is stuck, with {} inputs under way",
-                self.under_way
-            );
-            self.follow()?;
-        }
-        Ok(())
-    }
-
-    fn follow(&mut self) -> Result<()> {
-        if Instant::now() >= self.next_sign_of_life {
-            self.next_sign_of_life = Instant::now() + SIGN_OF_LIFE_PERIOD;
-            self.follower.send_inputs(sign_of_life());
-        }
-        match self.follower.next(Duration::from_millis(5))? {
-            Some(Followed::Image(Restore::Begin { .. })) => self.image.clear(),
-            Some(Followed::Image(Restore::Chunk(chunk))) => self.image.push(chunk),
-            Some(Followed::Image(_)) if self.image.is_empty() => {}
-            Some(Followed::Image(_)) => self.world = ImageLoader::load(&self.image)?,
-            Some(Followed::Batch(batch)) => self.apply(batch.records())?,
-            Some(Followed::CaughtUp) => self.is_current = true,
-            None => {}
-        }
-        Ok(())
-    }
-
-    fn apply(&mut self, records: &[u8]) -> Result<()> {
-        let mut records = Reader::new(records);
-        while !records.is_empty() {
-            self.world.apply_next(&mut records, &mut self.applied)?;
-            match &self.applied.receipt {
-                _ if self.under_way == 0 => {}
-                Some(Receipt::Opened { attachment, .. }) if attachment.node_boot == NODE_BOOT => {
-                    self.under_way -= 1;
-                }
-                Some(Receipt::Outcome { outcome, .. }) => {
-                    self.under_way -= 1;
-                    self.not_committed += u64::from(!matches!(outcome, Outcome::Committed { .. }));
-                }
-                _ => {}
-            }
-        }
         Ok(())
     }
 }

@@ -8,6 +8,7 @@
 
 mod cluster;
 mod edge;
+mod injector;
 mod queued;
 mod script;
 mod seed;
