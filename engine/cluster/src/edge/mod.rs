@@ -3,6 +3,7 @@
 
 mod direct;
 mod history;
+mod lateness;
 mod past;
 mod report;
 mod source;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use worldkeep_schema::Moment;
 
+use super::lateness::Lateness;
 use crate::Peer;
 use crate::context::Context;
 use crate::inputs::Bundle;
@@ -24,6 +25,7 @@ pub(super) struct Source {
     /// How many edges have it as their main source, from its answer to the latest search.
     pub children: Option<u32>,
     pub uplink: Uplink,
+    pub lateness: Lateness,
     /// `None` once its link has broken.
     heard_at: Option<Moment>,
     /// When it last had a route and was not lagging.
@@ -61,6 +63,7 @@ impl Source {
             beacon: None,
             children: None,
             uplink: Uplink::default(),
+            lateness: Lateness::default(),
             heard_at: Some(cx.now),
             sound_at: cx.now,
             gap_found_at: None,

@@ -11,6 +11,7 @@ use std::time::Duration;
 use worldkeep_log::Position;
 use worldkeep_schema::Moment;
 
+use super::lateness::Tips;
 use super::source::{DISTANCE_MARGIN, Source, distance};
 use crate::context::Context;
 use crate::roster::Contacts;
@@ -26,6 +27,7 @@ pub(super) struct Upstream {
     relay_address: Option<String>,
     main: Option<Source>,
     second: Option<Source>,
+    tips: Tips,
     /// The last beacon from a main source.
     beacon: Beacon,
     /// The main source and its route when sessions were last told to send again.
@@ -56,6 +58,7 @@ impl Upstream {
             relay_address,
             main: None,
             second: None,
+            tips: Tips::default(),
             beacon: Beacon::default(),
             announced: None,
             invitation: None,
@@ -223,15 +226,20 @@ impl Upstream {
     /// Makes the better source the main one, and keeps the other only if it is nearly as good.
     fn order_sources(&mut self, cx: &mut Context) {
         let Some(second) = &self.second else { return };
+        let is_late = (self.main.as_ref())
+            .is_some_and(|main| main.lateness.is_worse_than(cx, &second.lateness));
         let is_better = |main: &Source| {
             let (its, ours) = (second.distance(cx), main.distance(cx));
             let is_idler = (second.children.zip(main.children))
                 .is_some_and(|(its, ours)| its < ours.saturating_sub(1));
-            main.is_troubled(cx)
-                || its + DISTANCE_MARGIN < ours
-                || (is_idler && its < ours + DISTANCE_MARGIN / 2)
+            let is_better_placed =
+                its + DISTANCE_MARGIN < ours || (is_idler && its < ours + DISTANCE_MARGIN / 2);
+            main.is_troubled(cx) || is_late || (is_better_placed && !second.lateness.is_shunned(cx))
         };
         if second.works(cx) && self.main.as_ref().is_none_or(is_better) {
+            if let Some(main) = self.main.as_mut().filter(|_| is_late) {
+                main.lateness.shun(cx);
+            }
             std::mem::swap(&mut self.main, &mut self.second);
             for source in self.sources() {
                 source.children = None;
@@ -348,10 +356,14 @@ impl Upstream {
         if self.main() == Some(from) {
             self.beacon = beacon.clone();
         }
-        let source = self.source(from);
-        source
-            .map(|source| source.fed(cx, beacon, last, bytes))
-            .is_some()
+        let mut sources = self.main.iter_mut().chain(&mut self.second);
+        let Some(source) = sources.find(|source| source.peer == from) else {
+            return false;
+        };
+        let is_late = self.tips.hear(cx, &beacon);
+        source.lateness.note(cx, is_late);
+        source.fed(cx, beacon, last, bytes);
+        true
     }
 
     /// Moves to the relay once its link is measured, unless that would be a detour. Then the

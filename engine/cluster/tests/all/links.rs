@@ -271,6 +271,46 @@ fn a_standby_that_pauses_is_not_felt_and_no_call_runs_twice() {
     assert!(*longest < ms(12), "{longest:?}");
 }
 
+/// Each of four edges sends 400 kB of calls a second.
+fn play_busily(cluster: &mut Cluster, duration: Duration) {
+    for _ in 0..duration.as_millis() / 4 {
+        (cluster.edges().into_iter()).for_each(|edge| cluster.submit_repeats(edge, 1_600));
+        play(cluster, 50, ms(4));
+    }
+}
+
+/// All that passes it waits ever longer, as when it lacks CPU time.
+#[test]
+fn edges_leave_a_standby_that_is_slow_but_never_silent_and_come_back() {
+    for seed in 0..3 {
+        let mut cluster = Cluster::new(seed, Tuning::default(), 0);
+        let edges = edge_names(4);
+        add_edges(&mut cluster, &edges);
+        let slow = cluster.roles()[1];
+        for round_trip in (0..=300).step_by(20) {
+            cluster.network.separate(&[slow], &edges, ms(round_trip));
+            play_busily(&mut cluster, ms(100));
+        }
+        let times_full = |cluster: &mut Cluster| -> u32 {
+            let each = edges
+                .iter()
+                .map(|it| cluster.process(*it).uplink_full_count);
+            each.sum()
+        };
+        let before = times_full(&mut cluster);
+        cluster.latencies.clear();
+        play_busily(&mut cluster, ms(5_000));
+        let p99 = p99(&mut cluster);
+        assert!(p99 < ms(12), "seed {seed}: {p99:?}");
+        assert_eq!(times_full(&mut cluster), before);
+        assert_eq!(cluster.status(slow).children, 0);
+
+        cluster.network.separate(&[slow], &edges, ms(0));
+        cluster.run_loaded(ms(5_000));
+        assert_eq!(cluster.status(slow).children, 2, "seed {seed}");
+    }
+}
+
 /// A link takes 2.15 ms, and a sync 0.2.
 #[test]
 fn a_call_crosses_three_links_and_one_more_while_its_edge_cannot_reach_the_primary() {
