@@ -1,7 +1,7 @@
 # A wider writer, and cheaper replay
 
 **Problem.** Emberfall's mix was to commit 1.4 times as fast as in afed090d, and an edge's busiest thread was to take half as long for a commit.
-About 60% of that thread is replay. **Neither was reached.** [Ticks](wider-ticks.md) gained far more, and so did [later work on wake-ups](wake-ups.md).
+About 60% of that thread is replay. **Neither was reached.** [Ticks](wider-ticks.md) gained far more, and [later work on wake-ups](wake-ups.md#on-a-quiet-machine) has the latest figures.
 
 Commit 6d884507 and afed090d ran in turn on an otherwise idle VM of 32 cores, whose host was shared. The first candidate run in a cluster was under `perf record`.
 Other changes to the nodes lie between the two commits, so only the first two rows are this work's alone.

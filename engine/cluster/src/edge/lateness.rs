@@ -68,10 +68,10 @@ impl Lateness {
         };
     }
 
-    pub fn is_worse_than(&self, cx: &Context, other: &Lateness) -> bool {
+    pub fn is_worse_than(&self, cx: &Context, other: &Lateness, margin: Duration) -> bool {
         // If each is late whenever it carries the feed, moving only has more sent twice.
         let doubt = other.shunned_until.since(cx.now) / 4;
-        other.late_for.is_zero() && self.late_for > self.borne + doubt
+        other.late_for.is_zero() && self.late_for > self.borne + margin + doubt
     }
 
     /// The edge has left it for being late.

@@ -128,6 +128,20 @@ impl Source {
         self.arrived
     }
 
+    pub fn brings_entries(&self, cx: &Context) -> bool {
+        cx.is_recent(Some(self.arrived_at), cx.tuning.heartbeat)
+    }
+
+    /// A copy that the other has no room for goes on arriving until its queue has drained.
+    pub fn is_later_than(&self, cx: &Context, other: &Source) -> bool {
+        (self.lateness).is_worse_than(cx, &other.lateness, 2 * other.queue())
+    }
+
+    fn queue(&self) -> Duration {
+        let millis = self.beacon.as_ref().map_or(0, |beacon| beacon.queue_millis);
+        Duration::from_millis(millis.into())
+    }
+
     pub fn found_gap(&mut self, cx: &Context) {
         self.heard_at = Some(cx.now);
         // Every message behind a lost one shows the same gap.
@@ -148,9 +162,8 @@ impl Source {
     /// A lost packet silences a link for a round trip or two. Edges that share a narrow link also
     /// wait for each other, and moving then would only have more sent twice.
     fn silence_max(&self, cx: &Context) -> Duration {
-        let queue = self.beacon.as_ref().map_or(0, |beacon| beacon.queue_millis);
         let round_trip = cx.peers.round_trip(self.peer).unwrap_or_default();
-        cx.tuning.overdue() + 2 * (round_trip + Duration::from_millis(queue.into()))
+        cx.tuning.overdue() + 2 * (round_trip + self.queue())
     }
 
     pub fn wake_when_overdue(&self, cx: &mut Context) {

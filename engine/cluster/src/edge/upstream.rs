@@ -226,8 +226,7 @@ impl Upstream {
     /// Makes the better source the main one, and keeps the other only if it is nearly as good.
     fn order_sources(&mut self, cx: &mut Context) {
         let Some(second) = &self.second else { return };
-        let is_late = (self.main.as_ref())
-            .is_some_and(|main| main.lateness.is_worse_than(cx, &second.lateness));
+        let is_late = (self.main.as_ref()).is_some_and(|main| main.is_later_than(cx, second));
         let is_better = |main: &Source| {
             let (its, ours) = (second.distance(cx), main.distance(cx));
             let is_idler = (second.children.zip(main.children))
@@ -356,11 +355,14 @@ impl Upstream {
         if self.main() == Some(from) {
             self.beacon = beacon.clone();
         }
+        // Only a second source that already sends a copy is known to have room for this edge.
+        let is_excused = self.main() == Some(from)
+            && !(self.second.as_ref()).is_some_and(|second| second.brings_entries(cx));
         let mut sources = self.main.iter_mut().chain(&mut self.second);
         let Some(source) = sources.find(|source| source.peer == from) else {
             return false;
         };
-        let is_late = self.tips.hear(cx, &beacon);
+        let is_late = self.tips.hear(cx, &beacon) && !is_excused;
         source.lateness.note(cx, is_late);
         source.fed(cx, beacon, last, bytes);
         true

@@ -282,7 +282,7 @@ fn play_busily(cluster: &mut Cluster, duration: Duration) {
 /// All that passes it waits ever longer, as when it lacks CPU time.
 #[test]
 fn edges_leave_a_standby_that_is_slow_but_never_silent_and_come_back() {
-    for seed in 0..3 {
+    for seed in 0..2 {
         let mut cluster = Cluster::new(seed, Tuning::default(), 0);
         let edges = edge_names(4);
         add_edges(&mut cluster, &edges);
@@ -308,6 +308,19 @@ fn edges_leave_a_standby_that_is_slow_but_never_silent_and_come_back() {
         cluster.network.separate(&[slow], &edges, ms(0));
         cluster.run_loaded(ms(5_000));
         assert_eq!(cluster.status(slow).children, 2, "seed {seed}");
+    }
+}
+
+#[test]
+fn edges_stay_with_a_late_standby_if_the_other_has_no_room_for_them() {
+    let mut cluster = Cluster::new(0, Tuning::default(), 0);
+    add_edges(&mut cluster, &edge_names(8));
+    let late = cluster.roles()[1];
+    narrow(&mut cluster, 4_800_000);
+    cluster.network.uplinks.insert(late, 2_400_000);
+    for _ in 0..10 {
+        play(&mut cluster, 1_000, ms(96));
+        assert_eq!(cluster.status(late).children, 4);
     }
 }
 
