@@ -318,15 +318,34 @@ fn a_node_counts_losses_and_sends_no_copies_for_those_that_it_forgets() {
     rig.play(5);
     rig.link.loss = [0.0; 2];
     rig.play(1);
-    let node = &mut rig.ends[NODE];
-    let losses = [node.path.take_losses(), node.path.take_losses()];
-    assert!(matches!(losses, [15..100, 0]), "{losses:?}");
+    let (now, node) = (rig.now(), &mut rig.ends[NODE]);
+    let losses = [node.path.take_loss(now).0, node.path.take_loss(now).0];
+    assert!(matches!(losses, [0.03..0.08, 0.0]), "{losses:?}");
     node.path.forget_losses();
     let copies = |rig: &Rig| rig.ends[NODE].datagrams_sent - rig.ends[NODE].sent.len();
     let before = copies(&rig);
     rig.play(3);
     assert!(copies(&rig) < before + 10, "{}", copies(&rig) - before);
     rig.assert_all_arrives();
+}
+
+#[test]
+fn packets_that_are_only_late_are_not_counted_as_lost() {
+    let mut rig = Rig::new(
+        Link {
+            jitter_ms: 80,
+            ..GOOD
+        },
+        1,
+    );
+    rig.play(5);
+    let losses = (0..100).map(|_| {
+        rig.play_ms(200);
+        let now = rig.now();
+        rig.ends[NODE].path.take_loss(now).0
+    });
+    let loss = losses.sum::<f32>() / 100.0;
+    assert!(loss < 0.005 && rig.ends[NODE].path.has_lost(), "{loss}");
 }
 
 #[test]

@@ -44,8 +44,8 @@ pub(crate) struct LinkQuality {
     has_missed_answer: bool,
     /// When the last packet to be answered had left, and how long it was queued. It is taken once.
     pub delay: Option<(Moment, Duration)>,
-    /// The packets that were missed since this was last taken.
-    pub losses: u16,
+    /// When the loss was last taken, and the packets that were missing and sent by then.
+    loss_taken: (Moment, u16, u64),
     round_trip: Duration,
     deviation: Duration,
     /// The least of this period and the last. A route may have grown longer for good.
@@ -75,7 +75,7 @@ impl LinkQuality {
             timed_at: Moment(0),
             has_missed_answer: false,
             delay: None,
-            losses: 0,
+            loss_taken: Default::default(),
             round_trip: ROUND_TRIP_FIRST,
             deviation: ROUND_TRIP_FIRST / 4,
             round_trip_min: Duration::MAX,
@@ -144,6 +144,15 @@ impl LinkQuality {
 
     pub fn copies_repairs(&self) -> bool {
         self.copied_until > 0 && !self.is_congested()
+    }
+
+    pub fn take_loss(&mut self, now: Moment) -> (f32, Duration) {
+        let (taken_at, missing, sent) = self.loss_taken;
+        // The count falls when a packet was only late, and its next rise to there is no loss.
+        let lost = (self.packets_missing.wrapping_sub(missing) as i16).max(0) as u16;
+        self.loss_taken = (now, missing.wrapping_add(lost), self.packets_sent);
+        let share = f32::from(lost) / (self.packets_sent - sent).max(1) as f32;
+        (share.min(1.0), now.since(taken_at))
     }
 
     pub fn forget_losses(&mut self) {
@@ -230,8 +239,6 @@ impl LinkQuality {
         let lost = (packets_missing.wrapping_sub(self.packets_missing) as i16).max(0);
         let sent = packets_sent - std::mem::replace(&mut self.packets_sent, packets_sent);
         self.packets_missing = packets_missing;
-        // A peer that lies counts for no more than its own packets.
-        self.losses = (self.losses).saturating_add(sent.min(lost as u64) as u16);
         let span = (packets_sent as f32).clamp(COPIED_AT_FIRST as f32, LOSS_PACKETS);
         self.loss =
             (self.loss * (1.0 - sent as f32 / span).max(0.0) + f32::from(lost) / span).min(1.0);
@@ -251,6 +258,7 @@ impl LinkQuality {
     /// Nothing that was learned holds for another network.
     pub fn start_afresh(&mut self, packets_sent: u64) {
         *self = LinkQuality {
+            loss_taken: self.loss_taken,
             packets_missing: self.packets_missing,
             packets_sent,
             copied_until: packets_sent + COPIED_AT_FIRST,

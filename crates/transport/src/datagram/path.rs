@@ -169,10 +169,9 @@ impl<A: Copy + Eq> Path<A> {
         self.quality.has_lost
     }
 
-    /// How many more packets the peer has missed since the last call.
-    #[inline]
-    pub fn take_losses(&mut self) -> u16 {
-        std::mem::take(&mut self.quality.losses)
+    /// The share of its packets that the peer has missed since the last call, and how long ago that was.
+    pub fn take_loss(&mut self, now: Moment) -> (f32, Duration) {
+        self.quality.take_loss(now)
     }
 
     /// For when the sender's own network is full. Until the next loss, nothing is sent twice over.

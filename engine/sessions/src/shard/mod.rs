@@ -21,6 +21,7 @@ mod usual_rate;
 mod write;
 
 pub use moves::{DIRECTIONS_PERIOD, Destination, Directions, Occupancy};
+pub use pacer::LinkReport;
 pub use shared::SharedFrame;
 pub use trace::{TraceStep, TracedCall};
 

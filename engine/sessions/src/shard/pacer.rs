@@ -11,6 +11,7 @@ mod unseen;
 use super::ShardStatus;
 use super::outbox::OpenFrame;
 use crate::Config;
+pub use congestion::LinkReport;
 use congestion::{Congestion, Load};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -196,23 +197,13 @@ impl Pacer {
         self.congestion.is_full(now)
     }
 
-    pub fn learn_loss(&mut self, packets: u16) {
-        self.congestion.hear_loss(packets);
-    }
-
-    pub fn learn_delay(
-        &mut self,
-        now: Moment,
-        sent_at: Moment,
-        delay: Duration,
-        status: &ShardStatus,
-    ) {
+    pub fn hear_link(&mut self, now: Moment, report: LinkReport, status: &ShardStatus) {
         let load = Load {
             frames: status.frames,
             connections: status.connections,
             hold: self.hold(now),
         };
-        self.congestion.hear(now, sent_at, delay, load);
+        self.congestion.hear(now, report, load);
     }
 
     /// When [`Pacer::next`] will have something.

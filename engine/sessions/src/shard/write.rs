@@ -1,7 +1,7 @@
 //! Hands frames to the sockets.
 
 use super::sealed::SealedFrame;
-use super::{Blocked, ConnectionId, Phase, Sent, Shard, SharedFrame, Sockets};
+use super::{Blocked, ConnectionId, LinkReport, Phase, Sent, Shard, SharedFrame, Sockets};
 use std::time::Duration;
 use worldkeep_schema::Moment;
 use worldkeep_store::Burst;
@@ -57,15 +57,9 @@ impl Shard {
         self.pacer.is_network_full(now)
     }
 
-    /// A client has missed so many more packets. If many do, frames are held longer.
-    pub fn learn_loss(&mut self, packets: u16) {
-        self.pacer.learn_loss(packets);
-    }
-
-    /// The round trip of a packet that left at `sent_at` was `delay` longer than its client's least.
-    /// If many are, frames are held longer.
-    pub fn learn_delay(&mut self, now: Moment, sent_at: Moment, delay: Duration) {
-        self.pacer.learn_delay(now, sent_at, delay, &self.status);
+    /// If many clients' links delay or lose more than they did, frames are held longer.
+    pub fn hear_link(&mut self, now: Moment, report: LinkReport) {
+        self.pacer.hear_link(now, report, &self.status);
     }
 
     /// Some of what a blocked socket had buffered is written.

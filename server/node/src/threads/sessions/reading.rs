@@ -7,7 +7,7 @@ use worldkeep_net::websocket::{Decoder, Ending, Listener};
 use worldkeep_parts::ConnectionId;
 use worldkeep_protocol::{CloseReason, MESSAGE_BYTES_MAX};
 use worldkeep_schema::{Clock, Moment};
-use worldkeep_sessions::Shard;
+use worldkeep_sessions::{LinkReport, Shard};
 use worldkeep_transport::datagram::{PIECE_OVERHEAD_BYTES, Violation};
 
 use super::datagrams::{ClientPath, Peer};
@@ -139,9 +139,15 @@ impl Inbound {
             shard.received(clock, connection, message);
         };
         let taken = (client.path).receive_datagram(clock.now, from, datagram, &mut deliver);
-        shard.learn_loss(client.path.take_losses());
         if let Some((sent_at, delay)) = client.path.take_delay() {
-            shard.learn_delay(clock.now, sent_at, delay);
+            let (loss, span) = client.path.take_loss(clock.now);
+            let report = LinkReport {
+                sent_at,
+                delay,
+                loss,
+                span,
+            };
+            shard.hear_link(clock.now, report);
         }
         taken.unwrap_or_else(|violation| {
             close_for(&violation, connection, shard);

@@ -10,6 +10,8 @@ struct Network {
     queue_max_ms: f64,
     /// What the clients' own links lose from the fifth second on.
     own_loss: f64,
+    /// The share of the clients whose links do.
+    lossy_share: f64,
     shards: u16,
 }
 
@@ -18,6 +20,7 @@ const WIDE: Network = Network {
     period_ms: 13.0,
     queue_max_ms: f64::MAX,
     own_loss: 0.0,
+    lossy_share: 1.0,
     shards: 1,
 };
 
@@ -33,9 +36,9 @@ impl Network {
     /// Plays a minute.
     fn play(self, own_delay_ms: impl Fn(u64) -> f64) -> Vec<Millisecond> {
         let mut congestion = Congestion::new(Duration::from_millis(35), self.shards);
-        let (mut answers, mut log) = (VecDeque::new(), Vec::new());
+        let (mut answers, mut log) = (VecDeque::new(), Vec::<Millisecond>::new());
         let (mut frames, mut queue_ms) = (0.0, 0.0f64);
-        let (mut rng, mut unreported) = (fastrand::Rng::with_seed(16), 0.0f64);
+        let [mut rng, mut loss_rng] = [16, 17].map(fastrand::Rng::with_seed);
         for ms in 1..=60_000 {
             let now = Moment(ms * 1000);
             congestion.begin_turn(now);
@@ -48,9 +51,6 @@ impl Network {
             let wanted_ms = (queue_ms + added_ms - 1.0).max(0.0);
             queue_ms = wanted_ms.min(self.queue_max_ms);
             let dropped = (wanted_ms - queue_ms) / added_ms;
-            unreported += written * (dropped + if ms < 5000 { 0.0 } else { self.own_loss });
-            congestion.hear_loss(unreported as u16);
-            unreported = unreported.fract();
             // Each client times five packets a second, and answers with its next acknowledgement.
             for _ in 0..2 + ms % 2 {
                 let delay_ms = queue_ms + own_delay_ms(ms) * rng.f64();
@@ -64,7 +64,13 @@ impl Network {
                     connections: CLIENTS,
                     hold: congestion.hold(),
                 };
-                congestion.hear(now, sent_at, delay, load);
+                let is_lossy = ms >= 5000 && loss_rng.f64() < self.lossy_share;
+                let own_loss = if is_lossy { self.own_loss } else { 0.0 };
+                let packets = (log.iter().rev().take(200)).step_by((period_ms + hold_ms) as usize);
+                let sent = packets.len().max(1);
+                let lost = packets.filter(|it| loss_rng.f64() < it.dropped + own_loss);
+                let loss = lost.count() as f32 / sent as f32;
+                congestion.hear(now, report(sent_at, delay, loss), load);
             }
             log.push(Millisecond {
                 hold_ms,
@@ -74,6 +80,15 @@ impl Network {
             });
         }
         log
+    }
+}
+
+fn report(sent_at: Moment, delay: Duration, loss: f32) -> LinkReport {
+    LinkReport {
+        sent_at,
+        delay,
+        loss,
+        span: Duration::from_millis(200),
     }
 }
 
@@ -134,7 +149,7 @@ fn a_thread_that_loses_its_processor_now_and_then_holds_nothing() {
                 connections: CLIENTS,
                 hold: Duration::ZERO,
             };
-            congestion.hear(now, sent_at, now.since(sent_at), load);
+            congestion.hear(now, report(sent_at, now.since(sent_at), 0.0), load);
         }
         congestion.begin_turn(now);
         assert_eq!(congestion.hold(), Duration::ZERO);
@@ -168,6 +183,38 @@ fn loss_on_the_clients_own_links_is_answered_only_if_heavy_and_only_for_a_while(
     assert!(light.iter().all(|it| it.hold_ms == 0.0 && !it.is_full));
     assert!(heavy[9000..].iter().all(|it| !it.is_full));
     assert_eq!(heavy[30_000].hold_ms, 0.0);
+}
+
+#[test]
+fn a_minority_of_very_bad_links_causes_no_hold() {
+    for (lossy_share, own_loss) in [(0.1, 1.0), (0.15, 0.6)] {
+        let network = Network {
+            own_loss,
+            lossy_share,
+            ..WIDE
+        };
+        let log = network.play(|_| 2.0);
+        assert!(log.iter().all(|it| it.hold_ms == 0.0 && !it.is_full));
+    }
+}
+
+#[test]
+fn a_hold_that_did_not_cure_a_sudden_loss_is_taken_back() {
+    // With the second, the hold itself leaves too few frames to be judged.
+    for (period_ms, shards) in [(13.0, 1), (30.0, 1), (60.0, 2)] {
+        for own_loss in [0.07, 0.08, 0.09, 0.1, 0.12, 0.2] {
+            let network = Network {
+                own_loss,
+                period_ms,
+                shards,
+                ..WIDE
+            };
+            let log = network.play(|_| 2.0);
+            let slowed = log.iter().filter(|it| it.hold_ms > 0.0 || it.is_full);
+            let slowed_ms = slowed.count();
+            assert!(slowed_ms < 2500, "{slowed_ms} at {own_loss}, {period_ms}");
+        }
+    }
 }
 
 #[test]
