@@ -71,8 +71,40 @@ In `./bench caches` on that machine, the median rate with packed frames over tha
 (two runs, without sockets), 0.82 to 1.03 on .NET and 0.96 to 1.16 on Mono. Single runs differed by up to a half. With only 20 Rust clients, whose rows all stay
 in the processor's cache, it was about 0.63 on a busy machine.
 
-Packing costs a session thread 0.8 to 1.4 µs a frame, where the benchmark of the coder alone predicts 0.3. The rest was not traced. The likely cause is the 23 further cache lines
-that each frame fetches. Those threads are saturated there, so they send 7 to 13% fewer frames, and p99 rises.
+Packing costs a session thread 0.8 to 1.4 µs a frame, where the benchmark of the coder alone predicts 0.3. Those threads are saturated there, so they send 7 to 13% fewer frames, and p99 rises.
+
+## Where that time goes
+
+A model that tested packing profiled it on a very busy machine. `Packer::pack` had 5% of a session thread's samples, and two fifths of those followed loads of the connection's state or frame.
+A steady connection has 52 words of patterns, and a frame reads 2.5 cache lines of them. 37% of frames read the index. The recorded frames were then packed for 40,000 connections in turn, 32 at a time:
+
+| Fetched ahead | ns a frame to fetch | To pack | Both |
+| --- | --- | --- | --- |
+| Nothing | 0 | 1,390 | 1,390 |
+| The packer | 56 | 960 | 1,010 |
+| And 40 words | 110 | 455 | 565 |
+| **And the index (kept)** | 147 | 333 | 480 |
+| The same with 24 words; with 64 | 126; 162 | 369; 336 | 495; 498 |
+| All of it twice | 179 | 298 | 477 |
+
+So the prefetches already hide five sixths of the wait, and no layout could gain more than 0.2 µs of a frame's 9. None was changed.
+
+## Crowds
+
+A tick of 1,000 rows takes 37 µs to pack, for each watcher. So a shard leaves a frame plain if it has over 512 bytes, the recent frames average that too, and packing its whole queue
+would take over a quarter of a millisecond. Emberfall's recorded frames average 68 and 175 bytes. A crowd's shorter frames still pay up to 2 or 3 µs each. Going by the thread's load instead
+would notice a burst only after it, and would stop packing at the peak, where bytes cost most.
+
+## A few Rust clients
+
+With all rows in the processor's cache and no sockets, a delivery took 67 ns in 0.1.0 and 120 packed. Unpacking is about 40 of that. Skipping the look ahead for warm clients, and reading keys and patches inline,
+together brought 0.55 to 0.64 of the old rate to 0.67 to 0.71, which still misses four fifths. With sockets the medians were 0.87 million deliveries a second in 0.1.0, and 1.00 packed.
+
+| Change | Result |
+| --- | --- |
+| A word keeps the sum of its holes | Unpacking takes 2 to 9% less |
+| Reading bits from a padded copy, without `unsafe` | Up to 4% more. Dropped |
+| No `pext` or `pdep` | The same bytes, in 9 to 24% more time |
 
 ## What was tried on the way
 

@@ -34,7 +34,7 @@ use held::Held;
 use moves::{Mobility, Moves};
 use outbox::OpenFrame;
 use pacer::Pacer;
-use packing::{KnownLayouts, Packing};
+use packing::{KnownLayouts, Packing, PackingTime};
 use reads::Reads;
 use requests::{Requests, Uplink};
 use sealed::SealedFrames;
@@ -44,7 +44,6 @@ use std::sync::Arc;
 use std::time::Duration;
 use sweep::Sweep;
 use trace::Traces;
-use worldkeep_protocol::packed::Room;
 use worldkeep_protocol::{
     ADMIN_MESSAGE_BYTES_MAX, CloseReason, MESSAGE_BYTES_MAX, ServerMessage, ops,
 };
@@ -145,7 +144,7 @@ pub struct Shard {
     held: Held,
     shared: Shared,
     known_layouts: KnownLayouts,
-    packing_room: Room,
+    packing_time: PackingTime,
     fanout: Fanout,
     /// Kept for its capacity.
     foreseen: Vec<u32>,
@@ -236,7 +235,7 @@ impl Shard {
             held: Held::default(),
             shared: Shared::default(),
             known_layouts: KnownLayouts::default(),
-            packing_room: Room::default(),
+            packing_time: PackingTime::default(),
             fanout: Fanout::new(number),
             foreseen: Vec::new(),
             pacer: Pacer::new(&config),

@@ -178,6 +178,11 @@ impl Pacer {
         self.named_held == 0 || self.named_urgent == 0 && !self.urgent.is_empty()
     }
 
+    /// How many frames wait. It may count some that have left.
+    pub fn queued(&self) -> usize {
+        self.held.len() + self.urgent.len()
+    }
+
     /// Counts a frame that was written.
     pub fn spend(&mut self, now: Moment) {
         self.at_once.spend(now);

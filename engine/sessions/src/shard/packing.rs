@@ -5,11 +5,17 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 use worldkeep_protocol::ops::{Item, read_item};
-use worldkeep_protocol::packed::{Layouts, Packer, Room};
+use worldkeep_protocol::packed::{Layouts, PLAIN_BYTES_MAX, Packer, Room};
 use worldkeep_protocol::{ServerMessage, TableShape};
 use worldkeep_schema::{Codec, Reader};
 use worldkeep_store::Burst;
 use xxhash_rust::xxh3::xxh3_64;
+
+/// Packing this much takes about 2 µs, or a fifth of what it takes to send any frame.
+const SHORT_BYTES_MAX: usize = 512;
+/// Packing this much keeps the last of a queue waiting for a quarter of a millisecond.
+const QUEUE_BYTES_MAX: usize = 64 << 10;
+const AVERAGED_FRAMES: usize = 64;
 
 /// One connection's part.
 #[derive(Default)]
@@ -23,6 +29,34 @@ pub(super) struct Packing {
 /// Most clients of a game have the same shapes. One copy of their layouts stays in the processor's cache.
 #[derive(Default)]
 pub(super) struct KnownLayouts(HashMap<u64, Weak<Layouts>>);
+
+/// A shard's part.
+///
+/// A row is encoded once for all its watchers, but packed once for each. Where a crowd watches much,
+/// packing would take several times as long as sending, so those frames go plain.
+#[derive(Default)]
+pub(super) struct PackingTime {
+    room: Room,
+    /// The length of the last [`AVERAGED_FRAMES`] frames, roughly.
+    recent_bytes: usize,
+    /// How many frames each one delays.
+    queued: usize,
+}
+
+impl PackingTime {
+    /// While the network is full, frames wait for bytes and not for the thread.
+    pub fn begin_turn(&mut self, queued: usize, is_network_full: bool) {
+        self.queued = if is_network_full { 0 } else { queued };
+    }
+
+    #[inline]
+    fn allows(&mut self, bytes: usize) -> bool {
+        self.recent_bytes -= self.recent_bytes / AVERAGED_FRAMES;
+        self.recent_bytes += bytes;
+        bytes.min(self.recent_bytes / AVERAGED_FRAMES) <= SHORT_BYTES_MAX
+            || bytes * self.queued <= QUEUE_BYTES_MAX
+    }
+}
 
 impl Packing {
     pub fn use_shapes(&mut self, shapes: &[TableShape], known: &mut KnownLayouts) {
@@ -49,10 +83,12 @@ impl Packing {
 
     /// The message that must be sent for a frame or a part.
     #[inline]
-    pub fn pack<'a>(&mut self, frame: &'a [u8], room: &'a mut Room) -> &'a [u8] {
+    pub fn pack<'a>(&mut self, frame: &'a [u8], time: &'a mut PackingTime) -> &'a [u8] {
         match &self.layouts {
-            Some(layouts) => self.packer.pack(frame, layouts, room),
-            None => frame,
+            Some(layouts) if frame.len() <= PLAIN_BYTES_MAX && time.allows(frame.len()) => {
+                self.packer.pack(frame, layouts, &mut time.room)
+            }
+            _ => frame,
         }
     }
 

@@ -22,6 +22,8 @@ impl Shard {
     pub fn flush(&mut self, now: Moment, sockets: &mut impl Sockets) {
         self.tend_backlog(now);
         self.pacer.begin_turn(now);
+        let queued = self.pacer.queued() + self.long_writes.len();
+        (self.packing_time).begin_turn(queued, self.pacer.is_network_full(now));
         for _ in 0..FRAMES_PER_FLUSH {
             if self.pacer.has_unnamed() {
                 self.prefetch_upcoming(now, sockets);
@@ -158,7 +160,7 @@ impl Shard {
             let frame = frame.take(Some(now));
             self.write_sealed(now, slot, frame, sockets);
         } else if let len @ 1.. = frame.bytes().len() {
-            let message = (connection.packing).pack(frame.bytes(), &mut self.packing_room);
+            let message = (connection.packing).pack(frame.bytes(), &mut self.packing_time);
             let (sent, sent_bytes) = (sockets.send(ConnectionId(slot), message), message.len());
             frame.clear();
             self.note_sent(now, slot, sent, (sent_bytes, len), || Blocked {
@@ -214,7 +216,7 @@ impl Shard {
         let shared = |bytes: Vec<u8>| SharedFrame::new(bytes.into(), &frame.portions);
         let (packing, mut sent_bytes) = (&mut self.connections[slot as usize].packing, frame.len);
         let mut send = |plain: &[u8]| {
-            let message = packing.pack(plain, &mut self.packing_room);
+            let message = packing.pack(plain, &mut self.packing_time);
             sent_bytes = message.len();
             sockets.send(id, message)
         };

@@ -87,3 +87,25 @@ fn a_resumed_connection_is_packed_too_and_can_read_the_close_that_replaces_its_o
     assert!(!heard.has_block() && heard.close_reason().is_some());
     assert_eq!(heard.transactions.len(), 201);
 }
+
+#[test]
+fn a_crowds_long_frames_go_plain_but_not_its_short_ones_or_those_of_a_few() {
+    for (count, bytes, is_packed) in [(200, 5000, false), (200, 300, true), (5, 5000, true)] {
+        let mut rig = Rig::new(Config::default());
+        let author = rig.join(hello(1, &[]));
+        let watchers = Vec::from_iter((0..count).map(|at| rig.join(asking(2 + at))));
+        for id in 0..20 {
+            rig.write(author, id, bytes);
+            rig.run_ms(30);
+        }
+        let packed: usize = watchers.iter().map(|&it| unpack(&mut rig, it)).sum();
+        let share = packed as f64 / f64::from(20 * count);
+        assert!(
+            if is_packed { share == 1.0 } else { share < 0.1 },
+            "{share}"
+        );
+        for watcher in watchers {
+            assert_eq!(rig.heard(watcher).transactions.len(), 20);
+        }
+    }
+}
