@@ -85,6 +85,7 @@ impl Layout {
             .voters(voters)
             .edges(self.edges.into())
             .threads(self.threads)
+            .progress(progress)
             .configure(move |_, config| {
                 config.sign_in.guests = guests;
                 config.outgoing.clone_from(&hosts);

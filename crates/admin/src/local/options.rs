@@ -18,6 +18,7 @@ pub struct LocalOptions {
     pub(super) threads: Option<usize>,
     pub(super) found: bool,
     pub(super) configure: Configure,
+    pub(super) progress: fn(&str),
 }
 
 impl LocalOptions {
@@ -33,6 +34,7 @@ impl LocalOptions {
             threads: None,
             found: true,
             configure,
+            progress: |_| {},
         }
     }
 
@@ -81,6 +83,11 @@ impl LocalOptions {
             found: false,
             ..self
         }
+    }
+
+    /// Is told what the nodes wait for, whenever that takes long.
+    pub fn progress(self, progress: fn(&str)) -> Self {
+        Self { progress, ..self }
     }
 
     /// Edits each node's settings before its first start.

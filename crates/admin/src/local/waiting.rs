@@ -7,6 +7,7 @@ use super::{LocalCluster, LocalError};
 use crate::{ApiError, Role, Status};
 
 const PATIENCE: Duration = Duration::from_secs(90);
+const PROGRESS_PERIOD: Duration = Duration::from_secs(8);
 const POLL_PERIOD: Duration = Duration::from_millis(20);
 
 impl LocalCluster {
@@ -82,6 +83,14 @@ impl LocalCluster {
         }
     }
 
+    fn obstacles(&self, statuses: &Result<Vec<(usize, Status)>, ApiError>) -> Option<String> {
+        let lines = Vec::from_iter(statuses.iter().flatten().filter_map(|(node, status)| {
+            let (url, reason) = (self.nodes[*node].api.url(), status.waiting_for.as_ref()?);
+            Some(format!("{url} is waiting for {reason}"))
+        }));
+        (!lines.is_empty()).then(|| lines.join("\n"))
+    }
+
     /// Waits until every active node answers, `each` holds for every answer, and `all` for them together.
     pub(super) fn wait_for(
         &mut self,
@@ -90,6 +99,7 @@ impl LocalCluster {
         all: impl Fn(&[(usize, Status)]) -> bool,
     ) -> Result<Vec<(usize, Status)>, LocalError> {
         let deadline = Instant::now() + PATIENCE;
+        let mut next_progress = Instant::now() + PROGRESS_PERIOD;
         loop {
             self.check_running()?;
             let active = self
@@ -110,7 +120,14 @@ impl LocalCluster {
                     return Ok(statuses);
                 }
                 last if Instant::now() > deadline => {
-                    return Err(LocalError::TimedOut(format!("{what}: {last:?}")));
+                    let why = self.obstacles(&last).unwrap_or(format!("{last:?}"));
+                    return Err(LocalError::TimedOut(format!("{what}: {why}")));
+                }
+                last if Instant::now() > next_progress => {
+                    next_progress = Instant::now() + PROGRESS_PERIOD;
+                    if let Some(obstacles) = self.obstacles(&last) {
+                        (self.options.progress)(&obstacles);
+                    }
                 }
                 _ => std::thread::sleep(POLL_PERIOD),
             }

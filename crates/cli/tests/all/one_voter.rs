@@ -1,7 +1,10 @@
 //! A world of one voter, on real processes.
 
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
 use serde_json::json;
-use worldkeep_admin::Status;
+use worldkeep_admin::{LocalCluster, Status};
 use worldkeep_config::Peer;
 
 use crate::backups::{backup, backup_place};
@@ -58,6 +61,30 @@ fn a_restore_goes_from_one_voter_to_three_and_back() {
         );
     }
     assert_eq!(buy(&world, 0), 3);
+}
+
+#[test]
+fn a_local_world_that_lost_its_log_asks_for_consent_while_it_can_be_given() {
+    let directory = tempfile::tempdir().unwrap();
+    let world = directory.path().join("world");
+    drop(LocalCluster::start(options().voters(1).directory(&world)).unwrap());
+    std::fs::remove_file(world.join("voter1/data/log-000000000001")).unwrap();
+    let mut cluster = (program(&["cluster", "--port", "0", "--dir"]).arg(&world))
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut told = (BufReader::new(cluster.stderr.take().unwrap()).lines()).map_while(Result::ok);
+    let advice = told.find(|line| line.contains("accept-loss")).unwrap();
+    let node = advice.split(' ').next().unwrap();
+    assert!(node.starts_with("http://127.0.0.1:"), "{advice}");
+    let mut accept = program(&["accept-loss", "--accept-risk", "--node", node, "--keys"]);
+    succeeds(accept.arg(world.join("keys")));
+    let mut shown = (BufReader::new(cluster.stdout.take().unwrap()).lines()).map_while(Result::ok);
+    let has_served = shown.any(|line| line.starts_with("Serving"));
+    cluster.kill().unwrap();
+    cluster.wait().unwrap();
+    assert!(has_served);
 }
 
 #[test]
