@@ -23,6 +23,8 @@ const INPUT_BYTES: usize = 64 << 10;
 const EVENTS_PER_POLL: usize = 128;
 /// Clients that read again wait for a round with time to spare, but one goes at least this often.
 const RESUME_GAP_MAX: Duration = Duration::from_millis(20);
+/// None waits longer, however many they are and however rare the polls.
+const RESUME_WAIT_MAX: Duration = Duration::from_secs(1);
 /// A shorter round takes too little from a node's time to answer to be worth correcting.
 const LONG_ROUND: Duration = Duration::from_millis(50);
 const LOOK_UP_RECHECK: Duration = Duration::from_millis(2);
@@ -51,8 +53,8 @@ pub struct Pool {
     free: Vec<usize>,
     /// Slots with work that no socket event will announce.
     queue: Vec<usize>,
-    /// Slots that are to read again. Each has a backlog, and all at once would hold up the others.
-    resuming: VecDeque<usize>,
+    /// Slots that are to read again, and by when. Each has a backlog, and all at once would hold up the others.
+    resuming: VecDeque<(usize, Moment)>,
     resumed_at: Moment,
     timers: Timers,
     started: Instant,
@@ -117,6 +119,7 @@ impl Pool {
             socket: None,
             next_socket: None,
             reading: true,
+            is_resuming: false,
             queued: false,
             is_due: false,
             handler_memory: Default::default(),
@@ -151,7 +154,9 @@ impl Pool {
             .iter()
             .for_each(|socket| self.shared.past_traffic += socket.traffic());
         self.timers.set(id.0, None);
-        self.resuming.retain(|&at| at != id.0);
+        if slot.is_resuming {
+            self.resuming.retain(|&(at, _)| at != id.0);
+        }
         self.free.push(id.0);
     }
 
@@ -206,21 +211,29 @@ impl Pool {
     }
 
     /// A client that is not reading still sends. It does not notice that its node has gone.
-    /// Clients that start to read again together do so one in each poll.
+    /// Clients that start to read again together do so one in each poll, but all within a second.
     pub fn set_reading(&mut self, id: ClientId, reading: bool) {
         self.read_clock();
-        self.resuming.retain(|&at| at != id.0);
-        match reading && !self.touch(id).reading {
-            true => self.resuming.push_back(id.0),
-            false => self.set_reading_now(id, reading),
+        let latest = self.shared.now + RESUME_WAIT_MAX;
+        let slot = self.touch(id);
+        if !reading || slot.reading {
+            if slot.is_resuming {
+                self.resuming.retain(|&(at, _)| at != id.0);
+            }
+            self.set_reading_now(id, reading);
+        } else if !std::mem::replace(&mut slot.is_resuming, true) {
+            self.resuming.push_back((id.0, latest));
         }
     }
 
-    fn resume_one(&mut self) {
-        let is_turn = self.queue.len() < EVENTS_PER_POLL * 3 / 4
-            || self.shared.now.since(self.resumed_at) >= RESUME_GAP_MAX;
-        if let Some(at) = self.resuming.pop_front_if(|_| is_turn) {
-            self.resumed_at = self.shared.now;
+    fn resume_due(&mut self) {
+        let now = self.shared.now;
+        let mut is_turn = self.queue.len() < EVENTS_PER_POLL * 3 / 4
+            || now.since(self.resumed_at) >= RESUME_GAP_MAX;
+        while let Some((at, _)) =
+            (self.resuming).pop_front_if(|(_, latest)| is_turn || *latest <= now)
+        {
+            (self.resumed_at, is_turn) = (now, false);
             self.set_reading_now(ClientId(at), true);
         }
     }
@@ -228,7 +241,7 @@ impl Pool {
     fn set_reading_now(&mut self, id: ClientId, reading: bool) {
         let now = self.shared.now;
         let slot = self.touch(id);
-        slot.reading = reading;
+        (slot.reading, slot.is_resuming) = (reading, false);
         slot.client.set_listening(now, reading);
     }
 
@@ -324,7 +337,7 @@ impl Pool {
                 }
             }
         }
-        self.resume_one();
+        self.resume_due();
         self.fire_timers();
         Ok(())
     }
@@ -469,6 +482,8 @@ mod tests {
             ids.iter().for_each(|&id| pool.set_reading(id, reading));
         }
         pool.set_reading(ids[1], false);
+        // However long this thread is kept waiting.
+        (pool.resuming.iter_mut()).for_each(|(_, latest)| *latest = Moment(u64::MAX));
         for expected in [[true, false, false], [true, false, true]] {
             pool.wait(Duration::ZERO).unwrap();
             assert_eq!(ids.map(|id| pool.touch(id).reading), expected);
@@ -494,6 +509,23 @@ mod tests {
                 is_silent
             );
         }
+    }
+
+    #[test]
+    fn no_client_waits_over_a_second_to_read_again() {
+        let mut pool = Pool::new().unwrap();
+        let ids = [0; 100].map(|_| {
+            let client = Client::new(crate::Config::new(["ws://127.0.0.1:1"]));
+            pool.add(client, SocketOptions::default()).unwrap()
+        });
+        for reading in [false, true] {
+            ids.iter().for_each(|&id| pool.set_reading(id, reading));
+        }
+        pool.started -= RESUME_WAIT_MAX;
+        // Asking again does not put it off.
+        pool.set_reading(ids[1], true);
+        pool.wait(Duration::ZERO).unwrap();
+        assert!(ids.iter().all(|&id| pool.touch(id).reading));
     }
 
     #[test]

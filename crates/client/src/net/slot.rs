@@ -46,6 +46,8 @@ pub(super) struct Slot {
     pub socket: Option<Socket>,
     pub next_socket: Option<Box<Socket>>,
     pub reading: bool,
+    /// Whether it waits for its turn to read again.
+    pub is_resuming: bool,
     /// Whether it is in the pool's list of slots to serve.
     pub queued: bool,
     /// Whether its timer has put it in that list.
