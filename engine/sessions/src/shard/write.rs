@@ -1,7 +1,7 @@
 //! Hands frames to the sockets.
 
 use super::sealed::SealedFrame;
-use super::{Blocked, ConnectionId, Phase, Sent, Shard, SharedFrame, Sockets};
+use super::{Blocked, ConnectionId, LinkReport, Phase, Sent, Shard, SharedFrame, Sockets};
 use std::time::Duration;
 use worldkeep_schema::Moment;
 use worldkeep_store::Burst;
@@ -22,6 +22,8 @@ impl Shard {
     pub fn flush(&mut self, now: Moment, sockets: &mut impl Sockets) {
         self.tend_backlog(now);
         self.pacer.begin_turn(now);
+        let queued = self.pacer.queued() + self.long_writes.len();
+        (self.packing_time).begin_turn(queued, self.pacer.is_network_full(now));
         for _ in 0..FRAMES_PER_FLUSH {
             if self.pacer.has_unnamed() {
                 self.prefetch_upcoming(now, sockets);
@@ -57,15 +59,9 @@ impl Shard {
         self.pacer.is_network_full(now)
     }
 
-    /// A client has missed so many more packets. If many do, frames are held longer.
-    pub fn learn_loss(&mut self, packets: u16) {
-        self.pacer.learn_loss(packets);
-    }
-
-    /// The round trip of a packet that left at `sent_at` was `delay` longer than its client's least.
-    /// If many are, frames are held longer.
-    pub fn learn_delay(&mut self, now: Moment, sent_at: Moment, delay: Duration) {
-        self.pacer.learn_delay(now, sent_at, delay, &self.status);
+    /// If many clients' links delay or lose more than they did, frames are held longer.
+    pub fn hear_link(&mut self, now: Moment, report: LinkReport) {
+        self.pacer.hear_link(now, report, &self.status);
     }
 
     /// Some of what a blocked socket had buffered is written.
@@ -164,7 +160,7 @@ impl Shard {
             let frame = frame.take(Some(now));
             self.write_sealed(now, slot, frame, sockets);
         } else if let len @ 1.. = frame.bytes().len() {
-            let message = (connection.packing).pack(frame.bytes(), &mut self.packing_room);
+            let message = (connection.packing).pack(frame.bytes(), &mut self.packing_time);
             let (sent, sent_bytes) = (sockets.send(ConnectionId(slot), message), message.len());
             frame.clear();
             self.note_sent(now, slot, sent, (sent_bytes, len), || Blocked {
@@ -220,7 +216,7 @@ impl Shard {
         let shared = |bytes: Vec<u8>| SharedFrame::new(bytes.into(), &frame.portions);
         let (packing, mut sent_bytes) = (&mut self.connections[slot as usize].packing, frame.len);
         let mut send = |plain: &[u8]| {
-            let message = packing.pack(plain, &mut self.packing_room);
+            let message = packing.pack(plain, &mut self.packing_time);
             sent_bytes = message.len();
             sockets.send(id, message)
         };
