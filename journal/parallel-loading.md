@@ -86,8 +86,20 @@ sent, and no longer makes it again. The two were timed together, against the las
 | A cold start | 6.42, 5.87, 5.87 | 1.79, 1.68, 2.04 | 3.3 |
 
 At first small checkpoints were loaded so too, which gains nothing. That shifted the random draws of every simulated founding, and two tests of `cluster` failed at 457d8f57.
-In `a_standby_that_pauses_is_not_felt…` a call took 12.3 ms, against a limit of 12. In `a_disk_of_the_erased_history_is_kept_out_while_there_is_no_primary` a voter still served,
-probably the one that had never stopped, which that test gives 1 ms to hear the erased disk. Both pass now that small checkpoints go the old way, but neither case was traced or mended.
+In `a_standby_that_pauses_is_not_felt…` a call took 12.3 ms, against a limit of 12. In `a_disk_of_the_erased_history_is_kept_out_while_there_is_no_primary` a voter still served.
+Both pass now that small checkpoints go the old way. A model that tested the change ran both cases on more seeds, and found that they fail as often without it:
+
+| Seeds that fail | Every checkpoint loads on arrival | None of these does |
+| --- | --- | --- |
+| The paused standby, of 30 | 7 | 12 |
+| The erased disk, of 60 with a running voter | 4 | 3 |
+
+- No checkpoint is loaded during the pauses. The longest call takes about 8.3 or 12.3 ms. The step is one `report_interval`, and an edge's report starts its second feed,
+  so that is the likely cause. The test's limit of 12 ms therefore holds only for some seeds.
+- The erased disk usually names a later run of the running voter, which then stops serving at once. In the failing seeds that voter keeps its seat and the erased disk's process ends.
+  It serves its own, current state for 3 s, as it does when that disk stays away. No primary is elected, and nothing is lost. The test asks for more than is promised.
+
+Neither test was changed, so another shift of the draws may fail them again. The other 344 tests of `cluster` that were run passed with every checkpoint loaded on arrival.
 
 I had guessed that making the image again cost half a second, but the whole restore gained only a quarter. A timeline then showed that the command's imaging, its upload and the
 founder's loading took turns. They now overlap. At 10 million rows on 12 busy cores, that step took 3.24, 1.23, 0.92 and 0.47 s before, and 0.85, 0.89, 0.42 and 0.41 after.
