@@ -1,6 +1,6 @@
 //! Two voters go on soon after the third has gone: after a clean stop, or on an operator's word.
 
-use worldkeep_cluster::{Command, CommandError, Tuning, VoterId};
+use worldkeep_cluster::{Command, CommandError, Fatal, Tuning, VoterId};
 use worldkeep_log::MemoryDisk;
 
 use crate::absence::{assert_waits, pair_and_third, restart_from};
@@ -164,4 +164,55 @@ fn an_edge_that_shows_the_operator_wrong_holds_the_two_up() {
         "{words:?}"
     );
     assert_eq!(cluster.leader(), None);
+}
+
+/// The voter that was gone still has the stand-in out, and so vouches for the old disk.
+#[test]
+fn an_old_disk_after_a_stand_in_loses_nothing_or_the_stand_in_says_so() {
+    let absences: [Option<fn(&mut Cluster, Name)>; 3] =
+        [None, Some(Cluster::isolate), Some(Cluster::cut_power)];
+    for (seed, absence) in (0..9).zip(absences.into_iter().cycle()) {
+        let (mut cluster, [stays, gone, stand_in]) = pair_and_third(seed);
+        cluster.run(ms(500));
+        let (old, records) = (
+            cluster.machine(stays).disk.copy(),
+            cluster.referee.records(),
+        );
+        cluster.cut_power(gone);
+        cluster.run(ms(1_500));
+        cluster.network.cuts.clear();
+        follow_advice(&mut cluster, [stays, stand_in], gone);
+        cluster.round_trip(stays);
+        cluster.run(ms(500));
+        let end = cluster.status(stand_in).log_end;
+        let hash = |cluster: &mut Cluster| cluster.process(stand_in).app.committed.unwrap().hash;
+        let state = hash(&mut cluster);
+
+        if let Some(send_away) = absence {
+            send_away(&mut cluster, stand_in);
+            cluster.referee.accept_loss_after(records);
+        }
+        restart_from(&mut cluster, stays, old);
+        cluster.start(gone);
+        cluster.round_trip(stays);
+        if absence.is_none() {
+            cluster.settle();
+            continue;
+        }
+        cluster.network.cuts.clear();
+        cluster.machine(stand_in).may_stop = true;
+        if !cluster.is_up(stand_in) {
+            cluster.start(stand_in);
+        }
+        cluster.run(ms(8_000));
+        if cluster.is_up(stand_in) {
+            assert!(cluster.status(stays).erased.is_some());
+            assert!(!cluster.is_serving(stand_in));
+            // One that never stopped may have been elected, which adds an entry.
+            assert!(cluster.status(stand_in).log_end == end || hash(&mut cluster) == state);
+        } else {
+            let fatal = &cluster.machine(stand_in).fatal;
+            assert_eq!(*fatal, Some(Fatal::DiskOfOtherHistory));
+        }
+    }
 }
