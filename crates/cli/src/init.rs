@@ -38,6 +38,10 @@ struct Place {
 impl Init {
     pub fn run(mut self) -> Result<()> {
         if self.voters.is_empty() {
+            ensure!(
+                self.spare.iter().all(|host| loopback(host).is_some()),
+                "a spare on another machine cannot reach voters on loopback, so give --voter three times"
+            );
             self.voters = vec![Ipv4Addr::LOCALHOST.to_string(); 3];
         }
         ensure!(
@@ -132,10 +136,10 @@ impl Init {
                 host.parse::<IpAddr>().is_ok() || !last_label.bytes().all(|it| it.is_ascii_digit()),
                 "no certificate can be made for `{host}`, whose last part is a number"
             );
-            let step = places
-                .iter()
-                .filter(|earlier| earlier.host == *host)
-                .count() as u16;
+            let ip = loopback(host);
+            let shares_ports =
+                |it: &&Place| it.host == *host || ip.is_some() && loopback(&it.host) == ip;
+            let step = places.iter().filter(shares_ports).count() as u16;
             ensure!(
                 step < PEER_PORT - CLIENT_PORT,
                 "there are too many nodes on {host}"
@@ -157,6 +161,13 @@ impl Init {
     }
 }
 
+fn loopback(host: &str) -> Option<IpAddr> {
+    match host {
+        "localhost" => Some(Ipv4Addr::LOCALHOST.into()),
+        _ => host.parse().ok().filter(IpAddr::is_loopback),
+    }
+}
+
 impl Place {
     fn address(&self, first_port: u16) -> String {
         let port = first_port + self.step;
@@ -167,12 +178,10 @@ impl Place {
     }
 
     fn settle(&self, mut config: NodeConfig, voters: &[Peer]) -> NodeConfig {
-        let ip = match self.host.parse::<IpAddr>() {
-            Ok(ip) if ip.is_loopback() => ip,
+        let ip = loopback(&self.host).unwrap_or(match self.host.parse() {
             Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
-            _ if self.host == "localhost" => Ipv4Addr::LOCALHOST.into(),
             _ => Ipv4Addr::UNSPECIFIED.into(),
-        };
+        });
         config.clients.listen = SocketAddr::new(ip, CLIENT_PORT + self.step);
         config.clients.names = vec![self.host.clone()];
         config.peers.listen = Some(SocketAddr::new(ip, PEER_PORT + self.step));

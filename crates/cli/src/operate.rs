@@ -81,7 +81,7 @@ impl HandOver {
 pub struct ReplaceVoter {
     /// The number of the voter that is gone
     old: u32,
-    /// A number that no voter has had
+    /// A number that no voter has had, or the spare's
     new: u32,
     /// Where the other nodes reach the new voter's `peers.listen`, as host:port
     address: String,
@@ -98,9 +98,16 @@ impl ReplaceVoter {
             target,
         } = self;
         let body = json!({ "old": old, "new": new, "address": address });
-        let answer =
-            (target.fleet()?.primary()?).change("/v1/admin/replace-voter", &body, "primary");
+        let fleet = target.fleet()?;
+        let primary = fleet.primary()?;
+        let is_spare = (primary.status()?.spares.iter()).any(|spare| spare.id == new);
+        let answer = primary.change("/v1/admin/replace-voter", &body, "primary");
         outcome::of(answer, SEE_STATUS)?;
+        if is_spare {
+            return show_done(format_args!(
+                "voter {new}, which was the spare, has the seat of voter {old}; both keep their data"
+            ));
+        }
         show_done(format_args!(
             "voter {old} is shut out, and voter {new} has its seat; start it with an empty data directory"
         ))

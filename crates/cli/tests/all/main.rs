@@ -41,6 +41,7 @@ mod rollbacks;
 mod security;
 mod sign_in;
 mod sockets;
+mod spare;
 mod stopping;
 mod summaries;
 mod trusted_proxies;
