@@ -169,8 +169,8 @@ fn an_edge_that_shows_the_operator_wrong_holds_the_two_up() {
 /// The voter that was gone still has the stand-in out, and so vouches for the old disk.
 #[test]
 fn an_old_disk_after_a_stand_in_loses_nothing_or_the_stand_in_says_so() {
-    let absences: [Option<fn(&mut Cluster, Name)>; 3] =
-        [None, Some(Cluster::isolate), Some(Cluster::cut_power)];
+    type Fault = fn(&mut Cluster, Name);
+    let absences: [Option<Fault>; 3] = [None, Some(Cluster::isolate), Some(Cluster::cut_power)];
     for (seed, absence) in (0..9).zip(absences.into_iter().cycle()) {
         let (mut cluster, [stays, gone, stand_in]) = pair_and_third(seed);
         cluster.run(ms(500));
