@@ -69,4 +69,12 @@ For the 80 we tried a further small step whenever a known queue grew (cda83df4).
 So a long queue that is limited in packets may still be somewhat worse than it was.
 
 That model showed another fault. Each step waits for its own packets to cross the queue, so a network with a third of the room queued over 3 s before the hold was long enough.
-Now three rising windows of earlier packets call for the longest hold at once, and the queue reaches 1.1 s. That was run only in the model.
+Now three rising windows of earlier packets call for the longest hold at once, and the queue reaches 1.1 s. Then 1,200 players ran side by side on a shared machine, once each, behind a queue of 400 ms:
+
+| Packets a second | afed090d | b06eb46d | e36096a2 |
+| --- | --- | --- | --- |
+| 35,000 | 46 | 276 | 49 |
+| 30,000 | 101 | 1,130 | 168 |
+| 15,000, where most players fell back to WebSockets | 1,892 | 2,540 | 2,949 |
+
+The 168 comes of the first two seconds. The answer to loss [was changed again](bugs/players-own-loss-slows-everyone.md).

@@ -23,6 +23,16 @@ The 2 s run from the first step, whatever follows. If over half of the rise in l
 
 Our first form capped the loss by the share of clients that had any. But a longer hold leaves fewer packets in each report, so it seemed to cure the loss, and stayed for 35 s. That share is now only a condition.
 
-**Left.** Heavy loss that begins for most clients at once looks like a full network until holding has been tried. The limit of 8% is soft, since a window has few packets: at 17 frames a second, 5% passed it once.
+**On the real programs.** These are single runs of 14 s, side by side on a shared machine, with 400 players 20 ms from one edge. Every audit was clean.
+
+| Lost each way | | b06eb46d | e3962299 | Mended |
+| --- | --- | --- | --- | --- |
+| 10%, from the fifth second | p99 (ms) | 44 | 274 | 107 |
+| | In each of its first three seconds | 59 to 74 | 140 to 176 | 119 to 168 |
+| | In each of its last five | 40 to 51 | 139 to 317 | 42 to 52 |
+| 60%, likewise, for an eighth of the players | p50 of others' changes | 22.9 | 34.0 | 22.9 |
+| 9% throughout | p99 | afed090d: 49 | | 44 |
+
+**Left.** Heavy loss that begins for most clients at once looks like a full network until holding has been tried, so those seconds are worse than under b06eb46d. The limit of 8% is soft, since a window has few packets: at 17 frames a second, 5% passed it once.
 
 **Tests.** `a_minority_of_very_bad_links_causes_no_hold`, `a_hold_that_did_not_cure_a_sudden_loss_is_taken_back` and `packets_that_are_only_late_are_not_counted_as_lost`.
