@@ -10,4 +10,7 @@ Found by a model that recorded clients over a long link with loss.
 for that of the Hello, which is the latest that the clock can be. A call of that first round trip may thus live longer by the time of the login.
 The time that a game reads is as before.
 
-**Tests.** "A delayed Welcome shortens no call's life" in Rust and TypeScript, and the clock's test in C#.
+That mended only half of it. The next record had 11 more cases, since the first `Pong` can wait for a second behind the login's backlog, and its midpoint was trusted.
+Expiries now always take the latest that the clock can be. A call thus lives longer by the quickest `Ping`'s way to the node.
+
+**Tests.** "A delayed Welcome shortens no call's life" and its like for a `Pong` in Rust and TypeScript, and the clock's test in C#.

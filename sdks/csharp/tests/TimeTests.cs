@@ -24,8 +24,11 @@ namespace Worldkeep.Tests
             clock.Welcomed(now, 9_000_000, answersPings: true);
             Check.Equal(9_000_000, clock.Time(now).Value.Micros);
             Check.Equal(9_010_000, clock.TimeForExpiry(now).Value.Micros);
-            var exchanges = new[] { (9000, 10, 90, -40), (9000, 10, 10, 0), (9000, 200, 10, 0), (9000, 900, 10, 0), (5000, 50, 10, 20) };
-            foreach (var (origin, up, down, error) in exchanges)
+            var exchanges = new[]
+            {
+                (9000, 10, 90, -40, 10), (9000, 10, 10, 0, 10), (9000, 200, 10, 0, 10), (9000, 900, 10, 0, 10), (5000, 50, 10, 20, 50),
+            };
+            foreach (var (origin, up, down, error, lateness) in exchanges)
             {
                 // The slowest is the first of a new connection.
                 if (up == 900) clock.Welcomed(now, 0, answersPings: true);
@@ -33,7 +36,7 @@ namespace Worldkeep.Tests
                 clock.Answered(now + up + down, 1000 * (origin + now + up));
                 now += up + down + 1000;
                 Check.Equal(1000 * (origin + now + error), clock.Time(now).Value.Micros);
-                Check.Equal(clock.Time(now), clock.TimeForExpiry(now));
+                Check.Equal(1000 * (origin + now + lateness), clock.TimeForExpiry(now).Value.Micros);
                 Check.Equal(TimeSpan.FromMilliseconds(up + down), clock.RoundTrip.Value);
                 Check.Equal(false, clock.Asks(now, hasCompany: false));
             }

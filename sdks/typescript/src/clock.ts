@@ -31,10 +31,16 @@ export class ServerClock {
     return this.origin === null ? null : this.origin + performance.now();
   }
 
-  /** Until a `Ping` is answered it errs on the late side, so a delayed Welcome shortens no call's life. */
+  /** It errs on the late side, so a delayed Welcome or `Pong` shortens no call's life. */
   get timeForExpiry(): number | null {
-    if (this.origin === null || this.samples.length > 0) return this.time;
-    return this.latestOrigin + performance.now();
+    if (this.origin === null) return null;
+    if (this.samples.length === 0) return this.latestOrigin + performance.now();
+    const { origin, roundTrip } = this.quickest();
+    return origin + roundTrip / 2 + performance.now();
+  }
+
+  private quickest(): Sample {
+    return this.samples.reduce((a, b) => (b.roundTrip < a.roundTrip ? b : a));
   }
 
   greeted(): void {
@@ -71,7 +77,7 @@ export class ServerClock {
     const agrees = (old: Sample) =>
       Math.abs(old.origin - origin) <= (old.roundTrip + roundTrip) / 2;
     this.samples = [{ origin, roundTrip }, ...this.samples.filter(agrees)].slice(0, SAMPLES_KEPT);
-    this.origin = this.samples.reduce((a, b) => (b.roundTrip < a.roundTrip ? b : a)).origin;
+    this.origin = this.quickest().origin;
     this.due = now + (++this.answers < EARLY_SAMPLES ? EARLY_PERIOD_MS : PERIOD_MS);
     this.askedAt = null;
   }

@@ -57,7 +57,10 @@ test("in Node, an address that opens and does not serve is followed by the name'
 test("nodes that cannot be reached cost one delay a round, and others one each", () => {
   const dialer = new Dialer(["a:1", "b:1", "c:1"], 0, 1000);
   const longDelays = (attempt: () => void) =>
-    Array.from({ length: 30 }, () => (attempt(), dialer.lost(true))).filter((ms) => ms >= 500);
+    Array.from({ length: 30 }, () => {
+      attempt();
+      return dialer.lost(true);
+    }).filter((ms) => ms >= 500);
   longDelays(() => {});
   assert.equal(longDelays(() => {}).length, 10);
   assert.equal(longDelays(() => dialer.opened()).length, 30);
@@ -68,5 +71,14 @@ test("a delayed Welcome shortens no call's life", async () => {
   clock.greeted();
   await new Promise((resolve) => setTimeout(resolve, 50));
   clock.welcomed({ time: 0n, features: 0n } as never);
+  assert(Number(clock.timeForExpiry) >= 45);
+});
+
+test("a delayed Pong shortens no call's life", async () => {
+  const clock = new ServerClock();
+  clock.welcomed({ time: 0n, features: 2n } as never);
+  assert(clock.asks(false));
+  await new Promise((resolve) => setTimeout(resolve, 50));
+  clock.answered(0n);
   assert(Number(clock.timeForExpiry) >= 45);
 });

@@ -38,12 +38,17 @@ impl ServerClock {
         Some(self.origin? + now.since(Moment(0)))
     }
 
-    /// Until a `Ping` is answered it errs on the late side, so a delayed Welcome shortens no call's life.
+    /// It errs on the late side, so a delayed Welcome or `Pong` shortens no call's life.
     pub fn time_for_expiry(&self, now: Moment) -> Option<Timestamp> {
-        match self.samples.is_empty() {
-            true => Some(self.latest_origin? + now.since(Moment(0))),
-            false => self.time(now),
-        }
+        let latest_origin = match self.quickest() {
+            Some(sample) => sample.origin + sample.round_trip / 2,
+            None => self.latest_origin?,
+        };
+        Some(latest_origin + now.since(Moment(0)))
+    }
+
+    fn quickest(&self) -> Option<&Sample> {
+        self.samples.iter().min_by_key(|sample| sample.round_trip)
     }
 
     pub fn greeted(&mut self, now: Moment) {
@@ -91,8 +96,7 @@ impl ServerClock {
             self.samples.pop_front();
         }
         self.samples.push_back(Sample { origin, round_trip });
-        let quickest = self.samples.iter().min_by_key(|sample| sample.round_trip);
-        self.origin = quickest.map(|sample| sample.origin);
+        self.origin = self.quickest().map(|sample| sample.origin);
         self.due = Some(
             now + if self.answers < EARLY_SAMPLES {
                 EARLY_PERIOD
@@ -100,5 +104,22 @@ impl ServerClock {
                 PERIOD
             },
         );
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_delayed_pong_shortens_no_calls_life() {
+        let mut clock = ServerClock {
+            asked_at: Some(Moment(0)),
+            ..ServerClock::default()
+        };
+        let now = Moment(0) + Duration::from_millis(800);
+        clock.answered(now, Timestamp(0));
+        assert_eq!(clock.time(now), Some(Timestamp(400_000)));
+        assert_eq!(clock.time_for_expiry(now), Some(Timestamp(800_000)));
     }
 }

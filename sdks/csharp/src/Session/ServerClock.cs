@@ -31,8 +31,12 @@ namespace Worldkeep
 
         public Timestamp? Time(double now) => At(origin + now);
 
-        /// <summary>Until a `Ping` is answered it errs on the late side, so a delayed Welcome shortens no call's life.</summary>
-        public Timestamp? TimeForExpiry(double now) => At((samples.Count == 0 ? latestOrigin : origin) + now);
+        /// <summary>It errs on the late side, so a delayed Welcome or `Pong` shortens no call's life.</summary>
+        public Timestamp? TimeForExpiry(double now) =>
+            At((samples.Count == 0 ? latestOrigin : Quickest.Origin + Quickest.RoundTrip / 2) + now);
+
+        private (double Origin, double RoundTrip) Quickest =>
+            samples.Aggregate((best, next) => next.RoundTrip < best.RoundTrip ? next : best);
 
         private static Timestamp? At(double? time) => time is double known ? new Timestamp((long)(known * 1000)) : null;
 
@@ -63,7 +67,7 @@ namespace Worldkeep
             samples.RemoveAll(old => Math.Abs(old.Origin - measured) > (old.RoundTrip + roundTrip) / 2);
             samples.Insert(0, (measured, roundTrip));
             if (samples.Count > SamplesKept) samples.RemoveAt(SamplesKept);
-            origin = samples.Aggregate((best, next) => next.RoundTrip < best.RoundTrip ? next : best).Origin;
+            origin = Quickest.Origin;
             (due, askedAt) = (now + (++answers < EarlySamples ? EarlyPeriod : Period), null);
         }
     }
