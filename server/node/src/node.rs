@@ -124,18 +124,17 @@ impl Node {
         })
     }
 
-    /// Drains until so few clients are left that the farewell need not hurry them.
+    /// Drains for as long as that needs no hurry.
     async fn thin_out(&self) {
         self.set_draining(true).await;
-        let few = (DRAINED_PER_SECOND * HURRIED_ASKING.as_secs_f32()) as usize;
         let began = Instant::now();
-        while self.client_count() > few && began.elapsed() < LEISURELY_ASKING {
+        while self.player_count().await > 0 && began.elapsed() < LEISURELY_ASKING {
             sleep(DRAIN_CHECK_PERIOD).await;
         }
     }
 
     async fn step_aside(&self) {
-        self.set_drain(true, HURRIED_ASKING).await;
+        self.set_drain(true, HURRIED_ASKING, Duration::ZERO).await;
         let began = Instant::now();
         while self.client_count() > 0 && began.elapsed() < DRAIN_MAX {
             sleep(DRAIN_CHECK_PERIOD).await;
@@ -155,10 +154,12 @@ impl Node {
     }
 
     pub async fn set_draining(&self, draining: bool) {
-        self.set_drain(draining, LEISURELY_ASKING).await
+        self.set_drain(draining, LEISURELY_ASKING, LEISURELY_ASKING)
+            .await
     }
 
-    async fn set_drain(&self, draining: bool, asking: Duration) {
+    async fn set_drain(&self, draining: bool, asking: Duration, leisure: Duration) {
+        let leisure_until = crate::clock::now() + leisure;
         let needed = self.client_count() as f32 / asking.as_secs_f32();
         let pace = needed.max(DRAINED_PER_SECOND) / self.router.shards.len() as f32;
         // All threads are told before the first wait, at which a caller who hangs up would end this.
@@ -169,7 +170,7 @@ impl Node {
             let tell = |shard| {
                 visit(shard, move |shard: &mut ShardPart| {
                     shard.sessions.set_draining(draining);
-                    shard.sessions.pace_drain(pace);
+                    shard.sessions.pace_drain(pace, leisure_until);
                 })
             };
             Vec::from_iter(self.router.shards.iter().map(tell))
@@ -193,6 +194,15 @@ impl Node {
 
     pub fn client_count(&self) -> usize {
         self.seats.iter().map(Seat::taken).sum()
+    }
+
+    /// Of the clients that can be asked to move.
+    async fn player_count(&self) -> u32 {
+        let mut count = 0;
+        for shard in &self.router.shards {
+            count += visit(shard, |it| it.sessions.occupancy().players).await;
+        }
+        count
     }
 
     pub fn replica_status(&self) -> impl Future<Output = worldkeep_cluster::Status> + use<> {

@@ -2,6 +2,9 @@
 //!
 //! A `Move` asks for one attempt. A client that fails says nothing and plays on, so whoever is still
 //! here after a while is asked again: soon in a drain, and otherwise ever more rarely.
+//!
+//! Attempts fail most when nodes are overloaded, and each costs a handshake. So while a drain has
+//! time, repeated attempts count towards its pace, and the clients take turns.
 
 use super::{Phase, Shard};
 use crate::messages::Question;
@@ -59,6 +62,12 @@ pub(super) struct Moves {
     /// How many clients may be asked now, and how fast that grows.
     credit: f32,
     per_second: f32,
+    /// Until then, a drain has time.
+    leisure_until: Option<Moment>,
+    /// How long it takes to ask each client once.
+    round: Duration,
+    /// When the leisure ended. Each client then starts afresh, or all would be due at once.
+    hurried_at: Moment,
     asked: u64,
 }
 
@@ -82,7 +91,13 @@ pub(super) enum Arrival {
 
 impl Moves {
     /// Credit that `unused_max` has not been enough to spend is lost, so no crowd is asked at once.
-    pub fn advance(&mut self, passed: Duration, unused_max: Duration) {
+    pub fn advance(&mut self, now: Moment, passed: Duration, unused_max: Duration) {
+        if self.leisure_until.take_if(|end| *end <= now).is_some() {
+            self.hurried_at = now;
+        }
+        self.round = self.leisure_until.map_or(Duration::ZERO, |_| {
+            Duration::from_secs_f32(self.occupancy.players as f32 / self.per_second)
+        });
         let most = (self.per_second * unused_max.as_secs_f32()).max(2.0);
         self.credit = (self.credit + self.per_second * passed.as_secs_f32()).min(most);
     }
@@ -106,12 +121,17 @@ impl Moves {
     pub fn ask(&mut self, now: Moment, client: &mut Mobility) -> Option<Move> {
         let rest = now.since(client.asked_at);
         if self.occupancy.is_draining {
+            if client.asked_at < self.hurried_at {
+                client.asks_in_drain = 0;
+            }
+            let is_paced = client.asks_in_drain == 0 || self.leisure_until.is_some();
             let is_due = self.waits_for(client)
                 && match client.asks_in_drain {
-                    0 => self.spend(),
-                    1..=CHOOSY_ASKS => rest >= DRAIN_REST,
-                    _ => rest >= URGENT_REST,
-                };
+                    0 => true,
+                    1..=CHOOSY_ASKS => rest >= DRAIN_REST.max(self.round),
+                    _ => rest >= URGENT_REST.max(self.round),
+                }
+                && (!is_paced || self.spend());
             is_due.then(|| client.asks_in_drain += 1)?;
         } else {
             client.asks_in_drain = 0;
@@ -155,11 +175,16 @@ impl Shard {
             // Other nodes may have opened since. If not, the primary says so again at once.
             (moves.directions.destinations).take_if(|all| all.is_empty());
             (moves.per_second, moves.directions.send) = (DRAINED_PER_SECOND, 0);
+            moves.leisure_until = None;
         }
     }
 
-    pub fn pace_drain(&mut self, clients_per_second: f32) {
-        self.moves.per_second = clients_per_second;
+    /// After `leisure_until`, only each client's first attempt keeps to the pace.
+    pub fn pace_drain(&mut self, asks_per_second: f32, leisure_until: Moment) {
+        let moves = &mut self.moves;
+        if moves.occupancy.is_draining {
+            (moves.per_second, moves.leisure_until) = (asks_per_second, Some(leisure_until));
+        }
     }
 
     pub fn follow(&mut self, directions: Directions) {

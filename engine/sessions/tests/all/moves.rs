@@ -153,3 +153,22 @@ fn a_drain_asks_then_insists_and_then_closes_but_at_once_if_there_is_nowhere_to_
         assert_eq!(rig.shard.occupancy().players, 0);
     }
 }
+
+#[test]
+fn a_drain_with_time_keeps_its_pace_and_its_clients_while_all_attempts_fail() {
+    let mut rig = Rig::new(Config::default());
+    let peers = Vec::from_iter((1..=100).map(|player| rig.join(mobile(player))));
+    let counts = |rig: &Rig| Vec::from_iter(peers.iter().map(|it| asks(rig, *it).len()));
+    let total = |rig: &Rig| counts(rig).iter().sum::<usize>();
+    rig.shard.set_draining(true);
+    let leisure_until = rig.clock.now + std::time::Duration::from_secs(10);
+    rig.shard.pace_drain(50.0, leisure_until);
+    rig.run_ms(9900);
+    let asked = total(&rig);
+    assert!(asked <= 500 && counts(&rig).iter().all(|it| (3..=5).contains(it)));
+    assert!(peers.iter().all(|it| !rig.wire(*it).closed));
+    rig.run_ms(300);
+    assert!(total(&rig) - asked < 30);
+    rig.run_ms(9000);
+    assert!(peers.iter().all(|it| rig.wire(*it).closed));
+}
