@@ -5,7 +5,7 @@ use super::{Briefing, diary};
 use crate::access;
 use crate::evidence::{Confirmed, Span};
 use crate::plan::{Area, Player};
-use crate::tally::Class;
+use crate::tally::{Class, Counts};
 use anyhow::Result;
 use emberfall_module::{Avatar, Item, Place, Stamp, Stride};
 use std::collections::VecDeque;
@@ -53,6 +53,8 @@ pub struct Bot {
     node: usize,
     /// Has a cache that follows the world.
     following: bool,
+    /// The phase in which it logged in or lost its connection, until it follows the world again.
+    pub connecting_since: Option<usize>,
     span: Option<Span>,
     pub calls: VecDeque<Pending>,
 
@@ -89,6 +91,7 @@ impl Bot {
             client: None,
             node: 0,
             following: false,
+            connecting_since: None,
             span: None,
             calls: VecDeque::new(),
             home: player.home,
@@ -139,7 +142,7 @@ impl Bot {
             Event::Resumed => {
                 self.following = true;
                 self.span.iter_mut().for_each(diary::unseal);
-                scorer.count(|counts| &mut counts.resumes);
+                self.count_connection(scorer, |counts| &mut counts.resumes);
             }
             Event::Disconnected { reason, .. } | Event::Stopped(reason) => {
                 self.lose_connection(client, reason, scorer)
@@ -192,8 +195,15 @@ impl Bot {
             .span
             .replace(diary::open(self.id, client.cache(), traced));
         scorer.results.evidence.spans.extend(ended);
-        scorer.count(|counts| &mut counts.snapshots);
+        self.count_connection(scorer, |counts| &mut counts.snapshots);
         self.following = true;
+    }
+
+    /// Like a call, it counts in the phase that led to it, however long it took.
+    fn count_connection(&mut self, scorer: &mut Scorer, counter: fn(&mut Counts) -> &mut u64) {
+        if let Some(phase) = self.connecting_since.take().or(scorer.playing) {
+            *counter(&mut scorer.results.phases[phase].counts) += 1;
+        }
     }
 
     fn finish_login(&mut self, client: &Client) {
@@ -295,6 +305,7 @@ impl Bot {
             return;
         }
         self.seal(client);
+        self.connecting_since = scorer.playing;
         if !matches!(reason, Reason::Dropped | Reason::Closed) {
             let who = if unasked { "a healthy" } else { "an unhealthy" };
             scorer

@@ -22,6 +22,8 @@ pub struct Scorer {
     /// `None` until the start is known. Nothing is scored before.
     pub timeline: Option<Timeline>,
     pub now: Timestamp,
+    /// The phase that the squad is playing. If the squad is late, that is not the one that `now` is in.
+    pub playing: Option<usize>,
     /// When something that was due during the run last arrived.
     pub last_scored: Timestamp,
     /// The latest that any of the squad's bots has seen.
@@ -52,6 +54,7 @@ impl Scorer {
             },
             timeline: None,
             now: Timestamp(0),
+            playing: None,
             last_scored: Timestamp(0),
             newest: Mark::default(),
             marks: VecDeque::new(),

@@ -87,6 +87,7 @@ impl<'a> Squad<'a> {
         for phase in 0..self.briefing.plan.workload.phases.len() {
             self.play_phase(phase, &timeline)?;
         }
+        self.roster.scorer.playing = None;
         let played_until = self.roster.scorer.newest_offset();
         self.drain(&timeline, played_until)?;
         let Roster {
@@ -137,6 +138,7 @@ impl<'a> Squad<'a> {
         while self.now() < start {
             self.listen(Some(start))?;
         }
+        self.roster.scorer.playing = Some(index);
         for bot in &mut self.roster.bots {
             bot.calm = plan.is_calm(index, bot.id);
         }
@@ -182,7 +184,12 @@ impl<'a> Squad<'a> {
             }
             self.listen(Some(agenda.next_due().unwrap_or(end)))?;
         }
-        self.attendance.aim_at(online_after, usize::MAX);
+        // A squad that has stood still would race through the next phases without the players who
+        // log in during this one. So they get as long as the squad is late.
+        let patience_end = self.now() + self.now().since(end).min(end.since(start));
+        while !self.attendance.aim_at(online_after, usize::MAX) && self.now() < patience_end {
+            self.listen(Some(patience_end))?;
+        }
         self.troubles.end_phase(&mut self.roster);
         let (bytes, wire) = (self.roster.bytes_received(), self.roster.pool.traffic());
         let datagram_users = self.roster.datagram_users();

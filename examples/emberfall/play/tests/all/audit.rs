@@ -341,13 +341,26 @@ fn a_short_record_fails_the_run_without_blaming_the_world() {
 
 #[test]
 fn each_phase_reports_its_commits_outcomes_and_calm_players() {
-    for phase in &RUN.report.phases {
+    // On a starved machine, a phase can pass without a commit or a healthy player.
+    let mut history = RUN.history.clone();
+    for (index, phase) in RUN.report.phases.iter().enumerate() {
+        let (start, end) = RUN.played.timeline.span(index);
+        let made = commits(&mut history).filter(|it| (start..end).contains(&it.made_at));
+        let counts = &phase.counts;
+        assert_eq!(counts.commits_made, made.count() as u64, "{phase}");
+        assert!(counts.calls_committed > 0, "{phase}");
+        let results = phase.latency_ms["own"].count;
+        let fewest = results.saturating_sub(counts.calls_refused + counts.healthy_disconnects);
         assert!(
-            phase.counts.commits_made > 0 && phase.outcome_ms.count > 0,
+            (fewest..=results).contains(&phase.outcome_ms.count),
             "{phase}"
         );
         assert_eq!(phase.p99_by_second.len(), phase.seconds.ceil() as usize);
     }
+    let phases = || RUN.report.phases.iter();
+    assert!(
+        phases().any(|it| it.counts.commits_made > 0) && phases().any(|it| it.outcome_ms.count > 0)
+    );
     // Aligned due times may round into the phases on either side of the raid.
     let [half, logins, _, raid, _, logouts] = &RUN.report.phases[..] else {
         panic!()
