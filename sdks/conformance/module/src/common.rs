@@ -1,7 +1,8 @@
 //! What both releases of the game have.
 
-use crate::Account;
+use crate::{Account, Pet};
 use worldkeep_module::prelude::*;
+use worldkeep_module::schema::Row as _;
 
 #[event(public)]
 pub struct Receipt {
@@ -140,6 +141,9 @@ pub fn reset(cx: &Context) {
     }
     for note in cx.all::<Note>() {
         cx.delete::<Note>(&note.id);
+    }
+    for pet in cx.all::<Pet>() {
+        cx.delete::<Pet>(&pet.key());
     }
     for sample in cx.all::<Sample>() {
         cx.delete::<Sample>(&(sample.name, sample.number));
