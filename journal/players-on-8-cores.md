@@ -23,3 +23,19 @@ Later, e3f4afbe ran in turn with afed090d on an EPYC of family 25, once each for
 | 26,000 players by sockets | 81; 10.5 | 84; 10.4 |
 | 34,000 by AF_XDP | 95; 5.8 | 66; 6.1 |
 | The peak's worst phase, on all 32 cores and loopback | 124; 12.3 | 57; 11.5 |
+
+## The earlier comparison
+
+Commit bc2737f, 0.1.0 and SpacetimeDB 2.8.3 ran in turn on the same 8 cores of a machine of family 26, with `--server-cpus 0-7 --bot-threads 15`.
+**Other work kept that machine three quarters to fully busy**, which slowed all three.
+Each cell has the p99 with seeds 1622 to 1624, or the one seed that is named.
+
+| | Players | p99 | With more players |
+| --- | --- | --- | --- |
+| SpacetimeDB | 3,500 | 83.1, 38.8, 47.7 | 84.5 with 4,500 (1622); 223 with 5,000 and 4,280 with 6,000 (1621) |
+| 0.1.0 | 22,000 | 58.1, 47.6, 54.8 | 193 with 27,000 (1622); 55.8 with 25,000 and 69.6 with 30,000 (1621) |
+| The default transport | 22,000 | 50.2, 33.3, 43.3 | 70.1 with 27,000 (1622); 50.2 with 25,000 and 65.3 with 30,000 (1621) |
+| AF_XDP, alone in using veth pairs | 31,000 | 62.0, 49.7, 53.2 | 60.4 with 35,000 (1621) |
+
+That is about 6 times SpacetimeDB's players, and 8 with AF_XDP. But the load cost SpacetimeDB more: it raised 0.1.0's ratio too, from the 5
+of an idle machine to nearly 6. So the targets of 6 and 7 times are not shown to be met.

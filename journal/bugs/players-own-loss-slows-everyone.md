@@ -36,3 +36,6 @@ Our first form capped the loss by the share of clients that had any. But a longe
 **Left.** Heavy loss that begins for most clients at once looks like a full network until holding has been tried, so those seconds are worse than under b06eb46d. The limit of 8% is soft, since a window has few packets: at 17 frames a second, 5% passed it once.
 
 **Tests.** `a_minority_of_very_bad_links_causes_no_hold`, `a_hold_that_did_not_cure_a_sudden_loss_is_taken_back` and `packets_that_are_only_late_are_not_counted_as_lost`.
+
+**Not settled.** With 1,000 clients 20 ms away and 2% loss, on a busy machine, p99 was 56, 66 and 70 ms against b06eb46d's 43, 76 and 64. Others' changes came 3 to 5 ms later at p50 in all three pairs.
+Loss together with a stall may pass `LOSS_WITH_QUEUE`. It needs a comparison on a quiet machine.
