@@ -39,3 +39,8 @@ Each cell has the p99 with seeds 1622 to 1624, or the one seed that is named.
 
 That is about 6 times SpacetimeDB's players, and 8 with AF_XDP. But the load cost SpacetimeDB more: it raised 0.1.0's ratio too, from the 5
 of an idle machine to nearly 6. So the targets of 6 and 7 times are not shown to be met.
+
+## The peak before and after packing
+
+On a quiet host of 32 cores, bb3fe41e's worst phase was 37.4 ms against afed090d's 55.0, with 8.7 to 9.1 µs a frame. On another, a72b044e had 45, 61 and 69 against 56, 119 and 58, with about 10 µs.
+The two were not run in turn. Packing is the likely cause of the difference, since the session threads are full.

@@ -25,3 +25,6 @@ publishing alone takes 8 s. A round trip of 200 ms, as under the overload, took 
 seemed useless when it was first tried, as 0816a7e5. The recorded run now settled 7 s after its faults.
 
 **Tests.** Those in `congestion.rs` check the choice, not the kernel.
+
+**Not shown to be mended under overload.** Another model repeated the recording at f65021bf and a72b044e, at a load of 60 to 190, and both of its seeds missed the 45 s. The delay line was starved of CPU time.
+With that line at a higher priority, one seed passed at a72b044e, and the original one still failed.
