@@ -48,5 +48,17 @@ The aim was that a rolling restart at the peak stalls under 0.1% of players. **I
 
 Both audits were clean. No run without a restart was made on that host, so its part in the stalls is not known. With 4,000 players, a move paused a client for 10 ms at the median, and 53 ms at p99.
 
-In overload, attempts time out and are repeated while new clients are still asked, which adds load and ends in disconnects. Letting failed attempts slow the drain
-is the next thing to try. The measurement also needs bots on machines of their own, since each move costs them a new connection.
+A model that tested moves [paced the repeated attempts](bugs/a-drain-feeds-its-own-overload.md), and made one run of each kind, with a probe that sampled every thread.
+
+| Run | CPU time that the host withheld | Stalled, by phase | Healthy clients disconnected |
+| --- | --- | --- | --- |
+| No restart, phases of 12 s | 74 s in 83 s | 5.7, 5.5, 8.0 and 0.1% | none |
+| A restart of 96 s | 151 s in 135 s | 100, 12, 10 and 0.00% | none, in 49,900 moves |
+
+- That host misses the aim even without a restart.
+- The primary's hand-over fell in the last phase, which stalled nobody.
+- Most players stalled in one second, in which three nodes' committed threads each ran a third of the time and waited for the rest, as if on one CPU. The host was then taking three cores.
+- Several smaller stalls came when a thread of bots stood still for 100 to 170 ms. Its calls are then late for all who watch them.
+- A run with 450 moves a second and two loading threads outlasted its time limit, and gave no figures.
+
+The measurement also needs bots on machines of their own, since each move costs them a new connection.
