@@ -17,13 +17,19 @@ pub const WAKE_TOKEN: Token = Token(usize::MAX);
 pub struct Mailbox<M> {
     state: Mutex<State<M>>,
     arrival: Condvar,
-    /// Set if the receiver waits on sockets instead of on `arrival`.
+    /// Set if the receiver may also wait on sockets.
     waker: Option<Waker>,
 }
 
 struct State<M> {
     queue: Vec<M>,
-    asleep: bool,
+    asleep: Option<Sleep>,
+}
+
+#[derive(Clone, Copy)]
+enum Sleep {
+    OnMail,
+    OnSockets,
 }
 
 impl<M> Mailbox<M> {
@@ -43,7 +49,7 @@ impl<M> Mailbox<M> {
     fn with_waker(waker: Option<Waker>) -> Arc<Self> {
         let state = Mutex::new(State {
             queue: Vec::new(),
-            asleep: false,
+            asleep: None,
         });
         Arc::new(Self {
             state,
@@ -61,12 +67,12 @@ impl<M> Mailbox<M> {
     pub fn send_all(&self, messages: impl IntoIterator<Item = M>) {
         let mut state = self.lock();
         state.queue.extend(messages);
-        let was_asleep = std::mem::take(&mut state.asleep);
+        let sleep = state.asleep.take();
         drop(state);
-        match &self.waker {
-            Some(waker) if was_asleep => waker.wake().expect("cannot wake a thread"),
-            None if was_asleep => self.arrival.notify_one(),
-            _ => {}
+        match (sleep, &self.waker) {
+            (Some(Sleep::OnSockets), Some(waker)) => waker.wake().expect("cannot wake a thread"),
+            (Some(_), _) => self.arrival.notify_one(),
+            (None, _) => {}
         }
     }
 
@@ -74,7 +80,7 @@ impl<M> Mailbox<M> {
     pub fn wait(&self, timeout: Option<Duration>, mail: &mut Vec<M>) {
         let mut state = self.lock();
         if state.queue.is_empty() && timeout != Some(Duration::ZERO) {
-            state.asleep = true;
+            state.asleep = Some(Sleep::OnMail);
             state = match timeout {
                 Some(timeout) => self.arrival.wait_timeout(state, timeout).expect(POISONED).0,
                 None => self.arrival.wait(state).expect(POISONED),
@@ -124,7 +130,7 @@ impl<M> Mailbox<M> {
         } else {
             Some(Duration::ZERO)
         };
-        state.asleep = timeout != Some(Duration::ZERO);
+        state.asleep = (timeout != Some(Duration::ZERO)).then_some(Sleep::OnSockets);
         drop(state);
         if let Err(error) = sleep(timeout) {
             assert!(
@@ -145,7 +151,7 @@ const POISONED: &str = "a thread panicked while it held a mailbox";
 impl<M> State<M> {
     fn take(&mut self, mail: &mut Vec<M>) {
         assert!(mail.is_empty(), "earlier mail was not handled");
-        self.asleep = false;
+        self.asleep = None;
         std::mem::swap(&mut self.queue, mail);
     }
 }

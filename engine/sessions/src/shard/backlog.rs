@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 use worldkeep_protocol::CloseReason;
-use worldkeep_schema::Moment;
+use worldkeep_schema::{Moment, Timestamp};
 
 /// What a delivery costs besides its bytes, as a number of bytes.
 pub(super) const DELIVERY_COST: usize = 16;
@@ -117,6 +117,7 @@ impl Shard {
             && let Some(release) = self.backlog.releases.pop_front()
         {
             let from = std::mem::take(&mut self.backlog.notices_read);
+            self.note_age(now, &release.notices[from..]);
             let end = self.read_release(now, &release, from);
             if let Some(period) = &mut self.backlog.period {
                 period.notices_read += end - from;
@@ -125,6 +126,16 @@ impl Shard {
                 self.backlog.notices_read = end;
                 return self.backlog.releases.push_front(release);
             }
+        }
+    }
+
+    fn note_age(&mut self, now: Moment, notices: &[Notice]) {
+        let first = notices.iter().find_map(|notice| match notice {
+            Notice::Transaction { time, .. } => Some(Timestamp::from(*time)),
+            _ => None,
+        });
+        if let Some(time) = first {
+            (self.pacer).set_age_micros((now.0 as i64).saturating_sub(time.0));
         }
     }
 

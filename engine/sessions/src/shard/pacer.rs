@@ -6,6 +6,7 @@
 //! up to `hold_max`. A caller's own result goes before them all.
 
 mod congestion;
+mod unseen;
 
 use super::ShardStatus;
 use super::outbox::OpenFrame;
@@ -13,6 +14,7 @@ use crate::Config;
 use congestion::{Congestion, Load};
 use std::collections::VecDeque;
 use std::time::Duration;
+use unseen::{HOLD_MIN, UNSEEN, Unseen};
 use worldkeep_schema::Moment;
 
 /// How much unused budget is saved up.
@@ -21,11 +23,6 @@ const BURST: Duration = Duration::from_millis(4);
 const TICK: Duration = Duration::from_millis(1);
 const UPCOMING_MAX: usize = 32;
 
-/// To save the processor's time, a frame may wait until its first transaction is this old.
-/// See journal/frame-holding.md.
-const UNSEEN_AGE: Duration = Duration::from_millis(14);
-/// It may wait this long even if the commit was slow, or this node's clock is ahead.
-const UNSEEN_HOLD_MIN: Duration = Duration::from_millis(5);
 /// One frame in this many is a held one if any is due, so that snapshots cannot starve live traffic.
 const HELD_TURN: u8 = 8;
 
@@ -36,6 +33,7 @@ pub(super) struct Pacer {
     /// How many of the first held frames [`Pacer::take_upcoming`] has named.
     named: usize,
     hold_max: Duration,
+    unseen: Unseen,
     /// For a frame that begins now.
     unseen_hold: Duration,
     at_once: Budget,
@@ -90,16 +88,24 @@ impl Pacer {
             urgent_in_a_row: 0,
             named: 0,
             hold_max: config.hold_max,
-            unseen_hold: UNSEEN_HOLD_MIN,
+            unseen: Unseen::default(),
+            unseen_hold: HOLD_MIN,
             at_once: Budget::new(config.frames_at_once_per_second),
             limit: Budget::new(config.frames_per_second),
             congestion: Congestion::new(config.hold_max, config.shards),
         }
     }
 
-    /// The transactions that are being delivered ran this long ago.
-    pub fn set_age(&mut self, age: Duration) {
-        self.unseen_hold = UNSEEN_AGE.saturating_sub(age).max(UNSEEN_HOLD_MIN);
+    /// The transactions that are being delivered ran this long ago, give or take any constant.
+    pub fn set_age_micros(&mut self, age: i64) {
+        self.unseen_hold = self.unseen.hold_for(age);
+    }
+
+    pub fn set_age(&mut self, _: Duration) {}
+
+    /// A call took this long from its arrival until its commit came back.
+    pub fn note_commit(&mut self, took: Duration) {
+        self.unseen.note_commit(took);
     }
 
     #[inline]
@@ -171,7 +177,7 @@ impl Pacer {
 
     /// False while frames wait for the thread, the network or the operator's limit.
     pub fn has_room(&self, now: Moment) -> bool {
-        self.hold(now) <= UNSEEN_AGE + 2 * TICK && self.congestion.hold() < UNSEEN_HOLD_MIN
+        self.hold(now) <= UNSEEN + 2 * TICK && self.congestion.hold() < HOLD_MIN
     }
 
     pub fn is_network_full(&self, now: Moment) -> bool {

@@ -116,7 +116,10 @@ impl Shard {
         self.traces
             .committed
             .retain_mut(|(call, offset, committed_at, answered_at)| {
-                let answered_at = *answered_at.get_or_insert(now);
+                let answered_at = *answered_at.get_or_insert_with(|| {
+                    self.pacer.note_commit(committed_at.since(call.arrived_at));
+                    now
+                });
                 if !hold.is_zero() && hold >= now.since(*committed_at) {
                     return true;
                 }

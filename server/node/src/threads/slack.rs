@@ -7,13 +7,11 @@
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
-/// The slack is the time for which frames are held, divided by this.
-const HOLD_DIVISOR: u32 = 6;
+/// The slack is half of the time for which frames are held beyond this.
+const HOLD_WITHOUT_SLACK: Duration = Duration::from_millis(3);
 /// A shorter sleep saves less than it costs.
 const SLACK_MIN: Duration = Duration::from_micros(600);
-const SLACK_MAX: Duration = Duration::from_millis(2);
-/// A call meets a session thread's rest twice: on its way in, and with its result.
-const SESSION_REST_MAX: Duration = Duration::from_millis(1);
+const SLACK_MAX: Duration = Duration::from_millis(3);
 
 /// Each session thread's, in microseconds.
 pub(crate) struct Slack(Box<[AtomicU32]>);
@@ -25,10 +23,11 @@ impl Slack {
 
     /// Takes how long a shard's oldest frame has waited, and returns how long its thread may rest.
     pub fn report(&self, shard: usize, hold: Duration) -> Duration {
-        let slack = Some(hold / HOLD_DIVISOR).filter(|&slack| slack >= SLACK_MIN);
+        let slack =
+            Some(hold.saturating_sub(HOLD_WITHOUT_SLACK) / 2).filter(|&slack| slack >= SLACK_MIN);
         let slack = slack.unwrap_or_default().min(SLACK_MAX);
         self.0[shard].store(slack.as_micros() as u32, Ordering::Relaxed);
-        slack.min(SESSION_REST_MAX)
+        slack
     }
 
     /// What all shards can spare.
@@ -45,9 +44,9 @@ mod tests {
     #[test]
     fn there_is_slack_only_while_every_shard_holds_frames() {
         let (slack, ms) = (Slack::new(2), Duration::from_millis);
-        assert_eq!(slack.report(0, ms(5000)), SESSION_REST_MAX);
+        assert_eq!(slack.report(0, ms(5000)), SLACK_MAX);
         assert_eq!(slack.common(), Duration::ZERO);
-        assert_eq!(slack.report(1, ms(12)), ms(1));
+        assert_eq!(slack.report(1, ms(7)), ms(2));
         assert_eq!(slack.common(), ms(2));
         assert_eq!(slack.report(1, ms(3)), Duration::ZERO);
         assert_eq!(slack.common(), Duration::ZERO);

@@ -43,7 +43,7 @@ const CLIENT_RATE_MIN: f32 = 12.0;
 /// So few frames a second fill no network. A thread with fewer answers only a long rise.
 const FEW_FRAMES: f32 = 10_000.0;
 /// A thread that writes more than that takes its turns closer together, unless it is stalled.
-const STALL_MIN: Duration = Duration::from_millis(4);
+const STALL_MIN: Duration = Duration::from_millis(6);
 /// Longer than a client keeps an answer.
 const STALLS_KEPT: Duration = Duration::from_secs(2);
 
@@ -186,9 +186,18 @@ impl Congestion {
         if rate <= (self.few_frames).max(CLIENT_RATE_MIN * load.connections as f32) {
             return;
         }
-        let rise_min = if rate > FEW_FRAMES { RISE_MIN } else { RISE_LONG };
+        let rise_min = if rate > FEW_FRAMES {
+            RISE_MIN
+        } else {
+            RISE_LONG
+        };
         let has_queue = rise > rise_min && rise >= last_rise.mul_f32(0.9);
-        let overflows = loss > if has_queue { LOSS_WITH_QUEUE } else { LOSS_ALONE };
+        let overflows = loss
+            > if has_queue {
+                LOSS_WITH_QUEUE
+            } else {
+                LOSS_ALONE
+            };
         let hold = load.hold.max(self.hold);
         let stretched = |step| ((hold + QUIET).mul_f32(step) - QUIET).min(self.hold_max);
         // To hold frames for longer than they would queue is no gain.

@@ -26,6 +26,8 @@ use datagrams::Datagrams;
 pub(crate) use datagrams::{Carrier, DatagramCounts, Ports, THREADS_MAX as DATAGRAM_THREADS_MAX};
 
 const EVENTS_PER_TURN: usize = 512;
+/// However often mail comes, a thread with slack wakes only so often in that time.
+const RESTS_IN_SLACK: u32 = 3;
 
 /// Connections for a session thread.
 pub(crate) enum ToSessions {
@@ -85,6 +87,7 @@ pub(crate) fn spawn(
     let mut clients = Clients::new(poll.registry().try_clone()?, datagrams.transpose()?);
     process::spawn(format!("sessions-{number}"), Priority::Normal, move || {
         let (mut letters, mut post) = (Vec::new(), Post::new());
+        let (mut first_letters, mut rested_at) = (Vec::new(), clock::now());
         let mut ready = Events::with_capacity(EVENTS_PER_TURN);
         loop {
             let clock = clock::read();
@@ -97,10 +100,15 @@ pub(crate) fn spawn(
             courier.deliver(&mut post, None);
             let unread = clients.have_unread().then_some(clock.now);
             let wake = wakes.into_iter().chain([unread]).flatten().min();
-            // Otherwise each call and each release would wake this thread, and then the replica's.
             let slack = router.slack.report(number, part.sessions.hold(clock.now));
-            std::thread::sleep(wake.map_or(slack, clock::until).min(slack));
-            let timeout = wake.map(clock::until);
+            let mut timeout = wake.map(clock::until);
+            if !slack.is_zero() && timeout != Some(Duration::ZERO) {
+                // Otherwise each call would wake this thread, and then the replica's. A release
+                // ends the rest, so results leave at once, and all threads pass calls on together.
+                mailbox.wait(Some(slack), &mut first_letters);
+                std::thread::sleep(clock::until(rested_at + slack / RESTS_IN_SLACK));
+                (rested_at, timeout) = (clock::now(), Some(Duration::ZERO));
+            }
             mailbox.wait_with_sockets(&mut poll, &mut ready, timeout, &mut letters);
 
             let clock = clock::read();
@@ -109,7 +117,7 @@ pub(crate) fn spawn(
                 part.poll(clock, &mut post);
                 courier.deliver(&mut post, None);
             }
-            for letter in letters.drain(..) {
+            for letter in first_letters.drain(..).chain(letters.drain(..)) {
                 if let Some(local) = letter.open(&mut part, clock, &mut post) {
                     clients.handle(clock, local, &mut part.sessions);
                 }
