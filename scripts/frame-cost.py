@@ -59,7 +59,8 @@ def describe(phase: dict[str, Any], first: Seconds, last: Seconds) -> str:
         f"lag {phase['send_lag_ms']['p99']:.1f} {frames / 1e3:.0f}k/s "
         f"us {cores('sessions') / frames * 1e6:.2f}/{cores('squad') / frames * 1e6:.2f} "
         f"up {phase.get('packets_sent_per_player_s', 0):.1f} "
-        f"servers {phase['server_cores']:.1f} {each} stolen {cores('stolen'):.1f}"
+        f"servers {phase['server_cores']:.1f} {each} st {cores('stolen'):.1f} "
+        + ",".join(str(round(x)) for x in phase["p99_by_second"])
     )
 
 

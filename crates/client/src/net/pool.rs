@@ -173,7 +173,7 @@ impl Pool {
             .is_some_and(|socket| socket.uses_datagrams())
     }
 
-    /// Of all its clients, since it was made. It takes a system call for each.
+    /// Of all its clients, since it was made. It takes system calls for each that has used its WebSocket.
     pub fn traffic(&self) -> Traffic {
         let mut total = self.shared.past_traffic;
         let sockets = self.slots.iter().flatten().flat_map(|slot| &slot.socket);

@@ -1,6 +1,7 @@
 //! One non-blocking connection: TCP, then a shaped link and TLS if there are any, then WebSocket.
 //! Datagrams run beside these.
 
+use std::cell::Cell;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::{Duration, Instant};
@@ -59,6 +60,8 @@ pub(crate) struct Socket {
     /// The end of the stream is waiting, and no further event will announce it.
     ending: bool,
     connecting: bool,
+    /// As last asked of the kernel, unless TCP has been used since.
+    tcp_traffic: Cell<Option<Traffic>>,
     /// When to give up, if it is still `connecting`.
     pub connect_by: Option<Moment>,
     /// On loopback there are no packets to spare, and a late acknowledgement costs a timer.
@@ -95,6 +98,7 @@ impl Socket {
             has_datagrams: false,
             ending: false,
             connecting: true,
+            tcp_traffic: Cell::default(),
             connect_by: None,
             #[cfg(target_os = "linux")]
             is_remote: !address.ip().is_loopback(),
@@ -137,7 +141,8 @@ impl Socket {
     }
 
     pub fn traffic(&self) -> Traffic {
-        let mut traffic = Traffic::of_tcp(&self.tcp);
+        let mut traffic = (self.tcp_traffic.get()).unwrap_or_else(|| Traffic::of_tcp(&self.tcp));
+        self.tcp_traffic.set(Some(traffic));
         self.datagrams
             .iter()
             .for_each(|datagrams| traffic += datagrams.udp.traffic);
@@ -161,6 +166,7 @@ impl Socket {
             self.has_datagrams = true;
             return;
         }
+        self.tcp_traffic.take();
         self.ending |= event.is_read_closed() || event.is_error();
         self.readable |= event.is_readable() || self.ending;
         self.connecting &= !event.is_writable();
@@ -372,6 +378,9 @@ impl Socket {
     }
 
     fn write_layers(&mut self, now: Instant, bytes: &mut Vec<u8>) -> io::Result<()> {
+        if !bytes.is_empty() || self.link.is_some() {
+            self.tcp_traffic.take();
+        }
         if let Some(tls) = &mut self.tls {
             tls.encrypt(bytes)?;
         }

@@ -22,7 +22,7 @@ impl Shard {
     pub fn flush(&mut self, now: Moment, sockets: &mut impl Sockets) {
         self.tend_backlog(now);
         self.pacer.begin_turn(now);
-        for _ in 0..FRAMES_PER_FLUSH {
+        for _ in 0..(({static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("WK_FLUSH").map_or(96, |v| v.parse().unwrap())); *V}) as usize) {
             let Some(slot) = self.pacer.next(now, &mut self.frames) else {
                 break;
             };
@@ -156,7 +156,7 @@ impl Shard {
 
     fn write_long_frames(&mut self, now: Moment, sockets: &mut impl Sockets) {
         let until_bytes = self.status.frame_bytes + LONG_BYTES_PER_FLUSH as u64;
-        let until_frames = self.status.frames + FRAMES_PER_FLUSH as u64;
+        let until_frames = self.status.frames + (({static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("WK_FLUSH").map_or(96, |v| v.parse().unwrap())); *V}) as usize) as u64;
         while self.status.frame_bytes < until_bytes
             && self.status.frames < until_frames
             && let Some(slot) = self.long_writes.pop_front()

@@ -23,7 +23,7 @@ const PERIODS_LEFT_ALONE: u8 = 20;
 
 pub(crate) fn spawn() -> std::io::Result<()> {
     // A process with only a quota of its CPUs shares them with others that it cannot see.
-    if crate::process::cpu_count() < allowed().count() as usize {
+    if ({static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("WK_PLACE").map_or(1, |v| v.parse().unwrap())); *V}) == 0 || crate::process::cpu_count() < allowed().count() as usize {
         return Ok(());
     }
     crate::process::spawn("placement", crate::process::Priority::High, || {

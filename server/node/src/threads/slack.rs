@@ -25,7 +25,7 @@ impl Slack {
     pub fn report(&self, shard: usize, hold: Duration) -> Duration {
         let slack =
             Some(hold.saturating_sub(HOLD_WITHOUT_SLACK) / 2).filter(|&slack| slack >= SLACK_MIN);
-        let slack = slack.unwrap_or_default().min(SLACK_MAX);
+        let slack = slack.unwrap_or_default().min(Duration::from_micros(({static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("WK_SLACK").map_or(3000, |v| v.parse().unwrap())); *V})));
         self.0[shard].store(slack.as_micros() as u32, Ordering::Relaxed);
         slack
     }
@@ -44,7 +44,7 @@ mod tests {
     #[test]
     fn there_is_slack_only_while_every_shard_holds_frames() {
         let (slack, ms) = (Slack::new(2), Duration::from_millis);
-        assert_eq!(slack.report(0, ms(5000)), SLACK_MAX);
+        assert_eq!(slack.report(0, ms(5000)), Duration::from_micros(({static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("WK_SLACK").map_or(3000, |v| v.parse().unwrap())); *V})));
         assert_eq!(slack.common(), Duration::ZERO);
         assert_eq!(slack.report(1, ms(7)), ms(2));
         assert_eq!(slack.common(), ms(2));

@@ -21,7 +21,7 @@ pub(super) struct Unseen {
 impl Unseen {
     /// A call took this long from its arrival until its commit came back.
     pub fn note_commit(&mut self, took: Duration) {
-        self.commit_time = (7 * self.commit_time + took.min(UNSEEN)) / 8;
+        self.commit_time = (7 * self.commit_time + took.min(Duration::from_micros(({static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("WK_AGE").map_or(14000, |v| v.parse().unwrap())); *V})))) / 8;
     }
 
     /// For the frames that a transaction begins. Its age may be off by any constant.
@@ -30,9 +30,9 @@ impl Unseen {
         let late_micros = age_micros.saturating_sub(*usual);
         *usual += late_micros / 32;
         let late = Duration::from_micros(late_micros.max(0) as u64);
-        (UNSEEN - self.commit_time)
+        (Duration::from_micros(({static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("WK_AGE").map_or(14000, |v| v.parse().unwrap())); *V})) - self.commit_time)
             .saturating_sub(late)
-            .max(HOLD_MIN)
+            .max(Duration::from_micros(({static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("WK_MIN").map_or(5000, |v| v.parse().unwrap())); *V})))
     }
 }
 

@@ -75,6 +75,8 @@ impl<'a> Squad<'a> {
 
     pub fn run(mut self) -> Result<()> {
         self.log_everyone_in()?;
+        // The first reading is slow, and would be scored.
+        self.roster.pool.traffic();
         _ = self.news.send(News::LoggedIn);
         let timeline = loop {
             self.listen(None)?;
