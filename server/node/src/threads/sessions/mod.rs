@@ -10,6 +10,7 @@ mod timers;
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use mio::{Events, Poll};
 use tokio::sync::mpsc::UnboundedSender;
