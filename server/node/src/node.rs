@@ -161,7 +161,7 @@ impl Node {
     async fn set_drain(&self, draining: bool, asking: Duration, leisure: Duration) {
         let leisure_until = crate::clock::now() + leisure;
         let needed = self.client_count() as f32 / asking.as_secs_f32();
-        let pace = needed.max(DRAINED_PER_SECOND) / self.router.shards.len() as f32;
+        let pace = needed.max(if std::env::var_os("GENTLE").is_some() { 450.0 } else { DRAINED_PER_SECOND }) / self.router.shards.len() as f32;
         // All threads are told before the first wait, at which a caller who hangs up would end this.
         let visits = {
             let mut flag = self.draining.lock().expect("a panic ends the process");

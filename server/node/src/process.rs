@@ -87,7 +87,7 @@ pub fn allow_parallel_loading() {
         least_memory_limit().map(|limit| limit / LIMIT_BYTES_PER_HELPER),
         threads_max.map(|limit| limit / LIMIT_THREADS_PER_HELPER),
     ];
-    let wanted = cpu_count().min(LOADING_THREADS_MAX) as u64 - 1;
+    let wanted = cpu_count().min(if std::env::var_os("GENTLE").is_some() { 2 } else { LOADING_THREADS_MAX }) as u64 - 1;
     let count = affordable.into_iter().flatten().fold(wanted, u64::min);
     // A helper starts with its thread's priority, and gives up only what is above the normal one.
     // Each pass waits for its slowest helper, so less would make loading on busy cores far slower.

@@ -51,6 +51,7 @@ pub struct Bot {
     pub client: Option<ClientId>,
     /// The node that it last heard from.
     node: usize,
+    moved_at: Timestamp,
     /// Has a cache that follows the world.
     following: bool,
     /// The phase in which it logged in or lost its connection, until it follows the world again.
@@ -90,6 +91,7 @@ impl Bot {
             stalled_in: Vec::new(),
             client: None,
             node: 0,
+            moved_at: Timestamp(0),
             following: false,
             connecting_since: None,
             span: None,
@@ -158,6 +160,8 @@ impl Bot {
     fn take_delivery(&mut self, update: &Update, node: usize, scorer: &mut Scorer) {
         if std::mem::replace(&mut self.node, node) != node {
             scorer.count(|counts| &mut counts.moves);
+            self.moved_at = scorer.now;
+            scorer.note(10, Duration::ZERO);
         }
         let healthy = self.is_healthy();
         if let Some(span) = self.span.as_mut().filter(|_| !update.changes.is_empty()) {
@@ -179,6 +183,7 @@ impl Bot {
         if let Some(phase) = phase.filter(|phase| !self.stalled_in.contains(phase)) {
             scorer.results.players_stalled += u64::from(self.stalled_in.is_empty());
             self.stalled_in.push(phase);
+            if let Some(t) = &scorer.timeline { scorer.probe[((scorer.now.0 - t.start().0).max(0) / 250_000).min(999) as usize][11] += 1; }
             scorer.results.phases[phase].counts.players_stalled += 1;
         }
     }
@@ -288,6 +293,7 @@ impl Bot {
         }
         if let Some(Outcome::Committed { .. } | Outcome::Rejected(_)) = outcome {
             tally.record(Class::Own, healthy, second, wait);
+            if healthy { scorer.note(if self.moved_at >= due { 8 } else { 4 + self.node }, wait); }
             if healthy && wait > scorer::STALL {
                 self.note_stall(due, scorer);
             }

@@ -19,6 +19,7 @@ const NEVER: Timestamp = Timestamp(i64::MAX);
 
 pub struct Scorer {
     pub results: PlayResults,
+    pub probe: Vec<[u32; 12]>,
     /// `None` until the start is known. Nothing is scored before.
     pub timeline: Option<Timeline>,
     pub now: Timestamp,
@@ -53,6 +54,7 @@ impl Scorer {
                 ..PlayResults::default()
             },
             timeline: None,
+            probe: vec![[0; 12]; 1000],
             now: Timestamp(0),
             playing: None,
             last_scored: Timestamp(0),
@@ -120,6 +122,7 @@ impl Scorer {
             self.note_resumed(node);
         }
         let healthy = healthy && self.is_fair(stamp, due);
+        if healthy { self.note(node, now.since(due)); }
         let (tally, second) = self.second_at(due)?;
         tally.counts.deliveries += 1;
         for class in classes.iter() {
@@ -151,7 +154,17 @@ impl Scorer {
     }
 
     /// Call this every few milliseconds.
+    #[inline]
+    pub fn note(&mut self, column: usize, time: Duration) {
+        if let Some(timeline) = &self.timeline {
+            let at = ((self.now.0 - timeline.start().0).max(0) / 250_000).min(999) as usize;
+            let cell = &mut self.probe[at][column];
+            *cell = if column == 10 { *cell + 1 } else { (*cell).max(time.as_millis() as u32) };
+        }
+    }
+
     pub fn mark(&mut self) {
+        if let Some(last) = self.marks.back() { self.note(9, self.now.since(last.at)); }
         self.marks.push_back(Mark {
             at: self.now,
             ..self.newest

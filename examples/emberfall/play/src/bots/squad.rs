@@ -94,6 +94,7 @@ impl<'a> Squad<'a> {
             pool, bots, scorer, ..
         } = &mut self.roster;
         self.troubles.finish(scorer);
+        _ = std::fs::write(format!("{}/{}.json", std::env::var("PROBE").unwrap_or_default(), self.players.start), format!("[{}, {:?}]", timeline.start().0, scorer.probe));
         for bot in bots {
             if !has_caught_up(bot, pool, played_until) {
                 scorer.results.evidence.left_behind.push(bot.id);
