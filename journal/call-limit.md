@@ -63,7 +63,7 @@ second with no refusals and 150,000 with some.
 - In the rig, a writer that needs 20, 30 or 40 µs only to read each call of a surge recovers, but misses the other aims: p99 was 0.56,
   0.89 and 2.1 s, and 6, 14 and 18% of calm calls were refused. Its test asserts the recovery alone.
 - Calls that filled an edge's link toward the voters stalled its feed. [Later work](full-uplink.md) gave them a window.
-- A few clients with hundreds of calls a second each number many before they hear of a limit. See [the simulator](../docs/simulator.md#surges).
+- A few clients with hundreds of calls a second each number many before they hear of a limit. See [the simulator](../docs/internals/simulator.md#surges).
 - Nothing holds the writer back for a narrow network between a node and its clients, and no surge was played on one.
 
 A run with faults once ended with 1,013 calls without an outcome. Its bots were 86 s late, and their wait for outcomes ends 30 s after the

@@ -1,7 +1,7 @@
 # Checking the datagram path from outside
 
 The outside check had only WebSocket clients, so it passed without sending one datagram. It now has a datagram client of
-its own, written to the format in `docs/datagrams.md`. Linking the Rust client would have been less code, but a mistake that
+its own, written to the format in `docs/internals/datagrams.md`. Linking the Rust client would have been less code, but a mistake that
 both ends share would have gone unseen. The faults are made at that client's UDP socket and not in a relay, which needs no
 privileges. Every chapter passed at the first run with it.
 

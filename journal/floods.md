@@ -12,5 +12,5 @@ manual and the earlier entries, and nothing was run for it.
 | Datagrams | their WebSockets, with the same transactions | The flood arrives before any code of the node can judge it. |
 | A new abuser's slow call | a wait of about 50 ms | A call is known to be slow only once it has run. |
 
-All of these cost time or end in a typed refusal, which "Only time is lost" allows. The manual has them under [streams](../docs/writer.md#streams) and
-[an abusive player](../docs/security.md#an-abusive-player).
+All of these cost time or end in a typed refusal, which "Only time is lost" allows. The manual has them under [streams](../docs/internals/writer.md#streams) and
+[an abusive player](../docs/guide/security.md#an-abusive-player).

@@ -2,7 +2,7 @@
 
 Mending a row, asking how much gold exists or finding a lost sword each needed a new call, or a program of one's own. The aim was to
 add these with no new work on the paths that players use. Only the chosen designs were built; the others were judged by reading the
-code. The figures are in [the manual](../docs/data.md#what-they-cost).
+code. The figures are in [the manual](../docs/guide/data.md#what-they-cost).
 
 ## Changes, exports and rollbacks replay the log outside the nodes
 

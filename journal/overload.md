@@ -9,7 +9,7 @@ call counts as infinitely late, so a hiccup must not cause one.
 **Choice.** Budgets apply only when the writer is contended, and contention is read from how long calls have waited. The
 wait is taken on a clock that runs only while the writer works for players or waits for the log. Wall-clock waits were
 rejected by reasoning alone: every migration, import or pause of the process would have ended in a burst of refusals.
-`docs/writer.md` has the thresholds. They are judgements, checked by the scenarios in
+`docs/internals/writer.md` has the thresholds. They are judgements, checked by the scenarios in
 `crates/writer/tests/all/load.rs` on simulated time; they were not tuned on a real cluster.
 
 **What failed.** The first rule for broad overload (43f2b75) refused callers who had used more than the average once waits

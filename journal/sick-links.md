@@ -2,7 +2,7 @@
 
 Each node ran in a network namespace of its own, behind a router with `nft` and `tc`. A preloaded library slowed syncs and look-ups.
 Emberfall played `steady.toml`. All ran on one VM that other work kept at a load of 20 to 115 on 32 cores, and every audit was clean.
-[The figures](../docs/voters.md#measured) are from the last three seeds.
+[The figures](../docs/internals/voters.md#measured) are from the last three seeds.
 
 ## A stall of 0.75 s sent all clients away
 

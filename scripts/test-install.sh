@@ -123,7 +123,7 @@ build_bot() {
     "$tools/.bin/tsc" --strict --module nodenext --typeRoots "$tools/@types" --types node bot.ts
 }
 
-# Follows docs/tutorial.md: a first release, a migration on save, and two bots that play a game.
+# Follows docs/guide/tutorial.md: a first release, a migration on save, and two bots that play a game.
 play_tutorial() {
     worldkeep new cards
     cd cards

@@ -2,7 +2,7 @@
 //!
 //! It can be read while it grows, and restored to any offset that it covers. Every byte is under a
 //! checksum that also covers all before it, so damage is found, and told apart from a file that
-//! merely stops early. `docs/backup.md` is the manual.
+//! merely stops early. `docs/guide/backup.md` is the manual.
 
 mod frame;
 mod reader;

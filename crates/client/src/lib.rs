@@ -5,7 +5,7 @@
 //! - [`Pool`] runs any number of clients over real sockets, on the thread that polls it.
 //! - [`Connection`] is one client with blocking calls, for ordinary programs.
 //!
-//! `docs/rust-client.md` is the manual.
+//! `docs/reference/rust-client.md` is the manual.
 
 mod cache;
 mod calls;

@@ -1,4 +1,4 @@
-//! HTTP requests to other services. `docs/outgoing-http.md` is the manual.
+//! HTTP requests to other services. `docs/guide/outgoing-http.md` is the manual.
 //!
 //! ```
 //! use worldkeep_module::http::{Request, secret};

@@ -1,4 +1,4 @@
-//! Write a game's tables and calls. `docs/modules.md` is the manual.
+//! Write a game's tables and calls. `docs/guide/modules.md` is the manual.
 //!
 //! ```
 //! use worldkeep_module::prelude::*;

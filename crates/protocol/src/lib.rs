@@ -2,7 +2,7 @@
 //!
 //! A client's message holds one or more [`ClientMessage`]s, back to back. A node's message is a
 //! frame, or [a part](Parts) of one: the offset that it continues from, then items (see [`ops`]).
-//! `docs/protocol.md` is the specification.
+//! `docs/internals/protocol.md` is the specification.
 
 mod client;
 pub mod consent;

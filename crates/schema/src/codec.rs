@@ -1,4 +1,4 @@
-//! The encoding of Rust's own types. `docs/protocol.md` specifies it.
+//! The encoding of Rust's own types. `docs/internals/protocol.md` specifies it.
 
 use crate::{DecodeError, Reader, short};
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! The limits that clients, modules and nodes all rely on. `docs/limits.md` explains them.
+//! The limits that clients, modules and nodes all rely on. `docs/reference/limits.md` explains them.
 
 /// How deeply structs, enums, options and lists may nest.
 pub const TYPE_DEPTH_MAX: usize = 16;

@@ -1,4 +1,4 @@
-//! Matches two versions of a type, part by part. `docs/protocol.md` states a client's rules.
+//! Matches two versions of a type, part by part. `docs/internals/protocol.md` states a client's rules.
 
 use crate::{Codec, Field, Recode, Source, Type};
 

@@ -1,4 +1,4 @@
-//! Plays a module inside an ordinary `#[test]`. `docs/testing.md` is the manual.
+//! Plays a module inside an ordinary `#[test]`. `docs/guide/testing.md` is the manual.
 //!
 //! The writer, the views, the sessions, the protocol and the client are the real ones. Only the log
 //! is left out: each batch is durable at once. Every method returns when all that it caused has

@@ -8,7 +8,7 @@
 //! What was reported synced survives a power cut at any later point. An [`Error`] from a worker is
 //! fatal: after a failed sync the kernel may have dropped the data, and only a fresh start learns
 //! what the disk really holds. Data that cannot be read back is only reported.
-//! `docs/log-format.md` has the formats and the crash cases.
+//! `docs/internals/log-format.md` has the formats and the crash cases.
 
 mod background;
 mod checkpoint;

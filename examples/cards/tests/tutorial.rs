@@ -15,7 +15,7 @@ fn the_tutorial_shows_every_file_as_it_is_and_no_other_code() {
         .map(|path| read(&path))
         .collect();
 
-    let tutorial = read(&root.join("../../docs/tutorial.md"));
+    let tutorial = read(&root.join("../../docs/guide/tutorial.md"));
     let blocks: BTreeSet<String> = (tutorial.split("```"))
         .filter_map(|block| block.strip_prefix("rust\n").or(block.strip_prefix("ts\n")))
         .map(String::from)

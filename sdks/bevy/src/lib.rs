@@ -1,4 +1,4 @@
-//! Worldkeep's client as a Bevy resource. `docs/bevy.md` is the manual.
+//! Worldkeep's client as a Bevy resource. `docs/reference/bevy.md` is the manual.
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;

@@ -1,4 +1,4 @@
-// Worldkeep's client for C. docs/c.md is the manual. This file is generated from sdks/c/src.
+// Worldkeep's client for C. docs/reference/c.md is the manual. This file is generated from sdks/c/src.
 //
 // - A function that fails returns false, 0 or NULL, and wk_last_error says why.
 // - The library copies what it is given. Text is UTF-8.

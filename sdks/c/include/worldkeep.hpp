@@ -1,4 +1,4 @@
-// Worldkeep's client for C++17, over worldkeep.h, whose rules hold here too. docs/c.md is the manual.
+// Worldkeep's client for C++17, over worldkeep.h, whose rules hold here too. docs/reference/c.md is the manual.
 // It needs neither exceptions nor RTTI.
 
 #pragma once

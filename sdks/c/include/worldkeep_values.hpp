@@ -1,4 +1,4 @@
-// The encoding of C++ values, for worldkeep.hpp and generated bindings. docs/protocol.md specifies it.
+// The encoding of C++ values, for worldkeep.hpp and generated bindings. docs/internals/protocol.md specifies it.
 
 #pragma once
 

@@ -1,4 +1,4 @@
-/** Turns the packed frames of one connection back into plain ones, as `docs/packed-frames.md` says. */
+/** Turns the packed frames of one connection back into plain ones, as `docs/internals/packed-frames.md` says. */
 
 import { DecodeError, Reader } from "./binary.js";
 import { BitReader, bitLength, Series } from "./bits.js";

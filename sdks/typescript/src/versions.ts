@@ -1,4 +1,4 @@
-/** Converts values between the world's version of a type and the program's, as `docs/protocol.md` says. */
+/** Converts values between the world's version of a type and the program's, as `docs/internals/protocol.md` says. */
 
 import { DecodeError, Reader, toHex, Writer } from "./binary.js";
 import * as c from "./codec.js";

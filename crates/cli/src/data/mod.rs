@@ -1,4 +1,4 @@
-//! An operator's commands for a world's rows. `docs/data.md` is their manual.
+//! An operator's commands for a world's rows. `docs/guide/data.md` is their manual.
 
 mod batches;
 mod cells;

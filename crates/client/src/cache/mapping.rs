@@ -1,4 +1,4 @@
-//! Reads a table whose columns are not those of its row type. `docs/protocol.md` has the rules.
+//! Reads a table whose columns are not those of its row type. `docs/internals/protocol.md` has the rules.
 
 use crate::Reason;
 use std::cell::Cell;

@@ -6,7 +6,7 @@
 //!
 //! Unpacking gives back exactly the plain bytes, and needs no shape and no cache. Packing reads only
 //! what this client is sent, so the result cannot depend on a row that is hidden from it.
-//! `docs/packed-frames.md` is the specification, and `journal/packed-frames.md` has the other designs.
+//! `docs/internals/packed-frames.md` is the specification, and `journal/packed-frames.md` has the other designs.
 
 mod bits;
 mod heads;

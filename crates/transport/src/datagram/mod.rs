@@ -1,5 +1,5 @@
 //! Carries messages whole, once and in order over two carriers: datagrams where they pass, and a
-//! WebSocket for all else. Nothing here does I/O. `docs/datagrams.md` is the specification.
+//! WebSocket for all else. Nothing here does I/O. `docs/internals/datagrams.md` is the specification.
 //!
 //! Each direction is one stream of bytes, in which every message follows its length. Both carriers
 //! take numbered pieces of that stream, so the receiver drops what it has and waits for what it

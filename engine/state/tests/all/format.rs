@@ -1,4 +1,4 @@
-//! The bytes of records, written out from `docs/records.md`. A change here is a new format version.
+//! The bytes of records, written out from `docs/internals/records.md`. A change here is a new format version.
 
 use crate::history::{ACCOUNTS, CALL, EVENTS, schema};
 use worldkeep_protocol::CloseReason;

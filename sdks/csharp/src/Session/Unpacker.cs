@@ -2,7 +2,7 @@ using System;
 
 namespace Worldkeep
 {
-    /// <summary>Turns the packed frames of one connection back into plain ones, as `docs/packed-frames.md` says.</summary>
+    /// <summary>Turns the packed frames of one connection back into plain ones, as `docs/internals/packed-frames.md` says.</summary>
     internal sealed class Unpacker
     {
         /// <summary>With a 0 after it, this starts a packed frame that names its offset.</summary>

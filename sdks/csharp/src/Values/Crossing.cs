@@ -29,7 +29,7 @@ namespace Worldkeep
         public MismatchException(string message) : base(message) { }
     }
 
-    /// <summary>Matches the world's version of a type with the game's, as `docs/protocol.md` says.</summary>
+    /// <summary>Matches the world's version of a type with the game's, as `docs/internals/protocol.md` says.</summary>
     internal sealed class Crossing
     {
         /// <summary>Within the SDK, a variant that the game's type lacks is this position, and then its name.</summary>

@@ -1,6 +1,6 @@
 /**
  * The sizes and periods of a client's end of the path, with times in milliseconds. Each has the
- * value of its namesake in `crates/transport`, and `docs/datagrams.md` is the specification.
+ * value of its namesake in `crates/transport`, and `docs/internals/datagrams.md` is the specification.
  */
 
 export const DATAGRAM_BYTES_MAX = 1200;

@@ -206,7 +206,7 @@ mod tests {
             "deploy/monitoring/alerts.yml",
             "deploy/monitoring/alerts.test.yml",
             "deploy/monitoring/dashboard.json",
-            "docs/monitoring.md",
+            "docs/guide/monitoring.md",
         ] {
             let text = std::fs::read_to_string(root.join(file)).unwrap();
             let words = text.split(|it: char| !it.is_ascii_alphanumeric() && it != '_');

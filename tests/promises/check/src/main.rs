@@ -1,4 +1,4 @@
-//! Checks Worldkeep's promises from outside. `docs/promises.md` lists them.
+//! Checks Worldkeep's promises from outside. `docs/reference/promises.md` lists them.
 //!
 //! It knows the product only by its documents, its command line and its two public protocols.
 

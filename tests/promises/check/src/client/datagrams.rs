@@ -1,4 +1,4 @@
-//! The client's end of `docs/datagrams.md`. An error is a breach of that page by the node.
+//! The client's end of `docs/internals/datagrams.md`. An error is a breach of that page by the node.
 //!
 //! It cuts its stream at random places and repeats it freely, as the format allows.
 

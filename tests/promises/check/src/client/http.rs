@@ -1,4 +1,4 @@
-//! The JSON API of `docs/http.md`.
+//! The JSON API of `docs/reference/http.md`.
 
 use crate::record::{Answer, Outcome, View, digest};
 use anyhow::{Context, Result, bail, ensure};

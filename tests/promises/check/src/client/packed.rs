@@ -1,4 +1,4 @@
-//! Unpacks frames as `docs/packed-frames.md` says, a bit at a time.
+//! Unpacks frames as `docs/internals/packed-frames.md` says, a bit at a time.
 
 use super::wire::{Reader, Writer};
 use anyhow::{Context, Result, ensure};

@@ -1,4 +1,4 @@
-//! The value encoding of `docs/protocol.md`. Reading refuses anything but the one allowed form.
+//! The value encoding of `docs/internals/protocol.md`. Reading refuses anything but the one allowed form.
 
 use crate::record::digest;
 use anyhow::{Context, Result, bail, ensure};
