@@ -59,3 +59,15 @@ Four alarms were false:
   round has a new player. Its name was first drawn from the run's generator, which changed the seed's schedule, so the pass that
   followed proved nothing. It is now counted.
 - A power cut tried to erase unsynced writes from a disk that had just been emptied. Emptying a disk drops those notes.
+
+## On separate machines
+
+Commit 7626036 passed the check on five VMs of two cores, one for each voter, an edge and the check: 103,950 commits in 320 s,
+through 25 faults.
+
+| Fault | Times |
+| --- | --- |
+| A power cut, which drops unsynced writes | 6 on all voters at once, and 1 on each |
+| A kill; a pause; a full cut; a one-way cut | 1 of each on each voter |
+| Slow disks | 1 on a voter, and 1 on all until a power cut |
+| The edge is lost | 1 power cut and 1 full cut |

@@ -2,7 +2,7 @@
 
 Each node ran in a network namespace of its own, behind a router with `nft` and `tc`. A preloaded library slowed syncs and look-ups.
 Emberfall played `steady.toml`. All ran on one VM that other work kept at a load of 20 to 115 on 32 cores, and every audit was clean.
-[The figures](../docs/internals/voters.md#measured) are from the last three seeds.
+[The figures](#measured) are from the last three seeds.
 
 ## A stall of 0.75 s sent all clients away
 
@@ -38,3 +38,27 @@ Not done: an edge has no figure for the queue of its calls, so a narrow link tha
   to an election that it could not hear. It now waits 400 ms, and the worst of 1,000 seeds is 654 ms.
 - Bots that polled twice a second seemed to be dropped during faults. They were the killed node's clients, which read the closed socket
   before the notice of the fault. With the notice read first, three runs of five faults dropped no healthy client.
+
+## Measured
+
+Real processes on one busy VM, each in its own network namespace, with 2,000 Emberfall players unless stated. Each range covers three
+seeds, and every audit was clean.
+
+| Fault | Result |
+| --- | --- |
+| The primary's disk hangs while its link to a standby is cut | Another voter leads after 2.0 s. Its own players leave after about 5 s. |
+| The primary's syncs take 1.5 s | Another voter leads after 2.0 s. Its own players' calls take up to 4.6 s during the move. |
+| Its link to the other nodes carries 3 Mbit/s; 4,000 and 6,000 players | Another voter leads after 2.3 to 2.6 s. In 8 runs of 9 its own players left, 5 to 8 s after the fault. |
+| The primary, a standby or an edge is cut off from its peers | Its players are live elsewhere after 1.2 to 1.4 s. |
+| A standby is cut off from its players too | They are live elsewhere after 1.9 s. |
+| A voter's link stalls for 0.9 s, three times | No client leaves. The primary is replaced, if it is that voter. |
+| Names take 5 s to look up, and all voters restart; no players | All serve after 5.7 s. |
+| One voter is killed, and another restarts a minute later; no players | Both serve after 0.6 s. |
+
+In simulation, with 1,000 seeds each, syncs of 1 ms and hops of 0.15 ms, commits resumed after these times. `cargo test -p worldkeep-cluster -- --ignored --nocapture --test-threads 1` prints them.
+
+| The primary | Median | Worst |
+| --- | --- | --- |
+| dies | 18 ms | 33 ms |
+| is cut off, paused or powered off | 229 ms | 256 ms |
+| is heard, but hears nothing | 608 ms | 654 ms |

@@ -1,0 +1,163 @@
+# Journal
+
+Each page here records one design decision: the problem, how it was noticed, every option that was tried with its numbers, and what failed.
+[`bugs/`](bugs) has a page for each bug, named for its symptom. A page describes the code of its day, and uses that day's names. The [docs](../README.md#documentation) describe the present.
+
+To see why the system has its shape, begin with [consensus](consensus.md), [views](views.md), [the commit path](commit-path.md) and [frame holding](frame-holding.md).
+[Hidden rows](searches-skip-hidden-rows.md) tells how five mends of one leak gave way to a redesign.
+
+## Logic and the writer
+
+- [Running modules](module-host.md)
+- [Undoing statics, and derived data](statics.md)
+- [Timers and jobs as rows](timers-and-jobs.md)
+- [Large ticks, and ticks that fail](large-ticks.md)
+- [Ticks that change more rows](wider-ticks.md)
+- [World time from three clocks](world-time.md)
+- [Devices, claims and services](devices-and-services.md)
+- [Outgoing HTTP](outgoing-http.md)
+- [Counts and ranks](counts-and-ranks.md)
+- [Where the writer's microsecond goes](writer-speed.md)
+- [The writer waits for memory](writer-cache-misses.md)
+- [A wider writer, and cheaper replay](wider-writer.md)
+- [Wide rows](wide-rows.md)
+- [A limit on memory](memory-limit.md)
+
+## Schemas and migrations
+
+- [Migrations](migrations.md)
+- [Exact images, and migrations that replay without logic](images-and-migrations.md)
+- [Migrations in steps](migrations-in-steps.md)
+- [Adding a column without a pass over the rows](added-columns.md)
+- [Consent, renames and conversions](consent-and-conversions.md)
+- [How a schema gains fields, and enums keep their numbers](schema-attributes.md)
+- [An option needs its column](missing-columns.md)
+- [Clients of other releases](clients-of-other-releases.md)
+
+## Queries and hidden rows
+
+- [How views are kept](views.md)
+- [Resuming from an offset](resume.md)
+- [Reading in slices](long-reads.md)
+- [Replays go in slices](replays-in-slices.md)
+- [One way to read](one-way-to-read.md)
+- [Lists, counts, prefixes and pages](lists-and-counts.md)
+- [One standing query's trouble costs only that query](suspended-queries.md)
+- [Making a commit cost by the rows that it moves](shared-subqueries.md)
+- [What a crowd pays for a topic](crowds.md)
+- [A quicker committed thread](committed-thread.md)
+- [Binding rules apart from queries](rules-apart.md)
+- [Keeping hidden rows out of refusals and charges](hidden-rows.md)
+- [Billing that does not show who else is watching](meters.md)
+- [Another player's join can change a bill by a row](two-audiences-differ-in-a-bill.md)
+- [Work on hidden rows costs only time](hidden-work-costs-time.md)
+- [A search never touches a hidden row](searches-skip-hidden-rows.md)
+
+## Overload and fairness
+
+- [Sharing the writer by time](shares.md)
+- [Whose calls to refuse](overload.md)
+- [A writer with a queue](queued-writer.md)
+- [Pressure travels back to the client](surges.md)
+- [A limit on calls in flight, and weights](call-limit.md)
+- [Can overload do with fewer controllers?](fewer-controllers.md)
+- [Every refusal is an outcome in the log](refusals-through-the-log.md)
+- [One abusive player](abuse.md)
+- [Floods that stay stated limits](floods.md)
+- [Who runs out of streams](stream-limit.md)
+- [Bans, and late copies of a login](bans-and-logins.md)
+
+## Replication and disks
+
+- [Three voters on raft-rs](consensus.md)
+- [A standby sees commits for itself](standby-commits.md)
+- [A shorter way from a call to its result](commit-path.md)
+- [The log: groups over zeros](log-segments.md)
+- [Damage on several disks, and loss that needs consent](damage.md)
+- [Slow and rationed disks](slow-disks.md)
+- [One process in each seat, and seats through the log](seats.md)
+- [Two voters that restart without the third](absent-voter.md)
+- [The spare, the clean stop, and going on without a voter](spare.md)
+- [A world of one voter](one-voter.md)
+- [Moving the primary, and rationed disks](primary-placement.md)
+- [A primary that lives but runs nothing](stuck-primary.md)
+- [Telling two histories apart](histories.md)
+- [Who has to prove that two logs are one history](burden-of-proof.md)
+- [What is left of an erased history](erased-ids-and-disks.md)
+- [What the voters cannot tell](what-voters-cannot-tell.md)
+- [Losses that still leave no trace](losses-without-a-trace.md)
+- [Reads from a node that is behind](fresh-reads.md)
+- [Loading a world on many cores](parallel-loading.md)
+
+## Edges and links
+
+- [Edges: all the state, or only their clients' topics](edge-state.md)
+- [Feeding edges: from the primary, or through a tree](edge-feed.md)
+- [One well-chosen source, or two at once](two-sources.md)
+- [A feed that never caught up, and telling the writer](feed-collapse.md)
+- [Calls that fill the link up from an edge](full-uplink.md)
+- [Datagrams between nodes, and second copies on demand](long-links.md)
+- [Sick machines, with real processes](sick-links.md)
+- [Letting the nodes' protocol grow](node-protocol.md)
+- [Moving players between nodes](moving-players.md)
+
+## Frames and the network
+
+- [Client protocol 2](client-protocol-2.md)
+- [Outboxes: copies, or cursors into shared logs](outboxes.md)
+- [When to write a frame](frame-holding.md)
+- [Packing frames](packed-frames.md)
+- [How often a client acknowledges](acknowledgements.md)
+- [Datagrams beside the WebSocket](datagrams.md)
+- [What a datagram costs a node](datagram-cost.md)
+- [Checking the datagram path from outside](datagram-review.md)
+- [Datagrams in a browser](browser-datagrams.md)
+- [How AF_XDP finds its way](xdp.md)
+- [Holding frames for a network that is nearly full](full-networks.md)
+- [Which thread holds which socket](node-threads.md)
+- [A busy thread wakes no others](wake-ups.md)
+- [Where a node's CPU goes](server-cpu.md)
+- [Why 64 HTTP callers made only 4,500 calls a second](http-callers.md)
+
+## Clients
+
+- [When a client numbers a call, and when it gives a node up](client-requests.md)
+- [Whose outcome is it?](whose-outcome.md)
+- [Predictions, expiry and snapshots in slices](predictions-and-expiry.md)
+- [What a frame costs the Rust client](client-hot-path.md)
+- [What a row change costs in TypeScript](typescript-cache.md)
+- [The C# SDK](csharp-sdk.md)
+- [The C library](c-library.md)
+- [Holding the SDKs together](sdk-traces.md)
+
+## Operating a world
+
+- [Metrics and the console](metrics-and-console.md)
+- [Containers, certificates and proxies](deploying.md)
+- [When a backup starts, and when it is whole](backup-ends.md)
+- [An operator's commands for data](operators-data.md)
+- [Summing a table of any size](summaries-of-any-size.md)
+- [The commit in the program](commit-in-the-program.md)
+- [Windows and macOS](windows-and-macos.md)
+- [Stale builds](stale-builds.md)
+
+## Testing
+
+- [The simulator](simulator.md)
+- [Planted bugs](planted-bugs.md)
+- [Checking the promises from outside](outside-check.md)
+- [Auditing every client, with bots that stay cheap](emberfall-audit-and-bots.md)
+- [The manual against the code](manual-against-the-code.md)
+- [What we assume of libraries and the kernel](what-we-rely-on.md)
+- [Where the tests' time went](test-time.md)
+
+## Measurements
+
+- [The baseline](baseline.md)
+- [Which thread runs on which CPU](runner-layout.md)
+- [What timing each feature through the client found](benchmark-findings.md)
+- [The peak on separate machines](peak-on-many-machines.md)
+- [Players on 8 cores](players-on-8-cores.md)
+- [Conducting a thousand workers](a-thousand-workers.md)
+- [The figures of 0.1.0](figures-of-0.1.0.md)
+- [The peak on one machine, before the speed work of 0.2.0](figures-before-the-speed-work.md)
