@@ -40,11 +40,6 @@ impl Veth {
             ensure!(!threads.is_empty(), "cannot see the kernel's threads");
             for thread in threads {
                 cpus.confine(Pid::from_raw(thread))?;
-                // It stands for an interrupt, which does not wait for a bot's turn to end.
-                let first = libc::sched_param { sched_priority: 1 };
-                // SAFETY: it only reads `first`.
-                let result = unsafe { libc::sched_setscheduler(thread, libc::SCHED_FIFO, &first) };
-                ensure!(result == 0, std::io::Error::last_os_error());
             }
         }
         Ok(())
