@@ -99,7 +99,7 @@ impl Cache {
                 burst.add_whole(&*entry.store);
             } else {
                 entry.heat -= 1;
-                entry.store.prefetch_rows(burst);
+                if worldkeep_schema::knobs::knob('c') == 0 { entry.store.prefetch_rows(burst); }
             }
         }
     }

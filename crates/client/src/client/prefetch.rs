@@ -13,7 +13,7 @@ impl Client {
             burst.add_whole(&self.rest.parts);
             burst.add_whole(&self.rest.unpacker);
             burst.add_whole(&self.rest.turn);
-        } else if step == 1 {
+        } else if step == 1 && worldkeep_schema::knobs::knob('p') < 9000 {
             self.rest.unpacker.prefetch(burst);
         }
         self.cache.prefetch(step, burst);

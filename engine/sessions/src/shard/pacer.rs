@@ -178,6 +178,8 @@ impl Pacer {
         self.named_held == 0 || self.named_urgent == 0 && !self.urgent.is_empty()
     }
 
+    pub fn network_hold(&self) -> Duration { self.congestion.hold() }
+
     /// How many frames wait. It may count some that have left.
     pub fn queued(&self) -> usize {
         self.held.len() + self.urgent.len()

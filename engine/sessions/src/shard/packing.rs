@@ -85,7 +85,7 @@ impl Packing {
     #[inline]
     pub fn pack<'a>(&mut self, frame: &'a [u8], time: &'a mut PackingTime) -> &'a [u8] {
         match &self.layouts {
-            Some(layouts) if frame.len() <= PLAIN_BYTES_MAX && time.allows(frame.len()) => {
+            Some(layouts) if frame.len() >= worldkeep_schema::knobs::knob('p') as usize && frame.len() <= PLAIN_BYTES_MAX && time.allows(frame.len()) => {
                 self.packer.pack(frame, layouts, &mut time.room)
             }
             _ => frame,
@@ -94,7 +94,7 @@ impl Packing {
 
     #[inline]
     pub fn prefetch(&self, burst: &mut Burst) {
-        self.packer.prefetch(burst);
+        if worldkeep_schema::knobs::knob('p') < 9000 { self.packer.prefetch(burst); }
     }
 }
 

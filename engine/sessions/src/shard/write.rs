@@ -24,7 +24,7 @@ impl Shard {
         self.pacer.begin_turn(now);
         let queued = self.pacer.queued() + self.long_writes.len();
         (self.packing_time).begin_turn(queued, self.pacer.is_network_full(now));
-        for _ in 0..FRAMES_PER_FLUSH {
+        for _ in 0..match worldkeep_schema::knobs::knob('f') { 0 => FRAMES_PER_FLUSH, it => it as usize } {
             if self.pacer.has_unnamed() {
                 self.prefetch_upcoming(now, sockets);
             }
@@ -42,6 +42,8 @@ impl Shard {
             self.forget_socket(slot);
         }
     }
+
+    pub fn network_hold(&self) -> Duration { self.pacer.network_hold() }
 
     /// Whether there is room for packets that are not needed, such as copies.
     pub fn has_room(&self, now: Moment) -> bool {

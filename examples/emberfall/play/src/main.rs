@@ -171,6 +171,7 @@ struct Coordinate {
 }
 
 fn main() -> ExitCode {
+    worldkeep_schema::knobs::follow();
     let outcome = match Arguments::parse().command {
         Command::Run(arguments) => run(&arguments),
         Command::Coordinate(arguments) => coordinate(&arguments),

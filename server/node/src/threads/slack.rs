@@ -17,7 +17,7 @@ const SLACK_MAX: Duration = Duration::from_millis(4);
 
 /// For a session thread's sockets. Each read that brings a call wakes the replica's thread.
 pub(crate) fn between_reads(hold: Duration) -> Duration {
-    (hold / 12).min(SLACK_MAX)
+    (hold / (12 + worldkeep_schema::knobs::knob('r'))).min(SLACK_MAX)
 }
 
 /// Each session thread's, in microseconds.
@@ -40,7 +40,7 @@ impl Slack {
     /// What all shards can spare.
     pub fn common(&self) -> Duration {
         let each = self.0.iter().map(|micros| micros.load(Ordering::Relaxed));
-        Duration::from_micros(each.min().unwrap_or(0).into())
+        Duration::from_micros((each.min().unwrap_or(0) * match worldkeep_schema::knobs::knob('w') { 0 => 100, it => it } / 100).into())
     }
 }
 

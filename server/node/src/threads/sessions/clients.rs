@@ -44,7 +44,7 @@ pub(super) struct Clients {
     /// When frames are being written.
     pub now: Moment,
     registry: Registry,
-    datagrams: Option<Datagrams>,
+    pub datagrams: Option<Datagrams>,
     sockets: Slab<Socket>,
     /// Indexed by connection.
     ends: Vec<End>,

@@ -47,6 +47,7 @@ pub(crate) struct DatagramCounts {
 pub(crate) struct Ports {
     pub socket: UdpSocket,
     pub tunnels: Tunnels,
+    pub offers: worldkeep_net::Offers,
     /// Sends in the socket's place, to the clients that it is known to reach.
     pub xdp: Option<XdpSender>,
 }
@@ -54,7 +55,7 @@ pub(crate) struct Ports {
 pub(super) struct Datagrams {
     counts: Arc<DatagramCounts>,
     ports: Ports,
-    sender: UdpSender,
+    pub sender: UdpSender,
     thread: u8,
     pub is_readable: bool,
     /// Whether the packet budget has room for copies that leave alone.
@@ -89,7 +90,7 @@ impl Datagrams {
         registry.register(&mut ports.socket, TOKEN, Interest::READABLE)?;
         Ok(Self {
             counts,
-            sender: UdpSender::open(ports.socket.local_addr()?)?,
+            sender: UdpSender::open(ports.socket.local_addr()?, ports.offers.clone(), thread)?,
             ports,
             thread: thread as u8,
             is_readable: false,

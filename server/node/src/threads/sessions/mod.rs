@@ -88,6 +88,8 @@ pub(crate) fn spawn(
         let (mut letters, mut post) = (Vec::new(), Post::new());
         let (mut first_letters, mut read_at) = (Vec::new(), clock::now());
         let mut ready = Events::with_capacity(EVENTS_PER_TURN);
+        let probe = std::env::var("KNOBS").ok().map(|folder| std::fs::File::create(format!("{folder}/probe-{}-{number}", std::process::id())).unwrap());
+        let (mut probe, mut probed_at) = (probe.map(|it| io::BufWriter::with_capacity(2048, it)), 0);
         loop {
             let clock = clock::read();
             let paths = clients.tend_paths(clock.now, &mut part.sessions);
@@ -100,6 +102,16 @@ pub(crate) fn spawn(
             let unread = clients.have_unread().then_some(clock.now);
             let wake = wakes.into_iter().chain([unread]).flatten().min();
             let hold = part.sessions.processor_hold(clock.now);
+            if let Some(probe) = &mut probe && clock.wall.0 / 10_000 != probed_at {
+                use std::io::Write;
+                probed_at = clock.wall.0 / 10_000;
+                let status = part.sessions.status(clock.now);
+                _ = writeln!(probe, "{probed_at} {} {} {} {}", status.hold.as_micros(), part.sessions.network_hold().as_micros(), status.connections, status.frames);
+            }
+            if let Some(datagrams) = &mut clients.datagrams {
+                let is_behind = wake.is_some_and(|it| it <= clock.now) && hold > Duration::from_millis(12);
+                datagrams.sender.share(clock.now.0 - hold.as_micros() as u64, is_behind, 500 * u64::from(worldkeep_schema::knobs::knob('s')), worldkeep_schema::knobs::knob('h') > 0);
+            }
             let slack = router.slack.report(number, hold);
             let next_read = read_at + slack::between_reads(hold);
             let timeout = wake.map(clock::until);
