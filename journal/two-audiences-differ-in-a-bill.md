@@ -10,4 +10,4 @@ commit's changes. Where a rule has a say, the move is billed for each row that t
 
 That change was not kept. The same list has the rows that the commit wrote or relinked, and one of them may lie under a permission that the player loses in that very
 commit. It never sees that row, and would be billed for it. Today's difference concerns only rows that the player gets, and
-[the manual](../docs/guide/queries.md#what-a-player-can-find-out) lists it among the signs of what others ask.
+[the manual](../docs/guide/visibility.md#what-a-player-can-find-out) lists it among the signs of what others ask.
