@@ -2,7 +2,11 @@
 
 Mending a row, asking how much gold exists or finding a lost sword each needed a new call, or a program of one's own. The aim was to
 add these with no new work on the paths that players use. Only the chosen designs were built; the others were judged by reading the
-code. The figures are in [the manual](../docs/guide/data.md#what-they-cost).
+code.
+
+On a table of 3 million rows of about 25 bytes, an import took about a minute and added a few milliseconds to players' calls, and an export took 3 s.
+An `edit` that scans held up every call for about 50 ns a row. `changes` wrote about 50,000 commits a second.
+`scripts/data-while-playing ROWS SECONDS --players 4000` measured these while bots played, on a shared machine of 32 cores.
 
 ## Changes, exports and rollbacks replay the log outside the nodes
 
