@@ -35,10 +35,10 @@ Until then a full socket keeps its one frame, which the shard no longer counts.
 **Left open.** With watchers on datagrams, the other players were still dropped in two runs at a load of 100 to 110, and not in one at 87. Their calls took 3 s at most.
 I did not trace those drops. One way to them is known: a heartbeat waits in the pacer's queue behind a frame for each watcher, which takes over 1.5 s if the thread writes
 under about 5,000 frames a second. Letting it skip the queue showed no clear gain at a lower load, and would put every idle client ahead of outcomes, so it was left out.
-`a_starved_shard_sends_a_bystanders_heartbeat_before_a_crowds_frames` shows that wait, and is expected to fail.
+`a_starved_group_sends_a_bystanders_heartbeat_before_a_crowds_frames` shows that wait, and is expected to fail.
 
-**Tests.** `watchers_that_were_closed_do_not_slow_the_rest_of_the_backlog` (390 ms of simulated time, and 1,170 ms without the first part) and
+**Tests.** `subscribers_that_were_closed_do_not_slow_the_rest_of_the_backlog` (390 ms of simulated time, and 1,170 ms without the first part) and
 `a_thinned_crowd_is_sent_away_a_few_at_a_time_and_the_rest_miss_nothing`. The first began with too mild a load, under which both versions took 501 ms.
-`a_newcomer_in_the_slot_of_a_thinned_watcher_stays_and_gets_the_row` guards the reuse of slots. No test covers the place in the pacer's queue.
+`a_newcomer_in_the_slot_of_a_thinned_subscriber_stays_and_gets_the_row` guards the reuse of slots. No test covers the place in the pacer's queue.
 
 A model that tested the mend ran the same storm for 45 to 50 s with watchers on WebSockets. Bystanders were still dropped in 2 runs of 3, with calls of up to 5 s. That was not traced. In two runs of 12 s nobody was dropped, against 20 and 30 before.

@@ -33,5 +33,5 @@ was being held back. So the rule now gives the writer time. That run still close
 
 **Cost.** Other players on the thread wait a second or more before a crowd is thinned. Closed watchers come back, and are closed again while the storm lasts.
 
-**Tests.** `a_hot_row_that_outruns_the_shard_costs_only_its_watchers` and `a_burst_of_small_transactions_is_copied_no_faster_than_it_is_written`. The second at first passed on
+**Tests.** `a_hot_row_that_outruns_the_group_costs_only_its_subscribers` and `a_burst_of_small_transactions_is_copied_no_faster_than_it_is_written`. The second at first passed on
 the old code, which wrote everything before it counted; it now looks at the sizes of the frames.

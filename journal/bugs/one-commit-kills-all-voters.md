@@ -44,6 +44,6 @@ met a busy host. Every audit was clean, and no healthy player was disconnected.
 The change costs no CPU that can be measured. The median p99 is 2.5 to 4 ms higher, which is within the runs' spread. In the run of 53.0 ms, 6.7% of players got a delivery later than 250 ms, as 2.4% did in
 the first run of bb8e745; I did not trace either.
 
-**Tests.** In `crates/sessions/tests/all/crowds.rs`: `a_large_transaction_is_held_once_and_reaches_every_watcher_as_a_copy_would`, `the_same_snapshot_is_held_once`,
+**Tests.** In `crates/sessions/tests/all/crowds.rs`: `a_large_transaction_is_held_once_and_reaches_every_subscriber_as_a_copy_would`, `the_same_snapshot_is_held_once`,
 `the_schema_of_a_publish_is_held_once` and `a_socket_that_takes_a_long_frame_bit_by_bit_has_not_stalled`. For sockets,
 `a_shared_buffer_waits_uncopied_and_keeps_its_place_in_the_stream`.

@@ -14,7 +14,7 @@ Such a client is treated as before again, and the scenario is unchanged.
 
 **What is left.** A client that is already behind still gets a marked snapshot if the publish alters a table that its queries on events read, or writes more than a transaction may, which empties the whole history.
 
-**Tests.** `a_publish_ends_only_the_replays_of_the_tables_that_it_alters` in the views' `resumes.rs`, and `a_viewer_that_was_behind_before_a_publish_loses_only_the_events_whose_shape_it_changes` in `events.rs`.
+**Tests.** `a_publish_ends_only_the_replays_of_the_tables_that_it_alters` in the views' `resumes.rs`, and `a_connection_that_was_behind_before_a_publish_loses_only_the_events_whose_shape_it_changes` in `events.rs`.
 The script alone would prove little now, since [its replays end](one-move-freezes-a-crowd-and-loses-its-events.md) before its publish.
 
 **A listener that had stopped.** A model that tested the core found what this mend had left (`unrelated-publish-drops-kept-events`). Players waited for a snapshot, a move stopped the listener that kept

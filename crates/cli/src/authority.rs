@@ -10,14 +10,14 @@ use crate::target::DEFAULT_KEYS;
 
 #[derive(Args)]
 pub struct Authority {
-    step: Step,
+    step: RotationStep,
     /// The directory of the world's keys
     #[arg(long, value_name = "DIR", env = "WORLDKEEP_KEYS", default_value = DEFAULT_KEYS)]
     keys: PathBuf,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
-enum Step {
+enum RotationStep {
     /// First make a new authority, which nodes accept beside the old
     Add,
     /// Then have them sign with the new one
@@ -29,12 +29,12 @@ enum Step {
 impl Authority {
     pub fn run(self) -> Result<()> {
         let (step, then) = match self.step {
-            Step::Add => (
+            RotationStep::Add => (
                 AuthorityStep::Add,
                 "Give the new ca.pem to the clients that use it, and go on with `switch`.",
             ),
-            Step::Switch => (AuthorityStep::Switch, "Then go on with `finish`."),
-            Step::Finish => (AuthorityStep::Finish, "The old authority is then shut out."),
+            RotationStep::Switch => (AuthorityStep::Switch, "Then go on with `finish`."),
+            RotationStep::Finish => (AuthorityStep::Finish, "The old authority is then shut out."),
         };
         if !step.take(&self.keys)? {
             show!(

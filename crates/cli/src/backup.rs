@@ -9,7 +9,7 @@ use clap::Args;
 use worldkeep_backup::{BackupError, Recorder, Recording};
 use worldkeep_cluster::Restore as ImageStep;
 use worldkeep_config::Log;
-use worldkeep_node::{Followed, Follower};
+use worldkeep_node::{LogTail, TailItem};
 
 use crate::node::{load_config, start_logging};
 use crate::target::NodeFile;
@@ -41,7 +41,7 @@ pub struct Backup {
 
 /// A backup that is being taken.
 struct Transfer {
-    follower: Follower,
+    tail: LogTail,
     recording: Recording,
     keep_history: bool,
     is_on_standard_output: bool,
@@ -51,33 +51,33 @@ struct Transfer {
 }
 
 /// Follows the world of the node whose file this is.
-pub fn follow(config: &Path, is_past_wanted: bool) -> Result<Follower> {
+pub fn follow(config: &Path, is_past_wanted: bool) -> Result<LogTail> {
     let config = load_config(config).context("--config must name a node's file")?;
     start_logging(&Log {
         level: "warn".to_owned(),
         ..Log::default()
     })?;
-    let mut follower = worldkeep_node::follow(&config)?;
+    let mut tail = worldkeep_node::follow(&config)?;
     if is_past_wanted {
-        follower.want_past();
+        tail.want_past();
     }
-    Ok(follower)
+    Ok(tail)
 }
 
-/// Like [`Follower::next`], but it fails once catching up has stalled.
-pub fn next_followed(follower: &mut Follower, patience: Duration) -> Result<Option<Followed>> {
+/// Like [`LogTail::next`], but it fails once catching up has stalled.
+pub fn next_item(tail: &mut LogTail, patience: Duration) -> Result<Option<TailItem>> {
     ensure!(
-        follower.stalled_for() < STALL_MAX,
+        tail.stalled_for() < STALL_MAX,
         "got no nearer to catching up for {} s, while waiting for {}",
         STALL_MAX.as_secs(),
-        obstacle(follower)
+        obstacle(tail)
     );
-    Ok(follower.next(patience)?)
+    Ok(tail.next(patience)?)
 }
 
-fn obstacle(follower: &Follower) -> String {
+fn obstacle(tail: &LogTail) -> String {
     let usual = "the log, as far as the voters say that it reaches";
-    follower.waiting_for().unwrap_or(usual.to_owned())
+    tail.waiting_for().unwrap_or(usual.to_owned())
 }
 
 impl Backup {
@@ -98,7 +98,7 @@ impl Backup {
         let stream = pipe.map_or_else(|| files::binary_stream(&self.file), |it| Ok(Some(it)));
         let stream = stream.and_then(|it| it.map(Recorder::to_stream).transpose());
         let stream = stream.with_context(|| format!("cannot write to {name}"))?;
-        let (stop, follower) = (
+        let (stop, tail) = (
             stop_flag()?,
             follow(&self.node_file.path()?, self.keep_history)?,
         );
@@ -106,7 +106,7 @@ impl Backup {
             .map_or_else(|| Recorder::create(&self.file), Ok)
             .with_context(|| format!("cannot create {name}"))?;
         let mut transfer = Transfer {
-            follower,
+            tail,
             recording: Recording::new(recorder),
             keep_history: self.keep_history,
             is_on_standard_output,
@@ -157,7 +157,7 @@ impl Backup {
             transfer.start_file().context("cannot write the backup")?;
         }
         if self.follow {
-            transfer.follower.want_past();
+            transfer.tail.want_past();
             while !stop.load(Ordering::Relaxed) {
                 transfer.turn()?;
             }
@@ -171,7 +171,7 @@ impl Backup {
 impl Transfer {
     /// Takes in all that was confirmed before this call.
     fn catch_up(&mut self, stop: Option<&AtomicBool>) -> Result<()> {
-        self.follower.catch_up();
+        self.tail.catch_up();
         self.is_caught_up = false;
         while !self.is_caught_up {
             let is_stopped = stop.is_some_and(|stop| stop.load(Ordering::Relaxed));
@@ -188,9 +188,9 @@ impl Transfer {
         let (end, was_caught_up) = (Instant::now() + FLUSH_PERIOD, self.is_caught_up);
         while self.is_caught_up == was_caught_up
             && let Some(left) = end.checked_duration_since(Instant::now())
-            && let Some(followed) = next_followed(&mut self.follower, left)?
+            && let Some(item) = next_item(&mut self.tail, left)?
         {
-            self.take(followed).context("cannot record the backup")?;
+            self.take(item).context("cannot record the backup")?;
         }
         let recorder = self.recording.recorder();
         if self.synced_at.elapsed() < SYNC_PERIOD {
@@ -198,24 +198,24 @@ impl Transfer {
         }
         recorder.sync().context("cannot write the backup")?;
         self.synced_at = Instant::now();
-        if !self.is_caught_up || self.follower.waiting_for().is_some() {
+        if !self.is_caught_up || self.tail.waiting_for().is_some() {
             let mebibytes = self.bytes as f64 / f64::from(1 << 20);
             progress(&format!(
                 "{mebibytes:.1} MiB so far; waiting for {}",
-                obstacle(&self.follower)
+                obstacle(&self.tail)
             ));
         }
         Ok(())
     }
 
-    fn take(&mut self, followed: Followed) -> Result<(), BackupError> {
-        match followed {
-            Followed::Image(ImageStep::Begin { world }) => self.recording.begin_image(world),
-            Followed::Image(ImageStep::Chunk(chunk)) => {
+    fn take(&mut self, item: TailItem) -> Result<(), BackupError> {
+        match item {
+            TailItem::Image(ImageStep::Begin { world }) => self.recording.begin_image(world),
+            TailItem::Image(ImageStep::Chunk(chunk)) => {
                 self.bytes += chunk.len();
                 self.recording.chunk(&chunk)?;
             }
-            Followed::Image(ImageStep::End) => {
+            TailItem::Image(ImageStep::End) => {
                 if let Some(gap) = self.recording.end_image()? {
                     progress(&format!("warning: this fell behind the voters, so {gap}"));
                 }
@@ -223,11 +223,11 @@ impl Transfer {
                     self.start_file()?;
                 }
             }
-            Followed::Batch(batch) => {
+            TailItem::Batch(batch) => {
                 self.bytes += batch.records().len();
                 self.recording.records(batch.records())?;
             }
-            Followed::CaughtUp => self.is_caught_up = true,
+            TailItem::CaughtUp => self.is_caught_up = true,
         }
         Ok(())
     }

@@ -30,7 +30,7 @@ pub struct Init {
 }
 
 /// Where one node runs. Nodes that share a host get successive ports.
-struct Place {
+struct NodeLocation {
     host: String,
     step: u16,
 }
@@ -116,8 +116,8 @@ impl Init {
         Ok(())
     }
 
-    fn places(&self) -> Result<Vec<Place>> {
-        let mut places: Vec<Place> = Vec::new();
+    fn places(&self) -> Result<Vec<NodeLocation>> {
+        let mut places: Vec<NodeLocation> = Vec::new();
         for host in self.voters.iter().chain(&self.spare).chain(&self.edges) {
             let is_name = !host.is_empty()
                 && host
@@ -138,13 +138,13 @@ impl Init {
             );
             let ip = loopback(host);
             let shares_ports =
-                |it: &&Place| it.host == *host || ip.is_some() && loopback(&it.host) == ip;
+                |it: &&NodeLocation| it.host == *host || ip.is_some() && loopback(&it.host) == ip;
             let step = places.iter().filter(shares_ports).count() as u16;
             ensure!(
                 step < PEER_PORT - CLIENT_PORT,
                 "there are too many nodes on {host}"
             );
-            places.push(Place {
+            places.push(NodeLocation {
                 host: host.clone(),
                 step,
             });
@@ -168,7 +168,7 @@ fn loopback(host: &str) -> Option<IpAddr> {
     }
 }
 
-impl Place {
+impl NodeLocation {
     fn address(&self, first_port: u16) -> String {
         let port = first_port + self.step;
         self.host.parse().map_or_else(

@@ -10,8 +10,8 @@ use worldkeep_client::CloseReason;
 use worldkeep_logic::{CompileError, Compiler, LogLine, Logic, NativeCompiler};
 use worldkeep_schema::{Clock, Codec, Identity, Moment, Principal, Timestamp, WorldId};
 use worldkeep_sessions::{
-    Authenticator, Committed, CommittedOutput, Config, Grant, Shard, ShardOutput, SignedIn,
-    Sockets, ViewsConfig,
+    Authenticator, CommittedOutput, CommittedState, Config, ConnectionGroup, Grant, GroupOutput,
+    SignedIn, Sockets, ViewsConfig,
 };
 use worldkeep_state::{Input, World};
 use worldkeep_writer::{Attempt, AttemptResult, Effect, Writer, WriterConfig};
@@ -24,8 +24,8 @@ const SERVICE: &str = "service ";
 
 pub(crate) struct Node {
     writer: Writer,
-    committed: Committed,
-    pub shard: Shard,
+    committed: CommittedState,
+    pub group: ConnectionGroup,
     pub compiler: NativeCompiler,
     pub log: Vec<LogLine>,
     /// At HTTP requests, until the test ends them.
@@ -55,13 +55,13 @@ impl Node {
             paced: false,
             ..ViewsConfig::default()
         };
-        let mut committed = Committed::new(sessions.clone(), views, BOOT);
+        let mut committed = CommittedState::new(sessions.clone(), views, BOOT);
         committed.load(WorldId::default(), World::new());
         committed.set_serving(true);
         Node {
             writer,
             committed,
-            shard: Shard::new(0, sessions, Arc::new(Names)),
+            group: ConnectionGroup::new(0, sessions, Arc::new(Names)),
             compiler: NativeCompiler::with_backtraces(),
             log: Vec::new(),
             attempts: Vec::new(),
@@ -85,14 +85,14 @@ impl Node {
     /// Runs each part once, and returns whether any had work.
     pub fn turn(&mut self, sockets: &mut impl Sockets) -> bool {
         self.network = self.network + TURN;
-        let mut from_shard = ShardOutput::default();
-        self.shard.poll(self.network, &mut from_shard);
-        let mut busy = !from_shard.inputs.is_empty() || !from_shard.asks.is_empty();
-        for inputs in from_shard.inputs {
+        let mut from_group = GroupOutput::default();
+        self.group.poll(self.network, &mut from_group);
+        let mut busy = !from_group.inputs.is_empty() || !from_group.to_committed.is_empty();
+        for inputs in from_group.inputs {
             self.writer.inputs(self.game, inputs);
         }
-        for ask in from_shard.asks {
-            self.committed.ask(self.network, ask);
+        for message in from_group.to_committed {
+            self.committed.handle(self.network, message);
         }
         busy |= self.run_writer();
 
@@ -103,11 +103,11 @@ impl Node {
             self.writer.inputs(self.game, inputs);
             busy = true;
         }
-        if let Some(release) = from_committed.release {
-            self.shard.release(self.network, &release);
+        if let Some(delta_batch) = from_committed.delta_batch {
+            self.group.add_delta_batch(self.network, &delta_batch);
             busy = true;
         }
-        self.shard.flush(self.network, sockets);
+        self.group.flush(self.network, sockets);
         busy
     }
 

@@ -7,7 +7,7 @@ use worldkeep_client::{
     Client, Config, DynamicRow, Effect, Event, Finished, QueryError, QueryRows, Status, Ticket,
 };
 use worldkeep_schema::{Clock, Moment};
-use worldkeep_sessions::{ConnectionId, Sent, Sockets};
+use worldkeep_sessions::{ConnectionSlot, Sent, Sockets};
 
 /// Far more than any exchange takes, or a job over millions of rows.
 const TURNS_MAX: usize = 1_000_000;
@@ -26,7 +26,7 @@ pub(crate) struct Seat {
     pub is_cut_off: bool,
     /// While set, it hears the world but sends nothing.
     pub is_stalled: bool,
-    connection: Option<ConnectionId>,
+    connection: Option<ConnectionSlot>,
 }
 
 /// What a client was told, until the test takes it.
@@ -40,10 +40,10 @@ pub(crate) struct Inbox {
 
 /// What the node did to each connection in one turn. `None` closes it.
 #[derive(Default)]
-struct Wires(BTreeMap<ConnectionId, Vec<Option<Vec<u8>>>>);
+struct Wires(BTreeMap<ConnectionSlot, Vec<Option<Vec<u8>>>>);
 
 impl Sockets for Wires {
-    fn send(&mut self, connection: ConnectionId, frame: &[u8]) -> Sent {
+    fn send(&mut self, connection: ConnectionSlot, frame: &[u8]) -> Sent {
         self.0
             .entry(connection)
             .or_default()
@@ -51,7 +51,7 @@ impl Sockets for Wires {
         Sent::Done
     }
 
-    fn close(&mut self, connection: ConnectionId) {
+    fn close(&mut self, connection: ConnectionSlot) {
         self.0.entry(connection).or_default().push(None);
     }
 }
@@ -118,7 +118,7 @@ impl Stage {
     pub fn cut_off(&mut self, seat: usize) {
         let seat = &mut self.seats[seat];
         if let Some(connection) = seat.connection {
-            self.node.shard.disconnected(connection);
+            self.node.group.disconnected(connection);
         }
         seat.receive(self.node.network, None);
         seat.is_cut_off = true;
@@ -126,13 +126,13 @@ impl Stage {
 }
 
 /// A connection to the node with no client, for tests of other SDKs.
-pub struct BareConnection<'a>(&'a TestWorld, ConnectionId);
+pub struct BareConnection<'a>(&'a TestWorld, ConnectionSlot);
 
 impl TestWorld {
     #[doc(hidden)]
     pub fn bare_connection(&self) -> BareConnection<'_> {
         let stage = &mut *self.stage.borrow_mut();
-        let connection = stage.node.shard.connected(stage.node.network);
+        let connection = stage.node.group.connected(stage.node.network);
         stage.bare.0.insert(connection, Vec::new());
         BareConnection(self, connection)
     }
@@ -145,7 +145,7 @@ impl BareConnection<'_> {
         if self.is_open(stage) {
             stage
                 .node
-                .shard
+                .group
                 .received(Clock { now, wall }, self.1, message);
             stage.settle();
         }
@@ -173,7 +173,7 @@ impl Drop for BareConnection<'_> {
     fn drop(&mut self) {
         let stage = &mut *self.0.stage.borrow_mut();
         if self.is_open(stage) {
-            stage.node.shard.disconnected(self.1);
+            stage.node.group.disconnected(self.1);
         }
         stage.bare.0.remove(&self.1);
     }
@@ -196,7 +196,7 @@ impl Seat {
             busy = true;
             match (effect, self.connection) {
                 (Effect::Connect { .. }, _) => {
-                    self.connection = Some(node.shard.connected(now));
+                    self.connection = Some(node.group.connected(now));
                     self.client.connected(now);
                 }
                 (Effect::Send(message), Some(connection)) => {
@@ -204,10 +204,10 @@ impl Seat {
                         now,
                         wall: node.game.wall,
                     };
-                    node.shard.received(clock, connection, &message);
+                    node.group.received(clock, connection, &message);
                 }
                 (Effect::Disconnect, Some(connection)) => {
-                    node.shard.disconnected(connection);
+                    node.group.disconnected(connection);
                     self.connection = None;
                 }
                 (Effect::Send(_) | Effect::Disconnect, None) => {}

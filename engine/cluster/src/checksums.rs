@@ -10,7 +10,7 @@ use worldkeep_log::Position;
 use worldkeep_schema::Moment;
 
 use crate::context::Context;
-use crate::wire::{Message, Place};
+use crate::wire::{Message, WirePosition};
 use crate::{Effect, Member, Peer, VoterId};
 
 /// A checksum is taken each time that the index passes a multiple of this.
@@ -88,14 +88,14 @@ impl Checksums {
         for position in &due {
             self.answers.entry(*position).or_default();
         }
-        let places = Vec::from_iter(due.into_iter().map(Place));
+        let places = Vec::from_iter(due.into_iter().map(WirePosition));
         for voter in voters.filter(|_| !places.is_empty()) {
             cx.send(voter.id, Message::AskChecksums(places.clone()));
         }
     }
 
-    pub fn answer(&self, cx: &mut Context, to: Peer, places: Vec<Place>) {
-        let known = |place: Place| Some((place, self.own_at(place.0)?));
+    pub fn answer(&self, cx: &mut Context, to: Peer, places: Vec<WirePosition>) {
+        let known = |place: WirePosition| Some((place, self.own_at(place.0)?));
         let checksums = places.into_iter().filter_map(known).collect();
         cx.send(to, Message::Checksums(checksums));
     }
@@ -104,10 +104,10 @@ impl Checksums {
     pub fn compare(
         &mut self,
         from: VoterId,
-        checksums: Vec<(Place, u64)>,
+        checksums: Vec<(WirePosition, u64)>,
         majority: usize,
     ) -> Option<u64> {
-        for (Place(position), theirs) in checksums {
+        for (WirePosition(position), theirs) in checksums {
             let (Some(own), Some(answers)) =
                 (self.own_at(position), self.answers.get_mut(&position))
             else {

@@ -11,7 +11,7 @@
 //!
 //! # Order
 //!
-//! `Restore`, `Durable`, `TakeImage`, `TakeChecksum`, `Mark` and `Serving` must reach committed state
+//! `Restore`, `Durable`, `TakeImage`, `TakeChecksum`, `Watermark` and `Serving` must reach committed state
 //! in the order in which they were emitted; so must `Restore`, `Durable`, `Lead`, `Follow` and `Inputs`
 //! the writer. The writer's proposals must come back in order, with none missing.
 
@@ -72,8 +72,8 @@ pub enum Event {
         position: Position,
         checksum: u64,
     },
-    /// Everything emitted before this [`Effect::Mark`] has been applied.
-    Reached(Mark),
+    /// Everything emitted before this [`Effect::Watermark`] has been applied.
+    Reached(Watermark),
     /// The lease that this node's sessions are under, while it has clients, and when committed state is
     /// next due to renew it. Only such a node is waited for. A replica starts out with none.
     Lease(Option<(u64, Moment)>),
@@ -110,9 +110,9 @@ pub enum Effect {
     /// The next records, for committed state and for a voter's writer.
     Durable(DurableBatch),
     /// Send this back in [`Event::Reached`] once all earlier effects are applied. The replica
-    /// releases only a window of bytes past the last mark reached, which bounds the queues. The
-    /// marks are also how it knows what to report for [`Effect::Applied`].
-    Mark(Mark),
+    /// releases only a window of bytes past the last watermark reached, which bounds the queues. The
+    /// watermarks are also how it knows what to report for [`Effect::Applied`].
+    Watermark(Watermark),
     /// Begin an image of committed state as it is at this point. Abandons any earlier one.
     TakeImage(ImageId),
     /// Answer with one [`Event::ImageChunk`] of at most 4 MiB. Pulls for an image that is finished,
@@ -146,7 +146,7 @@ pub enum Effect {
     /// Whether the writer must refuse new calls, because the disks that commit are nearly full.
     DiskFull(bool),
     /// For the primary's writer, which should stay only a little ahead of it.
-    Applied(Uptake),
+    Applied(ApplyProgress),
     /// For the writer of every voter. `None` while no other voter's clock can be read. The first
     /// `Lead` comes after the first bounds.
     Time(Option<TimeBounds>),
@@ -176,7 +176,7 @@ pub struct TimeBounds {
 ///
 /// The slowest quarter of them is left out, and of two or three the slowest one.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub struct Uptake {
+pub struct ApplyProgress {
     /// They have applied the log up to here, and their sessions have what that means for clients.
     /// It goes back when a node that is behind begins to count.
     pub index: u64,
@@ -228,7 +228,7 @@ impl DurableBatch {
 }
 
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
-pub struct Mark(pub(crate) u64);
+pub struct Watermark(pub(crate) u64);
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub struct ImageId(pub(crate) u64);

@@ -18,7 +18,7 @@ const FAR_MIN: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub(crate) struct Peers {
-    links: BTreeMap<Peer, Link>,
+    links: BTreeMap<Peer, PeerLink>,
     crowded_voter: Option<Duration>,
     /// They go by a voter's name, and feed no edge.
     pub spares: Vec<Peer>,
@@ -26,7 +26,7 @@ pub(crate) struct Peers {
     pub pinged_by: BTreeMap<crate::VoterId, (Moment, u64)>,
 }
 
-struct Link {
+struct PeerLink {
     pinged_at: Moment,
     /// Each with the time at which it was measured.
     round_trips: VecDeque<(Moment, Duration)>,
@@ -127,7 +127,7 @@ pub(crate) fn ping_if_due(cx: &mut Context, peer: Peer) {
         Some(link) => link.pinged_at = now,
         None => {
             links.retain(|_, link| now.since(link.pinged_at) < MEMORY);
-            let link = Link {
+            let link = PeerLink {
                 pinged_at: now,
                 round_trips: VecDeque::new(),
                 shortest: None,

@@ -19,7 +19,7 @@ use worldkeep_schema::{Codec, DecodeError, Reader, Timestamp, WorldId, write_byt
 use crate::incarnation::{Incarnation, Stamp};
 use crate::roster::Roster;
 use crate::trace::Trace;
-use crate::voter::{Landmarks, Standing, Testimony, Word};
+use crate::voter::{AbsenceReport, Participation, RememberedCommits, Word};
 use crate::{EdgeId, Lane, VoterId};
 
 /// Terms and indexes are refused from here on, so arithmetic on them cannot overflow.
@@ -34,7 +34,7 @@ pub(crate) enum Message {
         roster: Option<Roster>,
         has_primary: bool,
         /// The last commit of each voter, as far as the sender knows. The answer's outline decides these.
-        commits: Vec<Place>,
+        commits: Vec<WirePosition>,
     },
     Answer(Answer),
     /// Step 3 of the restart rule.
@@ -50,9 +50,9 @@ pub(crate) enum Message {
     },
     /// Payload: entries.
     Copied(Copied),
-    AskLandmarks,
-    /// A voter's newest checkpoint, and all of its landmarks.
-    Landmarks(Manifest, Landmarks),
+    AskRememberedCommits,
+    /// A voter's newest checkpoint, and all of its remembered commits.
+    RememberedCommits(Manifest, RememberedCommits),
     Raft {
         term: u64,
         message: Raft,
@@ -76,9 +76,9 @@ pub(crate) enum Message {
         found: bool,
     },
 
-    /// An edge looks for a source. It names the recent landmarks of its log, and those around the
+    /// An edge looks for a source. It names the recent remembered commits of its log, and those around the
     /// receiver's last commit.
-    Seek(Landmarks),
+    Seek(RememberedCommits),
     Offer(Offer),
     /// Starts a feed behind this index.
     Follow {
@@ -89,7 +89,7 @@ pub(crate) enum Message {
     /// Payload: durable entries, or none to show that the source is alive. `after` is in the
     /// source's durable log, so an edge can tell whether that is the log which it has followed.
     Feed {
-        after: Place,
+        after: WirePosition,
         beacon: Beacon,
     },
     /// Payload: inputs, from the edge and those below it.
@@ -118,13 +118,13 @@ pub(crate) enum Message {
     BulkPing(u64),
     BulkPong(u64),
     Checkup(Checkup),
-    View(View),
+    AbsenceVote(AbsenceVote),
 
     Claim(Claim),
     /// Asks a voter for the checksums of its state at these places.
-    AskChecksums(Vec<Place>),
+    AskChecksums(Vec<WirePosition>),
     /// Those of them that it has.
-    Checksums(Vec<(Place, u64)>),
+    Checksums(Vec<(WirePosition, u64)>),
     /// Answers [`Calls::wants_receipt`].
     Receipt(u64),
 
@@ -147,8 +147,8 @@ pub(crate) enum Message {
 
     /// Payload: a copy of inputs, from an edge straight to the primary.
     Calls(Calls),
-    /// The landmarks of an edge's log, whose history the sender cannot tell. Another voter may.
-    EdgesLog(Landmarks),
+    /// The remembered commits of an edge's log, whose history the sender cannot tell. Another voter may.
+    EdgesLog(RememberedCommits),
     Trace(Trace),
     /// Payload: a note between two nodes' other parts.
     Note,
@@ -209,28 +209,28 @@ pub(crate) enum Claim {
 pub(crate) enum Raft {
     /// Payload: entries.
     Append {
-        after: Place,
+        after: WirePosition,
         commit: u64,
     },
     /// The primary has pruned its log up to `base`, which may be more than the standby has.
     Behind {
-        base: Place,
+        base: WirePosition,
         checkpoint: Manifest,
-        landmarks: Landmarks,
+        remembered_commits: RememberedCommits,
     },
     Appended {
         index: u64,
     },
     Rejected {
         index: u64,
-        hint: Place,
+        hint: WirePosition,
     },
     /// Needs no reply, unlike Raft's own way of saying it with an empty append.
-    Commit(Place),
+    Commit(WirePosition),
     /// `takes_inputs`: the primary hears this standby, and its writer runs, so `commit` covers
     /// all earlier terms. It echoes the standby's last challenge, if there was one.
     Heartbeat {
-        commit: Place,
+        commit: WirePosition,
         takes_inputs: bool,
         disks_full: bool,
         challenge: Option<u64>,
@@ -247,7 +247,7 @@ pub(crate) enum Raft {
     Solicit {
         round: Round,
         nonce: u64,
-        end: Place,
+        end: WirePosition,
     },
     Vote {
         pre_vote: bool,
@@ -275,8 +275,8 @@ pub(crate) struct Health {
 
 /// What one running voter says to another of the third.
 #[derive(Clone, Copy, Debug, Codec)]
-pub(crate) struct View {
-    pub standing: Standing,
+pub(crate) struct AbsenceVote {
+    pub participation: Participation,
     pub finds_silent: bool,
     /// A short silence is to be enough.
     pub is_urgent: bool,
@@ -325,14 +325,14 @@ pub(crate) struct Answer {
     pub roster: Option<Roster>,
     pub term: u64,
     /// Unsynced entries included.
-    pub end: Place,
+    pub end: WirePosition,
     /// How far the log went before damage, if the voter has yet to recover from that.
-    pub lost_through: Place,
+    pub lost_through: WirePosition,
     /// The last entry that it knows to be committed.
-    pub committed: Place,
+    pub committed: WirePosition,
     /// Of its recent terms, and of those around the commits in the query.
-    pub outline: Landmarks,
-    pub testimony: Testimony,
+    pub outline: RememberedCommits,
+    pub absence_report: AbsenceReport,
     pub word: Word,
 }
 
@@ -340,7 +340,7 @@ pub(crate) struct Answer {
 #[derive(Clone, Copy, Debug, Codec)]
 pub(crate) struct Wanted {
     pub nonce: u64,
-    pub after: Place,
+    pub after: WirePosition,
     /// Or else a single message.
     pub wants_window: bool,
 }
@@ -348,10 +348,10 @@ pub(crate) struct Wanted {
 #[derive(Clone, Debug, Codec)]
 pub(crate) struct Copied {
     pub nonce: u64,
-    pub after: Place,
+    pub after: WirePosition,
     pub term: u64,
     /// Of the log, or of the commits if only those were asked for.
-    pub end: Place,
+    pub end: WirePosition,
     pub supply: Supply,
     /// Whether nothing follows until the next request.
     pub is_last: bool,
@@ -361,8 +361,8 @@ pub(crate) struct Copied {
 pub(crate) enum Supply {
     Entries,
     /// The source does not hold that position. The logs may agree at this one, or before it.
-    Mismatch(Place),
-    Checkpoint(Manifest, Landmarks),
+    Mismatch(WirePosition),
+    Checkpoint(Manifest, RememberedCommits),
 }
 
 /// Names a checkpoint on one run of one voter. Two voters may cut the same state differently.
@@ -370,7 +370,7 @@ pub(crate) enum Supply {
 pub(crate) struct Manifest {
     /// Differs for each run of the holder, and whenever it has found a checkpoint damaged.
     pub edition: u64,
-    pub position: Place,
+    pub position: WirePosition,
     pub chunk_count: u64,
     pub data_bytes: u64,
 }
@@ -385,9 +385,9 @@ pub(crate) struct Offer {
     pub children: u32,
     /// It can feed an edge that has the log up to here.
     pub base: u64,
-    pub durable: Place,
+    pub durable: WirePosition,
     /// The last entry that its disk knows to be committed. After a restart that is past `durable`.
-    pub committed: Place,
+    pub committed: WirePosition,
     /// `None` while it is busy sending it to others.
     pub checkpoint: Option<Manifest>,
 }
@@ -399,7 +399,7 @@ pub(crate) struct Extent {
     /// The oldest that its log goes on from.
     pub oldest_checkpoint: Manifest,
     /// Unsynced entries included.
-    pub end: Place,
+    pub end: WirePosition,
 }
 
 /// What a source knows of the way up to the primary.
@@ -494,7 +494,7 @@ pub(crate) struct Progress {
 
 /// A [`Position`] on the wire.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub(crate) struct Place(pub Position);
+pub(crate) struct WirePosition(pub Position);
 
 pub(crate) enum Payload<'a> {
     None,
@@ -520,7 +520,7 @@ impl Message {
             | Message::BulkPing(_)
             | Message::BulkPong(_)
             | Message::Copied(_)
-            | Message::Landmarks(..)
+            | Message::RememberedCommits(..)
             | Message::Inputs(_)
             | Message::Calls(_)
             | Message::Trace(_)
@@ -533,7 +533,7 @@ impl Message {
         }
     }
 
-    /// The largest term or index that is not inside a [`Place`].
+    /// The largest term or index that is not inside a [`WirePosition`].
     fn largest_number(&self) -> u64 {
         match self {
             Message::Raft {
@@ -563,7 +563,7 @@ impl Manifest {
     pub fn new(edition: u64, checkpoint: &Checkpoint) -> Self {
         Self {
             edition,
-            position: Place(checkpoint.position),
+            position: WirePosition(checkpoint.position),
             chunk_count: checkpoint.chunk_count,
             data_bytes: checkpoint.data_bytes,
         }
@@ -574,7 +574,7 @@ impl Manifest {
     }
 }
 
-impl Codec for Place {
+impl Codec for WirePosition {
     fn encode(&self, out: &mut Vec<u8>) {
         (self.0.term, self.0.index).encode(out);
     }
@@ -585,7 +585,7 @@ impl Codec for Place {
         if (term == 0) != (index == 0) {
             return Err(DecodeError::BadInteger);
         }
-        Ok(Place(Position { term, index }))
+        Ok(WirePosition(Position { term, index }))
     }
 }
 

@@ -21,7 +21,7 @@ mod log;
 mod peek;
 mod record;
 mod recovery;
-mod replay;
+mod scan;
 mod scrub;
 mod segment;
 mod synced_end;

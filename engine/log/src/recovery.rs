@@ -12,7 +12,7 @@ use crate::checks::Worlds;
 use crate::disk::Directory;
 use crate::index::Index;
 use crate::log::{Active, Content};
-use crate::replay::Replay;
+use crate::scan::SegmentScan;
 use crate::scrub::Extent;
 use crate::{
     Background, Checkpoint, Checks, Config, Disk, Error, Log, Piece, Position, Recovered, Storage,
@@ -27,18 +27,18 @@ pub(crate) fn recover<D: Disk>(
     let directory = Directory(disk);
     // If only the process died, some of what is about to be read is still in the kernel's cache.
     directory.sync()?;
-    let (mut replay, mut worlds) = (Replay::default(), Worlds::new(checks));
-    replay.synced_end = synced_end::read(&directory);
+    let (mut scan, mut worlds) = (SegmentScan::default(), Worlds::new(checks));
+    scan.synced_end = synced_end::read(&directory);
     let numbers = directory.numbered(segment::PREFIX)?;
     // The last segment may only have been prepared, so either of two was being written.
     for &number in numbers.iter().rev().take(2) {
         forget_failed_writes(&directory, number)?;
     }
     for number in numbers {
-        replay.read_segment(&directory, number, &mut worlds)?;
+        scan.read_segment(&directory, number, &mut worlds)?;
     }
-    replay.finish(&directory, config, &mut worlds);
-    let mut damage = std::mem::take(&mut replay.damage);
+    scan.finish(&directory, config, &mut worlds);
+    let mut damage = std::mem::take(&mut scan.damage);
     let is_log_damaged = !damage.is_empty();
     let saved = newest_checkpoint(&directory, checks, &mut worlds, &mut damage)?;
     worlds.require_one()?;
@@ -48,24 +48,24 @@ pub(crate) fn recover<D: Disk>(
     let position = checkpoint
         .as_ref()
         .map_or(Position::default(), |checkpoint| checkpoint.position);
-    let reached = reached(&replay, position);
-    let is_current = replay.current.holds(position);
-    let is_cut_off = !is_current && replay.current.base().index >= position.index;
+    let reached = reached(&scan, position);
+    let is_current = scan.current.holds(position);
+    let is_cut_off = !is_current && scan.current.base().index >= position.index;
     if is_cut_off && !is_log_damaged {
         damage.push(format!(
             "{}: the log continues from entry {}, but no checkpoint reaches past entry {}",
             directory.0.path(""),
-            replay.current.base().index,
+            scan.current.base().index,
             position.index,
         ));
     }
     // Behind a checkpoint that a peer sent just before a crash, one record ends the old log.
-    let is_sound = !replay.tail.is_damaged && (is_current || damage.is_empty());
+    let is_sound = !scan.tail.is_damaged && (is_current || damage.is_empty());
     // In a segment of format 1, the program that wrote it would take newer records for damage.
-    let follows_format_1 = !replay.segments.is_empty() && replay.tail.prepared_bytes.is_none();
+    let follows_format_1 = !scan.segments.is_empty() && scan.tail.prepared_bytes.is_none();
     let goes_on = is_sound && !follows_format_1;
-    let active = active_segment(&directory, config, &replay, goes_on)?;
-    let (index, mut stranded) = split_off_log(replay.current, replay.earlier, position);
+    let active = active_segment(&directory, config, &scan, goes_on)?;
+    let (index, mut stranded) = split_off_log(scan.current, scan.earlier, position);
     let lost_through = if reached > index.last() {
         reached
     } else {
@@ -83,35 +83,35 @@ pub(crate) fn recover<D: Disk>(
         entries: piece.positions(),
     };
     let recovered = Recovered {
-        metadata: replay.metadata.as_deref().map(Bytes::copy_from_slice),
-        committed: replay.committed,
+        metadata: scan.metadata.as_deref().map(Bytes::copy_from_slice),
+        committed: scan.committed,
         checkpoint,
         older_checkpoint: older.as_ref().map(|saved| saved.checkpoint.clone()),
         base: index.base(),
         entries: index.positions(),
         lost_through,
         stranded: stranded.iter().map(as_piece).collect(),
-        torn_bytes: if is_sound { replay.tail.torn_bytes } else { 0 },
+        torn_bytes: if is_sound { scan.tail.torn_bytes } else { 0 },
         damage,
     };
     let is_new = active.used_bytes == 0;
-    let ended = (replay.segments.back().filter(|_| is_new)).map(|start| Extent {
+    let ended = (scan.segments.back().filter(|_| is_new)).map(|start| Extent {
         number: start.number,
-        used_bytes: replay.tail.used_bytes,
+        used_bytes: scan.tail.used_bytes,
     });
-    let unsealed = Vec::from_iter(replay.unsealed.into_iter().chain(ended));
+    let unsealed = Vec::from_iter(scan.unsealed.into_iter().chain(ended));
     let content = Content {
         index,
         stranded,
-        metadata: replay.metadata,
-        committed: replay.committed,
+        metadata: scan.metadata,
+        committed: scan.committed,
         lost_through,
-        segments: replay.segments,
+        segments: scan.segments,
         checkpoint_index: position.index,
     };
     let mut log = Log::new(directory.clone(), config, content, active);
     if is_new {
-        log.start_segment(replay.tail.used_bytes);
+        log.start_segment(scan.tail.used_bytes);
         if follows_format_1 {
             // Its program sees a segment's version only if it can decode all of the first group.
             log.end_group()?;
@@ -120,7 +120,7 @@ pub(crate) fn recover<D: Disk>(
     } else if !is_current {
         log.restate_end();
     }
-    log.settle(is_log_damaged, replay.synced_end)?;
+    log.settle(is_log_damaged, scan.synced_end)?;
     // A damaged log is soon pruned, and stays as it is until then.
     for extent in unsealed.into_iter().filter(|_| !is_log_damaged) {
         segment::seal(&directory, extent)?;
@@ -134,14 +134,14 @@ pub(crate) fn recover<D: Disk>(
 }
 
 /// How far the log is known to have gone.
-fn reached(replay: &Replay, checkpoint: Position) -> Position {
-    if replay.segments.is_empty() || replay.is_in_gap {
+fn reached(scan: &SegmentScan, checkpoint: Position) -> Position {
+    if scan.segments.is_empty() || scan.is_in_gap {
         Position::UNKNOWN
-    } else if replay.current.base().index >= checkpoint.index {
-        replay.lost_through.max(replay.current.last())
+    } else if scan.current.base().index >= checkpoint.index {
+        scan.lost_through.max(scan.current.last())
     } else {
         // It holds the checkpoint, or was overtaken by it.
-        replay.lost_through
+        scan.lost_through
     }
 }
 
@@ -170,25 +170,25 @@ fn split_off_log(
 fn active_segment<D: Disk>(
     directory: &Directory<D>,
     config: Config,
-    replay: &Replay,
+    scan: &SegmentScan,
     goes_on: bool,
 ) -> Result<Active<D>, Error> {
-    for &number in replay.unused.iter().rev() {
+    for &number in scan.unused.iter().rev() {
         directory.remove(&segment::name(number))?;
     }
-    let last = replay.segments.back().map(|start| start.number);
+    let last = scan.segments.back().map(|start| start.number);
     if let Some(number) = last.filter(|_| goes_on) {
         let (file, used_bytes) = (
             directory.open(&segment::name(number))?,
-            replay.tail.used_bytes,
+            scan.tail.used_bytes,
         );
         // What is left of a torn group must not mix with the next one.
-        file.fill_with_zeros(used_bytes..used_bytes + replay.tail.torn_bytes)?;
+        file.fill_with_zeros(used_bytes..used_bytes + scan.tail.torn_bytes)?;
         return Ok(Active {
             number,
             used_bytes,
             prepared_bytes: file.size()?,
-            stated_bytes: (replay.tail.prepared_bytes).expect("no log goes on in format 1"),
+            stated_bytes: (scan.tail.prepared_bytes).expect("no log goes on in format 1"),
             file,
         });
     }

@@ -17,7 +17,7 @@ use worldkeep_schema::short::append;
 use worldkeep_schema::{
     CallId, Codec, DecodeError, Identity, Reader, Schema, TableId, write_bytes,
 };
-use worldkeep_state::{Place, Transaction, TransactionError};
+use worldkeep_state::{JobCursor, Transaction, TransactionError};
 
 /// What ends an entry, other than a reply.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -295,7 +295,7 @@ impl<'a, 'w> Bridge<'a, 'w> {
             Op::StartStep => {
                 let run = tx.world().run(TimerId::from_bytes(input)?.0);
                 let run = run.ok_or_else(|| Fault::Other("a job has no pass under way".into()))?;
-                let is_ahead = run.place.as_ref().is_some_and(Place::is_ahead);
+                let is_ahead = run.place.as_ref().is_some_and(JobCursor::is_ahead);
                 self.walk = Walk::Begun { is_ahead };
                 answer(run.place.map(|place| place.values), output)
             }
@@ -412,7 +412,7 @@ fn end_step(
     let StepEnd { pass, rows, place } = StepEnd::from_bytes(input)?;
     let table = tx.table(id)?;
     let columns = &index_of(table, index)?.columns;
-    let place = place.map(|values| Place {
+    let place = place.map(|values| JobCursor {
         table: id,
         columns: columns.clone(),
         values: walk.whole_place(&values).unwrap_or(values),

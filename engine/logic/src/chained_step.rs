@@ -9,7 +9,7 @@ use crate::bridge::Fault;
 use crate::walk::Walk;
 use std::time::Duration;
 use worldkeep_schema::{Access, CallDef, CallId, Codec, Field, Reader, Timestamp, Type};
-use worldkeep_state::{Place, Table, Transaction, World};
+use worldkeep_state::{JobCursor, Table, Transaction, World};
 
 /// What such a module waits after all the rows of a step.
 const PAUSE: Duration = Duration::from_millis(1);
@@ -61,7 +61,7 @@ pub(crate) struct ShortenedStep {
 impl ShortenedStep {
     #[cold]
     pub(crate) fn new(rows_wanted: u32, table: &Table, index: usize, row: &[u8]) -> Self {
-        let place = Place::values_of(table, index, row);
+        let place = JobCursor::values_of(table, index, row);
         ShortenedStep { rows_wanted, place }
     }
 

@@ -5,13 +5,13 @@
 //! therefore remembers the row that it gave, and adds that row's key to those values.
 
 use worldkeep_module::abi::{Edge, Range, Subject};
-use worldkeep_state::{Place, Table};
+use worldkeep_state::{JobCursor, Table};
 
 #[derive(Default, PartialEq)]
 pub(crate) enum Walk {
     #[default]
     Idle,
-    /// A step has read no row yet. See [`Place::is_ahead`].
+    /// A step has read no row yet. See [`JobCursor::is_ahead`].
     Begun { is_ahead: bool },
     /// A scan has given the step the row with these indexed values.
     At {
@@ -26,7 +26,7 @@ impl Walk {
         let (position, mut values) = (index.index as usize, Vec::new());
         let columns = &table.def().indexes[position].columns;
         table.layout().write_columns(row, columns, &mut values);
-        let place = Place::values_of(table, position, row);
+        let place = JobCursor::values_of(table, position, row);
         Walk::At {
             index,
             values,

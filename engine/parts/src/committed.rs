@@ -1,32 +1,32 @@
 //! Committed state as a part. Only a [`DurableBatch`](worldkeep_cluster::DurableBatch) reaches it.
 
 use crate::restore::Restorer;
-use crate::{Config, Mail, Part, Post, ToCommitted, ToReplica, ToShard, TraceNote};
+use crate::{Config, Mail, MailOut, Part, ToCommitted, ToConnectionGroup, ToReplica, TraceNote};
 use std::collections::VecDeque;
 use std::time::Duration;
-use worldkeep_cluster::{DurableBatch, Event, ImageId, Mark, Restore};
+use worldkeep_cluster::{DurableBatch, Event, ImageId, Restore, Watermark};
 use worldkeep_schema::{Clock, Codec, Moment, Offset};
-use worldkeep_sessions::{Committed, CommittedOutput, CommittedStatus};
+use worldkeep_sessions::{CommittedOutput, CommittedState, CommittedStatus};
 use worldkeep_state::{Change, Input, World};
 
-/// How soon to look again whether the shards have read what a mark follows.
-const MARK_RECHECK: Duration = Duration::from_millis(2);
+/// How soon to look again whether the connection groups have read what a watermark follows.
+const WATERMARK_RECHECK: Duration = Duration::from_millis(2);
 
 pub struct CommittedPart {
-    committed: Committed,
+    committed: CommittedState,
     restorer: Restorer,
-    shards: u16,
+    connection_groups: u16,
     /// The replica's name for the image being taken, and the world's.
     image: Option<(ImageId, worldkeep_state::ImageId)>,
     image_chunk_bytes: usize,
-    /// The replica's mail. A small record can mean much for clients, so it waits for the shards.
+    /// The replica's mail. A small record can mean much for clients, so it waits for the connection groups.
     waiting: VecDeque<ToCommitted>,
     /// How much of the batch at its front is applied.
     applied_bytes: usize,
-    /// The mark that ends this turn, so that a node which is behind shows its progress steadily.
-    turns_mark: Option<Mark>,
-    /// Each goes back once the shards have read so many releases.
-    marks: VecDeque<(Mark, u64)>,
+    /// The watermark that ends this turn, so that a node which is behind shows its progress steadily.
+    turns_watermark: Option<Watermark>,
+    /// Each goes back once the connection groups have read so many delta batches.
+    watermarks: VecDeque<(Watermark, u64)>,
     lease: Option<(u64, Moment)>,
     /// When the batches since the last poll began to be applied, if they held a job's step.
     stepping_since: Option<Moment>,
@@ -43,15 +43,15 @@ impl CommittedPart {
     pub(crate) fn new(config: &Config, has_writer: bool) -> Self {
         let (sessions, views) = (config.sessions.clone(), config.views);
         CommittedPart {
-            committed: Committed::new(sessions, views, config.cluster.boot),
+            committed: CommittedState::new(sessions, views, config.cluster.boot),
             restorer: Restorer::new(has_writer),
-            shards: config.shards,
+            connection_groups: config.connection_groups,
             image: None,
             image_chunk_bytes: config.image_chunk_bytes,
             waiting: VecDeque::new(),
             applied_bytes: 0,
-            turns_mark: None,
-            marks: VecDeque::new(),
+            turns_watermark: None,
+            watermarks: VecDeque::new(),
             lease: None,
             stepping_since: None,
             migrating_since: None,
@@ -87,12 +87,12 @@ impl CommittedPart {
         self.last_migration_began
     }
 
-    fn restore(&mut self, step: Restore, post: &mut Post) {
+    fn restore(&mut self, step: Restore, mail_out: &mut MailOut) {
         if let Restore::Begin { .. } = step {
             self.image = None;
             self.committed.unload();
         }
-        if let Some((id, world)) = self.restorer.step(step, post) {
+        if let Some((id, world)) = self.restorer.step(step, mail_out) {
             self.committed.load(id, world);
         }
     }
@@ -103,19 +103,19 @@ impl CommittedPart {
         }
     }
 
-    fn pull_image(&mut self, image: ImageId, post: &mut Post) {
+    fn pull_image(&mut self, image: ImageId, mail_out: &mut MailOut) {
         let taking = self.image.filter(|(name, _)| *name == image);
         if let (Some((_, taking)), Some(world)) = (taking, self.committed.world_mut()) {
             let chunk = world.image_slice(taking, self.image_chunk_bytes);
             if chunk.is_none() {
                 self.image = None;
             }
-            post.push(Event::ImageChunk { image, chunk }.into());
+            mail_out.push(Event::ImageChunk { image, chunk }.into());
         }
     }
 
     /// Returns whether the whole batch is applied.
-    fn apply(&mut self, now: Moment, batch: &DurableBatch, post: &mut Post) -> bool {
+    fn apply(&mut self, now: Moment, batch: &DurableBatch, mail_out: &mut MailOut) -> bool {
         let staged_bytes = self
             .world()
             .filter(|it| it.has_staged())
@@ -124,7 +124,7 @@ impl CommittedPart {
         let records = &batch.records()[self.applied_bytes..];
         let taken = self.committed.apply_while_room(records);
         let taken = taken
-            .inspect_err(|error| self.restorer.fail_to_replay(batch, error, post))
+            .inspect_err(|error| self.restorer.fail_to_replay(batch, error, mail_out))
             .unwrap_or_default();
         self.applied_bytes += taken.bytes;
         if self.is_serving && taken.has_step {
@@ -136,7 +136,7 @@ impl CommittedPart {
             let left = self.world().map_or(0, World::memory_bytes);
             let least = left.min(self.unstaged_bytes.take().unwrap_or(0));
             let freed = staged_bytes.unwrap_or(0).saturating_sub(least);
-            post.push(Event::Freed(freed as u64).into());
+            mail_out.push(Event::Freed(freed as u64).into());
         }
         self.migrating_since = self
             .world()
@@ -147,23 +147,24 @@ impl CommittedPart {
 
     /// Works on the oldest mail that waits, and returns it if it is done with. A poll does this
     /// too. A driver calls it only to look at the world in between.
-    pub fn step(&mut self, now: Moment, post: &mut Post) -> Option<ToCommitted> {
-        if self.turns_mark.is_some() || self.restorer.has_failed() {
+    pub fn step(&mut self, now: Moment, mail_out: &mut MailOut) -> Option<ToCommitted> {
+        if self.turns_watermark.is_some() || self.restorer.has_failed() {
             return None;
         }
         let message = self.waiting.pop_front()?;
         match message {
-            ToCommitted::Restore(ref step) => self.restore(step.clone(), post),
+            ToCommitted::Restore(ref step) => self.restore(step.clone(), mail_out),
             ToCommitted::Durable(ref batch) => {
-                if !self.apply(now, batch, post) {
+                if !self.apply(now, batch, mail_out) {
                     self.waiting.push_front(message);
                     return None;
                 }
                 self.applied_bytes = 0;
                 let (index, offset) = (batch.position().index, self.world().map(World::offset));
-                post.extend(offset.map(|offset| Mail::Trace(TraceNote::Applied { index, offset })));
+                mail_out
+                    .extend(offset.map(|offset| Mail::Trace(TraceNote::Applied { index, offset })));
             }
-            ToCommitted::Mark(mark) => self.turns_mark = Some(mark),
+            ToCommitted::Watermark(watermark) => self.turns_watermark = Some(watermark),
             ToCommitted::TakeImage(image) => {
                 self.drop_image();
                 self.image = self
@@ -171,7 +172,7 @@ impl CommittedPart {
                     .world_mut()
                     .map(|world| (image, world.begin_image()));
             }
-            ToCommitted::PullImage(image) => self.pull_image(image, post),
+            ToCommitted::PullImage(image) => self.pull_image(image, mail_out),
             ToCommitted::DropImage(image) => {
                 if self.image.is_some_and(|(name, _)| name == image) {
                     self.drop_image();
@@ -179,7 +180,7 @@ impl CommittedPart {
             }
             ToCommitted::TakeChecksum(position) => {
                 if let Some(checksum) = self.world().map(World::checksum) {
-                    post.push(Event::Checksum { position, checksum }.into());
+                    mail_out.push(Event::Checksum { position, checksum }.into());
                 }
             }
             ToCommitted::RouteChanged => self.committed.route_changed(),
@@ -187,20 +188,24 @@ impl CommittedPart {
                 self.is_serving = serving;
                 self.committed.set_serving(serving);
             }
-            ToCommitted::Asks(_) => unreachable!("asks do not wait"),
+            ToCommitted::FromConnections(_) => unreachable!("asks do not wait"),
         }
         Some(message)
     }
 
     /// Returns when to look again.
-    fn return_marks(&mut self, now: Moment, post: &mut Post) -> Option<Moment> {
-        let (closed, read) = self.committed.release_counts();
-        self.marks
-            .extend(self.turns_mark.take().map(|mark| (mark, closed)));
-        while let Some((mark, _)) = self.marks.pop_front_if(|(_, needed)| *needed <= read) {
-            post.push(Mail::Replica(ToReplica::CommittedReached(mark)));
+    fn return_watermarks(&mut self, now: Moment, mail_out: &mut MailOut) -> Option<Moment> {
+        let (closed, read) = self.committed.delta_batch_counts();
+        self.watermarks.extend(
+            self.turns_watermark
+                .take()
+                .map(|watermark| (watermark, closed)),
+        );
+        while let Some((watermark, _)) = self.watermarks.pop_front_if(|(_, needed)| *needed <= read)
+        {
+            mail_out.push(Mail::Replica(ToReplica::CommittedReached(watermark)));
         }
-        (!self.marks.is_empty()).then(|| now + MARK_RECHECK)
+        (!self.watermarks.is_empty()).then(|| now + WATERMARK_RECHECK)
     }
 }
 
@@ -208,42 +213,43 @@ impl Part for CommittedPart {
     type Message = ToCommitted;
     const RECURSES: bool = true;
 
-    fn handle(&mut self, clock: Clock, message: ToCommitted, post: &mut Post) {
+    fn handle(&mut self, clock: Clock, message: ToCommitted, mail_out: &mut MailOut) {
         match message {
             _ if self.restorer.has_failed() => {}
-            ToCommitted::Asks(asks) => {
-                while self.step(clock.now, post).is_some() {}
-                (asks.into_iter()).for_each(|ask| self.committed.ask(clock.now, ask));
+            ToCommitted::FromConnections(messages) => {
+                while self.step(clock.now, mail_out).is_some() {}
+                (messages.into_iter())
+                    .for_each(|message| self.committed.handle(clock.now, message));
             }
             _ => self.waiting.push_back(message),
         }
     }
 
-    fn poll(&mut self, clock: Clock, post: &mut Post) -> Option<Moment> {
+    fn poll(&mut self, clock: Clock, mail_out: &mut MailOut) -> Option<Moment> {
         if let Some(since) = self.stepping_since.take() {
             let cost = Input::StepCost(clock.now.since(since));
-            post.push(Event::Inputs(cost.to_bytes().into()).into());
+            mail_out.push(Event::Inputs(cost.to_bytes().into()).into());
         }
-        while self.step(clock.now, post).is_some() {}
+        while self.step(clock.now, mail_out).is_some() {}
         if self.restorer.has_failed() {
             return None;
         }
         let mut output = CommittedOutput::default();
         let wake = self.committed.poll(clock.now, &mut output);
-        if let Some(release) = output.release {
-            post.extend(
-                (0..self.shards).map(|shard| Mail::Shard(shard, ToShard::Release(release.clone()))),
-            );
+        if let Some(delta_batch) = output.delta_batch {
+            mail_out.extend((0..self.connection_groups).map(|group| {
+                Mail::ConnectionGroup(group, ToConnectionGroup::DeltaBatch(delta_batch.clone()))
+            }));
         }
-        post.extend(output.inputs.map(|inputs| Event::Inputs(inputs).into()));
+        mail_out.extend(output.inputs.map(|inputs| Event::Inputs(inputs).into()));
         if self.lease != self.committed.lease() {
             self.lease = self.committed.lease();
-            post.push(Event::Lease(self.lease).into());
+            mail_out.push(Event::Lease(self.lease).into());
         }
         let can_go_on = self.stepping_since.is_some()
             || !(self.waiting.is_empty() || self.committed.is_backlogged());
-        let marks_wake = self.return_marks(clock.now, post);
-        [wake, marks_wake, can_go_on.then_some(clock.now)]
+        let watermarks_wake = self.return_watermarks(clock.now, mail_out);
+        [wake, watermarks_wake, can_go_on.then_some(clock.now)]
             .into_iter()
             .flatten()
             .min()

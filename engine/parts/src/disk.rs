@@ -1,7 +1,7 @@
 //! The two workers of a voter's disk. Jobs that wait together are performed together, which is
 //! what makes group commit need no timer.
 
-use crate::{Mail, Part, Post};
+use crate::{Mail, MailOut, Part};
 use worldkeep_cluster::{Event, world_of_checkpoint, world_of_log};
 use worldkeep_log::{
     Background, Checks, Config, Disk, Error, ImageCheck, Job, Log, Output, Storage,
@@ -55,18 +55,19 @@ macro_rules! disk_part {
         impl<D: Disk> Part for $part<D> {
             type Message = Job;
 
-            fn handle(&mut self, _: Clock, job: Job, _: &mut Post) {
+            fn handle(&mut self, _: Clock, job: Job, _: &mut MailOut) {
                 self.jobs.push(job);
             }
 
-            fn poll(&mut self, _: Clock, post: &mut Post) -> Option<Moment> {
+            fn poll(&mut self, _: Clock, mail_out: &mut MailOut) -> Option<Moment> {
                 let mut output = Output::default();
                 match self.worker.perform(self.jobs.drain(..), &mut output) {
                     Ok(()) => {
-                        post.extend(output.done.into_iter().map(|done| Event::Disk(done).into()));
-                        post.extend(output.jobs.into_iter().map(Mail::Disk));
+                        mail_out
+                            .extend(output.done.into_iter().map(|done| Event::Disk(done).into()));
+                        mail_out.extend(output.jobs.into_iter().map(Mail::Disk));
                     }
-                    Err(error) => post.push(Mail::Fatal(error.to_string())),
+                    Err(error) => mail_out.push(Mail::Fatal(error.to_string())),
                 }
                 None
             }

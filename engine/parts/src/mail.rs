@@ -4,16 +4,17 @@ use crate::compiler::Compilation;
 use bytes::Bytes;
 use std::sync::Arc;
 use worldkeep_cluster::{
-    CommandError, DurableBatch, Event, ImageId, Lane, Mark, Peer, Restore, TimeBounds, Uptake,
+    ApplyProgress, CommandError, DurableBatch, Event, ImageId, Lane, Peer, Restore, TimeBounds,
+    Watermark,
 };
 use worldkeep_log::{Job, Position};
 use worldkeep_logic::{CompileError, LogLine, Logic};
-use worldkeep_sessions::{Ask, Directions, Occupancy, Release};
+use worldkeep_sessions::{DeltaBatch, Directions, FromConnection, Occupancy};
 use worldkeep_state::{Module, World};
 use worldkeep_writer::{Attempt, AttemptId, AttemptResult};
 
 /// Mail in the order in which it was posted. The driver drains it.
-pub type Post = Vec<Mail>;
+pub type MailOut = Vec<Mail>;
 
 pub enum Mail {
     Replica(ToReplica),
@@ -22,8 +23,8 @@ pub enum Mail {
     Writer(ToWriter),
     Compiler(Compilation),
     Committed(ToCommitted),
-    Shard(u16, ToShard),
-    Link(Link),
+    ConnectionGroup(u16, ToConnectionGroup),
+    Link(LinkOp),
     /// Answers an [`Event::Command`].
     Reply {
         token: u64,
@@ -51,7 +52,7 @@ pub enum TraceNote {
 
 /// See `worldkeep_cluster::Effect` for what links must do.
 #[derive(Clone, Debug)]
-pub enum Link {
+pub enum LinkOp {
     Send {
         to: Peer,
         lane: Lane,
@@ -67,10 +68,10 @@ pub enum Link {
 pub enum ToReplica {
     /// From outside: peers' messages, links that came and went, and operators' commands.
     Event(Event),
-    WriterReached(Mark),
+    WriterReached(Watermark),
     WriterChecksum(Position, u64),
-    CommittedReached(Mark),
-    /// From the shard of this number.
+    CommittedReached(Watermark),
+    /// From the connection group of this number.
     Occupancy(u16, Occupancy),
     /// From the driver, about once a second: how much of the node's room for clients is in use, from
     /// 0 to 1. Without it, every node is taken to have room.
@@ -87,7 +88,7 @@ pub enum ToWriter {
     /// From committed state: a copy of the world that it has loaded.
     LoadedWorld(Box<World>),
     Durable(DurableBatch),
-    Mark(Mark),
+    Watermark(Watermark),
     TakeChecksum(Position),
     Lead {
         term: u64,
@@ -97,7 +98,7 @@ pub enum ToWriter {
     Inputs(Bytes),
     AttemptEnded(Box<(AttemptId, AttemptResult)>),
     DiskFull(bool),
-    Applied(Uptake),
+    Applied(ApplyProgress),
     Time(Option<TimeBounds>),
     Compiled {
         module: Module,
@@ -108,18 +109,18 @@ pub enum ToWriter {
 pub enum ToCommitted {
     Restore(Restore),
     Durable(DurableBatch),
-    Mark(Mark),
+    Watermark(Watermark),
     TakeImage(ImageId),
     PullImage(ImageId),
     DropImage(ImageId),
     TakeChecksum(Position),
     RouteChanged,
     Serving(bool),
-    Asks(Vec<Ask>),
+    FromConnections(Vec<FromConnection>),
 }
 
-pub enum ToShard {
-    Release(Arc<Release>),
+pub enum ToConnectionGroup {
+    DeltaBatch(Arc<DeltaBatch>),
     UplinkFull,
     Directions(Directions),
     RouteChanged,

@@ -2,26 +2,29 @@
 
 use crate::copies::Copies;
 use crate::spread::Spread;
-use crate::{Config, Link, Mail, Part, Post, ToCommitted, ToReplica, ToShard, ToWriter, TraceNote};
-use worldkeep_cluster::{Effect, Event, Mark, Peer, Replica, Restore, Status, TimeBounds};
+use crate::{
+    Config, LinkOp, Mail, MailOut, Part, ToCommitted, ToConnectionGroup, ToReplica, ToWriter,
+    TraceNote,
+};
+use worldkeep_cluster::{Effect, Event, Peer, Replica, Restore, Status, TimeBounds, Watermark};
 use worldkeep_schema::Codec;
 use worldkeep_schema::{Clock, Moment};
 use worldkeep_state::Input;
 
 pub struct ReplicaPart {
     replica: Replica,
-    shards: u16,
+    connection_groups: u16,
     copies: Copies,
     spread: Spread,
-    writer_reached: Option<Mark>,
-    committed_reached: Option<Mark>,
+    writer_reached: Option<Watermark>,
+    committed_reached: Option<Watermark>,
 }
 
 impl ReplicaPart {
     pub(crate) fn new(replica: Replica, config: &Config) -> Self {
         ReplicaPart {
             replica,
-            shards: config.shards,
+            connection_groups: config.connection_groups,
             spread: Spread::new(config),
             copies: Copies::default(),
             writer_reached: None,
@@ -57,18 +60,18 @@ impl ReplicaPart {
         matches!(self.id(), Peer::Voter(_))
     }
 
-    /// The last mark that all who apply records have passed.
-    fn reached(&self) -> Option<Mark> {
+    /// The last watermark that all who apply records have passed.
+    fn reached(&self) -> Option<Watermark> {
         match self.has_writer() {
             true => self.committed_reached.min(self.writer_reached),
             false => self.committed_reached,
         }
     }
 
-    fn address(&mut self, now: Moment, effect: Effect, post: &mut Post) {
+    fn address(&mut self, now: Moment, effect: Effect, mail_out: &mut MailOut) {
         let mut both = |committed, writer| {
-            post.push(Mail::Committed(committed));
-            post.extend(self.has_writer().then_some(Mail::Writer(writer)));
+            mail_out.push(Mail::Committed(committed));
+            mail_out.extend(self.has_writer().then_some(Mail::Writer(writer)));
         };
         let mail = match effect {
             Effect::Restore(step @ Restore::Begin { .. }) => {
@@ -84,10 +87,15 @@ impl ReplicaPart {
                     ToWriter::Durable(batch),
                 );
             }
-            Effect::Mark(mark) => return both(ToCommitted::Mark(mark), ToWriter::Mark(mark)),
-            Effect::Send { to, lane, message } => Mail::Link(Link::Send { to, lane, message }),
-            Effect::Dial { peer, address } => Mail::Link(Link::Dial { peer, address }),
-            Effect::HangUp(peer) => Mail::Link(Link::HangUp(peer)),
+            Effect::Watermark(watermark) => {
+                return both(
+                    ToCommitted::Watermark(watermark),
+                    ToWriter::Watermark(watermark),
+                );
+            }
+            Effect::Send { to, lane, message } => Mail::Link(LinkOp::Send { to, lane, message }),
+            Effect::Dial { peer, address } => Mail::Link(LinkOp::Dial { peer, address }),
+            Effect::HangUp(peer) => Mail::Link(LinkOp::HangUp(peer)),
             Effect::Disk(job) => Mail::Disk(job),
             Effect::TakeImage(image) => Mail::Committed(ToCommitted::TakeImage(image)),
             Effect::PullImage(image) => Mail::Committed(ToCommitted::PullImage(image)),
@@ -116,38 +124,41 @@ impl ReplicaPart {
                 Mail::Writer(ToWriter::Inputs(inputs.into()))
             }
             Effect::DiskFull(full) => Mail::Writer(ToWriter::DiskFull(full)),
-            Effect::Applied(uptake) => Mail::Writer(ToWriter::Applied(uptake)),
+            Effect::Applied(apply_progress) => Mail::Writer(ToWriter::Applied(apply_progress)),
             Effect::Time(bounds) => Mail::Writer(ToWriter::Time(bounds)),
             Effect::UplinkFull => {
-                return post
-                    .extend((0..self.shards).map(|shard| Mail::Shard(shard, ToShard::UplinkFull)));
+                return mail_out.extend(
+                    (0..self.connection_groups)
+                        .map(|group| Mail::ConnectionGroup(group, ToConnectionGroup::UplinkFull)),
+                );
             }
             Effect::RouteChanged => {
-                post.extend(
-                    (0..self.shards).map(|shard| Mail::Shard(shard, ToShard::RouteChanged)),
-                );
+                mail_out
+                    .extend((0..self.connection_groups).map(|group| {
+                        Mail::ConnectionGroup(group, ToConnectionGroup::RouteChanged)
+                    }));
                 Mail::Committed(ToCommitted::RouteChanged)
             }
             Effect::Note(from, note) => {
-                return (self.spread).receive(now, from, &note, &mut self.replica, post);
+                return (self.spread).receive(now, from, &note, &mut self.replica, mail_out);
             }
             Effect::Traced(trip) => Mail::Trace(TraceNote::Trip(trip)),
             Effect::Reply { token, result } => Mail::Reply { token, result },
             Effect::Fatal(fatal) => Mail::Fatal(fatal.to_string()),
         };
-        post.push(mail);
+        mail_out.push(mail);
     }
 }
 
 impl Part for ReplicaPart {
     type Message = ToReplica;
 
-    fn handle(&mut self, clock: Clock, message: ToReplica, post: &mut Post) {
+    fn handle(&mut self, clock: Clock, message: ToReplica, mail_out: &mut MailOut) {
         self.replica.set_wall_clock(clock);
         if let ToReplica::WriterChecksum(position, checksum)
         | ToReplica::Event(Event::Checksum { position, checksum }) = message
         {
-            post.extend(
+            mail_out.extend(
                 self.copies
                     .compare(position, checksum)
                     .err()
@@ -158,22 +169,25 @@ impl Part for ReplicaPart {
         match message {
             ToReplica::Event(event) => return self.replica.handle(clock.now, event),
             ToReplica::WriterChecksum(..) => {}
-            ToReplica::Occupancy(shard, occupancy) => self.spread.set_occupancy(shard, occupancy),
+            ToReplica::Occupancy(group, occupancy) => self.spread.set_occupancy(group, occupancy),
             ToReplica::Fullness(fullness) => self.spread.fullness = fullness,
-            ToReplica::WriterReached(mark) => self.writer_reached = Some(mark),
-            ToReplica::CommittedReached(mark) => self.committed_reached = Some(mark),
+            ToReplica::WriterReached(watermark) => self.writer_reached = Some(watermark),
+            ToReplica::CommittedReached(watermark) => self.committed_reached = Some(watermark),
         }
-        if let Some(mark) = self.reached().filter(|&mark| Some(mark) != before) {
-            self.replica.handle(clock.now, Event::Reached(mark));
+        if let Some(watermark) = self
+            .reached()
+            .filter(|&watermark| Some(watermark) != before)
+        {
+            self.replica.handle(clock.now, Event::Reached(watermark));
         }
     }
 
-    fn poll(&mut self, clock: Clock, post: &mut Post) -> Option<Moment> {
+    fn poll(&mut self, clock: Clock, mail_out: &mut MailOut) -> Option<Moment> {
         self.replica.set_wall_clock(clock);
         let wake = self.replica.advance(clock.now);
-        self.spread.advance(clock.now, &mut self.replica, post);
+        self.spread.advance(clock.now, &mut self.replica, mail_out);
         while let Some(effect) = self.replica.poll_effect() {
-            self.address(clock.now, effect, post);
+            self.address(clock.now, effect, mail_out);
         }
         Some(wake)
     }

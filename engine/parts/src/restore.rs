@@ -1,6 +1,6 @@
 //! Builds the world from an image. Committed state does so, and sends the writer a copy.
 
-use crate::{Mail, Post, ToWriter};
+use crate::{Mail, MailOut, ToWriter};
 use bytes::Bytes;
 use std::collections::VecDeque;
 use worldkeep_cluster::{DurableBatch, Restore};
@@ -28,10 +28,10 @@ impl Restorer {
     }
 
     /// Returns the world at the last step.
-    pub fn step(&mut self, step: Restore, post: &mut Post) -> Option<(WorldId, World)> {
-        self.try_step(step, post).unwrap_or_else(|error| {
+    pub fn step(&mut self, step: Restore, mail_out: &mut MailOut) -> Option<(WorldId, World)> {
+        self.try_step(step, mail_out).unwrap_or_else(|error| {
             self.failed = true;
-            post.push(fatal(&format!(
+            mail_out.push(fatal(&format!(
                 "the world's image cannot be loaded: {error}"
             )));
             None
@@ -41,7 +41,7 @@ impl Restorer {
     fn try_step(
         &mut self,
         step: Restore,
-        post: &mut Post,
+        mail_out: &mut MailOut,
     ) -> Result<Option<(WorldId, World)>, ImageError> {
         match step {
             Restore::Begin { world } => self.loading = Some((world, ImageLoader::new())),
@@ -50,14 +50,14 @@ impl Restorer {
                 let is_awaited = self.has_writer && !loader.has_module();
                 loader.push(&chunk)?;
                 if is_awaited && let Some(outline) = loader.outline() {
-                    post.push(Mail::Writer(ToWriter::Outline(Box::new(outline))));
+                    mail_out.push(Mail::Writer(ToWriter::Outline(Box::new(outline))));
                 }
             }
             Restore::End => {
                 let (id, loader) = self.loading.take().expect("End follows Begin");
                 let world = loader.finish()?;
                 if self.has_writer {
-                    post.push(Mail::Writer(ToWriter::LoadedWorld(Box::new(world.clone()))));
+                    mail_out.push(Mail::Writer(ToWriter::LoadedWorld(Box::new(world.clone()))));
                 }
                 return Ok(Some((id, world)));
             }
@@ -65,9 +65,14 @@ impl Restorer {
         Ok(None)
     }
 
-    pub fn fail_to_replay(&mut self, batch: &DurableBatch, error: &RecordError, post: &mut Post) {
+    pub fn fail_to_replay(
+        &mut self,
+        batch: &DurableBatch,
+        error: &RecordError,
+        mail_out: &mut MailOut,
+    ) {
         self.failed = true;
-        post.push(failure_to_replay(batch, error));
+        mail_out.push(failure_to_replay(batch, error));
     }
 
     /// Once true, the copy is unusable, and its part does nothing while the process ends.

@@ -3,7 +3,7 @@
 use crate::compiler::Compilation;
 use crate::restore::{WriterInbox, failure_to_replay};
 use crate::world_clock::WorldClock;
-use crate::{Config, Mail, Part, Post, ToReplica, ToWriter};
+use crate::{Config, Mail, MailOut, Part, ToReplica, ToWriter};
 use worldkeep_cluster::Event;
 use worldkeep_schema::{Clock, Moment, Timestamp};
 use worldkeep_state::World;
@@ -77,7 +77,7 @@ impl WriterPart {
         self.writer.call_costs()
     }
 
-    fn take(&mut self, clock: Clock, message: ToWriter, post: &mut Post) {
+    fn take(&mut self, clock: Clock, message: ToWriter, mail_out: &mut MailOut) {
         let clock = self.with_world_time(clock.now);
         match message {
             _ if self.has_failed => {}
@@ -99,14 +99,16 @@ impl WriterPart {
             ToWriter::Durable(batch) => {
                 if let Err(error) = self.writer.durable(batch.records(), batch.term()) {
                     self.has_failed = true;
-                    post.push(failure_to_replay(&batch, &error));
+                    mail_out.push(failure_to_replay(&batch, &error));
                 }
                 self.writer.durable_at(clock.now, batch.position().index);
             }
-            ToWriter::Mark(mark) => post.push(Mail::Replica(ToReplica::WriterReached(mark))),
+            ToWriter::Watermark(watermark) => {
+                mail_out.push(Mail::Replica(ToReplica::WriterReached(watermark)))
+            }
             ToWriter::TakeChecksum(position) => {
                 if let Some(checksum) = self.writer.durable_checksum() {
-                    post.push(Mail::Replica(ToReplica::WriterChecksum(position, checksum)));
+                    mail_out.push(Mail::Replica(ToReplica::WriterChecksum(position, checksum)));
                 }
             }
             ToWriter::Lead {
@@ -120,8 +122,12 @@ impl WriterPart {
             ToWriter::Inputs(inputs) => self.writer.inputs(clock, inputs),
             ToWriter::AttemptEnded(ended) => self.writer.end_attempt(ended.0, ended.1),
             ToWriter::DiskFull(full) => self.writer.set_refusing(full),
-            ToWriter::Applied(uptake) => {
-                (self.writer).applied_at(clock.now, uptake.index, uptake.round_trip);
+            ToWriter::Applied(apply_progress) => {
+                (self.writer).applied_at(
+                    clock.now,
+                    apply_progress.index,
+                    apply_progress.round_trip,
+                );
             }
             ToWriter::Time(bounds) => self.world_clock.set_bounds(clock.now, bounds),
             ToWriter::Compiled { module, logic } => self.writer.compiled(module.digest(), logic),
@@ -133,14 +139,14 @@ impl Part for WriterPart {
     type Message = ToWriter;
     const RECURSES: bool = true;
 
-    fn handle(&mut self, clock: Clock, message: ToWriter, post: &mut Post) {
+    fn handle(&mut self, clock: Clock, message: ToWriter, mail_out: &mut MailOut) {
         let mut admitted = self.inbox.admit(message);
         while let Some(message) = admitted.take().or_else(|| self.inbox.next()) {
-            self.take(clock, message, post);
+            self.take(clock, message, mail_out);
         }
     }
 
-    fn poll(&mut self, clock: Clock, post: &mut Post) -> Option<Moment> {
+    fn poll(&mut self, clock: Clock, mail_out: &mut MailOut) -> Option<Moment> {
         if self.has_failed || self.lacks_module {
             return None;
         }
@@ -151,7 +157,7 @@ impl Part for WriterPart {
         }
         let wake = self.writer.poll(clock);
         while let Some(effect) = self.writer.next_effect() {
-            post.push(match effect {
+            mail_out.push(match effect {
                 Effect::Propose { term, batch } => Event::Propose { term, batch }.into(),
                 Effect::Compile(module) => {
                     let in_force = self.writer.world().module().map(|it| it.digest());
@@ -164,7 +170,7 @@ impl Part for WriterPart {
             });
         }
         let attempts = std::iter::from_fn(|| self.writer.next_attempt());
-        post.extend(attempts.map(|attempt| Mail::Attempt(attempt.into())));
+        mail_out.extend(attempts.map(|attempt| Mail::Attempt(attempt.into())));
         wake
     }
 }
@@ -177,21 +183,21 @@ mod tests {
     #[test]
     fn a_writer_that_leads_and_is_ahead_gives_the_checksum_of_the_durable_log() {
         let config = Config::new(worldkeep_cluster::Config::new(1, Vec::new()), 1, 1);
-        let (mut part, mut post) = (WriterPart::new(&config), Post::default());
+        let (mut part, mut mail_out) = (WriterPart::new(&config), MailOut::default());
         let (clock, durable) = (Clock::default(), World::new().checksum());
         let lead = ToWriter::Lead {
             term: 1,
             unbroken_after: None,
         };
-        part.handle(clock, lead, &mut post);
-        part.poll(clock, &mut post);
+        part.handle(clock, lead, &mut mail_out);
+        part.poll(clock, &mut mail_out);
         assert_ne!(part.writer.world().checksum(), durable);
         part.handle(
             clock,
             ToWriter::TakeChecksum(Position::default()),
-            &mut post,
+            &mut mail_out,
         );
-        let Some(Mail::Replica(ToReplica::WriterChecksum(_, given))) = post.pop() else {
+        let Some(Mail::Replica(ToReplica::WriterChecksum(_, given))) = mail_out.pop() else {
             panic!("it gave no checksum");
         };
         assert_eq!(given, durable);

@@ -13,24 +13,24 @@ use worldkeep_schema::{ColumnMask, Reader, TableId, Type};
 /// The encoded values of some columns, in the table's order.
 pub type Key = SmallVec<[u8; 16]>;
 
-/// The rows of one table that pass a filter and each link.
+/// The rows of one table that pass a filter and each semi-join.
 #[derive(Clone, Debug, Eq, Hash, PartialEq)]
 pub struct Selection {
     pub filter: Filter,
-    pub links: Box<[Link]>,
+    pub semi_joins: Box<[SemiJoin]>,
 }
 
 /// An equality join to rows that pass a filter of their own.
 #[derive(Clone, Debug, Eq, Hash, PartialEq)]
-pub struct Link {
+pub struct SemiJoin {
     /// The selected table's columns, each with the partner's column that must equal it.
     pub on: Box<[(usize, usize)]>,
     pub filter: Filter,
-    pub kind: LinkKind,
+    pub kind: SemiJoinKind,
 }
 
 #[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
-pub struct LinkKind {
+pub struct SemiJoinKind {
     /// A row passes if it has no partner, rather than if it has one. As after `NOT IN`, any row of
     /// the filter is then a partner of a NULL.
     pub negated: bool,
@@ -213,7 +213,7 @@ impl Filter {
         filter
     }
 
-    /// Whether it stands in a link for partners of which the viewer may see none.
+    /// Whether it stands in a semi-join for partners of which the viewer may see none.
     #[inline]
     pub fn is_none(&self) -> bool {
         matches!(self.tests.first(), Some(Test::OneOf { values, .. }) if values.is_empty())
@@ -359,25 +359,29 @@ impl Filter {
 }
 
 impl Selection {
-    /// The selected table's filter, then each link's.
+    /// The selected table's filter, then each semi-join's.
     pub fn filters(&self) -> impl Iterator<Item = &Filter> {
-        std::iter::once(&self.filter).chain(self.links.iter().map(|link| &link.filter))
+        std::iter::once(&self.filter)
+            .chain(self.semi_joins.iter().map(|semi_join| &semi_join.filter))
     }
 
     /// Roughly the memory that it takes.
     pub fn bytes(&self) -> usize {
-        let bytes = |it: &Filter| size_of::<Link>() + it.key.len() + it.test_bytes();
+        let bytes = |it: &Filter| size_of::<SemiJoin>() + it.key.len() + it.test_bytes();
         self.filters().map(bytes).sum()
     }
 
     /// Whether every row of this selection is plainly one of `other`'s. Both are of `table`.
     pub(crate) fn is_within(&self, other: &Selection, table: &Table) -> bool {
         self.filter.implies(&other.filter, table)
-            && other.links.iter().all(|link| self.links.contains(link))
+            && other
+                .semi_joins
+                .iter()
+                .all(|semi_join| self.semi_joins.contains(semi_join))
     }
 }
 
-impl Link {
+impl SemiJoin {
     /// The rows of `far` that are partners of `row`, if they pass the filter too. `None` if none is.
     #[inline]
     pub fn partners_of(&self, (near, row): (&Table, &[u8]), far: &Table) -> Option<Filter> {
@@ -418,7 +422,7 @@ impl From<Filter> for Selection {
     fn from(filter: Filter) -> Self {
         Selection {
             filter,
-            links: Box::default(),
+            semi_joins: Box::default(),
         }
     }
 }

@@ -4,7 +4,7 @@
 //! guard. The guard tells a search which are the rule's, so that it can apply those first. The
 //! player's conditions then only choose among rows that the player may see.
 
-use crate::{Filter, Key, Link, LinkKind, Table, Test};
+use crate::{Filter, Key, SemiJoin, SemiJoinKind, Table, Test};
 use std::sync::Arc;
 use worldkeep_schema::{ColumnMask, TableId};
 
@@ -16,8 +16,8 @@ pub struct Guard {
     pub leading: ColumnMask,
     /// The columns that its remainder compares with values.
     pub compared: ColumnMask,
-    /// The columns that its remainder looks up through the selection's links.
-    pub linked: ColumnMask,
+    /// The columns that its remainder looks up through the selection's semi-joins.
+    pub joined: ColumnMask,
     /// The columns on which the player may steer a search past rows that its remainder hides.
     pub revealed: ColumnMask,
     /// Those of its remainder, and of any hints that it lists.
@@ -31,7 +31,7 @@ pub struct Gate {
     pub keys: ColumnMask,
     pub flag: Option<Arc<Flag>>,
     /// Whether the filter lists the values that the flag's hints had when it was bound, in place of
-    /// linking to them. It is also used for the commit before that, and for the one that changes them.
+    /// joining to them. It is also used for the commit before that, and for the one that changes them.
     pub lists_hints: bool,
     /// Whether other rows than the hints' decide what it opens to a viewer, who can so lose that.
     pub may_lapse: bool,
@@ -49,7 +49,7 @@ pub struct Flag {
 #[derive(Clone, Debug, Eq, Hash, PartialEq)]
 pub struct Hint {
     pub far: TableId,
-    /// As in [`Link`].
+    /// As in [`SemiJoin`].
     pub on: Box<[(usize, usize)]>,
     pub negated: bool,
     /// A partner passes any of these.
@@ -57,7 +57,7 @@ pub struct Hint {
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub enum LinkTurn {
+pub enum SemiJoinTurn {
     /// Never, since one of the flag's hints stands for it.
     AsHint,
     /// Before anything that the player wrote, since it is of the rule's remainder.
@@ -69,7 +69,7 @@ impl Guard {
     /// The columns by which the rule or the player can ever steer a search.
     pub fn steering_columns(&self) -> ColumnMask {
         match self.has_remainder() {
-            true => self.gate.keys | self.compared | self.linked | self.revealed,
+            true => self.gate.keys | self.compared | self.joined | self.revealed,
             false => ColumnMask::ALL,
         }
     }
@@ -87,7 +87,7 @@ impl Guard {
 
     #[inline]
     pub fn has_remainder(&self) -> bool {
-        !(self.compared.is_empty() && self.linked.is_empty())
+        !(self.compared.is_empty() && self.joined.is_empty())
     }
 }
 
@@ -129,25 +129,29 @@ impl Hint {
         (self.on.iter().map(|on| ColumnMask(1 << on.0))).collect()
     }
 
-    pub fn links(&self) -> impl Iterator<Item = Link> {
+    pub fn semi_joins(&self) -> impl Iterator<Item = SemiJoin> {
         let (negated, of_rule) = (self.negated, true);
-        self.filters.iter().map(move |filter| Link {
+        self.filters.iter().map(move |filter| SemiJoin {
             on: self.on.clone(),
             filter: filter.clone(),
-            kind: LinkKind { negated, of_rule },
+            kind: SemiJoinKind { negated, of_rule },
         })
     }
 
-    /// Whether every row that it shows passes `link`.
-    fn implies(&self, link: &Link) -> bool {
-        (link.kind.of_rule, link.kind.negated, &link.on) == (true, self.negated, &self.on)
+    /// Whether every row that it shows passes `semi_join`.
+    fn implies(&self, semi_join: &SemiJoin) -> bool {
+        (
+            semi_join.kind.of_rule,
+            semi_join.kind.negated,
+            &semi_join.on,
+        ) == (true, self.negated, &self.on)
             && (self.negated || self.filters.len() == 1)
-            && self.filters.contains(&link.filter)
+            && self.filters.contains(&semi_join.filter)
     }
 }
 
 impl Filter {
-    /// Whether the rule shows `row`, apart from its links. It tries nothing that the player wrote.
+    /// Whether the rule shows `row`, apart from its semi-joins. It tries nothing that the player wrote.
     #[inline]
     pub fn permits(&self, table: &Table, row: &[u8]) -> bool {
         self.guard.as_ref().is_none_or(|guard| {
@@ -204,13 +208,15 @@ impl Filter {
         self.guard.as_ref().map_or(&OPEN, |guard| &guard.gate)
     }
 
-    /// When `link`, of a selection with this filter, is tried on a row.
+    /// When `semi_join`, of a selection with this filter, is tried on a row.
     #[inline]
-    pub fn turn_of(&self, link: &Link) -> LinkTurn {
-        match self.guard.as_ref().filter(|_| link.kind.of_rule) {
-            Some(guard) if guard.gate.hints().iter().any(|it| it.implies(link)) => LinkTurn::AsHint,
-            Some(guard) if guard.linked.includes(link.columns().0) => LinkTurn::First,
-            _ => LinkTurn::Last,
+    pub fn turn_of(&self, semi_join: &SemiJoin) -> SemiJoinTurn {
+        match self.guard.as_ref().filter(|_| semi_join.kind.of_rule) {
+            Some(guard) if guard.gate.hints().iter().any(|it| it.implies(semi_join)) => {
+                SemiJoinTurn::AsHint
+            }
+            Some(guard) if guard.joined.includes(semi_join.columns().0) => SemiJoinTurn::First,
+            _ => SemiJoinTurn::Last,
         }
     }
 
@@ -219,7 +225,7 @@ impl Filter {
     #[inline]
     pub fn safe_columns(&self) -> ColumnMask {
         match &self.guard {
-            Some(guard) if !(guard.linked.is_empty() && self.equal.includes(guard.compared)) => {
+            Some(guard) if !(guard.joined.is_empty() && self.equal.includes(guard.compared)) => {
                 guard.gate.keys | guard.revealed
             }
             _ => ColumnMask::ALL,

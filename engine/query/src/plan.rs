@@ -3,10 +3,10 @@
 //! - The *target* is the table whose rows are returned.
 //! - An *anchor* is read when the query is bound, and its values become constants. The query is
 //!   bound again when they change. This suits the few rows that a view follows.
-//! - A *link* is joined to the target by indexed equality and stays in the selection, so that all
+//! - A *semi-join* is joined to the target by indexed equality and stays in the selection, so that all
 //!   who watch it share the work. This suits joins of many rows to many.
 //!
-//! A subquery after `IN` becomes a link too, unless it yields only a few values or the viewer's own.
+//! A subquery after `IN` becomes a semi-join too, unless it yields only a few values or the viewer's own.
 //!
 //! Visibility rules are planned apart, and binding narrows each step by its table's rule. So a step
 //! yields only rows that the viewer may see, and nothing that the player wrote follows from any other.
@@ -57,7 +57,7 @@ pub(crate) enum Reader {
 pub(crate) struct Subquery {
     pub branches: Vec<Branch>,
     pub output: Term,
-    /// The table and the column of its output, if that can be the far side of a link. The last
+    /// The table and the column of its output, if that can be the far side of a semi-join. The last
     /// anchor of each branch then holds the partners.
     pub partners: Option<(TableId, usize)>,
 }
@@ -69,14 +69,14 @@ pub(crate) struct Branch {
     pub checks: Vec<Atom>,
     pub anchors: Vec<Anchor>,
     /// A subquery has none: all its tables are anchors.
-    pub target: Option<Step>,
+    pub target: Option<PlanStep>,
     /// The target's.
-    pub links: Vec<LinkStep>,
+    pub semi_joins: Vec<SemiJoinStep>,
 }
 
 /// The conditions on one table, given the anchors before it.
 #[derive(Debug)]
-pub(crate) struct Step {
+pub(crate) struct PlanStep {
     pub table: TableId,
     /// Sorted by column.
     pub conditions: Vec<(usize, Condition)>,
@@ -86,7 +86,7 @@ pub(crate) struct Step {
 #[derive(Debug)]
 pub(crate) struct Anchor {
     pub source: usize,
-    pub step: Step,
+    pub step: PlanStep,
     /// Whether its rows are picked by a unique key, or by `:viewer`.
     pub is_narrow: bool,
     /// Conditions that no filter can hold, tried on each row.
@@ -96,9 +96,9 @@ pub(crate) struct Anchor {
 }
 
 #[derive(Debug)]
-pub(crate) struct LinkStep {
+pub(crate) struct SemiJoinStep {
     pub on: Box<[(usize, usize)]>,
-    pub step: Step,
+    pub step: PlanStep,
 }
 
 impl Plan {
@@ -169,7 +169,7 @@ impl Plan {
             quoted_names: statement.quoted_names,
         };
         plan.hides_rows = plan.branches.iter().any(|branch| {
-            let mut tables = plan.linked_tables(catalog, branch).chain([table]);
+            let mut tables = plan.joined_tables(catalog, branch).chain([table]);
             tables.any(|table| plan.rule(table).is_some())
         });
         Ok(plan)
@@ -191,9 +191,9 @@ impl Plan {
         rule_of(&self.rules, table)
     }
 
-    /// The subquery of a condition on `column` of `near`, if a link can stand for it. Also whether
+    /// The subquery of a condition on `column` of `near`, if a semi-join can stand for it. Also whether
     /// the condition is negated.
-    pub(crate) fn as_link(
+    pub(crate) fn as_semi_join(
         &self,
         catalog: &Catalog,
         (near, column): (TableId, usize),
@@ -202,7 +202,7 @@ impl Plan {
         let (subquery, negated) = self.as_search(catalog, condition)?;
         let near = catalog.table(near);
         let ty = near.column_type(column);
-        // A rule's link is shared by all, so it is worth a pass over the table when it changes.
+        // A rule's semi-join is shared by all, so it is worth a pass over the table when it changes.
         let finds_rows = near.holds_events() || near.is_indexed_by(ColumnMask(1 << column));
         let is_exact = !is_float(present_type(ty));
         (is_exact && (finds_rows || self.reader == Reader::Rule)).then_some((subquery, negated))
@@ -227,18 +227,22 @@ impl Plan {
             .then_some((subquery, negated))
     }
 
-    /// The tables that a branch's target is linked to, by joins or by subqueries.
-    pub(crate) fn linked_tables(
+    /// The tables that a branch's target is joined to, by joins or by subqueries.
+    pub(crate) fn joined_tables(
         &self,
         catalog: &Catalog,
         branch: &Branch,
     ) -> impl Iterator<Item = TableId> {
         let conditions = branch.target.iter().flat_map(|step| &step.conditions);
         let subqueries = conditions.filter_map(|(column, condition)| {
-            let (subquery, _) = self.as_link(catalog, (self.table, *column), condition)?;
+            let (subquery, _) = self.as_semi_join(catalog, (self.table, *column), condition)?;
             Some(self.subqueries[subquery].partners?.0)
         });
-        (branch.links.iter().map(|link| link.step.table)).chain(subqueries)
+        (branch
+            .semi_joins
+            .iter()
+            .map(|semi_join| semi_join.step.table))
+        .chain(subqueries)
     }
 
     /// The table whose rows are returned.
@@ -301,11 +305,11 @@ fn partners_of(
             // The views index a rule's list by themselves.
             && (reader == Reader::Rule || table.finds_by(column.position, last.step.fixed()))
     };
-    let is_link = lasts.iter().all(can_be_partners)
+    let is_semi_join = lasts.iter().all(can_be_partners)
         && !lasts.iter().all(|last| last.is_narrow)
         && !is_float(present_type(table.column_type(column.position)))
         && rule_of(rules, table.id()).is_none_or(|rule| !rule.has_joins);
-    is_link.then_some((table.id(), column.position))
+    is_semi_join.then_some((table.id(), column.position))
 }
 
 impl Subquery {
@@ -321,7 +325,7 @@ impl Subquery {
     }
 }
 
-impl Step {
+impl PlanStep {
     /// The columns that must equal a constant, or one of several.
     pub fn fixed(&self) -> ColumnMask {
         let fixing = self.conditions.iter().filter(|(_, c)| c.is_fixing());
@@ -354,7 +358,7 @@ impl Branch {
         let anchors = self.anchors.iter();
         let steps = (anchors.clone().map(|anchor| &anchor.step))
             .chain(&self.target)
-            .chain(self.links.iter().map(|link| &link.step));
+            .chain(self.semi_joins.iter().map(|semi_join| &semi_join.step));
         let operands = (steps.flat_map(|step| &step.conditions)).filter_map(|(_, c)| c.operand());
         let checked = (anchors.flat_map(|anchor| &anchor.checks)).flat_map(Atom::terms);
         let mut used = Vec::new();
@@ -375,14 +379,14 @@ impl<'a> Planner<'a> {
         while let Some(source) = self.next_anchor() {
             anchors.push(self.anchor(source));
         }
-        let links = self.target.map_or(Ok(Vec::new()), |t| self.links(t))?;
+        let semi_joins = self.target.map_or(Ok(Vec::new()), |t| self.semi_joins(t))?;
         let target = self.target.map(|t| self.filter_step(t)).transpose()?;
         assert!(self.atoms.is_empty(), "every condition has its place");
         let mut branch = Branch {
             checks,
             anchors,
             target,
-            links,
+            semi_joins,
         };
         branch.note_uses(output);
         Ok(branch)
@@ -402,18 +406,18 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// Links to `near` the sources that did not become anchors.
-    fn links(&mut self, near: usize) -> Result<Vec<LinkStep>> {
-        let mut links = Vec::new();
+    /// Semi-joins to `near` the sources that did not become anchors.
+    fn semi_joins(&mut self, near: usize) -> Result<Vec<SemiJoinStep>> {
+        let mut semi_joins = Vec::new();
         for source in self.undecided() {
-            let on = (self.link_columns(near, source)).expect("all others are anchors");
+            let on = (self.semi_join_columns(near, source)).expect("all others are anchors");
             let both = 1 << source | 1 << near;
             self.atoms.retain(|atom| atom.sources() != both);
             self.undecided &= !(1 << source);
             let step = self.filter_step(source)?;
-            links.push(LinkStep { on, step });
+            semi_joins.push(SemiJoinStep { on, step });
         }
-        Ok(links)
+        Ok(semi_joins)
     }
 
     fn undecided(&self) -> Vec<usize> {
@@ -422,7 +426,7 @@ impl<'a> Planner<'a> {
     }
 
     /// A table with one matching row at most, or only the viewer's own; else the most searchable of
-    /// those that cannot be links of the target.
+    /// those that cannot be semi-joins of the target.
     fn next_anchor(&self) -> Option<usize> {
         let (sources, near) = (self.undecided(), self.target);
         let few = |&&source: &&usize| {
@@ -430,9 +434,10 @@ impl<'a> Planner<'a> {
             self.is_identified(source) || table.is_indexed_by(self.viewers(source))
         };
         sources.iter().find(few).copied().or_else(|| {
-            let is_unlinked = |&&s: &&usize| near.and_then(|n| self.link_columns(n, s)).is_none();
-            let unlinked = sources.iter().filter(is_unlinked);
-            unlinked.copied().min_by_key(|&source| {
+            let is_unjoined =
+                |&&s: &&usize| near.and_then(|n| self.semi_join_columns(n, s)).is_none();
+            let unjoined = sources.iter().filter(is_unjoined);
+            unjoined.copied().min_by_key(|&source| {
                 let fixed = self.fixed(source);
                 (!self.tables[source].is_indexed_by(fixed), fixed.is_empty())
             })
@@ -470,9 +475,9 @@ impl<'a> Planner<'a> {
         ColumnMask(own.fold(by_rule, |mask, (column, _)| mask | 1 << column))
     }
 
-    /// How `source` joins `target`, if it can be its link.
-    fn link_columns(&self, target: usize, source: usize) -> Option<Box<[(usize, usize)]>> {
-        // A link has no links of its own.
+    /// How `source` joins `target`, if it can be its semi-join.
+    fn semi_join_columns(&self, target: usize, source: usize) -> Option<Box<[(usize, usize)]>> {
+        // A semi-join has no semi-joins of its own.
         if self.rule(source).is_some_and(|rule| rule.has_joins) {
             return None;
         }
@@ -516,7 +521,7 @@ impl<'a> Planner<'a> {
     }
 
     /// The filter on `source`, and the conditions on it that a filter cannot hold.
-    fn step(&mut self, source: usize) -> (Step, Vec<Atom>) {
+    fn step(&mut self, source: usize) -> (PlanStep, Vec<Atom>) {
         let (mut conditions, mut tests, mut checks) = (Vec::new(), Vec::new(), Vec::new());
         for atom in self.take_atoms(1 << source) {
             match atom.about(source) {
@@ -535,7 +540,7 @@ impl<'a> Planner<'a> {
             }
         }
         conditions.sort_by_key(|(column, _)| *column);
-        let step = Step {
+        let step = PlanStep {
             table: self.tables[source].id(),
             conditions,
             tests,
@@ -563,7 +568,7 @@ impl<'a> Planner<'a> {
         })
     }
 
-    fn filter_step(&mut self, source: usize) -> Result<Step> {
+    fn filter_step(&mut self, source: usize) -> Result<PlanStep> {
         match self.step(source) {
             (step, checks) if checks.is_empty() => Ok(step),
             _ => Err(unsupported(format!(

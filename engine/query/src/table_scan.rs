@@ -49,7 +49,7 @@ impl TableScan {
             .bind(&catalog, parameters, administrator, &mut NoRows)
             .ok()?;
         let filters =
-            (bound.selections.into_iter()).map(|it| it.links.is_empty().then_some(it.filter));
+            (bound.selections.into_iter()).map(|it| it.semi_joins.is_empty().then_some(it.filter));
         let mut filters = filters.collect::<Option<Vec<Filter>>>()?;
         filters.sort_by(|a, b| (a.equal.0, &a.key[..]).cmp(&(b.equal.0, &b.key[..])));
         let table = catalog.shared_table(plan.table());

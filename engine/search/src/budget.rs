@@ -30,9 +30,9 @@ pub mod work {
     pub const GATHERED_ROW: usize = 6;
     /// Keeping a row with its sort key, and sorting it among the others.
     pub const SORTED_ROW: usize = 3;
-    /// Making a topic, telling the shards, and dropping it in the end.
+    /// Making a topic, telling the connection groups, and dropping it in the end.
     pub const TOPIC: usize = 24;
-    /// Going over one of a viewer's topics, when any of them change.
+    /// Going over one of a connection's topics, when any of them change.
     pub const HELD_TOPIC: usize = 2;
     /// Looking for a changed row's topics in one group, or in one more leaf of its tree.
     pub const SEARCH: usize = 1;

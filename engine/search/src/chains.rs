@@ -2,7 +2,7 @@
 //!
 //! As in an index, a row that a rule hides is not filed under anything that a player could guess.
 
-use crate::Snapshot;
+use crate::WorldAt;
 use crate::history::Images;
 use crate::route::Sought;
 use foldhash::fast::FixedState;
@@ -10,7 +10,7 @@ use hashbrown::HashMap;
 use smallvec::{SmallVec, smallvec};
 use std::hash::BuildHasher;
 use std::sync::Arc;
-use worldkeep_query::{Filter, Flag, Key, Link, Table};
+use worldkeep_query::{Filter, Flag, Key, SemiJoin, Table};
 use worldkeep_schema::{ColumnMask, Offset, TableId};
 use worldkeep_state::HintLog;
 
@@ -34,24 +34,24 @@ pub(crate) struct Chains {
     uses_hints: bool,
     pub entries_seen: usize,
     heads: HashMap<u32, u32, FixedState>,
-    /// An entry, and the link after it. The end of a chain is a link that does not exist.
-    links: Vec<(u32, u32)>,
+    /// An entry, and the semi-join after it. The end of a chain is a semi-join that does not exist.
+    semi_joins: Vec<(u32, u32)>,
 }
 
-impl<'a> Snapshot<'a, '_> {
+impl<'a> WorldAt<'a, '_> {
     /// Visits, newest first, the changes in `(after, until]` whose old or new row passes `filter`,
-    /// and some others to the same table. `after` is not before this snapshot's offset, and `links`
+    /// and some others to the same table. `after` is not before this offset, and `semi_joins`
     /// are those of the filter's selection.
     pub fn changes(
         self,
-        (filter, links): (&Filter, &[Link]),
+        (filter, semi_joins): (&Filter, &[SemiJoin]),
         (after, until): (Offset, Offset),
         visit: impl FnMut(Offset, Images<'a>),
     ) {
-        // A link that hides all its rows now may show them later.
+        // A semi-join that hides all its rows now may show them later.
         let sought = self
-            .seek(filter, links)
-            .unwrap_or_else(|| self.seek_without_links(filter));
+            .seek(filter, semi_joins)
+            .unwrap_or_else(|| self.seek_without_semi_joins(filter));
         (self.history).changes_between(
             (after, until),
             &self.chain_key(&sought),
@@ -146,12 +146,12 @@ impl Chains {
             uses_hints: !key.logs.is_empty(),
             entries_seen: 0,
             heads: HashMap::default(),
-            links: Vec::new(),
+            semi_joins: Vec::new(),
         }
     }
 
     pub fn bytes(&self) -> usize {
-        (self.heads.capacity() + self.links.capacity()) * size_of::<(u32, u32)>()
+        (self.heads.capacity() + self.semi_joins.capacity()) * size_of::<(u32, u32)>()
     }
 
     pub fn serves(&self, key: &ChainKey) -> bool {
@@ -162,18 +162,20 @@ impl Chains {
     pub fn add(&mut self, key: &ChainKey, (entry, offset): (u32, Offset), images: Images) {
         let [old, new] = key.hashes_of(offset, images);
         for hash in old.into_iter().chain(new.filter(|_| new != old)) {
-            let next = self.heads.insert(hash, self.links.len() as u32);
-            self.links.push((entry, next.unwrap_or(u32::MAX)));
+            let next = self.heads.insert(hash, self.semi_joins.len() as u32);
+            self.semi_joins.push((entry, next.unwrap_or(u32::MAX)));
         }
     }
 
     /// Visits the entries from `first` on that are filed under `key`, newest first, until `visit` returns false.
     pub fn follow(&self, key: &ChainKey, first: usize, visit: impl FnMut(usize) -> bool) {
-        let link = |&at: &u32| self.links.get(at as usize);
+        let semi_join = |&at: &u32| self.semi_joins.get(at as usize);
         let chain = |hash| {
-            let links =
-                std::iter::successors(self.heads.get(hash).and_then(link), |it| link(&it.1));
-            links
+            let semi_joins =
+                std::iter::successors(self.heads.get(hash).and_then(semi_join), |it| {
+                    semi_join(&it.1)
+                });
+            semi_joins
                 .map(|it| it.0 as usize)
                 .take_while(|&entry| entry >= first)
         };

@@ -2,7 +2,7 @@
 
 use crate::budget::work;
 use crate::recollection::Reading;
-use crate::{Search, Snapshot, primary_key};
+use crate::{Search, WorldAt, primary_key};
 use hashbrown::{DefaultHashBuilder, HashSet};
 use std::hash::BuildHasher;
 use worldkeep_query::{Key, Selection};
@@ -10,7 +10,7 @@ use worldkeep_query::{Key, Selection};
 /// One set of a million keys would take many milliseconds to grow, or to drop.
 const KEY_SETS: usize = 256;
 
-impl Snapshot<'_, '_> {
+impl WorldAt<'_, '_> {
     pub(crate) fn count_at_once(self, selections: &[Selection]) -> usize {
         let mut keys = HashSet::new();
         let are_apart = (selections.iter().map(|it| &it.filter))
@@ -33,12 +33,12 @@ impl Snapshot<'_, '_> {
     }
 
     /// `None` unless an index has just its rows, and so no hidden one.
-    fn count_by_index(self, Selection { filter, links }: &Selection) -> Option<usize> {
+    fn count_by_index(self, Selection { filter, semi_joins }: &Selection) -> Option<usize> {
         let is_plain = filter.guard.as_deref().is_none_or(|guard| {
             !guard.has_remainder() && guard.gate.hints().is_empty() && !self.has_lapsed(filter)
         });
-        (is_plain && links.is_empty()).then_some(())?;
-        let sought = self.seek_without_links(filter);
+        (is_plain && semi_joins.is_empty()).then_some(())?;
+        let sought = self.seek_without_semi_joins(filter);
         let route = sought
             .routes()
             .chain([sought.best()])
@@ -84,15 +84,15 @@ impl Counting {
     }
 
     /// Its last step returns the count.
-    pub fn step(&mut self, snapshot: Snapshot, rows_max: usize) -> Option<usize> {
+    pub fn step(&mut self, world_at: WorldAt, rows_max: usize) -> Option<usize> {
         let Some(selection) = self.selections.last() else {
-            snapshot.budget.spend(1 + self.count / KEY_SETS / 8);
+            world_at.budget.spend(1 + self.count / KEY_SETS / 8);
             return self.keys.pop().is_none().then_some(self.count);
         };
-        let reading = (self.reading).get_or_insert_with(|| Reading::new(snapshot, selection, None));
-        let is_done = reading.step(snapshot, (selection, rows_max), |row| {
-            let key = primary_key(snapshot.catalog.table(selection.filter.table), row);
-            snapshot
+        let reading = (self.reading).get_or_insert_with(|| Reading::new(world_at, selection, None));
+        let is_done = reading.step(world_at, (selection, rows_max), |row| {
+            let key = primary_key(world_at.catalog.table(selection.filter.table), row);
+            world_at
                 .budget
                 .spend(work::REMEMBERED_ROW + key.len() / work::BYTES_PER_ROW);
             let bytes = size_of::<Key>() + usize::from(key.spilled()) * key.len();

@@ -4,7 +4,7 @@
 //! ordered index gives that by its keys. A table and a hash index move rows only to lower positions,
 //! so they are read from the last to the first.
 
-use crate::Snapshot;
+use crate::WorldAt;
 use crate::budget::work;
 use crate::hints::Progress;
 use crate::ordered::Ties;
@@ -14,13 +14,13 @@ use crate::sieve::Sieve;
 use crate::stored::KeyRange;
 use crate::written::Written;
 use std::ops::Bound::{Excluded, Included};
-use worldkeep_query::{Filter, HashKey, Link, Order, Table};
+use worldkeep_query::{Filter, HashKey, Order, SemiJoin, Table};
 use worldkeep_store::SlotId;
 
 /// It holds only until the schema changes.
 pub(crate) struct Cursor {
     filter: Filter,
-    has_passed_links: bool,
+    has_passed_semi_joins: bool,
     /// The last is read first.
     rests: Vec<Rest>,
     /// Set while it reads an index that may lose rows to a hint.
@@ -49,18 +49,18 @@ enum Rest {
 }
 
 impl Cursor {
-    /// `links` are those of the filter's selection. With `first`, it meets the first rows in that
+    /// `semi_joins` are those of the filter's selection. With `first`, it meets the first rows in that
     /// order early if an index allows it. It then also returns which rows may come in any order.
     pub fn new(
-        snapshot: Snapshot,
-        (filter, links): (Filter, &[Link]),
+        world_at: WorldAt,
+        (filter, semi_joins): (Filter, &[SemiJoin]),
         first: Option<(&Order, usize)>,
     ) -> (Cursor, Option<Ties>) {
-        snapshot.budget.spend(work::LOOKUP);
-        let (mut rests, mut refiled, mut ties, mut has_passed_links) =
+        world_at.budget.spend(work::LOOKUP);
+        let (mut rests, mut refiled, mut ties, mut has_passed_semi_joins) =
             (Vec::new(), None, None, false);
-        if let Some(sought) = snapshot.seek(&filter, links) {
-            let walk = first.and_then(|first| snapshot.best_walk(&sought, first));
+        if let Some(sought) = world_at.seek(&filter, semi_joins) {
+            let walk = first.and_then(|first| world_at.best_walk(&sought, first));
             let (route, descending) = (walk.as_ref()).map_or_else(
                 || (sought.narrowest(), false),
                 |it| (it.route, it.descending),
@@ -68,12 +68,12 @@ impl Cursor {
             rests.push(Rest::of(&sought, route, descending));
             refiled = route
                 .is_flagged()
-                .then(|| snapshot.refiling_progress(&filter));
-            (ties, has_passed_links) = (walk.map(|it| it.ties), sought.has_passed_links);
+                .then(|| world_at.refiling_progress(&filter));
+            (ties, has_passed_semi_joins) = (walk.map(|it| it.ties), sought.has_passed_semi_joins);
         }
         let cursor = Cursor {
             filter,
-            has_passed_links,
+            has_passed_semi_joins,
             rests,
             refiled,
         };
@@ -97,50 +97,50 @@ impl Cursor {
     /// Appends those that pass of about the next `count` rows, and were not `written`.
     pub fn read<'a>(
         &mut self,
-        snapshot: Snapshot<'a, '_>,
-        (links, known, written): (&[Link], &mut Known, &Written),
+        world_at: WorldAt<'a, '_>,
+        (semi_joins, known, written): (&[SemiJoin], &mut Known, &Written),
         (count, out): (usize, &mut Vec<&'a [u8]>),
     ) {
         let Some(rest) = self.rests.last_mut() else {
-            return self.turn_to_unfiled(snapshot, links);
+            return self.turn_to_unfiled(world_at, semi_joins);
         };
         if let Rest::Unique = rest {
             self.rests.clear();
-            let table = snapshot.catalog.table(self.filter.table);
-            snapshot.for_each_linked((&self.filter, links), known, |row| {
+            let table = world_at.catalog.table(self.filter.table);
+            world_at.for_each_joined((&self.filter, semi_joins), known, |row| {
                 out.extend((!written.has(table, row)).then_some(row));
                 true
             });
             return;
         }
-        let (mut sought, mut met) = (snapshot.seek_without_links(&self.filter), Vec::new());
-        sought.has_passed_links = self.has_passed_links;
+        let (mut sought, mut met) = (world_at.seek_without_semi_joins(&self.filter), Vec::new());
+        sought.has_passed_semi_joins = self.has_passed_semi_joins;
         let is_by_unique_key = matches!(rest, Rest::Group { index: None, .. });
         if rest.read((sought.table, sought.stored), count, &mut met) {
             self.rests.pop();
         }
-        let mut sieve = Sieve::new(snapshot, (&sought, None), (&self.filter, links));
+        let mut sieve = Sieve::new(world_at, (&sought, None), (&self.filter, semi_joins));
         (sieve.known, sieve.is_by_unique_key) = (std::mem::take(known), is_by_unique_key);
         for row in met {
             match written.has(sought.table, row) {
-                true => _ = snapshot.budget.spend(usize::from(!is_by_unique_key)),
+                true => _ = world_at.budget.spend(usize::from(!is_by_unique_key)),
                 false => out.extend(sieve.passes(row, false).then_some(row)),
             }
         }
         *known = sieve.known;
     }
 
-    fn turn_to_unfiled(&mut self, snapshot: Snapshot, links: &[Link]) {
+    fn turn_to_unfiled(&mut self, world_at: WorldAt, semi_joins: &[SemiJoin]) {
         let Some(progress) = self.refiled.take() else {
             return;
         };
-        match snapshot.unfiled(&self.filter, &progress) {
+        match world_at.unfiled(&self.filter, &progress) {
             Some(places) => (self.rests).extend(
                 places
                     .into_iter()
                     .map(|(index, key)| Rest::group(index, key)),
             ),
-            None => *self = Cursor::new(snapshot, (self.filter.clone(), links), None).0,
+            None => *self = Cursor::new(world_at, (self.filter.clone(), semi_joins), None).0,
         }
     }
 }

@@ -3,7 +3,7 @@
 //! A commit leaves a crowd behind at one offset, and their replays all need the same searches there.
 
 use crate::budget::{SHORT_WORK_MAX, work};
-use crate::{Recalled, Recollection, Search, Snapshot, kept_bytes};
+use crate::{Recalled, Recollection, Search, WorldAt, kept_bytes};
 use hashbrown::HashMap;
 use std::collections::{BTreeSet, VecDeque};
 use worldkeep_schema::Offset;
@@ -65,13 +65,13 @@ impl SharedSearch {
     }
 
     /// As [`Recollection::step`].
-    pub fn step(&mut self, snapshot: Snapshot, rows_max: usize) -> bool {
-        self.is_done = self.is_done || self.look_or_search(snapshot, rows_max);
+    pub fn step(&mut self, world_at: WorldAt, rows_max: usize) -> bool {
+        self.is_done = self.is_done || self.look_or_search(world_at, rows_max);
         self.is_done
     }
 
-    fn look_or_search(&mut self, snapshot: Snapshot, rows_max: usize) -> bool {
-        let (findings, own) = (&snapshot.history.findings, &mut self.own);
+    fn look_or_search(&mut self, world_at: WorldAt, rows_max: usize) -> bool {
+        let (findings, own) = (&world_at.history.findings, &mut self.own);
         let copying = |it: &Recollection| {
             it.rows.len() * work::REMEMBERED_ROW + it.bytes / work::BYTES_PER_ROW
         };
@@ -80,17 +80,17 @@ impl SharedSearch {
             && let Some(found) = findings
                 .borrow()
                 .rows
-                .get(&(snapshot.offset, own.search.clone()))
+                .get(&(world_at.offset, own.search.clone()))
         {
             (own.rows, own.bytes) = found.clone();
-            snapshot.budget.spend(copying(own));
+            world_at.budget.spend(copying(own));
             return true;
         }
-        let before = snapshot.budget.spent();
-        let is_done = own.step(snapshot, rows_max);
-        self.work += snapshot.budget.spent() - before;
+        let before = world_at.budget.spent();
+        let is_done = own.step(world_at, rows_max);
+        self.work += world_at.budget.spent() - before;
         if is_done && !self.is_partial && self.work > SHORT_WORK_MAX + SAVING_MIN * copying(own) {
-            let key = (snapshot.offset, own.search.clone());
+            let key = (world_at.offset, own.search.clone());
             findings.borrow_mut().add(key, &own.rows, own.bytes);
         }
         is_done

@@ -1,6 +1,6 @@
-//! Tries a flag's hints at a snapshot's offset, and finds the rows that its indexes lack there.
+//! Tries a flag's hints at one offset, and finds the rows that its indexes lack there.
 
-use crate::Snapshot;
+use crate::WorldAt;
 use crate::budget::work;
 use crate::stored::Stored;
 use smallvec::SmallVec;
@@ -11,7 +11,7 @@ use worldkeep_state::HintLog;
 /// For each hint of a flag, how far its refiling has come.
 pub(crate) type Progress = SmallVec<[u64; 2]>;
 
-impl<'a> Snapshot<'a, '_> {
+impl<'a> WorldAt<'a, '_> {
     #[inline]
     pub fn passes_hints(self, gate: &Gate, row: (&Table, &[u8])) -> bool {
         gate.hints().iter().all(|hint| self.passes_hint(hint, row))
@@ -19,10 +19,11 @@ impl<'a> Snapshot<'a, '_> {
 
     fn passes_hint(self, hint: &Hint, (table, row): (&Table, &[u8])) -> bool {
         let log = self.world.hint_log(table.id(), hint);
-        let has_partner = |link| self.link_holds(&link, (table, row)) != hint.negated;
+        let has_partner =
+            |semi_join| self.semi_join_holds(&semi_join, (table, row)) != hint.negated;
         match log.filter(|it| it.reaches(self.offset)) {
             Some(log) => log.showed(table, row, self.offset),
-            None => hint.links().any(has_partner) != hint.negated,
+            None => hint.semi_joins().any(has_partner) != hint.negated,
         }
     }
 
@@ -66,7 +67,7 @@ impl<'a> Snapshot<'a, '_> {
     /// How many of those a search for `filter` passes.
     pub(crate) fn count_unfiled(self, filter: &Filter) -> usize {
         match !filter.gate().hints().is_empty()
-            && self.seek_without_links(filter).best().is_flagged()
+            && self.seek_without_semi_joins(filter).best().is_flagged()
         {
             true => self
                 .unfiled_rows(filter)

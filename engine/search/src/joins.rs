@@ -1,17 +1,17 @@
-//! Decides from which side of its links a selection is read.
+//! Decides from which side of its semi-joins a selection is read.
 
-use crate::Snapshot;
+use crate::WorldAt;
 use crate::budget::work;
 use crate::route::Sought;
 use crate::stored::Stored;
 use hashbrown::HashSet;
-use worldkeep_query::{Filter, Key, Link, LinkTurn, Path, Selection};
+use worldkeep_query::{Filter, Key, Path, Selection, SemiJoin, SemiJoinTurn};
 use worldkeep_schema::ColumnMask;
 
-/// A range is counted this far, to choose the side of a link to start from.
+/// A range is counted this far, to choose the side of a semi-join to start from.
 const COUNTED_ROWS_MAX: usize = 256;
 
-/// Turns the partners of a link into a list of keys.
+/// Turns the partners of a semi-join into a list of keys.
 #[derive(Default)]
 pub(crate) struct JoinedKeys(HashSet<Key>);
 
@@ -19,60 +19,65 @@ impl JoinedKeys {
     /// The selection's filter for the rows of `partner`, unless an earlier partner had the same.
     pub fn filter_for(
         &mut self,
-        snapshot: Snapshot,
-        (selection, link): (&Selection, &Link),
+        world_at: WorldAt,
+        (selection, semi_join): (&Selection, &SemiJoin),
         partner: &[u8],
     ) -> Option<Filter> {
         let [table, far] =
-            [&selection.filter, &link.filter].map(|it| snapshot.catalog.table(it.table));
-        let joined = link.rows_of(table, (far, partner))?;
-        snapshot
+            [&selection.filter, &semi_join.filter].map(|it| world_at.catalog.table(it.table));
+        let joined = semi_join.rows_of(table, (far, partner))?;
+        world_at
             .budget
             .spend(joined.key.len() / work::BYTES_PER_ROW);
         self.0.insert(joined.key.clone()).then_some(())?;
-        snapshot
+        world_at
             .budget
             .spend(selection.filter.test_bytes() / work::BYTES_PER_ROW);
         selection.filter.narrowed(&joined, table)
     }
 }
 
-impl<'a> Snapshot<'a, '_> {
+impl<'a> WorldAt<'a, '_> {
     /// Gives filters that have each row of `selection` once between them, until `visit` returns
-    /// false. That is its own, or one for each value that a link's few partners have.
+    /// false. That is its own, or one for each value that a semi-join's few partners have.
     #[inline]
     pub(crate) fn for_each_part(
         self,
         selection: &Selection,
         mut visit: impl FnMut(&Filter) -> bool,
     ) {
-        let Some(link) = self.best_link(selection) else {
+        let Some(semi_join) = self.best_semi_join(selection) else {
             visit(&selection.filter);
             return;
         };
         let mut keys = JoinedKeys::default();
-        let partners = self.scan(&link.filter);
+        let partners = self.scan(&semi_join.filter);
         partners
-            .filter_map(|it| keys.filter_for(self, (selection, link), it))
+            .filter_map(|it| keys.filter_for(self, (selection, semi_join), it))
             .all(|it| visit(&it));
     }
 
-    /// The link from which to start, if that beats starting from the selected table.
+    /// The semi-join from which to start, if that beats starting from the selected table.
     #[inline]
-    pub fn best_link(self, selection: &Selection) -> Option<&Link> {
-        if selection.links.iter().all(|link| link.kind.negated) {
+    pub fn best_semi_join(self, selection: &Selection) -> Option<&SemiJoin> {
+        if selection
+            .semi_joins
+            .iter()
+            .all(|semi_join| semi_join.kind.negated)
+        {
             return None;
         }
-        let near = self.seek(&selection.filter, &selection.links)?;
+        let near = self.seek(&selection.filter, &selection.semi_joins)?;
         let usable = selection
-            .links
+            .semi_joins
             .iter()
-            .filter(|link| can_start_from(near, link));
-        let usable = usable.map(|link| (link, self.seek_without_links(&link.filter)));
-        let (link, far) = usable.max_by_key(|(_, far)| far.best().merit)?;
+            .filter(|semi_join| can_start_from(near, semi_join));
+        let usable =
+            usable.map(|semi_join| (semi_join, self.seek_without_semi_joins(&semi_join.filter)));
+        let (semi_join, far) = usable.max_by_key(|(_, far)| far.best().merit)?;
         // A rule's remainder can keep a search for one row's partners from being narrowed.
-        if !is_narrowed_by(far, link.columns().1) {
-            return Some(link);
+        if !is_narrowed_by(far, semi_join.columns().1) {
+            return Some(semi_join);
         }
         let [own, partners] = [near, far].map(|it| self.count_candidates(&it, COUNTED_ROWS_MAX));
         let is_better = match (own, partners) {
@@ -80,7 +85,7 @@ impl<'a> Snapshot<'a, '_> {
             (Ok(own) | Err(own), Ok(partners)) if partners * work::LOOKUP < own => true,
             _ => far.best().merit > near.best().merit,
         };
-        is_better.then_some(link)
+        is_better.then_some(semi_join)
     }
 
     /// How many rows a scan meets. A range is counted as far as `most`, which is then the error.
@@ -102,17 +107,21 @@ impl<'a> Snapshot<'a, '_> {
 
     /// At most as many rows as reading `selection` meets. It reads none.
     pub fn least_rows_to_pass(self, selection: &Selection) -> usize {
-        let sought = self.seek(&selection.filter, &selection.links);
-        let has_one_way =
-            |it: &Sought| !selection.links.iter().any(|link| can_start_from(*it, link));
+        let sought = self.seek(&selection.filter, &selection.semi_joins);
+        let has_one_way = |it: &Sought| {
+            !selection
+                .semi_joins
+                .iter()
+                .any(|semi_join| can_start_from(*it, semi_join))
+        };
         sought
             .filter(has_one_way)
             .map_or(0, |it| self.count_candidates(&it, usize::MAX).unwrap_or(0))
     }
 
-    /// At least as many rows as a scan of `filter` meets. `links` are those of its selection.
-    pub fn rows_to_pass(self, filter: &Filter, links: &[Link]) -> usize {
-        self.seek(filter, links).map_or(0, |sought| {
+    /// At least as many rows as a scan of `filter` meets. `semi_joins` are those of its selection.
+    pub fn rows_to_pass(self, filter: &Filter, semi_joins: &[SemiJoin]) -> usize {
+        self.seek(filter, semi_joins).map_or(0, |sought| {
             (self.count_candidates(&sought, COUNTED_ROWS_MAX))
                 .unwrap_or_else(|_| self.size_for(&sought))
         })
@@ -127,8 +136,12 @@ impl<'a> Snapshot<'a, '_> {
     }
 
     /// `None` is the whole table. Also returns how many of the index's columns narrow the search.
-    pub fn searched_path(self, filter: &Filter, links: &[Link]) -> Option<(&'a Path, usize)> {
-        let route = self.seek(filter, links)?.best();
+    pub fn searched_path(
+        self,
+        filter: &Filter,
+        semi_joins: &[SemiJoin],
+    ) -> Option<(&'a Path, usize)> {
+        let route = self.seek(filter, semi_joins)?.best();
         Some((
             route.path?,
             route.merit.known_columns + usize::from(route.merit.ranged),
@@ -136,20 +149,21 @@ impl<'a> Snapshot<'a, '_> {
     }
 }
 
-fn can_start_from(near: Sought, link: &Link) -> bool {
-    let is_filed = || near.filter.turn_of(link) == LinkTurn::AsHint && near.best().is_flagged();
-    !link.kind.negated && is_narrowed_by(near, link.columns().0) && !is_filed()
-        || link.kind.of_rule && !link.kind.negated && leads(near, link)
+fn can_start_from(near: Sought, semi_join: &SemiJoin) -> bool {
+    let is_filed =
+        || near.filter.turn_of(semi_join) == SemiJoinTurn::AsHint && near.best().is_flagged();
+    !semi_join.kind.negated && is_narrowed_by(near, semi_join.columns().0) && !is_filed()
+        || semi_join.kind.of_rule && !semi_join.kind.negated && leads(near, semi_join)
 }
 
-/// Whether the rule's own link gives the keys that an index of its branch begins with.
-fn leads(near: Sought, link: &Link) -> bool {
-    let (mut joined, columns) = (near, link.columns().0);
+/// Whether the rule's own semi-join gives the keys that an index of its branch begins with.
+fn leads(near: Sought, semi_join: &SemiJoin) -> bool {
+    let (mut joined, columns) = (near, semi_join.columns().0);
     let guard = near.filter.guard.as_deref();
-    joined.has_passed_links =
-        guard.is_some_and(|it| (near.filter.equal | columns).includes(it.linked));
-    near.filter.turn_of(link) == LinkTurn::First
-        && !near.has_passed_links
+    joined.has_passed_semi_joins =
+        guard.is_some_and(|it| (near.filter.equal | columns).includes(it.joined));
+    near.filter.turn_of(semi_join) == SemiJoinTurn::First
+        && !near.has_passed_semi_joins
         && is_narrowed_by(joined, columns)
 }
 

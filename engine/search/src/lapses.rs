@@ -4,7 +4,7 @@
 //! viewer has lost, those have rows which it may never see, so its conditions may not steer there.
 //! The loss can come at any time while a read goes on, so every search asks.
 
-use crate::{Budget, Snapshot};
+use crate::{Budget, WorldAt};
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -35,7 +35,7 @@ struct Permissions {
 }
 
 struct DecidingRows<'a, 'b> {
-    snapshot: Snapshot<'a, 'b>,
+    world_at: WorldAt<'a, 'b>,
     found: Vec<(Filter, ColumnMask)>,
 }
 
@@ -46,12 +46,12 @@ impl Lapses {
     }
 }
 
-impl<'a> Snapshot<'a, '_> {
+impl<'a> WorldAt<'a, '_> {
     /// Any search that a player can steer, and that is not at the latest offset, needs this.
     #[must_use]
     pub fn minding(self, lapses: &'a Lapses) -> Self {
         let lapses = Some(lapses);
-        Snapshot { lapses, ..self }
+        WorldAt { lapses, ..self }
     }
 
     /// Whether the indexes or the later commits may have rows under the filter's keys that its viewer
@@ -79,12 +79,12 @@ impl<'a> Snapshot<'a, '_> {
 }
 
 impl Permissions {
-    fn have_lapsed(&mut self, snapshot: Snapshot, table: &Table, viewer: Identity) -> bool {
-        while self.last_loss <= snapshot.offset && !snapshot.budget.is_exhausted() {
-            if !self.offsets.contains(&snapshot.offset) {
-                self.read(snapshot, table, viewer);
-            } else if self.known_until < snapshot.world.offset() {
-                self.follow_next_block(snapshot, table);
+    fn have_lapsed(&mut self, world_at: WorldAt, table: &Table, viewer: Identity) -> bool {
+        while self.last_loss <= world_at.offset && !world_at.budget.is_exhausted() {
+            if !self.offsets.contains(&world_at.offset) {
+                self.read(world_at, table, viewer);
+            } else if self.known_until < world_at.world.offset() {
+                self.follow_next_block(world_at, table);
             } else {
                 return false;
             }
@@ -92,35 +92,35 @@ impl Permissions {
         true
     }
 
-    fn read(&mut self, snapshot: Snapshot, table: &Table, viewer: Identity) {
+    fn read(&mut self, world_at: WorldAt, table: &Table, viewer: Identity) {
         let apart = Budget::new(READING_WORK_MAX);
         let mut rows = DecidingRows {
-            snapshot: snapshot.spending(&apart),
+            world_at: world_at.spending(&apart),
             found: Vec::new(),
         };
-        match table.read_permissions(snapshot.catalog, viewer, &mut rows) {
+        match table.read_permissions(world_at.catalog, viewer, &mut rows) {
             Ok(joined) => {
                 self.deciding = rows.found;
                 self.deciding.extend(joined);
-                self.offsets = snapshot.offset..Offset(u64::MAX);
-                self.known_until = snapshot.offset;
+                self.offsets = world_at.offset..Offset(u64::MAX);
+                self.known_until = world_at.offset;
             }
-            Err(_) => self.last_loss = snapshot.world.offset(),
+            Err(_) => self.last_loss = world_at.world.offset(),
         }
-        snapshot.budget.spend(apart.spent());
+        world_at.budget.spend(apart.spent());
     }
 
-    fn follow_next_block(&mut self, snapshot: Snapshot, table: &Table) {
+    fn follow_next_block(&mut self, world_at: WorldAt, table: &Table) {
         let block = (
             self.known_until,
-            snapshot.history.end_of_block(self.known_until),
+            world_at.history.end_of_block(self.known_until),
         );
         for (filter, used) in &self.deciding {
-            let other = snapshot.catalog.table(filter.table);
+            let other = world_at.catalog.table(filter.table);
             let values = |row: Option<&[u8]>| {
                 Some(other.key_of(row.filter(|it| filter.matches(other, it))?, *used))
             };
-            snapshot.changes((filter, &[]), block, |offset, images| {
+            world_at.changes((filter, &[]), block, |offset, images| {
                 let [old, new] = images.map(values);
                 if old != new {
                     self.offsets.end = self.offsets.end.min(offset);
@@ -130,7 +130,7 @@ impl Permissions {
                 }
             });
         }
-        if !snapshot.budget.is_exhausted() {
+        if !world_at.budget.is_exhausted() {
             self.known_until = block.1;
         }
     }
@@ -143,20 +143,24 @@ impl<'a> Anchors<'a> for DecidingRows<'a, '_> {
         used: ColumnMask,
         _: Meter,
     ) -> Result<AnchorRows<'a>, QueryError> {
-        let rows = self.snapshot.rows_of(&selections);
+        let rows = self.world_at.rows_of(&selections);
         for selection in selections {
-            let joined = selection.links.iter().map(|it| it.columns().0).collect();
+            let joined = selection
+                .semi_joins
+                .iter()
+                .map(|it| it.columns().0)
+                .collect();
             self.found.push((selection.filter, used | joined));
-            for link in selection.links {
-                let used = link.columns().1;
-                self.found.push((link.filter, used));
+            for semi_join in selection.semi_joins {
+                let used = semi_join.columns().1;
+                self.found.push((semi_join.filter, used));
             }
         }
-        self.snapshot.budget.check().map(|()| rows)
+        self.world_at.budget.check().map(|()| rows)
     }
 
     fn charge(&mut self, steps: usize, _: Meter) {
-        self.snapshot.budget.spend(steps);
+        self.world_at.budget.spend(steps);
     }
 
     fn prepay(&mut self, _: &HiddenSearch) -> Result<(), QueryError> {

@@ -3,7 +3,7 @@
 //! With an index in that order this seeks, and reads little more than it returns. An index that
 //! agrees on only the leading columns serves too, with ties read whole. Else all rows are sorted.
 
-use crate::Snapshot;
+use crate::WorldAt;
 use crate::budget::work;
 use crate::partners::Known;
 use crate::route::{Route, Sought};
@@ -11,7 +11,7 @@ use crate::scan::Scan;
 use crate::stored::{Stored, write_sort_key};
 use smallvec::SmallVec;
 use std::mem::take;
-use worldkeep_query::{Filter, Link, LinkTurn, Order, Path, Selection, SortColumn, Table};
+use worldkeep_query::{Filter, Order, Path, Selection, SemiJoin, SemiJoinTurn, SortColumn, Table};
 
 /// Fewer rows are not worth cutting down before the end.
 const UNCUT_ROWS_MAX: usize = 256;
@@ -23,7 +23,7 @@ const FREE_KEY_BYTES: usize = 16;
 
 /// A position in an order. The row need not exist any more.
 #[derive(Clone, Debug)]
-pub struct Place {
+pub struct SortPosition {
     pub sort_key: Vec<u8>,
     pub row: Vec<u8>,
 }
@@ -82,16 +82,16 @@ impl<'a> Leaders<'a> {
     }
 }
 
-impl Place {
-    pub fn new(table: &Table, order: &Order, row: &[u8]) -> Place {
-        Place {
+impl SortPosition {
+    pub fn new(table: &Table, order: &Order, row: &[u8]) -> SortPosition {
+        SortPosition {
             sort_key: order.sort_key(table, row),
             row: row.to_vec(),
         }
     }
 }
 
-impl<'a> Snapshot<'a, '_> {
+impl<'a> WorldAt<'a, '_> {
     /// The first `count` distinct rows from `start`, in order.
     pub fn first_rows<'s>(
         self,
@@ -106,7 +106,7 @@ impl<'a> Snapshot<'a, '_> {
             let mut known = Known::default();
             self.for_each_part(selection, |filter| {
                 self.gather(
-                    (filter, &selection.links, &mut known),
+                    (filter, &selection.semi_joins, &mut known),
                     order,
                     start,
                     &mut leaders,
@@ -121,16 +121,16 @@ impl<'a> Snapshot<'a, '_> {
         leaders.rows.into_iter().map(|(_, row)| row).collect()
     }
 
-    /// Offers at least the first rows from `start` that pass `filter` and `links`.
+    /// Offers at least the first rows from `start` that pass `filter` and `semi_joins`.
     fn gather(
         self,
-        (filter, links, known): (&Filter, &[Link], &mut Known),
+        (filter, semi_joins, known): (&Filter, &[SemiJoin], &mut Known),
         order: &Order,
         start: Start,
         leaders: &mut Leaders<'a>,
     ) {
         let count = leaders.count;
-        let Some(sought) = self.seek(filter, links) else {
+        let Some(sought) = self.seek(filter, semi_joins) else {
             return;
         };
         let table = sought.table;
@@ -158,7 +158,7 @@ impl<'a> Snapshot<'a, '_> {
             let mut scan = Scan::new(
                 self,
                 (&sought, walk.route, stored),
-                (filter, links),
+                (filter, semi_joins),
                 take(known),
             );
             walk.offer_first((&mut scan, table), count, offer);
@@ -180,7 +180,7 @@ impl<'a> Snapshot<'a, '_> {
         let mut scan = Scan::new(
             self,
             (&sought, route, sought.open(route)),
-            (filter, links),
+            (filter, semi_joins),
             take(known),
         );
         for row in &mut scan {
@@ -215,7 +215,7 @@ impl<'a> Snapshot<'a, '_> {
         Some(walk)
     }
 
-    /// The index that [`Snapshot::first_rows`] walks for `selection`, unless it sorts.
+    /// The index that [`WorldAt::first_rows`] walks for `selection`, unless it sorts.
     pub fn walked_path(
         self,
         selection: &Selection,
@@ -224,7 +224,7 @@ impl<'a> Snapshot<'a, '_> {
     ) -> Option<&'a Path> {
         let mut walk = None;
         self.for_each_part(selection, |filter| {
-            let sought = self.seek(filter, &selection.links);
+            let sought = self.seek(filter, &selection.semi_joins);
             walk = sought.and_then(|it| self.best_walk(&it, (order, count)));
             false
         });
@@ -235,14 +235,15 @@ impl<'a> Snapshot<'a, '_> {
     pub fn can_step(self, selection: &Selection, order: &Order) -> bool {
         let (filter, sought) = (
             &selection.filter,
-            self.seek_without_links(&selection.filter),
+            self.seek_without_semi_joins(&selection.filter),
         );
         let is_direct = |Walk { route, ties, .. }: Walk| {
-            let is_hint = |link| route.is_flagged() && filter.turn_of(link) == LinkTurn::AsHint;
+            let is_hint =
+                |semi_join| route.is_flagged() && filter.turn_of(semi_join) == SemiJoinTurn::AsHint;
             ties.are_complete
                 && sought.has_whole_key(route)
                 && sought.has_all_tests(route)
-                && selection.links.iter().all(is_hint)
+                && selection.semi_joins.iter().all(is_hint)
         };
         sought.best().merit.unique || Walk::best(&sought, order).is_some_and(is_direct)
     }

@@ -2,14 +2,14 @@
 //!
 //! It meets every row that the selection had at that offset, and that has not been written since.
 
-use crate::Snapshot;
+use crate::WorldAt;
 use crate::budget::work;
 use crate::cursor::Cursor;
 use crate::joins::JoinedKeys;
 use crate::ordered::Ties;
 use crate::partners::Known;
 use crate::written::Written;
-use worldkeep_query::{Filter, Link, Order, Selection};
+use worldkeep_query::{Filter, Order, Selection, SemiJoin};
 use worldkeep_schema::Offset;
 
 /// For how many values it remembers from step to step whether they have a partner.
@@ -25,7 +25,7 @@ pub(crate) struct Pass {
     cursor: Option<Cursor>,
     /// If the cursor meets the first rows early, so that it can stop.
     walk: Option<Walk>,
-    /// If it starts from the far side of a link.
+    /// If it starts from the far side of a semi-join.
     partners: Option<Partners>,
     /// The rows that no index had, and that its filters have passed so far.
     unfiled_rows: usize,
@@ -33,7 +33,7 @@ pub(crate) struct Pass {
 }
 
 struct Partners {
-    link: Link,
+    semi_join: SemiJoin,
     cursor: Cursor,
     keys: JoinedKeys,
     written: Written,
@@ -47,15 +47,17 @@ struct Walk {
 }
 
 impl Pass {
-    pub fn new(snapshot: Snapshot, selection: &Selection, first: Option<(Order, usize)>) -> Pass {
-        let partners = snapshot.best_link(selection).map(|link| Partners {
-            link: link.clone(),
-            cursor: Cursor::new(snapshot, (link.filter.clone(), &[]), None).0,
-            keys: JoinedKeys::default(),
-            written: Written::default(),
-        });
+    pub fn new(world_at: WorldAt, selection: &Selection, first: Option<(Order, usize)>) -> Pass {
+        let partners = world_at
+            .best_semi_join(selection)
+            .map(|semi_join| Partners {
+                semi_join: semi_join.clone(),
+                cursor: Cursor::new(world_at, (semi_join.filter.clone(), &[]), None).0,
+                keys: JoinedKeys::default(),
+                written: Written::default(),
+            });
         let mut known = Known::default();
-        known.puts_off = snapshot.has_crowded_link(selection);
+        known.puts_off = world_at.has_crowded_semi_join(selection);
         Pass {
             first,
             waiting: Vec::from_iter(partners.is_none().then(|| selection.filter.clone())),
@@ -71,12 +73,12 @@ impl Pass {
     /// to the rows that it had.
     pub fn note_commits(
         &mut self,
-        snapshot: Snapshot,
+        world_at: WorldAt,
         selection: &Selection,
         offsets: (Offset, Offset),
     ) {
         let Some(Partners {
-            link,
+            semi_join,
             keys,
             written,
             ..
@@ -84,21 +86,21 @@ impl Pass {
         else {
             return;
         };
-        written.add(snapshot, (&link.filter, &[]), offsets, |row| {
-            (self.waiting).extend(keys.filter_for(snapshot, (selection, link), row));
+        written.add(world_at, (&semi_join.filter, &[]), offsets, |row| {
+            (self.waiting).extend(keys.filter_for(world_at, (selection, semi_join), row));
         });
     }
 
     /// Returns those of the next `count` rows that pass, and were not written. `None` if there were none left to try.
     pub fn step<'a>(
         &mut self,
-        snapshot: Snapshot<'a, '_>,
+        world_at: WorldAt<'a, '_>,
         (selection, count): (&Selection, usize),
         written: &Written,
     ) -> Option<Vec<&'a [u8]>> {
         let mut rows = Vec::new();
         let Some(cursor) = self.cursor.as_mut().filter(|it| !it.is_finished()) else {
-            return self.find_more(snapshot, selection, count).then_some(rows);
+            return self.find_more(world_at, selection, count).then_some(rows);
         };
         self.walk.take_if(|_| !cursor.is_in_order());
         let count = self
@@ -106,14 +108,14 @@ impl Pass {
             .as_ref()
             .map_or(count, |walk| count.min(walk.left.max(WALKED_ROWS_MIN)));
         cursor.read(
-            snapshot,
-            (&selection.links, &mut self.known, written),
+            world_at,
+            (&selection.semi_joins, &mut self.known, written),
             (count, &mut rows),
         );
         if self.known.values.len() > KNOWN_MAX {
             self.known.values.clear();
         }
-        let table = snapshot.catalog.table(selection.filter.table);
+        let table = world_at.catalog.table(selection.filter.table);
         if let (Some(walk), Some(&latest)) = (&mut self.walk, rows.last()) {
             if walk.left > 0 {
                 let taken = rows.len().min(walk.left);
@@ -127,16 +129,16 @@ impl Pass {
     }
 
     /// Returns false if there is nothing more to read.
-    fn find_more(&mut self, snapshot: Snapshot, selection: &Selection, count: usize) -> bool {
+    fn find_more(&mut self, world_at: WorldAt, selection: &Selection, count: usize) -> bool {
         if let Some(mut filter) = self.waiting.pop() {
             // Each partner's filter passes the same unfiled rows, so one for all may be quicker.
-            self.unfiled_rows += snapshot.count_unfiled(&filter);
-            if self.unfiled_rows > snapshot.rough_size(filter.table) * work::LOOKUP {
+            self.unfiled_rows += world_at.count_unfiled(&filter);
+            if self.unfiled_rows > world_at.rough_size(filter.table) * work::LOOKUP {
                 (filter, self.partners) = (selection.filter.clone(), None);
                 self.waiting.clear();
             }
             let first = self.first.as_ref().map(|(order, limit)| (order, *limit));
-            let (cursor, ties) = Cursor::new(snapshot, (filter, &selection.links), first);
+            let (cursor, ties) = Cursor::new(world_at, (filter, &selection.semi_joins), first);
             self.cursor = Some(cursor);
             self.walk = ties.zip(first).map(|(ties, (_, limit))| Walk {
                 ties,
@@ -146,7 +148,7 @@ impl Pass {
             return true;
         }
         let Some(Partners {
-            link,
+            semi_join,
             cursor,
             keys,
             written,
@@ -156,13 +158,13 @@ impl Pass {
         };
         let mut rows = Vec::new();
         cursor.read(
-            snapshot,
+            world_at,
             (&[], &mut Known::default(), written),
             (count, &mut rows),
         );
         self.waiting.extend(
             rows.iter()
-                .filter_map(|row| keys.filter_for(snapshot, (selection, link), row)),
+                .filter_map(|row| keys.filter_for(world_at, (selection, semi_join), row)),
         );
         true
     }

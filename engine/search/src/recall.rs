@@ -5,7 +5,7 @@
 
 use crate::counting::Counting;
 use crate::sifting::{PackedRows, Sifting};
-use crate::{Budget, SharedSearch, Snapshot};
+use crate::{Budget, SharedSearch, WorldAt};
 use hashbrown::HashMap;
 use std::cell::{Cell, RefCell};
 use worldkeep_query::{AnchorRows, Order, Selection};
@@ -57,21 +57,21 @@ impl Recall {
     /// wanted. Returns the result of the first attempt that had all its searches.
     pub fn step<T>(
         &mut self,
-        snapshot: Snapshot,
+        world_at: WorldAt,
         work: usize,
-        attempt: impl FnOnce(Snapshot) -> T,
+        attempt: impl FnOnce(WorldAt) -> T,
     ) -> Option<T> {
         let Some((wanted, under_way)) = self.under_way.as_deref_mut() else {
             self.left.set(work);
             let recall = Some(&*self);
-            let result = attempt(Snapshot { recall, ..snapshot });
+            let result = attempt(WorldAt { recall, ..world_at });
             self.under_way = self
                 .wanted
                 .take()
                 .map(|it| Box::new((it.clone(), UnderWay::new(it))));
             return self.under_way.is_none().then_some(result);
         };
-        if let Some(rows) = under_way.step(snapshot, work) {
+        if let Some(rows) = under_way.step(world_at, work) {
             self.found.insert(wanted.clone(), rows);
             self.under_way = None;
         }
@@ -89,14 +89,14 @@ impl UnderWay {
         }
     }
 
-    fn step(&mut self, snapshot: Snapshot, work: usize) -> Option<PackedRows> {
+    fn step(&mut self, world_at: WorldAt, work: usize) -> Option<PackedRows> {
         match self {
             UnderWay::Rows(search, used, sifting) => {
-                let is_done = search.step(snapshot, work)
-                    && (0..ROWS_SIFTED_PER_STEP).any(|_| sifting.step(snapshot, search, *used));
+                let is_done = search.step(world_at, work)
+                    && (0..ROWS_SIFTED_PER_STEP).any(|_| sifting.step(world_at, search, *used));
                 is_done.then(|| std::mem::take(&mut sifting.rows))
             }
-            UnderWay::Count(counting) => counting.step(snapshot, work).map(|count| {
+            UnderWay::Count(counting) => counting.step(world_at, work).map(|count| {
                 let mut rows = PackedRows::default();
                 rows.push(&count.to_le_bytes());
                 rows
@@ -105,19 +105,19 @@ impl UnderWay {
     }
 }
 
-impl<'a> Snapshot<'a, '_> {
+impl<'a> WorldAt<'a, '_> {
     /// Runs `read`, for which the rows of `search` suffice. It is given them if a [`Recall`] has
     /// found them. `None` if it was too long, so that the recall has to.
     #[inline]
     pub fn search<T>(
         self,
         search: impl Fn() -> Search,
-        read: impl FnOnce(Snapshot<'a, '_>, Option<&[&'a [u8]]>) -> T,
+        read: impl FnOnce(WorldAt<'a, '_>, Option<&[&'a [u8]]>) -> T,
     ) -> Option<T> {
         self.recall_or_read(|| Wanted::Rows(search(), None), read)
     }
 
-    /// How many rows any of `selections` has. `None` as for [`Snapshot::search`].
+    /// How many rows any of `selections` has. `None` as for [`WorldAt::search`].
     pub fn count(self, selections: &[Selection]) -> Option<usize> {
         let search = || {
             Wanted::Count(Search {
@@ -125,9 +125,9 @@ impl<'a> Snapshot<'a, '_> {
                 first: None,
             })
         };
-        self.recall_or_read(search, |snapshot, found| match found {
+        self.recall_or_read(search, |world_at, found| match found {
             Some(rows) => usize::from_le_bytes(rows[0].try_into().expect("a count")),
-            None => snapshot.count_at_once(selections),
+            None => world_at.count_at_once(selections),
         })
     }
 
@@ -135,7 +135,7 @@ impl<'a> Snapshot<'a, '_> {
     fn recall_or_read<T>(
         self,
         search: impl Fn() -> Wanted,
-        read: impl FnOnce(Snapshot<'a, '_>, Option<&[&'a [u8]]>) -> T,
+        read: impl FnOnce(WorldAt<'a, '_>, Option<&[&'a [u8]]>) -> T,
     ) -> Option<T> {
         let Some(recall) = self.recall else {
             return Some(read(self, None));
@@ -170,8 +170,8 @@ impl<'a> Snapshot<'a, '_> {
         };
         let rows = self.recall_or_read(
             || Wanted::Rows(search(), Some(used)),
-            |snapshot, found| {
-                found.map_or_else(|| snapshot.rows_of(selections), AnchorRows::from_slice)
+            |world_at, found| {
+                found.map_or_else(|| world_at.rows_of(selections), AnchorRows::from_slice)
             },
         );
         rows.unwrap_or_default()

@@ -1,14 +1,14 @@
 //! Searches in slices at an offset that has passed, while commits go on.
 //!
 //! A row that has not been written since is still stored as it was, so a [`Pass`] meets it. Any
-//! other is the old side of its first change in the history. Links are tried at the old offset, whose
+//! other is the old side of its first change in the history. Semi-joins are tried at the old offset, whose
 //! rows no commit can alter, so nothing that has been found is ever taken back.
 
 use crate::budget::work;
 use crate::pass::Pass;
 use crate::sieve::Sieve;
 use crate::written::Written;
-use crate::{Search, Snapshot};
+use crate::{Search, WorldAt};
 use std::collections::BTreeSet;
 use worldkeep_query::{Key, Order, Selection, Table};
 use worldkeep_schema::Offset;
@@ -36,7 +36,7 @@ pub(crate) struct Reading {
     /// The history has been read up to here.
     known_until: Offset,
     written: Written,
-    /// Rows that pass its filter, and whose links are yet to be tried.
+    /// Rows that pass its filter, and whose semi-joins are yet to be tried.
     untried: Vec<Box<[u8]>>,
     /// How many of its filters had lapsed when its routes were chosen.
     lapses: usize,
@@ -69,16 +69,16 @@ impl Recollection {
 
     /// Tries up to `rows_max` rows, at the same offset each time, and returns whether it is done. The
     /// budget must have no limit.
-    pub fn step(&mut self, snapshot: Snapshot, rows_max: usize) -> bool {
+    pub fn step(&mut self, world_at: WorldAt, rows_max: usize) -> bool {
         let Some(reading) = &mut self.reading else {
             let next = self.search.selections.get(self.begun);
             self.reading =
-                next.map(|selection| Reading::new(snapshot, selection, self.search.first.clone()));
+                next.map(|selection| Reading::new(world_at, selection, self.search.first.clone()));
             self.begun += 1;
             return self.reading.is_none();
         };
         let selection = &self.search.selections[self.begun - 1];
-        let table = snapshot.catalog.table(selection.filter.table);
+        let table = world_at.catalog.table(selection.filter.table);
         let (order, limit) = match &self.search.first {
             Some((order, limit)) => (Some(order), *limit),
             None => (None, usize::MAX),
@@ -89,74 +89,70 @@ impl Recollection {
         };
         let mut keep = |row: Recalled| {
             if self.rows.len() == limit && self.rows.last().is_some_and(|last| *last < row) {
-                snapshot.budget.spend(work::SORTED_ROW);
+                world_at.budget.spend(work::SORTED_ROW);
                 return;
             }
             let bytes = kept_bytes(&row);
-            (snapshot.budget).spend(work::REMEMBERED_ROW + bytes / work::BYTES_PER_ROW);
+            (world_at.budget).spend(work::REMEMBERED_ROW + bytes / work::BYTES_PER_ROW);
             self.bytes += usize::from(self.rows.insert(row)) * bytes;
             if self.rows.len() > limit {
                 self.bytes -= self.rows.pop_last().as_ref().map_or(0, kept_bytes);
             }
         };
-        if reading.step(snapshot, (selection, rows_max), |row| keep(recalled(row))) {
+        if reading.step(world_at, (selection, rows_max), |row| keep(recalled(row))) {
             self.reading = None;
         }
         false
     }
 }
 
-fn count_lapses(snapshot: Snapshot, selection: &Selection) -> usize {
+fn count_lapses(world_at: WorldAt, selection: &Selection) -> usize {
     selection
         .filters()
-        .filter(|it| snapshot.has_lapsed(it))
+        .filter(|it| world_at.has_lapsed(it))
         .count()
 }
 
 impl Reading {
-    pub fn new(
-        snapshot: Snapshot,
-        selection: &Selection,
-        first: Option<(Order, usize)>,
-    ) -> Reading {
+    pub fn new(world_at: WorldAt, selection: &Selection, first: Option<(Order, usize)>) -> Reading {
         Reading {
-            pass: Pass::new(snapshot, selection, first),
-            known_until: snapshot.offset,
+            pass: Pass::new(world_at, selection, first),
+            known_until: world_at.offset,
             written: Written::default(),
             untried: Vec::new(),
-            lapses: count_lapses(snapshot, selection),
+            lapses: count_lapses(world_at, selection),
         }
     }
 
     /// As [`Recollection::step`]. It may visit a row twice.
     pub fn step(
         &mut self,
-        snapshot: Snapshot,
+        world_at: WorldAt,
         (selection, rows_max): (&Selection, usize),
         mut visit: impl FnMut(&[u8]),
     ) -> bool {
-        let table = snapshot.catalog.table(selection.filter.table);
-        let has_later_commits = self.known_until < snapshot.world.offset();
+        let table = world_at.catalog.table(selection.filter.table);
+        let has_later_commits = self.known_until < world_at.world.offset();
         if table.holds_events() {
             return true;
-        } else if has_later_commits && count_lapses(snapshot, selection) > self.lapses {
-            *self = Reading::new(snapshot, selection, self.pass.first.take());
+        } else if has_later_commits && count_lapses(world_at, selection) > self.lapses {
+            *self = Reading::new(world_at, selection, self.pass.first.take());
         } else if self.pass.known.has_put_off() {
-            let row = (self.pass.known).step(snapshot, (table, &selection.links), rows_max);
+            let row = (self.pass.known).step(world_at, (table, &selection.semi_joins), rows_max);
             self.untried.extend(row);
         } else if let Some(row) = self.untried.pop() {
-            if self.selects(snapshot, selection, &row) {
+            if self.selects(world_at, selection, &row) {
                 visit(&row);
             }
         } else if has_later_commits {
-            self.read_history(snapshot, selection);
+            self.read_history(world_at, selection);
         } else {
             let count = match self.pass.known.puts_off {
                 true => 1,
                 false => rows_max.clamp(1, ROWS_PER_STEP),
             };
-            snapshot.budget.spend(1);
-            match self.pass.step(snapshot, (selection, count), &self.written) {
+            world_at.budget.spend(1);
+            match self.pass.step(world_at, (selection, count), &self.written) {
                 Some(rows) => rows.into_iter().for_each(visit),
                 None => return true,
             }
@@ -164,12 +160,12 @@ impl Reading {
         false
     }
 
-    fn selects(&mut self, snapshot: Snapshot, selection: &Selection, row: &[u8]) -> bool {
-        let sought = snapshot.seek_without_links(&selection.filter);
+    fn selects(&mut self, world_at: WorldAt, selection: &Selection, row: &[u8]) -> bool {
+        let sought = world_at.seek_without_semi_joins(&selection.filter);
         let mut sieve = Sieve::new(
-            snapshot,
+            world_at,
             (&sought, None),
-            (&selection.filter, &selection.links),
+            (&selection.filter, &selection.semi_joins),
         );
         sieve.known = std::mem::take(&mut self.pass.known);
         let passes = sieve.passes(row, false);
@@ -178,16 +174,16 @@ impl Reading {
     }
 
     /// Reads one more block of it.
-    fn read_history(&mut self, snapshot: Snapshot, selection: &Selection) {
+    fn read_history(&mut self, world_at: WorldAt, selection: &Selection) {
         let offsets = (
             self.known_until,
-            snapshot.history.end_of_block(self.known_until),
+            world_at.history.end_of_block(self.known_until),
         );
         self.known_until = offsets.1;
-        let selected = (&selection.filter, &selection.links[..]);
-        (self.written).add(snapshot, selected, offsets, |row| {
+        let selected = (&selection.filter, &selection.semi_joins[..]);
+        (self.written).add(world_at, selected, offsets, |row| {
             self.untried.push(row.into())
         });
-        self.pass.note_commits(snapshot, selection, offsets);
+        self.pass.note_commits(world_at, selection, offsets);
     }
 }

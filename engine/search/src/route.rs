@@ -4,10 +4,10 @@
 //! Any other index is narrowed by the rule's conditions and by the columns that the game reveals. A
 //! unique key is the exception: its one row is looked up, and counts as missing if it is hidden.
 
-use crate::Snapshot;
+use crate::WorldAt;
 use crate::stored::{KeyRange, Stored, step_prefix, write_sort_key};
 use std::ops::Bound::{self, Excluded, Included};
-use worldkeep_query::{Filter, Guard, HashKey, Link, Path, Scalar, Table, Test};
+use worldkeep_query::{Filter, Guard, HashKey, Path, Scalar, SemiJoin, Table, Test};
 use worldkeep_schema::ColumnMask;
 use worldkeep_state::Table as StoredTable;
 
@@ -23,9 +23,9 @@ pub(crate) struct Sought<'a, 'f> {
     /// The columns that it fixes, and those that a join will.
     equal: ColumnMask,
     non_null: ColumnMask,
-    /// Whether it fixes the columns of the remainder's links, and those hold for its values.
-    pub has_passed_links: bool,
-    /// Whether the indexes with its flag can be read at the snapshot's offset.
+    /// Whether it fixes the columns of the remainder's semi-joins, and those hold for its values.
+    pub has_passed_semi_joins: bool,
+    /// Whether the indexes with its flag can be read at this offset.
     may_use_flag: bool,
     has_lapsed: bool,
 }
@@ -52,26 +52,30 @@ pub(crate) struct Merit {
     is_flagged: bool,
 }
 
-impl<'a> Snapshot<'a, '_> {
-    /// `links` are those of the filter's selection. `None` if it plainly has no row.
+impl<'a> WorldAt<'a, '_> {
+    /// `semi_joins` are those of the filter's selection. `None` if it plainly has no row.
     #[inline]
-    pub(crate) fn seek<'f>(self, filter: &'f Filter, links: &[Link]) -> Option<Sought<'a, 'f>> {
+    pub(crate) fn seek<'f>(
+        self,
+        filter: &'f Filter,
+        semi_joins: &[SemiJoin],
+    ) -> Option<Sought<'a, 'f>> {
         if filter.is_none()
-            || links
+            || semi_joins
                 .iter()
                 .any(|it| !it.kind.negated && it.filter.is_none())
         {
             return None;
         }
-        let mut sought = self.seek_without_links(filter);
-        if let Some(holds) = self.try_links_on_key(filter, links) {
-            sought.has_passed_links = holds.then_some(true)?;
+        let mut sought = self.seek_without_semi_joins(filter);
+        if let Some(holds) = self.try_semi_joins_on_key(filter, semi_joins) {
+            sought.has_passed_semi_joins = holds.then_some(true)?;
         }
         Some(sought)
     }
 
     #[inline]
-    pub(crate) fn seek_without_links<'f>(self, filter: &'f Filter) -> Sought<'a, 'f> {
+    pub(crate) fn seek_without_semi_joins<'f>(self, filter: &'f Filter) -> Sought<'a, 'f> {
         let table = self.catalog.table(filter.table);
         Sought {
             table,
@@ -79,7 +83,7 @@ impl<'a> Snapshot<'a, '_> {
             filter,
             equal: filter.equal,
             non_null: filter.non_null(table),
-            has_passed_links: false,
+            has_passed_semi_joins: false,
             has_lapsed: self.has_lapsed(filter),
             may_use_flag: filter.gate().flag.is_some() && self.hint_logs(filter).is_some(),
         }
@@ -99,17 +103,17 @@ impl<'a> Sought<'a, '_> {
     pub fn steering(&self, fixed: ColumnMask, ranged: ColumnMask) -> ColumnMask {
         let meets_hidden = |guard: &&Guard| {
             self.has_lapsed
-                || !(fixed.includes(guard.gate.keys | guard.linked)
+                || !(fixed.includes(guard.gate.keys | guard.joined)
                     && (fixed | ranged).includes(guard.compared)
-                    && (self.has_passed_links || guard.linked.is_empty()))
+                    && (self.has_passed_semi_joins || guard.joined.is_empty()))
         };
         let guard = self.filter.guard.as_deref().filter(meets_hidden);
         guard.map_or(ColumnMask::ALL, |guard| self.open_columns(guard))
     }
 
     fn open_columns(&self, guard: &Guard) -> ColumnMask {
-        match self.has_passed_links {
-            true => guard.gate.keys | guard.revealed | guard.linked,
+        match self.has_passed_semi_joins {
+            true => guard.gate.keys | guard.revealed | guard.joined,
             false => guard.gate.keys | guard.revealed,
         }
     }

@@ -1,13 +1,13 @@
-//! The rows of one filter at a snapshot's offset, all in one go.
+//! The rows of one filter at one offset, all in one go.
 
 use crate::budget::{Budget, work};
 use crate::partners::Known;
 use crate::route::{Route, Sought};
 use crate::sieve::Sieve;
 use crate::stored::Stored;
-use crate::{Snapshot, primary_key};
+use crate::{WorldAt, primary_key};
 use std::collections::BTreeMap;
-use worldkeep_query::{Filter, Link};
+use worldkeep_query::{Filter, SemiJoin};
 use worldkeep_schema::ColumnMask;
 
 pub(crate) struct Scan<'a, 'f> {
@@ -23,44 +23,44 @@ pub(crate) struct Scan<'a, 'f> {
 }
 
 impl<'a: 'f, 'f> Scan<'a, 'f> {
-    /// `stored` are the rows of `route`. They must also pass the tests of a filter, and some links.
+    /// `stored` are the rows of `route`. They must also pass the tests of a filter, and some semi-joins.
     #[inline]
     pub fn new(
-        snapshot: Snapshot<'a, 'f>,
+        world_at: WorldAt<'a, 'f>,
         (sought, route, stored): (&Sought<'a, 'f>, Route, Stored<'a>),
-        also: (&'f Filter, &'f [Link]),
+        also: (&'f Filter, &'f [SemiJoin]),
         known: Known,
     ) -> Self {
-        snapshot.budget.spend(work::LOOKUP);
+        world_at.budget.spend(work::LOOKUP);
         let mut scan = Scan {
-            sieve: Sieve::new(snapshot, (sought, Some(route)), also),
+            sieve: Sieve::new(world_at, (sought, Some(route)), also),
             stored,
             has_key: sought.has_whole_key(route),
             rewritten: BTreeMap::new(),
             restored: Vec::new(),
-            budget: snapshot.budget,
+            budget: world_at.budget,
         };
         scan.sieve.known = known;
-        if snapshot.offset < snapshot.world.offset() && !sought.table.holds_events() {
-            scan.rewind(snapshot, sought);
+        if world_at.offset < world_at.world.offset() && !sought.table.holds_events() {
+            scan.rewind(world_at, sought);
         }
         if route.is_flagged() {
-            scan.add_unfiled(snapshot, sought);
+            scan.add_unfiled(world_at, sought);
         }
         scan
     }
 
-    /// For the next scan with the same links.
+    /// For the next scan with the same semi-joins.
     pub fn into_known(self) -> Known {
         self.sieve.known
     }
 
     /// A row's bytes include its key, so the oldest change that mentions them says it all.
-    fn rewind(&mut self, snapshot: Snapshot<'a, '_>, sought: &Sought<'a, 'f>) {
+    fn rewind(&mut self, world_at: WorldAt<'a, '_>, sought: &Sought<'a, 'f>) {
         let (history, offset, latest) =
-            (snapshot.history, snapshot.offset, snapshot.world.offset());
-        let (filter, key) = (sought.filter, snapshot.chain_key(sought));
-        let is_it = |row: &[u8]| key.is_key_of(row) && snapshot.permits(filter, row);
+            (world_at.history, world_at.offset, world_at.world.offset());
+        let (filter, key) = (sought.filter, world_at.chain_key(sought));
+        let is_it = |row: &[u8]| key.is_key_of(row) && world_at.permits(filter, row);
         // A view that follows one row would otherwise pass all its later changes at each of them.
         if offset.next() < latest
             && filter.equal.includes(sought.table.key_columns())
@@ -89,8 +89,8 @@ impl<'a: 'f, 'f> Scan<'a, 'f> {
         self.restored.retain(|row| self.sieve.passes(row, false));
     }
 
-    fn add_unfiled(&mut self, snapshot: Snapshot<'a, '_>, sought: &Sought<'a, 'f>) {
-        let unfiled = snapshot.unfiled_rows(sought.filter);
+    fn add_unfiled(&mut self, world_at: WorldAt<'a, '_>, sought: &Sought<'a, 'f>) {
+        let unfiled = world_at.unfiled_rows(sought.filter);
         // It would run out anyway, so it need not hold up the thread first.
         if unfiled.iter().map(Stored::least_count).sum::<usize>() > self.budget.left() {
             self.budget.spend(self.budget.left() + 1);

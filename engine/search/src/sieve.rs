@@ -2,19 +2,19 @@
 //!
 //! So a hidden row that a search has to meet costs the same whatever the player has guessed.
 
-use crate::Snapshot;
+use crate::WorldAt;
 use crate::partners::Known;
 use crate::route::{Route, Sought};
-use worldkeep_query::{Filter, Link, LinkTurn, Selection, Table};
+use worldkeep_query::{Filter, Selection, SemiJoin, SemiJoinTurn, Table};
 
 pub(crate) struct Sieve<'a, 'f> {
-    snapshot: Snapshot<'a, 'f>,
+    world_at: WorldAt<'a, 'f>,
     table: &'a Table,
     filter: &'f Filter,
-    /// The one that has the tests. A filter for one joined value borrows those of its link.
+    /// The one that has the tests. A filter for one joined value borrows those of its semi-join.
     tested: &'f Filter,
-    links: &'f [Link],
-    has_passed_links: bool,
+    semi_joins: &'f [SemiJoin],
+    has_passed_semi_joins: bool,
     /// Whether the rule asks more than a key.
     has_rule_tests: bool,
     /// If so, a row that the rule hides, or that lacks the key, costs as little as a missing one.
@@ -25,18 +25,18 @@ pub(crate) struct Sieve<'a, 'f> {
 impl<'a, 'f> Sieve<'a, 'f> {
     #[inline]
     pub fn new(
-        snapshot: Snapshot<'a, 'f>,
+        world_at: WorldAt<'a, 'f>,
         (sought, route): (&Sought<'a, 'f>, Option<Route>),
-        (tested, links): (&'f Filter, &'f [Link]),
+        (tested, semi_joins): (&'f Filter, &'f [SemiJoin]),
     ) -> Self {
         let guard = sought.filter.guard.as_deref();
         Sieve {
-            snapshot,
+            world_at,
             table: sought.table,
             filter: sought.filter,
             tested,
-            links,
-            has_passed_links: sought.has_passed_links,
+            semi_joins,
+            has_passed_semi_joins: sought.has_passed_semi_joins,
             has_rule_tests: guard.is_some_and(|it| !it.is_only_keys()),
             is_by_unique_key: route.is_some_and(|it| it.merit.unique),
             known: Known::default(),
@@ -46,7 +46,7 @@ impl<'a, 'f> Sieve<'a, 'f> {
     /// False too once the budget is exhausted. `has_key` saves looking whether the row has the filter's.
     #[inline]
     pub fn passes(&mut self, row: &[u8], has_key: bool) -> bool {
-        let (table, budget) = (self.table, self.snapshot.budget);
+        let (table, budget) = (self.table, self.world_at.budget);
         let is_shown = has_key && !self.has_rule_tests || self.shows(row);
         if !(is_shown && (has_key || self.filter.matches_key(table, row))) {
             budget.spend(usize::from(!self.is_by_unique_key));
@@ -54,40 +54,40 @@ impl<'a, 'f> Sieve<'a, 'f> {
         }
         budget.spend(self.tested.work(row))
             && self.tested.passes_tests(table, row)
-            && (self.links.is_empty() || self.links_hold(LinkTurn::Last, row))
+            && (self.semi_joins.is_empty() || self.semi_joins_hold(SemiJoinTurn::Last, row))
     }
 
     fn shows(&mut self, row: &[u8]) -> bool {
-        self.snapshot.permits(self.filter, row)
-            && (self.has_passed_links || self.links_hold(LinkTurn::First, row))
+        self.world_at.permits(self.filter, row)
+            && (self.has_passed_semi_joins || self.semi_joins_hold(SemiJoinTurn::First, row))
     }
 
-    fn links_hold(&mut self, turn: LinkTurn, row: &[u8]) -> bool {
-        let (filter, mut links) = (self.filter, self.links.iter().enumerate());
-        links.all(|(at, link)| {
-            filter.turn_of(link) != turn
+    fn semi_joins_hold(&mut self, turn: SemiJoinTurn, row: &[u8]) -> bool {
+        let (filter, mut semi_joins) = (self.filter, self.semi_joins.iter().enumerate());
+        semi_joins.all(|(at, semi_join)| {
+            filter.turn_of(semi_join) != turn
                 || self
                     .known
-                    .holds(self.snapshot, (at, link), (self.table, row))
+                    .holds(self.world_at, (at, semi_join), (self.table, row))
         })
     }
 }
 
-impl Snapshot<'_, '_> {
+impl WorldAt<'_, '_> {
     /// Whether `selection` has `row`, which need not be stored.
     #[inline]
     pub fn selects(self, selection: &Selection, row: &[u8]) -> bool {
-        let (filter, links) = (&selection.filter, &selection.links[..]);
-        self.passes_filter((filter, links), row)
-            && self.links_hold((filter, links), LinkTurn::Last, row)
+        let (filter, semi_joins) = (&selection.filter, &selection.semi_joins[..]);
+        self.passes_filter((filter, semi_joins), row)
+            && self.semi_joins_hold((filter, semi_joins), SemiJoinTurn::Last, row)
     }
 
-    /// Whether `row` passes `filter` and its whole rule. `links` are those of its selection.
+    /// Whether `row` passes `filter` and its whole rule. `semi_joins` are those of its selection.
     #[inline]
-    pub fn passes_filter(self, (filter, links): (&Filter, &[Link]), row: &[u8]) -> bool {
+    pub fn passes_filter(self, (filter, semi_joins): (&Filter, &[SemiJoin]), row: &[u8]) -> bool {
         let table = self.catalog.table(filter.table);
         self.permits(filter, row)
-            && self.links_hold((filter, links), LinkTurn::First, row)
+            && self.semi_joins_hold((filter, semi_joins), SemiJoinTurn::First, row)
             && filter.matches_key(table, row)
             && {
                 // The caller counts the row itself.
@@ -96,7 +96,7 @@ impl Snapshot<'_, '_> {
             }
     }
 
-    /// Whether the filter's rule shows `row`, apart from the links of its remainder.
+    /// Whether the filter's rule shows `row`, apart from the semi-joins of its remainder.
     #[inline]
     pub fn permits(self, filter: &Filter, row: &[u8]) -> bool {
         filter.guard.as_deref().is_none_or(|guard| {
@@ -107,31 +107,45 @@ impl Snapshot<'_, '_> {
     }
 
     #[inline]
-    fn links_hold(self, (filter, links): (&Filter, &[Link]), turn: LinkTurn, row: &[u8]) -> bool {
-        let mut due = links.iter().filter(|link| filter.turn_of(link) == turn);
-        due.all(|link| self.link_holds(link, (self.catalog.table(filter.table), row)))
+    fn semi_joins_hold(
+        self,
+        (filter, semi_joins): (&Filter, &[SemiJoin]),
+        turn: SemiJoinTurn,
+        row: &[u8],
+    ) -> bool {
+        let mut due = semi_joins
+            .iter()
+            .filter(|semi_join| filter.turn_of(semi_join) == turn);
+        due.all(|semi_join| {
+            self.semi_join_holds(semi_join, (self.catalog.table(filter.table), row))
+        })
     }
 
-    pub fn link_holds(self, link: &Link, row: (&Table, &[u8])) -> bool {
-        let partners = link.partners_of(row, self.catalog.table(link.filter.table));
-        partners.is_some_and(|it| self.has_any(&it, &link.filter)) != link.kind.negated
+    pub fn semi_join_holds(self, semi_join: &SemiJoin, row: (&Table, &[u8])) -> bool {
+        let partners = semi_join.partners_of(row, self.catalog.table(semi_join.filter.table));
+        partners.is_some_and(|it| self.has_any(&it, &semi_join.filter)) != semi_join.kind.negated
     }
 
-    /// Whether the links of the rule's remainder hold for the filter's key. `None` if that does not
+    /// Whether the semi-joins of the rule's remainder hold for the filter's key. `None` if that does not
     /// decide them.
     #[inline]
-    pub(crate) fn try_links_on_key(self, filter: &Filter, links: &[Link]) -> Option<bool> {
-        let linked = filter.guard.as_ref()?.linked;
-        if linked.is_empty() || links.is_empty() || !filter.equal.includes(linked) {
+    pub(crate) fn try_semi_joins_on_key(
+        self,
+        filter: &Filter,
+        semi_joins: &[SemiJoin],
+    ) -> Option<bool> {
+        let joined = filter.guard.as_ref()?.joined;
+        if joined.is_empty() || semi_joins.is_empty() || !filter.equal.includes(joined) {
             return None;
         }
-        let mut due = links
+        let mut due = semi_joins
             .iter()
-            .filter(|it| filter.turn_of(it) == LinkTurn::First);
-        Some(due.all(|link| {
-            let [table, far] = [filter, &link.filter].map(|it| self.catalog.table(it.table));
-            let partners = link.partners_by(|column| filter.fixed_value(table, column), far);
-            partners.is_some_and(|it| self.has_any(&it, &link.filter)) != link.kind.negated
+            .filter(|it| filter.turn_of(it) == SemiJoinTurn::First);
+        Some(due.all(|semi_join| {
+            let [table, far] = [filter, &semi_join.filter].map(|it| self.catalog.table(it.table));
+            let partners = semi_join.partners_by(|column| filter.fixed_value(table, column), far);
+            partners.is_some_and(|it| self.has_any(&it, &semi_join.filter))
+                != semi_join.kind.negated
         }))
     }
 }

@@ -1,7 +1,7 @@
 //! Takes the rows of a finished search a few at a time, and leaves only what a binding needs of them.
 
 use crate::budget::work;
-use crate::{SharedSearch, Snapshot};
+use crate::{SharedSearch, WorldAt};
 use std::collections::BTreeMap;
 use worldkeep_query::{FOLLOWED_VALUES_MAX, Key};
 use worldkeep_schema::ColumnMask;
@@ -36,16 +36,16 @@ impl Sifting {
     /// each set of their values, in the order of those, and stops once they are too many to follow.
     pub fn step(
         &mut self,
-        snapshot: Snapshot,
+        world_at: WorldAt,
         search: &mut SharedSearch,
         used: Option<ColumnMask>,
     ) -> bool {
         let spend_on = |row: &[u8]| {
-            (snapshot.budget).spend(work::GATHERED_ROW + row.len() / work::BYTES_PER_ROW);
+            (world_at.budget).spend(work::GATHERED_ROW + row.len() / work::BYTES_PER_ROW);
         };
         if let Some(row) = search.take_row() {
             spend_on(&row);
-            let table = snapshot
+            let table = world_at
                 .catalog
                 .table(search.search().selections[0].filter.table);
             match used {

@@ -1,8 +1,8 @@
 //! The rows of one filter that have been written since the offset of a read in slices.
 
-use crate::{Snapshot, primary_key};
+use crate::{WorldAt, primary_key};
 use hashbrown::HashSet;
-use worldkeep_query::{Filter, Key, Link, Table};
+use worldkeep_query::{Filter, Key, SemiJoin, Table};
 use worldkeep_schema::Offset;
 
 /// The primary keys of those that a cursor could meet.
@@ -11,22 +11,23 @@ pub(crate) struct Written(HashSet<Key>);
 
 impl Written {
     /// Takes the next commits, and visits the rows that they are the first to write, as they were.
-    /// `links` are those of the filter's selection, of which it tries only the rule's.
+    /// `semi_joins` are those of the filter's selection, of which it tries only the rule's.
     pub fn add<'a>(
         &mut self,
-        snapshot: Snapshot<'a, '_>,
-        (filter, links): (&Filter, &[Link]),
+        world_at: WorldAt<'a, '_>,
+        (filter, semi_joins): (&Filter, &[SemiJoin]),
         offsets: (Offset, Offset),
         mut visit: impl FnMut(&'a [u8]),
     ) {
-        let (table, mut changes) = (snapshot.catalog.table(filter.table), Vec::new());
-        snapshot.changes((filter, links), offsets, |_, rows| changes.push(rows));
+        let (table, mut changes) = (world_at.catalog.table(filter.table), Vec::new());
+        world_at.changes((filter, semi_joins), offsets, |_, rows| changes.push(rows));
         for [old, new] in changes.into_iter().rev() {
             let mut rows = old.into_iter().chain(new);
             // The viewer may never have seen a row's later values, so only the rule tries those.
             if let Some(row) = rows.find(|row| filter.permits(table, row))
                 && self.0.insert(primary_key(table, row))
-                && let Some(old) = old.filter(|row| snapshot.passes_filter((filter, links), row))
+                && let Some(old) =
+                    old.filter(|row| world_at.passes_filter((filter, semi_joins), row))
             {
                 visit(old);
             }

@@ -7,11 +7,11 @@ use worldkeep_schema::limits::OUTBOX_BYTES_MAX;
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
 
-/// Figures are for one shard unless they say otherwise.
+/// Figures are for one connection group unless they say otherwise.
 #[derive(Clone, Debug)]
 pub struct Config {
     /// How many the node has.
-    pub shards: u16,
+    pub connection_groups: u16,
     /// So many frames leave at once. More wait for a few milliseconds, and grow.
     pub frames_at_once_per_second: u64,
     /// The packet budget. Above it frames wait for as long as it takes.
@@ -41,8 +41,8 @@ pub struct Config {
     pub read_turn: Duration,
     /// For the node: times that work. Without one its rows are counted, which a simulation can repeat.
     pub stopwatch: Option<fn() -> Duration>,
-    /// For the node: releases that shards have not finished. Past it, committed state falls behind.
-    pub release_bytes_max: usize,
+    /// For the node: delta batches that connection groups have not finished. Past it, committed state falls behind.
+    pub delta_batch_bytes_max: usize,
     /// For the node: stands for its program. It resumes only a cache that the same build filled.
     pub build: u64,
     /// For the node: what all its parts record into.
@@ -52,7 +52,7 @@ pub struct Config {
 impl Default for Config {
     fn default() -> Self {
         Config {
-            shards: 1,
+            connection_groups: 1,
             frames_at_once_per_second: 100_000,
             frames_per_second: 100_000,
             hold_max: Duration::from_millis(35),
@@ -67,7 +67,7 @@ impl Default for Config {
             greeting_max: Duration::from_secs(10),
             read_turn: Duration::from_micros(400),
             stopwatch: None,
-            release_bytes_max: 64 * MIB,
+            delta_batch_bytes_max: 64 * MIB,
             build: 0,
             metrics: Metrics::default(),
         }

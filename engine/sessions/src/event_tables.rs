@@ -1,4 +1,4 @@
-//! Lets a shard tell which changes of queries ask for events, without waiting for their turn.
+//! Lets a connection group tell which changes of queries ask for events, without waiting for their turn.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -6,7 +6,7 @@ use worldkeep_protocol::QueryChange;
 use worldkeep_query::possible_event_sources;
 use worldkeep_schema::{Schema, TableKind};
 
-/// A shard's time is on nobody's account, so in a larger change any mention of a name will do.
+/// A connection group's time is on nobody's account, so in a larger change any mention of a name will do.
 const EXAMINED_BYTES_MAX: usize = 16 << 10;
 
 #[derive(Clone)]

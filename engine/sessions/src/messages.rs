@@ -1,4 +1,4 @@
-//! What shards and committed state say to each other.
+//! What connection groups and committed state say to each other.
 
 use crate::event_tables::EventTables;
 use bytes::Bytes;
@@ -9,21 +9,21 @@ use std::time::Duration;
 use worldkeep_protocol::{Block, CloseReason, Hello, Millis, Query, QueryChange, Welcome};
 use worldkeep_schema::{Moment, Offset, Outcome, Principal, RequestId, WorldId};
 use worldkeep_state::MemoryLimit;
-use worldkeep_views::{Deltas, Steps, Viewer};
+use worldkeep_views::{ConnectionId, DeltaSteps, Deltas};
 
-/// From a shard. A viewer is not reused until its `Leave` has been answered.
+/// From a connection group. A connection's id is not reused until its `Leave` has been answered.
 #[derive(Debug)]
-pub struct Ask {
-    pub(crate) viewer: Viewer,
-    pub(crate) question: Question,
+pub struct FromConnection {
+    pub(crate) connection: ConnectionId,
+    pub(crate) intent: Intent,
 }
 
 #[derive(Debug)]
-pub(crate) enum Question {
+pub(crate) enum Intent {
     /// A client with a cache of this world, at this offset, wants to move here.
     Move(WorldId, Offset),
     Open(Box<Greeting>),
-    /// A viewer has at most one of these outstanding, until `News::Answered`.
+    /// A connection has at most one of these outstanding, until `ToConnection::Answered`.
     Read(Read),
     Leave {
         clean: bool,
@@ -55,10 +55,10 @@ pub(crate) enum Read {
 /// this node, without the first of each. Most connections have only that one, and never touch this.
 pub(crate) type CallWindow = Arc<AtomicU32>;
 
-/// A stretch of a node's story, which every shard reads in order.
+/// What some consecutive commits and reads mean for clients. Every connection group reads each, in order.
 #[derive(Default)]
-pub struct Release {
-    pub(crate) notices: Vec<Notice>,
+pub struct DeltaBatch {
+    pub(crate) entries: Vec<BatchEntry>,
     pub(crate) deltas: Deltas,
     /// Tags and callers' values.
     pub(crate) bytes: Vec<u8>,
@@ -69,29 +69,29 @@ pub struct Release {
     pub(crate) memory_limit: Option<MemoryLimit>,
 }
 
-pub(crate) enum Notice {
+pub(crate) enum BatchEntry {
     Transaction {
         offset: Offset,
         time: Millis,
         tag: Range<u32>,
-        steps: Steps,
+        steps: DeltaSteps,
     },
-    /// Follows the transaction that this viewer's call made.
+    /// Follows the transaction that this connection's call made.
     Committed {
-        viewer: Viewer,
+        connection: ConnectionId,
         sequence: u64,
         value: Range<u32>,
     },
     /// Changes in who watches what, with no rows.
-    Watching(Steps),
+    Watching(DeltaSteps),
     /// For everyone who is live: the encoded `Schema` message of players, and that of administrators.
     Schema(Box<[(Bytes, EventTables); 2]>),
     /// A new primary has begun to write.
     Term(u64),
-    For(Viewer, Box<News>),
+    For(ConnectionId, Box<ToConnection>),
 }
 
-pub(crate) enum News {
+pub(crate) enum ToConnection {
     /// Committed state has come as far as the client that wants to move here.
     MoveAccepted,
     /// The login has committed, and its Welcome waits only for its rows.
@@ -136,7 +136,7 @@ pub(crate) enum News {
     Left,
 }
 
-impl Release {
+impl DeltaBatch {
     pub(crate) fn keep(&mut self, bytes: &[u8]) -> Range<u32> {
         let start = self.bytes.len() as u32;
         worldkeep_schema::short::append(&mut self.bytes, bytes);
@@ -147,23 +147,24 @@ impl Release {
         &self.bytes[range.start as usize..range.end as usize]
     }
 
-    pub(crate) fn tell(&mut self, viewer: Viewer, news: News) {
-        self.owned_bytes += size_of::<News>()
-            + match &news {
-                News::Items(bytes) | News::Bulk(_, bytes) => bytes.len(),
-                News::Block { ops, .. } | News::Replay { ops, .. } => ops.len(),
+    pub(crate) fn tell(&mut self, connection: ConnectionId, message: ToConnection) {
+        self.owned_bytes += size_of::<ToConnection>()
+            + match &message {
+                ToConnection::Items(bytes) | ToConnection::Bulk(_, bytes) => bytes.len(),
+                ToConnection::Block { ops, .. } | ToConnection::Replay { ops, .. } => ops.len(),
                 _ => 0,
             };
-        self.notices.push(Notice::For(viewer, Box::new(news)));
+        self.entries
+            .push(BatchEntry::For(connection, Box::new(message)));
     }
 
     pub(crate) fn size(&self) -> usize {
-        let notices = self.notices.len() * size_of::<Notice>();
-        notices + self.deltas.bytes() + self.bytes.len() + self.owned_bytes
+        let entries = self.entries.len() * size_of::<BatchEntry>();
+        entries + self.deltas.bytes() + self.bytes.len() + self.owned_bytes
     }
 
     pub(crate) fn clear(&mut self) {
-        self.notices.clear();
+        self.entries.clear();
         self.deltas.clear();
         self.bytes.clear();
         self.owned_bytes = 0;

@@ -9,7 +9,7 @@
 use crate::record::mismatch;
 use crate::rule_indexes::carry_over;
 use crate::transaction::check_row;
-use crate::undo::RareStep;
+use crate::undo::RareUndoOp;
 use crate::{Cause, RecordError, Transaction, TransactionError, World};
 use worldkeep_schema::limits::TABLE_IDS_MAX;
 use worldkeep_schema::{IndexDef, Schema, TableDef, TableId, TableKind};
@@ -83,7 +83,7 @@ impl World {
         &mut self,
         cause: &Cause<'_>,
         is_primary: bool,
-    ) -> Result<RareStep, RecordError> {
+    ) -> Result<RareUndoOp, RecordError> {
         if self.staged.module.is_none() {
             return Err(mismatch("no module is staged"));
         }
@@ -96,7 +96,7 @@ impl World {
                         .expect("it has a draft")
                         .note_written_keys();
                 }
-                Ok(RareStep::Drafted(def.id))
+                Ok(RareUndoOp::Drafted(def.id))
             }
             Cause::Index {
                 table,
@@ -104,7 +104,7 @@ impl World {
                 steps_left,
             } => {
                 self.build_index(*table, index, *steps_left)?;
-                Ok(RareStep::Indexed(*table))
+                Ok(RareUndoOp::Indexed(*table))
             }
             _ => unreachable!("it prepares nothing"),
         }

@@ -8,7 +8,7 @@
 use crate::drafts::draft_of;
 use crate::record::mismatch;
 use crate::transaction::{check_row, load_row};
-use crate::undo::RareStep;
+use crate::undo::RareUndoOp;
 use crate::{
     Applied, Cause, Published, RecordError, RuleIndexes, Transaction, Undo, World, memory_of_fills,
     memory_of_indexes, room_after,
@@ -252,7 +252,7 @@ impl World {
         &mut self,
         cause: &Cause<'_>,
         for_undo: bool,
-    ) -> Result<RareStep, RecordError> {
+    ) -> Result<RareUndoOp, RecordError> {
         let drafts = match cause {
             Cause::Piece(_) => Vec::new(),
             _ => self.end_preparations(for_undo),
@@ -267,7 +267,7 @@ impl World {
             }
             _ => self.staged = Staged::default(),
         }
-        Ok(RareStep::Modules(Box::new(before)))
+        Ok(RareUndoOp::Modules(Box::new(before)))
     }
 
     /// [`World::define_tables`] must follow.
@@ -335,7 +335,7 @@ impl World {
             .iter()
             .for_each(|&id| self.move_table(draft_of(id), id));
         if let Some(undo) = undo {
-            undo.push_rare(RareStep::Migrated(Box::new(Replaced {
+            undo.push_rare(RareUndoOp::Migrated(Box::new(Replaced {
                 catalog,
                 tables,
                 drafted,

@@ -6,7 +6,7 @@
 
 use crate::system::{FAILURES, RUNS};
 use crate::timers::{self, stored};
-use crate::{Place, Timer, Transaction, TransactionError, World};
+use crate::{JobCursor, Timer, Transaction, TransactionError, World};
 use std::ops::Bound;
 use std::time::Duration;
 use worldkeep_schema::{Codec, Field, Timestamp, Type};
@@ -26,7 +26,7 @@ pub struct Run {
     /// How many rows the pass has visited.
     pub rows: u64,
     /// `None` while a pass is at the start of its table.
-    pub place: Option<Place>,
+    pub place: Option<JobCursor>,
     /// How often in a row it has failed.
     pub attempts: u32,
     /// What went wrong the last time.
@@ -116,7 +116,7 @@ impl Transaction<'_> {
         &mut self,
         id: u64,
         rows: u32,
-        place: Option<Place>,
+        place: Option<JobCursor>,
     ) -> Result<bool, TransactionError> {
         let Some(mut run) = self.world().run(id) else {
             return Ok(false);

@@ -2,7 +2,7 @@
 
 use crate::World;
 use crate::record::{RecordError, mismatch};
-use crate::undo::RareStep;
+use crate::undo::RareUndoOp;
 use worldkeep_protocol::HistoryMark;
 use worldkeep_schema::{Codec, Offset, StreamId};
 use xxhash_rust::xxh3::xxh3_64;
@@ -140,7 +140,11 @@ impl World {
         (self.terms.starts.iter()).any(|start| start.term == term && stream > start.last_stream)
     }
 
-    pub(crate) fn begin_term(&mut self, term: u64, skipped: u64) -> Result<RareStep, RecordError> {
+    pub(crate) fn begin_term(
+        &mut self,
+        term: u64,
+        skipped: u64,
+    ) -> Result<RareUndoOp, RecordError> {
         let last_stream = (self.position.last_stream.0.checked_add(skipped))
             .filter(|last| *last < STREAM_ID_LIMIT)
             .ok_or_else(|| mismatch("the stream IDs are used up"))?;
@@ -153,7 +157,7 @@ impl World {
         });
         self.position.last_stream = StreamId(last_stream);
         let before = std::mem::replace(&mut self.terms, Terms::new(starts));
-        Ok(RareStep::TermBegun(Box::new(before)))
+        Ok(RareUndoOp::TermBegun(Box::new(before)))
     }
 }
 

@@ -13,14 +13,14 @@ use worldkeep_schema::{StreamId, TableId};
 pub struct Undo {
     /// Where the world stood before the first of the records.
     pub(crate) start: Option<Position>,
-    pub(crate) steps: Vec<Step>,
+    pub(crate) steps: Vec<UndoOp>,
     pub(crate) bytes: Vec<u8>,
-    /// One for each [`Step::Rare`]. So a step owns nothing, and forgetting them takes no pass.
-    rare_steps: Vec<RareStep>,
+    /// One for each [`UndoOp::Rare`]. So a step owns nothing, and forgetting them takes no pass.
+    rare_steps: Vec<RareUndoOp>,
 }
 
 #[derive(Debug)]
-pub(crate) enum Step {
+pub(crate) enum UndoOp {
     /// No row had this key.
     Absent(TableId, Range<usize>),
     /// This row was there.
@@ -33,7 +33,7 @@ pub(crate) enum Step {
 }
 
 #[derive(Debug)]
-pub(crate) enum RareStep {
+pub(crate) enum RareUndoOp {
     Issued(StreamId),
     SessionChanged(Box<Session>),
     Forgotten(Box<Stream>),
@@ -63,8 +63,8 @@ impl Undo {
         self.bytes.len() + size_of_val(&self.steps[..])
     }
 
-    pub(crate) fn push_rare(&mut self, step: RareStep) {
-        self.steps.push(Step::Rare);
+    pub(crate) fn push_rare(&mut self, step: RareUndoOp) {
+        self.steps.push(UndoOp::Rare);
         self.rare_steps.push(step);
     }
 
@@ -84,8 +84,8 @@ impl Undo {
     ) -> Option<Range<usize>> {
         let kept = self.keep(row.unwrap_or(key));
         self.steps.push(match row {
-            Some(_) => Step::Present(table, kept.clone()),
-            None => Step::Absent(table, kept.clone()),
+            Some(_) => UndoOp::Present(table, kept.clone()),
+            None => UndoOp::Absent(table, kept.clone()),
         });
         row.map(|_| kept)
     }
@@ -102,31 +102,31 @@ impl World {
     pub(crate) fn undo_steps(&mut self, undo: &mut Undo, from: usize) {
         for step in undo.steps.drain(from..).rev() {
             match step {
-                Step::Absent(table, key) => self.restore_absence(table, &undo.bytes[key]),
-                Step::Present(table, row) => self.restore_row(table, &undo.bytes[row]),
-                Step::Ended(stream) => self.undo_requests(stream, Stream::pop_outcome),
-                Step::Acknowledged(stream, dropped) => {
+                UndoOp::Absent(table, key) => self.restore_absence(table, &undo.bytes[key]),
+                UndoOp::Present(table, row) => self.restore_row(table, &undo.bytes[row]),
+                UndoOp::Ended(stream) => self.undo_requests(stream, Stream::pop_outcome),
+                UndoOp::Acknowledged(stream, dropped) => {
                     self.undo_requests(stream, |stream| stream.unacknowledge(&undo.bytes[dropped]));
                 }
-                Step::Rare => self.undo_rare(undo.rare_steps.pop().expect("it was pushed too")),
+                UndoOp::Rare => self.undo_rare(undo.rare_steps.pop().expect("it was pushed too")),
             }
         }
     }
 
-    fn undo_rare(&mut self, step: RareStep) {
+    fn undo_rare(&mut self, step: RareUndoOp) {
         match step {
-            RareStep::Issued(stream) => drop(self.streams.remove(stream)),
-            RareStep::SessionChanged(before) => drop(self.streams.set_session(*before)),
-            RareStep::Forgotten(stream) => self.streams.insert(*stream),
-            RareStep::Modules(before) => {
+            RareUndoOp::Issued(stream) => drop(self.streams.remove(stream)),
+            RareUndoOp::SessionChanged(before) => drop(self.streams.set_session(*before)),
+            RareUndoOp::Forgotten(stream) => self.streams.insert(*stream),
+            RareUndoOp::Modules(before) => {
                 let drafts;
                 (self.module, self.staged, drafts) = *before;
                 drafts.into_iter().for_each(|draft| self.store.add(draft));
             }
-            RareStep::Drafted(table) => self.undo_preparation(table, true),
-            RareStep::Indexed(table) => self.undo_preparation(table, false),
-            RareStep::TermBegun(before) => self.terms = *before,
-            RareStep::Migrated(replaced) => self.undo_migration(*replaced),
+            RareUndoOp::Drafted(table) => self.undo_preparation(table, true),
+            RareUndoOp::Indexed(table) => self.undo_preparation(table, false),
+            RareUndoOp::TermBegun(before) => self.terms = *before,
+            RareUndoOp::Migrated(replaced) => self.undo_migration(*replaced),
         }
     }
 

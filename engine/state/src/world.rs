@@ -8,7 +8,7 @@ use crate::streams::Streams;
 use crate::terms::{Terms, skipped_streams};
 use crate::timers::Watch;
 use crate::touched::Pending;
-use crate::undo::{RareStep, Step};
+use crate::undo::{RareUndoOp, UndoOp};
 use crate::{Attachment, Cause, Module, RecordError, Stream, Undo, system};
 use std::sync::Arc;
 use worldkeep_schema::{
@@ -311,8 +311,8 @@ impl World {
                     self.position.last_stream = session.stream;
                 }
                 match self.streams.set_session(session) {
-                    Some(before) => RareStep::SessionChanged(Box::new(before)),
-                    None => RareStep::Issued(session.stream),
+                    Some(before) => RareUndoOp::SessionChanged(Box::new(before)),
+                    None => RareUndoOp::Issued(session.stream),
                 }
             }
             Cause::Forget(stream) => {
@@ -320,7 +320,7 @@ impl World {
                     .streams
                     .remove(stream)
                     .ok_or_else(|| no_stream(stream))?;
-                RareStep::Forgotten(Box::new(forgotten))
+                RareUndoOp::Forgotten(Box::new(forgotten))
             }
             Cause::Term(term) => self.begin_term(term, skipped_streams(term))?,
             Cause::UnbrokenTerm(term) => self.begin_term(term, 0)?,
@@ -361,7 +361,7 @@ impl World {
             acknowledge(stream, acknowledged, undo.as_deref_mut())?;
             stream.push_outcome(outcome);
             if let Some(undo) = undo {
-                undo.steps.push(Step::Ended(request.stream));
+                undo.steps.push(UndoOp::Ended(request.stream));
             }
             Ok(())
         })
@@ -391,7 +391,7 @@ fn acknowledge(
         stream.acknowledge(sequence, |dropped| {
             if let Some(undo) = undo {
                 let dropped = undo.keep(dropped);
-                undo.steps.push(Step::Acknowledged(id, dropped));
+                undo.steps.push(UndoOp::Acknowledged(id, dropped));
             }
         });
     }

@@ -4,7 +4,7 @@ use crate::limits::KEPT_BYTES_MAX;
 use worldkeep_protocol::QueryError;
 use worldkeep_query::{AnchorRows, AnchorSelections, Anchors, HiddenSearch, Meter, too_large};
 use worldkeep_schema::ColumnMask;
-use worldkeep_search::{Snapshot, kept_bytes, work};
+use worldkeep_search::{WorldAt, kept_bytes, work};
 
 const BINDING_STEPS_MAX: usize = 400_000;
 /// It covers making the selection's topic, which mostly exists already.
@@ -23,8 +23,8 @@ pub(crate) struct WorstCase {
 }
 
 /// Reads what a binding follows, and keeps none of it.
-pub(crate) struct FollowedOnce<'a, 'b> {
-    snapshot: Snapshot<'a, 'b>,
+pub(crate) struct OneOffAnchors<'a, 'b> {
+    world_at: WorldAt<'a, 'b>,
     worst_case: WorstCase,
 }
 
@@ -56,8 +56,10 @@ impl WorstCase {
         self.add_steps(usize::from(meter == Meter::Open) * selections * STEPS_PER_SELECTION)
     }
 
-    pub fn add_search(&mut self, world: Snapshot, search: &HiddenSearch) -> Result<(), QueryError> {
-        let crowded = search.links[search.rule_links..].iter().filter(|it| !it.1);
+    pub fn add_search(&mut self, world: WorldAt, search: &HiddenSearch) -> Result<(), QueryError> {
+        let crowded = search.semi_joins[search.rule_semi_joins..]
+            .iter()
+            .filter(|it| !it.1);
         let sizes = crowded.map(|&(far, _)| world.rough_size(far));
         let largest = sizes.clone().max().unwrap_or(0);
         if sizes.sum::<usize>() > PARTNERS_MAX.max(PARTNER_TABLES_MAX * largest) {
@@ -67,7 +69,7 @@ impl WorstCase {
             )));
         }
         let count = search.filters.len() * search.copies;
-        self.add_steps(count * (STEPS_PER_SELECTION + search.links.len() * work::LOOKUP))
+        self.add_steps(count * (STEPS_PER_SELECTION + search.semi_joins.len() * work::LOOKUP))
     }
 }
 
@@ -80,35 +82,35 @@ pub(crate) fn check_followed(bytes: usize) -> Result<(), QueryError> {
     }
 }
 
-impl<'a, 'b> FollowedOnce<'a, 'b> {
-    pub fn new(snapshot: Snapshot<'a, 'b>) -> Self {
+impl<'a, 'b> OneOffAnchors<'a, 'b> {
+    pub fn new(world_at: WorldAt<'a, 'b>) -> Self {
         let worst_case = WorstCase::default();
-        FollowedOnce {
-            snapshot,
+        OneOffAnchors {
+            world_at,
             worst_case,
         }
     }
 }
 
-impl<'a> Anchors<'a> for FollowedOnce<'a, '_> {
+impl<'a> Anchors<'a> for OneOffAnchors<'a, '_> {
     fn read(
         &mut self,
         selections: AnchorSelections,
         used: ColumnMask,
         meter: Meter,
     ) -> Result<AnchorRows<'a>, QueryError> {
-        let rows = self.snapshot.followed_rows(&selections, used);
+        let rows = self.world_at.followed_rows(&selections, used);
         self.worst_case
             .add_followed(selections.len(), &rows, meter)?;
-        self.snapshot.budget.check().map(|()| rows)
+        self.world_at.budget.check().map(|()| rows)
     }
 
     fn charge(&mut self, steps: usize, _: Meter) {
-        self.snapshot.budget.spend(steps);
+        self.world_at.budget.spend(steps);
     }
 
     fn prepay(&mut self, search: &HiddenSearch) -> Result<(), QueryError> {
-        self.worst_case.add_search(self.snapshot, search)
+        self.worst_case.add_search(self.world_at, search)
     }
 
     fn pay(&mut self, steps: usize) -> Result<(), QueryError> {

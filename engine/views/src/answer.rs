@@ -1,6 +1,6 @@
 //! Answers a one-off query at one offset, in short steps, while commits go on.
 
-use crate::anchors::{FollowedOnce, check_followed};
+use crate::anchors::{OneOffAnchors, check_followed};
 use crate::encoder::Encoder;
 use crate::gathered::Gathered;
 use crate::limits::{KEPT_BYTES_MAX, at_most, outlasted_history};
@@ -11,7 +11,7 @@ use worldkeep_protocol::{Query, QueryError, Rows};
 use worldkeep_query::{Bound, Order, Plan, Table};
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 use worldkeep_schema::{Offset, Principal};
-use worldkeep_search::{Lapses, Recall, Recollection, Search, Snapshot, primary_key, work};
+use worldkeep_search::{Lapses, Recall, Recollection, Search, WorldAt, primary_key, work};
 
 pub(crate) struct Answer {
     pub offset: Offset,
@@ -53,7 +53,7 @@ impl Answer {
     /// Takes steps until it has the rows, or `latest`'s budget, which must have no limit, has spent `work`.
     pub fn advance(
         &mut self,
-        latest: Snapshot,
+        latest: WorldAt,
         query: &Query,
         (limits, work): (&Limits, usize),
     ) -> Result<Option<Rows>, QueryError> {
@@ -75,19 +75,19 @@ impl Answer {
 
     fn step(
         &mut self,
-        snapshot: Snapshot,
+        world_at: WorldAt,
         query: &Query,
         limits: &Limits,
     ) -> Result<Option<Rows>, QueryError> {
-        let (plan, catalog) = (&self.prepared.plan, snapshot.catalog);
+        let (plan, catalog) = (&self.prepared.plan, world_at.catalog);
         let table = catalog.table(plan.table());
         match &mut self.stage {
             Stage::Binding(recall) => {
-                let bound = recall.step(snapshot, limits.step_work(), |snapshot| {
-                    let anchors = &mut FollowedOnce::new(snapshot);
+                let bound = recall.step(world_at, limits.step_work(), |world_at| {
+                    let anchors = &mut OneOffAnchors::new(world_at);
                     let bound =
                         plan.bind(catalog, &query.parameters, self.principal.identity, anchors);
-                    bound.map(|it| (plan.count().map(|_| once::count(snapshot, plan, &it)), it))
+                    bound.map(|it| (plan.count().map(|_| once::count(world_at, plan, &it)), it))
                 });
                 check_followed(recall.bytes())?;
                 match bound.transpose()? {
@@ -99,7 +99,7 @@ impl Answer {
                 }
             }
             Stage::Reading(reading) => {
-                let is_done = reading.step(snapshot, table, limits)?;
+                let is_done = reading.step(world_at, table, limits)?;
                 let count = reading.gathered.len();
                 if !self.principal.admin {
                     at_most(count, limits.rows_max, "rows")?;
@@ -122,7 +122,7 @@ impl Answer {
                         ..Rows::clone(answer)
                     }));
                 };
-                snapshot.budget.spend(1 + more.len() / work::BYTES_PER_ROW);
+                world_at.budget.spend(1 + more.len() / work::BYTES_PER_ROW);
                 answer.rows.extend(more);
             }
         }
@@ -148,11 +148,11 @@ impl Reading {
     /// Returns whether it has all its rows.
     fn step(
         &mut self,
-        snapshot: Snapshot,
+        world_at: WorldAt,
         table: &Table,
         limits: &Limits,
     ) -> Result<bool, QueryError> {
-        let is_done = self.search.step(snapshot, limits.slice_work());
+        let is_done = self.search.step(world_at, limits.slice_work());
         for (sort_key, row) in self.search.take_rows() {
             let key = match (&self.order, self.search.search.first.is_some()) {
                 (_, true) => sort_key,
@@ -163,7 +163,7 @@ impl Reading {
             if is_full && self.gathered.last_key().is_none_or(|last| *last < *key) {
                 continue;
             }
-            snapshot
+            world_at
                 .budget
                 .spend(work::GATHERED_ROW + key.len() / work::BYTES_PER_ROW);
             if self

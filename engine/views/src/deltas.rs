@@ -1,28 +1,28 @@
-//! What [`crate::Views`] tells the shards: encoded operations, and who is to get them.
+//! What [`crate::Views`] tells the connection groups: encoded operations, and who is to get them.
 
 use std::ops::{BitOr, Range};
 use worldkeep_store::SlotId;
 
-/// One connection. A slot may be used again once its viewer is removed; keep slots dense.
+/// One connection. A slot may be used again once its connection is removed; keep slots dense.
 #[derive(Clone, Copy, Debug, Default, Eq, Hash, Ord, PartialEq, PartialOrd)]
-pub struct Viewer {
-    pub shard: u16,
+pub struct ConnectionId {
+    pub group: u16,
     pub slot: u32,
 }
 
-/// A buffer that many commits and subscriptions append to, and that every shard then reads.
+/// A buffer that many commits and subscriptions append to, and that every connection group then reads.
 #[derive(Debug, Default)]
 pub struct Deltas {
-    pub(crate) steps: Vec<Step>,
+    pub(crate) steps: Vec<DeltaStep>,
     pub(crate) ops: Vec<u8>,
     pub(crate) topics: Vec<TopicId>,
     pub(crate) sides: Vec<(TopicId, Sides)>,
 }
 
-/// The part of a [`Deltas`] that one call made. Every shard must run every one, in order.
+/// The part of a [`Deltas`] that one call made. Every connection group must run every one, in order.
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
 #[must_use]
-pub struct Steps {
+pub struct DeltaSteps {
     steps: Span,
     ops: Span,
 }
@@ -31,18 +31,18 @@ pub struct Steps {
 pub(crate) struct TopicId(pub u32);
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Step {
+pub(crate) enum DeltaStep {
     /// Spans of `topics`.
     Rewatch {
-        viewer: Viewer,
+        connection: ConnectionId,
         removed: Span,
         added: Span,
     },
-    /// All that this viewer gets of the transaction. It comes before the shared steps.
-    Own { viewer: Viewer, ops: Span },
+    /// All that this connection gets of the transaction. It comes before the shared steps.
+    Own { connection: ConnectionId, ops: Span },
     /// A row that only one topic has, before or after.
     Row { topic: TopicId, op: Span },
-    /// A row that several topics have, as a span of `sides`. A viewer's sides pick its operation.
+    /// A row that several topics have, as a span of `sides`. A connection's sides pick its operation.
     Netted { topics: Span, ops: [Span; 3] },
 }
 
@@ -81,44 +81,44 @@ impl Deltas {
         &self.ops
     }
 
-    /// The place of the operations of `steps` that are not one viewer's own.
-    pub fn shared_ops(&self, steps: Steps) -> Range<usize> {
+    /// The place of the operations of `steps` that are not one connection's own.
+    pub fn shared_ops(&self, steps: DeltaSteps) -> Range<usize> {
         let own_end = self
             .steps_of(steps)
             .iter()
             .rev()
             .find_map(|step| match step {
-                Step::Own { ops, .. } => Some(ops.end),
+                DeltaStep::Own { ops, .. } => Some(ops.end),
                 _ => None,
             });
         own_end.unwrap_or(steps.ops.start) as usize..steps.ops.end as usize
     }
 
     #[inline]
-    pub(crate) fn steps_of(&self, steps: Steps) -> &[Step] {
+    pub(crate) fn steps_of(&self, steps: DeltaSteps) -> &[DeltaStep] {
         &self.steps[steps.steps.range()]
     }
 
     /// The steps that `write` appends.
     #[inline]
-    pub(crate) fn record<T>(&mut self, write: impl FnOnce(&mut Deltas) -> T) -> (Steps, T) {
+    pub(crate) fn record<T>(&mut self, write: impl FnOnce(&mut Deltas) -> T) -> (DeltaSteps, T) {
         let (steps, ops) = (self.steps.len(), self.ops.len());
         let result = write(self);
         let (steps, ops) = (Span::since(steps, &self.steps), Span::since(ops, &self.ops));
-        (Steps { steps, ops }, result)
+        (DeltaSteps { steps, ops }, result)
     }
 
     pub(crate) fn rewatch(
         &mut self,
-        viewer: Viewer,
+        connection: ConnectionId,
         removed: impl Iterator<Item = TopicId>,
         added: impl Iterator<Item = TopicId>,
     ) {
         let removed = Span::extending(&mut self.topics, |topics| topics.extend(removed));
         let added = Span::extending(&mut self.topics, |topics| topics.extend(added));
         if !removed.is_empty() || !added.is_empty() {
-            self.steps.push(Step::Rewatch {
-                viewer,
+            self.steps.push(DeltaStep::Rewatch {
+                connection,
                 removed,
                 added,
             });
@@ -126,13 +126,13 @@ impl Deltas {
     }
 }
 
-impl Steps {
+impl DeltaSteps {
     #[inline]
     pub fn is_empty(self) -> bool {
         self.steps.is_empty()
     }
 
-    /// No viewer gets more than this of them.
+    /// No connection gets more than this of them.
     #[inline]
     pub fn op_bytes(self) -> usize {
         self.ops.range().len()

@@ -65,7 +65,7 @@ impl Encoder {
         self.write_narrowed(table, rows.each_ref().map(Option::as_deref), out);
     }
 
-    /// Writes what a viewer needs who has the row on `sides`, which may be nothing.
+    /// Writes what a connection needs who has the row on `sides`, which may be nothing.
     #[inline]
     pub fn write_change(&self, table: &Table, change: &Change, sides: Sides, out: &mut Vec<u8>) {
         let old = change.old.filter(|_| sides.before());

@@ -4,20 +4,20 @@
 //! private tables and rules, and is for administrators only.
 
 use crate::Limits;
-use crate::anchors::FollowedOnce;
+use crate::anchors::OneOffAnchors;
 use crate::answer::Answer;
 use crate::once;
 use crate::plans::Prepared;
 use std::sync::Arc;
 use worldkeep_protocol::{Query, QueryError, QueryErrorKind, Rows, TableShape};
 use worldkeep_query::{
-    AnchorRows, AnchorSelections, Anchors, Filter, Flag, HiddenSearch, Link, Meter, Order, Path,
-    Plan, Selection, Table,
+    AnchorRows, AnchorSelections, Anchors, Filter, Flag, HiddenSearch, Meter, Order, Path, Plan,
+    Selection, SemiJoin, Table,
 };
 use worldkeep_schema::{
     Codec, ColumnMask, Field, Identity, Principal, TableId, TableKind, Type, Value,
 };
-use worldkeep_search::{Budget, Snapshot, TIME_PER_ROW, UNLIMITED};
+use worldkeep_search::{Budget, TIME_PER_ROW, UNLIMITED, WorldAt};
 
 const KEYWORD: &str = "EXPLAIN";
 /// The parameter that names whose view is explained.
@@ -26,7 +26,7 @@ const VIEWER: &str = "viewer";
 const RUN_WORK_MAX: usize = 400_000;
 
 /// Searches that are made in the same way.
-struct Step {
+struct ExplainedStep {
     what: &'static str,
     table: TableId,
     how: String,
@@ -37,8 +37,8 @@ struct Step {
 
 /// Binds a query, and notes what it reads.
 struct Notes<'a, 'b> {
-    snapshot: Snapshot<'a, 'b>,
-    steps: Vec<Step>,
+    world_at: WorldAt<'a, 'b>,
+    steps: Vec<ExplainedStep>,
 }
 
 /// The query that `text` asks to have explained.
@@ -56,7 +56,7 @@ fn invalid(reason: &str) -> QueryError {
 }
 
 pub(crate) fn answer(
-    snapshot: Snapshot,
+    world_at: WorldAt,
     limits: &Limits,
     principal: Principal,
     (text, parameters): (&str, &[(String, Value)]),
@@ -74,7 +74,7 @@ pub(crate) fn answer(
             (true, _) => return Err(invalid("`viewer` must be an identity")),
         }
     }
-    let catalog = snapshot.catalog;
+    let catalog = world_at.catalog;
     // Only an administrator could ask a query that names a private table.
     let plan = (catalog.plan(text, false)).or_else(|_| catalog.plan(text, true))?;
     let prepared = Arc::new(Prepared {
@@ -83,7 +83,7 @@ pub(crate) fn answer(
         cost: Arc::default(),
     });
     let plan = &prepared.plan;
-    let mut lines = Notes::of(snapshot, (plan, &query), viewer)?;
+    let mut lines = Notes::of(world_at, (plan, &query), viewer)?;
     let budget = Budget::new(if plan.has_rules() {
         UNLIMITED
     } else {
@@ -94,10 +94,10 @@ pub(crate) fn answer(
             identity: viewer,
             admin: false,
         };
-        let mut answer = Answer::new(prepared.clone(), player, snapshot.offset);
-        answer.advance(snapshot.spending(&budget), &query, (limits, RUN_WORK_MAX))
+        let mut answer = Answer::new(prepared.clone(), player, world_at.offset);
+        answer.advance(world_at.spending(&budget), &query, (limits, RUN_WORK_MAX))
     } else {
-        let rows = once::answer(snapshot.spending(&budget), (plan, &query), viewer);
+        let rows = once::answer(world_at.spending(&budget), (plan, &query), viewer);
         (!budget.is_exhausted()).then_some(rows).transpose()
     };
     let work = budget.spent();
@@ -110,7 +110,7 @@ pub(crate) fn answer(
         Ok(None) => format!("takes the work of over {RUN_WORK_MAX}, in slices"),
         Err(error) => format!("refused: {}", error.reason),
     };
-    snapshot.budget.spend(work);
+    world_at.budget.spend(work);
     lines.push(["cost".to_owned(), String::new(), cost, String::new()]);
     let mut rows = Vec::new();
     for (number, line) in (1u32..).zip(&lines) {
@@ -119,7 +119,7 @@ pub(crate) fn answer(
     }
     let texts = ["step", "table", "how", "lacks"].map(|name| Field::new(name, Type::String));
     Ok(Rows {
-        offset: snapshot.offset,
+        offset: world_at.offset,
         shape: TableShape {
             table: plan.table(),
             name: "explain".to_owned(),
@@ -161,12 +161,12 @@ fn equal_columns(table: &Table, filter: &Filter) -> impl Iterator<Item = usize> 
 impl<'a, 'b> Notes<'a, 'b> {
     /// For each line, its step, table, way and lacking index.
     fn of(
-        snapshot: Snapshot<'a, 'b>,
+        world_at: WorldAt<'a, 'b>,
         (plan, query): (&Plan, &Query),
         viewer: Identity,
     ) -> Result<Vec<[String; 4]>, QueryError> {
-        let (catalog, steps) = (snapshot.catalog, Vec::new());
-        let mut notes = Notes { snapshot, steps };
+        let (catalog, steps) = (world_at.catalog, Vec::new());
+        let mut notes = Notes { world_at, steps };
         match plan.bind(catalog, &query.parameters, viewer, &mut notes) {
             Ok(bound) if bound.selections.is_empty() => {
                 let how =
@@ -189,7 +189,7 @@ impl<'a, 'b> Notes<'a, 'b> {
             let lacks = format!("an index on {}", names(catalog.table(table), [column]));
             notes.note("joins", table, how, lacks, None);
         }
-        let line = |step: Step| {
+        let line = |step: ExplainedStep| {
             let how = match (step.rows, step.searches) {
                 (None, _) => step.how,
                 (Some(rows), 1) => format!("{}: up to {rows} rows", step.how),
@@ -213,13 +213,14 @@ impl<'a, 'b> Notes<'a, 'b> {
         lacks: String,
         rows: Option<usize>,
     ) {
-        let is_same = |step: &&mut Step| (step.what, step.table, &step.how) == (what, table, &how);
+        let is_same =
+            |step: &&mut ExplainedStep| (step.what, step.table, &step.how) == (what, table, &how);
         match self.steps.iter_mut().find(is_same) {
             Some(step) => {
                 step.searches += 1;
                 step.rows = step.rows.zip(rows).map(|(earlier, more)| earlier + more);
             }
-            None => self.steps.push(Step {
+            None => self.steps.push(ExplainedStep {
                 what,
                 table,
                 how,
@@ -236,11 +237,11 @@ impl<'a, 'b> Notes<'a, 'b> {
         selection: &Selection,
         ranked: Option<(&Order, usize)>,
     ) {
-        let (snapshot, filter) = (self.snapshot, &selection.filter);
-        let table = snapshot.catalog.table(filter.table);
+        let (world_at, filter) = (self.world_at, &selection.filter);
+        let table = world_at.catalog.table(filter.table);
         let walked =
-            ranked.and_then(|(order, limit)| snapshot.walked_path(selection, order, limit));
-        let first_link = snapshot.best_link(selection);
+            ranked.and_then(|(order, limit)| world_at.walked_path(selection, order, limit));
+        let first_semi_join = world_at.best_semi_join(selection);
         if table.holds_events() {
             self.note(
                 what,
@@ -257,8 +258,8 @@ impl<'a, 'b> Notes<'a, 'b> {
                 String::new(),
                 None,
             );
-        } else if let Some(link) = first_link {
-            let columns = names(table, link.on.iter().map(|on| on.0));
+        } else if let Some(semi_join) = first_semi_join {
+            let columns = names(table, semi_join.on.iter().map(|on| on.0));
             self.note(
                 what,
                 filter.table,
@@ -267,23 +268,23 @@ impl<'a, 'b> Notes<'a, 'b> {
                 None,
             );
         } else {
-            self.note_search(what, filter, &selection.links);
+            self.note_search(what, filter, &selection.semi_joins);
         }
-        for link in &selection.links {
-            let what = match (link.kind.of_rule, link.kind.negated) {
+        for semi_join in &selection.semi_joins {
+            let what = match (semi_join.kind.of_rule, semi_join.kind.negated) {
                 (false, false) => "joins",
                 (false, true) => "excludes",
                 (true, false) => "rule joins",
                 (true, true) => "rule excludes",
             };
-            if first_link == Some(link) {
-                self.note_search(what, &link.filter, &[]);
+            if first_semi_join == Some(semi_join) {
+                self.note_search(what, &semi_join.filter, &[]);
                 continue;
             }
-            let far = snapshot.catalog.table(link.filter.table);
+            let far = world_at.catalog.table(semi_join.filter.table);
             let how = format!(
                 "by {}, for each row",
-                names(far, link.on.iter().map(|on| on.1))
+                names(far, semi_join.on.iter().map(|on| on.1))
             );
             self.note(what, far.id(), how, String::new(), None);
         }
@@ -323,9 +324,9 @@ impl<'a, 'b> Notes<'a, 'b> {
         }
     }
 
-    fn note_search(&mut self, what: &'static str, filter: &Filter, links: &[Link]) {
-        let table = self.snapshot.catalog.table(filter.table);
-        let (path, reach) = self.snapshot.searched_path(filter, links).unzip();
+    fn note_search(&mut self, what: &'static str, filter: &Filter, semi_joins: &[SemiJoin]) {
+        let table = self.world_at.catalog.table(filter.table);
+        let (path, reach) = self.world_at.searched_path(filter, semi_joins).unzip();
         let flagged = path
             .and_then(|it| it.flag.as_deref())
             .map(Flag::columns)
@@ -360,7 +361,7 @@ impl<'a, 'b> Notes<'a, 'b> {
             filter.table,
             how,
             lacks,
-            Some(self.snapshot.rows_to_pass(filter, links)),
+            Some(self.world_at.rows_to_pass(filter, semi_joins)),
         );
     }
 }
@@ -378,11 +379,11 @@ impl<'a> Anchors<'a> for Notes<'a, '_> {
             "follows"
         };
         (selections.iter()).for_each(|selection| self.note_selection(what, selection, None));
-        FollowedOnce::new(self.snapshot).read(selections, used, meter)
+        OneOffAnchors::new(self.world_at).read(selections, used, meter)
     }
 
     fn charge(&mut self, steps: usize, _: Meter) {
-        self.snapshot.budget.spend(steps);
+        self.world_at.budget.spend(steps);
     }
 
     fn prepay(&mut self, _: &HiddenSearch) -> Result<(), QueryError> {
@@ -390,7 +391,7 @@ impl<'a> Anchors<'a> for Notes<'a, '_> {
     }
 
     fn pay(&mut self, steps: usize) -> Result<(), QueryError> {
-        self.snapshot.budget.spend(steps);
-        self.snapshot.budget.check()
+        self.world_at.budget.spend(steps);
+        self.world_at.budget.check()
     }
 }

@@ -1,22 +1,22 @@
-//! Copies each encoded operation to the viewers of one shard.
+//! Copies each encoded operation to the connections of one group.
 
-use crate::deltas::{Sides, Span, Step, TopicId};
-use crate::{Deltas, Steps};
+use crate::deltas::{DeltaStep, Sides, Span, TopicId};
+use crate::{DeltaSteps, Deltas};
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use smallvec::SmallVec;
 use std::ops::Range;
 use worldkeep_store::CacheLine;
 
-/// How many topics' watchers are fetched side by side.
+/// How many topics' subscribers are fetched side by side.
 const FORESEEN_TOPICS: usize = 32;
-/// A row that goes to this many viewers of one shard has a crowd.
+/// A row that goes to this many connections of one group has a crowd.
 const CROWD_MIN: usize = 64;
 
 #[derive(Debug)]
 pub struct Fanout {
-    shard: u16,
-    watchers: HashMap<TopicId, SmallVec<[u32; 4]>, FixedState>,
+    group: u16,
+    subscribers: HashMap<TopicId, SmallVec<[u32; 4]>, FixedState>,
     /// By slot. Between runs none is served or has sides.
     marks: Vec<Mark>,
     served: Vec<u32>,
@@ -32,24 +32,24 @@ struct Mark {
 }
 
 impl Fanout {
-    pub fn new(shard: u16) -> Fanout {
+    pub fn new(group: u16) -> Fanout {
         Fanout {
-            shard,
-            watchers: HashMap::default(),
+            group,
+            subscribers: HashMap::default(),
             marks: Vec::new(),
             served: Vec::new(),
         }
     }
 
-    /// Call it whenever a slot gets a new viewer.
+    /// Call it whenever a slot gets a new connection.
     pub fn reuse(&mut self, slot: u32) {
         self.mark(slot).is_dropped = false;
     }
 
-    /// Takes viewers who will never be sent anything again off their topics. The steps that
-    /// remove them must still be run before their slots get new viewers.
-    pub fn drop_viewers(&mut self, is_gone: impl Fn(u32) -> bool) {
-        self.watchers.retain(|_, slots| {
+    /// Takes connections that will never be sent anything again off their topics. The steps that
+    /// remove them must still be run before their slots get new connections.
+    pub fn drop_connections(&mut self, is_gone: impl Fn(u32) -> bool) {
+        self.subscribers.retain(|_, slots| {
             slots.retain(|&mut slot| {
                 let is_gone = is_gone(slot);
                 self.marks[slot as usize].is_dropped |= is_gone;
@@ -61,26 +61,26 @@ impl Fanout {
 
     /// Calls `deliver` with a slot and one or more whole operations, perhaps often for one slot.
     #[inline]
-    pub fn run(&mut self, deltas: &Deltas, steps: Steps, mut deliver: impl FnMut(u32, &[u8])) {
+    pub fn run(&mut self, deltas: &Deltas, steps: DeltaSteps, mut deliver: impl FnMut(u32, &[u8])) {
         let ops = deltas.ops();
         self.route(deltas, steps, |slot, place| deliver(slot, &ops[place]));
     }
 
     /// Like [`Fanout::run`], but gives the operations' place in [`Deltas::ops`]. Rows that follow
-    /// each other and have the same viewers go together.
+    /// each other and have the same connections go together.
     #[inline]
     pub fn route(
         &mut self,
         deltas: &Deltas,
-        steps: Steps,
+        steps: DeltaSteps,
         mut deliver: impl FnMut(u32, Range<usize>),
     ) {
         let mut steps = deltas.steps_of(steps);
         while let Some(step) = steps.split_off_first() {
             match *step {
-                Step::Row { topic, mut op } => {
+                DeltaStep::Row { topic, mut op } => {
                     while let [
-                        Step::Row {
+                        DeltaStep::Row {
                             topic: other,
                             op: next,
                         },
@@ -93,10 +93,10 @@ impl Fanout {
                     }
                     self.copy(topic, op, &mut deliver);
                 }
-                Step::Netted { topics, mut ops } => {
+                DeltaStep::Netted { topics, mut ops } => {
                     let topics = &deltas.sides[topics.range()];
                     while let [
-                        Step::Netted {
+                        DeltaStep::Netted {
                             topics: others,
                             ops: next,
                         },
@@ -110,26 +110,26 @@ impl Fanout {
                     }
                     self.net(topics, ops, &mut deliver);
                 }
-                Step::Own { viewer, ops } if viewer.shard == self.shard => {
-                    self.mark(viewer.slot).served = true;
-                    self.served.push(viewer.slot);
+                DeltaStep::Own { connection, ops } if connection.group == self.group => {
+                    self.mark(connection.slot).served = true;
+                    self.served.push(connection.slot);
                     if !ops.is_empty() {
-                        deliver(viewer.slot, ops.range());
+                        deliver(connection.slot, ops.range());
                     }
                 }
-                Step::Rewatch {
-                    viewer,
+                DeltaStep::Rewatch {
+                    connection,
                     removed,
                     added,
-                } if viewer.shard == self.shard => {
+                } if connection.group == self.group => {
                     let topics = &deltas.topics;
                     self.rewatch(
-                        viewer.slot,
+                        connection.slot,
                         &topics[removed.range()],
                         &topics[added.range()],
                     );
                 }
-                Step::Own { .. } | Step::Rewatch { .. } => {}
+                DeltaStep::Own { .. } | DeltaStep::Rewatch { .. } => {}
             }
         }
         while let Some(slot) = self.served.pop() {
@@ -138,12 +138,14 @@ impl Fanout {
     }
 
     /// No less than what [`Fanout::run`] would deliver to all slots together.
-    pub fn delivered_bytes(&self, deltas: &Deltas, steps: Steps) -> usize {
+    pub fn delivered_bytes(&self, deltas: &Deltas, steps: DeltaSteps) -> usize {
         let bytes = deltas.steps_of(steps).iter().map(|step| match *step {
-            Step::Own { viewer, ops } if viewer.shard == self.shard => ops.range().len(),
+            DeltaStep::Own { connection, ops } if connection.group == self.group => {
+                ops.range().len()
+            }
             _ => {
                 let (bytes, topics) = shared_row(deltas, step);
-                bytes * self.viewer_count(topics)
+                bytes * self.connection_count(topics)
             }
         });
         bytes.sum()
@@ -152,34 +154,34 @@ impl Fanout {
     /// By slot, what it costs to deliver the rows that have a crowd. `cost` takes a row's bytes.
     pub fn crowd_costs<'a>(
         &self,
-        parts: impl Iterator<Item = (&'a Deltas, Steps)>,
+        parts: impl Iterator<Item = (&'a Deltas, DeltaSteps)>,
         cost: impl Fn(usize) -> usize,
     ) -> Vec<usize> {
         let mut by_topic = HashMap::<TopicId, usize, FixedState>::default();
         for (deltas, steps) in parts {
             for step in deltas.steps_of(steps) {
                 let (bytes, topics) = shared_row(deltas, step);
-                if self.viewer_count(topics.clone()) >= CROWD_MIN {
+                if self.connection_count(topics.clone()) >= CROWD_MIN {
                     topics.for_each(|topic| *by_topic.entry(topic).or_default() += cost(bytes));
                 }
             }
         }
         let mut by_slot = vec![0; self.marks.len()];
         for (topic, cost) in by_topic {
-            (self.watchers_of(topic).iter()).for_each(|&slot| by_slot[slot as usize] += cost);
+            (self.subscribers_of(topic).iter()).for_each(|&slot| by_slot[slot as usize] += cost);
         }
         by_slot
     }
 
-    fn viewer_count(&self, topics: impl Iterator<Item = TopicId>) -> usize {
-        topics.map(|topic| self.watchers_of(topic).len()).sum()
+    fn connection_count(&self, topics: impl Iterator<Item = TopicId>) -> usize {
+        topics.map(|topic| self.subscribers_of(topic).len()).sum()
     }
 
-    /// Fills `slots` with the first viewers, `count` at most, that `deltas` will reach. It is
+    /// Fills `slots` with the first connections, `count` at most, that `deltas` will reach. It is
     /// only a hint by which to fetch their memory ahead: it repeats some, and misses others.
     pub fn foresee(&self, deltas: &Deltas, count: usize, slots: &mut Vec<u32>) {
         let rows = deltas.steps.iter().filter_map(|step| match step {
-            Step::Row { topic, .. } => Some(topic),
+            DeltaStep::Row { topic, .. } => Some(topic),
             _ => None,
         });
         let mut topics = rows.chain(deltas.sides.iter().map(|(topic, _)| topic));
@@ -187,7 +189,7 @@ impl Fanout {
         while slots.len() < count {
             let mut lists = SmallVec::<[&[u32]; FORESEEN_TOPICS]>::new();
             for topic in topics.by_ref().take(FORESEEN_TOPICS) {
-                let list = self.watchers_of(*topic);
+                let list = self.subscribers_of(*topic);
                 list.first().inspect(|slot| CacheLine::of(*slot).prefetch());
                 lists.push(list);
             }
@@ -201,13 +203,13 @@ impl Fanout {
     }
 
     #[inline]
-    fn watchers_of(&self, topic: TopicId) -> &[u32] {
-        self.watchers.get(&topic).map_or(&[], |slots| slots)
+    fn subscribers_of(&self, topic: TopicId) -> &[u32] {
+        self.subscribers.get(&topic).map_or(&[], |slots| slots)
     }
 
     #[inline]
     fn copy(&self, topic: TopicId, op: Span, deliver: &mut impl FnMut(u32, Range<usize>)) {
-        for &slot in self.watchers_of(topic) {
+        for &slot in self.subscribers_of(topic) {
             if self.served.is_empty() || !self.marks[slot as usize].served {
                 deliver(slot, op.range());
             }
@@ -220,14 +222,14 @@ impl Fanout {
         ops: [Span; 3],
         deliver: &mut impl FnMut(u32, Range<usize>),
     ) {
-        let watchers = |topic| self.watchers.get(topic).map_or(&[][..], |slots| slots);
+        let subscribers = |topic| self.subscribers.get(topic).map_or(&[][..], |slots| slots);
         for (topic, sides) in topics {
-            for &slot in watchers(topic) {
+            for &slot in subscribers(topic) {
                 let mark = &mut self.marks[slot as usize];
                 mark.sides = mark.sides | *sides;
             }
         }
-        for &slot in topics.iter().flat_map(|(topic, _)| watchers(topic)) {
+        for &slot in topics.iter().flat_map(|(topic, _)| subscribers(topic)) {
             let mark = &mut self.marks[slot as usize];
             let sides = std::mem::take(&mut mark.sides);
             if let Some(op) = sides.pick(&ops)
@@ -242,18 +244,22 @@ impl Fanout {
     fn rewatch(&mut self, slot: u32, removed: &[TopicId], added: &[TopicId]) {
         let is_dropped = self.mark(slot).is_dropped;
         for topic in removed {
-            let Some(position) = self.watchers_of(*topic).iter().position(|&it| it == slot) else {
+            let Some(position) = self
+                .subscribers_of(*topic)
+                .iter()
+                .position(|&it| it == slot)
+            else {
                 assert!(is_dropped, "slot {slot} left a topic that it did not watch");
                 continue;
             };
-            let slots = self.watchers.get_mut(topic).expect("a watched topic");
+            let slots = self.subscribers.get_mut(topic).expect("a watched topic");
             slots.swap_remove(position);
             if slots.is_empty() {
-                self.watchers.remove(topic);
+                self.subscribers.remove(topic);
             }
         }
         for &topic in added {
-            self.watchers.entry(topic).or_default().push(slot);
+            self.subscribers.entry(topic).or_default().push(slot);
         }
     }
 
@@ -266,15 +272,15 @@ impl Fanout {
     }
 }
 
-/// The size of the longest form of a step's row, and the topics whose viewers share it.
+/// The size of the longest form of a step's row, and the topics whose connections share it.
 fn shared_row<'a>(
     deltas: &'a Deltas,
-    step: &Step,
+    step: &DeltaStep,
 ) -> (usize, impl Iterator<Item = TopicId> + Clone + use<'a>) {
     let (ops, topic, topics) = match step {
-        Step::Row { topic, op } => (std::slice::from_ref(op), Some(*topic), &[][..]),
-        Step::Netted { topics, ops } => (&ops[..], None, &deltas.sides[topics.range()]),
-        Step::Rewatch { .. } | Step::Own { .. } => Default::default(),
+        DeltaStep::Row { topic, op } => (std::slice::from_ref(op), Some(*topic), &[][..]),
+        DeltaStep::Netted { topics, ops } => (&ops[..], None, &deltas.sides[topics.range()]),
+        DeltaStep::Rewatch { .. } | DeltaStep::Own { .. } => Default::default(),
     };
     let bytes = ops.iter().map(|op| op.range().len()).max().unwrap_or(0);
     (bytes, topic.into_iter().chain(topics.iter().map(|it| it.0)))

@@ -1,6 +1,6 @@
 //! Answers at once a one-off query in which no rule has a say. Any other, and any that is not brief, is an [`Answer`](crate::answer::Answer).
 
-use crate::anchors::FollowedOnce;
+use crate::anchors::OneOffAnchors;
 use crate::encoder::Encoder;
 use crate::limits::at_most;
 use hashbrown::HashSet;
@@ -8,40 +8,40 @@ use worldkeep_protocol::{Query, QueryError, Rows};
 use worldkeep_query::{Bound, Plan};
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 use worldkeep_schema::{Codec, Identity};
-use worldkeep_search::{Snapshot, Start, work};
+use worldkeep_search::{Start, WorldAt, work};
 
-/// It is void if the snapshot's budget runs out, or if its recall has yet to count.
-pub(crate) fn count(snapshot: Snapshot, plan: &Plan, bound: &Bound) -> Rows {
-    let table = snapshot.catalog.table(plan.table());
+/// It is void if the budget runs out, or if its recall has yet to count.
+pub(crate) fn count(world_at: WorldAt, plan: &Plan, bound: &Bound) -> Rows {
+    let table = world_at.catalog.table(plan.table());
     Rows {
-        offset: snapshot.offset,
+        offset: world_at.offset,
         shape: table.count_shape(plan.count().expect("a count")),
         count: 1,
-        rows: (snapshot.count(&bound.selections).unwrap_or(0) as u64).to_bytes(),
+        rows: (world_at.count(&bound.selections).unwrap_or(0) as u64).to_bytes(),
     }
 }
 
 pub(crate) fn answer(
-    snapshot: Snapshot,
+    world_at: WorldAt,
     (plan, query): (&Plan, &Query),
     viewer: Identity,
 ) -> Result<Rows, QueryError> {
     assert!(!plan.has_rules(), "it would show where rows are stored");
-    let catalog = snapshot.catalog;
+    let catalog = world_at.catalog;
     let bound = plan.bind(
         catalog,
         &query.parameters,
         viewer,
-        &mut FollowedOnce::new(snapshot),
+        &mut OneOffAnchors::new(world_at),
     )?;
     if plan.count().is_some() {
-        let rows = count(snapshot, plan, &bound);
-        return snapshot.budget.check().map(|()| rows);
+        let rows = count(world_at, plan, &bound);
+        return world_at.budget.check().map(|()| rows);
     }
     let limit = (bound.limit.as_ref()).map_or(usize::MAX, |(limit, _)| *limit);
     let table = catalog.table(plan.table());
     let (encoder, mut rows, mut count) = (Encoder::new(table, plan.columns()), Vec::new(), 0);
-    let bytes_max = snapshot.budget.bytes_max();
+    let bytes_max = world_at.budget.bytes_max();
     // Returns whether there is room for more.
     let mut write = |row| {
         rows.extend_from_slice(&encoder.narrow(table, row));
@@ -49,15 +49,15 @@ pub(crate) fn answer(
         count < limit && rows.len() <= bytes_max
     };
     if let Some(order) = plan.order() {
-        let first = snapshot.first_rows(bound.selections.iter(), order, Start::First, limit);
+        let first = world_at.first_rows(bound.selections.iter(), order, Start::First, limit);
         first.into_iter().all(write);
     } else {
         let (mut seen, single) = (HashSet::new(), bound.selections.len() == 1);
         let mut has_room = limit > 0;
         for selection in &bound.selections {
             if has_room {
-                snapshot.for_each(selection, |row| {
-                    if single || snapshot.budget.spend(work::REMEMBERED_ROW) && seen.insert(row) {
+                world_at.for_each(selection, |row| {
+                    if single || world_at.budget.spend(work::REMEMBERED_ROW) && seen.insert(row) {
                         has_room = write(row);
                     }
                     has_room
@@ -65,11 +65,11 @@ pub(crate) fn answer(
             }
         }
     }
-    snapshot.budget.spend(rows.len() / work::BYTES_PER_ROW);
+    world_at.budget.spend(rows.len() / work::BYTES_PER_ROW);
     at_most(rows.len(), SNAPSHOT_BYTES_MAX, "bytes at once")?;
-    snapshot.budget.check()?;
+    world_at.budget.check()?;
     Ok(Rows {
-        offset: snapshot.offset,
+        offset: world_at.offset,
         shape: table.shape(plan.columns()),
         count: count as u64,
         rows,

@@ -9,7 +9,7 @@ use worldkeep_query::{Catalog, has_engine_name};
 use worldkeep_schema::{
     CallDef, Codec, Field, Principal, Reader, RowLayout, Schema, TableDef, Type, write_varint,
 };
-use worldkeep_search::Snapshot;
+use worldkeep_search::WorldAt;
 use worldkeep_state::{Timer, World, outgoing_tables, timer_tables};
 
 /// What is answered here is read in one piece, so a `$` in a string or a comment must not count.
@@ -18,19 +18,19 @@ pub(crate) fn may_be_named(query: &Query, principal: Principal) -> bool {
 }
 
 pub(crate) fn answer(
-    snapshot: Snapshot,
+    world_at: WorldAt,
     query: &Query,
     principal: Principal,
 ) -> Result<Rows, QueryError> {
-    let catalog = &catalog(snapshot.world);
+    let catalog = &catalog(world_at.world);
     let plan = catalog.plan(&query.text, principal.admin)?;
-    let with_timers = Snapshot {
+    let with_timers = WorldAt {
         catalog,
-        ..snapshot
+        ..world_at
     };
     let rows = once::answer(with_timers, (&plan, query), principal.identity)?;
     Ok(match plan.count() {
-        None => with_typed_arguments(snapshot.world, rows),
+        None => with_typed_arguments(world_at.world, rows),
         Some(_) => rows,
     })
 }

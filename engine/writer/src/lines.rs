@@ -33,7 +33,7 @@ pub(crate) struct Lines {
     /// What the allowances fill by.
     clock: Moment,
     lines: HashMap<Payer, Line>,
-    order: BTreeMap<Place, Payer>,
+    order: BTreeMap<LineOrder, Payer>,
     places_taken: u64,
     /// Each line by a time on the load clock, from which it takes the shorter patience to be late.
     watch: BTreeMap<Due, Payer>,
@@ -44,14 +44,14 @@ pub(crate) struct Lines {
 }
 
 /// When the sender's allowance is full, with its line's weight, and then the order of arrival.
-type Place = (Moment, u64);
+type LineOrder = (Moment, u64);
 
 /// A time, and then the order in which lines began.
 type Due = (Duration, u64);
 
 struct Line {
     due: Due,
-    place: Place,
+    place: LineOrder,
     inputs: VecDeque<SetAside>,
     /// That of the latest input. What it adds to a cost counts ahead of the turn, since at the start
     /// of a surge nobody has used anything.
@@ -239,7 +239,7 @@ impl Lines {
         self.lines.get_mut(&sender).expect("it has inputs").place = place;
     }
 
-    fn take_place(&mut self, sender: Payer, weight: u32) -> Place {
+    fn take_place(&mut self, sender: Payer, weight: u32) -> LineOrder {
         self.places_taken += 1;
         let place = (self.rank(sender, weight), self.places_taken);
         self.order.insert(place, sender);

@@ -48,7 +48,7 @@ pub(crate) struct Window {
     indexes: VecDeque<(u64, u64)>,
     on_the_way: VecDeque<Slice>,
     /// The recent moves of `applied`.
-    steps: VecDeque<Step>,
+    steps: VecDeque<AppliedSpan>,
     stepped_at: Moment,
     peak: Peak,
     /// When the current [`HALF_TIME`] ends, and the position at its start.
@@ -99,7 +99,7 @@ struct Trial {
     until: Moment,
 }
 
-struct Step {
+struct AppliedSpan {
     /// From when the way could work on it until it was applied.
     time: Range<Moment>,
     positions: Range<u64>,
@@ -153,7 +153,7 @@ impl Window {
         }
         let written_at = self.on_the_way.front().map_or(now, |oldest| oldest.at);
         let start = std::mem::replace(&mut self.stepped_at, now).max(written_at);
-        self.steps.push_back(Step {
+        self.steps.push_back(AppliedSpan {
             time: start..now,
             positions: before..self.applied,
         });
@@ -240,10 +240,13 @@ impl Window {
     /// A step that began earlier counts in part. Otherwise one long sync would allow the next.
     fn applied_since(&mut self, start: Moment) -> u64 {
         while (self.steps.pop_front_if(|step| step.time.end <= start)).is_some() {}
-        self.steps.front().map_or(0, |Step { time, positions }| {
-            let earlier = start.0.saturating_sub(time.start.0) * (positions.end - positions.start);
-            self.applied - positions.start - earlier / (time.end.0 - time.start.0).max(1)
-        })
+        self.steps
+            .front()
+            .map_or(0, |AppliedSpan { time, positions }| {
+                let earlier =
+                    start.0.saturating_sub(time.start.0) * (positions.end - positions.start);
+                self.applied - positions.start - earlier / (time.end.0 - time.start.0).max(1)
+            })
     }
 
     /// A crowded writer gets no burst, since it would use every one.

@@ -7,7 +7,7 @@ use worldkeep_parts::ToReplica;
 
 use crate::node::Node;
 use crate::process;
-use crate::threads::{Letter, visit};
+use crate::threads::{Envelope, visit};
 
 const PERIOD: Duration = Duration::from_secs(1);
 
@@ -17,18 +17,22 @@ impl Node {
         loop {
             tokio::time::sleep(PERIOD).await;
             let (used, now) = (self.sessions_cpu_time().await, Instant::now());
-            let threads = self.router.shards.len().min(process::cpu_count());
+            let threads = self
+                .router
+                .connection_groups
+                .len()
+                .min(process::cpu_count());
             let busy = (used - last.1).div_duration_f32(now - last.0) / threads as f32;
             let fullness = busy.max(self.admission.fullness()).min(1.0);
-            (self.router.replica).send(Letter::Mail(ToReplica::Fullness(fullness)));
+            (self.router.replica).send(Envelope::Mail(ToReplica::Fullness(fullness)));
             last = (now, used);
         }
     }
 
     async fn sessions_cpu_time(&self) -> Duration {
         let mut total = Duration::ZERO;
-        for shard in &self.router.shards {
-            total += visit(shard, |_| worldkeep_system::thread_cpu_time()).await;
+        for group in &self.router.connection_groups {
+            total += visit(group, |_| worldkeep_system::thread_cpu_time()).await;
         }
         total
     }

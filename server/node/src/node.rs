@@ -9,14 +9,14 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout_at};
 use worldkeep_cluster::{Command, Role};
 use worldkeep_config::NodeConfig;
-use worldkeep_parts::ShardPart;
+use worldkeep_parts::ConnectionGroupPart;
 
 use crate::admission::Admission;
 use crate::certificate::Certificate;
 use crate::history::KeptHistory;
 use crate::http;
 use crate::sign_in::Doorkeeper;
-use crate::threads::sessions::Seat;
+use crate::threads::sessions::LiveCount;
 use crate::threads::{Router, visit};
 
 const REPORT_PERIOD: Duration = Duration::from_millis(200);
@@ -49,7 +49,7 @@ pub(crate) struct Node {
     pub admission: Arc<Admission>,
     pub certificate: Option<Certificate>,
     /// One for each session thread.
-    pub seats: Vec<Seat>,
+    pub seats: Vec<LiveCount>,
     pub started: Instant,
     pub boot: u32,
     pub history: KeptHistory,
@@ -70,7 +70,11 @@ impl Node {
         admission: Arc<Admission>,
         certificate: Option<Certificate>,
     ) -> Arc<Self> {
-        let seats = router.shards.iter().map(|_| Seat::default()).collect();
+        let seats = router
+            .connection_groups
+            .iter()
+            .map(|_| LiveCount::default())
+            .collect();
         let (restart, draining, leaving) = Default::default();
         Arc::new(Self {
             config,
@@ -161,19 +165,19 @@ impl Node {
     async fn set_drain(&self, draining: bool, asking: Duration, leisure: Duration) {
         let leisure_until = crate::clock::now() + leisure;
         let needed = self.client_count() as f32 / asking.as_secs_f32();
-        let pace = needed.max(DRAINED_PER_SECOND) / self.router.shards.len() as f32;
+        let pace = needed.max(DRAINED_PER_SECOND) / self.router.connection_groups.len() as f32;
         // All threads are told before the first wait, at which a caller who hangs up would end this.
         let visits = {
             let mut flag = self.draining.lock().expect("a panic ends the process");
             *flag = draining || self.is_leaving();
             let draining = *flag;
-            let tell = |shard| {
-                visit(shard, move |shard: &mut ShardPart| {
-                    shard.sessions.set_draining(draining);
-                    shard.sessions.pace_drain(pace, leisure_until);
+            let tell = |group| {
+                visit(group, move |group: &mut ConnectionGroupPart| {
+                    group.sessions.set_draining(draining);
+                    group.sessions.pace_drain(pace, leisure_until);
                 })
             };
-            Vec::from_iter(self.router.shards.iter().map(tell))
+            Vec::from_iter(self.router.connection_groups.iter().map(tell))
         };
         for visit in visits {
             visit.await;
@@ -193,14 +197,14 @@ impl Node {
     }
 
     pub fn client_count(&self) -> usize {
-        self.seats.iter().map(Seat::taken).sum()
+        self.seats.iter().map(LiveCount::taken).sum()
     }
 
     /// Of the clients that can be asked to move.
     async fn player_count(&self) -> u32 {
         let mut count = 0;
-        for shard in &self.router.shards {
-            count += visit(shard, |it| it.sessions.occupancy().players).await;
+        for group in &self.router.connection_groups {
+            count += visit(group, |it| it.sessions.occupancy().players).await;
         }
         count
     }

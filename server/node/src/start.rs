@@ -65,7 +65,7 @@ pub fn run(
         clients = %listener.local_addr()?,
         tls = certificate.is_some(),
         datagrams = takes_datagrams,
-        threads = router.shards.len(),
+        threads = router.connection_groups.len(),
         version = env!("CARGO_PKG_VERSION"),
         commit,
         "started"
@@ -265,13 +265,14 @@ fn session_threads(config: &NodeConfig) -> usize {
 }
 
 fn engine_config(config: &NodeConfig) -> worldkeep_parts::Config {
-    let shards = session_threads(config);
+    let connection_groups = session_threads(config);
     let seed = u64::from_le_bytes(random_bytes());
-    let mut engine = worldkeep_parts::Config::new(cluster_config(config), shards as u16, seed);
+    let mut engine =
+        worldkeep_parts::Config::new(cluster_config(config), connection_groups as u16, seed);
     let frames = config.clients.frames_per_second_max.unwrap_or(u64::MAX);
-    engine.sessions.shards = shards as u16;
-    engine.sessions.frames_per_second = frames.div_ceil(shards as u64);
-    engine.sessions.frames_at_once_per_second = FRAMES_AT_ONCE.div_ceil(shards as u64);
+    engine.sessions.connection_groups = connection_groups as u16;
+    engine.sessions.frames_per_second = frames.div_ceil(connection_groups as u64);
+    engine.sessions.frames_at_once_per_second = FRAMES_AT_ONCE.div_ceil(connection_groups as u64);
     engine.client_names = config.clients.authorities();
     engine.sessions.stopwatch = engine.writer.stopwatch;
     // A program may be run by a user who may not read it.
@@ -338,16 +339,16 @@ fn spawn_parts(
     xdp: Vec<XdpSender>,
 ) -> std::io::Result<Arc<Router>> {
     let replica_poll = Poll::new()?;
-    let shard_polls = parts
-        .shards
+    let group_polls = parts
+        .connection_groups
         .iter()
         .map(|_| Poll::new())
         .collect::<Result<Vec<_>, _>>()?;
-    let shard_mailboxes = shard_polls
+    let group_mailboxes = group_polls
         .iter()
         .map(Mailbox::for_poll)
         .collect::<Result<_, _>>()?;
-    let router = Router::new(Mailbox::for_poll(&replica_poll)?, shard_mailboxes, metrics);
+    let router = Router::new(Mailbox::for_poll(&replica_poll)?, group_mailboxes, metrics);
     if let Some(voter) = voter {
         let VoterAddresses {
             log,
@@ -380,8 +381,13 @@ fn spawn_parts(
         tunnels,
         xdp: xdp.next(),
     });
-    for (number, (shard, poll)) in parts.shards.into_iter().zip(shard_polls).enumerate() {
-        threads::sessions::spawn(number, shard, poll, ports.next(), &router)?;
+    for (number, (group, poll)) in parts
+        .connection_groups
+        .into_iter()
+        .zip(group_polls)
+        .enumerate()
+    {
+        threads::sessions::spawn(number, group, poll, ports.next(), &router)?;
     }
     threads::replica::spawn(parts.replica, replica_poll, links, token_clock, &router)?;
     Ok(router)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use worldkeep_api::{CallErrors, LinkStatus, QueryCost, Status, VoterStatus};
 use worldkeep_cluster as cluster;
-use worldkeep_parts::ShardStatus;
+use worldkeep_parts::GroupStatus;
 use worldkeep_writer::{CallCost, Stats, TimerErrors};
 
 use crate::memory::largest_tables;
@@ -60,11 +60,11 @@ impl Node {
                 (writer.status(), writer.call_costs(), writer.timer_errors())
             })
         });
-        let shards = router
-            .shards
+        let connection_groups = router
+            .connection_groups
             .iter()
-            .map(|shard| visit(shard, |shard| shard.sessions.status(clock::now())));
-        let shards: Vec<_> = shards.collect();
+            .map(|group| visit(group, |group| group.sessions.status(clock::now())));
+        let connection_groups: Vec<_> = connection_groups.collect();
 
         let (committed, term, outcome_bytes, timer_delay, [runs, failures, requests], held) =
             committed.await;
@@ -118,8 +118,8 @@ impl Node {
         status.traced_calls = router.traces().status();
         // The replica is ahead of committed state, which may still be loading an image.
         status.serving &= committed.serving;
-        for shard in shards {
-            add_shard(&mut status, shard.await);
+        for group in connection_groups {
+            add_group(&mut status, group.await);
         }
         if let Some((size, limit, tables)) = memory.await {
             (status.world_bytes, status.world_bytes_max) = (size as u64, limit as u64);
@@ -246,12 +246,12 @@ fn add_writer(
     status.writer_queued_bytes = writer.queued_bytes as u64;
 }
 
-fn add_shard(status: &mut Status, shard: ShardStatus) {
-    status.requests += shard.requests;
-    status.frames_sent += shard.frames;
-    status.frame_bytes_sent += shard.frame_bytes;
-    status.frame_hold_seconds = status.frame_hold_seconds.max(shard.hold.as_secs_f64());
-    status.outbox_bytes += shard.queued_bytes as u64;
-    status.outbox_bytes_max = status.outbox_bytes_max.max(shard.outbox_bytes_max as u64);
-    status.evictions += shard.dropped_for_lagging;
+fn add_group(status: &mut Status, group: GroupStatus) {
+    status.requests += group.requests;
+    status.frames_sent += group.frames;
+    status.frame_bytes_sent += group.frame_bytes;
+    status.frame_hold_seconds = status.frame_hold_seconds.max(group.hold.as_secs_f64());
+    status.outbox_bytes += group.queued_bytes as u64;
+    status.outbox_bytes_max = status.outbox_bytes_max.max(group.outbox_bytes_max as u64);
+    status.evictions += group.dropped_for_lagging;
 }

@@ -143,6 +143,6 @@ fn draw_node(agenda: &mut Agenda) -> Config {
     sessions.piece_bytes = agenda.pick(&[16, 32 << 10]);
     sessions.request_bytes_max = agenda.pick(&[600, 32 << 20]);
     sessions.read_turn = Duration::from_micros(agenda.pick(&[1, 500]));
-    sessions.release_bytes_max = agenda.pick(&[256, 64 << 20]);
+    sessions.delta_batch_bytes_max = agenda.pick(&[256, 64 << 20]);
     node
 }

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use worldkeep_parts::Post;
+use worldkeep_parts::MailOut;
 use worldkeep_schema::{Moment, Offset};
 
 use crate::agenda::{Agenda, Event, millis};
@@ -55,7 +55,7 @@ pub(crate) struct Simulation {
     pub faults: Faults,
     pub operator: Operator,
     /// Lent to each turn.
-    pub post: Post,
+    pub mail_out: MailOut,
     /// The offset that all nodes and caches must reach, once the players are done.
     pub goal: Option<Offset>,
     /// A voter that both others were seen to refuse while it did not serve, until neither does.
@@ -91,7 +91,7 @@ impl Simulation {
             calls_made: 0,
             faults: Faults::default(),
             operator: Operator::new(has_spare),
-            post: Post::new(),
+            mail_out: MailOut::new(),
             goal: None,
             away: None,
             awaits_returns: seed % 2 == 1,
@@ -214,8 +214,8 @@ impl Simulation {
             .machines
             .iter()
             .filter_map(|machine| machine.process.as_ref());
-        for shard in processes.flat_map(|process| &process.parts.shards) {
-            let held = shard.sessions.status(Moment(0)).outbox_bytes_max;
+        for group in processes.flat_map(|process| &process.parts.connection_groups) {
+            let held = group.sessions.status(Moment(0)).outbox_bytes_max;
             check!(
                 OnlyTimeIsLost,
                 held <= bound,

@@ -15,7 +15,7 @@ use worldkeep_protocol::HistoryMark;
 use worldkeep_schema::{Codec, Offset, Outcome, Reader, Schema, TableId};
 use worldkeep_state::{Applied, Published, Receipt, World};
 
-use super::replay::{Replay, Source, Step};
+use super::replay::{Replay, Replayed, Source};
 use crate::terminal::{printable_line, progress, stop_flag, unless_unread};
 use selection::{Request, Selection};
 
@@ -85,7 +85,7 @@ impl Changes {
             })?;
             let (world, applied) = (replay.world(), replay.applied());
             match step {
-                Step::Record => {
+                Replayed::Record => {
                     let is_shown = applied.offset > Some(after);
                     // Its term may have begun after its commit, but not after the next one.
                     if is_shown && let Some(mark) = unproven.take() {
@@ -111,7 +111,7 @@ impl Changes {
                         }
                     }
                 }
-                Step::Gap(gap) => {
+                Replayed::Gap(gap) => {
                     let (last, resumes) = (gap.after.max(after), gap.resumes);
                     ensure!(
                         resumes <= last,
@@ -121,9 +121,9 @@ impl Changes {
                         selection = Selection::new(request, world);
                     }
                 }
-                Step::Current | Step::End => {
-                    is_cut_short = is_abandoned && matches!(step, Step::Current);
-                    let is_end = is_cut_short || matches!(step, Step::End) || !self.follow;
+                Replayed::Current | Replayed::End => {
+                    is_cut_short = is_abandoned && matches!(step, Replayed::Current);
+                    let is_end = is_cut_short || matches!(step, Replayed::End) || !self.follow;
                     // A backup that is still being written may not have got that far yet.
                     if is_end || matches!(replay, Replay::Live(_)) {
                         ensure!(

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum};
 use worldkeep_schema::{Offset, TableDef};
 
-use super::replay::{Replay, Source, Step};
+use super::replay::{Replay, Replayed, Source};
 use super::{Progress, cells, table_of_rows};
 use crate::terminal::{printable_line, progress, unless_unread};
 
@@ -71,7 +71,7 @@ impl Export {
                 );
                 return Ok(replay);
             }
-            if let Step::Current | Step::End = replay.step()? {
+            if let Replayed::Current | Replayed::End = replay.step()? {
                 ensure!(wanted.is_none(), "the latest offset is {offset}");
                 return Ok(replay);
             }

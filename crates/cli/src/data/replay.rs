@@ -9,11 +9,11 @@ use anyhow::{Context, Result, bail};
 use clap::Args;
 use worldkeep_backup::{BackupError, Gap, Reader, Recorder};
 use worldkeep_cluster::{DurableBatch, Restore as ImageStep};
-use worldkeep_node::{Followed, Follower};
+use worldkeep_node::{LogTail, TailItem};
 use worldkeep_schema::WorldId;
 use worldkeep_state::{Applied, Cause, ImageLoader, World};
 
-use crate::backup::{follow, next_followed};
+use crate::backup::{follow, next_item};
 use crate::files;
 use crate::target::NodeFile;
 
@@ -35,7 +35,7 @@ pub enum Replay {
     Backup(Box<Reader<BufReader<File>>>, File),
 }
 
-pub enum Step {
+pub enum Replayed {
     /// [`Replay::applied`] describes it.
     Record,
     /// The copy has jumped to a later image.
@@ -47,7 +47,7 @@ pub enum Step {
 }
 
 pub struct Live {
-    follower: Follower,
+    tail: LogTail,
     world_id: WorldId,
     world: World,
     applied: Applied,
@@ -78,10 +78,10 @@ impl Replay {
     }
 
     pub fn of_world(config: &Path, is_past_wanted: bool) -> Result<Replay> {
-        let mut follower = follow(config, is_past_wanted)?;
-        follower.catch_up();
+        let mut tail = follow(config, is_past_wanted)?;
+        tail.catch_up();
         let mut live = Box::new(Live {
-            follower,
+            tail,
             world_id: WorldId([0; 16]),
             world: World::new(),
             applied: Applied::default(),
@@ -90,7 +90,7 @@ impl Replay {
             is_caught_up: false,
         });
         loop {
-            if let Some(Followed::Image(step)) = live.hear()?
+            if let Some(TailItem::Image(step)) = live.hear()?
                 && let Some(world) = live.load(step)?
             {
                 live.world = world;
@@ -126,17 +126,17 @@ impl Replay {
         matches!(self, Replay::Backup(reader, file) if !reader.is_finished() && !Recorder::is_writing(file))
     }
 
-    /// If so, a step waits for the next record, and is never [`Step::Current`].
+    /// If so, a step waits for the next record, and is never [`Replayed::Current`].
     pub fn is_piped(&self) -> bool {
         matches!(self, Replay::Backup(_, file) if files::is_pipe(file))
     }
 
-    pub fn step(&mut self) -> Result<Step> {
+    pub fn step(&mut self) -> Result<Replayed> {
         self.step_with(|_| {})
     }
 
     /// If the step is a publish, `before_publish` is first given the world as it was.
-    pub fn step_with(&mut self, before_publish: impl FnOnce(&World)) -> Result<Step> {
+    pub fn step_with(&mut self, before_publish: impl FnOnce(&World)) -> Result<Replayed> {
         let look = |world: &World, record: &[u8]| {
             if world.has_staged() && matches!(world.next_cause(record), Ok(Cause::Publish { .. })) {
                 before_publish(world);
@@ -147,8 +147,8 @@ impl Replay {
             Replay::Backup(reader, file) => (reader, file),
         };
         Ok(match reader.advance_after(look) {
-            Ok(true) => Step::Record,
-            Ok(false) if reader.is_finished() => Step::End,
+            Ok(true) => Replayed::Record,
+            Ok(false) if reader.is_finished() => Replayed::End,
             Ok(false) if files::is_pipe(file) => {
                 bail!(
                     "the backup was cut short after offset {}",
@@ -157,16 +157,16 @@ impl Replay {
             }
             Ok(false) => {
                 std::thread::sleep(POLL_PERIOD);
-                Step::Current
+                Replayed::Current
             }
-            Err(BackupError::Gap(gap)) => Step::Gap(gap),
+            Err(BackupError::Gap(gap)) => Replayed::Gap(gap),
             Err(error) => return Err(error.into()),
         })
     }
 }
 
 impl Live {
-    fn step(&mut self, look: impl FnOnce(&World, &[u8])) -> Result<Step> {
+    fn step(&mut self, look: impl FnOnce(&World, &[u8])) -> Result<Replayed> {
         loop {
             if let Some((batch, done)) = &mut self.batch
                 && let rest @ [_, ..] = &batch.records()[*done..]
@@ -175,35 +175,35 @@ impl Live {
                 let mut records = worldkeep_schema::Reader::new(rest);
                 self.world.apply_next(&mut records, &mut self.applied)?;
                 *done += rest.len() - records.rest().len();
-                return Ok(Step::Record);
+                return Ok(Replayed::Record);
             }
             if self.batch.take().is_some() && self.is_caught_up {
-                return Ok(Step::Current);
+                return Ok(Replayed::Current);
             }
             match self.hear()? {
-                Some(Followed::Batch(batch)) => self.batch = Some((batch, 0)),
-                Some(Followed::Image(step)) => {
+                Some(TailItem::Batch(batch)) => self.batch = Some((batch, 0)),
+                Some(TailItem::Image(step)) => {
                     if let Some(world) = self.load(step)? {
                         let old = std::mem::replace(&mut self.world, world);
                         if let Some(gap) = Gap::between(&old, &self.world)? {
-                            return Ok(Step::Gap(gap));
+                            return Ok(Replayed::Gap(gap));
                         }
                     }
                 }
-                Some(Followed::CaughtUp) | None => {
+                Some(TailItem::CaughtUp) | None => {
                     self.is_caught_up = true;
-                    return Ok(Step::Current);
+                    return Ok(Replayed::Current);
                 }
             }
         }
     }
 
     /// `None` only once it has caught up.
-    fn hear(&mut self) -> Result<Option<Followed>> {
+    fn hear(&mut self) -> Result<Option<TailItem>> {
         loop {
-            let followed = next_followed(&mut self.follower, POLL_PERIOD)?;
-            if followed.is_some() || self.is_caught_up {
-                return Ok(followed);
+            let item = next_item(&mut self.tail, POLL_PERIOD)?;
+            if item.is_some() || self.is_caught_up {
+                return Ok(item);
             }
         }
     }

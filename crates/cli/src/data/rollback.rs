@@ -9,7 +9,7 @@ use worldkeep_logic::migration::last_publish;
 use worldkeep_schema::{Offset, Timestamp};
 use worldkeep_state::Module;
 
-use super::replay::{Replay, Step};
+use super::replay::{Replay, Replayed};
 use crate::requests::Publishing;
 use crate::target::{NodeFile, ready_node};
 use crate::terminal::progress;
@@ -88,7 +88,7 @@ fn last_replacement(replay: &mut Replay) -> Result<Option<Replacement>> {
     let (mut running, mut found) = (replay.world().module().cloned(), None);
     loop {
         match replay.step()? {
-            Step::Record if replay.applied().published.is_some() => {
+            Replayed::Record if replay.applied().published.is_some() => {
                 let world = replay.world();
                 let new = world.module().expect("it was just published");
                 if let Some(old) = running.replace(new.clone())
@@ -98,10 +98,10 @@ fn last_replacement(replay: &mut Replay) -> Result<Option<Replacement>> {
                     found = Some(Replacement { old, offset, time });
                 }
             }
-            Step::Record => {}
+            Replayed::Record => {}
             // Any number of publishes may lie in it.
-            Step::Gap(_) => (running, found) = (replay.world().module().cloned(), None),
-            Step::Current | Step::End => return Ok(found),
+            Replayed::Gap(_) => (running, found) = (replay.world().module().cloned(), None),
+            Replayed::Current | Replayed::End => return Ok(found),
         }
     }
 }

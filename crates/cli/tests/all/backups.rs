@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use serde_json::json;
 use worldkeep_admin::LocalCluster;
-use worldkeep_node::Followed;
+use worldkeep_node::TailItem;
 
 use crate::load::{Load, TILL};
 use crate::memory::hide_secrets;
@@ -385,11 +385,11 @@ fn batches_are_no_progress_for_a_follower_that_reaches_only_one_voter() {
     while batches < 20 {
         world.cluster.admin(0).call("buy", json!([TILL])).unwrap();
         match follower.next(Duration::from_millis(50)).unwrap() {
-            Some(Followed::Batch(_)) => {
+            Some(TailItem::Batch(_)) => {
                 assert!(follower.stalled_for() >= stalled_for);
                 (batches, stalled_for) = (batches + 1, follower.stalled_for());
             }
-            Some(Followed::Image(_)) => stalled_for = Duration::ZERO,
+            Some(TailItem::Image(_)) => stalled_for = Duration::ZERO,
             other => assert!(other.is_none()),
         }
     }
@@ -413,14 +413,14 @@ fn a_follower_gives_up_if_each_checkpoint_is_deleted_before_it_has_arrived() {
         let next = follower.next(Duration::from_millis(50));
         followed_for += start.elapsed();
         match next {
-            Ok(Some(Followed::Image(worldkeep_cluster::Restore::Begin { .. }))) => {
+            Ok(Some(TailItem::Image(worldkeep_cluster::Restore::Begin { .. }))) => {
                 images += 1;
                 assert!(images <= 5);
                 world.cluster.admin(0).call("buy", json!([TILL])).unwrap();
                 world.cluster.wait_until_agreed().unwrap();
                 world.run(&["purge"]);
             }
-            Ok(followed) => assert!(matches!(followed, None | Some(Followed::Image(_)))),
+            Ok(followed) => assert!(matches!(followed, None | Some(TailItem::Image(_)))),
             Err(error) => break error.to_string(),
         }
     };

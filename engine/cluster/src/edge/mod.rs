@@ -16,16 +16,16 @@ use bytes::Bytes;
 use worldkeep_log::Position;
 use worldkeep_schema::{DecodeError, Moment, WorldId};
 
+use crate::apply_gate::ApplyGate;
+use crate::apply_progress::Reporter;
 use crate::context::Context;
 use crate::download::Download;
 use crate::feed::Feed;
 use crate::inputs::Inputs;
 use crate::log::{Log, weight};
-use crate::release::Release;
 use crate::roster::{Contacts, Roster};
 use crate::uplink::send_receipt;
-use crate::uptake::Reporter;
-use crate::voter::Landmarks;
+use crate::voter::RememberedCommits;
 use crate::voter::{Clocks, Timekeepers};
 use crate::wire::{self, Beacon, Manifest, Message, Offer, Received};
 use crate::{
@@ -53,10 +53,10 @@ pub(crate) struct Edge {
     catching_up: Option<(u64, Survey)>,
     log: Log,
     /// They end where the log does, and reach back past pruning and the last image.
-    landmarks: Landmarks,
-    /// A voter's landmarks, until they are joined to those of the image that it sends.
-    earlier: Option<Landmarks>,
-    release: Release,
+    remembered_commits: RememberedCommits,
+    /// A voter's remembered commits, until they are joined to those of the image that it sends.
+    earlier: Option<RememberedCommits>,
+    gate: ApplyGate,
     feed: Feed,
     inputs: Inputs,
     reporter: Reporter,
@@ -88,9 +88,9 @@ impl Edge {
             past_search: None,
             catching_up: None,
             log: Log::default(),
-            landmarks: Landmarks::default(),
+            remembered_commits: RememberedCommits::default(),
             earlier: None,
-            release: Release::default(),
+            gate: ApplyGate::default(),
             feed: Feed::default(),
             inputs: Inputs::default(),
             reporter: Reporter::default(),
@@ -117,20 +117,20 @@ impl Edge {
     }
 
     pub fn catch_up(&mut self, cx: &mut Context, token: u64) {
-        self.catching_up = Some((token, Survey::new(cx, self.release.boundary())));
+        self.catching_up = Some((token, Survey::new(cx, self.gate.boundary())));
     }
 
     pub fn handle(&mut self, cx: &mut Context, event: Event) {
         match event {
             Event::LinkUp(peer) => {
-                self.upstream.link_up(cx, peer, &self.landmarks);
+                self.upstream.link_up(cx, peer, &self.remembered_commits);
                 // It can be back, with an old disk, before this edge has begun to search.
                 if let Some(voter) = self.roster.as_ref().and_then(Roster::sole_voter) {
-                    self.upstream.seek(cx, voter, &self.landmarks);
+                    self.upstream.seek(cx, voter, &self.remembered_commits);
                 }
                 let source = self.bootstrap.as_ref().map(|it| it.download.source());
                 if source.map(Peer::from) == Some(peer) && self.earlier.is_none() {
-                    cx.send(peer, Message::AskLandmarks);
+                    cx.send(peer, Message::AskRememberedCommits);
                 }
             }
             Event::LinkDown(peer) => {
@@ -140,10 +140,8 @@ impl Edge {
                 }
             }
             Event::Inputs(inputs) => self.inputs.push(inputs),
-            Event::Checksum { position, checksum } => {
-                self.release.checksums.taken(position, checksum)
-            }
-            Event::Reached(mark) => self.release.reached(mark),
+            Event::Checksum { position, checksum } => self.gate.checksums.taken(position, checksum),
+            Event::Reached(watermark) => self.gate.reached(watermark),
             Event::Lease(lease) => self.reporter.set_lease(lease),
             Event::Command { token, .. } => {
                 cx.emit(Effect::Reply {
@@ -166,7 +164,7 @@ impl Edge {
     /// A stray voter of another world is ignored, unless those of this one have gone.
     pub fn heard_other_world(&mut self, cx: &mut Context, from: Peer) {
         let abandoned = cx.now.since(self.voter_heard_at) > cx.tuning.contact_timeout;
-        if matches!(from, Peer::Voter(_)) && abandoned && !self.release.is_serving() {
+        if matches!(from, Peer::Voter(_)) && abandoned && !self.gate.is_serving() {
             cx.stop(Fatal::WorldChanged);
         }
     }
@@ -210,7 +208,9 @@ impl Edge {
                         .receive(cx, manifest, chunk, found.then_some(payload));
                 }
             }
-            (Peer::Voter(_), Message::Landmarks(_, landmarks)) => self.earlier = Some(landmarks),
+            (Peer::Voter(_), Message::RememberedCommits(_, remembered_commits)) => {
+                self.earlier = Some(remembered_commits)
+            }
             (_, Message::Feed { after, beacon }) => {
                 self.fed(cx, from, after.0, beacon, &payload)?
             }
@@ -219,7 +219,7 @@ impl Edge {
             }
             (Peer::Voter(voter), Message::Checksums(checksums)) => {
                 let majority = self.majority();
-                if let Some(index) = self.release.checksums.compare(voter, checksums, majority) {
+                if let Some(index) = self.gate.checksums.compare(voter, checksums, majority) {
                     cx.stop(Fatal::Diverged(index));
                 }
             }
@@ -277,10 +277,10 @@ impl Edge {
             self.clocks.go_by(Timekeepers::SoleVoter);
         }
         self.roster = Some(roster);
-        self.release.accompanied(cx, offer.beacon.alone_millis);
-        let has_state = self.release.released().is_some();
+        self.gate.accompanied(cx, offer.beacon.alone_millis);
+        let has_state = self.gate.released().is_some();
         let end = self.log.end().index;
-        (self.upstream).note_commit(cx, voter, offer.committed.0, &self.landmarks);
+        (self.upstream).note_commit(cx, voter, offer.committed.0, &self.remembered_commits);
         if self.bootstrap.is_some() || (self.wants_past && !has_state) {
             return;
         }
@@ -320,7 +320,7 @@ impl Edge {
         self.upstream.leave(cx);
         // The answer comes ahead of the chunks.
         self.earlier = None;
-        cx.send(voter, Message::AskLandmarks);
+        cx.send(voter, Message::AskRememberedCommits);
         // If the download fails, the checkpoint may be gone, so the search begins again.
         self.past_search = None;
         self.bootstrap = Some(Bootstrap {
@@ -331,12 +331,12 @@ impl Edge {
 
     /// Where its log ends, once it has had an image.
     fn followed_to(&self) -> Option<u64> {
-        self.release.released().map(|_| self.log.end().index)
+        self.gate.released().map(|_| self.log.end().index)
     }
 
     fn search_past(&mut self, cx: &mut Context) {
         if self.past_search.is_none() && self.bootstrap.is_none() {
-            let search = PastSearch::new(cx, self.release.boundary(), self.followed_to());
+            let search = PastSearch::new(cx, self.gate.boundary(), self.followed_to());
             self.past_search = Some(search);
         }
     }
@@ -394,13 +394,13 @@ impl Edge {
         if !self.upstream.accept(cx, from, beacon, last, bytes) {
             return Ok(());
         }
-        self.release.accompanied(cx, alone_millis);
+        self.gate.accompanied(cx, alone_millis);
         if let Some(tip) = tip {
             // What was heard in another term may have been erased since, and will never come.
             if std::mem::replace(&mut self.sighted_term, term) != term {
-                self.release.limit_sightings(tip);
+                self.gate.limit_sightings(tip);
             }
-            self.release.sight(cx, tip);
+            self.gate.sight(cx, tip);
         }
         if self.log.is_congested(&cx.tuning) {
             return Ok(());
@@ -408,15 +408,16 @@ impl Edge {
         for entry in entries.into_iter().skip(known) {
             self.log.append(entry);
         }
-        self.landmarks.extend(&self.log, self.log.end().index);
-        self.landmarks.keep_terms(cx.tuning.terms_kept_max);
+        self.remembered_commits
+            .extend(&self.log, self.log.end().index);
+        self.remembered_commits.keep_terms(cx.tuning.terms_kept_max);
         Ok(())
     }
 
     pub fn advance(&mut self, cx: &mut Context) {
         self.load_image(cx);
         if let Some(earlier) = self.earlier.take_if(|_| self.bootstrap.is_none()) {
-            self.landmarks = self.landmarks.preceded_by(&earlier);
+            self.remembered_commits = self.remembered_commits.preceded_by(&earlier);
         }
         let end = self.log.end().index;
         if self.bootstrap.is_none() {
@@ -424,8 +425,8 @@ impl Edge {
                 cx,
                 &self.contacts,
                 self.roster.as_ref().map_or(0, Roster::version),
-                Duration::from_millis(self.release.alone_millis(cx).into()),
-                &self.landmarks,
+                Duration::from_millis(self.gate.alone_millis(cx).into()),
+                &self.remembered_commits,
             );
         }
         if self.upstream.take_route_change(cx) {
@@ -435,20 +436,20 @@ impl Edge {
         if (self.upstream.main())
             .is_some_and(|main| cx.is_recent(cx.peers.arriving_at(main), cx.tuning.heartbeat))
         {
-            self.release.accompanied(cx, 0);
+            self.gate.accompanied(cx, 0);
         }
         let mut beacon = self.upstream.beacon_for_children(cx);
-        beacon.alone_millis = self.release.alone_millis(cx);
+        beacon.alone_millis = self.gate.alone_millis(cx);
         beacon.route = beacon.route.map(|_| self.inputs.stamp());
         beacon.is_uplink_full = self.watch_uplink(cx);
-        beacon.lagging |= self.release.is_lagging(cx);
+        beacon.lagging |= self.gate.is_lagging(cx);
         self.feed
             .advance(cx, &self.log, end, &beacon, cx.tuning.fanout);
-        self.release.advance(cx, &self.log, end);
+        self.gate.advance(cx, &self.log, end);
         // Less often than a voter, since hundreds of edges ask the same three.
         let voters = self.contacts.members().iter();
-        (self.release).ask_for_checksums(cx, voters, cx.tuning.patience() / 2);
-        if let Some(released) = self.release.released() {
+        (self.gate).ask_for_checksums(cx, voters, cx.tuning.patience() / 2);
+        if let Some(released) = self.gate.released() {
             self.log.evict(released, cx.tuning.tail_bytes);
             self.log.prune(self.log.evicted_through());
         }
@@ -462,10 +463,10 @@ impl Edge {
         let majority = self.majority();
         if let Some((token, survey)) = &mut self.catching_up {
             if survey.is_outdated() {
-                *survey = Survey::new(cx, self.release.boundary());
+                *survey = Survey::new(cx, self.gate.boundary());
             }
             // The caller keeps what it has until a later image is complete.
-            let reached = Some(self.release.boundary()).filter(|it| *it != Position::default());
+            let reached = Some(self.gate.boundary()).filter(|it| *it != Position::default());
             if survey
                 .confirmed_bound(majority)
                 .is_some_and(|bound| reached >= Some(bound))
@@ -485,19 +486,19 @@ impl Edge {
         let Some(Bootstrap { download, begun }) = &mut self.bootstrap else {
             return;
         };
-        while self.release.has_room(cx) {
+        while self.gate.has_room(cx) {
             let chunk = download.next_chunk(cx);
             if (chunk.is_some() || download.is_complete()) && !std::mem::replace(begun, true) {
-                self.release.begin_image(cx);
+                self.gate.begin_image(cx);
             }
             let Some(chunk) = chunk else { break };
-            self.release.image_chunk(cx, chunk);
+            self.gate.image_chunk(cx, chunk);
         }
         if *begun && download.is_complete() {
             let position = download.position();
-            self.release.end_image(cx, position);
+            self.gate.end_image(cx, position);
             self.log = Log::starting_after(position);
-            self.landmarks = Landmarks::default().ending_at(position);
+            self.remembered_commits = RememberedCommits::default().ending_at(position);
             // The voter that had room to send its checkpoint may be the primary.
             cx.send(download.source(), Message::Leave);
             self.upstream.search_afresh();
@@ -521,17 +522,17 @@ impl Edge {
             world: cx.world,
             term: beacon.term,
             primary: beacon.route.and(beacon.primary),
-            serving: self.release.is_serving(),
-            waiting_for: match (&self.bootstrap, self.release.released()) {
+            serving: self.gate.is_serving(),
+            waiting_for: match (&self.bootstrap, self.gate.released()) {
                 (Some(bootstrap), _) => Some(bootstrap.download.describe()),
                 (None, None) => Some("a voter that is serving".into()),
-                (None, Some(_)) => self.release.waiting_for(cx),
+                (None, Some(_)) => self.gate.waiting_for(cx),
             },
             erased: None,
             log_end: self.log.end(),
             durable: beacon.tip.max(self.log.end().index),
-            released: self.release.released().unwrap_or(0),
-            lag: self.release.lag(cx),
+            released: self.gate.released().unwrap_or(0),
+            lag: self.gate.lag(cx),
             checkpoint: None,
             disk_low: false,
             disks_full: beacon.disks_full,

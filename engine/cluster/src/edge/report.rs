@@ -1,11 +1,11 @@
 //! What an edge sends to its sources: calls, acknowledgements and progress.
 
 use super::Edge;
+use crate::apply_progress::send_progress;
 use crate::context::Context;
 use crate::inputs::{Bundle, Due};
 use crate::parts;
 use crate::trace::Station;
-use crate::uptake::send_progress;
 use crate::wire::Report;
 
 impl Edge {
@@ -40,13 +40,13 @@ impl Edge {
             self.inputs.discard();
             self.direct.discard_repeats();
         }
-        let (Some(main), Some(released)) = (self.upstream.main(), self.release.released()) else {
+        let (Some(main), Some(released)) = (self.upstream.main(), self.gate.released()) else {
             self.reporter.take();
             return self.inputs.discard();
         };
         let end = self.log.end().index;
         (self.reporter).fed_at(cx.peers.arriving_at(main).unwrap_or_default());
-        self.reporter.advance(cx, &self.release, end);
+        self.reporter.advance(cx, &self.gate, end);
         let source = self.upstream.source(main).expect("it is the main one");
         let arrived_by_main = source.arrived();
         let (interval, room) = (source.call_interval(), source.uplink.room(cx));
@@ -58,7 +58,7 @@ impl Edge {
             end,
             arrived_by_main,
             released,
-            serving: self.release.is_serving(),
+            serving: self.gate.is_serving(),
             descendants: self.feed.descendants(),
             current,
             wants_copy: self.reporter.has_clients() || self.feed.children() > 0,
@@ -75,7 +75,7 @@ impl Edge {
         let repeats = self.direct.take_repeats(cx, is_packet_leaving);
         is_packet_leaving |= !repeats.is_empty();
         let progress = self.reporter.take_due(cx, is_packet_leaving);
-        let (released_bytes, no_calls) = (self.release.emitted_bytes(), &Bundle::default());
+        let (released_bytes, no_calls) = (self.gate.emitted_bytes(), &Bundle::default());
         for source in self.upstream.sources() {
             let is_main = source.peer == main;
             let report = Report { is_main, ..report };

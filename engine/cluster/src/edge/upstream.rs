@@ -15,7 +15,7 @@ use super::lateness::Tips;
 use super::source::{DISTANCE_MARGIN, Source, distance};
 use crate::context::Context;
 use crate::roster::Contacts;
-use crate::voter::Landmarks;
+use crate::voter::RememberedCommits;
 use crate::wire::{Beacon, Message, Offer};
 use crate::{EdgeId, Effect, Peer, VoterId};
 
@@ -180,7 +180,7 @@ impl Upstream {
         contacts: &Contacts,
         roster_version: u64,
         alone: Duration,
-        log: &Landmarks,
+        log: &RememberedCommits,
     ) {
         self.order_sources(cx);
         let is_searching = self.is_searching(cx);
@@ -398,7 +398,7 @@ impl Upstream {
             .is_some_and(|(peer, _)| Some(peer) == self.main())
     }
 
-    pub fn link_up(&mut self, cx: &mut Context, peer: Peer, log: &Landmarks) {
+    pub fn link_up(&mut self, cx: &mut Context, peer: Peer, log: &RememberedCommits) {
         self.announced.take_if(|(main, _)| *main == peer);
         if self.source(peer).is_some() || self.is_invited_by(peer) {
             self.ask(cx, peer, log.last().index);
@@ -409,7 +409,7 @@ impl Upstream {
         }
     }
 
-    pub fn seek(&self, cx: &mut Context, voter: VoterId, log: &Landmarks) {
+    pub fn seek(&self, cx: &mut Context, voter: VoterId, log: &RememberedCommits) {
         let commit = self.commits.get(&voter).copied().unwrap_or_default();
         cx.send(voter, Message::Seek(log.recent_and_around(&[commit])));
     }
@@ -420,7 +420,7 @@ impl Upstream {
         cx: &mut Context,
         voter: VoterId,
         commit: Position,
-        log: &Landmarks,
+        log: &RememberedCommits,
     ) {
         let known = self.commits.insert(voter, commit).unwrap_or_default();
         if known.term != commit.term && log.recent_and_around(&[commit]) != log.recent() {

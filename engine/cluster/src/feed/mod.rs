@@ -17,7 +17,7 @@ use worldkeep_schema::Moment;
 use crate::context::Context;
 use crate::log::{Log, Read, weight};
 use crate::pace::Pace;
-use crate::wire::{self, Beacon, Message, Payload, Place, Report};
+use crate::wire::{self, Beacon, Message, Payload, Report, WirePosition};
 use crate::{EdgeId, Lane};
 use flight::Flight;
 pub(crate) use second_copy::SecondCopy;
@@ -322,7 +322,9 @@ impl Child {
                             cx.world,
                             None,
                             &Message::Feed {
-                                after: Place(log.position(after).expect("it precedes an entry")),
+                                after: WirePosition(
+                                    log.position(after).expect("it precedes an entry"),
+                                ),
                                 beacon: beacon.clone(),
                             },
                             Payload::Entries(&entries),
@@ -349,7 +351,7 @@ impl Child {
             cx.send(
                 edge,
                 Message::Feed {
-                    after: Place(after),
+                    after: WirePosition(after),
                     beacon: beacon.clone(),
                 },
             );

@@ -2,7 +2,7 @@
 //!
 //! The restart rule needs both other voters, since either may hold the only other copy of a commit.
 //! That ends once two voters, the **pair**, exchange no Raft message with the third, and each holds
-//! every commit. The pair take the third through four standings, which each keeps on its disk:
+//! every commit. The pair take the third through four stages of participation, which each keeps on its disk:
 //!
 //! - `In`: it takes part.
 //! - `Leaving`: it is refused. Both have to find it silent first, for a time that has no bearing on safety.
@@ -23,11 +23,11 @@ use super::store::Store;
 use super::{Phase, Voter};
 use crate::context::Context;
 use crate::roster::{Roster, Seat};
-use crate::wire::{Message, Raft, View};
+use crate::wire::{AbsenceVote, Message, Raft};
 use crate::{VOTERS, VoterId};
 
 #[derive(Clone, Copy, Debug, Default, Codec, Eq, PartialEq)]
-pub(crate) enum Standing {
+pub(crate) enum Participation {
     #[default]
     In,
     Leaving,
@@ -35,51 +35,54 @@ pub(crate) enum Standing {
     Returning,
 }
 
-/// One voter's standing for each seat.
+/// One voter's participation for each seat.
 #[derive(Clone, Copy, Debug, Default, Codec, Eq, PartialEq)]
-pub(crate) struct Standings((Standing, Standing, Standing));
+pub(crate) struct Participations((Participation, Participation, Participation));
 
-impl Standings {
-    pub fn of(self, seat: Seat) -> Standing {
+impl Participations {
+    pub fn of(self, seat: Seat) -> Participation {
         <[_; VOTERS]>::from(self.0)[seat.0]
     }
 
-    pub fn with(self, seat: Seat, standing: Standing) -> Self {
+    pub fn with(self, seat: Seat, participation: Participation) -> Self {
         let mut all = <[_; VOTERS]>::from(self.0);
-        all[seat.0] = standing;
+        all[seat.0] = participation;
         Self(all.into())
     }
 
     pub fn refused(self, roster: Option<&Roster>) -> Vec<VoterId> {
-        let seats = Seat::all().filter(|seat| self.of(*seat) != Standing::In);
+        let seats = Seat::all().filter(|seat| self.of(*seat) != Participation::In);
         seats.filter_map(|seat| roster?.voter(seat)).collect()
     }
 }
 
 /// What a voter says of the others to one that has restarted.
 #[derive(Clone, Copy, Debug, Codec)]
-pub(crate) struct Testimony {
-    pub standings: Standings,
+pub(crate) struct AbsenceReport {
+    pub participations: Participations,
     /// It has passed the restart rule, so its disk is not an old one.
     pub is_checked: bool,
 }
 
-impl Testimony {
+impl AbsenceReport {
     /// Whether the restart rule can do without `third`, given that `partner` says this.
     ///
     /// One of the two disks may be old, and have the third out though it has returned since. So it
     /// takes a partner that has been checked, or both disks. A configuration that has moved on shows
     /// both disks to be old.
     pub(super) fn excuses(self, third: Seat, store: &Store, is_partner_configured: bool) -> bool {
-        let do_both_say_so = store.standings().of(third) == Standing::Out && is_partner_configured;
-        self.standings.of(third) == Standing::Out && (self.is_checked || do_both_say_so)
+        let do_both_say_so =
+            store.participations().of(third) == Participation::Out && is_partner_configured;
+        self.participations.of(third) == Participation::Out && (self.is_checked || do_both_say_so)
     }
 
-    /// The standing that a voter takes for `third` when it has checked its log against all.
-    pub fn inherited(self, third: Seat) -> Standing {
-        match self.standings.of(third) {
-            Standing::In => Standing::In,
-            Standing::Leaving | Standing::Out | Standing::Returning => Standing::Returning,
+    /// The participation that a voter takes for `third` when it has checked its log against all.
+    pub fn inherited(self, third: Seat) -> Participation {
+        match self.participations.of(third) {
+            Participation::In => Participation::In,
+            Participation::Leaving | Participation::Out | Participation::Returning => {
+                Participation::Returning
+            }
         }
     }
 }
@@ -98,7 +101,7 @@ pub(super) struct Absence {
     /// Drawn anew with each step. Zero until the watch begins.
     challenge: u64,
     /// What the partner last said, and when.
-    heard: Option<(View, Moment)>,
+    heard: Option<(AbsenceVote, Moment)>,
     next_message: Moment,
     /// On the primary: its term, and where its log ended when both were known to refuse the third.
     level: Option<(u64, u64)>,
@@ -127,28 +130,29 @@ impl Absence {
         self.answered_at = Some(cx.now);
     }
 
-    pub fn hear(&mut self, cx: &Context, view: View) {
+    pub fn hear(&mut self, cx: &Context, vote: AbsenceVote) {
         if self
             .heard
-            .is_none_or(|(last, _)| last.challenge != view.challenge)
+            .is_none_or(|(last, _)| last.challenge != vote.challenge)
         {
             self.next_message = cx.now;
         }
-        self.heard = Some((view, cx.now));
+        self.heard = Some((vote, cx.now));
     }
 
-    fn recent_view(&self, cx: &Context) -> Option<View> {
-        let (view, at) = self.heard?;
-        cx.is_recent(Some(at), cx.tuning.patience()).then_some(view)
+    fn recent_vote(&self, cx: &Context) -> Option<AbsenceVote> {
+        let (vote, at) = self.heard?;
+        cx.is_recent(Some(at), cx.tuning.patience()).then_some(vote)
     }
 
     fn is_partner_unsettled(&self, cx: &Context) -> bool {
-        (self.recent_view(cx)).is_some_and(|it| it.standing != Standing::In || it.finds_silent)
+        (self.recent_vote(cx))
+            .is_some_and(|it| it.participation != Participation::In || it.finds_silent)
     }
 
     /// The partner's word, if it was given since this voter's last step.
-    fn word(&self, cx: &Context) -> Option<View> {
-        (self.recent_view(cx)).filter(|view| view.echo == self.challenge)
+    fn word(&self, cx: &Context) -> Option<AbsenceVote> {
+        (self.recent_vote(cx)).filter(|vote| vote.echo == self.challenge)
     }
 
     /// Whether this voter is the primary, and both have synced all that the third could have helped
@@ -173,11 +177,11 @@ struct Lead {
 
 impl Lead {
     fn of(consensus: &Consensus, store: &Store, partner: Seat) -> Option<Self> {
-        let library = consensus.library();
+        let raft_core = consensus.raft_core();
         Some(Self {
             term: consensus.primary()?.term,
             end: store.log.end().index,
-            on_both: library.commit().min(library.matched(partner)),
+            on_both: raft_core.commit().min(raft_core.matched(partner)),
         })
     }
 }
@@ -185,7 +189,8 @@ impl Lead {
 impl Voter {
     /// The voter that this one's restart rule could do without, for one that is about to claim its seat.
     pub(super) fn voter_that_is_out(&self) -> Option<VoterId> {
-        let seat = Seat::all().find(|seat| self.store.standings().of(*seat) == Standing::Out)?;
+        let seat =
+            Seat::all().find(|seat| self.store.participations().of(*seat) == Participation::Out)?;
         self.store.roster()?.voter(seat)
     }
 
@@ -198,7 +203,7 @@ impl Voter {
         tracing::warn!("an operator has told this voter to go on without {gone}");
         self.store.goes_on_without = Some(gone);
         if self.store.refuses(partner) {
-            self.store.set_standing(cx, partner, Standing::In);
+            self.store.set_participation(cx, partner, Participation::In);
             self.absences[partner.0] = Absence::default();
         }
     }
@@ -207,14 +212,16 @@ impl Voter {
     pub(super) fn is_settled(&self, cx: &Context, seat: Seat, since: Moment) -> bool {
         let absence = &self.absences[seat.0];
         let report = absence.voter.and_then(|voter| self.reports.get(&voter));
-        match self.store.standings().of(seat) {
-            Standing::In => {
+        match self.store.participations().of(seat) {
+            Participation::In => {
                 absence.answered_at > Some(since)
                     && report.is_some_and(|it| it.is_checked)
                     && !absence.is_partner_unsettled(cx)
             }
-            Standing::Out => (absence.word(cx)).is_some_and(|it| it.standing == Standing::Out),
-            Standing::Leaving | Standing::Returning => false,
+            Participation::Out => {
+                (absence.word(cx)).is_some_and(|it| it.participation == Participation::Out)
+            }
+            Participation::Leaving | Participation::Returning => false,
         }
     }
 
@@ -230,8 +237,8 @@ impl Voter {
         let is_answer = match message {
             Message::Answer(_) => true,
             Message::Raft { message, .. } => matches!(message, Raft::Appended { .. }),
-            Message::View(view) => (self.absences.iter())
-                .any(|absence| absence.challenge != 0 && absence.challenge == view.echo),
+            Message::AbsenceVote(vote) => (self.absences.iter())
+                .any(|absence| absence.challenge != 0 && absence.challenge == vote.echo),
             _ => false,
         };
         let absence = &mut self.absences[from.0];
@@ -250,7 +257,7 @@ impl Voter {
         let limit = (cx.tuning.silence_max / 2).max(cx.tuning.contact_timeout);
         if now.since(self.in_touch_at) >= limit && !self.store.is_sole_voter() {
             self.in_touch_at = now;
-            self.release.stop_serving(cx);
+            self.gate.stop_serving(cx);
             if let Phase::Running(consensus) = &mut self.phase {
                 consensus.lose_touch(cx, &mut self.store);
             }
@@ -258,7 +265,7 @@ impl Voter {
     }
 
     pub(super) fn track_absences(&mut self, cx: &mut Context) {
-        if self.release.is_serving() && self.store.goes_on_without == self.voter_that_is_out() {
+        if self.gate.is_serving() && self.store.goes_on_without == self.voter_that_is_out() {
             self.store.goes_on_without = None;
         }
         if let Some(own) = self.phase.consensus().map(Consensus::seat) {
@@ -270,14 +277,14 @@ impl Voter {
         let voter_in = |seat| self.store.roster().and_then(|roster| roster.voter(seat));
         let (absent, Some(partner_id)) = (voter_in(third), voter_in(partner)) else {
             // The partner was removed, and can never restart on this voter's word.
-            return self.store.set_standing(cx, third, Standing::In);
+            return self.store.set_participation(cx, third, Participation::In);
         };
         let Phase::Running(consensus) = &self.phase else {
             return;
         };
-        let (absence, standing) = (
+        let (absence, participation) = (
             &mut self.absences[third.0],
-            self.store.standings().of(third),
+            self.store.participations().of(third),
         );
         if absence.challenge == 0 || absence.voter != absent {
             *absence = Absence::new(cx, absent);
@@ -288,7 +295,7 @@ impl Voter {
                 .goes_on_without
                 .is_some_and(|it| absent == Some(it));
         let mut silence_max = cx.tuning.silence_max;
-        if is_urgent || absence.recent_view(cx).is_some_and(|it| it.is_urgent) {
+        if is_urgent || absence.recent_vote(cx).is_some_and(|it| it.is_urgent) {
             silence_max = silence_max.min(cx.tuning.patience());
         }
         // Two that exchange no Raft message can never be a pair, and would only cut the third off.
@@ -297,43 +304,47 @@ impl Voter {
             && !self.store.refuses(partner);
         let is_back = cx.is_recent(absence.returned_at, cx.tuning.patience());
         let word = absence.word(cx);
-        let next = match (standing, word.map(|word| word.standing), word) {
-            (Standing::In, Some(Standing::In | Standing::Leaving), Some(word))
+        let next = match (participation, word.map(|word| word.participation), word) {
+            (Participation::In, Some(Participation::In | Participation::Leaving), Some(word))
                 if is_silent && word.finds_silent =>
             {
-                Standing::Leaving
+                Participation::Leaving
             }
             // It cannot get in without the partner, whose restart would only come to need it.
-            (Standing::Leaving | Standing::Out, Some(_), _) if is_back => Standing::Returning,
-            (Standing::Leaving | Standing::Out, Some(Standing::Returning), _) => {
-                Standing::Returning
+            (Participation::Leaving | Participation::Out, Some(_), _) if is_back => {
+                Participation::Returning
             }
-            (Standing::Out, Some(Standing::In), _) => Standing::Returning,
-            (Standing::Leaving, Some(Standing::In), Some(word)) if !word.finds_silent => {
-                Standing::Returning
+            (Participation::Leaving | Participation::Out, Some(Participation::Returning), _) => {
+                Participation::Returning
             }
-            (Standing::Leaving, Some(Standing::Out), _) => Standing::Out,
-            (Standing::Leaving, Some(Standing::Leaving), Some(word))
+            (Participation::Out, Some(Participation::In), _) => Participation::Returning,
+            (Participation::Leaving, Some(Participation::In), Some(word)) if !word.finds_silent => {
+                Participation::Returning
+            }
+            (Participation::Leaving, Some(Participation::Out), _) => Participation::Out,
+            (Participation::Leaving, Some(Participation::Leaving), Some(word))
                 if absence.is_level(Lead::of(consensus, &self.store, partner), word.term) =>
             {
-                Standing::Out
+                Participation::Out
             }
-            (Standing::Returning, Some(Standing::In), _) => Standing::In,
+            (Participation::Returning, Some(Participation::In), _) => Participation::In,
             // The primary goes last, so the third serves only once both have let it in.
-            (Standing::Returning, Some(Standing::Returning), _)
+            (Participation::Returning, Some(Participation::Returning), _)
                 if consensus.primary().is_none() =>
             {
-                Standing::In
+                Participation::In
             }
-            _ => standing,
+            _ => participation,
         };
-        if next != standing {
+        if next != participation {
             match (next, absent) {
-                (Standing::Out, Some(voter)) => tracing::warn!("{voter} is out until it answers"),
-                (Standing::In, Some(voter)) => tracing::info!("{voter} takes part again"),
+                (Participation::Out, Some(voter)) => {
+                    tracing::warn!("{voter} is out until it answers")
+                }
+                (Participation::In, Some(voter)) => tracing::info!("{voter} takes part again"),
                 _ => {}
             }
-            self.store.set_standing(cx, third, next);
+            self.store.set_participation(cx, third, next);
             (absence.challenge, absence.level) = (cx.rng.u64(1..), None);
             (absence.returned_at, absence.next_message) = (None, cx.now);
         }
@@ -341,19 +352,19 @@ impl Voter {
         // Word of a silence counts for a while, so its end is told for as long.
         absence.missed_at = is_silent.then_some(cx.now).or(absence.missed_at);
         let was_missed = cx.is_recent(absence.missed_at, cx.tuning.patience());
-        if (next != Standing::In || was_missed || is_asked)
+        if (next != Participation::In || was_missed || is_asked)
             && self.store.is_lineage_synced()
             && cx.tick(&mut absence.next_message, cx.tuning.election_timeout)
         {
-            let view = View {
-                standing: next,
+            let vote = AbsenceVote {
+                participation: next,
                 finds_silent: is_silent,
                 is_urgent,
                 term: self.store.term(),
                 challenge: absence.challenge,
-                echo: absence.heard.map_or(0, |(view, _)| view.challenge),
+                echo: absence.heard.map_or(0, |(vote, _)| vote.challenge),
             };
-            cx.send(partner_id, Message::View(view));
+            cx.send(partner_id, Message::AbsenceVote(vote));
         }
     }
 }

@@ -24,7 +24,10 @@ impl Voter {
     pub(super) fn note_report(&mut self, from: VoterId, answer: &Answer, is_from_holder: bool) {
         // A newcomer's empty disk looks like a lost one, but it has acknowledged nothing.
         let is_new = (self.store.incarnations()).is_first_run(from, is_from_holder);
-        let refused = answer.testimony.standings.refused(answer.roster.as_ref());
+        let refused = answer
+            .absence_report
+            .participations
+            .refused(answer.roster.as_ref());
         let report = Report {
             end: answer.end.0,
             committed: answer.committed.0,
@@ -32,7 +35,7 @@ impl Voter {
                 true => Position::default(),
                 false => answer.lost_through.0,
             },
-            is_checked: answer.testimony.is_checked,
+            is_checked: answer.absence_report.is_checked,
             is_refusing: refused.contains(&self.store.id()),
         };
         self.reports.insert(from, report);
@@ -54,7 +57,7 @@ impl Voter {
         if members.len() < VOTERS && (coming.iter()).any(|it| it.shuts_out(self.store.id())) {
             return Some("its replacement; start the new voter and the one that stays".into());
         }
-        let refused = self.store.standings().refused(self.store.roster());
+        let refused = self.store.participations().refused(self.store.roster());
         let needs_all = coming.is_some()
             || members.len() < VOTERS
             || (members.iter()).any(|id| self.store.incarnations().of(*id).is_none())

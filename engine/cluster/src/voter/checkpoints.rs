@@ -11,11 +11,11 @@ use bytes::Bytes;
 use worldkeep_log::{Checkpoint, Job, Position};
 use worldkeep_schema::Moment;
 
-use super::landmarks::Landmarks;
+use super::remembered_commits::RememberedCommits;
 use super::store::{Label, Lineage, Store, to_stored};
+use crate::apply_gate::ApplyGate;
 use crate::context::Context;
 use crate::download::Download;
-use crate::release::Release;
 use crate::wire::Manifest;
 use crate::{Effect, ImageId, VoterId};
 
@@ -150,7 +150,7 @@ impl Checkpoints {
         cx: &mut Context,
         position: Position,
         lineage: &Lineage,
-        landmarks: &Landmarks,
+        remembered_commits: &RememberedCommits,
         source: Source,
     ) {
         self.abandon(cx);
@@ -158,7 +158,7 @@ impl Checkpoints {
             position,
             metadata: to_stored(&Label {
                 lineage: lineage.clone(),
-                landmarks: landmarks.up_to(position),
+                remembered_commits: remembered_commits.up_to(position),
             }),
         });
         let is_own = matches!(source, Source::Image { .. });
@@ -190,7 +190,7 @@ impl Checkpoints {
 
     pub fn found(&mut self, cx: &mut Context, lineage: &Lineage, image: Vec<Bytes>) {
         let source = Source::Founder(image.into());
-        self.begin(cx, FOUNDING, lineage, &Landmarks::default(), source);
+        self.begin(cx, FOUNDING, lineage, &RememberedCommits::default(), source);
     }
 
     /// Not while a checkpoint is being finished, or fetched with some prospect.
@@ -210,9 +210,9 @@ impl Checkpoints {
         store: &Store,
         from: VoterId,
         manifest: Manifest,
-        landmarks: &Landmarks,
+        remembered_commits: &RememberedCommits,
     ) -> Result<(), Unproved> {
-        if !store.is_continued_by(landmarks) {
+        if !store.is_continued_by(remembered_commits) {
             return Err(Unproved);
         }
         if let Some(lineage) = store.lineage().filter(|_| self.would_receive(cx, from)) {
@@ -221,7 +221,7 @@ impl Checkpoints {
                 cx,
                 manifest.position.0,
                 lineage,
-                &landmarks.preceded_by(store.landmarks()),
+                &remembered_commits.preceded_by(store.remembered_commits()),
                 Source::Peer(download),
             );
         }
@@ -268,8 +268,8 @@ impl Checkpoints {
     }
 
     /// Counts the log toward the next checkpoint from here.
-    pub fn image_loaded(&mut self, release: &Release) {
-        self.taken_at_bytes = release.emitted_bytes();
+    pub fn image_loaded(&mut self, gate: &ApplyGate) {
+        self.taken_at_bytes = gate.emitted_bytes();
     }
 
     pub fn freed(&mut self, bytes: u64) {
@@ -311,7 +311,7 @@ impl Checkpoints {
     }
 
     /// Begins a checkpoint of the loaded state, unless one is under way or has just failed.
-    pub fn take_now(&mut self, cx: &mut Context, store: &Store, release: &Release) {
+    pub fn take_now(&mut self, cx: &mut Context, store: &Store, gate: &ApplyGate) {
         if let Some(writing) = &mut self.writing {
             writing.is_routine = false;
         }
@@ -321,13 +321,19 @@ impl Checkpoints {
         {
             let image = ImageId(cx.token());
             self.freed_bytes = 0;
-            self.last_span_bytes = (release.boundary_bytes()).saturating_sub(self.taken_at_bytes);
-            self.taken_at_bytes = release.boundary_bytes();
+            self.last_span_bytes = (gate.boundary_bytes()).saturating_sub(self.taken_at_bytes);
+            self.taken_at_bytes = gate.boundary_bytes();
             let source = Source::Image {
                 image,
                 pulling: false,
             };
-            self.begin(cx, release.boundary(), lineage, store.landmarks(), source);
+            self.begin(
+                cx,
+                gate.boundary(),
+                lineage,
+                store.remembered_commits(),
+                source,
+            );
             cx.emit(Effect::TakeImage(image));
         }
     }
@@ -337,14 +343,14 @@ impl Checkpoints {
         &mut self,
         cx: &mut Context,
         store: &Store,
-        release: &mut Release,
+        gate: &mut ApplyGate,
         in_demand: bool,
     ) {
-        if self.writing.is_none() && self.is_due(cx, release, in_demand) {
-            self.take_now(cx, store, release);
+        if self.writing.is_none() && self.is_due(cx, gate, in_demand) {
+            self.take_now(cx, store, gate);
             (self.writing.iter_mut()).for_each(|writing| writing.is_routine = true);
         }
-        let logged = release.emitted_bytes().saturating_sub(self.taken_at_bytes);
+        let logged = gate.emitted_bytes().saturating_sub(self.taken_at_bytes);
         let may_wait = |writing: &Writing| writing.is_routine && writing.bytes >= 2 * logged;
         let is_paced = store.seems_rationed(cx)
             && !store.disk_low
@@ -357,13 +363,13 @@ impl Checkpoints {
         if self
             .writing
             .as_mut()
-            .is_some_and(|writing| !writing.advance(cx, store, release, is_paced))
+            .is_some_and(|writing| !writing.advance(cx, store, gate, is_paced))
         {
             self.abandon(cx);
         }
     }
 
-    fn is_due(&self, cx: &Context, release: &Release, in_demand: bool) -> bool {
+    fn is_due(&self, cx: &Context, gate: &ApplyGate, in_demand: bool) -> bool {
         let Some(newest) = &self.newest else {
             return false;
         };
@@ -377,11 +383,11 @@ impl Checkpoints {
             true => left.clamp(threshold, threshold.saturating_mul(3)),
             false => threshold,
         };
-        let entries = (release.boundary().index).saturating_sub(newest.position.index);
+        let entries = (gate.boundary().index).saturating_sub(newest.position.index);
         let other_bytes = self.freed_bytes + entries * COMMIT_GROUP_BYTES;
-        release.released().is_some()
+        gate.released().is_some()
             && entries > 0
-            && release.emitted_bytes() - self.taken_at_bytes + other_bytes >= threshold
+            && gate.emitted_bytes() - self.taken_at_bytes + other_bytes >= threshold
     }
 }
 
@@ -399,19 +405,19 @@ impl Writing {
         &mut self,
         cx: &mut Context,
         store: &Store,
-        release: &mut Release,
+        gate: &mut ApplyGate,
         is_paced: bool,
     ) -> bool {
         while (!is_paced || cx.is_due(self.next_chunk_at))
             && self.unwritten.iter().sum::<usize>() < cx.tuning.window_bytes
-            && (!self.is_being_loaded || release.has_room(cx))
+            && (!self.is_being_loaded || gate.has_room(cx))
             && let Some(chunk) = self.next_chunk(cx)
         {
             if self.is_being_loaded {
                 if self.bytes == 0 {
-                    release.begin_image(cx);
+                    gate.begin_image(cx);
                 }
-                release.image_chunk(cx, chunk.clone());
+                gate.image_chunk(cx, chunk.clone());
             }
             self.write(cx, chunk);
         }

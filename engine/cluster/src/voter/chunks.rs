@@ -7,9 +7,9 @@ use worldkeep_log::Job;
 use worldkeep_schema::Moment;
 
 use super::checkpoints::Checkpoints;
+use crate::apply_gate::ApplyGate;
 use crate::context::Context;
 use crate::download::{WINDOW_CHUNKS_MIN, chunks_in_window};
-use crate::release::Release;
 use crate::wire::{Manifest, Message, Payload};
 use crate::{Fatal, Peer};
 
@@ -25,8 +25,8 @@ pub(super) struct Loader {
 }
 
 impl Loader {
-    pub fn begin(cx: &mut Context, release: &mut Release, manifest: Manifest) -> Self {
-        release.begin_image(cx);
+    pub fn begin(cx: &mut Context, gate: &mut ApplyGate, manifest: Manifest) -> Self {
+        gate.begin_image(cx);
         Self {
             manifest,
             requested: 0,
@@ -35,11 +35,11 @@ impl Loader {
     }
 
     /// Returns whether the image is loaded.
-    pub fn advance(&mut self, cx: &mut Context, release: &mut Release) -> bool {
+    pub fn advance(&mut self, cx: &mut Context, gate: &mut ApplyGate) -> bool {
         let position = self.manifest.position.0;
         while self.requested < self.manifest.chunk_count
             && (self.reads.len() as u64) < chunks_in_window(&cx.tuning, &self.manifest)
-            && release.has_room(cx)
+            && gate.has_room(cx)
         {
             let token = cx.token();
             cx.await_disk(Job::ReadChunk {
@@ -52,7 +52,7 @@ impl Loader {
         }
         let loaded = self.requested == self.manifest.chunk_count && self.reads.is_empty();
         if loaded {
-            release.end_image(cx, position);
+            gate.end_image(cx, position);
         }
         loaded
     }
@@ -60,7 +60,7 @@ impl Loader {
     pub fn chunk_read(
         &mut self,
         cx: &mut Context,
-        release: &mut Release,
+        gate: &mut ApplyGate,
         token: u64,
         data: Option<Bytes>,
     ) {
@@ -70,7 +70,7 @@ impl Loader {
             .is_some()
         {
             match data {
-                Some(data) => release.image_chunk(cx, data),
+                Some(data) => gate.image_chunk(cx, data),
                 None => cx.stop(Fatal::Unreadable("the checkpoint".into())),
             }
         }

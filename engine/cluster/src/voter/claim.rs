@@ -26,7 +26,7 @@ use crate::{Fatal, VoterId};
 
 /// This run's claim to its own seat, and its part in the claims of others.
 pub(super) struct Claims {
-    step: Step,
+    step: ClaimStage,
     next_ask: Moment,
     /// The run that last wrote this disk.
     predecessor: Option<Incarnation>,
@@ -44,15 +44,15 @@ pub(super) struct Claims {
     banned_at: Option<Moment>,
 }
 
-enum Step {
+enum ClaimStage {
     Asking { nonce: u64, free: BTreeSet<VoterId> },
     Claimed,
     Held,
 }
 
-impl Step {
+impl ClaimStage {
     fn first(cx: &mut Context) -> Self {
-        Step::Asking {
+        ClaimStage::Asking {
             nonce: cx.rng.u64(..),
             free: BTreeSet::new(),
         }
@@ -62,7 +62,7 @@ impl Step {
 impl Claims {
     pub fn new(cx: &mut Context, predecessor: Option<Incarnation>) -> Self {
         Self {
-            step: Step::first(cx),
+            step: ClaimStage::first(cx),
             next_ask: cx.now,
             predecessor,
             holders_heard_at: BTreeMap::new(),
@@ -99,7 +99,7 @@ impl Voter {
         if self.store.learn_incarnations(cx, stamp.known) {
             if had_claimed && !self.store.incarnations().include(cx.boot) {
                 tracing::warn!("another process has claimed this voter's seat");
-                self.claims.step = Step::first(cx);
+                self.claims.step = ClaimStage::first(cx);
                 self.claims.contradicts.clear();
                 self.store.goes_on_without = None;
                 self.recover_again(cx);
@@ -121,7 +121,7 @@ impl Voter {
         if let Some(primary) = self.phase.primary_mut() {
             primary.stop_leading(cx);
         }
-        self.release.stop_serving(cx);
+        self.gate.stop_serving(cx);
         self.phase = Phase::first(cx, &self.store, &self.contacts);
     }
 
@@ -163,25 +163,29 @@ impl Voter {
             (Claim::Probe { nonce }, _) if is_for_this_run && self.phase.consensus().is_some() => {
                 reply(cx, Claim::Echo { nonce });
             }
-            (Claim::Probe { nonce }, Step::Asking { nonce: asked, .. }) if nonce == *asked => {
+            (Claim::Probe { nonce }, ClaimStage::Asking { nonce: asked, .. })
+                if nonce == *asked =>
+            {
                 claims.rival_heard_at = Some(cx.now);
             }
             (Claim::Echo { nonce }, _) if is_from_holder => {
                 claims.heirs.remove(&from);
                 reply(cx, Claim::Taken { nonce });
             }
-            (Claim::Free { nonce, out }, Step::Asking { nonce: asked, free })
+            (Claim::Free { nonce, out }, ClaimStage::Asking { nonce: asked, free })
                 if nonce == *asked =>
             {
                 free.insert(from);
                 free.extend(out);
             }
-            (Claim::Taken { nonce }, Step::Asking { nonce: asked, .. }) if nonce == *asked => {
+            (Claim::Taken { nonce }, ClaimStage::Asking { nonce: asked, .. })
+                if nonce == *asked =>
+            {
                 self.give_up_seat(cx, from);
             }
             (Claim::Confirm, _) if is_from_holder => drop(claims.unconfirmed.insert(from)),
-            (Claim::Confirmed, Step::Claimed) if is_from_holder && is_for_this_run => {
-                claims.step = Step::Held;
+            (Claim::Confirmed, ClaimStage::Claimed) if is_from_holder && is_for_this_run => {
+                claims.step = ClaimStage::Held;
             }
             _ => {}
         }
@@ -221,10 +225,10 @@ impl Voter {
     /// The other voters that have not said that this one's seat is free.
     fn undecided(&self) -> Vec<VoterId> {
         let has_said = |id: &VoterId| match &self.claims.step {
-            Step::Asking { free, .. } => {
+            ClaimStage::Asking { free, .. } => {
                 free.contains(id) || self.store.goes_on_without == Some(*id)
             }
-            Step::Claimed | Step::Held => false,
+            ClaimStage::Claimed | ClaimStage::Held => false,
         };
         let members = self.contacts.members().iter().map(|member| member.id);
         members
@@ -234,7 +238,7 @@ impl Voter {
 
     /// Whether this voter has a seat, and this run does not hold it yet.
     pub(super) fn is_claiming(&self) -> bool {
-        !matches!(self.claims.step, Step::Held) && self.store.seat().is_some()
+        !matches!(self.claims.step, ClaimStage::Held) && self.store.seat().is_some()
     }
 
     pub(super) fn advance_claims(&mut self, cx: &mut Context) {
@@ -254,20 +258,20 @@ impl Voter {
         let Some((seat, tenure)) = self.store.tenure().filter(|_| self.is_claiming()) else {
             return;
         };
-        if matches!(self.claims.step, Step::Asking { .. }) && self.undecided().is_empty() {
+        if matches!(self.claims.step, ClaimStage::Asking { .. }) && self.undecided().is_empty() {
             let known = self.store.incarnations();
             (self.store).learn_incarnations(cx, known.with_claim(seat, tenure, cx.boot));
-            (self.claims.step, self.claims.next_ask) = (Step::Claimed, cx.now);
+            (self.claims.step, self.claims.next_ask) = (ClaimStage::Claimed, cx.now);
             if self.store.is_sole_voter() {
-                self.claims.step = Step::Held;
+                self.claims.step = ClaimStage::Held;
             }
             self.recover_again(cx);
         }
         if cx.tick(&mut self.claims.next_ask, cx.tuning.heartbeat) {
             let predecessor = self.claims.predecessor;
             let claim = match self.claims.step {
-                Step::Asking { nonce, .. } => Claim::Ask { nonce, predecessor },
-                Step::Claimed | Step::Held => Claim::Confirm,
+                ClaimStage::Asking { nonce, .. } => Claim::Ask { nonce, predecessor },
+                ClaimStage::Claimed | ClaimStage::Held => Claim::Confirm,
             };
             for voter in self.undecided() {
                 cx.send(voter, Message::Claim(claim));

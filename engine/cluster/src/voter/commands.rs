@@ -51,8 +51,8 @@ impl Voter {
     pub(super) fn command(&mut self, cx: &mut Context, token: u64, command: Command) {
         let accepted = match command {
             // It may take long, and must not keep the others waiting.
-            Command::Purge if self.release.released().is_some() => {
-                return self.purges.begin(cx, token, self.release.boundary().index);
+            Command::Purge if self.gate.released().is_some() => {
+                return self.purges.begin(cx, token, self.gate.boundary().index);
             }
             Command::Purge => Err(CommandError::NoWorld),
             Command::PrepareToStop if self.clean_stop.is_none() => {
@@ -114,7 +114,7 @@ impl Voter {
             return Err(CommandError::NoLoss);
         };
         let kept = recovery.accept_loss(cx, &mut self.store)?;
-        self.hearsay.accept_loss(&self.store, kept);
+        self.reported_commit.accept_loss(&self.store, kept);
         Ok(Awaited::Synced(self.store.ticket()))
     }
 
@@ -131,7 +131,9 @@ impl Voter {
         let primary = consensus.primary().ok_or(not_primary)?;
         let to = match to {
             None => (primary.heirs(cx))
-                .max_by_key(|(seat, it)| (it.fit, !it.disk_low, consensus.library().matched(*seat)))
+                .max_by_key(|(seat, it)| {
+                    (it.fit, !it.disk_low, consensus.raft_core().matched(*seat))
+                })
                 .map(|(seat, _)| seat),
             // It is so already, as an operator finds who repeats the command.
             Some(id) if id == self.store.id() => {

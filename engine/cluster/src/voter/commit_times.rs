@@ -33,7 +33,7 @@ const TEST_MARGIN: f64 = 8.0;
 
 #[derive(Default)]
 pub(super) struct CommitTimes {
-    links: [Link; VOTERS],
+    links: [VoterTimes; VOTERS],
     next_round: Moment,
     /// The latest figure, and the mean of the recent ones. `None` while no other voter is heard.
     own: Option<(Duration, Duration)>,
@@ -45,7 +45,7 @@ pub(super) struct CommitTimes {
 }
 
 #[derive(Default)]
-struct Link {
+struct VoterTimes {
     checkup: Option<(Checkup, Moment)>,
     /// How long its last two syncs took, the later first. A checkup shows that only for a moment.
     last_syncs_micros: [u32; 2],
@@ -59,7 +59,7 @@ struct Link {
     passed_test_at: Option<Moment>,
 }
 
-impl Link {
+impl VoterTimes {
     fn checkup(&self, cx: &Context) -> Option<Checkup> {
         let (checkup, at) = self.checkup?;
         cx.is_recent(Some(at), CHECKUP_AGE_MAX).then_some(checkup)

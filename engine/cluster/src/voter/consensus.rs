@@ -10,27 +10,27 @@ use worldkeep_log::{Entry, Position};
 use worldkeep_schema::Moment;
 
 use super::commit_times::CommitTimes;
+use super::early_commit::EarlyCommit;
 use super::election::ElectionTimer;
-use super::library::Library;
 use super::outbox::Outbox;
 use super::primary::Primary;
+use super::raft_core::RaftCore;
 use super::seat_change::is_barred;
-use super::shortcut::Shortcut;
 use super::store::Store;
 use super::translate::Outgoing;
 use crate::Role;
 use crate::context::Context;
 use crate::roster::Seat;
-use crate::wire::{Health, Manifest, Place, Raft};
+use crate::wire::{Health, Manifest, Raft, WirePosition};
 
 pub(super) struct Consensus {
     seat: Seat,
-    library: Library,
+    raft_core: RaftCore,
     /// Votes must echo it, which tells them from those given to an earlier run of this voter.
     nonce: u64,
     timer: ElectionTimer,
     outbox: Outbox,
-    shortcut: Shortcut,
+    early_commit: EarlyCommit,
     health: Health,
     primary: Option<Primary>,
     /// The last heartbeat of this term from a primary whose writer runs.
@@ -59,11 +59,11 @@ impl Consensus {
     pub fn new(cx: &mut Context, store: &mut Store, seat: Seat, commit: u64) -> Self {
         Self {
             seat,
-            library: Library::new(cx, store, seat, commit),
+            raft_core: RaftCore::new(cx, store, seat, commit),
             nonce: cx.rng.u64(..),
             timer: ElectionTimer::new(cx, seat),
             outbox: Outbox::default(),
-            shortcut: Shortcut::new(cx),
+            early_commit: EarlyCommit::new(cx),
             health: Health::default(),
             primary: None,
             contact: None,
@@ -79,15 +79,15 @@ impl Consensus {
     }
 
     pub fn role(&self) -> Role {
-        match self.library.role() {
+        match self.raft_core.role() {
             StateRole::Leader => Role::Primary,
             StateRole::Follower => Role::Standby,
             StateRole::PreCandidate | StateRole::Candidate => Role::Candidate,
         }
     }
 
-    pub fn library(&self) -> &Library {
-        &self.library
+    pub fn raft_core(&self) -> &RaftCore {
+        &self.raft_core
     }
 
     pub fn primary(&self) -> Option<&Primary> {
@@ -119,7 +119,7 @@ impl Consensus {
 
     pub fn hand_over_while_loading(&mut self, cx: &mut Context) {
         if let Some(primary) = &mut self.primary {
-            primary.hand_over_while_loading(cx, &self.library);
+            primary.hand_over_while_loading(cx, &self.raft_core);
         }
     }
 
@@ -129,15 +129,15 @@ impl Consensus {
 
     /// The voter in this seat is following the restart rule, and is about to be answered.
     pub fn restarted(&mut self, cx: &mut Context, seat: Seat) {
-        self.shortcut.renew_challenge(cx, seat);
+        self.early_commit.renew_challenge(cx, seat);
     }
 
     /// Takes a primary to be working only on word that is sent from now on.
     pub fn lose_touch(&mut self, cx: &mut Context, store: &mut Store) {
         (self.contact, self.has_fresh_heartbeat) = (None, false);
-        (self.seat.others()).for_each(|seat| self.shortcut.renew_challenge(cx, seat));
+        (self.seat.others()).for_each(|seat| self.early_commit.renew_challenge(cx, seat));
         if self.primary.as_ref().is_some_and(Primary::is_leading) {
-            self.library.step_down(cx, store);
+            self.raft_core.step_down(cx, store);
             self.note_role(cx, store);
         }
     }
@@ -148,12 +148,12 @@ impl Consensus {
             *primary.standby(seat) = Default::default();
             // The newcomer is given as long as its predecessor was.
             primary.standby(seat).fit_at = Some(cx.now);
-            self.library.forget(store, seat);
+            self.raft_core.forget(store, seat);
         }
     }
 
     pub fn synced(&mut self, cx: &mut Context, store: &mut Store) {
-        self.library.note_synced(cx, store);
+        self.raft_core.note_synced(cx, store);
     }
 
     pub fn receive(
@@ -178,10 +178,10 @@ impl Consensus {
             return self.note_message(cx, store, from, message);
         }
         let lease_holds = self.primary.is_some() || self.timer.lease_holds(cx);
-        let before = (store.term(), self.library.role());
-        self.library
+        let before = (store.term(), self.raft_core.role());
+        self.raft_core
             .receive(cx, store, from, (term, message, entries), lease_holds);
-        if self.library.role() == StateRole::Candidate
+        if self.raft_core.role() == StateRole::Candidate
             && before != (store.term(), StateRole::Candidate)
         {
             self.timer.stood(cx, store);
@@ -194,7 +194,7 @@ impl Consensus {
             Raft::Solicit { nonce, .. } => *nonce,
             _ => self.nonce,
         };
-        for outgoing in self.library.take_outgoing(asker_nonce) {
+        for outgoing in self.raft_core.take_outgoing(asker_nonce) {
             self.note_own_vote(cx, store, term, &outgoing);
             self.post(cx, store, outgoing);
         }
@@ -247,8 +247,8 @@ impl Consensus {
             Raft::Append { .. } | Raft::Behind { .. } => {
                 self.timer.heard_primary(cx, from, self.health.fit)
             }
-            Raft::Commit(commit) => self.library.learn_commit(&store.log, commit.0),
-            Raft::Synced { index, challenge } => self.shortcut.primary_synced(
+            Raft::Commit(commit) => self.raft_core.learn_commit(&store.log, commit.0),
+            Raft::Synced { index, challenge } => self.early_commit.primary_synced(
                 from,
                 challenge,
                 Position {
@@ -264,17 +264,17 @@ impl Consensus {
             } => {
                 self.disks_full = disks_full;
                 self.timer.heard_primary(cx, from, self.health.fit);
-                self.library.learn_commit(&store.log, commit.0);
+                self.raft_core.learn_commit(&store.log, commit.0);
                 self.idle_commit = (!takes_inputs).then_some(commit.0);
                 let is_late = |last: Contact| {
                     last.term == store.term() && !cx.is_recent(Some(last.at), cx.tuning.patience())
                 };
                 if self.has_fresh_heartbeat && self.contact.is_some_and(is_late) {
                     self.has_fresh_heartbeat = false;
-                    self.shortcut.renew_challenge(cx, from);
+                    self.early_commit.renew_challenge(cx, from);
                 }
                 self.has_fresh_heartbeat |=
-                    takes_inputs && challenge == Some(self.shortcut.challenge(from));
+                    takes_inputs && challenge == Some(self.early_commit.challenge(from));
                 if takes_inputs && self.has_fresh_heartbeat {
                     let (term, commit) = (store.term(), commit.0.index);
                     self.contact = Some(Contact {
@@ -302,14 +302,14 @@ impl Consensus {
         else {
             return;
         };
-        match (pre_vote, granted, self.library.role()) {
+        match (pre_vote, granted, self.raft_core.role()) {
             (false, true, _) => self.timer.voted(cx),
             (true, true, StateRole::Follower) => drop(self.timer.give_way(cx)),
             // Two that asked at the same moment would both stand, so one of them withdraws.
             (true, true, StateRole::PreCandidate)
                 if outgoing.to.0 < self.seat.0 && self.timer.give_way(cx) =>
             {
-                self.library.step_down(cx, store);
+                self.raft_core.step_down(cx, store);
             }
             // The library also refuses a request for a term that has already begun.
             (true, false, StateRole::Follower) if asked_term > store.term() => {
@@ -321,7 +321,7 @@ impl Consensus {
 
     /// Follows the library into and out of the primary's role.
     fn note_role(&mut self, cx: &mut Context, store: &Store) {
-        let is_primary = self.library.role() == StateRole::Leader;
+        let is_primary = self.raft_core.role() == StateRole::Leader;
         if let Some(mut deposed) = self
             .primary
             .take_if(|primary| !is_primary || primary.term != store.term())
@@ -352,39 +352,39 @@ impl Consensus {
         checkpoint: Option<Manifest>,
         times: &CommitTimes,
     ) {
-        if let Some(durable) = self.shortcut.durable(store) {
-            self.library.learn_commit(&store.log, durable);
+        if let Some(durable) = self.early_commit.durable(store) {
+            self.raft_core.learn_commit(&store.log, durable);
         }
-        let vote_time = match self.library.role() {
+        let vote_time = match self.raft_core.role() {
             StateRole::Candidate => times.quicker_peer_sync(cx),
             _ => Duration::ZERO,
         };
         match &mut self.primary {
             Some(primary) if store.is_sole_voter() => {
-                primary.append_proposals(cx, store, &mut self.library)
+                primary.append_proposals(cx, store, &mut self.raft_core)
             }
             // It wins at once, and never steps down. The restart rule has just synced its log.
-            None if store.is_sole_voter() => self.library.lead_alone(cx, store),
+            None if store.is_sole_voter() => self.raft_core.lead_alone(cx, store),
             Some(primary)
-                if primary.is_spent(cx) || primary.seat_change.is_stuck(cx, &self.library) =>
+                if primary.is_spent(cx) || primary.seat_change.is_stuck(cx, &self.raft_core) =>
             {
                 // It may be heard though it hears nothing, and the standbys would give way to it.
                 self.timer.hold_back(cx, 2 * cx.tuning.election_timeout);
-                self.library.step_down(cx, store);
+                self.raft_core.step_down(cx, store);
             }
             Some(primary) => {
-                primary.hand_over_if_unfit(cx, store, &self.library, times);
-                primary.append_proposals(cx, store, &mut self.library);
+                primary.hand_over_if_unfit(cx, store, &self.raft_core, times);
+                primary.append_proposals(cx, store, &mut self.raft_core);
                 self.seat
                     .others()
-                    .for_each(|seat| self.library.replicate(cx, store, seat));
+                    .for_each(|seat| self.raft_core.replicate(cx, store, seat));
             }
             None if is_barred(store, self.seat) => {}
-            None if self.timer.is_due(cx, store, vote_time) => self.library.campaign(cx, store),
+            None if self.timer.is_due(cx, store, vote_time) => self.raft_core.campaign(cx, store),
             None => {}
         }
         self.note_role(cx, store);
-        for outgoing in self.library.take_outgoing(self.nonce) {
+        for outgoing in self.raft_core.take_outgoing(self.nonce) {
             self.post(cx, store, outgoing);
         }
         self.outbox.send_synced(cx, store);
@@ -398,7 +398,7 @@ impl Consensus {
         };
         let commit = store
             .log
-            .position(self.library.commit())
+            .position(self.raft_core.commit())
             .expect("only released entries are pruned");
         let (term, leading) = (primary.term, primary.is_leading());
         let mut tell = |cx: &mut Context, to, message| {
@@ -408,14 +408,14 @@ impl Consensus {
         let is_heartbeat_due = primary.is_heartbeat_due(cx);
         self.disks_full = store.disk_low || primary.standbys_are_full(cx);
         for seat in self.seat.others().filter(|_| !store.is_sole_voter()) {
-            let next_index = self.library.next_index(seat);
+            let next_index = self.raft_core.next_index(seat);
             if is_heartbeat_due {
                 let takes_inputs = leading && primary.hears(cx, seat);
                 tell(
                     cx,
                     seat,
                     Raft::Heartbeat {
-                        commit: Place(commit),
+                        commit: WirePosition(commit),
                         takes_inputs,
                         disks_full: self.disks_full,
                         challenge: primary.standby(seat).challenge,
@@ -427,14 +427,14 @@ impl Consensus {
                         cx,
                         seat,
                         Raft::Behind {
-                            base: Place(base),
+                            base: WirePosition(base),
                             checkpoint,
-                            landmarks: store.landmarks().recent(),
+                            remembered_commits: store.remembered_commits().recent(),
                         },
                     );
                 }
             }
-            let matched = self.library.matched(seat);
+            let matched = self.raft_core.matched(seat);
             let news =
                 primary
                     .standby(seat)
@@ -443,7 +443,7 @@ impl Consensus {
                 .flatten()
                 .for_each(|message| tell(cx, seat, message));
         }
-        if let Some(successor) = primary.successor_to_call(cx, store, &self.library) {
+        if let Some(successor) = primary.successor_to_call(cx, store, &self.raft_core) {
             tell(cx, successor, Raft::TakeOver);
         }
         self.contact = leading.then_some(Contact {
@@ -457,7 +457,7 @@ impl Consensus {
     fn post(&mut self, cx: &mut Context, store: &Store, mut outgoing: Outgoing) {
         match &mut outgoing.message {
             Raft::Alive { health, challenge } => {
-                (*health, *challenge) = (self.health, self.shortcut.challenge(outgoing.to))
+                (*health, *challenge) = (self.health, self.early_commit.challenge(outgoing.to))
             }
             Raft::Append { commit, .. } => {
                 if let Some(primary) = &mut self.primary {

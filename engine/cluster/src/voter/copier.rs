@@ -9,7 +9,7 @@ use super::store::Store;
 use crate::VoterId;
 use crate::context::Context;
 use crate::transfer::Transfer;
-use crate::wire::{Copied, Place, Supply, Wanted};
+use crate::wire::{Copied, Supply, Wanted, WirePosition};
 
 pub(super) struct Copier {
     transfer: Transfer,
@@ -27,7 +27,9 @@ pub(super) struct Copier {
 pub(super) fn would_erase(store: &Store, supply: &Supply, entries: &[Entry]) -> bool {
     let contradicts = |theirs| store.is_contradicted_by(theirs);
     match supply {
-        Supply::Checkpoint(_, landmarks) => landmarks.positions().any(contradicts),
+        Supply::Checkpoint(_, remembered_commits) => {
+            remembered_commits.positions().any(contradicts)
+        }
         _ => entries.iter().any(|entry| contradicts(entry.position)),
     }
 }
@@ -86,7 +88,7 @@ impl Copier {
             self.transfer.asked(cx);
             Wanted {
                 nonce,
-                after: Place(self.after),
+                after: WirePosition(self.after),
                 wants_window: std::mem::take(&mut self.is_answered),
             }
         })
@@ -130,10 +132,11 @@ impl Copier {
             Supply::Checkpoint(manifest, _) if store.log.covers(manifest.position.0) => {
                 manifest.position.0.max(committed)
             }
-            Supply::Checkpoint(manifest, landmarks) => {
+            Supply::Checkpoint(manifest, remembered_commits) => {
                 self.awaits_checkpoint = true;
                 let source = self.transfer.source();
-                return (checkpoints.receive(cx, store, source, manifest, &landmarks)).is_ok();
+                return (checkpoints.receive(cx, store, source, manifest, &remembered_commits))
+                    .is_ok();
             }
         };
         std::mem::replace(&mut self.after, after) != after

@@ -45,7 +45,7 @@ impl Voter {
             }
             Done::Chunk { token, data, .. } => {
                 if let Some(loader) = &mut self.loader {
-                    loader.chunk_read(cx, &mut self.release, token, data.clone());
+                    loader.chunk_read(cx, &mut self.gate, token, data.clone());
                 }
                 self.uploads.chunk_read(cx, token, data);
             }
@@ -59,8 +59,10 @@ impl Voter {
 
     fn checkpoint_saved(&mut self, cx: &mut Context, checkpoint: Checkpoint) {
         let position = checkpoint.position;
-        let Label { lineage, landmarks } =
-            Label::read(&checkpoint.metadata).expect("this voter wrote it");
+        let Label {
+            lineage,
+            remembered_commits,
+        } = Label::read(&checkpoint.metadata).expect("this voter wrote it");
         if cx.world.is_some_and(|world| world != lineage.world) {
             return cx.stop(Fatal::Inconsistent(
                 "two voters were told to found a world; empty their directories".into(),
@@ -73,7 +75,8 @@ impl Voter {
             return self.prune(cx, previous);
         }
         tracing::info!(index = position.index, "starting over from a checkpoint");
-        self.store.adopt_landmarks(position, landmarks);
+        self.store
+            .adopt_remembered_commits(position, remembered_commits);
         self.store.restart_at(cx, position);
         if let Phase::Running(consensus) = &mut self.phase {
             if let Some(primary) = consensus.primary_mut() {
@@ -82,13 +85,13 @@ impl Voter {
             **consensus = Consensus::new(cx, &mut self.store, consensus.seat(), position.index);
         }
         if is_loaded {
-            self.release.end_image(cx, position);
-            return self.checkpoints.image_loaded(&self.release);
+            self.gate.end_image(cx, position);
+            return self.checkpoints.image_loaded(&self.gate);
         }
         self.loader = self
             .checkpoints
             .manifest(cx)
-            .map(|manifest| Loader::begin(cx, &mut self.release, manifest));
+            .map(|manifest| Loader::begin(cx, &mut self.gate, manifest));
     }
 
     /// Prunes up to the `previous` checkpoint, or to the newest if space is short. A peer that still
@@ -99,7 +102,7 @@ impl Voter {
         } else {
             previous.map(|previous| previous.index)
         };
-        if let Some((through, released)) = through.zip(self.release.released()) {
+        if let Some((through, released)) = through.zip(self.gate.released()) {
             self.store
                 .prune(cx, through.min(released).min(self.store.synced_index()));
         }
@@ -112,7 +115,7 @@ impl Voter {
         self.checkpoints.advance(
             cx,
             &self.store,
-            &mut self.release,
+            &mut self.gate,
             self.uploads.is_busy() || self.feed.needs(newest),
         );
         if cx.tick(&mut self.next_space_check, cx.tuning.patience()) {

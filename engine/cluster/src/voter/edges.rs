@@ -5,20 +5,20 @@ use worldkeep_schema::Moment;
 
 use super::consensus::Contact;
 use super::{Phase, Voter};
+use crate::apply_progress::{Tally, send_progress};
 use crate::context::Context;
 use crate::inputs::Due;
 use crate::pace::INTERVAL_MIN;
 use crate::roster::{Roster, Seat};
 use crate::trace::Station;
 use crate::uplink::{Uplink, send_receipt};
-use crate::uptake::{Tally, send_progress};
-use crate::wire::{Beacon, Calls, Extent, Label, Message, Offer, Payload, Place, Received};
+use crate::wire::{Beacon, Calls, Extent, Label, Message, Offer, Payload, Received, WirePosition};
 use crate::{EdgeId, Peer, VoterId, parts};
 
 impl Voter {
     pub(super) fn pass_inputs(&mut self, cx: &mut Context) {
         let (id, durable) = (self.store.id(), self.durable());
-        self.reporter.advance(cx, &self.release, durable);
+        self.reporter.advance(cx, &self.gate, durable);
         let contact = self.phase.contact();
         let previous = std::mem::replace(&mut self.route, contact);
         let primary = contact
@@ -102,7 +102,7 @@ impl Voter {
     /// A hung disk counts: an edge that falls behind the tail could never be fed again.
     fn is_poor_source(&self, cx: &mut Context) -> bool {
         let is_hung = |seat| self.commit_times.is_stalled_beside(cx, &self.store, seat);
-        self.release.is_lagging(cx)
+        self.gate.is_lagging(cx)
             || Seat::all().any(is_hung)
             || (self.route).is_none_or(|contact| cx.is_due(contact.at + cx.tuning.overdue()))
     }
@@ -126,7 +126,7 @@ impl Voter {
             tip: self.route.map_or(0, |contact| contact.commit).max(durable),
             roster_version: self.store.roster().map_or(0, Roster::version),
             distance_micros: distance.unwrap_or_default().as_micros() as u32,
-            alone_millis: self.release.alone_millis(cx),
+            alone_millis: self.gate.alone_millis(cx),
             ..Beacon::default()
         }
     }
@@ -144,14 +144,14 @@ impl Voter {
 
     pub(super) fn hear_edge(&mut self, cx: &mut Context, edge: EdgeId, received: Received) {
         match received.message {
-            Message::Seek(landmarks) => {
-                self.hear_of_edges_log(received.world, landmarks);
+            Message::Seek(remembered_commits) => {
+                self.hear_of_edges_log(received.world, remembered_commits);
                 self.offer(cx, edge);
             }
-            Message::AskLandmarks => self.tell_landmarks(cx, edge.into()),
+            Message::AskRememberedCommits => self.tell_remembered_commits(cx, edge.into()),
             Message::AskTime(question) => cx.send(edge, Message::Time(question, cx.clock().wall)),
             Message::AskExtent { nonce } => self.tell_extent(cx, edge, nonce),
-            Message::AskChecksums(places) => self.release.checksums.answer(cx, edge.into(), places),
+            Message::AskChecksums(places) => self.gate.checksums.answer(cx, edge.into(), places),
             Message::Fetch { manifest, chunk } => {
                 self.uploads
                     .fetch(cx, &self.checkpoints, edge.into(), manifest, chunk)
@@ -208,7 +208,7 @@ impl Voter {
             && let Some(oldest_checkpoint) =
                 self.checkpoints.oldest_manifest(cx, self.store.log.base())
         {
-            let end = Place(self.store.log.end());
+            let end = WirePosition(self.store.log.end());
             cx.send(
                 edge,
                 Message::Extent(Extent {
@@ -227,13 +227,13 @@ impl Voter {
         let offer = Offer {
             roster,
             current: self.primary_id(cx).is_some()
-                && self.release.is_serving()
+                && self.gate.is_serving()
                 && !self.is_poor_source(cx),
             beacon: self.beacon(cx),
             children: self.feed.children() as u32,
             base: self.store.log.base().index,
-            durable: Place((self.store.log.position(self.durable())).unwrap_or_default()),
-            committed: Place(self.store.committed()),
+            durable: WirePosition((self.store.log.position(self.durable())).unwrap_or_default()),
+            committed: WirePosition(self.store.committed()),
             checkpoint: self.checkpoints.manifest(cx).filter(|_| {
                 self.uploads.admits(edge.into()) && !self.store.are_uploads_stalled(cx)
             }),

@@ -7,18 +7,24 @@
 use worldkeep_log::Position;
 
 use super::checkpoints::FOUNDING;
-use super::loss::Holding;
+use super::loss::DiskSummary;
 use super::store::Store;
 use crate::context::Context;
 
 /// Does this voter's part, if the world is still being founded. Returns whether it is.
-pub(super) fn take_part(cx: &mut Context, store: &mut Store, holdings: &[Holding]) -> bool {
-    let is_whole = |it: &Holding| it.lost_through <= FOUNDING;
-    let is_under_way = holdings.iter().all(|it| it.term <= FOUNDING.term)
-        && holdings.iter().any(|it| it.end == FOUNDING && is_whole(it));
+pub(super) fn take_part(
+    cx: &mut Context,
+    store: &mut Store,
+    disk_summaries: &[DiskSummary],
+) -> bool {
+    let is_whole = |it: &DiskSummary| it.lost_through <= FOUNDING;
+    let is_under_way = disk_summaries.iter().all(|it| it.term <= FOUNDING.term)
+        && disk_summaries
+            .iter()
+            .any(|it| it.end == FOUNDING && is_whole(it));
     if is_under_way {
         store.miss_nothing_after(cx, Position::default());
-        if store.log.end() == FOUNDING && holdings.iter().all(is_whole) {
+        if store.log.end() == FOUNDING && disk_summaries.iter().all(is_whole) {
             store.end_founding(cx);
         }
     }

@@ -3,19 +3,19 @@
 //! A commit is on two disks. So one voter may have lost any part of its log, and the best log still
 //! has every commit. If two know of entries that they had beyond the best log, nobody can tell that
 //! those were not confirmed, and the voters wait for an operator. So does one that has
-//! [heard of a commit](super::hearsay) beyond it.
+//! [heard of a commit](super::reported_commit) beyond it.
 
 use worldkeep_log::Position;
 
 use super::fork::Fork;
-use super::landmarks::Landmarks;
+use super::remembered_commits::RememberedCommits;
 use super::store::Store;
 use crate::VoterId;
 use crate::wire::Answer;
 
 /// What one voter says of its disk.
 #[derive(Clone)]
-pub(super) struct Holding {
+pub(super) struct DiskSummary {
     pub voter: VoterId,
     pub term: u64,
     pub end: Position,
@@ -26,14 +26,14 @@ pub(super) struct Holding {
     pub is_sole: bool,
     /// The last entry that it knows to be committed.
     pub committed: Position,
-    pub outline: Landmarks,
+    pub outline: RememberedCommits,
     /// Its process has passed the restart rule. Of one that has gone back to it, only that one knows.
     pub is_checked: bool,
     /// The voters with which it exchanges no Raft message.
     pub refused: Vec<VoterId>,
 }
 
-impl Holding {
+impl DiskSummary {
     pub fn own(store: &Store) -> Self {
         Self {
             voter: store.id(),
@@ -43,14 +43,14 @@ impl Holding {
             is_loss_certain: store.is_loss_certain,
             is_sole: store.is_sole_voter(),
             committed: store.committed(),
-            outline: store.landmarks().clone().outline(&store.log),
+            outline: store.remembered_commits().clone().outline(&store.log),
             is_checked: store.was_checked,
-            refused: store.standings().refused(store.roster()),
+            refused: store.participations().refused(store.roster()),
         }
     }
 
     pub fn of(voter: VoterId, answer: &Answer, store: &Store) -> Self {
-        let outline = answer.outline.preceded_by(store.landmarks());
+        let outline = answer.outline.preceded_by(store.remembered_commits());
         Self {
             voter,
             term: answer.term,
@@ -60,8 +60,11 @@ impl Holding {
             is_sole: false,
             committed: answer.committed.0,
             outline,
-            is_checked: answer.testimony.is_checked,
-            refused: answer.testimony.standings.refused(answer.roster.as_ref()),
+            is_checked: answer.absence_report.is_checked,
+            refused: answer
+                .absence_report
+                .participations
+                .refused(answer.roster.as_ref()),
         }
     }
 
@@ -69,12 +72,12 @@ impl Holding {
         self.outline.rule_out(entry)
     }
 
-    pub fn lacks_commit_of(&self, other: &Holding) -> bool {
+    pub fn lacks_commit_of(&self, other: &DiskSummary) -> bool {
         self.lacks(other.committed)
     }
 
-    /// If this log's landmarks do not reach back to those commits, it neither has nor lacks them.
-    pub fn has_commits_of(&self, other: &Holding) -> bool {
+    /// If this log's remembered commits do not reach back to those commits, it neither has nor lacks them.
+    pub fn has_commits_of(&self, other: &DiskSummary) -> bool {
         !self.lacks_commit_of(other) && self.outline.prove(other.committed, &other.outline)
     }
 }
@@ -92,18 +95,21 @@ pub(super) struct Loss {
 }
 
 impl Loss {
-    pub fn find(holdings: &[Holding]) -> Option<Loss> {
-        let kept = holdings.iter().map(|holding| holding.end).max()?;
-        let short = || holdings.iter().filter(|it| it.lost_through > kept);
+    pub fn find(disk_summaries: &[DiskSummary]) -> Option<Loss> {
+        let kept = disk_summaries
+            .iter()
+            .map(|disk_summary| disk_summary.end)
+            .max()?;
+        let short = || disk_summaries.iter().filter(|it| it.lost_through > kept);
         let mut voters = Vec::from_iter(short().map(|it| (it.voter, it.lost_through)));
         voters.sort();
-        let is_certain = short().any(|holding| holding.is_loss_certain);
+        let is_certain = short().any(|disk_summary| disk_summary.is_loss_certain);
         (voters.len() >= 2 || is_certain || short().any(|it| it.is_sole)).then(|| Loss {
             kept,
             voters,
             is_certain,
-            is_final: short().all(|holding| holding.end == kept),
-            is_forked: Fork::find(holdings).is_some(),
+            is_final: short().all(|disk_summary| disk_summary.end == kept),
+            is_forked: Fork::find(disk_summaries).is_some(),
         })
     }
 

@@ -7,10 +7,10 @@ use super::other_history::would_erase_commits;
 use super::recovery::successors;
 use super::store::{Ban, Lineage};
 use super::supply::CopyRequest;
-use super::{Phase, Testimony, Voter};
+use super::{AbsenceReport, Phase, Voter};
 use crate::context::Context;
 use crate::roster::Roster;
-use crate::wire::{self, Answer, Message, Place, Raft, Received};
+use crate::wire::{self, Answer, Message, Raft, Received, WirePosition};
 use crate::{Fatal, Peer, VOTERS, VoterId};
 
 impl Voter {
@@ -91,7 +91,7 @@ impl Voter {
             return self.hear_as_spare(cx, from, message, payload);
         }
         self.store.goes_on_without.take_if(|gone| *gone == from);
-        self.release.accompanied(cx, 0);
+        self.gate.accompanied(cx, 0);
         let is_between_holders = self.hear_stamp(cx, from, stamp);
         if let Message::Answer(answer) = &message {
             let is_from_holder = stamp.is_from_holder(from, self.store.incarnations());
@@ -134,9 +134,9 @@ impl Voter {
             self.note_presence(cx, seat, &message);
         }
         match (message, &mut self.phase) {
-            (Message::View(view), Phase::Running(consensus)) => {
+            (Message::AbsenceVote(vote), Phase::Running(consensus)) => {
                 if let Some(seat) = seat {
-                    self.absences[consensus.seat().third(seat).0].hear(cx, view);
+                    self.absences[consensus.seat().third(seat).0].hear(cx, vote);
                 }
             }
             (Message::BulkPing(sent_at), _) => cx.send(from, Message::BulkPong(sent_at)),
@@ -155,7 +155,7 @@ impl Voter {
                 }
             }
             (Message::AskChecksums(places), _) => {
-                self.release.checksums.answer(cx, from.into(), places)
+                self.gate.checksums.answer(cx, from.into(), places)
             }
             (Message::Checksums(checksums), _) => self.hear_checksums(cx, from, checksums),
             (Message::AskTime(question), _) => {
@@ -181,9 +181,9 @@ impl Voter {
             (Message::Copied(copied), Phase::Recovering(recovery)) => {
                 recovery.copied(cx, &mut self.store, &mut self.checkpoints, copied, &payload)?;
             }
-            (Message::AskLandmarks, _) => self.tell_landmarks(cx, from.into()),
-            (Message::Landmarks(checkpoint, landmarks), Phase::Running(_)) => {
-                self.hear_landmarks(cx, from, checkpoint, &landmarks)
+            (Message::AskRememberedCommits, _) => self.tell_remembered_commits(cx, from.into()),
+            (Message::RememberedCommits(checkpoint, remembered_commits), Phase::Running(_)) => {
+                self.hear_remembered_commits(cx, from, checkpoint, &remembered_commits)
             }
             (Message::Raft { term, message }, _) => {
                 self.hear_raft(cx, from, term, &message, &payload)?
@@ -225,13 +225,17 @@ impl Voter {
         Ok(())
     }
 
-    fn hear_checksums(&mut self, cx: &mut Context, from: VoterId, checksums: Vec<(Place, u64)>) {
-        let Some(index) = self.release.checksums.compare(from, checksums, 2) else {
+    fn hear_checksums(
+        &mut self,
+        cx: &mut Context,
+        from: VoterId,
+        checksums: Vec<(WirePosition, u64)>,
+    ) {
+        let Some(index) = self.gate.checksums.compare(from, checksums, 2) else {
             return;
         };
         // A restart is a cure only if it loads a state from before the fault.
-        if self.checkpoints.position().unwrap_or_default().index <= self.release.checksums.agreed()
-        {
+        if self.checkpoints.position().unwrap_or_default().index <= self.gate.checksums.agreed() {
             return cx.stop(Fatal::Diverged(index));
         }
         tracing::error!(index, "this voter's checksum differs from the other two");
@@ -271,7 +275,7 @@ impl Voter {
         let (Phase::Running(consensus), Some(seat)) = (&mut self.phase, seat) else {
             return Ok(());
         };
-        if self.hearsay.screen(&self.store, message) {
+        if self.reported_commit.screen(&self.store, message) {
             return Ok(());
         }
         let entries = match message {
@@ -286,11 +290,11 @@ impl Voter {
         if let Raft::Behind {
             base,
             checkpoint,
-            landmarks,
+            remembered_commits,
         } = message
             && !self.store.log.covers(base.0)
         {
-            self.fall_behind(cx, from, *checkpoint, landmarks);
+            self.fall_behind(cx, from, *checkpoint, remembered_commits);
         }
         Ok(())
     }
@@ -309,7 +313,10 @@ impl Voter {
             if is_out(self.store.roster()) && !is_out(self.confirmed_roster.as_ref()) {
                 continue;
             }
-            let (roster, end) = (self.store.roster().cloned(), Place(self.store.log.end()));
+            let (roster, end) = (
+                self.store.roster().cloned(),
+                WirePosition(self.store.log.end()),
+            );
             let commits = self
                 .askers_commits
                 .get(&voter)
@@ -321,14 +328,14 @@ impl Voter {
                     roster,
                     term: self.store.term(),
                     end,
-                    lost_through: Place(self.store.lost_through()),
-                    committed: Place(self.store.committed()),
+                    lost_through: WirePosition(self.store.lost_through()),
+                    committed: WirePosition(self.store.committed()),
                     outline: self.store.outline_for(commits),
-                    testimony: Testimony {
-                        standings: self.store.standings(),
+                    absence_report: AbsenceReport {
+                        participations: self.store.participations(),
                         is_checked: self.phase.consensus().is_some(),
                     },
-                    word: self.hearsay.to_tell(&self.store),
+                    word: self.reported_commit.to_tell(&self.store),
                 }),
             );
         }

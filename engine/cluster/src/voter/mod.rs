@@ -14,14 +14,12 @@ mod consensus;
 mod consent;
 mod copier;
 mod disk;
+mod early_commit;
 mod edges;
 mod election;
 mod fork;
 mod founding;
-mod hearsay;
 mod joining;
-mod landmarks;
-mod library;
 mod loss;
 mod messages;
 mod other_history;
@@ -29,11 +27,13 @@ mod outbox;
 mod placement;
 mod primary;
 mod purge;
+mod raft_core;
 mod recovery;
+mod remembered_commits;
 mod repair;
+mod reported_commit;
 mod resends;
 mod seat_change;
-mod shortcut;
 mod spare;
 mod store;
 mod stranded;
@@ -46,19 +46,19 @@ use std::collections::BTreeMap;
 use worldkeep_log::{Position, Recovered};
 use worldkeep_schema::Moment;
 
+use crate::apply_gate::ApplyGate;
+use crate::apply_progress::{Reporter, Tally};
 use crate::context::Context;
 use crate::feed::Feed;
 use crate::inputs::Inputs;
-use crate::release::Release;
 use crate::roster::{Contacts, Roster, Seat};
 use crate::uplink::Uplink;
-use crate::uptake::{Reporter, Tally};
 use crate::wire::{Health, Message};
 use crate::{
     Config, ConfigError, Event, Fatal, Member, Peer, Role, Status, VOTERS, VoterId, VoterStatus,
 };
 use absence::Absence;
-pub(crate) use absence::{Standing, Testimony};
+pub(crate) use absence::{AbsenceReport, Participation};
 use checkpoints::Checkpoints;
 use chunks::{Loader, Uploads};
 use claim::Claims;
@@ -68,13 +68,13 @@ pub(crate) use clocks::{Clocks, Timekeepers};
 use commands::Pending;
 use commit_times::CommitTimes;
 use consensus::{Consensus, Contact};
-pub(crate) use hearsay::Word;
-pub(crate) use landmarks::Landmarks;
 use placement::Placement;
 use primary::Primary;
 use purge::Purges;
 use recovery::{Recovery, commits_to_compare};
+pub(crate) use remembered_commits::RememberedCommits;
 use repair::Repairs;
+pub(crate) use reported_commit::Word;
 use spare::{Spare, is_spare};
 use store::{Lineage, Store};
 pub use store::{check_owner, world_of_checkpoint, world_of_log};
@@ -91,7 +91,7 @@ pub(crate) struct Voter {
     uploads: Uploads,
     repairs: Repairs,
     purges: Purges,
-    release: Release,
+    gate: ApplyGate,
     feed: Feed,
     inputs: Inputs,
     uplink: Uplink,
@@ -110,7 +110,7 @@ pub(crate) struct Voter {
     commit_times: CommitTimes,
     placement: Placement,
     denials: other_history::Denials,
-    hearsay: hearsay::Hearsay,
+    reported_commit: reported_commit::ReportedCommit,
     joining: joining::Joining,
     started_at: Moment,
     heard_at: BTreeMap<VoterId, Moment>,
@@ -123,7 +123,7 @@ pub(crate) struct Voter {
     copy_requests: BTreeMap<VoterId, CopyRequest>,
     /// The commits that each has named in its last query.
     askers_commits: BTreeMap<VoterId, Vec<Position>>,
-    landmarks_asked_at: Option<Moment>,
+    remembered_commits_asked_at: Option<Moment>,
     pending: Option<Pending>,
     clean_stop: Option<CleanStop>,
     /// On the primary: the spare that last said it could take a seat, under which roster, and when.
@@ -200,11 +200,11 @@ impl Voter {
         }
         let repairs = Repairs::new(cx, &disk);
         let checkpoints = Checkpoints::new(disk.checkpoint, disk.older_checkpoint);
-        let mut release = Release::default();
+        let mut gate = ApplyGate::default();
         // A checkpoint holds only what committed, so it can load while the restart rule runs.
         let loader = checkpoints
             .manifest(cx)
-            .map(|manifest| Loader::begin(cx, &mut release, manifest));
+            .map(|manifest| Loader::begin(cx, &mut gate, manifest));
         let contacts = Contacts::of_voter(config);
         let mut voter = Self {
             claims: Claims::new(cx, store.incarnations().of(id)),
@@ -216,7 +216,7 @@ impl Voter {
             uploads: Uploads::default(),
             repairs,
             purges: Purges::default(),
-            release,
+            gate,
             feed: Feed::default(),
             inputs: Inputs::default(),
             uplink: Uplink::default(),
@@ -232,7 +232,7 @@ impl Voter {
             commit_times: CommitTimes::default(),
             placement: Placement::default(),
             denials: BTreeMap::new(),
-            hearsay: Default::default(),
+            reported_commit: Default::default(),
             joining: Default::default(),
             started_at: cx.now,
             heard_at: BTreeMap::new(),
@@ -242,7 +242,7 @@ impl Voter {
             queries: BTreeMap::new(),
             copy_requests: BTreeMap::new(),
             askers_commits: BTreeMap::new(),
-            landmarks_asked_at: None,
+            remembered_commits_asked_at: None,
             pending: None,
             clean_stop: None,
             spare_ready_at: None,
@@ -291,10 +291,8 @@ impl Voter {
             }
             Event::Inputs(inputs) => self.inputs.push(inputs),
             Event::ImageChunk { image, chunk } => self.checkpoints.image_chunk(cx, image, chunk),
-            Event::Checksum { position, checksum } => {
-                self.release.checksums.taken(position, checksum)
-            }
-            Event::Reached(mark) => self.release.reached(mark),
+            Event::Checksum { position, checksum } => self.gate.checksums.taken(position, checksum),
+            Event::Reached(watermark) => self.gate.reached(watermark),
             Event::Freed(bytes) => self.checkpoints.freed(bytes),
             Event::Lease(lease) => self.reporter.set_lease(lease),
             Event::Command { token, command } => self.command(cx, token, command),
@@ -341,7 +339,7 @@ impl Voter {
         let (id, now, patience) = (self.store.id(), cx.now, cx.tuning.patience());
         let is_missed = |other| {
             let heard_at = self.heard_at.get(&other).unwrap_or(&self.started_at);
-            !self.release.is_serving() && now.since(*heard_at) >= patience
+            !self.gate.is_serving() && now.since(*heard_at) >= patience
         };
         let is_empty = self.store.lineage().is_none();
         let kept = Vec::from_iter(self.contacts.dialled().filter(|_| self.is_claiming()));
@@ -354,7 +352,7 @@ impl Voter {
     fn durable(&self) -> u64 {
         let checkpointed = self.checkpoints.position().unwrap_or_default().index;
         match &self.phase {
-            Phase::Running(consensus) => consensus.library().commit(),
+            Phase::Running(consensus) => consensus.raft_core().commit(),
             Phase::Recovering(recovery) if !recovery.shows_commits() => checkpointed,
             Phase::Recovering(_) | Phase::Spare(_) => {
                 checkpointed.max(self.store.committed().index)
@@ -373,7 +371,7 @@ impl Voter {
         cx.unchecked_term = self.unchecked_term();
         if self.store.is_sole_voter() {
             self.clocks.go_by(Timekeepers::ThisNode);
-            self.release.accompanied(cx, 0);
+            self.gate.accompanied(cx, 0);
         }
         self.clocks.advance(cx);
         if self.enforce_ban(cx) {
@@ -382,7 +380,7 @@ impl Voter {
         self.advance_command(cx);
         self.advance_claims(cx);
         if let Phase::Spare(spare) = &mut self.phase {
-            let is_current = self.release.is_serving() && !self.release.is_lagging(cx);
+            let is_current = self.gate.is_serving() && !self.gate.is_lagging(cx);
             spare.advance(cx, &mut self.store, &self.checkpoints, is_current);
         } else {
             self.look_for_missing_commit(cx);
@@ -392,7 +390,7 @@ impl Voter {
         self.track_absences(cx);
         self.advance_clean_stop(cx);
         self.lead_spare(cx);
-        // Ahead of the sync, so that no call of a term is acknowledged before its landmark is on disk.
+        // Ahead of the sync, so that no call of a term is acknowledged before its remembered commit is on disk.
         self.store.note_committed(cx, self.durable());
         self.store.flush(cx);
         self.release_entries(cx);
@@ -426,10 +424,10 @@ impl Voter {
                 "log checked against the other voters"
             );
             // The checked log holds all that committed before this run began.
-            self.release.require(self.store.log.end());
+            self.gate.require(self.store.log.end());
             self.absences = Default::default();
             // What was released may be pruned, and the library needs the log from its commit on.
-            let released = Some(self.release.boundary()).filter(|it| self.store.log.holds(*it));
+            let released = Some(self.gate.boundary()).filter(|it| self.store.log.holds(*it));
             let commit = durable.max(released.unwrap_or_default().index);
             self.phase =
                 Phase::Running(Box::new(Consensus::new(cx, &mut self.store, seat, commit)));
@@ -441,15 +439,15 @@ impl Voter {
             let disk_stalled = self.store.is_stalled(cx) || self.store.are_uploads_stalled(cx);
             let is_current = match consensus.commit_of_waiting_primary(&self.store) {
                 // Nobody serves until a primary leads.
-                Some(commit) => self.release.released() >= Some(commit),
-                None => self.release.is_serving() && !self.release.is_lagging(cx),
+                Some(commit) => self.gate.released() >= Some(commit),
+                None => self.gate.is_serving() && !self.gate.is_lagging(cx),
             };
             consensus.set_health(Health {
                 fit: is_current && !disk_low && !disk_stalled && !self.store.is_beyond_repair,
                 disk_low,
                 disk_stalled,
             });
-            if self.release.is_loading() {
+            if self.gate.is_loading() {
                 consensus.hand_over_while_loading(cx);
             }
             let checkpoint = self.checkpoints.manifest(cx);
@@ -460,34 +458,34 @@ impl Voter {
     fn release_entries(&mut self, cx: &mut Context) {
         if self
             .loader
-            .take_if(|loader| loader.advance(cx, &mut self.release))
+            .take_if(|loader| loader.advance(cx, &mut self.gate))
             .is_some()
         {
-            self.checkpoints.image_loaded(&self.release);
+            self.checkpoints.image_loaded(&self.gate);
         }
         let contact = self.phase.contact();
         if let Some(contact) = contact.filter(|new| self.route.is_none_or(|old| new.at > old.at)) {
-            self.release.sight(cx, contact.commit);
+            self.gate.sight(cx, contact.commit);
             self.in_touch_at = cx.clock().now;
         }
         let round_trip = contact.and_then(|it| self.commit_times.round_trip(cx, it.primary));
-        self.release.set_input_delay(round_trip.unwrap_or_default());
+        self.gate.set_input_delay(round_trip.unwrap_or_default());
         let durable = self.durable();
-        self.release.advance(cx, &self.store.log, durable);
+        self.gate.advance(cx, &self.store.log, durable);
         // A voter leaves only when it is told to, since the others may not know of the commit yet.
-        if let Some(roster) = self.release.take_roster()
+        if let Some(roster) = self.gate.take_roster()
             && !(roster.shuts_out(self.store.id()) && self.store.seat().is_some())
         {
             self.adopt_roster(cx, roster);
         }
         let others = (self.contacts.members().iter()).filter(|member| member.id != self.store.id());
-        (self.release).ask_for_checksums(cx, others, cx.tuning.election_timeout);
+        (self.gate).ask_for_checksums(cx, others, cx.tuning.election_timeout);
         if let Phase::Running(consensus) = &mut self.phase
             && let unbroken_after =
                 (consensus.handed_over_term(&self.store)).or(self.has_seen_no_world.then_some(0))
             && let Some(primary) = consensus.primary_mut()
             && self.clocks.has_told_bounds()
-            && primary.lead_if_ready(cx, self.release.released(), unbroken_after)
+            && primary.lead_if_ready(cx, self.gate.released(), unbroken_after)
         {
             consensus.announce(cx, &self.store, None);
         }
@@ -522,7 +520,7 @@ impl Voter {
                 cx.send(
                     member.id,
                     Message::Query {
-                        nonce: (self.hearsay.nonce_for(&self.store, member.id))
+                        nonce: (self.reported_commit.nonce_for(&self.store, member.id))
                             .unwrap_or_else(|| self.challenge_for(member.id)),
                         is_restart: false,
                         roster: self.store.roster().cloned(),
@@ -540,7 +538,7 @@ impl Voter {
             let seat = self.store.roster()?.seat(id)?;
             consensus
                 .filter(|consensus| consensus.primary().is_some())
-                .map(|consensus| consensus.library().matched(seat))
+                .map(|consensus| consensus.raft_core().matched(seat))
         };
         let out = (self.voter_that_is_out()).filter(|_| self.store.is_lineage_synced());
         let describe = |member: &Member| VoterStatus {
@@ -557,9 +555,9 @@ impl Voter {
             world: cx.world,
             term: self.store.term(),
             primary: self.primary_id(cx),
-            serving: self.release.is_serving(),
+            serving: self.gate.is_serving(),
             waiting_for: match (self.checkpoints.download(), &self.phase) {
-                (Some(download), _) if !self.release.is_serving() => Some(download.describe()),
+                (Some(download), _) if !self.gate.is_serving() => Some(download.describe()),
                 _ if self.listens_for_edges() => {
                     Some("word from any edge or backup that is ahead of its disk".into())
                 }
@@ -570,16 +568,16 @@ impl Voter {
                 (_, Phase::Spare(_)) if cx.world.is_none() => {
                     Some("a voter that holds a world".into())
                 }
-                (_, Phase::Spare(spare)) => (self.release.waiting_for(cx))
+                (_, Phase::Spare(spare)) => (self.gate.waiting_for(cx))
                     .map(|reason| spare.awaits_operator(&self.store).unwrap_or(reason)),
-                _ => (self.release.waiting_for(cx))
+                _ => (self.gate.waiting_for(cx))
                     .map(|reason| self.world_awaits(cx).unwrap_or(reason)),
             },
-            erased: self.hearsay.erased(),
+            erased: self.reported_commit.erased(),
             log_end: self.store.log.end(),
             durable: self.durable(),
-            released: self.release.released().unwrap_or(0),
-            lag: self.release.lag(cx),
+            released: self.gate.released().unwrap_or(0),
+            lag: self.gate.lag(cx),
             checkpoint: self.checkpoints.position(),
             disk_low: self.store.disk_low,
             disks_full: consensus.is_some_and(Consensus::disks_full),

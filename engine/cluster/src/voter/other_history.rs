@@ -34,8 +34,10 @@ pub(super) fn would_erase_commits(
             contradicts(after.0) || entries.iter().any(|entry| contradicts(entry.position))
         }
         Raft::Behind {
-            base, landmarks, ..
-        } => contradicts(base.0) || landmarks.positions().any(contradicts),
+            base,
+            remembered_commits,
+            ..
+        } => contradicts(base.0) || remembered_commits.positions().any(contradicts),
         _ => false,
     }
 }

@@ -89,7 +89,7 @@ impl Voter {
             return;
         };
         // Its disk and links may be quick while its committed state is stuck.
-        let asks = match self.release.lag(cx) < cx.tuning.patience() {
+        let asks = match self.gate.lag(cx) < cx.tuning.patience() {
             true => self.placement.asks(cx),
             false => Gain::Unattainable,
         };
@@ -112,7 +112,7 @@ impl Voter {
         // Between two that are about equal, the one with more of the log wins its election sooner.
         let best = offers.min_by_key(|(seat, theirs)| {
             let steps = theirs.as_micros() / SMALL_GAIN.as_micros();
-            let matched = consensus.library().matched(*seat);
+            let matched = consensus.raft_core().matched(*seat);
             (
                 !times.would_hold(cx, *seat),
                 steps,

@@ -10,7 +10,7 @@ use worldkeep_log::Position;
 use worldkeep_schema::Moment;
 
 use super::commit_times::CommitTimes;
-use super::library::Library;
+use super::raft_core::RaftCore;
 use super::resends::Resends;
 use super::seat_change::SeatChange;
 use super::store::Store;
@@ -18,7 +18,7 @@ use crate::batch::Packer;
 use crate::context::Context;
 use crate::pace::{INTERVAL_MIN, Pace};
 use crate::roster::Seat;
-use crate::wire::{Health, Place, Raft};
+use crate::wire::{Health, Raft, WirePosition};
 use crate::{Effect, VOTERS};
 
 pub(super) struct Primary {
@@ -88,7 +88,7 @@ impl Standby {
             self.told_synced = index;
         }
         [
-            tells_commit.then_some(Raft::Commit(Place(commit))),
+            tells_commit.then_some(Raft::Commit(WirePosition(commit))),
             challenge.map(|challenge| Raft::Synced { index, challenge }),
         ]
     }
@@ -198,15 +198,20 @@ impl Primary {
         (store.is_all_synced() && store.is_sync_due(cx)) || (is_working && self.appends.is_due(cx))
     }
 
-    pub fn append_proposals(&mut self, cx: &mut Context, store: &mut Store, library: &mut Library) {
+    pub fn append_proposals(
+        &mut self,
+        cx: &mut Context,
+        store: &mut Store,
+        raft_core: &mut RaftCore,
+    ) {
         while let Some((_, bytes)) = self
             .in_flight
-            .pop_front_if(|(index, _)| *index <= library.commit())
+            .pop_front_if(|(index, _)| *index <= raft_core.commit())
         {
             self.in_flight_bytes -= bytes;
         }
         let may_append = self.packer.is_between_proposals();
-        self.seat_change.advance(cx, store, library, may_append);
+        self.seat_change.advance(cx, store, raft_core, may_append);
         if !self.is_append_due(cx, store) {
             return;
         }
@@ -215,7 +220,7 @@ impl Primary {
             && let Some((kind, data)) = self.packer.next_entry(cx.tuning.entry_bytes_max)
         {
             let bytes = data.len();
-            library.append(cx, store, kind, data);
+            raft_core.append(cx, store, kind, data);
             self.in_flight.push_back((store.log.end().index, bytes));
             self.in_flight_bytes += bytes;
             self.appends.take_turn(cx.now, INTERVAL_MIN);
@@ -223,10 +228,10 @@ impl Primary {
     }
 
     /// The fit standby that is furthest along.
-    pub fn best_successor(&self, cx: &Context, library: &Library) -> Option<Seat> {
+    pub fn best_successor(&self, cx: &Context, raft_core: &RaftCore) -> Option<Seat> {
         let fit = self.active(cx).filter(|(_, health)| health.fit);
         fit.map(|(seat, _)| seat)
-            .max_by_key(|seat| library.matched(*seat))
+            .max_by_key(|seat| raft_core.matched(*seat))
     }
 
     /// The standbys that a command may make the primary. None serves until this voter leads, so
@@ -269,10 +274,10 @@ impl Primary {
 
     /// A voter may have to win with the only whole log, long before it has loaded its state. It has
     /// done its part once a standby has applied that log.
-    pub fn hand_over_while_loading(&mut self, cx: &mut Context, library: &Library) {
+    pub fn hand_over_while_loading(&mut self, cx: &mut Context, raft_core: &RaftCore) {
         if matches!(self.duty, Duty::Waiting)
             && cx.is_due(self.elected_at + cx.tuning.election_timeout)
-            && let Some(successor) = self.best_successor(cx, library)
+            && let Some(successor) = self.best_successor(cx, raft_core)
         {
             tracing::info!("handing over, because this voter is still loading the world");
             self.hand_over(cx, successor);
@@ -284,7 +289,7 @@ impl Primary {
         &mut self,
         cx: &mut Context,
         store: &Store,
-        library: &Library,
+        raft_core: &RaftCore,
         times: &CommitTimes,
     ) {
         let is_stalled = store.is_stalled(cx);
@@ -308,13 +313,13 @@ impl Primary {
             let working = (self.active(cx)).filter(|(seat, health)| {
                 !health.disk_stalled && is_quicker(*seat) && (hears_both || has_standby(*seat))
             });
-            let best = working.max_by_key(|(seat, health)| (health.fit, library.matched(*seat)));
+            let best = working.max_by_key(|(seat, health)| (health.fit, raft_core.matched(*seat)));
             best.map(|(seat, _)| seat)
         } else if cannot_upload {
-            self.best_successor(cx, library)
+            self.best_successor(cx, raft_core)
         } else {
             let has_room = |(_, health): (Seat, Health)| !health.disk_low && !health.disk_stalled;
-            self.best_successor(cx, library)
+            self.best_successor(cx, raft_core)
                 .filter(|_| self.is_leading() && hears_both && self.active(cx).all(has_room))
         };
         if let Some(successor) = successor {
@@ -331,7 +336,7 @@ impl Primary {
         &mut self,
         cx: &mut Context,
         store: &Store,
-        library: &Library,
+        raft_core: &RaftCore,
     ) -> Option<Seat> {
         let Duty::HandingOver {
             to,
@@ -342,7 +347,7 @@ impl Primary {
         else {
             return None;
         };
-        let is_ready = library.matched(*to) == store.log.end().index
+        let is_ready = raft_core.matched(*to) == store.log.end().index
             || level_by.is_some_and(|by| cx.is_due(by));
         (is_ready && cx.tick(next_ask, cx.tuning.heartbeat)).then_some(*to)
     }

@@ -26,13 +26,13 @@ use super::checkpoints::{Checkpoints, FOUNDING};
 use super::copier::{Copier, would_erase};
 use super::fork::Fork;
 use super::founding;
-use super::loss::{Holding, Loss};
+use super::loss::{DiskSummary, Loss};
 use super::store::{Ban, Store, VOTE_SPENT};
-use super::{Standing, Voter};
+use super::{Participation, Voter};
 use crate::context::Context;
 use crate::roster::{Contacts, Roster, Seat};
 use crate::transfer::Setbacks;
-use crate::wire::{self, Answer, Copied, Message, Place};
+use crate::wire::{self, Answer, Copied, Message, WirePosition};
 use crate::{CommandError, VoterId};
 
 pub(super) struct Recovery {
@@ -41,7 +41,7 @@ pub(super) struct Recovery {
     roster: Option<Roster>,
     began_at: Moment,
     next_ask: Moment,
-    step: Step,
+    step: RecoveryStage,
     /// Whether the last full set of answers showed that no voter holds a world.
     nobody_has_a_world: bool,
     /// Whether it showed that there is a world, but that no voter can read a checkpoint of it.
@@ -54,7 +54,7 @@ pub(super) struct Recovery {
     is_contradicted: bool,
 }
 
-enum Step {
+enum RecoveryStage {
     Asking { answers: Vec<(VoterId, Answer)> },
     Copying(Copying),
     Syncing,
@@ -74,7 +74,7 @@ impl Recovery {
             roster: store.roster().cloned(),
             began_at: cx.now,
             next_ask: cx.now,
-            step: Step::Asking {
+            step: RecoveryStage::Asking {
                 answers: Vec::new(),
             },
             nobody_has_a_world: false,
@@ -152,7 +152,7 @@ impl Recovery {
 
     pub fn answered(&mut self, from: VoterId, answer: Answer) {
         // An answer counts only if the voter had shut out whomever this one has.
-        if let Step::Asking { answers } = &mut self.step
+        if let RecoveryStage::Asking { answers } = &mut self.step
             && answer.nonce == self.nonce
             && (answer.roster.is_none() || answer.roster == self.roster)
             && answers.iter().all(|(voter, _)| *voter != from)
@@ -164,7 +164,7 @@ impl Recovery {
     }
 
     fn unanswered(&self, store: &Store, contacts: &Contacts) -> Vec<VoterId> {
-        let Step::Asking { answers } = &self.step else {
+        let RecoveryStage::Asking { answers } = &self.step else {
             return Vec::new();
         };
         let others = contacts
@@ -201,13 +201,13 @@ impl Recovery {
             *self = Self::new(cx, store);
             return false;
         }
-        if let Step::Asking { .. } = self.step {
+        if let RecoveryStage::Asking { .. } = self.step {
             self.ask(cx, store, contacts, heard_at, reports);
         }
-        if let Step::Copying(_) = self.step {
+        if let RecoveryStage::Copying(_) = self.step {
             self.copy(cx, store, checkpoints);
         }
-        if !matches!(self.step, Step::Syncing) || !store.is_all_synced() {
+        if !matches!(self.step, RecoveryStage::Syncing) || !store.is_all_synced() {
             return false;
         }
         if self.loss.is_some() {
@@ -256,14 +256,14 @@ impl Recovery {
         contacts: &Contacts,
         heard_at: &BTreeMap<VoterId, Moment>,
     ) -> Option<Seat> {
-        let Step::Asking { answers } = &mut self.step else {
+        let RecoveryStage::Asking { answers } = &mut self.step else {
             return None;
         };
-        let (roster, own_seat, own) = (store.roster()?, store.seat()?, Holding::own(store));
+        let (roster, own_seat, own) = (store.roster()?, store.seat()?, DiskSummary::own(store));
         let (partner, third) = answers.iter().find_map(|(voter, answer)| {
             let (third, theirs) = (
                 own_seat.third(roster.seat(*voter)?),
-                Holding::of(*voter, answer, store),
+                DiskSummary::of(*voter, answer, store),
             );
             let is_configured = contacts
                 .configured()
@@ -279,14 +279,15 @@ impl Recovery {
                 || own.end.max(theirs.end).index == 0
                 || Loss::find(&pair).is_some()
                 || matches!(Fork::find(&pair), Some(Fork::Undecided { .. }));
-            let is_enough = answer.testimony.excuses(third, store, is_configured) && !is_in_doubt;
+            let is_enough =
+                answer.absence_report.excuses(third, store, is_configured) && !is_in_doubt;
             // Both disks may be old ones, from a time when the third was out. Only the third can tell.
             let absent = roster.voter(third);
             let patience = cx.tuning.patience();
             let is_heard = cx.is_recent(absent.and_then(|id| heard_at.get(&id).copied()), patience);
             let may_have_more = match answers.iter().find(|(voter, _)| Some(*voter) == absent) {
                 Some((voter, answer)) => {
-                    let third = Holding::of(*voter, answer, store);
+                    let third = DiskSummary::of(*voter, answer, store);
                     third.end > own.end.max(theirs.end)
                         || (pair.iter()).all(|it| !it.has_commits_of(&third))
                 }
@@ -301,7 +302,7 @@ impl Recovery {
     }
 
     fn conclude(&mut self, cx: &mut Context, store: &mut Store, out: Option<Seat>) {
-        let Step::Asking { answers } = &self.step else {
+        let RecoveryStage::Asking { answers } = &self.step else {
             return;
         };
         let has_seat = store
@@ -323,20 +324,31 @@ impl Recovery {
             .fold(store.term(), u64::max);
         let theirs = answers
             .iter()
-            .map(|(voter, answer)| Holding::of(*voter, answer, store));
-        let testimony = |voter| Some(answers.iter().find(|(from, _)| *from == voter)?.1.testimony);
-        let own = Holding::own(store);
-        let holdings = Vec::from_iter(theirs.chain([own.clone()]));
-        if founding::take_part(cx, store, &holdings) {
+            .map(|(voter, answer)| DiskSummary::of(*voter, answer, store));
+        let absence_report = |voter| {
+            Some(
+                answers
+                    .iter()
+                    .find(|(from, _)| *from == voter)?
+                    .1
+                    .absence_report,
+            )
+        };
+        let own = DiskSummary::own(store);
+        let disk_summaries = Vec::from_iter(theirs.chain([own.clone()]));
+        if founding::take_part(cx, store, &disk_summaries) {
             return self.ask_again(cx, store);
         }
-        let loss = Loss::find(&holdings);
+        let loss = Loss::find(&disk_summaries);
         // After a loss, the best log may lack commits within one history too. That holds up only a
         // voter which would erase them.
-        let would_erase = |it: &Holding| it.end > own.end && !it.has_commits_of(&own);
-        let is_at_stake =
-            loss.is_none() || holdings.iter().any(|it| it.end == best && would_erase(it));
-        let fork = Fork::find(&holdings).filter(|fork| is_at_stake && fork.holds_up(store.id()));
+        let would_erase = |it: &DiskSummary| it.end > own.end && !it.has_commits_of(&own);
+        let is_at_stake = loss.is_none()
+            || disk_summaries
+                .iter()
+                .any(|it| it.end == best && would_erase(it));
+        let fork =
+            Fork::find(&disk_summaries).filter(|fork| is_at_stake && fork.holds_up(store.id()));
         let known = std::mem::replace(&mut self.fork, fork);
         if let Some(fork) = fork {
             if fork == Fork::BestIsForeign(store.id()) {
@@ -351,12 +363,12 @@ impl Recovery {
             let partner = store
                 .roster()
                 .and_then(|roster| roster.voter(own_seat.third(third)));
-            let standing = match partner.and_then(testimony) {
-                _ if out == Some(third) => Standing::Out,
-                Some(testimony) => testimony.inherited(third),
-                None => Standing::In,
+            let participation = match partner.and_then(absence_report) {
+                _ if out == Some(third) => Participation::Out,
+                Some(absence_report) => absence_report.inherited(third),
+                None => Participation::In,
             };
-            store.set_standing(cx, third, standing);
+            store.set_participation(cx, third, participation);
         }
         self.note_loss(cx, loss);
         self.nobody_has_a_checkpoint = false;
@@ -365,15 +377,15 @@ impl Recovery {
         }
         store.set_vote(cx, term, VOTE_SPENT);
         self.next_ask = cx.now;
-        self.step = Step::Copying(Copying {
+        self.step = RecoveryStage::Copying(Copying {
             copier: Copier::new(cx, store, source),
             best,
-            commits: holdings.iter().map(|it| it.committed).collect(),
+            commits: disk_summaries.iter().map(|it| it.committed).collect(),
         });
     }
 
     fn copy(&mut self, cx: &mut Context, store: &mut Store, checkpoints: &Checkpoints) {
-        let Step::Copying(copying) = &mut self.step else {
+        let RecoveryStage::Copying(copying) = &mut self.step else {
             return;
         };
         // With the first checkpoint and without the term, this disk would pass for a founder's.
@@ -388,7 +400,7 @@ impl Recovery {
             store.note_commits(cx, &copying.commits);
             store.record_committed(cx);
             cx.setbacks = Setbacks::default();
-            self.step = Step::Syncing;
+            self.step = RecoveryStage::Syncing;
         } else if copying.copier.gives_up(cx) {
             self.ask_again(cx, store);
         } else if let Some(wanted) = copying.copier.next_request(cx, self.nonce) {
@@ -404,7 +416,7 @@ impl Recovery {
         copied: Copied,
         payload: &Bytes,
     ) -> Result<(), DecodeError> {
-        let Step::Copying(Copying { copier, best, .. }) = &mut self.step else {
+        let RecoveryStage::Copying(Copying { copier, best, .. }) = &mut self.step else {
             return Ok(());
         };
         if copied.nonce != self.nonce || !copier.expects(store, checkpoints, &copied) {
@@ -434,7 +446,7 @@ impl Recovery {
         let unanswered = self.unanswered(store, contacts);
         let is_heard = unanswered.iter().all(|id| !voter.is_silent(cx, *id));
         if let Some(loss) = self.settled_loss(cx).filter(|_| is_heard) {
-            return loss.describe_at(voter.release.released().unwrap_or(0));
+            return loss.describe_at(voter.gate.released().unwrap_or(0));
         }
         if let Some(fork) = self.fork {
             return fork.describe();
@@ -448,7 +460,7 @@ impl Recovery {
             {
                 "the command that gives this voter a seat".into()
             }
-            Step::Asking { .. } if !successors.is_empty() => format!(
+            RecoveryStage::Asking { .. } if !successors.is_empty() => format!(
                 "word from {}: its configuration lists them, but its disk only earlier voters",
                 successors.join(" or ")
             ),
@@ -456,15 +468,15 @@ impl Recovery {
                 "a checkpoint, since no voter can read one; put the files back, or restore a backup"
                     .into()
             }
-            Step::Asking { .. } => voter.describe_unanswered(cx, unanswered),
-            Step::Copying(Copying { copier, best, .. }) => {
+            RecoveryStage::Asking { .. } => voter.describe_unanswered(cx, unanswered),
+            RecoveryStage::Copying(Copying { copier, best, .. }) => {
                 let (source, after) = (copier.source(), copier.after());
                 format!(
                     "the log of {source}: at entry {} of {}",
                     after.index, best.index
                 )
             }
-            Step::Syncing => "its disk".into(),
+            RecoveryStage::Syncing => "its disk".into(),
         }
     }
 }
@@ -482,10 +494,13 @@ pub(super) fn commits_to_compare(
     store: &Store,
     contacts: &Contacts,
     reports: &BTreeMap<VoterId, Report>,
-) -> Vec<Place> {
+) -> Vec<WirePosition> {
     let reported =
         (contacts.members().iter()).filter_map(|it| Some(reports.get(&it.id)?.committed));
-    reported.chain([store.committed()]).map(Place).collect()
+    reported
+        .chain([store.committed()])
+        .map(WirePosition)
+        .collect()
 }
 
 /// The voters that, by the configuration, have taken the place of all that the disk knows. Those

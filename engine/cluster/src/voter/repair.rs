@@ -96,25 +96,25 @@ impl Voter {
             cx.disk(Job::Inspect { scrub_bytes });
             // A new primary has cut the log short, and a quiet world's may never get that far again.
             if repairs.segment_ends.last() > Some(&self.store.log.end().index)
-                && self.release.released().is_some()
+                && self.gate.released().is_some()
             {
                 cx.disk(Job::EndSegment);
             }
         }
-        let applied = self.release.boundary().index;
+        let applied = self.gate.boundary().index;
         match self.store.log.unreadable() {
             Some(index) if index > applied => {
                 return cx.stop(Fatal::Unreadable(format!("log entry {index}")));
             }
             index => repairs.prune_through.extend(index),
         }
-        if repairs.prune_through.is_empty() || self.release.released().is_none() {
+        if repairs.prune_through.is_empty() || self.gate.released().is_none() {
             return;
         }
         let saved = (self.checkpoints.manifest(cx)).map(|manifest| manifest.position.0.index);
         let is_unsaved = |index: &u64| Some(*index) > saved;
         if repairs.prune_through.range(..=applied).any(is_unsaved) {
-            self.checkpoints.take_now(cx, &self.store, &self.release);
+            self.checkpoints.take_now(cx, &self.store, &self.gate);
         }
         if let Some(saved) = saved.filter(|&saved| saved <= applied.min(self.store.synced_index()))
             && !repairs.prune_through.iter().all(is_unsaved)

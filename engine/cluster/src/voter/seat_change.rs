@@ -8,7 +8,7 @@
 
 use worldkeep_schema::{Codec, Moment};
 
-use super::library::Library;
+use super::raft_core::RaftCore;
 use super::store::Store;
 use crate::batch::{ROSTER, TERM_START};
 use crate::context::Context;
@@ -56,9 +56,9 @@ impl SeatChange {
 
     /// Whether the roster fails to commit. Nothing else can either, so the primary must not go on
     /// passing for one that works.
-    pub fn is_stuck(&self, cx: &Context, library: &Library) -> bool {
+    pub fn is_stuck(&self, cx: &Context, raft_core: &RaftCore) -> bool {
         matches!(self, SeatChange::Appended { index, until, .. }
-            if library.commit() < *index && cx.now >= *until + cx.tuning.patience())
+            if raft_core.commit() < *index && cx.now >= *until + cx.tuning.patience())
     }
 
     /// `may_append`: the log does not end inside a split proposal.
@@ -66,7 +66,7 @@ impl SeatChange {
         &mut self,
         cx: &mut Context,
         store: &mut Store,
-        library: &mut Library,
+        raft_core: &mut RaftCore,
         may_append: bool,
     ) {
         *self = match self {
@@ -74,12 +74,12 @@ impl SeatChange {
             SeatChange::Waiting { .. } if !may_append => return,
             SeatChange::Waiting { has_probed, .. } if !*has_probed => {
                 *has_probed = true;
-                return library.append(cx, store, TERM_START, Default::default());
+                return raft_core.append(cx, store, TERM_START, Default::default());
             }
             SeatChange::Waiting {
                 roster, witness, ..
-            } if store.synced_index().min(library.matched(*witness)) == store.log.end().index => {
-                library.append(cx, store, ROSTER, roster.to_bytes().into());
+            } if store.synced_index().min(raft_core.matched(*witness)) == store.log.end().index => {
+                raft_core.append(cx, store, ROSTER, roster.to_bytes().into());
                 SeatChange::Appended {
                     roster: roster.clone(),
                     index: store.log.end().index,

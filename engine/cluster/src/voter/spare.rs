@@ -111,7 +111,7 @@ impl Spare {
         let lacks_commit = match &copied.supply {
             Supply::Entries => would_erase(store, &copied.supply, &entries),
             Supply::Mismatch(_) => copier.after().index <= store.committed().index,
-            Supply::Checkpoint(_, landmarks) => !store.is_continued_by(landmarks),
+            Supply::Checkpoint(_, remembered_commits) => !store.is_continued_by(remembered_commits),
         };
         if lacks_commit {
             (self.source, self.foreign_term) = (None, Some(copied.term));
@@ -163,7 +163,7 @@ impl Voter {
         self.recover_again(cx);
         (self.store.was_checked, self.store.goes_on_without) = (false, None);
         self.claims = Claims::new(cx, None);
-        (self.hearsay, self.feed, self.reports) = Default::default();
+        (self.reported_commit, self.feed, self.reports) = Default::default();
     }
 
     /// On the spare: acts on a voter's message.
@@ -177,7 +177,7 @@ impl Voter {
         self.clocks.heard(cx, from);
         match (message, &mut self.phase) {
             (Message::Leads { term }, Phase::Spare(spare)) => {
-                self.release.accompanied(cx, 0);
+                self.gate.accompanied(cx, 0);
                 // Its answer makes up for any lost receipt for calls.
                 cx.send(from, Message::BulkPing(cx.now.0));
                 spare.hear_primary(cx, &self.store, from, term);

@@ -9,9 +9,9 @@ use std::time::Duration;
 use worldkeep_log::{Entry, Job, Position, Recovered};
 use worldkeep_schema::{Codec, Moment, Reader, WorldId};
 
-use super::absence::{Standing, Standings};
+use super::absence::{Participation, Participations};
 use super::checkpoints::FOUNDING;
-use super::landmarks::{Landmarks, are_at_odds, committed_in};
+use super::remembered_commits::{RememberedCommits, are_at_odds, committed_in};
 use super::stranded::Stranded;
 use super::sync_gap::SyncGap;
 use crate::batch::ROSTER;
@@ -20,7 +20,7 @@ use crate::incarnation::Incarnations;
 use crate::log::Log;
 use crate::roster::{Roster, Seat, Tenure};
 use crate::term::FOUNDED_TERM;
-use crate::wire::Place;
+use crate::wire::WirePosition;
 use crate::{ConfigError, VoterId};
 
 const FORMAT: u8 = 2;
@@ -43,10 +43,10 @@ struct Metadata {
     incarnations: Incarnations,
     ban: Option<Ban>,
     /// The recent ones, as this run last wrote them.
-    landmarks: Landmarks,
-    standings: Standings,
+    remembered_commits: RememberedCommits,
+    participations: Participations,
     /// The last roster that was appended before it was in force.
-    logged_roster: Option<(Place, Roster)>,
+    logged_roster: Option<(WirePosition, Roster)>,
 }
 
 /// Why no process may run on a disk again.
@@ -69,8 +69,8 @@ impl Metadata {
             vote: 0,
             incarnations: Incarnations::default(),
             ban: None,
-            landmarks: Landmarks::default(),
-            standings: Standings::default(),
+            remembered_commits: RememberedCommits::default(),
+            participations: Participations::default(),
             logged_roster: None,
         }
     }
@@ -107,7 +107,7 @@ pub(super) struct Lineage {
 #[derive(Codec)]
 pub(super) struct Label {
     pub lineage: Lineage,
-    pub landmarks: Landmarks,
+    pub remembered_commits: RememberedCommits,
 }
 
 impl Label {
@@ -117,7 +117,7 @@ impl Label {
         }
         Ok(Self {
             lineage: from_stored(stored)?,
-            landmarks: Landmarks::default(),
+            remembered_commits: RememberedCommits::default(),
         })
     }
 }
@@ -138,17 +138,17 @@ pub(super) struct Store {
     pub disk_low: bool,
     /// The disk is damaged, and the checkpoint that would have repaired it has failed.
     pub is_beyond_repair: bool,
-    /// What it has lost is [known to be committed](super::hearsay), so no second voter need say so.
+    /// What it has lost is [known to be committed](super::reported_commit), so no second voter need say so.
     pub is_loss_certain: bool,
     /// This run has passed the restart rule and gone back to it, so its disk was not put back.
     pub was_checked: bool,
     /// An operator has said that this run needs no answer from that voter, and it has not spoken since.
     pub goes_on_without: Option<VoterId>,
     metadata: Metadata,
-    landmarks: Landmarks,
-    /// From when the latest landmark goes with a sync, if the disk lacks it.
-    landmark_due: Option<Moment>,
-    /// The landmarks that the log did not reach when it was opened.
+    remembered_commits: RememberedCommits,
+    /// From when the latest remembered commit goes with a sync, if the disk lacks it.
+    remembering_due: Option<Moment>,
+    /// The remembered commits that the log did not reach when it was opened.
     lost_commits: Vec<Position>,
     lost_through: Position,
     stranded: Stranded,
@@ -207,16 +207,16 @@ impl Store {
             None => Metadata::new(id),
         };
         metadata.check_owner(id)?;
-        let mut landmarks = std::mem::take(&mut metadata.landmarks);
+        let mut remembered_commits = std::mem::take(&mut metadata.remembered_commits);
         if let Some(committed) = disk.committed {
-            landmarks.push(committed);
+            remembered_commits.push(committed);
         }
         cx.world = metadata.lineage.as_ref().map(|lineage| lineage.world);
         cx.incarnations = Some(metadata.incarnations);
         let mut store = Self {
             log: Log::of(disk.base, &disk.entries),
-            landmarks,
-            landmark_due: None,
+            remembered_commits,
+            remembering_due: None,
             lost_commits: Vec::new(),
             lost_through: disk.lost_through,
             stranded: Stranded::new(&disk.stranded),
@@ -239,14 +239,14 @@ impl Store {
             gap: SyncGap::default(),
             next_sync: cx.now,
         };
-        store.lost_commits = store.landmarks.forget_lost(&store.log);
+        store.lost_commits = store.remembered_commits.forget_lost(&store.log);
         // After damage, or a crash just behind a checkpoint, the metadata can be the older.
         if let Some(checkpoint) = &disk.checkpoint {
             let label = Label::read(&checkpoint.metadata)?;
-            store.adopt_landmarks(checkpoint.position, label.landmarks.clone());
-            let mut earlier = label.landmarks;
+            store.adopt_remembered_commits(checkpoint.position, label.remembered_commits.clone());
+            let mut earlier = label.remembered_commits;
             earlier.extend(&store.log, store.committed().index);
-            store.landmarks = store.landmarks.preceded_by(&earlier);
+            store.remembered_commits = store.remembered_commits.preceded_by(&earlier);
             store.learn(cx, label.lineage);
         }
         store.adopt_term(cx, disk.last().term);
@@ -310,8 +310,8 @@ impl Store {
     }
 
     fn write_metadata(&mut self, cx: &mut Context) -> Ticket {
-        self.landmark_due = None;
-        self.metadata.landmarks = self.landmarks.recent();
+        self.remembering_due = None;
+        self.metadata.remembered_commits = self.remembered_commits.recent();
         self.change(cx, Job::Metadata(to_stored(&self.metadata)))
     }
 
@@ -338,7 +338,7 @@ impl Store {
             cx.incarnations = Some(self.incarnations());
             // They were agreed on for its last seat.
             if tenure.is_some() && tenure != self.tenure() {
-                self.metadata.standings = Standings::default();
+                self.metadata.participations = Participations::default();
             }
             self.lineage_ticket = self.write_metadata(cx);
         }
@@ -356,25 +356,31 @@ impl Store {
         is_news
     }
 
-    pub fn landmarks(&self) -> &Landmarks {
-        &self.landmarks
+    pub fn remembered_commits(&self) -> &RememberedCommits {
+        &self.remembered_commits
     }
 
     /// Takes a checkpoint's, if it is from a term that this voter's own do not reach.
-    pub fn adopt_landmarks(&mut self, checkpoint: Position, landmarks: Landmarks) {
-        if self.landmarks().last().term < checkpoint.term {
-            self.landmarks = landmarks;
+    pub fn adopt_remembered_commits(
+        &mut self,
+        checkpoint: Position,
+        remembered_commits: RememberedCommits,
+    ) {
+        if self.remembered_commits().last().term < checkpoint.term {
+            self.remembered_commits = remembered_commits;
         }
     }
 
     /// The log's outline, for a voter that would compare these commits with it.
-    pub fn outline_for(&self, commits: &[Position]) -> Landmarks {
-        self.landmarks.recent_and_around(commits).outline(&self.log)
+    pub fn outline_for(&self, commits: &[Position]) -> RememberedCommits {
+        self.remembered_commits
+            .recent_and_around(commits)
+            .outline(&self.log)
     }
 
     /// The last entry that is known to be committed.
     pub fn committed(&self) -> Position {
-        self.landmarks().last()
+        self.remembered_commits().last()
     }
 
     /// Whether a log that holds `theirs` lacks an entry that this voter knows to be committed.
@@ -384,8 +390,8 @@ impl Store {
         are_at_odds(committed, theirs) || theirs.index <= committed.index && is_replaced()
     }
 
-    /// Whether these landmarks show that their log has all that this voter knows to be committed.
-    pub fn is_continued_by(&self, theirs: &Landmarks) -> bool {
+    /// Whether these remembered commits show that their log has all that this voter knows to be committed.
+    pub fn is_continued_by(&self, theirs: &RememberedCommits) -> bool {
         theirs.prove(self.committed(), &self.outline_for(&[]))
             && !theirs.positions().any(|it| self.is_contradicted_by(it))
     }
@@ -393,11 +399,11 @@ impl Store {
     /// A term's first commit goes with the next sync, and later ones a few times a second.
     pub fn note_committed(&mut self, cx: &mut Context, index: u64) {
         let term = self.committed().term;
-        if self.landmarks.extend(&self.log, index) {
-            self.landmarks.keep_terms(cx.tuning.terms_kept_max);
-            let later = (self.landmark_due).unwrap_or(cx.now + cx.tuning.election_timeout);
+        if self.remembered_commits.extend(&self.log, index) {
+            self.remembered_commits.keep_terms(cx.tuning.terms_kept_max);
+            let later = (self.remembering_due).unwrap_or(cx.now + cx.tuning.election_timeout);
             let is_first = self.committed().term > term;
-            self.landmark_due = Some(if is_first { cx.now } else { later });
+            self.remembering_due = Some(if is_first { cx.now } else { later });
         }
     }
 
@@ -409,10 +415,10 @@ impl Store {
 
     /// Has the latest commit synced, without waiting for another change.
     pub fn record_committed(&mut self, cx: &mut Context) {
-        if self.landmark_due.take().is_none() {
+        if self.remembering_due.take().is_none() {
             return;
         }
-        if (self.landmarks.recent()).follow_from(&self.metadata.landmarks) {
+        if (self.remembered_commits.recent()).follow_from(&self.metadata.remembered_commits) {
             self.change(cx, Job::Committed(self.committed()));
         } else {
             self.write_metadata(cx);
@@ -427,23 +433,28 @@ impl Store {
 
     /// The roster as it will be, if the log holds a change that is not in force yet.
     pub fn coming_roster(&self) -> Option<Roster> {
-        let (Place(position), logged) = self.metadata.logged_roster.as_ref()?;
+        let (WirePosition(position), logged) = self.metadata.logged_roster.as_ref()?;
         (self.log.holds(*position)).then(|| Roster::merged(self.roster(), logged.clone()))
     }
 
-    pub fn standings(&self) -> Standings {
-        self.metadata.standings
+    pub fn participations(&self) -> Participations {
+        self.metadata.participations
     }
 
     /// Whether no Raft message may pass between this voter and the one in `seat`.
     pub fn refuses(&self, seat: Seat) -> bool {
-        self.standings().of(seat) != Standing::In
+        self.participations().of(seat) != Participation::In
     }
 
     /// Like a roster, it is told to nobody until [`Self::is_lineage_synced`].
-    pub fn set_standing(&mut self, cx: &mut Context, seat: Seat, standing: Standing) {
-        if self.standings().of(seat) != standing {
-            self.metadata.standings = self.standings().with(seat, standing);
+    pub fn set_participation(
+        &mut self,
+        cx: &mut Context,
+        seat: Seat,
+        participation: Participation,
+    ) {
+        if self.participations().of(seat) != participation {
+            self.metadata.participations = self.participations().with(seat, participation);
             self.lineage_ticket = self.write_metadata(cx);
         }
     }
@@ -476,7 +487,7 @@ impl Store {
             && let Ok(roster) = Roster::from_bytes(&entry.data)
             && self.roster().is_some_and(|known| !known.includes(&roster))
         {
-            self.metadata.logged_roster = Some((Place(entry.position), roster));
+            self.metadata.logged_roster = Some((WirePosition(entry.position), roster));
             self.write_metadata(cx);
         }
         entries
@@ -554,7 +565,7 @@ impl Store {
 
     /// Asks for a sync of all changes so far, and for the entries that readers missed.
     pub fn flush(&mut self, cx: &mut Context) {
-        if self.landmark_due.is_some_and(|due| due <= cx.now)
+        if self.remembering_due.is_some_and(|due| due <= cx.now)
             && (self.requested < self.latest || self.is_idle(cx))
         {
             self.record_committed(cx);

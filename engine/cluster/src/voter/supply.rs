@@ -9,7 +9,7 @@ use super::store::Store;
 use crate::VoterId;
 use crate::context::Context;
 use crate::log::{Read, weight};
-use crate::wire::{Copied, Message, Payload, Place, Supply, Wanted};
+use crate::wire::{Copied, Message, Payload, Supply, Wanted, WirePosition};
 
 /// One request, which is answered with up to a window of entries, in several messages.
 pub(super) struct CopyRequest {
@@ -56,8 +56,10 @@ impl CopyRequest {
         loop {
             let (after, mut entries) = (self.after, Vec::new());
             let supply = match (log.last_possible_match(after), checkpoints.manifest(cx)) {
-                (None, Some(manifest)) => Supply::Checkpoint(manifest, store.landmarks().clone()),
-                (Some(hint), _) if hint != after => Supply::Mismatch(Place(hint)),
+                (None, Some(manifest)) => {
+                    Supply::Checkpoint(manifest, store.remembered_commits().clone())
+                }
+                (Some(hint), _) if hint != after => Supply::Mismatch(WirePosition(hint)),
                 // The spare takes an answer without entries as proof that the logs match.
                 (None, None) if self.awaits_commit_until.is_some() => return true,
                 _ if after.index >= end.index => match self.awaits_commit_until {
@@ -81,9 +83,9 @@ impl CopyRequest {
                 .filter(|last| *last != end && self.bytes_left > 0);
             let copied = Copied {
                 nonce: self.nonce,
-                after: Place(after),
+                after: WirePosition(after),
                 term: store.term(),
-                end: Place(end),
+                end: WirePosition(end),
                 supply,
                 is_last: next.is_none(),
             };

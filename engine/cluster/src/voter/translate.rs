@@ -6,7 +6,7 @@ use worldkeep_log::{Entry, Position};
 
 use crate::batch::TERM_START;
 use crate::roster::Seat;
-use crate::wire::{Place, Raft, Round};
+use crate::wire::{Raft, Round, WirePosition};
 
 /// A message for the voter in another seat.
 pub(super) struct Outgoing {
@@ -72,7 +72,7 @@ pub(super) fn to_raft_message(message: &Raft, entries: Vec<Entry>) -> Option<era
         msg_type,
         ..Default::default()
     };
-    let at = |msg_type, Place(place)| eraftpb::Message {
+    let at = |msg_type, WirePosition(place)| eraftpb::Message {
         log_term: place.term,
         index: place.index,
         ..plain(msg_type)
@@ -143,7 +143,7 @@ pub(super) fn to_raft_message(message: &Raft, entries: Vec<Entry>) -> Option<era
 pub(super) fn from_raft_message(raft: eraftpb::Message, nonce: u64) -> Option<Outgoing> {
     use MessageType::*;
     let place = |index| {
-        Place(if raft.log_term == 0 {
+        WirePosition(if raft.log_term == 0 {
             Position::default()
         } else {
             Position {

@@ -100,7 +100,7 @@ pub fn give_clients(cluster: &mut Cluster, nodes: &[Name]) {
 /// By how many entries the primary's writer is told that it is ahead. There are 500 in a second.
 fn entries_ahead(cluster: &mut Cluster) -> u64 {
     let primary = cluster.roles()[0];
-    cluster.status(primary).durable - cluster.process(primary).uptake.unwrap().index
+    cluster.status(primary).durable - cluster.process(primary).apply_progress.unwrap().index
 }
 
 fn stall_apps(cluster: &mut Cluster, nodes: &[Name], duration: Duration) {
@@ -202,14 +202,14 @@ fn the_writer_hears_of_a_narrow_feed_and_of_how_far_away_the_edges_are() {
     give_clients(&mut cluster, &edges);
     cluster.run_loaded(ms(3_000));
     let primary = cluster.roles()[0];
-    let round_trip = cluster.process(primary).uptake.unwrap().round_trip;
+    let round_trip = cluster.process(primary).apply_progress.unwrap().round_trip;
     assert!((ms(80)..ms(82)).contains(&round_trip), "{round_trip:?}");
     narrow(&mut cluster, 100_000);
     let before = cluster.status(primary).durable;
     import(&mut cluster, 1);
     for _ in 0..30 {
         cluster.run(ms(100));
-        assert!(cluster.process(primary).uptake.unwrap().index < before + 4);
+        assert!(cluster.process(primary).apply_progress.unwrap().index < before + 4);
     }
 }
 

@@ -39,7 +39,7 @@ use Standing::*;
 struct Disk {
     roster: u8,
     is_whole: bool,
-    standings: [Standing; 3],
+    participations: [Standing; 3],
 }
 
 #[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq)]
@@ -97,7 +97,7 @@ impl World {
 
     fn accepts(&self, machine: usize, other: usize) -> bool {
         let is_in = |seat: usize| {
-            self.disk(machine).standings[seat] == In
+            self.disk(machine).participations[seat] == In
                 && Some(self.roster(machine)[seat]) == self.tenure(other)
         };
         self.machines[machine].runs && self.seat(machine, other).is_some_and(is_in)
@@ -121,7 +121,7 @@ impl World {
         let own = &mut self.machines[machine];
         if before != after {
             own.runs = after.is_some() && flaw == Some(Flaw::SpareSkipsRestartRule);
-            own.disk.standings = [In; 3];
+            own.disk.participations = [In; 3];
         }
         own.is_suspect &= after.is_some() || roster < self.newest;
     }
@@ -130,13 +130,13 @@ impl World {
     fn recover(&mut self, machine: usize, answered: &[usize], out: Option<usize>) {
         let (own, roster) = (self.seat(machine, machine).unwrap(), self.roster(machine));
         let mut disk = Disk {
-            standings: [In; 3],
+            participations: [In; 3],
             ..self.disk(machine)
         };
         for &partner in answered {
             let (theirs, third) = (self.disk(roster[partner].0.into()), 3 - own - partner);
             disk.is_whole |= theirs.is_whole;
-            disk.standings[third] = match theirs.standings[third] {
+            disk.participations[third] = match theirs.participations[third] {
                 _ if out == Some(third) => Out,
                 In => In,
                 _ => Returning,
@@ -167,7 +167,7 @@ impl Steps {
         let (world, name) = (self.from, one as u8);
         let disk = world.disk(one);
         // The first two machines are alike, so one stands for both.
-        let is_telling = disk.standings.iter().all(|it| matches!(it, In | Out));
+        let is_telling = disk.participations.iter().all(|it| matches!(it, In | Out));
         self.add(one != 1 && is_telling && !world.has_lost_a_disk, |it| {
             it.copy = Some((
                 name,
@@ -213,14 +213,17 @@ impl Steps {
             return;
         };
         let third = 3 - seat - partner;
-        let (ours, word) = (own.disk.standings[third], theirs.disk.standings[third]);
+        let (ours, word) = (
+            own.disk.participations[third],
+            theirs.disk.participations[third],
+        );
         // The voter that is done without may have the partner out, so its disk is then an old one.
         let (gone, is_refused) = (
             world.roster(one)[third].0,
-            own.disk.standings[partner] != In,
+            own.disk.participations[partner] != In,
         );
         self.add(is_refused && !world.has_lost_a_disk, |it| {
-            it.machines[one].disk.standings[partner] = In;
+            it.machines[one].disk.participations[partner] = In;
             if flaw != Some(Flaw::AbsentDiskCountsAsSound) {
                 it.count_lost_disk();
             }
@@ -243,7 +246,7 @@ impl Steps {
             own.disk.is_whole && theirs.disk.is_whole || flaw == Some(Flaw::OutBeforeLevel);
         for next in [In, Leaving, Out, Returning] {
             let is_allowed = match (ours, next, word) {
-                (In, Leaving, In | Leaving) => own.disk.standings[partner] == In,
+                (In, Leaving, In | Leaving) => own.disk.participations[partner] == In,
                 (Leaving, Out, Leaving) => are_linked && is_level,
                 (Leaving, Out, In) => is_level && flaw == Some(Flaw::OutAlone),
                 (Leaving, Out, Out) | (Leaving | Out, Returning, _) => true,
@@ -251,7 +254,7 @@ impl Steps {
                 _ => false,
             };
             self.add(is_allowed && own.runs && theirs.runs, |it| {
-                it.machines[one].disk.standings[third] = next;
+                it.machines[one].disk.participations[third] = next;
             });
         }
         let spare = (0..MACHINES)

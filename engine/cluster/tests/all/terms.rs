@@ -490,7 +490,7 @@ fn keeps_commits_beside_old_pair(seed: u64, terms_since: usize) -> bool {
     cluster.tuning = tiny();
     restart_from(&mut cluster, upgraded);
     cluster.round_trip(1);
-    // Then both have their landmarks only from a checkpoint that they took while they ran.
+    // Then both have their remembered commits only from a checkpoint that they took while they ran.
     for voter in PAIR.into_iter().filter(|_| seed % 2 == 1) {
         cluster.run(ms(500));
         restart_from(&mut cluster, [empty(voter)]);

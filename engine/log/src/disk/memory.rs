@@ -29,7 +29,7 @@ struct State {
     inodes: Vec<Content>,
     names: BTreeMap<String, usize>,
     synced_names: BTreeMap<String, usize>,
-    unsynced_links: Vec<Link>,
+    unsynced_changes: Vec<DirectoryChange>,
     capacity_bytes: Option<u64>,
     /// Counts everything that changes the disk: writes, syncs and changes to the directory.
     operations: u64,
@@ -51,7 +51,7 @@ struct Content {
 
 /// One atomic change to the directory: a creation, a removal, or both for a rename.
 #[derive(Clone)]
-struct Link {
+struct DirectoryChange {
     inode: usize,
     from: Option<String>,
     to: Option<String>,
@@ -107,9 +107,9 @@ impl MemoryDisk {
         let survival = [0.0, 0.5, 0.9, 1.0][random.usize(..4)];
         let mut survives = || random.f32() < survival;
         let state = &mut *self.state();
-        for link in std::mem::take(&mut state.unsynced_links) {
+        for change in std::mem::take(&mut state.unsynced_changes) {
             if survives() {
-                link.apply(&mut state.synced_names);
+                change.apply(&mut state.synced_names);
             }
         }
         state.names = state.synced_names.clone();
@@ -154,7 +154,7 @@ impl MemoryDisk {
     fn relink(&self, from: &str, to: Option<&str>) -> io::Result<()> {
         let mut state = self.state();
         let inode = state.find(from)?;
-        state.link(Link {
+        state.change_directory(DirectoryChange {
             inode,
             from: Some(from.into()),
             to: to.map(String::from),
@@ -187,10 +187,10 @@ impl State {
             .ok_or_else(|| io::ErrorKind::NotFound.into())
     }
 
-    fn link(&mut self, link: Link) -> io::Result<()> {
+    fn change_directory(&mut self, change: DirectoryChange) -> io::Result<()> {
         self.begin_operation()?;
-        link.apply(&mut self.names);
-        self.unsynced_links.push(link);
+        change.apply(&mut self.names);
+        self.unsynced_changes.push(change);
         Ok(())
     }
 
@@ -208,7 +208,7 @@ impl State {
     }
 }
 
-impl Link {
+impl DirectoryChange {
     fn apply(&self, names: &mut BTreeMap<String, usize>) {
         if let Some(from) = &self.from {
             names.remove(from);
@@ -258,7 +258,7 @@ impl Disk for MemoryDisk {
         let mut state = self.state();
         let inode = state.inodes.len();
         state.inodes.push(Content::default());
-        state.link(Link {
+        state.change_directory(DirectoryChange {
             inode,
             from: None,
             to: Some(name.into()),
@@ -287,7 +287,7 @@ impl Disk for MemoryDisk {
     fn sync_directory(&self) -> io::Result<()> {
         let mut state = self.state();
         state.begin_operation()?;
-        state.unsynced_links.clear();
+        state.unsynced_changes.clear();
         state.synced_names = state.names.clone();
         Ok(())
     }

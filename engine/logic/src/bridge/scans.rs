@@ -5,7 +5,7 @@ use std::ops::Bound;
 use worldkeep_module::abi::{Edge, Range};
 use worldkeep_schema::short::append;
 use worldkeep_schema::{Codec, IndexDef, IndexKind};
-use worldkeep_state::{Place, Rows, Table};
+use worldkeep_state::{JobCursor, Rows, Table};
 
 #[inline]
 pub(super) fn index_of(table: &Table, index: usize) -> Result<&IndexDef, Fault> {
@@ -86,7 +86,7 @@ pub(super) fn next_row(
     let Some(row) = rows_between(table, index, from, &Edge::default())?.next() else {
         return Ok(0);
     };
-    Place::values_of(table, index, row).encode(output);
+    JobCursor::values_of(table, index, row).encode(output);
     append(output, row);
     Ok(1)
 }

@@ -24,7 +24,7 @@ mod visibility;
 pub use chained_jobs::{describe_new, describe_running};
 pub use preparation::{Preparation, Records};
 pub use recode::Retype;
-pub use report::Step;
+pub use report::MigrationStep;
 pub use tables::former_columns;
 
 use crate::{Context, Description, Entry, Failure, Hook, Logic, limits};
@@ -53,7 +53,7 @@ pub fn last_publish(world: &World) -> Option<u64> {
 pub struct Plan {
     /// In the module's order.
     pub schema: Schema,
-    pub steps: Vec<Step>,
+    pub steps: Vec<MigrationStep>,
     rewrites: BTreeMap<TableId, Rewrite>,
     /// With the columns that keep their names. The tables that are in neither map keep their rows
     /// byte for byte, whatever else about them changes.

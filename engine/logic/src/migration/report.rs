@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 
 #[derive(Clone, Debug, Eq, PartialEq)]
-pub struct Step {
+pub struct MigrationStep {
     pub text: String,
     pub destroys_data: bool,
     pub stops_clients: bool,
@@ -30,7 +30,7 @@ impl Plan {
         if self.steps.is_empty() {
             return Some("- replace the code; the schema stays the same".into());
         }
-        let size = |step: &Step| step.to_string().len() + 1;
+        let size = |step: &MigrationStep| step.to_string().len() + 1;
         let needed = self.steps.iter().filter(|step| step.consent.is_some());
         let mut room = Some(bytes_max.checked_sub(needed.map(size).sum())?);
         let shown = self.steps.iter().filter(|step| {
@@ -39,7 +39,7 @@ impl Plan {
                 room.is_some()
             }
         });
-        let mut lines = Vec::from_iter(shown.map(Step::to_string));
+        let mut lines = Vec::from_iter(shown.map(MigrationStep::to_string));
         if let left_out @ 1.. = self.steps.len() - lines.len() {
             lines.push(format!("- take {left_out} more steps that need no consent"));
         }
@@ -66,7 +66,7 @@ impl Plan {
             path.split('.').next() == Some(subject)
         };
         let named = losses.flat_map(|step| &step.consent).find(is_of_subject);
-        self.steps.push(Step {
+        self.steps.push(MigrationStep {
             text,
             destroys_data: false,
             stops_clients: true,
@@ -83,7 +83,7 @@ impl Plan {
     }
 
     fn add_step(&mut self, text: String, destroys_data: bool, consent: Option<String>) {
-        self.steps.push(Step {
+        self.steps.push(MigrationStep {
             text,
             destroys_data,
             stops_clients: false,
@@ -92,7 +92,7 @@ impl Plan {
     }
 }
 
-impl fmt::Display for Step {
+impl fmt::Display for MigrationStep {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match (&self.consent, self.destroys_data) {
             (None, _) => write!(f, "- {}", self.text),

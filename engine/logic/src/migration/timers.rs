@@ -7,7 +7,7 @@ use crate::chained_step::own_parameters;
 use std::collections::{BTreeMap, BTreeSet};
 use worldkeep_module::abi::Subject;
 use worldkeep_schema::{CallDef, CallId, Codec, Reader, Schema};
-use worldkeep_state::{Place, Run, Transaction, TransactionError, World, memory_to_write};
+use worldkeep_state::{JobCursor, Run, Transaction, TransactionError, World, memory_to_write};
 
 /// What an old call becomes.
 pub(super) struct Successor<'a> {
@@ -189,7 +189,7 @@ fn move_place(
     new: &Successor<'_>,
 ) -> Option<()> {
     if let Some(values) = place_argument {
-        run.place = Some(Place {
+        run.place = Some(JobCursor {
             values,
             ..start_of(world.schema(), new.old_job?)?
         });
@@ -237,9 +237,9 @@ fn move_place(
 }
 
 /// A place in the job's index that has no values yet.
-fn start_of(schema: &Schema, job: Subject) -> Option<Place> {
+fn start_of(schema: &Schema, job: Subject) -> Option<JobCursor> {
     let table = schema.tables.get(job.table as usize)?;
-    Some(Place {
+    Some(JobCursor {
         table: table.id,
         columns: table.indexes.get(job.index as usize)?.columns.clone(),
         values: Vec::new(),

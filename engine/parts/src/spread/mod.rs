@@ -9,7 +9,7 @@ mod shares;
 #[cfg(test)]
 mod tests;
 
-use crate::{Config, Mail, Post, ToShard};
+use crate::{Config, Mail, MailOut, ToConnectionGroup};
 use directory::Directory;
 use std::time::Duration;
 use worldkeep_cluster::{Peer, Replica, Role, VoterId};
@@ -48,7 +48,7 @@ struct Advice {
 pub(crate) struct Spread {
     pub fullness: f32,
     names: Vec<String>,
-    /// One for each shard.
+    /// One for each connection group.
     occupancy: Vec<Occupancy>,
     report_due: Moment,
     /// Empty, but on the primary.
@@ -60,15 +60,15 @@ impl Spread {
         Spread {
             fullness: 0.0,
             names: config.client_names.clone(),
-            occupancy: vec![Occupancy::default(); config.shards.into()],
+            occupancy: vec![Occupancy::default(); config.connection_groups.into()],
             report_due: Moment(0),
             directory: Directory::new(config.imbalance_ignored),
         }
     }
 
-    pub fn set_occupancy(&mut self, shard: u16, occupancy: Occupancy) {
+    pub fn set_occupancy(&mut self, group: u16, occupancy: Occupancy) {
         let was_draining = self.is_draining();
-        self.occupancy[usize::from(shard)] = occupancy;
+        self.occupancy[usize::from(group)] = occupancy;
         if self.is_draining() != was_draining {
             self.report_due = Moment(0);
         }
@@ -84,14 +84,14 @@ impl Spread {
 
     /// The replica's heartbeat calls this often enough.
     #[inline]
-    pub fn advance(&mut self, now: Moment, replica: &mut Replica, post: &mut Post) {
+    pub fn advance(&mut self, now: Moment, replica: &mut Replica, mail_out: &mut MailOut) {
         if now >= self.report_due {
             self.report_due = now + PERIOD;
-            self.report(now, replica, post);
+            self.report(now, replica, mail_out);
         }
     }
 
-    fn report(&mut self, now: Moment, replica: &mut Replica, post: &mut Post) {
+    fn report(&mut self, now: Moment, replica: &mut Replica, mail_out: &mut MailOut) {
         let status = replica.status();
         let to_voter = |(peer, round_trip)| match peer {
             Peer::Voter(voter) => Some((voter, round_trip)),
@@ -111,7 +111,7 @@ impl Spread {
             self.directory.lead(now, status.id);
             self.directory.note(now, status.id, report);
             let advice = self.directory.advise_for_period(now);
-            return self.hand_out(advice, replica, post);
+            return self.hand_out(advice, replica, mail_out);
         }
         self.directory.clear();
         if let Some(primary) = status.primary.map(Peer::from).filter(|it| *it != status.id) {
@@ -125,37 +125,37 @@ impl Spread {
         from: Peer,
         note: &[u8],
         replica: &mut Replica,
-        post: &mut Post,
+        mail_out: &mut MailOut,
     ) {
         match Note::decode(&mut Reader::new(note)) {
             Ok(Note::Report(report)) => {
                 if self.directory.note(now, from, report) {
                     let advice = self.directory.advise_for_drain(now);
-                    self.hand_out(advice, replica, post);
+                    self.hand_out(advice, replica, mail_out);
                 }
             }
-            Ok(Note::Advice(advice)) => self.follow(advice, post),
+            Ok(Note::Advice(advice)) => self.follow(advice, mail_out),
             Err(_) => {}
         }
     }
 
-    fn hand_out(&self, all: Vec<(Peer, Advice)>, replica: &mut Replica, post: &mut Post) {
+    fn hand_out(&self, all: Vec<(Peer, Advice)>, replica: &mut Replica, mail_out: &mut MailOut) {
         for (node, advice) in all {
             match node == replica.id() {
-                true => self.follow(advice, post),
+                true => self.follow(advice, mail_out),
                 false => replica.send_note(node, Note::Advice(advice).to_bytes().into()),
             }
         }
     }
 
-    fn follow(&self, advice: Advice, post: &mut Post) {
+    fn follow(&self, advice: Advice, mail_out: &mut MailOut) {
         let mut players = self.players();
         let mut unsent = advice.send.min(players.saturating_sub(advice.share));
-        // A new socket goes to the shard that has the fewest.
+        // A new socket goes to the connection group that has the fewest.
         let even_share = advice.share.div_ceil(self.occupancy.len() as u32);
         let room = advice.share.saturating_sub(players);
         let destinations = Some(advice.destinations.into());
-        for (shard, occupancy) in (0..).zip(&self.occupancy) {
+        for (group, occupancy) in (0..).zip(&self.occupancy) {
             let part = u64::from(unsent) * u64::from(occupancy.players);
             let send = part.div_ceil(players.max(1).into()) as u32;
             (unsent, players) = (unsent - send, players - occupancy.players);
@@ -164,7 +164,10 @@ impl Spread {
                 take: room.min(even_share.saturating_sub(occupancy.players)),
                 destinations: Option::clone(&destinations),
             };
-            post.push(Mail::Shard(shard, ToShard::Directions(directions)));
+            mail_out.push(Mail::ConnectionGroup(
+                group,
+                ToConnectionGroup::Directions(directions),
+            ));
         }
     }
 }

@@ -1,10 +1,10 @@
 //! Works out the parts of a rule that are the same for every viewer.
 
 use super::arguments::Arguments;
-use super::step::{Conditions, NEGATED_LINKS_MAX};
+use super::step::{Conditions, NEGATED_SEMI_JOINS_MAX};
 use super::{AnchorRows, AnchorSelections, Anchors, Binder, HiddenSearch, Meter};
 use crate::error::Result;
-use crate::plan::{Branch, LinkStep, Step};
+use crate::plan::{Branch, PlanStep, SemiJoinStep};
 use crate::tree::Condition;
 use crate::{Catalog, Hint, Plan, Table, Test};
 use worldkeep_schema::{ColumnMask, Identity};
@@ -37,7 +37,7 @@ impl Anchors<'static> for NoRows {
     }
 }
 
-fn is_constant(step: &Step) -> bool {
+fn is_constant(step: &PlanStep) -> bool {
     step.conditions.iter().all(|(_, it)| it.is_constant())
 }
 
@@ -62,7 +62,7 @@ impl<'a> Constants<'a> {
         Ok(domains.tests_of(ColumnMask::ALL).collect())
     }
 
-    /// `None` unless the subquery, which a link can stand for, picks its rows by constants alone.
+    /// `None` unless the subquery, which a semi-join can stand for, picks its rows by constants alone.
     pub fn subquery_hint(&self, column: usize, subquery: usize, negated: bool) -> Option<Hint> {
         let is_fixed = |branch: &Branch| {
             branch.checks.is_empty()
@@ -71,7 +71,7 @@ impl<'a> Constants<'a> {
         let branches = &self.plan.subqueries[subquery].branches;
         branches.iter().all(is_fixed).then_some(())?;
         let join = self.bind(|binder| binder.join_with(subquery)).ok()?;
-        (!negated || join.selected.count() <= NEGATED_LINKS_MAX).then(|| Hint {
+        (!negated || join.selected.count() <= NEGATED_SEMI_JOINS_MAX).then(|| Hint {
             far: join.table,
             on: [(column, join.on[0].1)].into(),
             negated,
@@ -80,13 +80,13 @@ impl<'a> Constants<'a> {
     }
 
     /// The same for a joined table.
-    pub fn join_hint(&self, link: &LinkStep) -> Option<Hint> {
-        is_constant(&link.step).then_some(())?;
+    pub fn join_hint(&self, semi_join: &SemiJoinStep) -> Option<Hint> {
+        is_constant(&semi_join.step).then_some(())?;
         let mut filters = Vec::new();
-        (self.bind(|binder| binder.add_partners(&link.step, &mut filters))).ok()?;
+        (self.bind(|binder| binder.add_partners(&semi_join.step, &mut filters))).ok()?;
         Some(Hint {
-            far: link.step.table,
-            on: link.on.clone(),
+            far: semi_join.step.table,
+            on: semi_join.on.clone(),
             negated: false,
             filters: filters.into(),
         })

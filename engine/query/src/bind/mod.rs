@@ -130,7 +130,7 @@ impl Plan {
         binder.branches(&self.branches, 0, &mut |binder, branch| {
             let target = branch.target.as_ref().expect("not a subquery");
             let conditions = &mut Conditions::new(table);
-            binder.fill(conditions, (target, &branch.links), purpose)?;
+            binder.fill(conditions, (target, &branch.semi_joins), purpose)?;
             count += binder
                 .select(conditions, purpose, |found| selections.push(found))?
                 .count();
@@ -187,7 +187,7 @@ struct Binder<'a, 'b, 'r> {
     scratch: Vec<u8>,
 }
 
-/// A table, whether its rule could have links, and what that came to.
+/// A table, whether its rule could have semi-joins, and what that came to.
 type BoundRule<'a> = ((TableId, bool), Rc<Permits<'a>>);
 
 type Found<'f, 'a, 'b, 'r> = dyn FnMut(&mut Binder<'a, 'b, 'r>, &'a Branch) -> Result<()> + 'f;

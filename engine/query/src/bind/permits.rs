@@ -25,7 +25,7 @@ const COPIES_PER_STEP: usize = 4;
 static NO_RULE: Shape = Shape {
     equal: ColumnMask(0),
     tests: 0,
-    links: Vec::new(),
+    semi_joins: Vec::new(),
     is_looked_up: false,
     is_one_permit: true,
 };
@@ -37,12 +37,12 @@ pub struct HiddenSearch<'s> {
     pub filters: &'s [Filter],
     /// The columns that the rule fixes as well.
     pub rule_columns: ColumnMask,
-    /// The most tests of any selection, those of its rule and its links included.
+    /// The most tests of any selection, those of its rule and its semi-joins included.
     pub tests: usize,
-    /// Each link's table, and whether a row has one partner there at most.
-    pub links: &'s [(TableId, bool)],
+    /// Each semi-join's table, and whether a row has one partner there at most.
+    pub semi_joins: &'s [(TableId, bool)],
     /// How many of those, at the front, are the rule's.
-    pub rule_links: usize,
+    pub rule_semi_joins: usize,
     pub is_sorted: bool,
     /// How many selections each filter counts as.
     pub copies: usize,
@@ -89,8 +89,8 @@ impl Conditions<'_> {
         if !lists_hints && !common.has_remainder() {
             return (*gate != Gate::default()).then(|| common.clone());
         }
-        // A window of cells becomes keys, and so does a subquery that cannot be a link here.
-        let (remainder, domains) = (common.compared | common.linked, &self.domains);
+        // A window of cells becomes keys, and so does a subquery that cannot be a semi-join here.
+        let (remainder, domains) = (common.compared | common.joined, &self.domains);
         let keys = gate.keys | domains.listed() & remainder & !domains.table.float_columns();
         let mut tests = Vec::from_iter(domains.tests_of(remainder & !keys));
         let compared = tests.iter().map(Test::columns).collect();
@@ -109,7 +109,7 @@ impl Conditions<'_> {
             leading: common.leading,
             revealed: common.revealed,
             compared,
-            linked: common.linked & joined.map(|on| ColumnMask(1 << on.0)).collect(),
+            joined: common.joined & joined.map(|on| ColumnMask(1 << on.0)).collect(),
             tests: tests.into(),
         }))
     }
@@ -150,11 +150,11 @@ impl Table {
         for (branch, parts) in branches.filter(|(_, parts)| parts.guard.gate.may_lapse) {
             binder.branches(branch, 0, &mut |binder, branch| {
                 let (target, mut permit) = (branch.target.as_ref(), Conditions::new(self));
-                let step = (target.expect("not a subquery"), &branch.links[..]);
+                let step = (target.expect("not a subquery"), &branch.semi_joins[..]);
                 binder.fill(&mut permit, step, Purpose::ANCHOR)?;
                 permit
                     .joins
-                    .retain(|it| parts.guard.linked.contains(it.on[0].0));
+                    .retain(|it| parts.guard.joined.contains(it.on[0].0));
                 for join in &permit.joins {
                     let columns = join.on.iter().map(|on| ColumnMask(1 << on.1)).collect();
                     joined.extend(join.filters.iter().map(|it| (it.clone(), columns)));
@@ -240,7 +240,7 @@ impl<'a> Binder<'a, '_, '_> {
                 let is_one_row = |it: &Selection| {
                     matches!(purpose, Purpose::Rows { .. })
                         && [parts.guard.gate.keys, it.filter.equal] == [primary_key; 2]
-                        && it.filter.tests.len() + it.links.len() == 0
+                        && it.filter.tests.len() + it.semi_joins.len() == 0
                 };
                 both.multiply(&mut self.scratch, |mut selection| {
                     if !is_one_row(&selection) {
@@ -251,7 +251,7 @@ impl<'a> Binder<'a, '_, '_> {
             }
             debug_assert!(made <= selected.most, "more selections than were paid for");
             all = match purpose {
-                // Each is a choice for whatever links to them, and so multiplies that out.
+                // Each is a choice for whatever semi-joins to them, and so multiplies that out.
                 Purpose::Partners => all.and(selected),
                 // The limit on keys is for the query's own, in however many ways a rule shows them.
                 Purpose::Rows { .. } => std::cmp::max_by_key(all, selected, Selected::count),
@@ -281,7 +281,7 @@ impl<'a> Binder<'a, '_, '_> {
         // A key that the step gives in full is let through once at most.
         let is_within = shape.is_one_permit
             && shape.equal.0 & !listed.0 == 0
-            && shape.tests + shape.links.len() == 0;
+            && shape.tests + shape.semi_joins.len() == 0;
         let permitted = if is_within { 1 } else { opened.selections };
         let copies = own.partner_choices().saturating_mul(permitted);
         let spares = own.choices().map(|join| join.selected.spare);
@@ -293,7 +293,7 @@ impl<'a> Binder<'a, '_, '_> {
             spare: spares.fold(permitted.min(FREE_PERMITS), usize::max),
             bytes: own.bytes(),
             is_hidden: true,
-            tests: tests + shape.links.len(),
+            tests: tests + shape.semi_joins.len(),
             equal: ColumnMask(listed.0 & !own.domains.nulls().0),
         };
         if selected.count() > SELECTIONS_MAX {
@@ -305,7 +305,7 @@ impl<'a> Binder<'a, '_, '_> {
             .saturating_add(opened.selections);
         (self.anchors).pay(copied.min(u32::MAX as usize) / COPIES_PER_STEP)?;
         if let (Purpose::Rows { is_sorted, .. }, 1..) = (purpose, selected.most) {
-            let own_links = own.joins.iter().flat_map(|join| {
+            let own_semi_joins = own.joins.iter().flat_map(|join| {
                 let known = (join.on.iter()).fold(join.selected.equal.0, |m, on| m | 1 << on.1);
                 let is_one = (self.catalog.table(join.table)).is_identified_by(ColumnMask(known));
                 let count = if join.kind.negated {
@@ -315,13 +315,15 @@ impl<'a> Binder<'a, '_, '_> {
                 };
                 std::iter::repeat_n((join.table, is_one), count.max(1))
             });
-            let links = SmallVec::<[_; 2]>::from_iter(shape.links.iter().copied().chain(own_links));
+            let semi_joins = SmallVec::<[_; 2]>::from_iter(
+                shape.semi_joins.iter().copied().chain(own_semi_joins),
+            );
             self.anchors.prepay(&HiddenSearch {
                 filters: &filters,
                 rule_columns: shape.equal,
                 tests,
-                links: &links,
-                rule_links: shape.links.len(),
+                semi_joins: &semi_joins,
+                rule_semi_joins: shape.semi_joins.len(),
                 is_sorted,
                 copies: copies.div_ceil(selected.spare),
                 bytes: selected.bytes,
@@ -346,7 +348,7 @@ impl<'a> Binder<'a, '_, '_> {
                     let target = branch.target.as_ref().expect("not a subquery");
                     let permit =
                         found.push_mut(Conditions::new(binder.catalog.table(target.table)));
-                    binder.fill(permit, (target, &branch.links), purpose)
+                    binder.fill(permit, (target, &branch.semi_joins), purpose)
                 })?;
                 if shape.is_one_permit && found.len() > 1 {
                     let (first, others) = found.split_first_mut().expect("several");

@@ -3,14 +3,14 @@
 use super::domain::Domains;
 use super::{Binder, Meter, SELECTIONS_MAX, too_many_selections};
 use crate::error::Result;
-use crate::plan::{LinkStep, Step};
-use crate::{Filter, Link, LinkKind, Scalar, Selection, Table, Test};
+use crate::plan::{PlanStep, SemiJoinStep};
+use crate::{Filter, Scalar, Selection, SemiJoin, SemiJoinKind, Table, Test};
 use smallvec::SmallVec;
 use std::rc::Rc;
 use worldkeep_schema::{ColumnMask, TableId};
 
-/// `NOT IN` needs a link for each filter of its subquery. With more, it lists the values instead.
-pub(super) const NEGATED_LINKS_MAX: usize = 8;
+/// `NOT IN` needs a semi-join for each filter of its subquery. With more, it lists the values instead.
+pub(super) const NEGATED_SEMI_JOINS_MAX: usize = 8;
 
 /// What a step's selections are for.
 #[derive(Clone, Copy)]
@@ -20,7 +20,7 @@ pub(super) enum Purpose {
         is_hidden: bool,
         is_sorted: bool,
     },
-    /// They become the far side of a link, which has no links of its own.
+    /// They become the far side of a semi-join, which has no semi-joins of its own.
     Partners,
 }
 
@@ -37,7 +37,7 @@ pub(super) struct Conditions<'a> {
 pub(super) struct Join {
     pub table: TableId,
     pub on: Box<[(usize, usize)]>,
-    pub kind: LinkKind,
+    pub kind: SemiJoinKind,
     pub filters: Rc<[Filter]>,
     pub selected: Selected,
 }
@@ -77,8 +77,8 @@ impl Selected {
 }
 
 impl Join {
-    /// How many links it gives each selection at most.
-    fn links(&self) -> usize {
+    /// How many semi-joins it gives each selection at most.
+    fn semi_joins(&self) -> usize {
         if self.kind.negated {
             self.selected.most.max(1)
         } else {
@@ -86,8 +86,8 @@ impl Join {
         }
     }
 
-    fn link(&self, filter: &Filter) -> Link {
-        Link {
+    fn semi_join(&self, filter: &Filter) -> SemiJoin {
+        SemiJoin {
             on: self.on.clone(),
             filter: filter.clone(),
             kind: self.kind,
@@ -123,13 +123,13 @@ impl<'a> Conditions<'a> {
 
     /// At least the memory of each selection, without what rules add to it.
     pub fn bytes(&self) -> usize {
-        let links = self
+        let semi_joins = self
             .joins
             .iter()
-            .map(|join| join.links() * join.selected.bytes);
+            .map(|join| join.semi_joins() * join.selected.bytes);
         let tests = self.domains.test_count() * size_of::<Test>();
-        let own = self.domains.measure(&self.tests).1 + size_of::<Link>() - size_of::<Filter>();
-        own + tests + links.sum::<usize>()
+        let own = self.domains.measure(&self.tests).1 + size_of::<SemiJoin>() - size_of::<Filter>();
+        own + tests + semi_joins.sum::<usize>()
     }
 
     /// Gives a selection for each combination of listed values and of partners' filters.
@@ -145,7 +145,8 @@ impl<'a> Conditions<'a> {
                 return give(filter.into());
             }
             for combination in 0..combinations {
-                let (mut links, mut stride) = (Vec::with_capacity(self.joins.len()), combinations);
+                let (mut semi_joins, mut stride) =
+                    (Vec::with_capacity(self.joins.len()), combinations);
                 for join in &self.joins {
                     let mut filters = &join.filters[..];
                     if !join.kind.negated {
@@ -153,11 +154,11 @@ impl<'a> Conditions<'a> {
                         filters =
                             std::slice::from_ref(&filters[combination / stride % filters.len()]);
                     }
-                    links.extend(filters.iter().map(|filter| join.link(filter)));
+                    semi_joins.extend(filters.iter().map(|filter| join.semi_join(filter)));
                 }
                 give(Selection {
                     filter: filter.clone(),
-                    links: links.into(),
+                    semi_joins: semi_joins.into(),
                 });
             }
         });
@@ -176,7 +177,7 @@ impl<'a> Binder<'a, '_, '_> {
     pub(super) fn fill(
         &mut self,
         conditions: &mut Conditions<'a>,
-        (step, links): (&Step, &[LinkStep]),
+        (step, semi_joins): (&PlanStep, &[SemiJoinStep]),
         purpose: Purpose,
     ) -> Result<()> {
         let Conditions {
@@ -185,23 +186,28 @@ impl<'a> Binder<'a, '_, '_> {
             joins,
         } = conditions;
         for (column, condition) in &step.conditions {
-            let link = self
+            let semi_join = self
                 .plan
-                .as_link(self.catalog, (step.table, *column), condition);
-            if let (Some((subquery, negated)), Purpose::Rows { .. }) = (link, purpose) {
+                .as_semi_join(self.catalog, (step.table, *column), condition);
+            if let (Some((subquery, negated)), Purpose::Rows { .. }) = (semi_join, purpose) {
                 let mut join = self.join_with(subquery)?;
                 (join.on[0].0, join.kind.negated) = (*column, negated);
-                if !negated || join.selected.count() <= NEGATED_LINKS_MAX {
+                if !negated || join.selected.count() <= NEGATED_SEMI_JOINS_MAX {
                     joins.push(join);
                     continue;
                 }
             }
             self.narrow(domains.of(*column), condition)?;
         }
-        for link in links {
+        for semi_join in semi_joins {
             let mut filters = Vec::new();
-            let selected = self.add_partners(&link.step, &mut filters)?;
-            joins.push(self.join(link.step.table, link.on.clone(), filters, selected));
+            let selected = self.add_partners(&semi_join.step, &mut filters)?;
+            joins.push(self.join(
+                semi_join.step.table,
+                semi_join.on.clone(),
+                filters,
+                selected,
+            ));
         }
         tests.extend_from_slice(&step.tests);
         Ok(())
@@ -217,7 +223,7 @@ impl<'a> Binder<'a, '_, '_> {
         Join {
             table,
             on,
-            kind: LinkKind {
+            kind: SemiJoinKind {
                 negated: false,
                 of_rule: self.meter == Meter::Rule,
             },
@@ -238,7 +244,7 @@ impl<'a> Binder<'a, '_, '_> {
             all = all.and(binder.add_partners(&last.step, &mut filters)?);
             Ok(())
         })?;
-        // Without any link, a viewer who may see no partner would be billed as for a public table.
+        // Without any semi-join, a viewer who may see no partner would be billed as for a public table.
         if all.is_hidden && filters.is_empty() {
             filters.push(Filter::none(table));
         }
@@ -249,7 +255,7 @@ impl<'a> Binder<'a, '_, '_> {
 
     pub(super) fn add_partners(
         &mut self,
-        step: &Step,
+        step: &PlanStep,
         filters: &mut Vec<Filter>,
     ) -> Result<Selected> {
         let conditions = &mut Conditions::new(self.catalog.table(step.table));

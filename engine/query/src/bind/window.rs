@@ -109,7 +109,7 @@ impl Binder<'_, '_, '_> {
             return None;
         };
         let (step, plan) = (branch.target.as_ref()?, self.plan);
-        let others = branch.links.len() + branch.anchors[0].checks.len() + step.tests.len();
+        let others = branch.semi_joins.len() + branch.anchors[0].checks.len() + step.tests.len();
         if others + plan.subqueries.len() > 0 || plan.has_rules() || plan.limit.is_some() {
             return None;
         }

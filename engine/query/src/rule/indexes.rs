@@ -86,14 +86,14 @@ impl Rule {
                 has_keys_alone |= path.ordered;
             }
             wanted.extend((!has_keys_alone).then(|| copy(leading, Vec::new())));
-            // A search that lacks the values of the rule's links falls back on the declared indexes.
-            let unlinked = gate.keys | parts.guard.compared | parts.guard.revealed;
+            // A search that lacks the values of the rule's semi-joins falls back on the declared indexes.
+            let unjoined = gate.keys | parts.guard.compared | parts.guard.revealed;
             for path in table
                 .paths()
                 .iter()
                 .filter(|it| leading != gate.keys && it.ordered)
             {
-                if path.known_prefix(unlinked) > 0 {
+                if path.known_prefix(unjoined) > 0 {
                     copies.push(WantedIndex {
                         flag: None,
                         ..copy(

@@ -22,7 +22,7 @@ pub(crate) struct Rule {
     pub parts: Vec<Parts>,
     /// The columns on which a player's conditions may steer a search past hidden rows.
     pub revealed: ColumnMask,
-    /// Whether it has a link that no list of values could replace.
+    /// Whether it has a semi-join that no list of values could replace.
     pub has_joins: bool,
     /// The columns that must equal `:viewer`.
     pub viewers: ColumnMask,
@@ -35,8 +35,8 @@ pub(crate) struct Rule {
 pub(crate) struct Shape {
     pub equal: ColumnMask,
     pub tests: usize,
-    /// Each link's table, and whether a row has one partner there at most.
-    pub links: Vec<(TableId, bool)>,
+    /// Each semi-join's table, and whether a row has one partner there at most.
+    pub semi_joins: Vec<(TableId, bool)>,
     /// Whether rows decide how many keys and ranges it opens, rather than its text alone.
     pub is_looked_up: bool,
     /// Whether all that it opens can be said as one set of conditions, in which no key comes twice.
@@ -62,7 +62,10 @@ impl Rule {
             parts: parts.collect::<Result<_>>()?,
             revealed,
             denying: tables_under_not(&plan),
-            has_joins: plan.branches.iter().any(|branch| !branch.links.is_empty()),
+            has_joins: plan
+                .branches
+                .iter()
+                .any(|branch| !branch.semi_joins.is_empty()),
             viewers: ColumnMask(viewers.reduce(|all, next| all & next).unwrap_or(0)),
             plan,
         })
@@ -80,13 +83,22 @@ impl Rule {
         ColumnMask(targets.fold(0, |mask, step| mask | step.nulls().0))
     }
 
-    /// For each of its links, the far table and the columns whose values it looks up there.
+    /// For each of its semi-joins, the far table and the columns whose values it looks up there.
     pub fn lookups<'r>(
         &'r self,
         catalog: &'r Catalog,
     ) -> impl Iterator<Item = (TableId, ColumnMask)> {
-        let joins = self.plan.branches.iter().flat_map(|branch| &branch.links);
-        let joins = joins.map(|link| (&link.step, link.on.iter().fold(0, |m, on| m | 1 << on.1)));
+        let joins = self
+            .plan
+            .branches
+            .iter()
+            .flat_map(|branch| &branch.semi_joins);
+        let joins = joins.map(|semi_join| {
+            (
+                &semi_join.step,
+                semi_join.on.iter().fold(0, |m, on| m | 1 << on.1),
+            )
+        });
         let subqueries = self.plan.subqueries.iter().flat_map(|subquery| {
             let lasts = subquery.branches.iter().filter_map(|it| it.anchors.last());
             lasts.filter_map(|last| Some((&last.step, 1 << subquery.partners?.1)))
@@ -114,7 +126,7 @@ fn tables_under_not(plan: &Plan) -> BTreeSet<TableId> {
         tables.extend(followed.clone().filter(|_| is_negated).map(|it| it.table));
         let steps = followed
             .chain(&branch.target)
-            .chain(branch.links.iter().map(|it| &it.step));
+            .chain(branch.semi_joins.iter().map(|it| &it.step));
         let checks = (branch.anchors.iter().flat_map(|it| &it.checks)).chain(&branch.checks);
         let conditions = steps.flat_map(|it| &it.conditions).map(|it| &it.1);
         for condition in conditions.chain(checks.map(|it| &it.condition)) {
@@ -139,12 +151,14 @@ impl Shape {
             tests: step.tests.len(),
             ..Shape::default()
         };
-        let link = |far, known| (far, catalog.table(far).is_identified_by(ColumnMask(known)));
+        let semi_join = |far, known| (far, catalog.table(far).is_identified_by(ColumnMask(known)));
         for (column, condition) in &step.conditions {
             let ty = present_type(catalog.table(step.table).column_type(*column));
-            if let Some((subquery, _)) = plan.as_link(catalog, (step.table, *column), condition) {
+            if let Some((subquery, _)) =
+                plan.as_semi_join(catalog, (step.table, *column), condition)
+            {
                 let (far, output) = plan.subqueries[subquery].partners.expect("a link");
-                shape.links.push(link(far, 1 << output));
+                shape.semi_joins.push(semi_join(far, 1 << output));
                 continue;
             }
             if condition.is_fixing() && !is_float(ty) {
@@ -153,10 +167,10 @@ impl Shape {
                 shape.tests += 1;
             }
         }
-        for joined in &branch.links {
+        for joined in &branch.semi_joins {
             let fixed = joined.step.fixed().0 & !joined.step.nulls().0;
             let known = (joined.on.iter()).fold(fixed, |m, on| m | 1 << on.1);
-            shape.links.push(link(joined.step.table, known));
+            shape.semi_joins.push(semi_join(joined.step.table, known));
             shape.tests += joined
                 .step
                 .conditions
@@ -164,12 +178,16 @@ impl Shape {
                 .filter(|c| !c.1.is_fixing())
                 .count();
         }
-        let steps = branch.links.iter().map(|link| &link.step).chain([step]);
+        let steps = branch
+            .semi_joins
+            .iter()
+            .map(|semi_join| &semi_join.step)
+            .chain([step]);
         let conditions = steps.flat_map(|step| &step.conditions).map(|it| &it.1);
         let mut conditions = conditions.chain(branch.checks.iter().map(|atom| &atom.condition));
         shape.is_looked_up = !branch.anchors.is_empty() || conditions.any(Condition::has_subquery);
         shape.is_one_permit = branch.anchors.is_empty()
-            || shape.equal.0.count_ones() <= 1 && shape.tests + shape.links.len() == 0;
+            || shape.equal.0.count_ones() <= 1 && shape.tests + shape.semi_joins.len() == 0;
         shape
     }
 }

@@ -7,7 +7,7 @@
 
 use crate::bind::Constants;
 use crate::error::Result;
-use crate::plan::{Branch, Step, Subquery};
+use crate::plan::{Branch, PlanStep, Subquery};
 use crate::scalar::{is_float, present_type};
 use crate::tree::{Condition, Set, Term};
 use crate::{Catalog, Comparison, Flag, Guard, Plan};
@@ -20,7 +20,7 @@ pub(crate) struct Parts {
     pub guard: Arc<Guard>,
     /// Whether some key comes from the viewer or from other rows.
     pub has_own_keys: bool,
-    /// The columns by which a link leads to its rows, and by which a viewer's partners are picked.
+    /// The columns by which a semi-join leads to its rows, and by which a viewer's partners are picked.
     pub looked_up: Vec<(TableId, ColumnMask)>,
 }
 
@@ -37,16 +37,16 @@ impl Parts {
         let (mut tested, mut hints, mut block_lists) = (Vec::new(), Vec::new(), Vec::new());
         for (column, condition) in &step.conditions {
             let mask = ColumnMask(1 << column);
-            let link = plan.as_link(catalog, (step.table, *column), condition);
-            looked_up.extend(link.map(|_| (step.table, mask)));
+            let semi_join = plan.as_semi_join(catalog, (step.table, *column), condition);
+            looked_up.extend(semi_join.map(|_| (step.table, mask)));
             if is_block_list(plan, condition) {
-                block_lists.push((mask, link.is_some()));
-            } else if let Some((subquery, negated)) = link {
+                block_lists.push((mask, semi_join.is_some()));
+            } else if let Some((subquery, negated)) = semi_join {
                 if let Some(hint) = constants.subquery_hint(*column, subquery, negated) {
                     hints.push(hint);
                     continue;
                 }
-                guard.linked |= mask;
+                guard.joined |= mask;
                 if !negated {
                     guard.leading |= mask;
                     let branches = plan.subqueries[subquery].branches.iter();
@@ -62,23 +62,27 @@ impl Parts {
                 guard.compared |= mask;
             }
         }
-        for link in &branch.links {
-            let columns = link.on.iter().map(|on| ColumnMask(1 << on.0)).collect();
+        for semi_join in &branch.semi_joins {
+            let columns = semi_join
+                .on
+                .iter()
+                .map(|on| ColumnMask(1 << on.0))
+                .collect();
             looked_up.push((step.table, columns));
-            if let Some(hint) = constants.join_hint(link) {
+            if let Some(hint) = constants.join_hint(semi_join) {
                 hints.push(hint);
                 continue;
             }
-            guard.linked |= columns;
+            guard.joined |= columns;
             guard.leading |= columns;
-            looked_up.push(keys_of(catalog, &link.step));
+            looked_up.push(keys_of(catalog, &semi_join.step));
         }
         // Where the viewer decides nothing else, a new account could read what a block list hides.
         let has_checks = !(branch.anchors.is_empty() && branch.checks.is_empty());
         if has_own_keys || has_checks || guard.has_remainder() {
-            for (column, is_link) in block_lists {
-                match is_link {
-                    true => guard.linked |= column,
+            for (column, is_semi_join) in block_lists {
+                match is_semi_join {
+                    true => guard.joined |= column,
                     false => guard.compared |= column,
                 }
             }
@@ -93,7 +97,7 @@ impl Parts {
             condition.has_subquery() && (keys | guard.compared).contains(*column)
         };
         guard.gate.may_lapse =
-            has_checks || !guard.linked.is_empty() || step.conditions.iter().any(is_looked_up);
+            has_checks || !guard.joined.is_empty() || step.conditions.iter().any(is_looked_up);
         let tests = [constants.tests(table, &tested)?, step.tests.clone()].concat();
         if tests.len() + hints.len() > 0 {
             let (tests, hints) = (tests.into(), hints.into());
@@ -107,7 +111,7 @@ impl Parts {
     }
 }
 
-pub(super) fn keys_of(catalog: &Catalog, step: &Step) -> (TableId, ColumnMask) {
+pub(super) fn keys_of(catalog: &Catalog, step: &PlanStep) -> (TableId, ColumnMask) {
     (
         step.table,
         step.fixed() & !catalog.table(step.table).float_columns(),
@@ -130,7 +134,7 @@ fn is_viewers_own(subquery: &Subquery) -> bool {
     (subquery.branches.iter()).all(|branch| branch.anchors.iter().any(|it| is_viewers(&it.step)))
 }
 
-pub(super) fn is_viewers(step: &Step) -> bool {
+pub(super) fn is_viewers(step: &PlanStep) -> bool {
     let mut conditions = step.conditions.iter();
     conditions.any(|(_, it)| *it == Condition::Compare(Comparison::Equal, Term::Viewer))
 }

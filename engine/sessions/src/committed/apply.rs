@@ -1,19 +1,19 @@
-//! Applies durable records one at a time, and writes what each means for clients into the release.
+//! Applies durable records one at a time, and writes what each means for clients into the delta batch.
 
 use super::history::proved_offset;
-use super::members::Stage;
+use super::logins::Stage;
 use super::turns::Task;
-use super::{Committed, overtaken};
-use crate::messages::{Greeting, News, Notice};
+use super::{CommittedState, overtaken};
+use crate::messages::{BatchEntry, Greeting, ToConnection};
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Offset, Outcome, Reader, RequestId, StreamId};
 use worldkeep_state::{Receipt, RecordError, Status, World};
-use worldkeep_views::Viewer;
+use worldkeep_views::ConnectionId;
 
-/// A release takes no further batch past this, which is a few hundred small commits. So the shards send
+/// A delta batch takes no further batch past this, which is a few hundred small commits. So the connection groups send
 /// the first of a backlog while the rest are applied.
-const RELEASE_BYTES: usize = 32 << 10;
-/// Reads get a turn once records have brought this share of what all releases together may hold.
+const DELTA_BATCH_BYTES: usize = 32 << 10;
+/// Reads get a turn once records have brought this share of what all delta batches together may hold.
 const TURNS_MIN: usize = 16;
 
 /// What the records held that one call took.
@@ -25,32 +25,36 @@ pub struct Taken {
     pub has_step: bool,
 }
 
-impl Committed {
+impl CommittedState {
     /// Takes the records of a durable batch. After an error the world is not to be trusted.
     pub fn apply(&mut self, records: &[u8]) -> Result<(), RecordError> {
         self.apply_up_to(records, usize::MAX).map(drop)
     }
 
-    /// Like [`Committed::apply`], but stops when the shards have enough to read. Poll before
+    /// Like [`CommittedState::apply`], but stops when the connection groups have enough to read. Poll before
     /// passing it the rest.
     pub fn apply_while_room(&mut self, records: &[u8]) -> Result<Taken, RecordError> {
-        self.releases.reclaim();
+        self.delta_batches.reclaim();
         if self.is_backlogged() {
             return Ok(Taken::default());
         }
-        let turn_bytes = self.config.release_bytes_max / TURNS_MIN;
-        let taken = match self.releases.open.size() > RELEASE_BYTES {
+        let turn_bytes = self.config.delta_batch_bytes_max / TURNS_MIN;
+        let taken = match self.delta_batches.open.size() > DELTA_BATCH_BYTES {
             true => Taken::default(),
             false => self.apply_up_to(records, turn_bytes)?,
         };
-        let bytes = self.bytes_since_turn + self.releases.open.size();
+        let bytes = self.bytes_since_turn + self.delta_batches.open.size();
         self.is_amid_backlog = taken.bytes < records.len() && bytes <= turn_bytes;
         Ok(taken)
     }
 
-    fn apply_up_to(&mut self, records: &[u8], release_bytes: usize) -> Result<Taken, RecordError> {
+    fn apply_up_to(
+        &mut self,
+        records: &[u8],
+        delta_batch_bytes: usize,
+    ) -> Result<Taken, RecordError> {
         let (mut reader, mut taken) = (Reader::new(records), Taken::default());
-        while !reader.is_empty() && self.releases.open.size() <= release_bytes {
+        while !reader.is_empty() && self.delta_batches.open.size() <= delta_batch_bytes {
             let loaded = self
                 .loaded
                 .as_mut()
@@ -62,7 +66,7 @@ impl Committed {
                 self.publish_transaction(offset);
             }
             if let Some(term) = self.applied.term.take() {
-                self.releases.open.notices.push(Notice::Term(term));
+                self.delta_batches.open.entries.push(BatchEntry::Term(term));
             }
             if let Some(receipt) = self.applied.receipt.take() {
                 self.act_on(receipt);
@@ -74,14 +78,14 @@ impl Committed {
 
     fn publish_transaction(&mut self, offset: Offset) {
         let loaded = self.loaded.as_mut().expect("a record was applied");
-        let release = &mut self.releases.open;
+        let delta_batch = &mut self.delta_batches.open;
         let steps = loaded
             .views
-            .commit(&loaded.world, &self.applied, &mut release.deltas);
+            .commit(&loaded.world, &self.applied, &mut delta_batch.deltas);
         let evicted = loaded.views.take_evicted();
         let mut attached = None;
         if let Some(Receipt::Outcome { request, .. }) = &self.applied.receipt {
-            attached = self.members.attached_to(request.stream);
+            attached = self.logins.attached_to(request.stream);
             self.applied.receipt.take_if(|_| attached.is_none());
         }
         // An evicted caller gets its changes later, so its outcome must wait for them.
@@ -90,24 +94,24 @@ impl Committed {
                 request,
                 outcome: Outcome::Committed { value, .. },
             }) => attached
-                .filter(|caller| evicted.iter().all(|(viewer, _)| viewer != caller))
+                .filter(|caller| evicted.iter().all(|(connection, _)| connection != caller))
                 .filter(|caller| !self.behind.contains_key(caller))
                 .map(|caller| (caller, request.sequence, value)),
             _ => None,
         };
         if !steps.is_empty() || caller.is_some() {
-            let tag = release.keep(self.applied.tag());
-            release.notices.push(Notice::Transaction {
+            let tag = delta_batch.keep(self.applied.tag());
+            delta_batch.entries.push(BatchEntry::Transaction {
                 offset,
                 time: loaded.world.time().into(),
                 tag,
                 steps,
             });
         }
-        if let Some((viewer, sequence, value)) = caller {
-            let value = release.keep(value);
-            release.notices.push(Notice::Committed {
-                viewer,
+        if let Some((connection, sequence, value)) = caller {
+            let value = delta_batch.keep(value);
+            delta_batch.entries.push(BatchEntry::Committed {
+                connection,
                 sequence,
                 value,
             });
@@ -117,11 +121,11 @@ impl Committed {
             self.retries.hurry_all(self.now);
             let schemas = &mut loaded.schemas;
             if schemas.change_to(loaded.world.schema()) {
-                release.notices.push(schemas.notice());
+                delta_batch.entries.push(schemas.entry());
             }
         }
-        for (viewer, _) in evicted {
-            self.fall_behind(viewer, offset);
+        for (connection, _) in evicted {
+            self.fall_behind(connection, offset);
         }
     }
 
@@ -131,8 +135,8 @@ impl Committed {
                 request: RequestId { stream, sequence },
                 outcome,
             } => {
-                if let Some(viewer) = self.members.attached_to(stream) {
-                    self.tell_outcome(viewer, sequence, outcome);
+                if let Some(connection) = self.logins.attached_to(stream) {
+                    self.tell_outcome(connection, sequence, outcome);
                 }
             }
             Receipt::Opened {
@@ -147,30 +151,33 @@ impl Committed {
                 }
                 match self.holder(stream) {
                     Some((_, held)) if held == epoch => return,
-                    Some((viewer, _)) => self.close(viewer, CloseReason::Superseded),
+                    Some((connection, _)) => self.close(connection, CloseReason::Superseded),
                     None => {}
                 }
-                if let Some((viewer, greeting)) = self.members.opened(attachment, stream, epoch) {
+                if let Some((connection, greeting)) = self.logins.opened(attachment, stream, epoch)
+                {
                     let principal = greeting.principal;
                     let before = Offset(self.offset().0 - u64::from(self.applied.offset.is_some()));
-                    self.releases.open.tell(viewer, News::Admitted);
+                    self.delta_batches
+                        .open
+                        .tell(connection, ToConnection::Admitted);
                     (self.players).push(
                         self.now,
                         principal,
-                        viewer,
+                        connection,
                         Task::Welcome(greeting, before),
                     );
                 }
             }
             Receipt::OpenRefused { attachment, reason } => {
                 let world = &self.loaded.as_ref().expect("a record was applied").world;
-                if let Some((viewer, greeting)) = self.members.opener(attachment) {
+                if let Some((connection, greeting)) = self.logins.opener(attachment) {
                     let reason = match reason {
                         CloseReason::Superseded if self.recent_logins.have_overtaken(greeting) => {
                             overtaken()
                         }
                         CloseReason::Superseded => {
-                            return self.members.open_again(attachment, world);
+                            return self.logins.open_again(attachment, world);
                         }
                         CloseReason::Unavailable(_) if is_shut_out(world, greeting) => {
                             CloseReason::Superseded
@@ -179,31 +186,38 @@ impl Committed {
                     };
                     // A stream of another history is gone too, but that is the lesser news.
                     let reason = proved_offset(world, greeting).err().unwrap_or(reason);
-                    self.close(viewer, reason);
+                    self.close(connection, reason);
                 } else if let CloseReason::Denied(_) = reason
                     && let Some(stream) = world.stream_attached_as(attachment)
-                    && let Some(viewer) = self.members.attached_to(stream.session().stream)
+                    && let Some(connection) = self.logins.attached_to(stream.session().stream)
                 {
-                    self.close(viewer, reason);
+                    self.close(connection, reason);
                 } else if let CloseReason::Unauthenticated(_) = reason
-                    && let Some(viewer) = self.members.send_claims(attachment, world)
+                    && let Some(connection) = self.logins.send_claims(attachment, world)
                 {
-                    self.releases.open.tell(viewer, News::Resend);
+                    self.delta_batches
+                        .open
+                        .tell(connection, ToConnection::Resend);
                 }
             }
             Receipt::Detached { stream, epoch } => {
-                if let Some((viewer, _)) = self.holder(stream).filter(|(_, held)| *held <= epoch) {
-                    self.close(viewer, CloseReason::Unavailable("its lease ran out".into()));
+                if let Some((connection, _)) =
+                    self.holder(stream).filter(|(_, held)| *held <= epoch)
+                {
+                    self.close(
+                        connection,
+                        CloseReason::Unavailable("its lease ran out".into()),
+                    );
                 }
             }
         }
     }
 
     /// The connection here that is attached to a stream, and its epoch.
-    fn holder(&mut self, stream: StreamId) -> Option<(Viewer, u64)> {
-        let viewer = self.members.attached_to(stream)?;
-        match self.members.get(viewer)?.stage {
-            Stage::Attached { epoch, .. } => Some((viewer, epoch)),
+    fn holder(&mut self, stream: StreamId) -> Option<(ConnectionId, u64)> {
+        let connection = self.logins.attached_to(stream)?;
+        match self.logins.get(connection)?.stage {
+            Stage::Attached { epoch, .. } => Some((connection, epoch)),
             Stage::Opening { .. } => None,
         }
     }

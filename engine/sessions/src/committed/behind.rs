@@ -3,14 +3,14 @@
 //! Such a client is *behind*: its connection stays at the last offset that it got, and it is sent
 //! each transaction as that is found. An outcome waits for the transactions before it.
 
-use super::Committed;
+use super::CommittedState;
 use super::turns::Task;
-use crate::messages::{Greeting, News, Release};
+use crate::messages::{DeltaBatch, Greeting, ToConnection};
 use std::collections::VecDeque;
 use std::time::Duration;
 use worldkeep_protocol::{Block, ops};
 use worldkeep_schema::{Moment, Offset, Outcome};
-use worldkeep_views::{Transaction, Viewer};
+use worldkeep_views::{ConnectionId, Transaction};
 
 /// A client that has not caught up in this time gets a snapshot.
 pub(super) const CATCHING_UP_MAX: Duration = Duration::from_secs(5);
@@ -19,12 +19,12 @@ const REPEATED_WITHIN: Duration = Duration::from_secs(60);
 const CHECK_PERIOD: Duration = Duration::from_millis(250);
 
 pub(super) struct Behind {
-    viewer: Viewer,
+    connection: ConnectionId,
     /// Until its Welcome, which goes with its first rows.
     pub greeting: Option<Box<Greeting>>,
     /// No less than the last offset that it was told of.
     pub announced: Offset,
-    /// Whether its shard holds it there.
+    /// Whether its connection group holds it there.
     is_held: bool,
     /// Each after the offset that its cache must have reached, and its sequence number.
     pub outcomes: VecDeque<(Offset, u64, Outcome)>,
@@ -35,9 +35,9 @@ pub(super) struct Behind {
 }
 
 impl Behind {
-    pub fn new(viewer: Viewer, announced: Offset, now: Moment) -> Behind {
+    pub fn new(connection: ConnectionId, announced: Offset, now: Moment) -> Behind {
         Behind {
-            viewer,
+            connection,
             greeting: None,
             announced,
             is_held: false,
@@ -49,25 +49,25 @@ impl Behind {
     }
 
     /// Keeps heartbeats from telling it of the node's offset. Call it after sending it anything.
-    pub fn hold(&mut self, release: &mut Release) {
+    pub fn hold(&mut self, delta_batch: &mut DeltaBatch) {
         if self.greeting.is_none() && !std::mem::replace(&mut self.is_held, true) {
-            release.tell(self.viewer, News::Behind);
+            delta_batch.tell(self.connection, ToConnection::Behind);
         }
     }
 
-    pub fn send_block(&mut self, release: &mut Release, block: Block, ops: Vec<u8>) {
+    pub fn send_block(&mut self, delta_batch: &mut DeltaBatch, block: Block, ops: Vec<u8>) {
         (self.announced, self.is_held) = (block.offset, false);
-        release.tell(self.viewer, News::Block { block, ops });
+        delta_batch.tell(self.connection, ToConnection::Block { block, ops });
     }
 
-    pub fn send_transaction(&mut self, release: &mut Release, transaction: Transaction) {
+    pub fn send_transaction(&mut self, delta_batch: &mut DeltaBatch, transaction: Transaction) {
         let Transaction {
             offset,
             time,
             tag,
             mut ops,
         } = transaction;
-        self.send_outcomes(release, Offset(offset.0 - 1));
+        self.send_outcomes(delta_batch, Offset(offset.0 - 1));
         let mut own = None;
         if let Some((_, sequence, Outcome::Committed { offset: at, value })) = self.outcomes.front()
             && *at == offset
@@ -77,9 +77,9 @@ impl Behind {
             self.outcomes.pop_front();
         }
         self.announced = offset;
-        release.tell(
-            self.viewer,
-            News::Replay {
+        delta_batch.tell(
+            self.connection,
+            ToConnection::Replay {
                 offset,
                 time: time.into(),
                 tag,
@@ -90,60 +90,71 @@ impl Behind {
     }
 
     /// It has had all its transactions up to `reached`.
-    pub fn send_outcomes(&mut self, release: &mut Release, reached: Offset) {
+    pub fn send_outcomes(&mut self, delta_batch: &mut DeltaBatch, reached: Offset) {
         while let Some((_, sequence, outcome)) = self.outcomes.pop_front_if(|it| it.0 <= reached) {
             // It touched none of the queries, but the cache must not lag behind its outcome.
             if let Outcome::Committed { offset, .. } = outcome
                 && offset > self.announced
             {
-                self.announce(release, offset);
+                self.announce(delta_batch, offset);
             }
-            release.tell(self.viewer, News::Outcome { sequence, outcome });
+            delta_batch.tell(self.connection, ToConnection::Outcome { sequence, outcome });
         }
     }
 
     /// Commits reach it again, from `latest` on.
-    pub fn end(mut self, release: &mut Release, latest: Offset) {
+    pub fn end(mut self, delta_batch: &mut DeltaBatch, latest: Offset) {
         if self.is_held || self.announced < latest {
-            self.announce(release, latest);
+            self.announce(delta_batch, latest);
         }
-        self.send_outcomes(release, latest);
+        self.send_outcomes(delta_batch, latest);
     }
 
-    fn announce(&mut self, release: &mut Release, offset: Offset) {
+    fn announce(&mut self, delta_batch: &mut DeltaBatch, offset: Offset) {
         (self.announced, self.is_held) = (offset, false);
-        release.tell(self.viewer, News::Progress(offset));
+        delta_batch.tell(self.connection, ToConnection::Progress(offset));
     }
 }
 
-impl Committed {
-    /// For a viewer that did not get the transaction at `offset`.
-    pub(super) fn fall_behind(&mut self, viewer: Viewer, offset: Offset) {
-        let mut behind = Behind::new(viewer, Offset(offset.0 - 1), self.now);
-        behind.hold(&mut self.releases.open);
-        self.behind.insert(viewer, behind);
-        self.queue_catching_up(viewer);
+impl CommittedState {
+    /// For a connection that did not get the transaction at `offset`.
+    pub(super) fn fall_behind(&mut self, connection: ConnectionId, offset: Offset) {
+        let mut behind = Behind::new(connection, Offset(offset.0 - 1), self.now);
+        behind.hold(&mut self.delta_batches.open);
+        self.behind.insert(connection, behind);
+        self.queue_catching_up(connection);
     }
 
     /// An outcome must not come before the changes that its call made.
-    pub(super) fn tell_outcome(&mut self, viewer: Viewer, sequence: u64, outcome: Outcome) {
+    pub(super) fn tell_outcome(
+        &mut self,
+        connection: ConnectionId,
+        sequence: u64,
+        outcome: Outcome,
+    ) {
         let offset = self.offset();
-        let Some(behind) = self.behind.get_mut(&viewer) else {
-            return (self.releases.open).tell(viewer, News::Outcome { sequence, outcome });
+        let Some(behind) = self.behind.get_mut(&connection) else {
+            return (self.delta_batches.open)
+                .tell(connection, ToConnection::Outcome { sequence, outcome });
         };
         behind.outcomes.push_back((offset, sequence, outcome));
-        if self.trailing.remove(&viewer) {
-            self.queue_catching_up(viewer);
+        if self.trailing.remove(&connection) {
+            self.queue_catching_up(connection);
         }
         // A publish can leave thousands behind, and most of them are waiting for nothing.
-        self.players.hurry(self.principal_of(viewer));
+        self.players.hurry(self.principal_of(connection));
     }
 
-    pub(super) fn queue_catching_up(&mut self, viewer: Viewer) {
-        if let Some(behind) = self.behind.get_mut(&viewer)
+    pub(super) fn queue_catching_up(&mut self, connection: ConnectionId) {
+        if let Some(behind) = self.behind.get_mut(&connection)
             && !std::mem::replace(&mut behind.is_queued, true)
         {
-            (self.players).push(self.now, self.principal_of(viewer), viewer, Task::Advance);
+            (self.players).push(
+                self.now,
+                self.principal_of(connection),
+                connection,
+                Task::Advance,
+            );
         }
     }
 
@@ -151,8 +162,8 @@ impl Committed {
     pub(super) fn wake_trailing(&mut self) {
         let offset = self.offset();
         if std::mem::replace(&mut self.trailing_at, offset) != offset {
-            for viewer in std::mem::take(&mut self.trailing) {
-                self.queue_catching_up(viewer);
+            for connection in std::mem::take(&mut self.trailing) {
+                self.queue_catching_up(connection);
             }
         }
     }
@@ -162,31 +173,35 @@ impl Committed {
         if self.now >= self.check_behind_at && !self.behind.is_empty() {
             self.check_behind_at = self.now + CHECK_PERIOD;
             let (offset, mut late) = (self.offset(), Vec::new());
-            for (&viewer, behind) in &mut self.behind {
-                if self.trailing.contains(&viewer) {
+            for (&connection, behind) in &mut self.behind {
+                if self.trailing.contains(&connection) {
                     if behind.announced < offset {
-                        behind.announce(&mut self.releases.open, offset);
-                        behind.hold(&mut self.releases.open);
+                        behind.announce(&mut self.delta_batches.open, offset);
+                        behind.hold(&mut self.delta_batches.open);
                     }
                 } else if behind.deadline <= self.now {
-                    late.push(viewer);
+                    late.push(connection);
                 } else {
                     continue;
                 }
                 behind.deadline = self.now + CATCHING_UP_MAX;
             }
-            late.into_iter().for_each(|viewer| self.give_up(viewer));
+            late.into_iter()
+                .for_each(|connection| self.give_up(connection));
         }
         (!self.behind.is_empty()).then_some(self.check_behind_at)
     }
 
-    fn give_up(&mut self, viewer: Viewer) {
+    fn give_up(&mut self, connection: ConnectionId) {
         let views = &mut self.loaded.as_mut().expect("members need a world").views;
-        let member = self.members.get(viewer).expect("only members are behind");
-        if views.give_up(viewer, self.now < member.doubted_until) {
-            member.doubted_until = self.now + REPEATED_WITHIN;
+        let login = self
+            .logins
+            .get(connection)
+            .expect("only members are behind");
+        if views.give_up(connection, self.now < login.doubted_until) {
+            login.doubted_until = self.now + REPEATED_WITHIN;
         }
         // One that waits in line for its snapshot then collects its events, while the history has them.
-        self.queue_catching_up(viewer);
+        self.queue_catching_up(connection);
     }
 }

@@ -2,41 +2,45 @@
 
 use super::behind::{Behind, CATCHING_UP_MAX};
 use super::reads::item;
-use super::{Committed, Loaded};
-use crate::messages::{News, Notice};
+use super::{CommittedState, Loaded};
+use crate::messages::{BatchEntry, ToConnection};
 use std::time::Duration;
 use worldkeep_protocol::{Block, CloseReason, ServerMessage};
-use worldkeep_views::{CacheRows, Need, Update, Viewer};
+use worldkeep_views::{CacheRows, ConnectionId, Need, Update};
 
-impl Committed {
-    /// Does a slice of the work for a viewer's cache.
-    pub(super) fn advance(&mut self, viewer: Viewer, may_read: bool) -> Need {
+impl CommittedState {
+    /// Does a slice of the work for a connection's cache.
+    pub(super) fn advance(&mut self, connection: ConnectionId, may_read: bool) -> Need {
         let Loaded { world, views, .. } = self.loaded.as_mut().expect("members need a world");
-        let (release, mut updates) = (&mut self.releases.open, Vec::new());
-        let (steps, need) =
-            views.advance(world, (viewer, may_read), &mut release.deltas, &mut updates);
-        (release.notices).extend((!steps.is_empty()).then_some(Notice::Watching(steps)));
+        let (delta_batch, mut updates) = (&mut self.delta_batches.open, Vec::new());
+        let (steps, need) = views.advance(
+            world,
+            (connection, may_read),
+            &mut delta_batch.deltas,
+            &mut updates,
+        );
+        (delta_batch.entries).extend((!steps.is_empty()).then_some(BatchEntry::Watching(steps)));
         let (latest, is_behind, reached) = (
             world.offset(),
-            views.is_behind(viewer),
-            views.offset_of(viewer),
+            views.is_behind(connection),
+            views.offset_of(connection),
         );
-        let behind = self.behind.remove(&viewer);
-        let mut behind = behind.unwrap_or_else(|| Behind::new(viewer, latest, self.now));
+        let behind = self.behind.remove(&connection);
+        let mut behind = behind.unwrap_or_else(|| Behind::new(connection, latest, self.now));
         for update in updates {
-            if let Err(reason) = self.send(viewer, &mut behind, update) {
-                self.close(viewer, reason);
+            if let Err(reason) = self.send(connection, &mut behind, update) {
+                self.close(connection, reason);
                 return Need::Nothing;
             }
         }
-        self.trailing.remove(&viewer);
-        let release = &mut self.releases.open;
+        self.trailing.remove(&connection);
+        let delta_batch = &mut self.delta_batches.open;
         if !is_behind {
-            behind.end(release, latest);
+            behind.end(delta_batch, latest);
             return need;
         }
-        reached.inspect(|&offset| behind.send_outcomes(release, offset));
-        behind.hold(release);
+        reached.inspect(|&offset| behind.send_outcomes(delta_batch, offset));
+        behind.hold(delta_batch);
         behind.is_queued = false;
         if need == Need::NextCommit {
             behind.used = Duration::ZERO;
@@ -44,46 +48,49 @@ impl Committed {
         if need != Need::CatchingUp {
             behind.deadline = self.now + CATCHING_UP_MAX;
             let is_reading = may_read && need == Need::Reading;
-            (self.trailing).extend((reached == Some(latest) && !is_reading).then_some(viewer));
+            (self.trailing).extend((reached == Some(latest) && !is_reading).then_some(connection));
         }
-        self.behind.insert(viewer, behind);
+        self.behind.insert(connection, behind);
         need
     }
 
     fn send(
         &mut self,
-        viewer: Viewer,
+        connection: ConnectionId,
         behind: &mut Behind,
         update: Update,
     ) -> Result<(), CloseReason> {
         if let Some(greeting) = behind.greeting.take() {
-            self.count_welcome(viewer);
-            behind.outcomes = self.welcome(viewer, &greeting)?;
+            self.count_welcome(connection);
+            behind.outcomes = self.welcome(connection, &greeting)?;
         }
-        let release = &mut self.releases.open;
+        let delta_batch = &mut self.delta_batches.open;
         match update {
             Update::Refused(error) => return Err(CloseReason::BadQuery(error)),
             Update::Resumed(shapes) => {
                 self.resumes += 1;
-                release.tell(
-                    viewer,
-                    News::Items(item(&ServerMessage::Resumed { shapes })),
+                delta_batch.tell(
+                    connection,
+                    ToConnection::Items(item(&ServerMessage::Resumed { shapes })),
                 );
-                behind.hold(release);
+                behind.hold(delta_batch);
             }
-            Update::Transaction(transaction) => behind.send_transaction(release, transaction),
+            Update::Transaction(transaction) => behind.send_transaction(delta_batch, transaction),
             Update::Snapshot {
                 rows,
                 left_out,
                 has_all_events,
             } => {
                 self.snapshots += 1;
-                let member = self.members.get(viewer).expect("work ends with its member");
-                let is_doubted = self.now < member.doubted_until;
-                (self.retries).announce((self.now, is_doubted), release, viewer, left_out);
+                let login = self
+                    .logins
+                    .get(connection)
+                    .expect("work ends with its member");
+                let is_doubted = self.now < login.doubted_until;
+                (self.retries).announce((self.now, is_doubted), delta_batch, connection, left_out);
                 let (block, ops) = block_of(rows);
                 behind.send_block(
-                    release,
+                    delta_batch,
                     Block {
                         reset: true,
                         has_all_events,
@@ -96,15 +103,18 @@ impl Committed {
             Update::Changed(rows) => {
                 let sent = rows
                     .map(block_of)
-                    .map(|(block, ops)| behind.send_block(release, block, ops));
-                self.end_change(viewer, sent);
+                    .map(|(block, ops)| behind.send_block(delta_batch, block, ops));
+                self.end_change(connection, sent);
             }
             Update::Restored(id, rows) => {
-                release.tell(viewer, News::Items(item(&ServerMessage::QueryRestored(id))));
+                delta_batch.tell(
+                    connection,
+                    ToConnection::Items(item(&ServerMessage::QueryRestored(id))),
+                );
                 let (block, ops) = block_of(rows);
-                behind.send_block(release, block, ops);
+                behind.send_block(delta_batch, block, ops);
             }
-            Update::NotRestored(id, work) => self.retries.failed(self.now, viewer, id, work),
+            Update::NotRestored(id, work) => self.retries.failed(self.now, connection, id, work),
         }
         Ok(())
     }

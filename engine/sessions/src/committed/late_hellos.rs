@@ -14,7 +14,7 @@ use worldkeep_state::Session;
 pub(super) const PROMPT: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
-enum Login {
+enum LoginKey {
     OfStream(StreamId),
     /// With presence, on any stream.
     OfPlayer(Identity),
@@ -23,10 +23,10 @@ enum Login {
 /// When this node applied the world's latest logins.
 pub(super) struct RecentLogins {
     kept_for: Duration,
-    latest: BTreeMap<Login, Moment>,
-    in_order: VecDeque<(Moment, Login)>,
+    latest: BTreeMap<LoginKey, Moment>,
+    in_order: VecDeque<(Moment, LoginKey)>,
     /// Records are applied without a clock, so these wait for the next poll.
-    undated: Vec<Login>,
+    undated: Vec<LoginKey>,
 }
 
 impl RecentLogins {
@@ -41,8 +41,10 @@ impl RecentLogins {
     }
 
     pub fn note(&mut self, session: &Session) {
-        let of_stream = (session.epoch > 1).then_some(Login::OfStream(session.stream));
-        let of_player = session.presence.then_some(Login::OfPlayer(session.owner));
+        let of_stream = (session.epoch > 1).then_some(LoginKey::OfStream(session.stream));
+        let of_player = session
+            .presence
+            .then_some(LoginKey::OfPlayer(session.owner));
         self.undated.extend(of_stream.into_iter().chain(of_player));
     }
 
@@ -63,8 +65,11 @@ impl RecentLogins {
 
     pub fn have_overtaken(&self, greeting: &Greeting) -> bool {
         let hello = &greeting.hello;
-        let of_stream = hello.resume.as_ref().map(|it| Login::OfStream(it.stream));
-        let of_player = (hello.presence).then_some(Login::OfPlayer(greeting.principal.identity));
+        let of_stream = hello
+            .resume
+            .as_ref()
+            .map(|it| LoginKey::OfStream(it.stream));
+        let of_player = (hello.presence).then_some(LoginKey::OfPlayer(greeting.principal.identity));
         let is_since = |&at: &Moment| at >= greeting.accepted_at;
         greeting.came_after >= PROMPT
             && of_stream.iter().chain(&of_player).any(|login| {

@@ -9,7 +9,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 use worldkeep_schema::Principal;
-use worldkeep_views::Viewer;
+use worldkeep_views::ConnectionId;
 
 /// A job moves on to the next line when it has taken each of these, so that none waits for the end of
 /// a far longer one. If it has to wait there it begins again, which is why they are far apart.
@@ -25,7 +25,7 @@ const LINES: usize = 2 * LINES_PER_SET;
 /// So many at the front of a line take turns. The others wait.
 const UNDER_WAY_MAX: usize = 4;
 
-/// A viewer has one job of each kind at most.
+/// A connection has one job of each kind at most.
 #[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
 pub(super) enum Kind {
     Answer,
@@ -34,12 +34,12 @@ pub(super) enum Kind {
 }
 
 pub(super) struct Job {
-    pub viewer: Viewer,
+    pub connection: ConnectionId,
     pub principal: Principal,
     pub kind: Kind,
     pub task: Task,
     pub used: Duration,
-    /// By how many commits its viewer was behind when it last came under way.
+    /// By how many commits its connection was behind when it last came under way.
     pub lag: Option<u64>,
 }
 
@@ -50,7 +50,7 @@ pub(super) struct Lines {
     last_slow: [usize; 2],
     /// For each player with a job in a set of lines, its next ones.
     later: BTreeMap<(Key, bool), VecDeque<Job>>,
-    all: BTreeSet<(Viewer, Kind)>,
+    all: BTreeSet<(ConnectionId, Kind)>,
 }
 
 impl Job {
@@ -69,12 +69,12 @@ impl Lines {
         self.all.is_empty()
     }
 
-    pub fn is_under_way(&self, viewer: Viewer, kind: Kind) -> bool {
+    pub fn is_under_way(&self, connection: ConnectionId, kind: Kind) -> bool {
         let mut under_way = self
             .lines
             .iter()
             .flat_map(|line| line.iter().take(UNDER_WAY_MAX));
-        under_way.any(|job| (job.viewer, job.kind) == (viewer, kind))
+        under_way.any(|job| (job.connection, job.kind) == (connection, kind))
     }
 
     /// Of each set, the first line and one slow one, so that more lines make no longer turn.
@@ -93,9 +93,9 @@ impl Lines {
         turn * self.lines[line].len().min(UNDER_WAY_MAX) as u32 / UNDER_WAY_MAX as u32
     }
 
-    /// Does nothing if the viewer has one of its kind.
+    /// Does nothing if the connection has one of its kind.
     pub fn add(&mut self, job: Job) {
-        if !self.all.insert((job.viewer, job.kind)) {
+        if !self.all.insert((job.connection, job.kind)) {
             return;
         }
         match self.later.entry(job.turn_key()) {
@@ -134,7 +134,7 @@ impl Lines {
     }
 
     pub fn end(&mut self, job: &Job) {
-        self.all.remove(&(job.viewer, job.kind));
+        self.all.remove(&(job.connection, job.kind));
         match self
             .later
             .get_mut(&job.turn_key())
@@ -145,15 +145,19 @@ impl Lines {
         }
     }
 
-    pub fn remove(&mut self, viewer: Viewer, principal: Principal) {
-        let own = (viewer, Kind::Answer)..=(viewer, Kind::CatchUp);
+    pub fn remove(&mut self, connection: ConnectionId, principal: Principal) {
+        let own = (connection, Kind::Answer)..=(connection, Kind::CatchUp);
         if self.all.extract_if(own, |_| true).count() == 0 {
             return;
         }
         let own = (key(principal), false)..=(key(principal), true);
-        (self.later.range_mut(own)).for_each(|(_, jobs)| jobs.retain(|job| job.viewer != viewer));
+        (self.later.range_mut(own))
+            .for_each(|(_, jobs)| jobs.retain(|job| job.connection != connection));
         for line in 0..LINES {
-            while let Some(place) = self.lines[line].iter().position(|job| job.viewer == viewer) {
+            while let Some(place) = self.lines[line]
+                .iter()
+                .position(|job| job.connection == connection)
+            {
                 let job = self.lines[line].remove(place).expect("just found");
                 self.end(&job);
             }
@@ -171,7 +175,7 @@ mod tests {
         let mut lines = Lines::default();
         for (slot, seconds) in (0..).zip([100, 100, 100, 100, 10]) {
             lines.add(Job {
-                viewer: Viewer { shard: 0, slot },
+                connection: ConnectionId { group: 0, slot },
                 principal: Principal {
                     identity: Identity([slot as u8; 16]),
                     admin: false,
@@ -185,7 +189,7 @@ mod tests {
         for _ in 0..20 {
             let job = lines.take_next(LINES_PER_SET - 1).unwrap();
             lines.put_back(job, LINES_PER_SET - 1);
-            assert!(lines.is_under_way(Viewer { shard: 0, slot: 4 }, Kind::Answer));
+            assert!(lines.is_under_way(ConnectionId { group: 0, slot: 4 }, Kind::Answer));
         }
     }
 }

@@ -3,14 +3,14 @@
 mod apply;
 mod behind;
 mod caches;
+mod delta_batches;
 mod history;
 mod late_hellos;
 mod lines;
-mod members;
+mod logins;
 mod movers;
 mod players;
 mod reads;
-mod releases;
 mod schemas;
 mod suspended;
 mod turns;
@@ -18,15 +18,15 @@ mod welcome;
 
 pub use apply::Taken;
 
-use crate::messages::{Ask, Greeting, News, Notice, Question, Release};
+use crate::messages::{BatchEntry, DeltaBatch, FromConnection, Greeting, Intent, ToConnection};
 use crate::{Config, ViewsConfig};
 use behind::Behind;
 use bytes::Bytes;
+use delta_batches::DeltaBatches;
 use late_hellos::RecentLogins;
 use lines::Lines;
-use members::Members;
+use logins::Logins;
 use players::{LOGINS_AT_ONCE, LOGINS_PER_SECOND, Players};
-use releases::Releases;
 use schemas::Schemas;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -36,30 +36,30 @@ use turns::Task;
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Moment, Offset, Timestamp, WorldId};
 use worldkeep_state::{Applied, Change, World};
-use worldkeep_views::{QueryCost, Viewer, Views};
+use worldkeep_views::{ConnectionId, QueryCost, Views};
 
-/// How soon to look again whether the shards have caught up.
+/// How soon to look again whether the connection groups have caught up.
 const BACKLOG_RECHECK: Duration = Duration::from_millis(1);
 /// Of rows in the indexes that rules add. It takes about half a millisecond.
 const FILINGS_PER_TURN: usize = 512;
 /// Reads that need those indexes are slow until they are complete, so most turns go to that.
 const FILING_TURNS_PER_READ: u64 = 4;
 
-pub struct Committed {
+pub struct CommittedState {
     config: Config,
     views_config: ViewsConfig,
     loaded: Option<Loaded>,
     serving: bool,
-    members: Members,
+    logins: Logins,
     movers: movers::Movers,
     recent_logins: RecentLogins,
     /// With their snapshots and queries, which take turns with live traffic.
     players: Players,
     lines: Lines,
-    behind: BTreeMap<Viewer, Behind>,
+    behind: BTreeMap<ConnectionId, Behind>,
     check_behind_at: Moment,
     /// Those of them that have nothing to do until there is a commit after this offset.
-    trailing: BTreeSet<Viewer>,
+    trailing: BTreeSet<ConnectionId>,
     trailing_at: Offset,
     /// What tasks have counted for besides their rows.
     task_time: Duration,
@@ -68,7 +68,7 @@ pub struct Committed {
     now: Moment,
     /// The world's time, and when it was first seen. It stands still while nothing is logged.
     world_time: (Timestamp, Moment),
-    releases: Releases,
+    delta_batches: DeltaBatches,
     applied: Applied,
     /// What has been released since reads had their turn, and whether the next poll only adds to that.
     bytes_since_turn: usize,
@@ -87,8 +87,8 @@ struct Loaded {
 
 #[derive(Default)]
 pub struct CommittedOutput {
-    /// For every shard.
-    pub release: Option<Arc<Release>>,
+    /// For every connection group.
+    pub delta_batch: Option<Arc<DeltaBatch>>,
     /// For the writer.
     pub inputs: Option<Bytes>,
 }
@@ -109,11 +109,11 @@ pub struct CommittedStatus {
     pub snapshots: u64,
 }
 
-impl Committed {
+impl CommittedState {
     /// `boot` is a random number drawn anew at every start.
     pub fn new(config: Config, views_config: ViewsConfig, boot: u64) -> Self {
-        Committed {
-            members: Members::new(boot, config.resend_after),
+        CommittedState {
+            logins: Logins::new(boot, config.resend_after),
             movers: Default::default(),
             recent_logins: RecentLogins::new(config.greeting_max),
             config,
@@ -130,7 +130,7 @@ impl Committed {
             retries: Retries::default(),
             now: Moment(0),
             world_time: (Timestamp(0), Moment(0)),
-            releases: Releases::default(),
+            delta_batches: DeltaBatches::default(),
             applied: Applied::default(),
             bytes_since_turn: 0,
             is_amid_backlog: false,
@@ -150,7 +150,7 @@ impl Committed {
         loaded.views.changes_at(&loaded.world, offset)
     }
 
-    /// For taking images. Records must go through [`Committed::apply`].
+    /// For taking images. Records must go through [`CommittedState::apply`].
     pub fn world_mut(&mut self) -> Option<&mut World> {
         self.loaded.as_mut().map(|loaded| &mut loaded.world)
     }
@@ -159,7 +159,7 @@ impl Committed {
     /// session ends, and the node goes on under a new lease.
     pub fn unload(&mut self) {
         self.set_serving(false);
-        self.members.take_new_lease();
+        self.logins.take_new_lease();
         self.loaded = None;
     }
 
@@ -178,61 +178,64 @@ impl Committed {
     pub fn set_serving(&mut self, serving: bool) {
         self.serving = serving;
         if !serving {
-            for viewer in self.members.viewers() {
-                self.close(viewer, not_serving());
+            for connection in self.logins.connections() {
+                self.close(connection, not_serving());
             }
         }
     }
 
     /// Earlier inputs may have been lost.
     pub fn route_changed(&mut self) {
-        self.members.resend_all();
+        self.logins.resend_all();
     }
 
-    pub fn ask(&mut self, now: Moment, Ask { viewer, question }: Ask) {
+    pub fn handle(&mut self, now: Moment, FromConnection { connection, intent }: FromConnection) {
         self.now = now;
-        match question {
-            Question::Move(world, offset) => self.movers.add(viewer, world, offset),
-            Question::Open(greeting) => match self.admit(&greeting) {
+        match intent {
+            Intent::Move(world, offset) => self.movers.add(connection, world, offset),
+            Intent::Open(greeting) => match self.admit(&greeting) {
                 Ok(()) => {
                     let loaded = self.loaded.as_ref().expect("only a world admits");
                     let idle = self.idle_for(&loaded.world);
-                    self.members
-                        .open(now, viewer, greeting, &loaded.world, idle);
+                    self.logins
+                        .open(now, connection, greeting, &loaded.world, idle);
                 }
-                Err(reason) => self.releases.open.tell(viewer, News::Close(reason)),
+                Err(reason) => self
+                    .delta_batches
+                    .open
+                    .tell(connection, ToConnection::Close(reason)),
             },
-            Question::Read(read) => {
-                if let Some(member) = self.members.get(viewer) {
-                    if let Some((grant, loaded)) = member.grant.as_ref().zip(self.loaded.as_ref())
+            Intent::Read(read) => {
+                if let Some(login) = self.logins.get(connection) {
+                    if let Some((grant, loaded)) = login.grant.as_ref().zip(self.loaded.as_ref())
                         && let Err(reason) = grant.check_read(&read, loaded.world.schema())
                     {
-                        return self.close(viewer, reason);
+                        return self.close(connection, reason);
                     }
-                    (self.players).push(now, member.principal, viewer, Task::Read(read));
+                    (self.players).push(now, login.principal, connection, Task::Read(read));
                 }
             }
-            Question::Leave { clean } => {
-                self.movers.remove(viewer);
-                self.remove(viewer, clean);
-                self.releases.open.tell(viewer, News::Left);
+            Intent::Leave { clean } => {
+                self.movers.remove(connection);
+                self.remove(connection, clean);
+                self.delta_batches.open.tell(connection, ToConnection::Left);
             }
         }
     }
 
-    /// Whether the shards are so far behind that no more records should be sent here.
+    /// Whether the connection groups are so far behind that no more records should be sent here.
     pub fn is_backlogged(&self) -> bool {
-        self.releases.unread_bytes() > self.config.release_bytes_max
+        self.delta_batches.unread_bytes() > self.config.delta_batch_bytes_max
     }
 
-    /// How many releases there have been, and how many of them every shard has read.
-    pub fn release_counts(&self) -> (u64, u64) {
-        self.releases.counts()
+    /// How many delta batches there have been, and how many of them every connection group has read.
+    pub fn delta_batch_counts(&self) -> (u64, u64) {
+        self.delta_batches.counts()
     }
 
     /// The lease that the sessions here are under and when it is next renewed, if there are any clients.
     pub fn lease(&self) -> Option<(u64, Moment)> {
-        (!self.members.is_empty()).then(|| self.members.lease())
+        (!self.logins.is_empty()).then(|| self.logins.lease())
     }
 
     /// Does a turn's work, and returns when there will be more.
@@ -242,19 +245,19 @@ impl Committed {
         if let Some(time) = (self.world().map(World::time)).filter(|&t| t != self.world_time.0) {
             self.world_time = (time, now);
         }
-        self.releases.reclaim();
+        self.delta_batches.reclaim();
         match std::mem::take(&mut self.is_amid_backlog) {
-            true => self.bytes_since_turn += self.releases.open.size(),
+            true => self.bytes_since_turn += self.delta_batches.open.size(),
             false => self.file_or_read(),
         }
         self.answer_movers();
         let check_at = self.check_those_behind();
         let resend_at = self
-            .members
+            .logins
             .poll(now, self.loaded.as_ref().map(|loaded| &loaded.world));
-        output.inputs = self.members.take_inputs();
+        output.inputs = self.logins.take_inputs();
         let world = self.loaded.as_ref().map(|loaded| &loaded.world);
-        output.release = self.releases.close(world, !self.members.is_empty());
+        output.delta_batch = self.delta_batches.close(world, !self.logins.is_empty());
         if self.is_backlogged() {
             return Some(now + BACKLOG_RECHECK);
         }
@@ -284,7 +287,7 @@ impl Committed {
             offset: self.offset(),
             checksum: world.map_or(0, World::checksum),
             rows: world.map_or(0, World::row_count) as u64,
-            sessions: self.members.len(),
+            sessions: self.logins.len(),
             streams: world.map_or(0, World::stream_count),
             history_bytes: (self.loaded.as_ref())
                 .map_or(0, |loaded| loaded.views.statistics().history_bytes),
@@ -330,24 +333,27 @@ impl Committed {
         Ok(())
     }
 
-    fn close(&mut self, viewer: Viewer, reason: CloseReason) {
-        self.remove(viewer, false);
-        self.releases.open.tell(viewer, News::Close(reason));
+    fn close(&mut self, connection: ConnectionId, reason: CloseReason) {
+        self.remove(connection, false);
+        self.delta_batches
+            .open
+            .tell(connection, ToConnection::Close(reason));
     }
 
-    fn remove(&mut self, viewer: Viewer, clean: bool) {
-        self.trailing.remove(&viewer);
-        self.behind.remove(&viewer);
-        let Some(member) = self.members.remove(viewer, clean) else {
+    fn remove(&mut self, connection: ConnectionId, clean: bool) {
+        self.trailing.remove(&connection);
+        self.behind.remove(&connection);
+        let Some(login) = self.logins.remove(connection, clean) else {
             return;
         };
-        self.players.leave(viewer, &member);
-        self.lines.remove(viewer, member.principal);
-        self.retries.forget(viewer);
+        self.players.leave(connection, &login);
+        self.lines.remove(connection, login.principal);
+        self.retries.forget(connection);
         if let Some(loaded) = &mut self.loaded {
-            let release = &mut self.releases.open;
-            let steps = loaded.views.remove(viewer, &mut release.deltas);
-            (release.notices).extend((!steps.is_empty()).then_some(Notice::Watching(steps)));
+            let delta_batch = &mut self.delta_batches.open;
+            let steps = loaded.views.remove(connection, &mut delta_batch.deltas);
+            (delta_batch.entries)
+                .extend((!steps.is_empty()).then_some(BatchEntry::Watching(steps)));
         }
     }
 }

@@ -1,13 +1,13 @@
 //! Accepts a client from another node only once this one can serve it at once: it has come as far as
 //! the client's cache, and has few others to resume. Until then the client plays on where it is.
 
-use super::{Committed, not_serving};
-use crate::messages::News;
+use super::{CommittedState, not_serving};
+use crate::messages::ToConnection;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Moment, Offset, WorldId};
-use worldkeep_views::Viewer;
+use worldkeep_views::ConnectionId;
 
 /// So many may be between their nodes. Each commit is replayed for each of them, so past a number
 /// that depends on the rate of commits, resumes fall ever further behind.
@@ -21,19 +21,19 @@ const PLACE_KEPT: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Movers {
-    waiting: VecDeque<(Viewer, WorldId, Offset)>,
-    accepted: BTreeMap<Viewer, Moment>,
+    waiting: VecDeque<(ConnectionId, WorldId, Offset)>,
+    accepted: BTreeMap<ConnectionId, Moment>,
     widening: usize,
 }
 
 impl Movers {
-    pub fn add(&mut self, viewer: Viewer, world: WorldId, offset: Offset) {
-        self.waiting.push_back((viewer, world, offset));
+    pub fn add(&mut self, connection: ConnectionId, world: WorldId, offset: Offset) {
+        self.waiting.push_back((connection, world, offset));
     }
 
-    pub fn remove(&mut self, viewer: Viewer) {
-        self.waiting.retain(|it| it.0 != viewer);
-        self.accepted.remove(&viewer);
+    pub fn remove(&mut self, connection: ConnectionId) {
+        self.waiting.retain(|it| it.0 != connection);
+        self.accepted.remove(&connection);
     }
 
     fn places(&self) -> usize {
@@ -41,7 +41,7 @@ impl Movers {
     }
 }
 
-impl Committed {
+impl CommittedState {
     pub(super) fn answer_movers(&mut self) {
         let (movers, now) = (&mut self.movers, self.now);
         if movers.waiting.is_empty() {
@@ -50,26 +50,26 @@ impl Committed {
         movers.accepted.retain(|_, at| now.since(*at) < PLACE_KEPT);
         let mut places = movers.places();
         let loaded = self.loaded.as_ref().filter(|_| self.serving);
-        movers.waiting.retain(|&(viewer, world, offset)| {
+        movers.waiting.retain(|&(connection, world, offset)| {
             let answer = match loaded {
-                None => News::Close(not_serving()),
-                Some(loaded) if loaded.id != world => News::Close(CloseReason::OtherWorld),
+                None => ToConnection::Close(not_serving()),
+                Some(loaded) if loaded.id != world => ToConnection::Close(CloseReason::OtherWorld),
                 Some(loaded) if loaded.world.offset() < offset || places == 0 => return true,
                 Some(_) => {
                     places -= 1;
-                    movers.accepted.insert(viewer, now);
-                    News::MoveAccepted
+                    movers.accepted.insert(connection, now);
+                    ToConnection::MoveAccepted
                 }
             };
-            self.releases.open.tell(viewer, answer);
+            self.delta_batches.open.tell(connection, answer);
             false
         });
     }
 
-    pub(super) fn count_welcome(&mut self, viewer: Viewer) {
+    pub(super) fn count_welcome(&mut self, connection: ConnectionId) {
         let movers = &mut self.movers;
         let was_full = movers.places() == 0;
-        if movers.accepted.remove(&viewer).is_none() {
+        if movers.accepted.remove(&connection).is_none() {
             return;
         }
         let widest = (WINDOW_MAX - WINDOW_MIN) * STEPS_PER_PLACE;

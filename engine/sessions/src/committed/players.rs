@@ -3,13 +3,13 @@
 //! Identities take turns. One that has lately had more than its share of the time goes after the others,
 //! but is never kept waiting while the thread has nothing else to do.
 
-use super::members::Member;
+use super::logins::Login;
 use super::turns::Task;
 use crate::messages::{CallWindow, Greeting};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use worldkeep_schema::{Allowance, Identity, Moment, Principal};
-use worldkeep_views::{TIME_SHARE, Viewer};
+use worldkeep_views::{ConnectionId, TIME_SHARE};
 
 const SHARE: Allowance = Allowance::new(Duration::from_millis(25), TIME_SHARE);
 /// However much a player has had, it goes before those who ask this much later.
@@ -40,7 +40,7 @@ struct Player {
     connections: u32,
     watching: u32,
     window: CallWindow,
-    queue: VecDeque<(Viewer, Task)>,
+    queue: VecDeque<(ConnectionId, Task)>,
     share: Allowance,
     logins: Allowance,
     due: Option<Due>,
@@ -97,13 +97,13 @@ impl Players {
     }
 
     /// A connection has ended, and its work with it.
-    pub fn leave(&mut self, viewer: Viewer, member: &Member) {
-        let player = self.player(member.principal);
+    pub fn leave(&mut self, connection: ConnectionId, login: &Login) {
+        let player = self.player(login.principal);
         player.connections -= 1;
-        player.watching -= u32::from(member.has_queries);
-        player.queue.retain(|(other, _)| *other != viewer);
+        player.watching -= u32::from(login.has_queries);
+        player.queue.retain(|(other, _)| *other != connection);
         if player.queue.is_empty() {
-            self.schedule(Moment(0), member.principal);
+            self.schedule(Moment(0), login.principal);
         }
     }
 
@@ -116,15 +116,21 @@ impl Players {
         principal.admin || self.player(principal).watching < WATCHING_MAX
     }
 
-    pub fn set_has_queries(&mut self, member: &mut Member, has_queries: bool) {
-        let player = self.player(member.principal);
-        player.watching = player.watching + u32::from(has_queries) - u32::from(member.has_queries);
-        member.has_queries = has_queries;
+    pub fn set_has_queries(&mut self, login: &mut Login, has_queries: bool) {
+        let player = self.player(login.principal);
+        player.watching = player.watching + u32::from(has_queries) - u32::from(login.has_queries);
+        login.has_queries = has_queries;
     }
 
-    pub fn push(&mut self, now: Moment, principal: Principal, viewer: Viewer, task: Task) {
+    pub fn push(
+        &mut self,
+        now: Moment,
+        principal: Principal,
+        connection: ConnectionId,
+        task: Task,
+    ) {
         let player = self.player(principal);
-        player.queue.push_back((viewer, task));
+        player.queue.push_back((connection, task));
         if player.queue.len() == 1 {
             self.schedule(now, principal);
         }
@@ -140,7 +146,7 @@ impl Players {
     }
 
     /// A [`Players::charge`] must follow.
-    pub fn next(&mut self) -> Option<(Viewer, Task)> {
+    pub fn next(&mut self) -> Option<(ConnectionId, Task)> {
         let (_, key) = self.agenda.pop_first()?;
         let player = self.players.get_mut(&key).expect("a scheduled player");
         player.due = None;

@@ -1,41 +1,48 @@
 //! Answers changes of queries, one-off queries and look-ups.
 
 use super::players::WATCHING_MAX;
-use super::{Committed, Loaded};
-use crate::messages::News;
+use super::{CommittedState, Loaded};
+use crate::messages::ToConnection;
 use bytes::Bytes;
 use worldkeep_protocol::{
     Found, Origin, Query, QueryChange, QueryError, QueryErrorKind, ServerMessage, ops,
 };
 use worldkeep_schema::{CallId, Identity, RequestId};
 use worldkeep_state::{Stream, World};
-use worldkeep_views::{Viewer, Views};
+use worldkeep_views::{ConnectionId, Views};
 
-impl Committed {
+impl CommittedState {
     pub(super) fn views(&mut self) -> &mut Views {
         &mut self.loaded.as_mut().expect("members need a world").views
     }
 
     /// Counts a connection as one with queries. The error is a limit on its player.
-    pub(super) fn begin_watching(&mut self, viewer: Viewer) -> Result<(), String> {
-        let member = self.members.get(viewer).expect("work ends with its member");
-        if !member.has_queries && !self.players.may_watch_on_another(member.principal) {
+    pub(super) fn begin_watching(&mut self, connection: ConnectionId) -> Result<(), String> {
+        let login = self
+            .logins
+            .get(connection)
+            .expect("work ends with its member");
+        if !login.has_queries && !self.players.may_watch_on_another(login.principal) {
             return Err(format!(
                 "a player may have subscriptions on {WATCHING_MAX} connections to a node"
             ));
         }
-        self.players.set_has_queries(member, true);
+        self.players.set_has_queries(login, true);
         Ok(())
     }
 
     /// Returns whether the views have taken it. Otherwise it is refused.
-    pub(super) fn ask_for_change(&mut self, viewer: Viewer, change: &QueryChange) -> bool {
+    pub(super) fn ask_for_change(
+        &mut self,
+        connection: ConnectionId,
+        change: &QueryChange,
+    ) -> bool {
         if !change.set.is_empty()
-            && let Err(reason) = self.begin_watching(viewer)
+            && let Err(reason) = self.begin_watching(connection)
         {
             let (query, kind) = (None, QueryErrorKind::TooLarge);
             self.end_change(
-                viewer,
+                connection,
                 Err(QueryError {
                     query,
                     kind,
@@ -44,24 +51,27 @@ impl Committed {
             );
             return false;
         }
-        self.views().change(viewer, change);
+        self.views().change(connection, change);
         true
     }
 
     /// Unless it was refused, its rows have been sent.
-    pub(super) fn end_change(&mut self, viewer: Viewer, result: Result<(), QueryError>) {
-        let has_queries = self.views().has_queries(viewer);
-        let member = self.members.get(viewer).expect("work ends with its member");
-        self.players.set_has_queries(member, has_queries);
+    pub(super) fn end_change(&mut self, connection: ConnectionId, result: Result<(), QueryError>) {
+        let has_queries = self.views().has_queries(connection);
+        let login = self
+            .logins
+            .get(connection)
+            .expect("work ends with its member");
+        self.players.set_has_queries(login, has_queries);
         let refusal = result.err().map(ServerMessage::ChangeRefused);
-        self.end_read(viewer, refusal.map(|it| News::Items(item(&it))));
+        self.end_read(connection, refusal.map(|it| ToConnection::Items(item(&it))));
     }
 
     /// Does a slice of a one-off query, and returns whether that was the last.
-    pub(super) fn answer(&mut self, viewer: Viewer, ticket: u32, query: &Query) -> bool {
-        let principal = self.principal_of(viewer);
+    pub(super) fn answer(&mut self, connection: ConnectionId, ticket: u32, query: &Query) -> bool {
+        let principal = self.principal_of(connection);
         let Loaded { world, views, .. } = self.loaded.as_mut().expect("members need a world");
-        let Some(mut rows) = views.answer(world, (viewer, principal), query) else {
+        let Some(mut rows) = views.answer(world, (connection, principal), query) else {
             return false;
         };
         let body = rows.as_mut().ok().map(|it| std::mem::take(&mut it.rows));
@@ -72,26 +82,26 @@ impl Committed {
             None => ops::write_message(&mut start, &message),
         }
         self.end_read(
-            viewer,
-            Some(News::Bulk(start, body.unwrap_or_default().into())),
+            connection,
+            Some(ToConnection::Bulk(start, body.unwrap_or_default().into())),
         );
         true
     }
 
-    pub(super) fn look_up(&mut self, viewer: Viewer, request: RequestId) {
+    pub(super) fn look_up(&mut self, connection: ConnectionId, request: RequestId) {
         let world = self.world().expect("members need a world");
-        let (found, origin) = look_up(world, self.principal_of(viewer).identity, request);
+        let (found, origin) = look_up(world, self.principal_of(connection).identity, request);
         let found = ServerMessage::Found {
             request,
             found,
             origin,
         };
-        self.end_read(viewer, Some(News::Items(item(&found))));
+        self.end_read(connection, Some(ToConnection::Items(item(&found))));
     }
 
-    fn end_read(&mut self, viewer: Viewer, answer: Option<News>) {
-        for news in answer.into_iter().chain([News::Answered]) {
-            self.releases.open.tell(viewer, news);
+    fn end_read(&mut self, connection: ConnectionId, answer: Option<ToConnection>) {
+        for message in answer.into_iter().chain([ToConnection::Answered]) {
+            self.delta_batches.open.tell(connection, message);
         }
     }
 }

@@ -1,7 +1,7 @@
 //! The schema as players and administrators receive it, encoded once.
 
 use crate::event_tables::EventTables;
-use crate::messages::Notice;
+use crate::messages::BatchEntry;
 use bytes::Bytes;
 use worldkeep_protocol::{ServerMessage, ops};
 use worldkeep_schema::{Codec, Schema};
@@ -25,9 +25,9 @@ impl Schemas {
         }
     }
 
-    pub fn notice(&self) -> Notice {
+    pub fn entry(&self) -> BatchEntry {
         let both = [&self.players, &self.admins];
-        Notice::Schema(Box::new(
+        BatchEntry::Schema(Box::new(
             both.map(|it| (it.item.clone(), it.event_tables.clone())),
         ))
     }

@@ -3,13 +3,13 @@
 //! Each task gets a first try, for which [players take turns](super::players). One that needs more
 //! goes on in slices, in a [line](super::lines). The thread never idles while there is work.
 
-use super::Committed;
+use super::CommittedState;
 use super::lines::{Job, Kind};
 use crate::messages::{Greeting, Read};
 use std::time::Duration;
 use worldkeep_protocol::QueryId;
 use worldkeep_schema::{Offset, Principal};
-use worldkeep_views::{Need, Viewer, time_of};
+use worldkeep_views::{ConnectionId, Need, time_of};
 
 /// Where there is no stopwatch, a task counts for this on top of its rows.
 const TIME_PER_TASK: Duration = Duration::from_micros(3);
@@ -25,13 +25,13 @@ pub(super) enum Task {
     Advance,
 }
 
-impl Committed {
+impl CommittedState {
     pub(super) fn work_one_turn(&mut self) {
         let start = self.stopwatch();
         while self.has_room(start + self.config.read_turn)
-            && let Some((viewer, task)) = self.next_task()
+            && let Some((connection, task)) = self.next_task()
         {
-            self.try_first(viewer, task);
+            self.try_first(connection, task);
         }
         for line in self.lines.for_next_turn() {
             let end = self.stopwatch() + self.lines.part_for(line, self.config.read_turn);
@@ -43,14 +43,15 @@ impl Committed {
         }
     }
 
-    fn next_task(&mut self) -> Option<(Viewer, Task)> {
+    fn next_task(&mut self) -> Option<(ConnectionId, Task)> {
         self.queue_retry();
         self.players.next()
     }
 
-    /// Whether more work fits in before `end`, and its rows in this release.
+    /// Whether more work fits in before `end`, and its rows in this delta batch.
     fn has_room(&self, end: Duration) -> bool {
-        self.stopwatch() < end && self.releases.open.size() <= self.config.release_bytes_max
+        self.stopwatch() < end
+            && self.delta_batches.open.size() <= self.config.delta_batch_bytes_max
     }
 
     fn stopwatch(&self) -> Duration {
@@ -60,42 +61,48 @@ impl Committed {
         }
     }
 
-    fn try_first(&mut self, viewer: Viewer, mut task: Task) {
-        let (principal, start) = (self.principal_of(viewer), self.stopwatch());
+    fn try_first(&mut self, connection: ConnectionId, mut task: Task) {
+        let (principal, start) = (self.principal_of(connection), self.stopwatch());
         let end = start + FIRST_TRY * u32::from(self.players.has_share(self.now, principal));
         let next = loop {
-            let next = self.work_a_slice(viewer, &mut task, false);
+            let next = self.work_a_slice(connection, &mut task, false);
             if next.is_none_or(|kind| kind == Kind::Rows) || !self.has_room(end) {
                 break next;
             }
         };
         (self.players).charge(self.now, principal, self.stopwatch() - start);
-        next.inspect(|&kind| self.line_up(viewer, kind, task));
+        next.inspect(|&kind| self.line_up(connection, kind, task));
     }
 
     fn go_on_with(&mut self, mut job: Job, line: usize) {
-        let (Job { viewer, kind, .. }, start) = (&job, self.stopwatch());
-        let (viewer, kind) = (*viewer, *kind);
-        let (latest, reached) = (self.offset(), self.views().offset_of(viewer));
+        let (
+            Job {
+                connection, kind, ..
+            },
+            start,
+        ) = (&job, self.stopwatch());
+        let (connection, kind) = (*connection, *kind);
+        let (latest, reached) = (self.offset(), self.views().offset_of(connection));
         let lag = |reached: Option<Offset>| reached.map(|it| latest.0 - it.0);
         job.lag = job.lag.or(lag(reached));
-        let next = self.work_a_slice(viewer, &mut job.task, kind == Kind::Rows);
+        let next = self.work_a_slice(connection, &mut job.task, kind == Kind::Rows);
         let time = self.stopwatch() - start;
         job.used += time;
-        if let (Kind::CatchUp, Some(behind)) = (kind, self.behind.get_mut(&viewer)) {
+        if let (Kind::CatchUp, Some(behind)) = (kind, self.behind.get_mut(&connection)) {
             behind.used += time;
         }
         self.players.spend(self.now, job.principal, time);
         // A read keeps its place while it catches up to the offset at which it will begin.
-        let stays = next == Some(kind) || kind == Kind::Rows && self.views().awaits_rows(viewer);
+        let stays =
+            next == Some(kind) || kind == Kind::Rows && self.views().awaits_rows(connection);
         if !stays {
             self.lines.end(&job);
-            next.inspect(|&kind| self.line_up(viewer, kind, job.task));
+            next.inspect(|&kind| self.line_up(connection, kind, job.task));
             return;
         }
         // Catching up may never end, but just after a commit it loses little by waiting.
         // Those that gain on the commits go on, so that in a storm the first are done soon.
-        let now_reached = self.views().offset_of(viewer);
+        let now_reached = self.views().offset_of(connection);
         let may_wait = kind == Kind::CatchUp && now_reached != reached;
         if may_wait && (lag(now_reached) >= job.lag || self.lines.holds_up_shorter(&job)) {
             self.lines.end(&job);
@@ -103,69 +110,74 @@ impl Committed {
         } else {
             self.lines.put_back(job, line);
         }
-        if self.rest_if_waiting(viewer, kind) && kind == Kind::Rows {
-            self.queue_catching_up(viewer);
+        if self.rest_if_waiting(connection, kind) && kind == Kind::Rows {
+            self.queue_catching_up(connection);
         }
     }
 
     /// Returns the kind of work that is left of the task.
-    fn work_a_slice(&mut self, viewer: Viewer, task: &mut Task, may_read: bool) -> Option<Kind> {
+    fn work_a_slice(
+        &mut self,
+        connection: ConnectionId,
+        task: &mut Task,
+        may_read: bool,
+    ) -> Option<Kind> {
         self.task_time += TIME_PER_TASK;
         if let Task::Read(Read::Query { ticket, query }) = task {
-            return (!self.answer(viewer, *ticket, query)).then_some(Kind::Answer);
+            return (!self.answer(connection, *ticket, query)).then_some(Kind::Answer);
         }
         let concerns_cache = match std::mem::replace(task, Task::Advance) {
-            Task::Welcome(greeting, before) => self.greet(viewer, greeting, before),
-            Task::Read(Read::Change(change)) => self.ask_for_change(viewer, &change),
+            Task::Welcome(greeting, before) => self.greet(connection, greeting, before),
+            Task::Read(Read::Change(change)) => self.ask_for_change(connection, &change),
             Task::Read(Read::Lookup(request)) => {
-                self.look_up(viewer, request);
+                self.look_up(connection, request);
                 false
             }
             Task::Restore(id) => {
-                self.views().restore(viewer, id);
+                self.views().restore(connection, id);
                 true
             }
             Task::Advance | Task::Read(Read::Query { .. }) => true,
         };
-        match concerns_cache.then(|| self.advance(viewer, may_read))? {
+        match concerns_cache.then(|| self.advance(connection, may_read))? {
             Need::CatchingUp => Some(Kind::CatchUp),
             Need::Reading => Some(Kind::Rows),
             Need::Nothing | Need::NextCommit => None,
         }
     }
 
-    fn line_up(&mut self, viewer: Viewer, kind: Kind, task: Task) {
-        let principal = self.principal_of(viewer);
-        let used = match (kind, self.behind.get(&viewer)) {
+    fn line_up(&mut self, connection: ConnectionId, kind: Kind, task: Task) {
+        let principal = self.principal_of(connection);
+        let used = match (kind, self.behind.get(&connection)) {
             (Kind::CatchUp, Some(behind)) => behind.used,
             _ => Duration::ZERO,
         };
         self.lines.add(Job {
-            viewer,
+            connection,
             principal,
             kind,
             task,
             used,
             lag: None,
         });
-        self.rest_if_waiting(viewer, kind);
+        self.rest_if_waiting(connection, kind);
     }
 
     /// Returns whether the job has to wait.
-    fn rest_if_waiting(&mut self, viewer: Viewer, kind: Kind) -> bool {
-        let waits = !self.lines.is_under_way(viewer, kind);
+    fn rest_if_waiting(&mut self, connection: ConnectionId, kind: Kind) -> bool {
+        let waits = !self.lines.is_under_way(connection, kind);
         match kind {
             _ if !waits => {}
-            Kind::Answer => self.views().rest_answer(viewer),
-            Kind::Rows => self.views().rest(viewer, Need::Reading),
-            Kind::CatchUp => self.views().rest(viewer, Need::CatchingUp),
+            Kind::Answer => self.views().rest_answer(connection),
+            Kind::Rows => self.views().rest(connection, Need::Reading),
+            Kind::CatchUp => self.views().rest(connection, Need::CatchingUp),
         }
         waits
     }
 
-    pub(super) fn principal_of(&self, viewer: Viewer) -> Principal {
-        self.members
-            .principal_of(viewer)
+    pub(super) fn principal_of(&self, connection: ConnectionId) -> Principal {
+        self.logins
+            .principal_of(connection)
             .expect("work ends with its member")
     }
 }

@@ -2,30 +2,32 @@
 
 use super::behind::Behind;
 use super::history::proved_offset;
-use super::members::Stage;
-use super::{Committed, Loaded};
+use super::logins::Stage;
+use super::{CommittedState, Loaded};
 use crate::marks::mark_of;
-use crate::messages::{Greeting, News};
+use crate::messages::{Greeting, ToConnection};
 use std::collections::{BTreeSet, VecDeque};
 use worldkeep_protocol::{CloseReason, Features, Welcome};
 use worldkeep_schema::{Offset, Outcome};
-use worldkeep_views::{Arrival, Has, Viewer};
+use worldkeep_views::{Arrival, ConnectionId, Has};
 
-impl Committed {
-    /// Returns whether the viewer was added. Otherwise it is closed.
+impl CommittedState {
+    /// Returns whether the connection was added. Otherwise it is closed.
     pub(super) fn greet(
         &mut self,
-        viewer: Viewer,
+        connection: ConnectionId,
         greeting: Box<Greeting>,
         before_login: Offset,
     ) -> bool {
-        let added = self.add_viewer(viewer, greeting, before_login);
-        added.map_err(|reason| self.close(viewer, reason)).is_ok()
+        let added = self.add_connection(connection, greeting, before_login);
+        added
+            .map_err(|reason| self.close(connection, reason))
+            .is_ok()
     }
 
-    fn add_viewer(
+    fn add_connection(
         &mut self,
-        viewer: Viewer,
+        connection: ConnectionId,
         greeting: Box<Greeting>,
         before_login: Offset,
     ) -> Result<(), CloseReason> {
@@ -49,19 +51,21 @@ impl Committed {
         };
         let may_watch = match hello.queries.is_empty() {
             true => Ok(()),
-            false => self.begin_watching(viewer).map_err(CloseReason::OverLimit),
+            false => self
+                .begin_watching(connection)
+                .map_err(CloseReason::OverLimit),
         };
         let add = |()| {
             self.views()
-                .add(viewer, &arrival)
+                .add(connection, &arrival)
                 .map_err(CloseReason::BadQuery)
         };
         if let Err(reason) = may_watch.and_then(add) {
-            return self.welcome(viewer, &greeting).and(Err(reason));
+            return self.welcome(connection, &greeting).and(Err(reason));
         }
-        let mut behind = Behind::new(viewer, from.unwrap_or_default(), self.now);
+        let mut behind = Behind::new(connection, from.unwrap_or_default(), self.now);
         behind.greeting = Some(greeting);
-        self.behind.insert(viewer, behind);
+        self.behind.insert(connection, behind);
         Ok(())
     }
 
@@ -71,7 +75,7 @@ impl Committed {
     /// stream and token would log in a second time, and could never log the first one out.
     pub(super) fn welcome(
         &mut self,
-        viewer: Viewer,
+        connection: ConnectionId,
         greeting: &Greeting,
     ) -> Result<VecDeque<(Offset, u64, Outcome)>, CloseReason> {
         let Greeting {
@@ -80,11 +84,14 @@ impl Committed {
         let Loaded {
             id, world, schemas, ..
         } = self.loaded.as_ref().expect("members need a world");
-        let member = self.members.get(viewer).expect("work ends with its member");
+        let login = self
+            .logins
+            .get(connection)
+            .expect("work ends with its member");
         let Stage::Attached {
             stream: stream_id,
             epoch,
-        } = member.stage
+        } = login.stage
         else {
             unreachable!("a Welcome follows its receipt");
         };
@@ -109,7 +116,7 @@ impl Committed {
             mark: mark_of(epoch, term, &marks),
             marks,
             term,
-            // The shard, which has the clock, puts that here.
+            // The connection group, which has the clock, puts that here.
             time: world.time(),
             build: self.config.build,
         };
@@ -117,11 +124,14 @@ impl Committed {
             true => &schemas.admins,
             false => &schemas.players,
         };
-        let (release, window) = (&mut self.releases.open, self.players.window(*principal));
+        let (delta_batch, window) = (
+            &mut self.delta_batches.open,
+            self.players.window(*principal),
+        );
         let event_tables = schema.event_tables.clone();
-        release.tell(
-            viewer,
-            News::Welcome {
+        delta_batch.tell(
+            connection,
+            ToConnection::Welcome {
                 welcome,
                 epoch,
                 window,
@@ -129,11 +139,11 @@ impl Committed {
             },
         );
         if schema.hash != hello.schema_hash {
-            release.tell(viewer, News::Schema(schema.item.clone()));
+            delta_batch.tell(connection, ToConnection::Schema(schema.item.clone()));
         }
         let suspended = BTreeSet::from_iter(&hello.suspended);
         for (id, _) in hello.queries.iter().filter(|it| suspended.contains(&it.0)) {
-            self.retries.schedule(self.now, viewer, *id);
+            self.retries.schedule(self.now, connection, *id);
         }
         let unheard = stream
             .outcomes()

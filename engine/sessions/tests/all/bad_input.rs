@@ -45,7 +45,7 @@ fn a_bad_hello_is_refused_with_its_cause() {
     let mute = rig.connect();
     rig.run_ms(10_200);
     assert_eq!(rig.heard(mute).close_reason(), Some(&CloseReason::Silent));
-    assert_eq!(rig.shard.status(rig.clock.now).connections, 0);
+    assert_eq!(rig.group.status(rig.clock.now).connections, 0);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Many watchers of the same rows, on a shard that has room for few copies of them.
+//! Many subscribers of the same rows, on a connection group that has room for few copies of them.
 
 use crate::rig::{NOTES, Peer, Rig, WORLD, hello};
 use crate::{armoury, game};
@@ -30,8 +30,8 @@ fn stall(rig: &mut Rig, peers: &[Peer]) {
 /// Lets the stalled peers wait past a count, and then read on.
 fn expect_all_to_stay(rig: &mut Rig, peers: &[Peer], room: usize) {
     rig.run_ms(200);
-    assert!(rig.shard.status(rig.clock.now).queued_bytes <= room);
-    assert_eq!(rig.shard.status(rig.clock.now).dropped_for_lagging, 0);
+    assert!(rig.group.status(rig.clock.now).queued_bytes <= room);
+    assert_eq!(rig.group.status(rig.clock.now).dropped_for_lagging, 0);
     peers.iter().for_each(|&peer| rig.unstall(peer));
     rig.run_ms(50);
 }
@@ -42,28 +42,32 @@ fn fill(rig: &mut Rig, author: Peer, first: u32, count: u32) {
     rig.request(author, Action::Call { call, arguments });
 }
 
-/// What each of 200 watchers with full sockets is sent of one transaction.
+/// What each of 200 subscribers with full sockets is sent of one transaction.
 fn frames_of_one_transaction(
     room: usize,
     query: &dyn Fn(u32) -> String,
     write: &dyn Fn(&mut Rig, Peer),
 ) -> Vec<Vec<u8>> {
     let mut rig = rig_with_room(room);
-    let (author, watchers) = (rig.join(hello(1, &[])), crowd(&mut rig, 200, query));
-    stall(&mut rig, &watchers);
+    let (author, subscribers) = (rig.join(hello(1, &[])), crowd(&mut rig, 200, query));
+    stall(&mut rig, &subscribers);
     write(&mut rig, author);
-    expect_all_to_stay(&mut rig, &watchers, room);
+    expect_all_to_stay(&mut rig, &subscribers, room);
     let offset = rig.world().offset();
-    let longest = |watcher| {
-        assert_eq!(rig.heard(watcher).transactions, [offset]);
-        let frames = rig.wire(watcher).frames.drain(..).map(|(_, frame)| frame);
+    let longest = |subscriber| {
+        assert_eq!(rig.heard(subscriber).transactions, [offset]);
+        let frames = rig
+            .wire(subscriber)
+            .frames
+            .drain(..)
+            .map(|(_, frame)| frame);
         frames.max_by_key(Vec::len).unwrap()
     };
-    watchers.into_iter().map(longest).collect()
+    subscribers.into_iter().map(longest).collect()
 }
 
 #[test]
-fn a_large_transaction_is_held_once_and_reaches_every_watcher_as_a_copy_would() {
+fn a_large_transaction_is_held_once_and_reaches_every_subscriber_as_a_copy_would() {
     let one_long_row =
         |rig: &mut Rig, author| rig.request(author, rig.writing(900, vec![7; 60_000]));
     let many_short_rows = |rig: &mut Rig, author| fill(rig, author, 0, 4000);
@@ -88,12 +92,12 @@ fn a_large_transaction_is_held_once_and_reaches_every_watcher_as_a_copy_would() 
 #[test]
 fn a_callers_outcome_and_a_goodbye_leave_a_shared_transaction_whole() {
     let mut rig = rig_with_room(ROOM);
-    let watchers = crowd(&mut rig, 100, |_| NOTES.into());
-    rig.request(watchers[0], rig.writing(1, vec![7; 20_000]));
-    rig.send(watchers[0], &ClientMessage::Goodbye);
+    let subscribers = crowd(&mut rig, 100, |_| NOTES.into());
+    rig.request(subscribers[0], rig.writing(1, vec![7; 20_000]));
+    rig.send(subscribers[0], &ClientMessage::Goodbye);
     rig.run_ms(5);
-    assert!(rig.wire(watchers[0]).closed);
-    assert_eq!(rig.heard(watchers[0]).own_transactions.len(), 1);
+    assert!(rig.wire(subscribers[0]).closed);
+    assert_eq!(rig.heard(subscribers[0]).own_transactions.len(), 1);
 }
 
 #[test]
@@ -135,21 +139,21 @@ fn the_schema_of_a_publish_is_held_once() {
 #[test]
 fn a_burst_of_small_transactions_is_copied_no_faster_than_it_is_written() {
     let mut rig = rig_with_room(ROOM);
-    let (author, watchers) = (
+    let (author, subscribers) = (
         rig.join(hello(1, &[])),
         crowd(&mut rig, 200, |_| NOTES.into()),
     );
     (0..250).for_each(|byte| rig.request(author, rig.writing(1, vec![byte; 150])));
     rig.run_ms(200);
-    for watcher in watchers {
-        assert_eq!(rig.heard(watcher).transactions.len(), 250);
-        let frames = &rig.wire(watcher).frames;
+    for subscriber in subscribers {
+        assert_eq!(rig.heard(subscriber).transactions.len(), 250);
+        let frames = &rig.wire(subscriber).frames;
         assert!(frames.iter().all(|(_, frame)| frame.len() < ROOM / 200));
     }
 }
 
 #[test]
-fn a_hot_row_that_outruns_the_shard_costs_only_its_watchers() {
+fn a_hot_row_that_outruns_the_group_costs_only_its_subscribers() {
     let mut rig = rig_with_room(ROOM);
     let hot = crowd(&mut rig, 200, |_| format!("{NOTES} WHERE id = 1"));
     let bystander = rig.join(hello(5, &["SELECT * FROM note WHERE id = 2"]));
@@ -169,13 +173,15 @@ fn a_hot_row_that_outruns_the_shard_costs_only_its_watchers() {
             rig.run_ms(1);
         }
     }
-    let closed = hot.iter().filter(|&&watcher| rig.wire(watcher).closed);
+    let closed = hot
+        .iter()
+        .filter(|&&subscriber| rig.wire(subscriber).closed);
     assert!((1..200).contains(&closed.count()));
     assert!(!rig.wire(bystander).closed && authors.iter().all(|&it| !rig.wire(it).closed));
 }
 
-/// 1,000 watch a row that changes 20,000 times a second. Stops when the shard has closed some.
-/// Returns the watchers, and a bystander whose call is at the end of the backlog.
+/// 1,000 watch a row that changes 20,000 times a second. Stops when the connection group has closed some.
+/// Returns the subscribers, and a bystander whose call is at the end of the backlog.
 fn thinned_crowd() -> (Rig, Vec<Peer>, Peer) {
     let mut rig = rig_with_room(4 * ROOM);
     let hot = crowd(&mut rig, 1000, |_| format!("{NOTES} WHERE id = 1"));
@@ -186,7 +192,7 @@ fn thinned_crowd() -> (Rig, Vec<Peer>, Peer) {
         if n % 20 == 0 {
             rig.run_ms(1);
         }
-        if rig.shard.status(rig.clock.now).dropped_for_lagging > 0 {
+        if rig.group.status(rig.clock.now).dropped_for_lagging > 0 {
             rig.request(bystander, rig.writing(2, vec![]));
             return (rig, hot, bystander);
         }
@@ -195,7 +201,7 @@ fn thinned_crowd() -> (Rig, Vec<Peer>, Peer) {
 }
 
 #[test]
-fn watchers_that_were_closed_do_not_slow_the_rest_of_the_backlog() {
+fn subscribers_that_were_closed_do_not_slow_the_rest_of_the_backlog() {
     let (mut rig, _, bystander) = thinned_crowd();
     rig.run_ms(600);
     assert_eq!(rig.heard(bystander).outcomes.len(), 1);
@@ -207,14 +213,14 @@ fn a_thinned_crowd_is_sent_away_a_few_at_a_time_and_the_rest_miss_nothing() {
     let gone = |rig: &mut Rig| hot.iter().filter(|&&it| rig.wire(it).closed).count() as u64;
     assert!(gone(&mut rig) < 50);
     rig.run_ms(1000);
-    let dropped = rig.shard.status(rig.clock.now).dropped_for_lagging;
+    let dropped = rig.group.status(rig.clock.now).dropped_for_lagging;
     assert!((500..1000).contains(&dropped));
     assert_eq!(gone(&mut rig), dropped);
-    for watcher in hot {
-        match rig.heard(watcher).close_reason().cloned() {
+    for subscriber in hot {
+        match rig.heard(subscriber).close_reason().cloned() {
             Some(reason) => assert_eq!(reason, CloseReason::Lagging),
             None => {
-                let offsets = &rig.heard(watcher).transactions;
+                let offsets = &rig.heard(subscriber).transactions;
                 assert!(offsets.len() > 1000 && offsets.windows(2).all(|it| it[1] == it[0].next()));
             }
         }
@@ -222,7 +228,7 @@ fn a_thinned_crowd_is_sent_away_a_few_at_a_time_and_the_rest_miss_nothing() {
 }
 
 #[test]
-fn a_newcomer_in_the_slot_of_a_thinned_watcher_stays_and_gets_the_row() {
+fn a_newcomer_in_the_slot_of_a_thinned_subscriber_stays_and_gets_the_row() {
     let (mut rig, hot, author) = thinned_crowd();
     let open = Vec::from_iter(hot.into_iter().filter(|&it| !rig.wire(it).closed));
     open.into_iter().for_each(|it| rig.hang_up(it));
@@ -245,7 +251,7 @@ fn a_newcomer_in_the_slot_of_a_thinned_watcher_stays_and_gets_the_row() {
 /// A known issue. The thread here gets so little CPU time that a turn takes 100 ms.
 #[test]
 #[should_panic(expected = "the heartbeat waits behind the crowd's frames")]
-fn a_starved_shard_sends_a_bystanders_heartbeat_before_a_crowds_frames() {
+fn a_starved_group_sends_a_bystanders_heartbeat_before_a_crowds_frames() {
     let mut rig = Rig::new(Config::default());
     crowd(&mut rig, 2000, |_| format!("{NOTES} WHERE id = 1"));
     let (author, bystander) = (rig.join(hello(1, &[])), rig.join(hello(2, &[])));

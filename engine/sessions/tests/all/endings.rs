@@ -259,7 +259,7 @@ fn a_drain_sends_away_the_logins_that_wait() {
     let mut rig = rig_with(NOTES, views);
     let peer = join(&mut rig, 1, &[SCAN]);
     rig.run_ms(100);
-    rig.shard.set_draining(true);
+    rig.group.set_draining(true);
     rig.run_ms(200);
     let heard = rig.heard(peer).messages;
     assert!(matches!(

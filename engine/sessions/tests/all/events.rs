@@ -64,7 +64,7 @@ fn a_call_waits_for_the_subscriptions_that_were_made_before_it() {
 
 fn rig_with_shouts(config: Config) -> (Rig, Peer) {
     let mut rig = Rig::new(config);
-    // Before the publish, which is how this connection's shard learns of the events.
+    // Before the publish, which is how this connection's group learns of the events.
     let peer = join(&mut rig, &[]);
     rig.publish(native_module(&armoury::shouting::MODULE).to_vec());
     shout(&mut rig, peer, (0u64, 20_000u32).to_bytes());

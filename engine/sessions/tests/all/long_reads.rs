@@ -58,15 +58,15 @@ fn others_get_their_commits_while_a_large_snapshot_is_read() {
 
 #[test]
 fn a_client_that_is_behind_hears_of_no_later_offset_or_outcome() {
-    let (rig, viewer) = wait_behind(5000, 600);
-    let heard = rig.heard(viewer);
+    let (rig, connection) = wait_behind(5000, 600);
+    let heard = rig.heard(connection);
     assert_eq!(heard.own_transactions, [heard.offset]);
 }
 
 #[test]
 fn a_client_that_waits_for_a_snapshot_hears_of_no_later_offset_or_outcome() {
-    let (rig, viewer) = wait_behind(60_000, 5600);
-    assert_eq!(blocks(&rig, viewer)[1].offset, rig.world().offset());
+    let (rig, connection) = wait_behind(60_000, 5600);
+    assert_eq!(blocks(&rig, connection)[1].offset, rig.world().offset());
 }
 
 /// A client's own call moves its view over `count` rows. It must hear nothing for so long, and then all.
@@ -81,7 +81,7 @@ fn wait_behind(count: u32, milliseconds: u64) -> (Rig, Peer) {
     };
     let mut rig = Rig::with_views(slow_machine(), views);
     let author = rig.join(hello(0, &[]));
-    let viewer = rig.join(hello(1, &[FOLLOWER]));
+    let connection = rig.join(hello(1, &[FOLLOWER]));
     rig.run_ms(100);
     let call = rig.world().schema().call_named("fill").unwrap().id;
     for first in (1..count).step_by(5000) {
@@ -92,23 +92,26 @@ fn wait_behind(count: u32, milliseconds: u64) -> (Rig, Peer) {
     }
     assert_eq!(rig.rows("note"), count as usize);
     let before = rig.world().offset();
-    rig.request(viewer, rig.writing(0, vec![1]));
-    rig.request(viewer, rig.writing(1, vec![2]));
+    rig.request(connection, rig.writing(0, vec![1]));
+    rig.request(connection, rig.writing(1, vec![2]));
     rig.run_ms(2);
-    let frames = rig.wire(viewer).frames.len();
+    let frames = rig.wire(connection).frames.len();
     rig.run_ms(milliseconds);
-    let heard = rig.heard(viewer);
-    assert!(rig.wire(viewer).frames.len() > frames, "heartbeats go on");
+    let heard = rig.heard(connection);
+    assert!(
+        rig.wire(connection).frames.len() > frames,
+        "heartbeats go on"
+    );
     assert!(heard.offset <= before && heard.outcomes.is_empty());
     rig.run_ms(30_000);
-    let heard = rig.heard(viewer);
+    let heard = rig.heard(connection);
     assert_eq!(heard.offset, rig.world().offset());
-    let outcomes = rig.heard(viewer).outcomes;
+    let outcomes = rig.heard(connection).outcomes;
     assert!(matches!(
         outcomes[..],
         [Outcome::Committed { .. }, Outcome::Committed { .. }]
     ));
-    (rig, viewer)
+    (rig, connection)
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! A shard, committed state and a writer, driven at the level of frames with a clock that the
+//! A connection group, committed state and a writer, driven at the level of frames with a clock that the
 //! tests move. Faults of the cluster around them are the simulator's job.
 
 mod armoury;

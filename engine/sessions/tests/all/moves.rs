@@ -40,7 +40,7 @@ fn is_accepted(rig: &Rig, peer: Peer) -> bool {
 #[test]
 fn a_node_takes_its_share_and_urgent_moves_if_their_tokens_are_good() {
     let mut rig = Rig::new(Config::default());
-    rig.shard.follow(Directions {
+    rig.group.follow(Directions {
         take: 1,
         ..Directions::default()
     });
@@ -51,13 +51,13 @@ fn a_node_takes_its_share_and_urgent_moves_if_their_tokens_are_good() {
         [false, true, false, true]
     );
 
-    rig.shard.set_draining(true);
+    rig.group.set_draining(true);
     let late = request(&mut rig, "4", 0, true);
     assert!(rig.wire(late).closed);
     rig.send(peers[1], &ClientMessage::Hello(mobile(1)));
     rig.run_ms(200);
     assert!(rig.heard(peers[1]).has_block() && asks(&rig, peers[1]).len() == 1);
-    assert_eq!(rig.shard.occupancy().arrivals, 1);
+    assert_eq!(rig.group.occupancy().arrivals, 1);
 }
 
 #[test]
@@ -110,13 +110,13 @@ fn clients_are_asked_one_by_one_and_those_who_stay_ever_more_rarely() {
         take: 0,
         destinations: Some(destinations.into()),
     };
-    rig.shard.follow(directions.clone());
+    rig.group.follow(directions.clone());
     rig.run_ms(400);
     assert!((3..=6).contains(&all_asks(&rig).len()));
     rig.run_ms(2000);
     assert_eq!(all_asks(&rig).len(), 10);
     for _ in 0..20 {
-        rig.shard.follow(directions.clone());
+        rig.group.follow(directions.clone());
         rig.run_ms(1000);
     }
     assert_eq!(all_asks(&rig).len(), 4 * peers.len());
@@ -125,7 +125,7 @@ fn clients_are_asked_one_by_one_and_those_who_stay_ever_more_rarely() {
             .iter()
             .all(|it| !it.is_urgent && it.nodes[0] == "roomy")
     );
-    assert!(asks(&rig, rooted).is_empty() && rig.shard.occupancy().players == 20);
+    assert!(asks(&rig, rooted).is_empty() && rig.group.occupancy().players == 20);
 }
 
 #[test]
@@ -133,9 +133,9 @@ fn a_drain_asks_then_insists_and_then_closes_but_at_once_if_there_is_nowhere_to_
     for has_destination in [true, false] {
         let mut rig = Rig::new(Config::default());
         let peer = rig.join(mobile(1));
-        rig.shard.set_draining(true);
+        rig.group.set_draining(true);
         let destinations = (!has_destination).then(|| [].into());
-        rig.shard.follow(Directions {
+        rig.group.follow(Directions {
             destinations,
             ..Directions::default()
         });
@@ -150,7 +150,7 @@ fn a_drain_asks_then_insists_and_then_closes_but_at_once_if_there_is_nowhere_to_
             rig.heard(peer).close_reason(),
             Some(CloseReason::Unavailable(_))
         ));
-        assert_eq!(rig.shard.occupancy().players, 0);
+        assert_eq!(rig.group.occupancy().players, 0);
     }
 }
 
@@ -160,9 +160,9 @@ fn a_drain_with_time_keeps_its_pace_and_its_clients_while_all_attempts_fail() {
     let peers = Vec::from_iter((1..=100).map(|player| rig.join(mobile(player))));
     let counts = |rig: &Rig| Vec::from_iter(peers.iter().map(|it| asks(rig, *it).len()));
     let total = |rig: &Rig| counts(rig).iter().sum::<usize>();
-    rig.shard.set_draining(true);
+    rig.group.set_draining(true);
     let leisure_until = rig.clock.now + std::time::Duration::from_secs(10);
-    rig.shard.pace_drain(50.0, leisure_until);
+    rig.group.pace_drain(50.0, leisure_until);
     rig.run_ms(9900);
     let asked = total(&rig);
     assert!(asked <= 500 && counts(&rig).iter().all(|it| (3..=5).contains(it)));

@@ -50,7 +50,7 @@ fn join_as_browser(rig: &mut Rig, player: u32) -> Peer {
     })
 }
 
-/// With little room, the watchers share the transaction's bytes.
+/// With little room, the subscribers share the transaction's bytes.
 #[test]
 fn short_parts_join_to_the_frame_that_others_get_whole() {
     for queued_bytes_max in [1 << 20, 1 << 30] {
@@ -91,7 +91,7 @@ fn a_close_does_not_wait_for_the_rest_of_a_snapshot() {
         rig.wire(reader).stalled = true;
         rig.run_ms(3);
     }
-    rig.shard.set_draining(true);
+    rig.group.set_draining(true);
     rig.run_ms(200);
     let heard = rig.heard(reader);
     assert!(matches!(

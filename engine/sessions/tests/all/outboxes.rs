@@ -4,7 +4,7 @@ use worldkeep_protocol::{ClientMessage, CloseReason, HEARTBEAT_PERIOD, Query};
 use worldkeep_schema::limits::OUTBOX_BYTES_MAX;
 use worldkeep_sessions::{CommittedOutput, Config, ViewsConfig};
 
-fn watchers(rig: &mut Rig, count: u32) -> Vec<Peer> {
+fn subscribers(rig: &mut Rig, count: u32) -> Vec<Peer> {
     (100..100 + count)
         .map(|player| rig.join(hello(player, &[NOTES])))
         .collect()
@@ -13,10 +13,10 @@ fn watchers(rig: &mut Rig, count: u32) -> Vec<Peer> {
 #[test]
 fn within_the_budget_each_transaction_leaves_at_once() {
     let mut rig = Rig::new(Config::default());
-    let (author, watcher) = (rig.join(hello(1, &[])), rig.join(hello(2, &[NOTES])));
+    let (author, subscriber) = (rig.join(hello(1, &[])), rig.join(hello(2, &[NOTES])));
     for count in 1..=20 {
         rig.write(author, 1, 8);
-        assert_eq!(rig.heard(watcher).transactions.len(), count);
+        assert_eq!(rig.heard(subscriber).transactions.len(), count);
     }
 }
 
@@ -29,13 +29,13 @@ fn over_the_budget_frames_grow_and_none_waits_past_the_limit() {
             hold_max,
             ..Config::default()
         });
-        let (author, watchers) = (rig.join(hello(1, &[])), watchers(&mut rig, 100));
+        let (author, subscribers) = (rig.join(hello(1, &[])), subscribers(&mut rig, 100));
         (0..1000).for_each(|_| rig.write(author, 1, 8));
         rig.run_ms(31);
         assert_eq!(rig.heard(author).outcomes.len(), 1000);
-        for watcher in watchers {
-            assert_eq!(rig.heard(watcher).transactions.len(), 1000);
-            let live = &rig.wire(watcher).frames[2..];
+        for subscriber in subscribers {
+            assert_eq!(rig.heard(subscriber).transactions.len(), 1000);
+            let live = &rig.wire(subscriber).frames[2..];
             assert!(
                 frames_expected.contains(&live.len()),
                 "{} frames",
@@ -49,8 +49,8 @@ fn over_the_budget_frames_grow_and_none_waits_past_the_limit() {
 
 #[test]
 fn few_frames_leave_at_once_and_many_wait_no_longer_than_a_player_can_see() {
-    // 1,000 frames a second for each watcher would show each transaction at once.
-    // A watcher's place in the queue moves its count by up to a quarter, so the mean is checked too.
+    // 1,000 frames a second for each subscriber would show each transaction at once.
+    // A subscriber's place in the queue moves its count by up to a quarter, so the mean is checked too.
     for (count, frames_expected, mean_expected) in [
         (9, 990..1001, 990..1001),
         (30, 225..375, 280..320),
@@ -62,20 +62,20 @@ fn few_frames_leave_at_once_and_many_wait_no_longer_than_a_player_can_see() {
             frames_per_second: u64::MAX,
             ..Config::default()
         });
-        let (author, watchers) = (rig.join(hello(1, &[])), watchers(&mut rig, count));
+        let (author, subscribers) = (rig.join(hello(1, &[])), subscribers(&mut rig, count));
         for number in 1..=1000 {
             rig.write(author, 1, 8);
             assert_eq!(rig.heard(author).outcomes.len(), number);
         }
         rig.run_ms(15);
         let mut total = 0;
-        for &watcher in &watchers {
-            assert_eq!(rig.heard(watcher).transactions.len(), 1000);
-            let frames = rig.wire(watcher).frames.len() - 2;
+        for &subscriber in &subscribers {
+            assert_eq!(rig.heard(subscriber).transactions.len(), 1000);
+            let frames = rig.wire(subscriber).frames.len() - 2;
             total += frames;
             assert!(frames_expected.contains(&frames), "{frames} for {count}");
         }
-        let mean = total / watchers.len();
+        let mean = total / subscribers.len();
         assert!(
             mean_expected.contains(&mean),
             "a mean of {mean} for {count}"
@@ -86,32 +86,32 @@ fn few_frames_leave_at_once_and_many_wait_no_longer_than_a_player_can_see() {
 #[test]
 fn a_stalled_reader_catches_up_with_every_transaction() {
     let mut rig = Rig::new(Config::default());
-    let (author, watchers) = (rig.join(hello(1, &[])), watchers(&mut rig, 2));
-    rig.wire(watchers[0]).stalled = true;
+    let (author, subscribers) = (rig.join(hello(1, &[])), subscribers(&mut rig, 2));
+    rig.wire(subscribers[0]).stalled = true;
     (0..10_000).for_each(|_| rig.write(author, 1, 40));
-    assert_eq!(rig.heard(watchers[0]).transactions.len(), 1);
-    rig.unstall(watchers[0]);
+    assert_eq!(rig.heard(subscribers[0]).transactions.len(), 1);
+    rig.unstall(subscribers[0]);
     rig.run_ms(1);
     assert_eq!(
-        rig.heard(watchers[0]).transactions,
-        rig.heard(watchers[1]).transactions
+        rig.heard(subscribers[0]).transactions,
+        rig.heard(subscribers[1]).transactions
     );
-    assert_eq!(rig.heard(watchers[0]).transactions.len(), 10_000);
+    assert_eq!(rig.heard(subscribers[0]).transactions.len(), 10_000);
 }
 
 #[test]
 fn a_reader_past_its_bound_is_dropped_with_the_reason_and_alone() {
     let mut rig = Rig::new(Config::default());
-    let (author, watchers) = (rig.join(hello(1, &[])), watchers(&mut rig, 2));
-    rig.wire(watchers[0]).stalled = true;
+    let (author, subscribers) = (rig.join(hello(1, &[])), subscribers(&mut rig, 2));
+    rig.wire(subscribers[0]).stalled = true;
     rig.run_ms(3_500);
     (0..300).for_each(|_| rig.write(author, 1, 4000));
     assert_eq!(
-        rig.heard(watchers[0]).close_reason(),
+        rig.heard(subscribers[0]).close_reason(),
         Some(&CloseReason::Lagging)
     );
-    assert_eq!(rig.heard(watchers[1]).transactions.len(), 300);
-    let status = rig.shard.status(rig.clock.now);
+    assert_eq!(rig.heard(subscribers[1]).transactions.len(), 300);
+    let status = rig.group.status(rig.clock.now);
     assert!((OUTBOX_BYTES_MAX / 4..OUTBOX_BYTES_MAX).contains(&status.outbox_bytes_max));
 }
 
@@ -169,13 +169,13 @@ fn a_large_tick_costs_no_reader_its_patience() {
 }
 
 #[test]
-fn a_burst_in_one_release_drops_nobody() {
+fn a_burst_in_one_delta_batch_drops_nobody() {
     let mut rig = Rig::new(Config::default());
-    let (author, watchers) = (rig.join(hello(1, &[])), watchers(&mut rig, 10));
+    let (author, subscribers) = (rig.join(hello(1, &[])), subscribers(&mut rig, 10));
     (0..40).for_each(|byte| rig.request(author, rig.writing(1, vec![byte; 60_000])));
     rig.run_ms(100);
-    for watcher in watchers {
-        assert_eq!(rig.heard(watcher).transactions.len(), 40);
+    for subscriber in subscribers {
+        assert_eq!(rig.heard(subscriber).transactions.len(), 40);
     }
 }
 
@@ -203,13 +203,13 @@ fn a_small_change_to_a_long_value_is_small() {
 #[test]
 fn a_reader_that_stays_stalled_is_dropped_however_little_it_holds() {
     let mut rig = Rig::new(Config::default());
-    let watcher = rig.join(hello(1, &[NOTES]));
-    rig.wire(watcher).stalled = true;
+    let subscriber = rig.join(hello(1, &[NOTES]));
+    rig.wire(subscriber).stalled = true;
     rig.run_ms(29_000);
-    assert!(!rig.wire(watcher).closed);
+    assert!(!rig.wire(subscriber).closed);
     rig.run_ms(2_000);
     assert_eq!(
-        rig.heard(watcher).close_reason(),
+        rig.heard(subscriber).close_reason(),
         Some(&CloseReason::Lagging)
     );
 }
@@ -220,17 +220,17 @@ fn all_outboxes_together_are_bounded() {
         queued_bytes_max: 1 << 20,
         ..Config::default()
     });
-    let (author, watchers) = (rig.join(hello(1, &[])), watchers(&mut rig, 11));
-    watchers[1..]
+    let (author, subscribers) = (rig.join(hello(1, &[])), subscribers(&mut rig, 11));
+    subscribers[1..]
         .iter()
-        .for_each(|&watcher| rig.wire(watcher).stalled = true);
+        .for_each(|&subscriber| rig.wire(subscriber).stalled = true);
     (0..300).for_each(|_| rig.write(author, 1, 1000));
     rig.run_ms(300);
-    let kept = watchers[1..]
+    let kept = subscribers[1..]
         .iter()
-        .filter(|&&watcher| !rig.wire(watcher).closed);
+        .filter(|&&subscriber| !rig.wire(subscriber).closed);
     assert_eq!(kept.count(), 3, "three outboxes of 300 kB fit");
-    assert_eq!(rig.heard(watchers[0]).transactions.len(), 300);
+    assert_eq!(rig.heard(subscribers[0]).transactions.len(), 300);
 }
 
 #[test]
@@ -276,8 +276,8 @@ fn a_quiet_client_hears_heartbeats_that_move_its_offset() {
 #[test]
 fn draining_sends_every_client_elsewhere_and_admits_none() {
     let mut rig = Rig::new(Config::default());
-    let mut clients = watchers(&mut rig, 200);
-    rig.shard.set_draining(true);
+    let mut clients = subscribers(&mut rig, 200);
+    rig.group.set_draining(true);
     clients.push(rig.join(hello(1, &[])));
     rig.run_ms(1_000);
     for client in clients {
@@ -291,14 +291,14 @@ fn draining_sends_every_client_elsewhere_and_admits_none() {
 #[test]
 fn draining_ends_though_every_client_has_a_call_under_way() {
     let mut rig = Rig::new(Config::default());
-    let clients = watchers(&mut rig, 200);
+    let clients = subscribers(&mut rig, 200);
     rig.has_primary = false;
     (clients.iter()).for_each(|&client| rig.request(client, rig.writing(1, vec![1])));
-    rig.shard.set_draining(true);
+    rig.group.set_draining(true);
     rig.run_ms(1_000);
-    assert_eq!(rig.shard.status(rig.clock.now).connections, 200);
+    assert_eq!(rig.group.status(rig.clock.now).connections, 200);
     rig.run_ms(2_000);
-    assert_eq!(rig.shard.status(rig.clock.now).connections, 0);
+    assert_eq!(rig.group.status(rig.clock.now).connections, 0);
 }
 
 #[test]
@@ -308,7 +308,7 @@ fn waiting_queries_count_toward_the_bound_on_all_clients() {
         ..Config::default()
     });
     let query = Query::new(NOTES).bind("unused", vec![0u8; 100_000]);
-    let askers = watchers(&mut rig, 10);
+    let askers = subscribers(&mut rig, 10);
     for &asker in &askers {
         rig.wire(asker).stalled = true;
         for ticket in 0..4 {
@@ -324,7 +324,7 @@ fn waiting_queries_count_toward_the_bound_on_all_clients() {
 #[test]
 fn the_snapshots_that_one_commit_forces_are_bounded_together() {
     let config = Config {
-        release_bytes_max: 64 << 10,
+        delta_batch_bytes_max: 64 << 10,
         ..Config::default()
     };
     let views = ViewsConfig {
@@ -359,7 +359,7 @@ fn the_snapshots_that_one_commit_forces_are_bounded_together() {
 }
 
 #[test]
-fn a_backlog_of_records_is_applied_no_faster_than_the_shards_read() {
+fn a_backlog_of_records_is_applied_no_faster_than_the_groups_read() {
     apply_backlog(NOTES, |id| (id, vec![7; 10_000]));
 }
 
@@ -371,10 +371,10 @@ fn small_records_that_bring_large_rows_into_view_count_as_those_rows() {
 
 fn apply_backlog(query: &str, note: impl Fn(u32) -> (u32, Vec<u8>)) {
     let mut rig = Rig::new(Config {
-        release_bytes_max: 64 << 10,
+        delta_batch_bytes_max: 64 << 10,
         ..Config::default()
     });
-    let (author, _watcher) = (rig.join(hello(1, &[])), rig.join(hello(2, &[query])));
+    let (author, _subscriber) = (rig.join(hello(1, &[])), rig.join(hello(2, &[query])));
     rig.request(author, rig.writing(100, vec![7; 10_000]));
     rig.run_ms(3);
     rig.unapplied = Some(Vec::new());
@@ -391,9 +391,9 @@ fn apply_backlog(query: &str, note: impl Fn(u32) -> (u32, Vec<u8>)) {
             rest = &rest[bytes..];
             let mut output = CommittedOutput::default();
             rig.committed.poll(rig.clock.now, &mut output);
-            unread.extend(output.release);
+            unread.extend(output.delta_batch);
         }
-        let (closed, read) = rig.committed.release_counts();
+        let (closed, read) = rig.committed.delta_batch_counts();
         assert!((1..=7).contains(&unread.len()), "each holds one note");
         assert!(closed - read >= unread.len() as u64 - 1);
     }

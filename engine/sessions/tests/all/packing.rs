@@ -26,7 +26,7 @@ fn unpack(rig: &mut Rig, peer: Peer) -> usize {
     packed
 }
 
-/// With little room, the watchers share a transaction's bytes.
+/// With little room, the subscribers share a transaction's bytes.
 #[test]
 fn short_long_shared_and_held_up_frames_unpack_to_those_that_others_get() {
     for queued_bytes_max in [1 << 18, 1 << 30] {
@@ -35,24 +35,24 @@ fn short_long_shared_and_held_up_frames_unpack_to_those_that_others_get() {
             ..Config::default()
         });
         let author = rig.join(hello(1, &[]));
-        let watchers = [asking(2), hello(3, &[NOTES])].map(|hello| rig.join(hello));
+        let subscribers = [asking(2), hello(3, &[NOTES])].map(|hello| rig.join(hello));
         rig.write(author, 0, 1);
         let start = rig.clock.now;
         for id in 0..200 {
             rig.write(author, id % 7, [1, 30, 5000, 2, 9000][id as usize % 5]);
-            for watcher in watchers {
+            for subscriber in subscribers {
                 match id % 20 {
-                    0 => rig.wire(watcher).stalled = true,
-                    3 => rig.unstall(watcher),
+                    0 => rig.wire(subscriber).stalled = true,
+                    3 => rig.unstall(subscriber),
                     _ => {}
                 }
             }
         }
-        let [packed, unasked] = watchers.map(|watcher| unpack(&mut rig, watcher));
+        let [packed, unasked] = subscribers.map(|subscriber| unpack(&mut rig, subscriber));
         assert!(packed > 100 && unasked == 0, "{packed} and {unasked}");
-        let [ours, theirs] = watchers.map(|watcher| {
+        let [ours, theirs] = subscribers.map(|subscriber| {
             Vec::from_iter(
-                rig.wire(watcher)
+                rig.wire(subscriber)
                     .frames
                     .drain(..)
                     .filter(|it| it.0 >= start),
@@ -93,19 +93,19 @@ fn a_crowds_long_frames_go_plain_but_not_its_short_ones_or_those_of_a_few() {
     for (count, bytes, is_packed) in [(200, 5000, false), (200, 300, true), (5, 5000, true)] {
         let mut rig = Rig::new(Config::default());
         let author = rig.join(hello(1, &[]));
-        let watchers = Vec::from_iter((0..count).map(|at| rig.join(asking(2 + at))));
+        let subscribers = Vec::from_iter((0..count).map(|at| rig.join(asking(2 + at))));
         for id in 0..20 {
             rig.write(author, id, bytes);
             rig.run_ms(30);
         }
-        let packed: usize = watchers.iter().map(|&it| unpack(&mut rig, it)).sum();
+        let packed: usize = subscribers.iter().map(|&it| unpack(&mut rig, it)).sum();
         let share = packed as f64 / f64::from(20 * count);
         assert!(
             if is_packed { share == 1.0 } else { share < 0.1 },
             "{share}"
         );
-        for watcher in watchers {
-            assert_eq!(rig.heard(watcher).transactions.len(), 20);
+        for subscriber in subscribers {
+            assert_eq!(rig.heard(subscriber).transactions.len(), 20);
         }
     }
 }

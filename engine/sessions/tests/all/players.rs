@@ -234,7 +234,7 @@ fn a_players_connections_share_the_room_for_calls_and_all_are_served() {
     rig.run_ms(1);
     rig.hang_up(peers[1]);
     rig.has_primary = true;
-    rig.shard.route_changed(rig.clock.now);
+    rig.group.route_changed(rig.clock.now);
     rig.run_ms(100);
     for &peer in &peers[2..8] {
         let outcomes = rig.heard(peer).outcomes;

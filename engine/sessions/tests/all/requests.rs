@@ -2,7 +2,7 @@ use crate::history::join_with;
 use crate::rig::{NOTES, Peer, Rig, WORLD, hello};
 use worldkeep_protocol::*;
 use worldkeep_schema::{Outcome, Refusal, RequestId};
-use worldkeep_sessions::{Config, ShardOutput};
+use worldkeep_sessions::{Config, GroupOutput};
 
 /// The Hello with which this connection's client would come back.
 fn coming_back(rig: &Rig, peer: Peer, player: u32) -> Hello {
@@ -29,8 +29,8 @@ fn a_lost_request_is_sent_again_and_runs_once() {
     rig.run_ms(300);
     rig.has_primary = true;
     assert!(rig.heard(author).outcomes.is_empty());
-    rig.shard.route_changed(rig.clock.now);
-    rig.shard.route_changed(rig.clock.now);
+    rig.group.route_changed(rig.clock.now);
+    rig.group.route_changed(rig.clock.now);
     rig.run_ms(3_000);
     assert_eq!(
         rig.heard(author).outcomes,
@@ -49,10 +49,10 @@ fn only_the_oldest_request_is_sent_again_until_it_has_had_its_turn() {
     rig.has_primary = false;
     (0..50).for_each(|id| rig.request(author, rig.writing(id, vec![1; 1000])));
     rig.run_ms(10);
-    let mut output = ShardOutput::default();
+    let mut output = GroupOutput::default();
     for _ in 0..60 {
         rig.clock.now = rig.clock.now + std::time::Duration::from_millis(25);
-        rig.shard.poll(rig.clock.now, &mut output);
+        rig.group.poll(rig.clock.now, &mut output);
     }
     let bytes: usize = output.inputs.iter().map(|piece| piece.len()).sum();
     assert!((1000..2000).contains(&bytes), "{bytes}");
@@ -122,7 +122,7 @@ fn only_the_owner_finds_an_outcome_or_takes_the_stream() {
 }
 
 #[test]
-fn a_full_shard_refuses_the_heavy_caller_and_still_admits_a_light_one() {
+fn a_full_group_refuses_the_heavy_caller_and_still_admits_a_light_one() {
     let mut rig = Rig::new(Config {
         request_bytes_max: 10_000,
         ..Config::default()
@@ -213,9 +213,9 @@ fn however_often_requests_are_sent_again_they_leave_in_pieces_that_a_link_takes(
     for &caller in &callers {
         (0..64).for_each(|id| rig.request(caller, rig.writing(id, vec![1; 60_000])));
     }
-    (0..7).for_each(|_| rig.shard.route_changed(rig.clock.now));
-    let mut output = ShardOutput::default();
-    rig.shard.poll(rig.clock.now, &mut output);
+    (0..7).for_each(|_| rig.group.route_changed(rig.clock.now));
+    let mut output = GroupOutput::default();
+    rig.group.poll(rig.clock.now, &mut output);
     let sizes: Vec<usize> = output.inputs.iter().map(|piece| piece.len()).collect();
     assert!(sizes.iter().sum::<usize>() > 8 * 64 * 60_000);
     assert!(sizes.iter().all(|&size| size < 64 << 10), "{sizes:?}");
@@ -253,7 +253,7 @@ fn a_full_uplink_pauses_only_players_whose_calls_pile_up() {
         rig.request(calm, rig.writing(100, vec![1]));
         for id in 0..8 {
             if is_full {
-                rig.shard.uplink_full(rig.clock.now);
+                rig.group.uplink_full(rig.clock.now);
             }
             rig.request(admin, rig.writing(id, vec![1]));
             rig.request(busy, rig.writing(10 + id, vec![1]));
@@ -324,7 +324,7 @@ fn a_burst_of_large_calls_goes_up_a_little_at_a_time_also_on_a_new_route() {
         let pieces = std::mem::take(&mut rig.pieces);
         assert!((500_000..600_000).contains(&pieces.iter().sum::<usize>()));
         assert!(pieces.iter().all(|bytes| *bytes < 61_000), "{pieces:?}");
-        rig.shard.route_changed(rig.clock.now);
+        rig.group.route_changed(rig.clock.now);
     }
     rig.has_primary = true;
     rig.run_ms(3_000);
@@ -352,7 +352,7 @@ fn a_large_request_travels_alone_and_is_given_time_before_it_is_repeated() {
         rig.pieces
     );
     rig.has_primary = true;
-    rig.shard.route_changed(rig.clock.now);
+    rig.group.route_changed(rig.clock.now);
     rig.run_ms(100);
     assert_eq!(rig.heard(admin).outcomes.len(), 3);
 
@@ -397,7 +397,7 @@ fn repeats_get_rarer_while_the_uplink_stays_full() {
     rig.has_primary = false;
     rig.request(peer, rig.writing(1, vec![1]));
     for _ in 0..80 {
-        rig.shard.uplink_full(rig.clock.now);
+        rig.group.uplink_full(rig.clock.now);
         rig.run_ms(100);
     }
     // After about 0.8, 2.4 and 5.6 s.

@@ -15,15 +15,15 @@ pub const NOTES: &str = "SELECT * FROM note";
 
 pub struct Rig {
     pub clock: Clock,
-    pub shard: Shard,
-    pub committed: Committed,
+    pub group: ConnectionGroup,
+    pub committed: CommittedState,
     writer: Writer,
     wires: Wires,
     /// While false, inputs are lost, as in a failover.
     pub has_primary: bool,
     /// While set, durable records gather here, as for a node that is paused.
     pub unapplied: Option<Vec<u8>>,
-    /// The size of each piece of inputs that the shard has passed on.
+    /// The size of each piece of inputs that the connection group has passed on.
     pub pieces: Vec<usize>,
 }
 
@@ -43,7 +43,7 @@ pub struct Wire {
 #[derive(Default)]
 struct Wires {
     all: Vec<Wire>,
-    by_id: BTreeMap<ConnectionId, usize>,
+    by_id: BTreeMap<ConnectionSlot, usize>,
     now: Moment,
 }
 
@@ -81,7 +81,7 @@ impl Heard {
 }
 
 impl Sockets for Wires {
-    fn send(&mut self, connection: ConnectionId, frame: &[u8]) -> Sent {
+    fn send(&mut self, connection: ConnectionSlot, frame: &[u8]) -> Sent {
         let wire = &mut self.all[self.by_id[&connection]];
         wire.frames.push((self.now, frame.to_vec()));
         if wire.stalled {
@@ -91,7 +91,7 @@ impl Sockets for Wires {
         }
     }
 
-    fn close(&mut self, connection: ConnectionId) {
+    fn close(&mut self, connection: ConnectionSlot) {
         self.all[self.by_id.remove(&connection).unwrap()].closed = true;
     }
 }
@@ -145,8 +145,8 @@ impl Rig {
     pub fn with_views(config: Config, views: ViewsConfig) -> Self {
         let mut rig = Rig {
             clock: Clock::default(),
-            shard: Shard::new(0, config.clone(), Arc::new(Numbers)),
-            committed: Committed::new(config, views, 1),
+            group: ConnectionGroup::new(0, config.clone(), Arc::new(Numbers)),
+            committed: CommittedState::new(config, views, 1),
             writer: Writer::new(WriterConfig {
                 stopwatch: None,
                 ..WriterConfig::default()
@@ -181,7 +181,7 @@ impl Rig {
     }
 
     pub fn connect(&mut self) -> Peer {
-        let id = self.shard.connected(self.clock.now);
+        let id = self.group.connected(self.clock.now);
         self.wires.by_id.insert(id, self.wires.all.len());
         self.wires.all.push(Wire {
             id: id.0,
@@ -198,9 +198,9 @@ impl Rig {
     }
 
     pub fn hang_up(&mut self, peer: Peer) {
-        let id = ConnectionId(self.wire(peer).id);
+        let id = ConnectionSlot(self.wire(peer).id);
         self.wires.by_id.remove(&id);
-        self.shard.disconnected(id);
+        self.group.disconnected(id);
     }
 
     pub fn wire(&mut self, peer: Peer) -> &mut Wire {
@@ -209,19 +209,19 @@ impl Rig {
 
     pub fn unstall(&mut self, peer: Peer) {
         self.wire(peer).stalled = false;
-        let id = ConnectionId(self.wire(peer).id);
-        self.shard.writable(id);
+        let id = ConnectionSlot(self.wire(peer).id);
+        self.group.writable(id);
     }
 
     /// Its stalled socket writes some of its frame.
     pub fn take_some(&mut self, peer: Peer) {
-        let id = ConnectionId(self.wire(peer).id);
-        self.shard.took_some(self.clock.now, id);
+        let id = ConnectionSlot(self.wire(peer).id);
+        self.group.took_some(self.clock.now, id);
     }
 
     pub fn send_part_of_a_message(&mut self, peer: Peer) {
-        let id = ConnectionId(self.wire(peer).id);
-        self.shard.heard(self.clock.now, id);
+        let id = ConnectionSlot(self.wire(peer).id);
+        self.group.heard(self.clock.now, id);
     }
 
     pub fn send(&mut self, peer: Peer, message: &ClientMessage) {
@@ -234,8 +234,8 @@ impl Rig {
             "{:?}",
             self.heard(peer).close_reason()
         );
-        let id = ConnectionId(self.wire(peer).id);
-        self.shard.received(self.clock, id, bytes);
+        let id = ConnectionSlot(self.wire(peer).id);
+        self.group.received(self.clock, id, bytes);
     }
 
     /// Sends the connection's next request, acknowledging nothing.
@@ -291,21 +291,21 @@ impl Rig {
 
     pub fn turn(&mut self) {
         let now = self.clock.now;
-        let (mut from_shard, mut from_committed) =
-            (ShardOutput::default(), CommittedOutput::default());
-        self.shard.poll(now, &mut from_shard);
-        for ask in from_shard.asks {
-            self.committed.ask(now, ask);
+        let (mut from_group, mut from_committed) =
+            (GroupOutput::default(), CommittedOutput::default());
+        self.group.poll(now, &mut from_group);
+        for message in from_group.to_committed {
+            self.committed.handle(now, message);
         }
-        (self.pieces).extend(from_shard.inputs.iter().map(|piece| piece.len()));
-        self.run_writer(from_shard.inputs);
+        (self.pieces).extend(from_group.inputs.iter().map(|piece| piece.len()));
+        self.run_writer(from_group.inputs);
         self.committed.poll(now, &mut from_committed);
         self.run_writer(from_committed.inputs);
-        if let Some(release) = from_committed.release {
-            self.shard.release(now, &release);
+        if let Some(delta_batch) = from_committed.delta_batch {
+            self.group.add_delta_batch(now, &delta_batch);
         }
         self.wires.now = now;
-        self.shard.flush(now, &mut self.wires);
+        self.group.flush(now, &mut self.wires);
     }
 
     fn run_writer(&mut self, inputs: impl IntoIterator<Item = bytes::Bytes>) {

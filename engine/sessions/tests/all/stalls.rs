@@ -123,7 +123,7 @@ fn a_read_that_a_ban_overtakes_ends_in_good_time() {
 }
 
 #[test]
-fn watchers_keep_up_with_four_changes_a_second_to_a_ban_of_200_000_rows() {
+fn subscribers_keep_up_with_four_changes_a_second_to_a_ban_of_200_000_rows() {
     let mut rig = Rig::new(Config::default());
     rig.publish(native_module(&forum::MODULE).to_vec());
     let moderator = rig.join(hello(0, &[]));
@@ -133,7 +133,7 @@ fn watchers_keep_up_with_four_changes_a_second_to_a_ban_of_200_000_rows() {
         rig.run_ms(1000);
     }
     assert_eq!(rig.rows("post"), 210_000);
-    let watchers = Vec::from_iter((1..=18).map(|n| {
+    let subscribers = Vec::from_iter((1..=18).map(|n| {
         let query = match n % 6 {
             0 => format!("post WHERE zone = {n}"),
             1 => format!("post WHERE score BETWEEN {n} AND 100"),
@@ -150,11 +150,11 @@ fn watchers_keep_up_with_four_changes_a_second_to_a_ban_of_200_000_rows() {
             moderator,
             calling(&rig, "toggle_ban", forum::AUTHORS.to_bytes()),
         );
-        for (id, &watcher) in (round * 2000u32..).zip(&watchers) {
-            rig.request(watcher, calling(&rig, "add_zone", id.to_bytes()));
+        for (id, &subscriber) in (round * 2000u32..).zip(&subscribers) {
+            rig.request(subscriber, calling(&rig, "add_zone", id.to_bytes()));
         }
         rig.run_ms(250);
-        let answered = watchers.iter().map(|&it| rig.heard(it).outcomes.len());
+        let answered = subscribers.iter().map(|&it| rig.heard(it).outcomes.len());
         assert_eq!(Vec::from_iter(answered), [round as usize; 18]);
     }
 }

@@ -1,4 +1,4 @@
-//! A standing query that cannot be served is suspended, and comes back when it can.
+//! A subscribed query that cannot be served is suspended, and comes back when it can.
 
 use crate::rig::{NOTES, Peer, Rig, hello, standing};
 use crate::{armoury, game};

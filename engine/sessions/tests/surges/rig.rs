@@ -1,4 +1,4 @@
-//! A writer, committed state, a shard and the Rust client, in simulated time.
+//! A writer, committed state, a connection group and the Rust client, in simulated time.
 
 use crate::game::{self, SPENT};
 use crate::way::{Batch, Part, Speed};
@@ -13,8 +13,8 @@ use worldkeep_protocol::ops::{Item, read_item};
 use worldkeep_protocol::packed::{Room, Unpacker};
 use worldkeep_schema::{Clock, Identity, Moment, Principal, Reader, Timestamp, WorldId};
 use worldkeep_sessions::{
-    Authenticator, Committed, CommittedOutput, Config, ConnectionId, Sent, Shard, ShardOutput,
-    SignedIn, Sockets, ViewsConfig,
+    Authenticator, CommittedOutput, CommittedState, Config, ConnectionGroup, ConnectionSlot,
+    GroupOutput, Sent, SignedIn, Sockets, ViewsConfig,
 };
 use worldkeep_state::World;
 use worldkeep_writer::{Effect, Writer, WriterConfig};
@@ -40,8 +40,8 @@ pub struct Rig {
     room: Room,
     writer: Writer,
     writer_free_at: Moment,
-    committed: Committed,
-    shard: Shard,
+    committed: CommittedState,
+    group: ConnectionGroup,
     disk: Part,
     pub feed: Part,
     views: Part,
@@ -53,15 +53,15 @@ pub struct Rig {
     reports: VecDeque<(Moment, u64)>,
 }
 
-struct Frames(Vec<(ConnectionId, Vec<u8>)>);
+struct Frames(Vec<(ConnectionSlot, Vec<u8>)>);
 
 impl Sockets for Frames {
-    fn send(&mut self, connection: ConnectionId, frame: &[u8]) -> Sent {
+    fn send(&mut self, connection: ConnectionSlot, frame: &[u8]) -> Sent {
         self.0.push((connection, frame.to_vec()));
         Sent::Done
     }
 
-    fn close(&mut self, connection: ConnectionId) {
+    fn close(&mut self, connection: ConnectionSlot) {
         panic!("{connection:?} was dropped");
     }
 }
@@ -134,8 +134,8 @@ impl Rig {
                 ..WriterConfig::default()
             }),
             writer_free_at: Moment(0),
-            committed: Committed::new(Config::default(), ViewsConfig::default(), 1),
-            shard: Shard::new(0, Config::default(), Arc::new(Positions)),
+            committed: CommittedState::new(Config::default(), ViewsConfig::default(), 1),
+            group: ConnectionGroup::new(0, Config::default(), Arc::new(Positions)),
             disk: Part::new(disk),
             feed: Part::new(feed),
             views: Part::new(views),
@@ -175,11 +175,12 @@ impl Rig {
     pub fn step(&mut self) {
         let now = self.now;
         self.run_clients();
-        let (mut from_shard, mut from_committed) =
-            (ShardOutput::default(), CommittedOutput::default());
-        self.shard.poll(now, &mut from_shard);
-        (from_shard.asks.into_iter()).for_each(|ask| self.committed.ask(now, ask));
-        (from_shard.inputs.into_iter())
+        let (mut from_group, mut from_committed) =
+            (GroupOutput::default(), CommittedOutput::default());
+        self.group.poll(now, &mut from_group);
+        (from_group.to_committed.into_iter())
+            .for_each(|message| self.committed.handle(now, message));
+        (from_group.inputs.into_iter())
             .for_each(|inputs| self.writer.inputs(clock_at(now), inputs));
 
         let proposed = self.run_writer();
@@ -205,16 +206,16 @@ impl Rig {
         if let Some(inputs) = from_committed.inputs {
             self.writer.inputs(clock_at(now), inputs);
         }
-        if let Some(release) = from_committed.release {
-            self.shard.release(now, &release);
+        if let Some(delta_batch) = from_committed.delta_batch {
+            self.group.add_delta_batch(now, &delta_batch);
         }
         let mut frames = Frames(Vec::new());
         while {
             let before = frames.0.len();
-            self.shard.flush(now, &mut frames);
+            self.group.flush(now, &mut frames);
             frames.0.len() > before
         } {}
-        for (ConnectionId(slot), mut frame) in frames.0 {
+        for (ConnectionSlot(slot), mut frame) in frames.0 {
             if (self.ignores_limit)(slot as usize) {
                 let plain = self.unpackers[slot as usize].unpack(&frame, &mut self.room);
                 frame = without_limits(plain.unwrap());
@@ -227,17 +228,17 @@ impl Rig {
 
     fn run_clients(&mut self) {
         for (position, client) in self.clients.iter_mut().enumerate() {
-            let connection = ConnectionId(position as u32);
+            let connection = ConnectionSlot(position as u32);
             while let Some(effect) =
                 client.poll(self.now, &mut noting(position, &mut self.finished))
             {
                 match effect {
                     ClientEffect::Connect { .. } => {
-                        assert_eq!(self.shard.connected(self.now), connection);
+                        assert_eq!(self.group.connected(self.now), connection);
                         client.connected(self.now);
                     }
                     ClientEffect::Send(bytes) => {
-                        self.shard.received(clock_at(self.now), connection, &bytes)
+                        self.group.received(clock_at(self.now), connection, &bytes)
                     }
                     ClientEffect::Disconnect => unreachable!("the handler has panicked"),
                 }

@@ -3,7 +3,7 @@
 //! A value *flips* when it gains its first partner or loses its last. Its rows are then refiled, in
 //! the order of the flips. A search that may lack them in an index finds them by that value.
 //!
-//! If very many rows are hidden at once, their watchers are left behind, and each reads at the offset
+//! If very many rows are hidden at once, their subscribers are left behind, and each reads at the offset
 //! before. So those rows *linger* in the indexes for a while, or each such read would pass them all.
 //! They do so only if all who can search them could see them before.
 //! If they are shown again meanwhile, only those that were written need filing.

@@ -1,7 +1,7 @@
 //! One node's share of a world of 40,000 players, with views, rules and densities like Emberfall's.
 
 use crate::tables::game;
-use crate::{Bench, Times, numbered, report, report_time, row, viewer};
+use crate::{Bench, Times, connection, numbered, report, report_time, row};
 use fastrand::Rng;
 use std::time::Duration;
 use worldkeep_protocol::{Query, QueryId};
@@ -9,9 +9,9 @@ use worldkeep_schema::Value;
 use worldkeep_views::{Has, Limits, Update, Views};
 
 const PLAYERS: u32 = 40_000;
-const VIEWERS: u32 = 19_000;
+const CONNECTIONS: u32 = 19_000;
 /// As small a share of the players as 1,000 are of 200,000.
-const EDGE_VIEWERS: u32 = 200;
+const EDGE_CONNECTIONS: u32 = 200;
 const EDGE_COMMITS: u32 = 1_800_000;
 const EDGE_BATCH: u32 = 300;
 const CELLS: u32 = 100;
@@ -88,7 +88,7 @@ impl Players {
             91..97 => ("character", row![n, guild(n), value]),
             _ => ("score", row![n % 8000, value]),
         };
-        (kind < 14 && n < VIEWERS, row)
+        (kind < 14 && n < CONNECTIONS, row)
     }
 
     /// Returns the times of the commits that moved a view on this node, and of the others.
@@ -128,14 +128,14 @@ fn world(players: &Players) -> Bench {
                 row![n, rng.u32(..CELLS), rng.u32(..CELLS), 100],
             )
         }))
-        .chain((0..PLAYERS).map(|n| ("player", row![viewer(n).1.identity, n])))
+        .chain((0..PLAYERS).map(|n| ("player", row![connection(n).1.identity, n])))
         .chain((0..100_000).map(|n| ("character", row![n, guild(n), 0])))
         .chain((0..2_500_000).map(|n| ("item", row![n, n / 25, 0])))
         .chain((0..8000).map(|n| ("score", row![n, 0])));
     Bench::new(schema, rows)
 }
 
-/// A node that takes every commit, of which few or none touch its viewers.
+/// A node that takes every commit, of which few or none touch its connections.
 pub fn edge() {
     let mut players = Players::new();
     let mut bench = world(&players);
@@ -155,7 +155,7 @@ pub fn edge() {
     bench.world.keep_added_indexes();
     bench.views = Views::new(&bench.world, Limits::default());
     measure(&mut bench, "edge/no_viewers", true);
-    (0..EDGE_VIEWERS).for_each(|n| _ = bench.subscribe(n, queries(n)));
+    (0..EDGE_CONNECTIONS).for_each(|n| _ = bench.subscribe(n, queries(n)));
     measure(&mut bench, "edge/few_viewers", true);
 }
 
@@ -166,8 +166,8 @@ pub fn action() {
     let (mut bench, mut rng) = (world(&players), players.rng.clone());
     let monsters = Vec::from_iter((0..50_000u32).map(|n| (n, rng.u32(..CELLS), rng.u32(..CELLS))));
     let mut ticks = monsters.chunks(2500).cycle();
-    for [had, viewers] in [[0, 0], [0, 1000], [1000, PLAYERS / 3]] {
-        (had..viewers).for_each(|n| _ = bench.subscribe(n, queries(n)));
+    for [had, connections] in [[0, 0], [0, 1000], [1000, PLAYERS / 3]] {
+        (had..connections).for_each(|n| _ = bench.subscribe(n, queries(n)));
         let (mut call_time, mut tick_time) = (Duration::ZERO, Duration::ZERO);
         for moved in ticks.by_ref().take(ROUNDS as usize) {
             for _ in 0..3000 / EDGE_BATCH {
@@ -183,11 +183,11 @@ pub fn action() {
         }
         assert_eq!(bench.views.take_evicted(), []);
         report_time(
-            &format!("action/{viewers}_viewers/call"),
+            &format!("action/{connections}_viewers/call"),
             call_time / (3000 * ROUNDS),
         );
         report_time(
-            &format!("action/{viewers}_viewers/ticks_row"),
+            &format!("action/{connections}_viewers/ticks_row"),
             tick_time / (2500 * ROUNDS),
         );
     }
@@ -201,15 +201,19 @@ pub fn run() {
 
     let (before, work_before) = (resident_bytes(), bench.views.work());
     Times(
-        (0..VIEWERS)
+        (0..CONNECTIONS)
             .map(|n| bench.subscribe(n, queries(n)))
             .collect(),
     )
     .report("game/login");
     let (bytes, topics) = (resident_bytes() - before, bench.views.statistics().topics);
-    report("game/viewer_memory", bytes as f64 / f64::from(VIEWERS), "B");
+    report(
+        "game/viewer_memory",
+        bytes as f64 / f64::from(CONNECTIONS),
+        "B",
+    );
     report("game/topics", topics as f64, "topics");
-    let read = (bench.views.work() - work_before) as f64 / f64::from(VIEWERS);
+    let read = (bench.views.work() - work_before) as f64 / f64::from(CONNECTIONS);
     report("game/login/reads", read, "rows");
 
     (bench.deliveries, bench.fanout_time) = Default::default();
@@ -253,7 +257,7 @@ fn resumes(
         let slots = round * clients..(round + 1) * clients;
         let steps = slots
             .clone()
-            .map(|n| bench.views.remove(viewer(n).0, &mut bench.deltas));
+            .map(|n| bench.views.remove(connection(n).0, &mut bench.deltas));
         let (steps, from) = (Vec::from_iter(steps), bench.world.offset());
         bench.fan_out(&steps);
         players.play(bench, gap);

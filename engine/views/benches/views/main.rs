@@ -14,7 +14,9 @@ use std::time::{Duration, Instant};
 use worldkeep_protocol::{Query, QueryId};
 use worldkeep_schema::{CallId, Identity, Principal, Reader, Schema, Value};
 use worldkeep_state::{Applied, Cause, Transaction, Undo, World};
-use worldkeep_views::{Arrival, Deltas, Fanout, Has, Limits, Need, Steps, Update, Viewer, Views};
+use worldkeep_views::{
+    Arrival, ConnectionId, DeltaSteps, Deltas, Fanout, Has, Limits, Need, Update, Views,
+};
 
 /// The one that nodes run with.
 #[global_allocator]
@@ -62,12 +64,12 @@ fn put(transaction: &mut Transaction, table: &str, values: Vec<Value>) {
     transaction.upsert(id, &row).unwrap();
 }
 
-fn viewer(slot: u32) -> (Viewer, Principal) {
+fn connection(slot: u32) -> (ConnectionId, Principal) {
     let principal = Principal {
         identity: Identity(u128::from(slot).to_le_bytes()),
         admin: false,
     };
-    (Viewer { shard: 0, slot }, principal)
+    (ConnectionId { group: 0, slot }, principal)
 }
 
 fn numbered(queries: impl IntoIterator<Item = Query>) -> Vec<(QueryId, Query)> {
@@ -111,11 +113,11 @@ impl Bench {
         queries: &[(QueryId, Query)],
         has: Has,
     ) -> (Vec<Duration>, Update) {
-        let ((viewer, principal), suspended, may_suspend) = (viewer(slot), &[][..], false);
+        let ((connection, principal), suspended, may_suspend) = (connection(slot), &[][..], false);
         let (mut slices, mut updates, mut start) = (Vec::new(), Vec::new(), Instant::now());
         self.views
             .add(
-                viewer,
+                connection,
                 &Arrival {
                     waiting: 0,
                     principal,
@@ -127,8 +129,12 @@ impl Bench {
             )
             .unwrap();
         loop {
-            let (steps, need) =
-                (self.views).advance(&self.world, (viewer, true), &mut self.deltas, &mut updates);
+            let (steps, need) = (self.views).advance(
+                &self.world,
+                (connection, true),
+                &mut self.deltas,
+                &mut updates,
+            );
             slices.push(start.elapsed());
             self.fan_out(&[steps]);
             if need == Need::Nothing {
@@ -195,7 +201,7 @@ impl Bench {
         times
     }
 
-    fn fan_out(&mut self, steps: &[Steps]) {
+    fn fan_out(&mut self, steps: &[DeltaSteps]) {
         let start = Instant::now();
         for &steps in steps {
             self.fanout.run(&self.deltas, steps, |slot, ops| {

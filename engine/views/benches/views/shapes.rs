@@ -1,7 +1,7 @@
 //! How a commit's cost grows with the queries and the rows that it does not touch.
 
 use crate::tables::{numbers, schema, table};
-use crate::{Bench, Times, numbered, report_time, row, viewer};
+use crate::{Bench, Times, connection, numbered, report_time, row};
 use fastrand::Rng;
 use std::time::Instant;
 use worldkeep_protocol::Query;
@@ -100,7 +100,7 @@ pub fn large() {
             let (mut times, mut answer) = (Times::default(), None);
             while answer.is_none() {
                 let start = Instant::now();
-                answer = bench.views.answer(&bench.world, viewer(0), &query);
+                answer = bench.views.answer(&bench.world, connection(0), &query);
                 times.0.push(start.elapsed());
             }
             times.report(&format!("large/{count}/{name}/slice"));
@@ -111,7 +111,7 @@ pub fn large() {
     }
 }
 
-/// Each of 200 viewers sees 49 of 40,000 units by a rule on distance, and watches the zones that those are in.
+/// Each of 200 connections sees 49 of 40,000 units by a rule on distance, and watches the zones that those are in.
 pub fn distance() {
     let rule = "EXISTS (SELECT 1 FROM eye e WHERE e.who = :viewer \
         AND unit.x BETWEEN e.x - 30 AND e.x + 30 AND unit.y BETWEEN e.y - 30 AND e.y + 30)";
@@ -130,7 +130,11 @@ pub fn distance() {
     let eyes = (0..200).map(|n| {
         (
             "eye",
-            row![viewer(n).1.identity, 50 + n % 20 * 100, 50 + n / 20 * 200],
+            row![
+                connection(n).1.identity,
+                50 + n % 20 * 100,
+                50 + n / 20 * 200
+            ],
         )
     });
     let zones = |owner| (0..400).map(move |id| ("zone", row![id, owner]));

@@ -4,7 +4,7 @@
 //! thread for too long.
 
 use crate::tables::{numbers, schema};
-use crate::{Bench, numbered, report, row, viewer};
+use crate::{Bench, connection, numbered, report, row};
 use fastrand::Rng;
 use std::time::{Duration, Instant};
 use worldkeep_protocol::Query;
@@ -74,7 +74,7 @@ pub fn run() {
         schema([unit.ordered("x y").ordered("score").hashed("zone")]),
         (0..UNITS).map(|n| ("unit", values(n))),
     );
-    let (viewer, principal) = viewer(0);
+    let (connection, principal) = connection(0);
     for (name, queries) in requests() {
         let mut time = |how: &str, request: &mut dyn FnMut(&mut Bench) -> Vec<Duration>| {
             let (before, slices) = (bench.views.work(), request(&mut bench));
@@ -96,7 +96,7 @@ pub fn run() {
         time("subscribed", &mut |bench| {
             let since = bench.world.offset();
             let (slices, _) = bench.connect(0, &queries, Has::NoCache { since });
-            let steps = bench.views.remove(viewer, &mut bench.deltas);
+            let steps = bench.views.remove(connection, &mut bench.deltas);
             bench.fan_out(&[steps]);
             slices
         });
@@ -105,7 +105,7 @@ pub fn run() {
                 let (mut slices, mut answer) = (Vec::new(), None);
                 while answer.is_none() {
                     let start = Instant::now();
-                    answer = views.answer(world, (viewer, principal), query);
+                    answer = views.answer(world, (connection, principal), query);
                     slices.push(start.elapsed());
                 }
                 slices

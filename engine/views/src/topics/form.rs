@@ -2,24 +2,24 @@
 
 use super::index::{Filing, short_code};
 use crate::encoder::{Encoder, Output};
-use worldkeep_query::{Gate, Hint, Link, LinkKind, LinkTurn, Selection, Table};
+use worldkeep_query::{Gate, Hint, Selection, SemiJoin, SemiJoinKind, SemiJoinTurn, Table};
 use worldkeep_schema::{ColumnMask, TableId};
 
 /// Why a topic is kept.
 #[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
 pub(crate) enum Role {
-    /// Viewers get these columns of its rows.
+    /// Connections get these columns of its rows.
     Rows(Output),
-    /// Viewers get the number of its rows, in this shape.
+    /// Connections get the number of its rows, in this shape.
     Count(TableId),
-    /// Viewers are bound again when these columns of its rows change.
+    /// Connections are bound again when these columns of its rows change.
     Anchor { used: ColumnMask },
     /// Rankings choose from its rows.
     Feed,
 }
 
 impl Role {
-    /// The one in which viewers get something of it, if they do.
+    /// The one in which connections get something of it, if they do.
     #[inline]
     pub fn shape(self) -> Option<TableId> {
         match self {
@@ -46,7 +46,7 @@ impl Role {
 pub(crate) struct Form {
     pub table: TableId,
     pub role: Role,
-    /// `None` for rankings, which are found through their feeds.
+    /// `None` for rankings, which are found through their inputs.
     pub search: Option<Search>,
 }
 
@@ -54,8 +54,8 @@ pub(crate) struct Form {
 pub(crate) struct Search {
     /// A row is tried against this before any topic is looked for.
     pub gate: Gate,
-    pub links: Box<[Join]>,
-    /// The link by whose filter the topics are indexed, unless that is their own.
+    pub semi_joins: Box<[Join]>,
+    /// The semi-join by whose filter the topics are indexed, unless that is their own.
     pub driver: Option<usize>,
     pub filing: Filing,
     /// With a driver, the columns of their own table by which they are indexed too. A row that their
@@ -73,7 +73,7 @@ pub(crate) struct Search {
 pub(crate) struct Join {
     pub table: TableId,
     pub on: Box<[(usize, usize)]>,
-    pub kind: LinkKind,
+    pub kind: SemiJoinKind,
     /// As in [`Search`], for the partners.
     pub gate: Gate,
     pub meets_hidden: bool,
@@ -88,7 +88,7 @@ pub(crate) fn sole_code(selection: &Selection) -> Option<u64> {
 #[inline]
 fn is_exact(selection: &Selection) -> bool {
     let filter = &selection.filter;
-    selection.links.is_empty()
+    selection.semi_joins.is_empty()
         && filter.tests.is_empty()
         && filter.safe_columns() == ColumnMask::ALL
 }
@@ -104,24 +104,24 @@ impl Form {
 }
 
 impl Search {
-    /// The links for which the [permits](super::permits) of their own table list values. Only a link
+    /// The semi-joins for which the [permits](super::permits) of their own table list values. Only a semi-join
     /// to each hint has a commit pass the rows that it stops hiding.
     pub fn listed_joins(&self) -> impl Iterator<Item = &Join> {
-        let is_linked = |hint: &Hint| {
-            let mut links = self.links.iter().filter(|it| it.kind.of_rule);
-            links.any(|it| (it.table, &it.on) == (hint.far, &hint.on))
+        let is_joined = |hint: &Hint| {
+            let mut semi_joins = self.semi_joins.iter().filter(|it| it.kind.of_rule);
+            semi_joins.any(|it| (it.table, &it.on) == (hint.far, &hint.on))
         };
         let can_list = (self.meets_hidden || !self.gate.keys.is_empty())
-            && self.gate.hints().iter().all(is_linked);
-        self.links
+            && self.gate.hints().iter().all(is_joined);
+        self.semi_joins
             .iter()
             .filter(move |it| can_list && !it.kind.of_rule)
     }
 
-    /// The links whose own permits do, with their positions. Without a list, the driver would be searched
-    /// under every permit, and a link with a remainder among all the rows that its rule finds.
-    pub fn listed_links(&self) -> impl Iterator<Item = (usize, &Join)> {
-        self.links.iter().enumerate().filter(|&(at, it)| {
+    /// The semi-joins whose own permits do, with their positions. Without a list, the driver would be searched
+    /// under every permit, and a semi-join with a remainder among all the rows that its rule finds.
+    pub fn listed_semi_joins(&self) -> impl Iterator<Item = (usize, &Join)> {
+        self.semi_joins.iter().enumerate().filter(|&(at, it)| {
             !it.kind.of_rule
                 && (it.meets_hidden || self.driver == Some(at) && !it.gate.keys.is_empty())
         })
@@ -129,30 +129,30 @@ impl Search {
 
     fn of(selection: &Selection) -> Search {
         let (filter, driver) = (&selection.filter, driver_of(selection));
-        let filing = Filing::of(driver.map_or(filter, |(_, link)| &link.filter));
+        let filing = Filing::of(driver.map_or(filter, |(_, semi_join)| &semi_join.filter));
         let own_key =
             driver
                 .filter(|_| filter.guard.is_some())
-                .map(|(_, link)| match link.kind.of_rule {
-                    true => filter.safe_columns() | link.columns().0,
+                .map(|(_, semi_join)| match semi_join.kind.of_rule {
+                    true => filter.safe_columns() | semi_join.columns().0,
                     false => filter.safe_columns(),
                 });
         let meets_hidden = filter.safe_columns() != ColumnMask::ALL;
-        let join = |link: &Link| Join {
-            table: link.filter.table,
-            on: link.on.clone(),
-            kind: link.kind,
-            gate: link.filter.gate().clone(),
-            meets_hidden: link.filter.safe_columns() != ColumnMask::ALL,
+        let join = |semi_join: &SemiJoin| Join {
+            table: semi_join.filter.table,
+            on: semi_join.on.clone(),
+            kind: semi_join.kind,
+            gate: semi_join.filter.gate().clone(),
+            meets_hidden: semi_join.filter.safe_columns() != ColumnMask::ALL,
         };
         Search {
             gate: filter.gate().clone(),
-            links: selection.links.iter().map(join).collect(),
+            semi_joins: selection.semi_joins.iter().map(join).collect(),
             driver: driver.map(|(position, _)| position),
             own_key: filter.equal & own_key.unwrap_or_default(),
             meets_hidden,
             exact: is_exact(selection),
-            boxed: selection.links.is_empty()
+            boxed: selection.semi_joins.is_empty()
                 && !meets_hidden
                 && filter.tests.len() == filing.narrowness().1,
             filing,
@@ -160,19 +160,19 @@ impl Search {
     }
 }
 
-/// A link of the rule's remainder, since a row that it hides then finds no topic. Else the narrowest
-/// of the player's links that may steer, if that is narrower than the selection's own filter.
-fn driver_of(selection: &Selection) -> Option<(usize, &Link)> {
+/// A semi-join of the rule's remainder, since a row that it hides then finds no topic. Else the narrowest
+/// of the player's semi-joins that may steer, if that is narrower than the selection's own filter.
+fn driver_of(selection: &Selection) -> Option<(usize, &SemiJoin)> {
     let filter = &selection.filter;
-    let is_of_remainder = |link| filter.turn_of(link) == LinkTurn::First;
-    let narrowness = |link: &Link| Filing::of(&link.filter).narrowness();
-    let is_narrower = |link: &Link| {
-        !link.kind.of_rule
-            && filter.safe_columns().includes(link.columns().0)
-            && narrowness(link) > Filing::of(filter).narrowness()
+    let is_of_remainder = |semi_join| filter.turn_of(semi_join) == SemiJoinTurn::First;
+    let narrowness = |semi_join: &SemiJoin| Filing::of(&semi_join.filter).narrowness();
+    let is_narrower = |semi_join: &SemiJoin| {
+        !semi_join.kind.of_rule
+            && filter.safe_columns().includes(semi_join.columns().0)
+            && narrowness(semi_join) > Filing::of(filter).narrowness()
     };
-    let links = selection.links.iter().enumerate();
+    let semi_joins = selection.semi_joins.iter().enumerate();
     let usable =
-        links.filter(|(_, it)| !it.kind.negated && (is_of_remainder(it) || is_narrower(it)));
-    usable.max_by_key(|(_, link)| (link.kind.of_rule, narrowness(link)))
+        semi_joins.filter(|(_, it)| !it.kind.negated && (is_of_remainder(it) || is_narrower(it)));
+    usable.max_by_key(|(_, semi_join)| (semi_join.kind.of_rule, narrowness(semi_join)))
 }

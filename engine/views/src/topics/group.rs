@@ -2,7 +2,7 @@
 //!
 //! A commit pays for each form of query on its tables, but not for queries that it does not touch.
 
-use super::GroupId;
+use super::TopicGroupId;
 use super::form::{Form, Join, Role, Search};
 use super::index::{Fit, TopicIndex, short_code_of_row};
 use super::permits::Permits;
@@ -15,47 +15,47 @@ use hashbrown::hash_map::Entry;
 use smallvec::SmallVec;
 use std::hash::Hash;
 use std::sync::Arc;
-use worldkeep_query::{Catalog, Filter, Key, Link, LinkTurn, Selection, Table};
+use worldkeep_query::{Catalog, Filter, Key, Selection, SemiJoin, SemiJoinTurn, Table};
 use worldkeep_schema::{ColumnMask, Offset};
-use worldkeep_search::Snapshot;
+use worldkeep_search::WorldAt;
 use worldkeep_state::{Change, World};
 
-pub(crate) struct Group {
+pub(crate) struct TopicGroup {
     pub form: Form,
     pub encoder: Option<Encoder>,
-    /// Every column that any topic has tested, of its own table and then of each link's.
+    /// Every column that any topic has tested, of its own table and then of each semi-join's.
     pub tested: SmallVec<[ColumnMask; 1]>,
     pub topic_count: usize,
     /// Whether it reads a table whose rows may be hidden from its holders.
     pub is_guarded: bool,
-    /// Whether a commit can take one of its topics from a viewer who may then not see its rows.
+    /// Whether a commit can take one of its topics from a connection that may then not see its rows.
     pub can_close: bool,
-    /// Set if viewers get its topics' rows, and those ask nothing of a row but its values in these columns.
+    /// Set if connections get its topics' rows, and those ask nothing of a row but its values in these columns.
     key_columns: Option<ColumnMask>,
     /// By the topics' own filters, or by their drivers'.
     index: TopicIndex,
-    /// Its own and each link's, as they were when its topics were made.
+    /// Its own and each semi-join's, as they were when its topics were made.
     tables: SmallVec<[Arc<Table>; 1]>,
     joins: Box<Joins>,
 }
 
-/// What only a group with links needs.
+/// What only a group with semi-joins needs.
 #[derive(Default)]
 struct Joins {
     /// If there is a [`Search::own_key`], the topics by that and by their drivers' filters.
     keyed_index: TopicIndex,
     own_keys: Counts<Key>,
-    /// For each link but the driver, by the columns that they are filed by and then by those values.
-    link_filters: Vec<FixedMap<ColumnMask, FixedMap<Key, LinkFilters>>>,
-    /// What rules open to the topics' viewers, in their own table and in each link's.
+    /// For each semi-join but the driver, by the columns that they are filed by and then by those values.
+    semi_join_filters: Vec<FixedMap<ColumnMask, FixedMap<Key, SemiJoinFilters>>>,
+    /// What rules open to the topics' connections, in their own table and in each semi-join's.
     permits: Permits,
-    link_permits: Vec<Permits>,
+    semi_join_permits: Vec<Permits>,
 }
 
 type FixedMap<K, V> = HashMap<K, V, FixedState>;
 /// How many topics have each.
 type Counts<K> = FixedMap<K, isize>;
-type LinkFilters = Counts<(Filter, Cause)>;
+type SemiJoinFilters = Counts<(Filter, Cause)>;
 
 /// Changes the value of `key`, and drops it unless `change` returns true.
 fn update<K: Eq + Hash, V: Default>(
@@ -81,14 +81,14 @@ fn count<K: Eq + Hash>(counts: &mut Counts<K>, key: K, step: isize) -> bool {
     })
 }
 
-impl Group {
-    pub fn new(catalog: &Catalog, form: Form) -> Group {
+impl TopicGroup {
+    pub fn new(catalog: &Catalog, form: Form) -> TopicGroup {
         let search = form.search.as_ref();
-        let links = search.map_or(&[][..], |search| &search.links);
+        let semi_joins = search.map_or(&[][..], |search| &search.semi_joins);
         let own = (form.table, search.is_some_and(|it| it.meets_hidden));
         let sides = [own]
             .into_iter()
-            .chain(links.iter().map(|it| (it.table, it.meets_hidden)));
+            .chain(semi_joins.iter().map(|it| (it.table, it.meets_hidden)));
         // Which columns a hidden write has changed must not decide how often it is tried.
         let tested = |(_, meets_hidden)| {
             if meets_hidden {
@@ -97,21 +97,21 @@ impl Group {
                 ColumnMask(0)
             }
         };
-        let columns = |link: &Join, side: fn(&(usize, usize)) -> usize| {
-            ColumnMask::from_iter(link.on.iter().map(|on| ColumnMask(1 << side(on))))
+        let columns = |semi_join: &Join, side: fn(&(usize, usize)) -> usize| {
+            ColumnMask::from_iter(semi_join.on.iter().map(|on| ColumnMask(1 << side(on))))
         };
         let has_rows = !catalog.table(form.table).holds_events();
         let own_joins = search
             .into_iter()
             .filter(|_| has_rows)
             .flat_map(Search::listed_joins);
-        let mut link_permits = Vec::from_iter(links.iter().map(|_| Permits::default()));
-        for (at, link) in search.into_iter().flat_map(Search::listed_links) {
-            link_permits[at] = Permits::new(std::iter::once(columns(link, |on| on.1)));
+        let mut semi_join_permits = Vec::from_iter(semi_joins.iter().map(|_| Permits::default()));
+        for (at, semi_join) in search.into_iter().flat_map(Search::listed_semi_joins) {
+            semi_join_permits[at] = Permits::new(std::iter::once(columns(semi_join, |on| on.1)));
         }
         let mut gates =
-            (search.map(|it| &it.gate).into_iter()).chain(links.iter().map(|it| &it.gate));
-        Group {
+            (search.map(|it| &it.gate).into_iter()).chain(semi_joins.iter().map(|it| &it.gate));
+        TopicGroup {
             key_columns: search
                 .filter(|it| {
                     it.exact && it.gate.flag.is_none() && matches!(form.role, Role::Rows(_))
@@ -125,9 +125,9 @@ impl Group {
             index: TopicIndex::default(),
             tables: sides.map(|(id, _)| catalog.shared_table(id)).collect(),
             joins: Box::new(Joins {
-                link_filters: vec![HashMap::default(); links.len()],
+                semi_join_filters: vec![HashMap::default(); semi_joins.len()],
                 permits: Permits::new(own_joins.map(|it| columns(it, |on| on.0))),
-                link_permits,
+                semi_join_permits,
                 ..Joins::default()
             }),
             form,
@@ -145,25 +145,32 @@ impl Group {
 
     #[inline]
     pub fn encoder(&self) -> &Encoder {
-        self.encoder.as_ref().expect("a group that viewers watch")
+        self.encoder
+            .as_ref()
+            .expect("a group that connections watch")
     }
 
     /// `room` is as for [`Permits::insert`].
     pub fn insert(
         &mut self,
-        ids: (GroupId, TopicId),
+        ids: (TopicGroupId, TopicId),
         selection: &Selection,
-        (snapshot, room): (Snapshot, &mut usize),
+        (world_at, room): (WorldAt, &mut usize),
     ) {
         for (tested, filter) in self.tested.iter_mut().zip(selection.filters()) {
             *tested |=
                 filter.columns() | filter.gate().flag.iter().map(|it| it.columns()).collect();
         }
         self.file(ids, selection, 1);
-        self.for_each_permit(selection, |all, permit| all.insert(snapshot, permit, room));
+        self.for_each_permit(selection, |all, permit| all.insert(world_at, permit, room));
     }
 
-    pub fn remove(&mut self, ids: (GroupId, TopicId), selection: &Selection, room: &mut usize) {
+    pub fn remove(
+        &mut self,
+        ids: (TopicGroupId, TopicId),
+        selection: &Selection,
+        room: &mut usize,
+    ) {
         self.file(ids, selection, -1);
         self.for_each_permit(selection, |all, permit| all.remove(&permit, room));
     }
@@ -174,63 +181,75 @@ impl Group {
         selection: &Selection,
         mut visit: impl FnMut(&mut Permits, Selection),
     ) {
-        let Selection { filter: own, links } = selection;
-        for at in 0..links.len() {
-            if self.search().driver != Some(at) && !self.joins.link_permits[at].can_list() {
+        let Selection {
+            filter: own,
+            semi_joins,
+        } = selection;
+        for at in 0..semi_joins.len() {
+            if self.search().driver != Some(at) && !self.joins.semi_join_permits[at].can_list() {
                 continue;
             }
-            let permit = match links[at].kind.of_rule {
-                true => links[at].filter.clone(),
-                false => links[at].filter.permit(&self.tables[1 + at]),
+            let permit = match semi_joins[at].kind.of_rule {
+                true => semi_joins[at].filter.clone(),
+                false => semi_joins[at].filter.permit(&self.tables[1 + at]),
             };
-            visit(&mut self.joins.link_permits[at], permit.into());
+            visit(&mut self.joins.semi_join_permits[at], permit.into());
         }
-        if links.iter().any(|link| !link.kind.of_rule) {
-            let links = links.iter().filter(|it| own.turn_of(it) == LinkTurn::First);
-            let (filter, links) = (own.permit(&self.tables[0]), links.cloned().collect());
-            visit(&mut self.joins.permits, Selection { filter, links });
+        if semi_joins.iter().any(|semi_join| !semi_join.kind.of_rule) {
+            let semi_joins = semi_joins
+                .iter()
+                .filter(|it| own.turn_of(it) == SemiJoinTurn::First);
+            let (filter, semi_joins) = (own.permit(&self.tables[0]), semi_joins.cloned().collect());
+            visit(&mut self.joins.permits, Selection { filter, semi_joins });
         }
     }
 
     /// See [`Permits::note`].
-    pub fn note(&mut self, after: Snapshot, (table, row): (&Table, &[u8]), room: &mut usize) {
+    pub fn note(&mut self, after: WorldAt, (table, row): (&Table, &[u8]), room: &mut usize) {
         if table.id() == self.form.table {
             self.joins.permits.note(after, (table, row), room);
         }
-        for (permits, far) in self.joins.link_permits.iter_mut().zip(&self.tables[1..]) {
+        for (permits, far) in self
+            .joins
+            .semi_join_permits
+            .iter_mut()
+            .zip(&self.tables[1..])
+        {
             if far.id() == table.id() {
                 permits.note(after, (table, row), room);
             }
         }
     }
 
-    /// False only if `row` has no partner through a topic's link, before the latest commit or after it.
+    /// False only if `row` has no partner through a topic's semi-join, before the latest commit or after it.
     pub fn may_have_partner(
         &self,
-        (at, link): (usize, &Link),
+        (at, semi_join): (usize, &SemiJoin),
         (table, row): (&Table, &[u8]),
     ) -> bool {
-        let (far, permits) = (&self.tables[1 + at], &self.joins.link_permits[at]);
-        let joined = || Filter::joining(far, (table, row), link.on.iter().copied());
-        !(permits.has_lists() && self.search().links[at].meets_hidden)
-            || joined().is_none_or(|it| permits.may_have(&link.filter.permit(far).into(), &it))
+        let (far, permits) = (&self.tables[1 + at], &self.joins.semi_join_permits[at]);
+        let joined = || Filter::joining(far, (table, row), semi_join.on.iter().copied());
+        !(permits.has_lists() && self.search().semi_joins[at].meets_hidden)
+            || joined().is_none_or(|it| permits.may_have(&semi_join.filter.permit(far).into(), &it))
     }
 
     /// Adds a topic if `step` is 1, and removes it if that is -1.
-    fn file(&mut self, (id, topic): (GroupId, TopicId), selection: &Selection, step: isize) {
+    fn file(&mut self, (id, topic): (TopicGroupId, TopicId), selection: &Selection, step: isize) {
         let search = self.form.search.as_ref().expect("a group of selections");
         let (own, tables, joins) = (&selection.filter, &self.tables, &mut *self.joins);
         let driver = search
             .driver
-            .map(|at| (&selection.links[at], &*tables[1 + at]));
-        let (filter, table) = driver.map_or((own, &*tables[0]), |(link, far)| (&link.filter, far));
+            .map(|at| (&selection.semi_joins[at], &*tables[1 + at]));
+        let (filter, table) = driver.map_or((own, &*tables[0]), |(semi_join, far)| {
+            (&semi_join.filter, far)
+        });
         let file_in = |index: &mut TopicIndex, key: &[u8]| match step {
             1 => index.insert((index.code(key), topic), &search.filing, filter),
             _ => index.remove((index.code(key), topic)),
         };
         let key = filter.key_in(search.filing.equal, table);
         file_in(&mut self.index, &key);
-        if selection.links.is_empty() {
+        if selection.semi_joins.is_empty() {
             return;
         }
         if !search.own_key.is_empty() {
@@ -238,11 +257,15 @@ impl Group {
             file_in(&mut joins.keyed_index, &[&own_key[..], &key].concat());
             count(&mut joins.own_keys, own_key, step);
         }
-        let filters = selection.links.iter().map(|link| &link.filter).enumerate();
+        let filters = selection
+            .semi_joins
+            .iter()
+            .map(|semi_join| &semi_join.filter)
+            .enumerate();
         for (at, filter) in filters.filter(|(at, _)| search.driver != Some(*at)) {
             let columns = filter.equal & filter.safe_columns();
-            let counted = (filter.clone(), Cause::of_link(id, at, filter));
-            update(&mut joins.link_filters[at], columns, |keyed| {
+            let counted = (filter.clone(), Cause::of_semi_join(id, at, filter));
+            update(&mut joins.semi_join_filters[at], columns, |keyed| {
                 update(keyed, filter.key_in(columns, &tables[1 + at]), |it| {
                     count(it, counted, step)
                 })
@@ -250,28 +273,30 @@ impl Group {
         }
     }
 
-    /// Those that may have `row`, on a link that is not the driver.
-    pub fn link_filters(
+    /// Those that may have `row`, on a semi-join that is not the driver.
+    pub fn semi_join_filters(
         &self,
         position: usize,
         (table, row): (&Table, &[u8]),
     ) -> impl Iterator<Item = &(Filter, Cause)> {
-        let by_columns = self.joins.link_filters[position].iter();
+        let by_columns = self.joins.semi_join_filters[position].iter();
         let keyed =
             by_columns.filter_map(move |(&columns, keyed)| keyed.get(&table.key_of(row, columns)));
         keyed.flat_map(HashMap::keys)
     }
 
-    /// Selections that have, of its own table's rows with the key of `joined`, all that its viewers may see.
+    /// Selections that have, of its own table's rows with the key of `joined`, all that its connections may see.
     pub fn permitted_rows(&self, joined: Filter) -> Vec<Selection> {
         self.joins.permits.narrow(&self.tables[0], joined, false)
     }
 
     /// The same for the table of its driver.
     pub fn permitted_partners(&self, joined: Filter, far: &Table) -> Vec<Selection> {
-        let Search { driver, links, .. } = self.search();
+        let Search {
+            driver, semi_joins, ..
+        } = self.search();
         let at = driver.expect("it has one");
-        self.joins.link_permits[at].narrow(far, joined, links[at].kind.of_rule)
+        self.joins.semi_join_permits[at].narrow(far, joined, semi_joins[at].kind.of_rule)
     }
 
     #[inline]
@@ -331,7 +356,7 @@ impl Group {
             .filter(|it| columns.is_empty() || self.joins.own_keys.contains_key(it))
     }
 
-    /// As [`Group::near`], for a partner of a row with `own_key`.
+    /// As [`TopicGroup::near`], for a partner of a row with `own_key`.
     pub fn near_partner(
         &self,
         own_key: &[u8],
@@ -391,7 +416,7 @@ impl Group {
             || change.new.is_none()
     }
 
-    /// Whether its followers are bound to any of these columns.
+    /// Whether its dependents are bound to any of these columns.
     #[inline]
     pub fn uses(&self, columns: ColumnMask) -> bool {
         matches!(self.form.role, Role::Anchor { used } if columns.intersects(used))

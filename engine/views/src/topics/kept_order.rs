@@ -1,6 +1,6 @@
 //! The first rows of a ranking that no index has in order, and some more to take their places.
 
-use super::Field;
+use super::RankingReader;
 use hashbrown::HashSet;
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
@@ -19,7 +19,7 @@ type SortKey = SmallVec<[u8; 24]>;
 
 #[derive(Clone)]
 pub(crate) struct KeptOrder {
-    /// The primary key's, and those that the feeds' rule fixes.
+    /// The primary key's, and those that the inputs' rule fixes.
     columns: ColumnMask,
     /// Their values in every candidate up to `horizon`.
     keys: BTreeMap<SortKey, Key>,
@@ -36,9 +36,9 @@ impl KeptOrder {
     }
 
     /// Of the first `capacity` rows. `None` if their keys are too long.
-    pub fn of(field: &Field, rows: &[&[u8]], capacity: usize) -> Option<KeptOrder> {
-        let (table, order) = (field.table(), &field.contest.order);
-        let keys = field.feeds.iter().map(|it| it.filter.gate().keys);
+    pub fn of(reader: &RankingReader, rows: &[&[u8]], capacity: usize) -> Option<KeptOrder> {
+        let (table, order) = (reader.table(), &reader.spec.order);
+        let keys = reader.inputs.iter().map(|it| it.filter.gate().keys);
         let mut kept = KeptOrder {
             columns: table.key_columns() | keys.collect(),
             keys: BTreeMap::new(),
@@ -79,38 +79,38 @@ impl KeptOrder {
     /// The first `count` rows after `place`, or from the start. `None` if they are not all kept.
     pub fn after<'a>(
         &self,
-        field: &Field<'a, '_, '_>,
+        reader: &RankingReader<'a, '_, '_>,
         place: Option<&[u8]>,
         count: usize,
     ) -> Option<Vec<&'a [u8]>> {
         let keys = (self.keys).range::<[u8], _>((place.map_or(Unbounded, Excluded), Unbounded));
-        let rows = self.fetch(field, keys.take(count));
+        let rows = self.fetch(reader, keys.take(count));
         (rows.len() == count || self.horizon.is_none()).then_some(rows)
     }
 
     /// The last `count` rows up to `place`, or of all, backward.
     pub fn back_from<'a>(
         &self,
-        field: &Field<'a, '_, '_>,
+        reader: &RankingReader<'a, '_, '_>,
         place: Option<&[u8]>,
         count: usize,
     ) -> Vec<&'a [u8]> {
         let keys = (self.keys).range::<[u8], _>((Unbounded, place.map_or(Unbounded, Included)));
-        self.fetch(field, keys.rev().take(count))
+        self.fetch(reader, keys.rev().take(count))
     }
 
     fn fetch<'a, 'k>(
         &self,
-        field: &Field<'a, '_, '_>,
+        reader: &RankingReader<'a, '_, '_>,
         entries: impl Iterator<Item = (&'k SortKey, &'k Key)>,
     ) -> Vec<&'a [u8]> {
-        let (snapshot, table) = (field.snapshot, field.table());
+        let (world_at, table) = (reader.world_at, reader.table());
         // In the past a row is sought under its rule, so as to pass none of its later hidden writes.
         let mut permits = Vec::<(Arc<Guard>, HashSet<Key>)>::new();
-        if snapshot.offset < snapshot.world.offset()
-            && field.feeds.iter().all(|it| it.filter.guard.is_some())
+        if world_at.offset < world_at.world.offset()
+            && reader.inputs.iter().all(|it| it.filter.guard.is_some())
         {
-            for Selection { filter, .. } in field.feeds {
+            for Selection { filter, .. } in reader.inputs {
                 let gate = filter.gate().clone();
                 let key = filter.key_in(gate.keys, table);
                 match permits.iter_mut().find(|it| it.0.gate == gate) {
@@ -138,7 +138,7 @@ impl KeptOrder {
                 .map(|it| Some(it.0.clone()))
                 .chain(permits.is_empty().then_some(None));
             guards.find_map(|guard| {
-                snapshot
+                world_at
                     .scan(&Filter {
                         guard,
                         ..filter.clone()
@@ -146,7 +146,7 @@ impl KeptOrder {
                     .next()
             })
         };
-        let entries = entries.take_while(|_| !snapshot.budget.is_exhausted());
+        let entries = entries.take_while(|_| !world_at.budget.is_exhausted());
         entries.filter_map(row).collect()
     }
 }

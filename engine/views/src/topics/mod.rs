@@ -14,9 +14,11 @@ mod ranking;
 
 pub(crate) use encoded::ENCODED_BYTES_MAX;
 pub(crate) use form::{Role, sole_code};
-pub(crate) use group::Group;
+pub(crate) use group::TopicGroup;
 pub(crate) use index::Fit;
-pub(crate) use ranking::{Boundary, Contest, Field, Move, Ranking, Standing};
+pub(crate) use ranking::{
+    Boundary, BoundaryMove, Ranking, RankingReader, RankingSpec, RankingState,
+};
 
 use crate::Limits;
 use crate::cause::Cause;
@@ -29,7 +31,7 @@ use std::hash::{BuildHasher, Hash};
 use std::ops::{Index, IndexMut};
 use worldkeep_query::{Catalog, Selection};
 use worldkeep_schema::{Offset, TableId};
-use worldkeep_search::{Search, Snapshot, work};
+use worldkeep_search::{Search, WorldAt, work};
 use worldkeep_store::{Slab, SlotId, SlotIndex};
 
 #[derive(Default)]
@@ -38,8 +40,8 @@ pub(crate) struct Topics {
     /// By the hash of each topic's role and subject, unless its group knows it by its key.
     interned: SlotIndex,
     hasher: DefaultHashBuilder,
-    groups: Slab<Group>,
-    forms: HashMap<Form, GroupId>,
+    groups: Slab<TopicGroup>,
+    forms: HashMap<Form, TopicGroupId>,
     largest_row_count: u32,
     /// How many of the groups are of counts.
     count_groups: usize,
@@ -56,23 +58,23 @@ pub(crate) struct Topics {
 type TopicHash = [u8; 8];
 
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
-pub(crate) struct GroupId(u32);
+pub(crate) struct TopicGroupId(u32);
 
 /// What a move needs of every topic comes first, and takes one cache line.
 #[repr(C, align(64))]
 pub(crate) struct Topic {
-    pub group: GroupId,
-    /// `None` until its rows are first read, and always for anchors and feeds.
+    pub group: TopicGroupId,
+    /// `None` until its rows are first read, and always for anchors and inputs.
     row_count: Option<u32>,
     /// Whether changed rows and new bindings can find it.
     pub listed: bool,
-    /// How many watchers hold it.
+    /// How many subscribers hold it.
     pub holders: u32,
     encoded: Encoded,
     /// The offset at which it was made.
     pub born: Offset,
-    /// An anchor's watchers, or a feed's rankings.
-    pub followers: SmallVec<[u32; 4]>,
+    /// An anchor's subscribers, or an input's rankings.
+    pub dependents: SmallVec<[u32; 4]>,
     pub subject: Subject,
 }
 
@@ -84,19 +86,19 @@ pub(crate) enum Subject {
 /// The groups that a change to one table can affect.
 #[derive(Clone, Default)]
 pub(crate) struct Interest {
-    pub anchors: Vec<GroupId>,
-    /// Those that select from it, for viewers or for rankings.
-    pub selecting: Vec<GroupId>,
-    /// Those that link to it.
-    pub linking: Vec<GroupId>,
+    pub anchors: Vec<TopicGroupId>,
+    /// Those that select from it, for connections or for rankings.
+    pub selecting: Vec<TopicGroupId>,
+    /// Those that semi-join to it.
+    pub joining: Vec<TopicGroupId>,
     /// Those that may list its joined values.
-    pub listing: Vec<GroupId>,
+    pub listing: Vec<TopicGroupId>,
 }
 
 static NO_INTEREST: Interest = Interest {
     anchors: Vec::new(),
     selecting: Vec::new(),
-    linking: Vec::new(),
+    joining: Vec::new(),
     listing: Vec::new(),
 };
 
@@ -104,11 +106,11 @@ impl Interest {
     /// Whether there are more groups than a game's own queries make, so that it matters whose they are.
     #[inline]
     pub fn is_crowded(&self) -> bool {
-        self.anchors.len() + self.selecting.len() + self.linking.len() > 64
+        self.anchors.len() + self.selecting.len() + self.joining.len() > 64
     }
 }
 
-impl GroupId {
+impl TopicGroupId {
     #[inline]
     fn slot(self) -> SlotId {
         SlotId(self.0)
@@ -136,9 +138,9 @@ impl Topic {
         }
     }
 
-    fn unfollow(&mut self, follower: u32) {
-        let position = self.followers.iter().position(|&other| other == follower);
-        self.followers.swap_remove(position.expect("a follower"));
+    fn remove_dependent(&mut self, dependent: u32) {
+        let position = self.dependents.iter().position(|&other| other == dependent);
+        self.dependents.swap_remove(position.expect("a dependent"));
     }
 }
 
@@ -167,7 +169,7 @@ impl Topics {
         self[id].row_count = Some(count);
     }
 
-    /// How many rows a viewer gets of it.
+    /// How many rows a connection gets of it.
     pub fn sent_rows(&self, id: TopicId) -> usize {
         usize::from(!self.role(id).is_count()) * self[id].row_count.unwrap_or(0) as usize
     }
@@ -199,7 +201,7 @@ impl Topics {
     }
 
     #[inline]
-    pub fn group_of(&self, topic: TopicId) -> &Group {
+    pub fn group_of(&self, topic: TopicId) -> &TopicGroup {
         &self[self[topic].group]
     }
 
@@ -208,45 +210,45 @@ impl Topics {
         self.group_of(topic).form.role
     }
 
-    pub fn feeds<'t>(&'t self, contest: &'t Contest) -> impl Iterator<Item = &'t Selection> {
-        contest.feeds.iter().map(|&feed| self[feed].selection())
+    pub fn inputs<'t>(&'t self, spec: &'t RankingSpec) -> impl Iterator<Item = &'t Selection> {
+        spec.inputs.iter().map(|&input| self[input].selection())
     }
 
     /// Lends `read` what a ranking is read from.
-    pub fn with_field<'a, T>(
+    pub fn with_ranking_reader<'a, T>(
         &self,
-        snapshot: Snapshot<'a, '_>,
-        contest: &Contest,
-        read: impl FnOnce(&Field<'a, '_, '_>) -> T,
+        world_at: WorldAt<'a, '_>,
+        spec: &RankingSpec,
+        read: impl FnOnce(&RankingReader<'a, '_, '_>) -> T,
     ) -> T {
-        read(&Field {
-            snapshot,
-            contest,
-            feeds: &SmallVec::<[_; 4]>::from_iter(self.feeds(contest)),
+        read(&RankingReader {
+            world_at,
+            spec,
+            inputs: &SmallVec::<[_; 4]>::from_iter(self.inputs(spec)),
             room: self.ordered_room,
             found: None,
         })
     }
 
     /// Lends `change` where a ranking stands.
-    pub fn with_standing<'a, T>(
+    pub fn with_ranking_state<'a, T>(
         &mut self,
-        (snapshot, id): (Snapshot<'a, '_>, TopicId),
-        change: impl FnOnce(&mut Standing, &Field<'a, '_, '_>) -> T,
+        (world_at, id): (WorldAt<'a, '_>, TopicId),
+        change: impl FnOnce(&mut RankingState, &RankingReader<'a, '_, '_>) -> T,
     ) -> T {
-        let mut standing = self.replace_standing(id, Standing::default());
-        let contest = &self[id].ranking().expect("a ranking").contest;
-        let result = self.with_field(snapshot, contest, |field| change(&mut standing, field));
-        self.replace_standing(id, standing);
+        let mut state = self.replace_ranking_state(id, RankingState::default());
+        let spec = &self[id].ranking().expect("a ranking").spec;
+        let result = self.with_ranking_reader(world_at, spec, |reader| change(&mut state, reader));
+        self.replace_ranking_state(id, state);
         result
     }
 
-    fn replace_standing(&mut self, id: TopicId, standing: Standing) -> Standing {
+    fn replace_ranking_state(&mut self, id: TopicId, state: RankingState) -> RankingState {
         let Subject::Ranking(ranking) = &mut self.topics[id.slot()].subject else {
             unreachable!("only a ranking stands anywhere")
         };
-        self.ordered_room = self.ordered_room + ranking.standing.capacity() - standing.capacity();
-        std::mem::replace(&mut ranking.standing, standing)
+        self.ordered_room = self.ordered_room + ranking.state.capacity() - state.capacity();
+        std::mem::replace(&mut ranking.state, state)
     }
 
     /// A hint that this topic is about to be held, released or counted.
@@ -255,7 +257,7 @@ impl Topics {
         self.topics.line(topic.slot()).prefetch();
     }
 
-    /// A hint that its subject and its followers are needed too.
+    /// A hint that its subject and its dependents are needed too.
     #[inline]
     pub fn prefetch_subject(&self, topic: TopicId) {
         let second = self.topics.line(topic.slot()).next();
@@ -271,7 +273,7 @@ impl Topics {
         }
     }
 
-    pub fn selection(&mut self, snapshot: Snapshot, role: Role, selection: Selection) -> TopicId {
+    pub fn selection(&mut self, world_at: WorldAt, role: Role, selection: Selection) -> TopicId {
         let same = |subject: &Subject| matches!(subject, Subject::Selection(s) if *s == selection);
         let keyed = self.by_key(role, &selection);
         let known = match keyed {
@@ -285,15 +287,15 @@ impl Topics {
             return known;
         }
         let group = keyed.map_or_else(
-            || self.group_for(snapshot.catalog, Form::of(role, &selection)),
+            || self.group_for(world_at.catalog, Form::of(role, &selection)),
             |it| it.0,
         );
-        self.add(snapshot, group, Subject::Selection(selection))
+        self.add(world_at, group, Subject::Selection(selection))
     }
 
     /// Must be given each row that a commit writes or stops hiding, before any join is followed.
     #[inline]
-    pub fn note(&mut self, after: Snapshot, table: TableId, row: &[u8]) {
+    pub fn note(&mut self, after: WorldAt, table: TableId, row: &[u8]) {
         for position in 0..self.interest(table).listing.len() {
             let id = self.interest(table).listing[position];
             let row = (after.catalog.table(table), row);
@@ -308,102 +310,103 @@ impl Topics {
         ids.filter(move |&id| self[id].holders == 0 || self[id].born == offset)
     }
 
-    pub fn known_ranking(&self, role: Role, contest: &Contest) -> Option<TopicId> {
-        let same =
-            |subject: &Subject| matches!(subject, Subject::Ranking(r) if r.contest == *contest);
-        self.find(self.hash(role, contest), role, same)
+    pub fn known_ranking(&self, role: Role, spec: &RankingSpec) -> Option<TopicId> {
+        let same = |subject: &Subject| matches!(subject, Subject::Ranking(r) if r.spec == *spec);
+        self.find(self.hash(role, spec), role, same)
     }
 
     /// The search whose rows suffice to open a ranking.
-    pub fn search_for(&self, contest: &Contest) -> Search {
-        let count = contest.limit + Contest::SPARE_ROWS_MAX;
+    pub fn search_for(&self, spec: &RankingSpec) -> Search {
+        let count = spec.limit + RankingSpec::SPARE_ROWS_MAX;
         Search {
-            selections: self.feeds(contest).cloned().collect(),
-            first: Some((contest.order.clone(), count)),
+            selections: self.inputs(spec).cloned().collect(),
+            first: Some((spec.order.clone(), count)),
         }
     }
 
-    /// Opens one that is not [known](Topics::known_ranking). `None` if the snapshot's budget runs out.
+    /// Opens one that is not [known](Topics::known_ranking). `None` if the budget runs out.
     pub fn ranking<'a>(
         &mut self,
-        snapshot: Snapshot<'a, '_>,
-        (role, contest): (Role, Contest),
+        world_at: WorldAt<'a, '_>,
+        (role, spec): (Role, RankingSpec),
         found: Option<&[&'a [u8]]>,
     ) -> Option<TopicId> {
-        let open = |field: &Field<'a, '_, '_>| Standing::open(&Field { found, ..*field });
-        let (standing, row_count) = self.with_field(snapshot, &contest, open);
-        let ranking = Ranking { contest, standing };
-        let is_whole = !snapshot.budget.is_exhausted();
-        is_whole.then(|| self.add_ranking(snapshot, role, ranking, row_count as u32))
+        let open = |reader: &RankingReader<'a, '_, '_>| {
+            RankingState::open(&RankingReader { found, ..*reader })
+        };
+        let (state, row_count) = self.with_ranking_reader(world_at, &spec, open);
+        let ranking = Ranking { spec, state };
+        let is_whole = !world_at.budget.is_exhausted();
+        is_whole.then(|| self.add_ranking(world_at, role, ranking, row_count as u32))
     }
 
     /// The same for a count.
-    pub fn count(&mut self, snapshot: Snapshot, role: Role, contest: Contest) -> Option<TopicId> {
-        let count = snapshot.count(&Vec::from_iter(self.feeds(&contest).cloned()))?;
+    pub fn count(&mut self, world_at: WorldAt, role: Role, spec: RankingSpec) -> Option<TopicId> {
+        let count = world_at.count(&Vec::from_iter(self.inputs(&spec).cloned()))?;
         let ranking = Ranking {
-            contest,
-            standing: Standing::default(),
+            spec,
+            state: RankingState::default(),
         };
-        (!snapshot.budget.is_exhausted())
-            .then(|| self.add_ranking(snapshot, role, ranking, count as u32))
+        (!world_at.budget.is_exhausted())
+            .then(|| self.add_ranking(world_at, role, ranking, count as u32))
     }
 
     /// The same topic here as `id` is among `others`, which stand at the same offset.
-    pub fn copy(&mut self, snapshot: Snapshot, others: &Topics, id: TopicId) -> TopicId {
+    pub fn copy(&mut self, world_at: WorldAt, others: &Topics, id: TopicId) -> TopicId {
         let (topic, role) = (&others[id], others.role(id));
         let Some(ranking) = topic.ranking() else {
-            let copy = self.selection(snapshot, role, topic.selection().clone());
+            let copy = self.selection(world_at, role, topic.selection().clone());
             (self[copy].row_count.or(topic.row_count)).inspect(|&it| self.set_row_count(copy, it));
             return copy;
         };
-        let mut contest = ranking.contest.clone();
-        (contest.feeds.iter_mut()).for_each(|feed| *feed = self.copy(snapshot, others, *feed));
-        self.known_ranking(role, &contest).unwrap_or_else(|| {
-            let standing = ranking.standing.copy_within(self.ordered_room);
+        let mut spec = ranking.spec.clone();
+        (spec.inputs.iter_mut()).for_each(|input| *input = self.copy(world_at, others, *input));
+        self.known_ranking(role, &spec).unwrap_or_else(|| {
+            let state = ranking.state.copy_within(self.ordered_room);
             let row_count = topic.row_count.expect("a ranking is counted");
-            self.add_ranking(snapshot, role, Ranking { contest, standing }, row_count)
+            self.add_ranking(world_at, role, Ranking { spec, state }, row_count)
         })
     }
 
     fn add_ranking(
         &mut self,
-        snapshot: Snapshot,
+        world_at: WorldAt,
         role: Role,
-        Ranking { contest, standing }: Ranking,
+        Ranking { spec, state }: Ranking,
         row_count: u32,
     ) -> TopicId {
-        self.ordered_room -= standing.capacity();
+        self.ordered_room -= state.capacity();
         let form = Form {
-            table: contest.table,
+            table: spec.table,
             role,
             search: None,
         };
-        let feeds = contest.feeds.clone();
-        let subject = Subject::Ranking(Box::new(Ranking { contest, standing }));
-        let group = self.group_for(snapshot.catalog, form);
-        let topic = self.add(snapshot, group, subject);
+        let inputs = spec.inputs.clone();
+        let subject = Subject::Ranking(Box::new(Ranking { spec, state }));
+        let group = self.group_for(world_at.catalog, form);
+        let topic = self.add(world_at, group, subject);
         match role.is_count() {
             true => self.set_count(topic, row_count),
             false => self.set_row_count(topic, row_count),
         }
-        (feeds.iter()).for_each(|&feed| self[feed].followers.push(topic.0));
+        (inputs.iter()).for_each(|&input| self[input].dependents.push(topic.0));
         topic
     }
 
-    /// A watcher holds a topic once at most.
-    pub fn hold(&mut self, id: TopicId, watcher: u32) {
+    /// A subscriber holds a topic once at most.
+    pub fn hold(&mut self, id: TopicId, subscriber: u32) {
         let topic = &mut self.topics[id.slot()];
         topic.holders += 1;
         if let Role::Anchor { .. } = self.groups[topic.group.slot()].form.role {
-            topic.followers.push(watcher);
+            topic.dependents.push(subscriber);
         }
     }
 
-    pub fn release(&mut self, id: TopicId, watcher: u32) {
+    pub fn release(&mut self, id: TopicId, subscriber: u32) {
         let topic = &mut self.topics[id.slot()];
         topic.holders -= 1;
         if let Role::Anchor { .. } = self.groups[topic.group.slot()].form.role {
-            topic.unfollow(watcher);
+            topic.remove_dependent(subscriber);
         }
         if topic.holders == 0 {
             self.maybe_unheld.push(id);
@@ -417,14 +420,18 @@ impl Topics {
         let Some(search) = &self[topic.group].form.search else {
             return visit(Cause::Topic(id));
         };
-        visit(Cause::Group(topic.group));
+        visit(Cause::TopicGroup(topic.group));
         if search.exact {
             return;
         }
         visit(Cause::Topic(id));
-        for (position, link) in topic.selection().links.iter().enumerate() {
+        for (position, semi_join) in topic.selection().semi_joins.iter().enumerate() {
             if search.driver != Some(position) {
-                visit(Cause::of_link(topic.group, position, &link.filter));
+                visit(Cause::of_semi_join(
+                    topic.group,
+                    position,
+                    &semi_join.filter,
+                ));
             }
         }
     }
@@ -432,7 +439,7 @@ impl Topics {
     #[inline]
     pub fn sweep(&mut self) {
         while let Some(id) = self.maybe_unheld.pop() {
-            let is_unheld = |topic: &Topic| topic.holders == 0 && topic.followers.is_empty();
+            let is_unheld = |topic: &Topic| topic.holders == 0 && topic.dependents.is_empty();
             if self.topics.get(id.slot()).is_some_and(is_unheld) {
                 self.remove(id);
             }
@@ -441,9 +448,9 @@ impl Topics {
 
     /// The group that knows `selection` by its key alone, if there is one, and that key's code.
     #[inline]
-    fn by_key(&self, role: Role, selection: &Selection) -> Option<(GroupId, u64)> {
+    fn by_key(&self, role: Role, selection: &Selection) -> Option<(TopicGroupId, u64)> {
         let (code, filter) = (sole_code(selection)?, &selection.filter);
-        let fits = |Group { form, .. }: &Group| {
+        let fits = |TopicGroup { form, .. }: &TopicGroup| {
             (form.table, form.role) == (filter.table, role)
                 && (form.search.as_ref()).is_some_and(|s| {
                     s.exact && s.filing.equal == filter.equal && s.gate == *filter.gate()
@@ -478,30 +485,30 @@ impl Topics {
         self.interned.find(&hash, is_it).map(|slot| TopicId(slot.0))
     }
 
-    fn add(&mut self, snapshot: Snapshot, group: GroupId, subject: Subject) -> TopicId {
-        snapshot.budget.spend(work::TOPIC);
+    fn add(&mut self, world_at: WorldAt, group: TopicGroupId, subject: Subject) -> TopicId {
+        world_at.budget.spend(work::TOPIC);
         self.groups[group.slot()].topic_count += 1;
         let topic = TopicId(
             self.topics
                 .insert(Topic {
                     subject,
                     group,
-                    born: snapshot.offset,
+                    born: world_at.offset,
                     row_count: None,
                     listed: false,
                     holders: 0,
                     encoded: Encoded::default(),
-                    followers: SmallVec::new(),
+                    dependents: SmallVec::new(),
                 })
                 .0,
         );
-        self.list(snapshot, topic);
+        self.list(world_at, topic);
         self.maybe_unheld.push(topic);
         topic
     }
 
     /// Lets changed rows and new bindings find one that is not listed. No equal one may be.
-    pub fn list(&mut self, snapshot: Snapshot, id: TopicId) {
+    pub fn list(&mut self, world_at: WorldAt, id: TopicId) {
         self[id].listed = true;
         if let Some(hash) = self.hash_of(id) {
             self.interned.insert(&hash, id.slot());
@@ -512,7 +519,7 @@ impl Topics {
             group.insert(
                 (topic.group, id),
                 selection,
-                (snapshot, &mut self.joined_room),
+                (world_at, &mut self.joined_room),
             );
         }
     }
@@ -535,7 +542,7 @@ impl Topics {
     fn hash_of(&self, id: TopicId) -> Option<TopicHash> {
         match &self[id].subject {
             Subject::Selection(selection) => self.hash_unless_keyed(self.role(id), selection),
-            Subject::Ranking(ranking) => Some(self.hash(self.role(id), &ranking.contest)),
+            Subject::Ranking(ranking) => Some(self.hash(self.role(id), &ranking.spec)),
         }
     }
 
@@ -543,10 +550,10 @@ impl Topics {
         self.unlist(id);
         self.drop_encoded(id);
         let topic = self.topics.remove(id.slot());
-        self.ordered_room += topic.ranking().map_or(0, |r| r.standing.capacity());
-        for &feed in topic.ranking().iter().flat_map(|r| &r.contest.feeds) {
-            self[feed].unfollow(id.0);
-            self.maybe_unheld.push(feed);
+        self.ordered_room += topic.ranking().map_or(0, |r| r.state.capacity());
+        for &input in topic.ranking().iter().flat_map(|r| &r.spec.inputs) {
+            self[input].remove_dependent(id.0);
+            self.maybe_unheld.push(input);
         }
         let group = &mut self.groups[topic.group.slot()];
         group.topic_count -= 1;
@@ -558,11 +565,11 @@ impl Topics {
         }
     }
 
-    fn group_for(&mut self, catalog: &Catalog, form: Form) -> GroupId {
+    fn group_for(&mut self, catalog: &Catalog, form: Form) -> TopicGroupId {
         if let Some(&known) = self.forms.get(&form) {
             return known;
         }
-        let group = GroupId(self.groups.insert(Group::new(catalog, form.clone())).0);
+        let group = TopicGroupId(self.groups.insert(TopicGroup::new(catalog, form.clone())).0);
         self.for_each_list(&form, |groups| {
             if groups.last() != Some(&group) {
                 groups.push(group);
@@ -574,12 +581,12 @@ impl Topics {
     }
 
     /// Visits the lists of interest in which a group of this form belongs.
-    fn for_each_list(&mut self, form: &Form, mut visit: impl FnMut(&mut Vec<GroupId>)) {
+    fn for_each_list(&mut self, form: &Form, mut visit: impl FnMut(&mut Vec<TopicGroupId>)) {
         let Some(search) = &form.search else { return };
         let own = search.listed_joins().next().map(|_| form.table);
         for table in own
             .into_iter()
-            .chain(search.listed_links().map(|it| it.1.table))
+            .chain(search.listed_semi_joins().map(|it| it.1.table))
         {
             visit(&mut self.interest_mut(table).listing);
         }
@@ -589,8 +596,8 @@ impl Topics {
             Role::Anchor { .. } => return visit(&mut own.anchors),
             _ => visit(&mut own.selecting),
         }
-        for link in &search.links {
-            visit(&mut self.interest_mut(link.table).linking);
+        for semi_join in &search.semi_joins {
+            visit(&mut self.interest_mut(semi_join.table).joining);
         }
     }
 
@@ -619,11 +626,11 @@ impl IndexMut<TopicId> for Topics {
     }
 }
 
-impl Index<GroupId> for Topics {
-    type Output = Group;
+impl Index<TopicGroupId> for Topics {
+    type Output = TopicGroup;
 
     #[inline]
-    fn index(&self, group: GroupId) -> &Group {
+    fn index(&self, group: TopicGroupId) -> &TopicGroup {
         &self.groups[group.slot()]
     }
 }

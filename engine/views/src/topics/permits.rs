@@ -1,8 +1,8 @@
-//! What a rule opens of one table to the viewers of one group, so that a join in a commit can look for
+//! What a rule opens of one table to the connections of one group, so that a join in a commit can look for
 //! the rows with some value among those alone.
 //!
 //! Passing all the rows with that value would show whether hidden ones have it. Looking under every
-//! permit would cost as much as there are viewers. So each small permit lists the joined values of
+//! permit would cost as much as there are connections. So each small permit lists the joined values of
 //! its rows, and a join looks only under those that list its value, and under the large ones.
 
 use super::boxes::{Boxes, DIMENSIONS_MAX, Extent, Point, Stabbed};
@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use worldkeep_query::{Filter, Key, Selection, Table};
 use worldkeep_schema::{ColumnMask, Offset};
-use worldkeep_search::{Budget, Snapshot, work};
+use worldkeep_search::{Budget, WorldAt, work};
 use worldkeep_store::{Slab, SlotId};
 
 /// So few are not worth listing. A remainder makes each far slower to search.
@@ -118,7 +118,7 @@ impl Permits {
     }
 
     /// For one more topic. `room` is how many more values all groups together may list.
-    pub fn insert(&mut self, snapshot: Snapshot, selection: Selection, room: &mut usize) {
+    pub fn insert(&mut self, world_at: WorldAt, selection: Selection, room: &mut usize) {
         if let Some(&id) = self.ids.get(&selection) {
             self.all[SlotId(id)].topics += 1;
             return;
@@ -142,7 +142,7 @@ impl Permits {
         if let Some(by_range) = &mut self.by_range {
             by_range.insert(id, hash(*equal, key), &selection.filter);
         }
-        let table = snapshot.catalog.table(selection.filter.table);
+        let table = world_at.catalog.table(selection.filter.table);
         let needs_list = |&it: &ColumnMask| !(self.has_keys_in(it) || self.is_open(table, it));
         let few = if has_remainder(&selection.filter) {
             FEW_WITH_REMAINDER
@@ -150,11 +150,11 @@ impl Permits {
             FEW_PERMITS
         };
         if self.all.len() > few
-            && selection.links.is_empty()
+            && selection.semi_joins.is_empty()
             && self.joined.iter().any(needs_list)
-            && snapshot.budget.spent() < REQUEST_WORK_MAX
+            && world_at.budget.spent() < REQUEST_WORK_MAX
         {
-            self.list(&[snapshot], id, room);
+            self.list(&[world_at], id, room);
         }
         self.ids.insert(selection, id);
     }
@@ -211,7 +211,7 @@ impl Permits {
     }
 
     /// Leaves it unlisted if it is large, or if there is no room.
-    fn list(&mut self, snapshots: &[Snapshot], id: u32, room: &mut usize) {
+    fn list(&mut self, snapshots: &[WorldAt], id: u32, room: &mut usize) {
         self.forget_values(id, room);
         let filter = self.all[SlotId(id)].selection.filter.clone();
         let most = if has_remainder(&filter) {
@@ -251,7 +251,7 @@ impl Permits {
     }
 
     /// Must be given each row that a commit writes or stops hiding.
-    pub fn note(&mut self, after: Snapshot, (table, row): (&Table, &[u8]), room: &mut usize) {
+    pub fn note(&mut self, after: WorldAt, (table, row): (&Table, &[u8]), room: &mut usize) {
         if !self.has_lists() {
             return;
         }
@@ -283,9 +283,9 @@ impl Permits {
             return vec![joined.into()];
         }
         let narrowed = |id| {
-            let Selection { filter, links } = &self.all[SlotId(id)].selection;
-            let (filter, links) = (filter.narrowed(&joined, table)?, links.clone());
-            Some(Selection { filter, links })
+            let Selection { filter, semi_joins } = &self.all[SlotId(id)].selection;
+            let (filter, semi_joins) = (filter.narrowed(&joined, table)?, semi_joins.clone());
+            Some(Selection { filter, semi_joins })
         };
         if !is_open && self.has_keys_in(joined.equal) {
             let key = hash(self.keys, &joined.key_in(self.keys, table));

@@ -1,6 +1,6 @@
 //! A live `ORDER BY` with `LIMIT`.
 //!
-//! A ranking holds no rows, only the place of its last one: it has whatever its feeds have up to
+//! A ranking holds no rows, only the place of its last one: it has whatever its inputs have up to
 //! there. When a commit changes how many that is, the boundary steps along by as many rows, so the
 //! cost depends on neither the table's size nor the limit. It steps along an index if there is one
 //! in that order, and else along an order that the ranking keeps for itself.
@@ -9,32 +9,32 @@ use super::kept_order::{KeptOrder, SPARE_ROWS_BOUNDS};
 use crate::deltas::TopicId;
 use worldkeep_query::{Order, Selection, Table};
 use worldkeep_schema::TableId;
-use worldkeep_search::{Place, Snapshot, Start};
+use worldkeep_search::{SortPosition, Start, WorldAt};
 
 /// A step along an index takes less work than this for each row.
 const QUICK_WORK_PER_ROW: usize = 32;
 
 #[derive(Clone, Debug, Eq, Hash, PartialEq)]
-pub(crate) struct Contest {
+pub(crate) struct RankingSpec {
     pub table: TableId,
     /// Distinct, and in the order of binding. That of their ids would depend on what others watch.
-    pub feeds: Box<[TopicId]>,
+    pub inputs: Box<[TopicId]>,
     pub order: Order,
     pub limit: usize,
 }
 
 pub(crate) struct Ranking {
-    pub contest: Contest,
-    pub standing: Standing,
+    pub spec: RankingSpec,
+    pub state: RankingState,
 }
 
 /// `None` lies past every row.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Boundary(Option<Place>);
+pub(crate) struct Boundary(Option<SortPosition>);
 
 /// Where a ranking stands.
 #[derive(Clone, Default)]
-pub(crate) struct Standing {
+pub(crate) struct RankingState {
     pub boundary: Boundary,
     kept: Option<KeptOrder>,
     /// Whether its last step forward was short, so that there is no call to keep an order.
@@ -43,24 +43,24 @@ pub(crate) struct Standing {
 
 /// What moving a boundary did.
 #[derive(Default)]
-pub(crate) struct Move<'a> {
+pub(crate) struct BoundaryMove<'a> {
     pub from: Option<Boundary>,
     /// The rows that it passed over.
     pub crossed: Vec<&'a [u8]>,
 }
 
 /// What a ranking is read from.
-pub(crate) struct Field<'a, 'b, 't> {
-    pub snapshot: Snapshot<'a, 'b>,
-    pub contest: &'t Contest,
-    pub feeds: &'t [&'t Selection],
+pub(crate) struct RankingReader<'a, 'b, 't> {
+    pub world_at: WorldAt<'a, 'b>,
+    pub spec: &'t RankingSpec,
+    pub inputs: &'t [&'t Selection],
     /// How many rows it may keep in order.
     pub room: usize,
     /// Its first rows, if they were found in slices so that it can be opened.
     pub found: Option<&'t [&'a [u8]]>,
 }
 
-impl Contest {
+impl RankingSpec {
     /// Opening one takes at most this many of its first rows beyond its limit.
     pub const SPARE_ROWS_MAX: usize = SPARE_ROWS_BOUNDS.1;
 }
@@ -76,64 +76,65 @@ impl Boundary {
     }
 }
 
-impl<'a> Field<'a, '_, '_> {
+impl<'a> RankingReader<'a, '_, '_> {
     pub(super) fn table(&self) -> &'a Table {
-        self.snapshot.catalog.table(self.contest.table)
+        self.world_at.catalog.table(self.spec.table)
     }
 
     fn first_rows(&self, order: &Order, start: Start, count: usize) -> Vec<&'a [u8]> {
         match (self.found, start) {
             (Some(rows), Start::First) => rows[..count.min(rows.len())].to_vec(),
-            _ => (self.snapshot).first_rows(self.feeds.iter().copied(), order, start, count),
+            _ => (self.world_at).first_rows(self.inputs.iter().copied(), order, start, count),
         }
     }
 
     fn boundary_at(&self, last: Option<&[u8]>) -> Boundary {
-        Boundary(last.map(|row| Place::new(self.table(), &self.contest.order, row)))
+        Boundary(last.map(|row| SortPosition::new(self.table(), &self.spec.order, row)))
     }
 
     /// `None` if an index has the order, or if there is no room.
     fn capacity_to_keep(&self) -> Option<usize> {
-        let (snapshot, contest) = (self.snapshot, self.contest);
-        let unindexed = (self.feeds.iter()).filter(|feed| !snapshot.can_step(feed, &contest.order));
-        let candidates = unindexed.map(|feed| snapshot.rows_to_pass(&feed.filter, &feed.links));
-        let capacity = KeptOrder::capacity_for(contest.limit, candidates.reduce(|a, b| a + b)?);
+        let (world_at, spec) = (self.world_at, self.spec);
+        let unindexed = (self.inputs.iter()).filter(|input| !world_at.can_step(input, &spec.order));
+        let candidates =
+            unindexed.map(|input| world_at.rows_to_pass(&input.filter, &input.semi_joins));
+        let capacity = KeptOrder::capacity_for(spec.limit, candidates.reduce(|a, b| a + b)?);
         (capacity <= self.room).then_some(capacity)
     }
 }
 
-impl Standing {
+impl RankingState {
     /// How many rows it may keep in order.
     pub fn capacity(&self) -> usize {
         self.kept.as_ref().map_or(0, KeptOrder::capacity)
     }
 
     /// One that keeps `room` rows in order at most.
-    pub fn copy_within(&self, room: usize) -> Standing {
+    pub fn copy_within(&self, room: usize) -> RankingState {
         let mut copy = self.clone();
         copy.kept.take_if(|kept| kept.capacity() > room);
         copy
     }
 
     /// Reads a ranking afresh, and returns how many rows it has.
-    pub fn open(field: &Field) -> (Standing, usize) {
-        let mut standing = Standing::default();
-        let row_count = standing.fill(field, 0).crossed.len();
+    pub fn open(reader: &RankingReader) -> (RankingState, usize) {
+        let mut state = RankingState::default();
+        let row_count = state.fill(reader, 0).crossed.len();
         // A table that is small now says nothing of later.
-        standing.is_quick = false;
-        (standing, row_count)
+        state.is_quick = false;
+        (state, row_count)
     }
 
-    pub fn rows<'a>(&self, field: &Field<'a, '_, '_>) -> Vec<&'a [u8]> {
-        let contest = field.contest;
+    pub fn rows<'a>(&self, reader: &RankingReader<'a, '_, '_>) -> Vec<&'a [u8]> {
+        let spec = reader.spec;
         (self
             .kept
             .as_ref()
-            .and_then(|kept| kept.after(field, None, contest.limit)))
-        .unwrap_or_else(|| field.first_rows(&contest.order, Start::First, contest.limit))
+            .and_then(|kept| kept.after(reader, None, spec.limit)))
+        .unwrap_or_else(|| reader.first_rows(&spec.order, Start::First, spec.limit))
     }
 
-    /// Takes each changed row as the feeds had it before a commit, and as they have it after.
+    /// Takes each changed row as the inputs had it before a commit, and as they have it after.
     pub fn note<'r>(
         &mut self,
         sorted: (&Table, &Order),
@@ -149,57 +150,67 @@ impl Standing {
     }
 
     /// Moves the boundary, within which `row_count` rows now lie, so that the limit holds again.
-    pub fn settle<'a>(&mut self, field: &Field<'a, '_, '_>, row_count: usize) -> Move<'a> {
-        let (limit, last) = (field.contest.limit, self.boundary.0.as_ref());
+    pub fn settle<'a>(
+        &mut self,
+        reader: &RankingReader<'a, '_, '_>,
+        row_count: usize,
+    ) -> BoundaryMove<'a> {
+        let (limit, last) = (reader.spec.limit, self.boundary.0.as_ref());
         let moved = if row_count > limit {
             let count = row_count - limit + 1;
             let mut crossed = match &self.kept {
                 Some(kept) => {
                     let place = last.map(|place| &place.sort_key[..]);
-                    kept.back_from(field, place, count)
+                    kept.back_from(reader, place, count)
                 }
                 None => {
                     let start = last.map_or(Start::First, |place| Start::At(&place.row));
-                    field.first_rows(&field.contest.order.reversed(), start, count)
+                    reader.first_rows(&reader.spec.order.reversed(), start, count)
                 }
             };
-            let to = field.boundary_at(crossed.pop());
+            let to = reader.boundary_at(crossed.pop());
             self.move_to(to, crossed)
         } else if row_count < limit && last.is_some() {
-            self.fill(field, row_count)
+            self.fill(reader, row_count)
         } else {
-            Move::default()
+            BoundaryMove::default()
         };
         self.kept.iter_mut().for_each(KeptOrder::trim);
         moved
     }
 
-    fn move_to<'a>(&mut self, to: Boundary, crossed: Vec<&'a [u8]>) -> Move<'a> {
+    fn move_to<'a>(&mut self, to: Boundary, crossed: Vec<&'a [u8]>) -> BoundaryMove<'a> {
         let from = Some(std::mem::replace(&mut self.boundary, to));
-        Move { from, crossed }
+        BoundaryMove { from, crossed }
     }
 
     /// Moves the boundary forward, from the start if there is none.
-    fn fill<'a>(&mut self, field: &Field<'a, '_, '_>, row_count: usize) -> Move<'a> {
-        let (order, count) = (&field.contest.order, field.contest.limit - row_count);
+    fn fill<'a>(
+        &mut self,
+        reader: &RankingReader<'a, '_, '_>,
+        row_count: usize,
+    ) -> BoundaryMove<'a> {
+        let (order, count) = (&reader.spec.order, reader.spec.limit - row_count);
         let last = self.boundary.0.as_ref();
         let place = last.map(|place| &place.sort_key[..]);
-        let kept = (self.kept.as_ref()).and_then(|k| k.after(field, place, count));
+        let kept = (self.kept.as_ref()).and_then(|k| k.after(reader, place, count));
         let crossed = kept.unwrap_or_else(|| {
-            let Some(capacity) = (!self.is_quick).then(|| field.capacity_to_keep()).flatten()
+            let Some(capacity) = (!self.is_quick)
+                .then(|| reader.capacity_to_keep())
+                .flatten()
             else {
                 self.kept = None;
                 let start = last.map_or(Start::First, |place| Start::After(&place.row));
-                let left = field.snapshot.budget.left();
-                let rows = field.first_rows(order, start, count);
-                self.is_quick = left - field.snapshot.budget.left() < count * QUICK_WORK_PER_ROW;
+                let left = reader.world_at.budget.left();
+                let rows = reader.first_rows(order, start, count);
+                self.is_quick = left - reader.world_at.budget.left() < count * QUICK_WORK_PER_ROW;
                 return rows;
             };
-            let rows = field.first_rows(order, Start::First, capacity);
-            self.kept = KeptOrder::of(field, &rows, capacity);
+            let rows = reader.first_rows(order, Start::First, capacity);
+            self.kept = KeptOrder::of(reader, &rows, capacity);
             rows.into_iter().skip(row_count).take(count).collect()
         });
         let last = crossed.last().copied().filter(|_| crossed.len() == count);
-        self.move_to(field.boundary_at(last), crossed)
+        self.move_to(reader.boundary_at(last), crossed)
     }
 }

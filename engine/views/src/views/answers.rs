@@ -1,45 +1,45 @@
-//! One-off queries. They have nothing to do with a viewer's cache, and go on while that is behind.
+//! One-off queries. They have nothing to do with a connection's cache, and go on while that is behind.
 
 use super::Views;
 use crate::answer::Answer;
 use crate::limits::UNSLICED_WORK_MAX;
-use crate::{Viewer, explain, once, timer_tables};
+use crate::{ConnectionId, explain, once, timer_tables};
 use worldkeep_protocol::{Query, QueryError, Rows};
 use worldkeep_schema::Principal;
 use worldkeep_search::{Budget, UNLIMITED};
 use worldkeep_state::World;
 
 impl Views {
-    /// Does a slice of the work. Until it has the result, call it with no other query for this viewer.
+    /// Does a slice of the work. Until it has the result, call it with no other query for this connection.
     pub fn answer(
         &mut self,
         world: &World,
-        (viewer, principal): (Viewer, Principal),
+        (connection, principal): (ConnectionId, Principal),
         query: &Query,
     ) -> Option<Result<Rows, QueryError>> {
         let budget = Budget::new(UNLIMITED);
         let result = self
-            .answer_within(world, (viewer, principal), query, &budget)
+            .answer_within(world, (connection, principal), query, &budget)
             .transpose();
         self.work += budget.spent();
         (self.plans).count_work((&query.text, principal.admin), budget.spent());
-        result.inspect(|_| self.rest_answer(viewer))
+        result.inspect(|_| self.rest_answer(connection))
     }
 
     /// Lets go of the rows that it has found. It begins again, at a later offset.
-    pub fn rest_answer(&mut self, viewer: Viewer) {
-        self.answers.remove(&viewer);
+    pub fn rest_answer(&mut self, connection: ConnectionId) {
+        self.answers.remove(&connection);
     }
 
     fn answer_within(
         &mut self,
         world: &World,
-        (viewer, principal): (Viewer, Principal),
+        (connection, principal): (ConnectionId, Principal),
         query: &Query,
         budget: &Budget,
     ) -> Result<Option<Rows>, QueryError> {
         let latest = self.past.latest(world, budget);
-        if let Some(answer) = self.answers.get_mut(&viewer) {
+        if let Some(answer) = self.answers.get_mut(&connection) {
             return answer.advance(latest, query, (&self.limits, self.limits.slice_work()));
         }
         let subject = explain::subject_of(&query.text);
@@ -71,7 +71,7 @@ impl Views {
             }
         }
         self.answers
-            .insert(viewer, Answer::new(prepared, principal, latest.offset));
-        self.answer_within(world, (viewer, principal), query, budget)
+            .insert(connection, Answer::new(prepared, principal, latest.offset));
+        self.answer_within(world, (connection, principal), query, budget)
     }
 }

@@ -56,7 +56,7 @@ impl Arrivals {
         resuming >= RESUMING_MAX || is_dear && Some(from) <= self.crowd_left_at
     }
 
-    /// Takes what a viewer `awaited` before a slice, that slice's work, and the viewer after it.
+    /// Takes what a connection `awaited` before a slice, that slice's work, and the connection after it.
     pub fn count(&mut self, awaited: Option<Awaited>, slice: usize, behind: Option<&mut Behind>) {
         let Some(Awaited { is_resume, work }) = awaited else {
             return;

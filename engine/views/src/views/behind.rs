@@ -1,8 +1,8 @@
-//! A viewer that commits do not keep up to date, and what its cache must get before it goes on.
+//! A connection that commits do not keep up to date, and what its cache must get before it goes on.
 
 use super::missed_events::MissedEvents;
-use crate::audience::blame;
-use crate::follower::{Follower, Transaction};
+use crate::catch_up::{CatchUp, Transaction};
+use crate::subscriber_set::blame;
 use worldkeep_protocol::{QueryError, QueryId};
 use worldkeep_query::too_large;
 use worldkeep_schema::Offset;
@@ -11,20 +11,20 @@ use worldkeep_schema::Offset;
 pub(super) const EVENTS_WORK_MAX: usize = 20_000_000;
 /// The same for a client that was away, of which thousands may come back at once.
 pub(super) const AWAY_EVENTS_WORK_MAX: usize = 200_000;
-/// A viewer that has had less work done for it is late through no fault of its own.
+/// A connection that has had less work done for it is late through no fault of its own.
 const COSTLY_WORK_MIN: usize = 2_000_000;
 
 pub(super) struct Behind {
-    pub follower: Follower,
+    pub catch_up: CatchUp,
     pub cache: Cache,
-    /// Otherwise a query that cannot be served refuses the viewer.
+    /// Otherwise a query that cannot be served refuses the connection.
     pub may_suspend: bool,
     /// So far, on the resume or the snapshot that it waits for.
     pub awaited_work: usize,
 }
 
 pub(super) enum Cache {
-    /// It stands at the follower's offset, and gets each transaction as that is found.
+    /// It stands at the catch-up's offset, and gets each transaction as that is found.
     Kept,
     /// Its client has come back. The transactions are held, in case they turn out to be too many.
     Resuming(Resume),
@@ -60,9 +60,9 @@ impl Cache {
 }
 
 impl Behind {
-    pub fn new(follower: Follower) -> Box<Behind> {
+    pub fn new(catch_up: CatchUp) -> Box<Behind> {
         Box::new(Behind {
-            follower,
+            catch_up,
             cache: Cache::Kept,
             may_suspend: true,
             awaited_work: 0,
@@ -73,8 +73,8 @@ impl Behind {
     pub fn oldest_offset(&self) -> Option<Offset> {
         match &self.cache {
             Cache::Resuming(resume) => Some(resume.from),
-            Cache::Lost(it) if !self.follower.is_reading_request() => it.events.offset(),
-            _ => Some(self.follower.offset),
+            Cache::Lost(it) if !self.catch_up.is_reading_request() => it.events.offset(),
+            _ => Some(self.catch_up.offset),
         }
     }
 
@@ -82,9 +82,9 @@ impl Behind {
     pub fn lose_cache(&mut self, events_work_max: usize) -> &mut Replacement {
         if !matches!(self.cache, Cache::Lost(_)) {
             let after = self.oldest_offset().expect("a cache has an offset");
-            self.follower.rest();
+            self.catch_up.rest();
             self.cache = Cache::Lost(Box::new(Replacement {
-                events: MissedEvents::new(&self.follower, after, events_work_max),
+                events: MissedEvents::new(&self.catch_up, after, events_work_max),
                 may_lack_events: false,
                 left_out: Vec::new(),
                 is_long: false,
@@ -96,14 +96,14 @@ impl Behind {
 
     /// Has the cache replaced by a snapshot without these queries.
     pub fn lose_queries(&mut self, ids: &[QueryId], reason: &str) {
-        self.follower.suspend(ids);
+        self.catch_up.suspend(ids);
         let errors = ids.iter().map(|&id| blame(id, too_large(reason)));
         self.lose_cache(EVENTS_WORK_MAX).left_out.extend(errors);
     }
 
     /// The queries that have taken at least their part of its work, if it is to blame for being behind.
     pub fn costliest_queries(&self, is_heavy: bool) -> Vec<QueryId> {
-        let (work, served) = (self.follower.work_by_query(), &self.follower.served);
+        let (work, served) = (self.catch_up.work_by_query(), &self.catch_up.served);
         let total: usize = work.values().sum();
         let is_costly = |id: &QueryId| {
             work.get(id)

@@ -6,7 +6,7 @@ use crate::{once, timer_tables};
 use worldkeep_protocol::{Edit, Query, QueryError};
 use worldkeep_query::{EditStatement, contain_panic};
 use worldkeep_schema::{Offset, Principal};
-use worldkeep_search::{Budget, History, Snapshot};
+use worldkeep_search::{Budget, History, WorldAt};
 use worldkeep_state::{Change, World};
 
 impl Views {
@@ -14,7 +14,7 @@ impl Views {
     /// up to date.
     pub fn edit_of(world: &World, admin: Principal, statement: &Query) -> Result<Edit, QueryError> {
         let catalog = &worldkeep_query::Catalog::new(world.schema());
-        let snapshot = Snapshot {
+        let world_at = WorldAt {
             recall: None,
             lapses: None,
             catalog,
@@ -24,10 +24,10 @@ impl Views {
             budget: &Budget::new(UNSLICED_WORK_MAX),
         };
         let read = |query| match timer_tables::may_be_named(query, admin) {
-            true => timer_tables::answer(snapshot, query, admin),
+            true => timer_tables::answer(world_at, query, admin),
             false => {
                 let plan = catalog.plan(&query.text, admin.admin)?;
-                once::answer(snapshot, (&plan, query), admin.identity)
+                once::answer(world_at, (&plan, query), admin.identity)
             }
         };
         let statement = contain_panic(|| EditStatement::parse(catalog, statement))?;

@@ -1,7 +1,7 @@
 //! Collects the events of the transactions that a snapshot stands for.
 
-use crate::audience::StandingQuery;
-use crate::follower::{Follower, Found, Slice};
+use crate::catch_up::{CatchUp, Found, Slice};
+use crate::subscriber_set::SubscribedQuery;
 use worldkeep_protocol::QueryId;
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 use worldkeep_schema::{Offset, TableId};
@@ -12,8 +12,8 @@ pub(super) struct MissedEvents {
     /// The last offset whose events the client has.
     after: Offset,
     /// It has those of the queries that are known to be on events.
-    follower: Follower,
-    unplanned: Vec<StandingQuery>,
+    catch_up: CatchUp,
+    unplanned: Vec<SubscribedQuery>,
     /// Queries on events can be too slow to catch up, and must not hold the snapshot back for ever.
     work_left: usize,
     pub ops: Vec<u8>,
@@ -22,10 +22,10 @@ pub(super) struct MissedEvents {
 
 impl MissedEvents {
     /// For the queries that `rows` serves.
-    pub fn new(rows: &Follower, after: Offset, work_max: usize) -> MissedEvents {
+    pub fn new(rows: &CatchUp, after: Offset, work_max: usize) -> MissedEvents {
         MissedEvents {
             after,
-            follower: Follower::new(rows.viewer, rows.principal, after),
+            catch_up: CatchUp::new(rows.connection, rows.principal, after),
             unplanned: rows.served.clone(),
             work_left: work_max,
             ops: Vec::new(),
@@ -35,8 +35,8 @@ impl MissedEvents {
 
     /// The offset up to which it has the events, unless it needs no more of the history.
     pub fn offset(&self) -> Option<Offset> {
-        let may_have_more = !(self.unplanned.is_empty() && self.follower.served.is_empty());
-        (may_have_more && self.work_left > 0).then_some(self.follower.offset)
+        let may_have_more = !(self.unplanned.is_empty() && self.catch_up.served.is_empty());
+        (may_have_more && self.work_left > 0).then_some(self.catch_up.offset)
     }
 
     pub fn has_reached(&self, latest: Offset) -> bool {
@@ -44,26 +44,26 @@ impl MissedEvents {
     }
 
     pub fn advance(&mut self, slice: &mut Slice) {
-        let (follower, latest) = (&mut self.follower, slice.latest);
+        let (catch_up, latest) = (&mut self.catch_up, slice.latest);
         if let Some(query) = self.unplanned.pop() {
-            if let Ok(planned) = query.plan(latest, slice.plans, follower.principal)
+            if let Ok(planned) = query.plan(latest, slice.plans, catch_up.principal)
                 && latest
                     .catalog
                     .table(planned.prepared.plan.table())
                     .holds_events()
             {
-                follower.tables.extend(planned.prepared.plan.tables_read());
-                follower.served.push(query);
+                catch_up.tables.extend(planned.prepared.plan.tables_read());
+                catch_up.served.push(query);
             }
             return;
         }
-        let start = latest.history.start_of(&follower.tables);
-        if follower.offset < start {
-            (follower.offset, self.has_all) = (start, false);
-            follower.rest();
+        let start = latest.history.start_of(&catch_up.tables);
+        if catch_up.offset < start {
+            (catch_up.offset, self.has_all) = (start, false);
+            catch_up.rest();
         }
         let before = latest.budget.spent();
-        let found = follower.advance(slice);
+        let found = catch_up.advance(slice);
         self.work_left = self
             .work_left
             .saturating_sub(latest.budget.spent() - before);
@@ -83,8 +83,8 @@ impl MissedEvents {
 
     /// Begins again if any of these queries, which `rows` has suspended, is its own. The client must
     /// get none of their events. Returns whether it does.
-    pub fn leave_out(&mut self, rows: &Follower, ids: &[QueryId], work_max: usize) -> bool {
-        let is_affected = self.follower.served.iter().any(|it| ids.contains(&it.id));
+    pub fn leave_out(&mut self, rows: &CatchUp, ids: &[QueryId], work_max: usize) -> bool {
+        let is_affected = self.catch_up.served.iter().any(|it| ids.contains(&it.id));
         self.unplanned.retain(|it| !ids.contains(&it.id));
         if is_affected {
             *self = MissedEvents::new(rows, self.after, work_max);
@@ -93,12 +93,12 @@ impl MissedEvents {
     }
 
     /// After a change of schema. Events in a shape that is gone cannot be sent.
-    pub fn plan_again(&mut self, rows: &Follower, reshaped: &[TableId]) {
-        if !self.ops.is_empty() && self.follower.tables.iter().any(|it| reshaped.contains(it)) {
+    pub fn plan_again(&mut self, rows: &CatchUp, reshaped: &[TableId]) {
+        if !self.ops.is_empty() && self.catch_up.tables.iter().any(|it| reshaped.contains(it)) {
             (self.ops, self.has_all) = (Vec::new(), false);
         }
-        self.follower.rest();
-        self.follower.served.clear();
+        self.catch_up.rest();
+        self.catch_up.served.clear();
         self.unplanned.clone_from(&rows.served);
     }
 }

@@ -12,10 +12,10 @@ pub use requests::{Arrival, CacheRows, Has, Need, Update};
 
 use crate::alterations::Alterations;
 use crate::answer::Answer;
-use crate::audience::Audience;
-use crate::follower::Follower;
+use crate::catch_up::CatchUp;
 use crate::plans::Plans;
-use crate::{Deltas, Limits, Steps, Viewer};
+use crate::subscriber_set::SubscriberSet;
+use crate::{ConnectionId, DeltaSteps, Deltas, Limits};
 use behind::{AWAY_EVENTS_WORK_MAX, Behind, Cache, EVENTS_WORK_MAX};
 use foldhash::fast::FixedState;
 use hashbrown::{HashMap, HashSet};
@@ -23,23 +23,23 @@ use std::collections::VecDeque;
 use worldkeep_query::{Catalog, Table};
 use worldkeep_schema::limits::TRANSACTION_BYTES_MAX;
 use worldkeep_schema::{Offset, TableId};
-use worldkeep_search::{Budget, History, Snapshot};
+use worldkeep_search::{Budget, History, WorldAt};
 use worldkeep_state::{Applied, Change, Published, World};
 
 pub struct Views {
     past: Past,
     plans: Plans,
     limits: Limits,
-    /// Each viewer is either here or behind.
-    audience: Audience,
-    behind: HashMap<Viewer, Box<Behind>, FixedState>,
+    /// Each connection is either here or behind.
+    subscriber_set: SubscriberSet,
+    behind: HashMap<ConnectionId, Box<Behind>, FixedState>,
     /// Of those that are behind: the ones that resume, and the events that are kept for snapshots.
-    resuming: HashSet<Viewer>,
+    resuming: HashSet<ConnectionId>,
     event_bytes: usize,
     arrivals: arrivals::Arrivals,
-    evicted: Vec<(Viewer, Eviction)>,
-    changes: HashMap<Viewer, VecDeque<requests::Change>>,
-    answers: HashMap<Viewer, Answer>,
+    evicted: Vec<(ConnectionId, Eviction)>,
+    changes: HashMap<ConnectionId, VecDeque<requests::Change>>,
+    answers: HashMap<ConnectionId, Answer>,
     /// Outside commits.
     work: usize,
 }
@@ -54,12 +54,12 @@ struct Past {
     oversized: Option<Offset>,
 }
 
-/// Why a commit has left a viewer behind.
+/// Why a commit has left a connection behind.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Eviction {
     /// Its view would have taken too long, or its queries must only be planned again. It will get
     /// the transaction later.
-    Postponed,
+    TooLong,
     /// It will get a snapshot, as it will for the next.
     SchemaChanged,
     TooLarge,
@@ -67,7 +67,7 @@ pub enum Eviction {
 
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
 pub struct Statistics {
-    pub viewers: usize,
+    pub connections: usize,
     pub topics: usize,
     /// Distinct forms of topic. A commit looks at each one on the tables that it writes.
     pub groups: usize,
@@ -80,8 +80,8 @@ pub struct Statistics {
 
 impl Past {
     #[inline]
-    fn latest<'a, 'b>(&'a self, world: &'a World, budget: &'b Budget) -> Snapshot<'a, 'b> {
-        Snapshot {
+    fn latest<'a, 'b>(&'a self, world: &'a World, budget: &'b Budget) -> WorldAt<'a, 'b> {
+        WorldAt {
             catalog: &self.catalog,
             world,
             history: &self.history,
@@ -105,7 +105,7 @@ impl Views {
                 history: History::new(world.offset(), limits.history_bytes_max),
             },
             plans: Plans::default(),
-            audience: Audience::new(limits),
+            subscriber_set: SubscriberSet::new(limits),
             limits,
             behind: HashMap::default(),
             resuming: HashSet::new(),
@@ -119,15 +119,15 @@ impl Views {
     }
 
     /// Takes every record that has an offset, straight after `world` applied it; others are ignored.
-    /// The steps are empty if no viewer is affected. Call [`Views::take_evicted`] next.
-    pub fn commit(&mut self, world: &World, applied: &Applied, deltas: &mut Deltas) -> Steps {
+    /// The steps are empty if no connection is affected. Call [`Views::take_evicted`] next.
+    pub fn commit(&mut self, world: &World, applied: &Applied, deltas: &mut Deltas) -> DeltaSteps {
         let (steps, ()) = deltas.record(|deltas| {
             match (applied.offset, &applied.published) {
                 (None, _) => {}
                 (Some(_), None) => self.write_commit(world, applied, deltas),
                 (Some(_), Some(published)) => self.publish(world, applied, published, deltas),
             }
-            if !self.audience.evicted.is_empty() {
+            if !self.subscriber_set.evicted.is_empty() {
                 self.leave_behind(world.offset(), deltas);
             }
         });
@@ -136,18 +136,21 @@ impl Views {
 
     #[inline]
     fn write_commit(&mut self, world: &World, applied: &Applied, deltas: &mut Deltas) {
-        let (audience, changes) = (&mut self.audience, applied.changes_and_events());
+        let (subscriber_set, changes) = (&mut self.subscriber_set, applied.changes_and_events());
         let rows = changes.len();
-        let has_viewers = audience.len() > 0;
-        audience
+        let has_connections = subscriber_set.len() > 0;
+        subscriber_set
             .loads
-            .begin_commit(world.time(), usize::from(has_viewers) * rows);
-        let is_keyed =
-            has_viewers && audience.begin_keyed(world, &self.past.catalog, changes.clone());
+            .begin_commit(world.time(), usize::from(has_connections) * rows);
+        let is_keyed = has_connections
+            && subscriber_set.begin_keyed(world, &self.past.catalog, changes.clone());
         // Meanwhile the memory for its look-ups arrives.
         self.remember(world, applied, changes);
-        if has_viewers
-            && !(is_keyed && self.audience.end_keyed(&self.past.catalog, applied, deltas))
+        if has_connections
+            && !(is_keyed
+                && self
+                    .subscriber_set
+                    .end_keyed(&self.past.catalog, applied, deltas))
         {
             self.route(world, applied, deltas);
         }
@@ -169,24 +172,27 @@ impl Views {
         history.append(world.offset(), world.time(), applied.tag(), changes);
     }
 
-    /// Hands the viewers that did not get the commit at `offset` to followers.
+    /// Hands the connections that did not get the commit at `offset` to catch-ups.
     #[cold]
     fn leave_behind(&mut self, offset: Offset, deltas: &mut Deltas) {
-        for (viewer, eviction) in std::mem::take(&mut self.audience.evicted) {
-            let watcher = self.audience.remove(viewer, deltas).expect("it was live");
-            let mut behind = Behind::new(Follower::left_behind(&watcher, offset));
-            if eviction != Eviction::Postponed {
+        for (connection, eviction) in std::mem::take(&mut self.subscriber_set.evicted) {
+            let subscriber = self
+                .subscriber_set
+                .remove(connection, deltas)
+                .expect("it was live");
+            let mut behind = Behind::new(CatchUp::left_behind(&subscriber, offset));
+            if eviction != Eviction::TooLong {
                 behind.lose_cache(EVENTS_WORK_MAX);
             }
             self.keep_behind(behind);
-            self.evicted.push((viewer, eviction));
+            self.evicted.push((connection, eviction));
         }
     }
 
     #[inline(never)]
     fn route(&mut self, world: &World, applied: &Applied, deltas: &mut Deltas) {
         let unused = Budget::new(0);
-        (self.audience).commit(
+        (self.subscriber_set).commit(
             self.past.latest(world, &unused),
             applied.changes_and_events(),
             deltas,
@@ -216,7 +222,7 @@ impl Views {
             alterations.add_whole(change.table);
         }
         let without_past = alterations.tables_without_past();
-        self.audience.evict_altered(alterations, deltas);
+        self.subscriber_set.evict_altered(alterations, deltas);
         self.plan_those_behind_again(&without_past, &reshaped_events);
         // No answer may come in a schema that is gone.
         self.answers.clear();
@@ -236,14 +242,14 @@ impl Views {
     }
 
     fn plan_those_behind_again(&mut self, without_past: &[TableId], reshaped_events: &[TableId]) {
-        for viewer in Vec::from_iter(self.behind.keys().copied()) {
-            let mut behind = self.take_behind(viewer).expect("just listed");
-            let follower = &mut behind.follower;
-            follower.rest();
+        for connection in Vec::from_iter(self.behind.keys().copied()) {
+            let mut behind = self.take_behind(connection).expect("just listed");
+            let catch_up = &mut behind.catch_up;
+            catch_up.rest();
             match &mut behind.cache {
-                Cache::Lost(it) => it.events.plan_again(follower, reshaped_events),
+                Cache::Lost(it) => it.events.plan_again(catch_up, reshaped_events),
                 Cache::Resuming(_) => _ = behind.lose_cache(AWAY_EVENTS_WORK_MAX),
-                Cache::Kept if follower.tables.iter().any(|it| without_past.contains(it)) => {
+                Cache::Kept if catch_up.tables.iter().any(|it| without_past.contains(it)) => {
                     behind.lose_cache(EVENTS_WORK_MAX);
                 }
                 Cache::Kept => {}
@@ -252,32 +258,32 @@ impl Views {
         }
     }
 
-    /// A viewer that is not here is ignored.
-    pub fn remove(&mut self, viewer: Viewer, deltas: &mut Deltas) -> Steps {
-        self.take_behind(viewer);
-        self.changes.remove(&viewer);
-        self.answers.remove(&viewer);
+    /// A connection that is not here is ignored.
+    pub fn remove(&mut self, connection: ConnectionId, deltas: &mut Deltas) -> DeltaSteps {
+        self.take_behind(connection);
+        self.changes.remove(&connection);
+        self.answers.remove(&connection);
         deltas
-            .record(|deltas| self.audience.remove(viewer, deltas))
+            .record(|deltas| self.subscriber_set.remove(connection, deltas))
             .0
     }
 
-    /// The viewers that did not get the latest commit. They get no more until [`Views::advance`] has
+    /// The connections that did not get the latest commit. They get no more until [`Views::advance`] has
     /// brought them up to date.
     #[inline]
-    pub fn take_evicted(&mut self) -> Vec<(Viewer, Eviction)> {
+    pub fn take_evicted(&mut self) -> Vec<(ConnectionId, Eviction)> {
         std::mem::take(&mut self.evicted)
     }
 
     /// The rows read so far. Its growth over a call, times [`TIME_PER_ROW`](crate::TIME_PER_ROW), is
     /// about what that call took.
     pub fn work(&self) -> usize {
-        self.work + self.audience.work
+        self.work + self.subscriber_set.work
     }
 
     /// All the work of the commits so far.
     pub fn commit_work(&self) -> usize {
-        self.audience.commit_work()
+        self.subscriber_set.commit_work()
     }
 
     pub fn costliest_queries(&mut self, world: &World) -> Vec<crate::QueryCost> {
@@ -286,9 +292,9 @@ impl Views {
 
     pub fn statistics(&self) -> Statistics {
         Statistics {
-            viewers: self.audience.len() + self.behind.len(),
-            topics: self.audience.topics.len(),
-            groups: self.audience.topics.group_count(),
+            connections: self.subscriber_set.len() + self.behind.len(),
+            topics: self.subscriber_set.topics.len(),
+            groups: self.subscriber_set.topics.group_count(),
             history_bytes: self.past.history.bytes(),
             history_start: self.past.history.start().max(self.past.schema_since),
             work: self.work + self.commit_work(),

@@ -1,15 +1,15 @@
-//! What a viewer's cache can be asked to do, and what its client is then told.
+//! What a connection's cache can be asked to do, and what its client is then told.
 //!
 //! Asking does no work. That is done a slice at a time by [`Views::advance`], which says what the
-//! viewer needs next.
+//! connection needs next.
 
 use super::Views;
 use super::arrivals::Awaited;
 use super::behind::{AWAY_EVENTS_WORK_MAX, Behind, Cache, EVENTS_WORK_MAX, Resume};
 use super::turn::Turn;
-use crate::audience::{StandingQuery, check_ids};
-use crate::follower::{Follower, Slice, Transaction};
-use crate::{Deltas, Steps, Viewer};
+use crate::catch_up::{CatchUp, Slice, Transaction};
+use crate::subscriber_set::{SubscribedQuery, check_ids};
+use crate::{ConnectionId, DeltaSteps, Deltas};
 use worldkeep_protocol::{Query, QueryChange, QueryError, QueryId, TableShape};
 use worldkeep_schema::{Offset, Principal, Timestamp};
 use worldkeep_search::{Budget, UNLIMITED};
@@ -50,7 +50,7 @@ pub enum Need {
     NextCommit,
 }
 
-/// For a viewer's client, in this order.
+/// For a connection's client, in this order.
 #[derive(Debug)]
 pub enum Update {
     /// Its cache goes on from the offset that it came with.
@@ -63,7 +63,7 @@ pub enum Update {
         /// Whether it ends with every event of the transactions that it stands for.
         has_all_events: bool,
     },
-    /// Its queries cannot be served, so the viewer is gone.
+    /// Its queries cannot be served, so the connection is gone.
     Refused(QueryError),
     /// The answer to [`Views::change`].
     Changed(Result<CacheRows, QueryError>),
@@ -78,13 +78,13 @@ pub struct CacheRows {
     pub offset: Offset,
     pub time: Timestamp,
     pub ops: Vec<u8>,
-    /// Of all the viewer's tables. `ops` assume that any other, or any in another shape, is dropped.
+    /// Of all the connection's tables. `ops` assume that any other, or any in another shape, is dropped.
     pub shapes: Vec<TableShape>,
 }
 
 pub(super) struct Change {
     pub drop: Vec<QueryId>,
-    pub set: Vec<StandingQuery>,
+    pub set: Vec<SubscribedQuery>,
     /// If so, `set` is that query, once its turn has come.
     pub restores: Option<QueryId>,
     /// Whether it has been tried at once, in vain.
@@ -93,7 +93,7 @@ pub(super) struct Change {
 }
 
 impl Change {
-    fn new(drop: Vec<QueryId>, set: Vec<StandingQuery>, restores: Option<QueryId>) -> Change {
+    fn new(drop: Vec<QueryId>, set: Vec<SubscribedQuery>, restores: Option<QueryId>) -> Change {
         Change {
             drop,
             set,
@@ -106,13 +106,13 @@ impl Change {
 
 impl Views {
     /// Its first update will be a resume, a snapshot or a refusal.
-    pub fn add(&mut self, viewer: Viewer, arrival: &Arrival) -> Result<(), QueryError> {
+    pub fn add(&mut self, connection: ConnectionId, arrival: &Arrival) -> Result<(), QueryError> {
         check_ids(arrival.queries.iter().map(|(id, _)| *id))?;
         let (Has::Cache(from) | Has::UnfitCache(from) | Has::NoCache { since: from, .. }) =
             arrival.has;
-        let mut behind = Behind::new(Follower::new(viewer, arrival.principal, from));
-        behind.follower.served = arrival.queries.iter().map(StandingQuery::new).collect();
-        behind.follower.suspend(arrival.suspended);
+        let mut behind = Behind::new(CatchUp::new(connection, arrival.principal, from));
+        behind.catch_up.served = arrival.queries.iter().map(SubscribedQuery::new).collect();
+        behind.catch_up.suspend(arrival.suspended);
         behind.may_suspend = arrival.may_suspend;
         match arrival.has {
             Has::NoCache { .. } => {
@@ -142,28 +142,34 @@ impl Views {
     }
 
     /// Asks to add, replace and drop queries, together or not at all.
-    pub fn change(&mut self, viewer: Viewer, change: &QueryChange) {
-        let set = change.set.iter().map(StandingQuery::new).collect();
+    pub fn change(&mut self, connection: ConnectionId, change: &QueryChange) {
+        let set = change.set.iter().map(SubscribedQuery::new).collect();
         let change = Change::new(change.drop.clone(), set, None);
-        self.changes.entry(viewer).or_default().push_back(change);
+        self.changes
+            .entry(connection)
+            .or_default()
+            .push_back(change);
     }
 
     /// Asks to serve a suspended query again. There is no answer if it is dropped or replaced first.
-    pub fn restore(&mut self, viewer: Viewer, id: QueryId) {
+    pub fn restore(&mut self, connection: ConnectionId, id: QueryId) {
         let change = Change::new(Vec::new(), Vec::new(), Some(id));
-        self.changes.entry(viewer).or_default().push_back(change);
+        self.changes
+            .entry(connection)
+            .or_default()
+            .push_back(change);
     }
 
-    /// Does a slice of a viewer's work. Run the steps in turn with all others; they deliver nothing.
+    /// Does a slice of a connection's work. Run the steps in turn with all others; they deliver nothing.
     pub fn advance(
         &mut self,
         world: &World,
-        (viewer, may_read): (Viewer, bool),
+        (connection, may_read): (ConnectionId, bool),
         deltas: &mut Deltas,
         updates: &mut Vec<Update>,
-    ) -> (Steps, Need) {
+    ) -> (DeltaSteps, Need) {
         let budget = Budget::new(UNLIMITED);
-        let behind = self.take_behind(viewer);
+        let behind = self.take_behind(connection);
         let awaited = behind.as_deref().and_then(Awaited::by);
         let (steps, (need, mut behind, changes)) = deltas.record(|deltas| {
             let mut turn = Turn {
@@ -172,12 +178,12 @@ impl Views {
                     plans: &mut self.plans,
                     limits: &self.limits,
                 },
-                live: &mut self.audience,
+                live: &mut self.subscriber_set,
                 deltas,
                 updates,
-                viewer,
+                connection,
                 may_read,
-                changes: self.changes.remove(&viewer).unwrap_or_default(),
+                changes: self.changes.remove(&connection).unwrap_or_default(),
             };
             let (need, behind) = turn.run(behind);
             (need, behind, turn.changes)
@@ -186,65 +192,70 @@ impl Views {
         self.arrivals
             .count(awaited, budget.spent(), behind.as_deref_mut());
         self.changes
-            .extend((!changes.is_empty()).then_some((viewer, changes)));
+            .extend((!changes.is_empty()).then_some((connection, changes)));
         behind.into_iter().for_each(|it| self.keep_behind(it));
         (steps, need)
     }
 
     /// Whether commits pass it by.
-    pub fn is_behind(&self, viewer: Viewer) -> bool {
-        self.behind.contains_key(&viewer)
+    pub fn is_behind(&self, connection: ConnectionId) -> bool {
+        self.behind.contains_key(&connection)
     }
 
-    /// The offset up to which a viewer has had its transactions, if it is behind and has a cache.
-    pub fn offset_of(&self, viewer: Viewer) -> Option<Offset> {
-        let behind = self.behind.get(&viewer)?;
-        matches!(behind.cache, Cache::Kept).then_some(behind.follower.offset)
+    /// The offset up to which a connection has had its transactions, if it is behind and has a cache.
+    pub fn offset_of(&self, connection: ConnectionId) -> Option<Offset> {
+        let behind = self.behind.get(&connection)?;
+        matches!(behind.cache, Cache::Kept).then_some(behind.catch_up.offset)
     }
 
     /// Whether it is yet to get a snapshot, or the answer to a change of queries.
-    pub fn awaits_rows(&self, viewer: Viewer) -> bool {
-        self.changes.contains_key(&viewer)
-            || (self.behind.get(&viewer)).is_some_and(|it| matches!(it.cache, Cache::Lost(_)))
+    pub fn awaits_rows(&self, connection: ConnectionId) -> bool {
+        self.changes.contains_key(&connection)
+            || (self.behind.get(&connection)).is_some_and(|it| matches!(it.cache, Cache::Lost(_)))
     }
 
     /// Served or suspended.
-    pub fn has_queries(&self, viewer: Viewer) -> bool {
-        match self.behind.get(&viewer).map(|it| &it.follower) {
-            Some(follower) => follower.served.len() + follower.suspended.len() > 0,
-            None => self.audience.watcher(viewer).queries().next().is_some(),
+    pub fn has_queries(&self, connection: ConnectionId) -> bool {
+        match self.behind.get(&connection).map(|it| &it.catch_up) {
+            Some(catch_up) => catch_up.served.len() + catch_up.suspended.len() > 0,
+            None => self
+                .subscriber_set
+                .subscriber(connection)
+                .queries()
+                .next()
+                .is_some(),
         }
     }
 
-    /// Lets a viewer that has to wait for what it needs hold no rows meanwhile.
-    pub fn rest(&mut self, viewer: Viewer, need: Need) {
+    /// Lets a connection that has to wait for what it needs hold no rows meanwhile.
+    pub fn rest(&mut self, connection: ConnectionId, need: Need) {
         let Some(Behind {
-            follower, cache, ..
-        }) = self.behind.get_mut(&viewer).map(Box::as_mut)
+            catch_up, cache, ..
+        }) = self.behind.get_mut(&connection).map(Box::as_mut)
         else {
             return;
         };
-        match (need, follower.is_reading_request(), cache) {
-            (Need::Reading, true, Cache::Kept) => follower.abandon_change(),
-            (Need::Reading, true, _) => follower.rest(),
-            (Need::CatchingUp, false, _) => follower.rest_unless_following(),
+        match (need, catch_up.is_reading_request(), cache) {
+            (Need::Reading, true, Cache::Kept) => catch_up.abandon_change(),
+            (Need::Reading, true, _) => catch_up.rest(),
+            (Need::CatchingUp, false, _) => catch_up.rest_unless_following(),
             _ => {}
         }
     }
 
-    /// Gives a viewer that does not catch up a snapshot instead. If that `is_repeated` and its own
+    /// Gives a connection that does not catch up a snapshot instead. If that `is_repeated` and its own
     /// queries are to blame, the costliest are suspended. Returns whether it was catching up.
-    pub fn give_up(&mut self, viewer: Viewer, is_repeated: bool) -> bool {
-        let Some(behind) = self.behind.get_mut(&viewer) else {
+    pub fn give_up(&mut self, connection: ConnectionId, is_repeated: bool) -> bool {
+        let Some(behind) = self.behind.get_mut(&connection) else {
             return false;
         };
-        let principal = behind.follower.principal;
+        let principal = behind.catch_up.principal;
         match behind.cache {
             Cache::Lost(_) => return false,
-            _ if behind.follower.is_reading_request() => return false,
+            _ if behind.catch_up.is_reading_request() => return false,
             Cache::Resuming(_) => _ = behind.lose_cache(AWAY_EVENTS_WORK_MAX),
             Cache::Kept if is_repeated && !principal.admin => {
-                let is_heavy = self.audience.loads.is_heavy(Some(principal.identity));
+                let is_heavy = self.subscriber_set.loads.is_heavy(Some(principal.identity));
                 let reason = "the query's rows change faster than the node can follow them; \
                               narrow it or add an index";
                 behind.lose_queries(&behind.costliest_queries(is_heavy), reason);
@@ -254,9 +265,9 @@ impl Views {
         true
     }
 
-    pub(super) fn take_behind(&mut self, viewer: Viewer) -> Option<Box<Behind>> {
-        let behind = self.behind.remove(&viewer)?;
-        self.resuming.remove(&viewer);
+    pub(super) fn take_behind(&mut self, connection: ConnectionId) -> Option<Box<Behind>> {
+        let behind = self.behind.remove(&connection)?;
+        self.resuming.remove(&connection);
         if let Cache::Lost(replacement) = &behind.cache {
             self.event_bytes -= replacement.events.ops.len();
         }
@@ -264,10 +275,10 @@ impl Views {
     }
 
     pub(super) fn keep_behind(&mut self, mut behind: Box<Behind>) {
-        let (viewer, total_max) = (behind.follower.viewer, self.limits.deltas_bytes_max);
+        let (connection, total_max) = (behind.catch_up.connection, self.limits.deltas_bytes_max);
         match &mut behind.cache {
             Cache::Kept => {}
-            Cache::Resuming(_) => _ = self.resuming.insert(viewer),
+            Cache::Resuming(_) => _ = self.resuming.insert(connection),
             Cache::Lost(replacement) => {
                 let bytes = replacement.events.ops.len();
                 // Once all together have their fill, only those with less than an equal part keep theirs.
@@ -279,6 +290,6 @@ impl Views {
                 self.event_bytes += replacement.events.ops.len();
             }
         }
-        self.behind.insert(viewer, behind);
+        self.behind.insert(connection, behind);
     }
 }

@@ -1,14 +1,14 @@
-//! One slice of the work for one viewer's cache.
+//! One slice of the work for one connection's cache.
 //!
 //! A snapshot or a change of queries is first tried at once, as a commit would move the view. One
-//! that is not brief is read by the viewer's [`Follower`], at the offset that is then the latest.
-//! The follower catches up afterwards, and the live audience adopts it.
+//! that is not brief is read by the connection's [`CatchUp`], at the offset that is then the latest.
+//! It then goes forward to the latest offset, and the live subscriber set adopts it.
 
 use super::behind::{AWAY_EVENTS_WORK_MAX, Behind, Cache, EVENTS_WORK_MAX};
 use super::requests::{CacheRows, Change, Need, Update};
-use crate::audience::{Audience, StandingQuery, Watcher, blame};
-use crate::follower::{Follower, Found, Slice, Transaction};
-use crate::{Deltas, Viewer};
+use crate::catch_up::{CatchUp, Found, Slice, Transaction};
+use crate::subscriber_set::{SubscribedQuery, Subscriber, SubscriberSet, blame};
+use crate::{ConnectionId, Deltas};
 use std::collections::VecDeque;
 use std::ops::ControlFlow::{self, Break, Continue};
 use worldkeep_protocol::{FRAME_BYTES_MAX, QueryError};
@@ -20,25 +20,25 @@ const RESUMED_BYTES_MAX: usize = OUTBOX_BYTES_MAX / 2;
 
 pub(super) struct Turn<'a> {
     pub slice: Slice<'a>,
-    pub live: &'a mut Audience,
+    pub live: &'a mut SubscriberSet,
     pub deltas: &'a mut Deltas,
     pub updates: &'a mut Vec<Update>,
-    pub viewer: Viewer,
+    pub connection: ConnectionId,
     pub may_read: bool,
     /// The first may be under way.
     pub changes: VecDeque<Change>,
 }
 
-/// A step breaks with what the viewer needs, if this turn can do no more for it.
-type Step = ControlFlow<Need>;
+/// A step breaks with what the connection needs, if this turn can do no more for it.
+type TurnFlow = ControlFlow<Need>;
 
 impl Turn<'_> {
-    /// Takes and returns what is kept of the viewer while it is behind.
+    /// Takes and returns what is kept of the connection while it is behind.
     pub fn run(&mut self, mut behind: Option<Box<Behind>>) -> (Need, Option<Box<Behind>>) {
         loop {
             let was_behind = behind.is_some();
             let step = match &mut behind {
-                Some(it) => match (&it.cache, it.follower.is_reading_request()) {
+                Some(it) => match (&it.cache, it.catch_up.is_reading_request()) {
                     (Cache::Lost(_), false) => self.begin_snapshot(it),
                     (Cache::Lost(_), true) => self.read_snapshot(it),
                     (_, true) => self.read_change(it),
@@ -55,7 +55,7 @@ impl Turn<'_> {
     }
 
     /// Breaks unless this turn may go on with work of that kind.
-    fn allow(&self, need: Need) -> Step {
+    fn allow(&self, need: Need) -> TurnFlow {
         match self.slice.is_over() || need == Need::Reading && !self.may_read {
             true => Break(need),
             false => Continue(()),
@@ -66,28 +66,28 @@ impl Turn<'_> {
         !principal.admin && self.live.loads.is_heavy(Some(principal.identity))
     }
 
-    fn must_trail(&self, follower: &Follower) -> bool {
-        self.is_heavy(follower.principal) && !follower.served.is_empty()
+    fn must_trail(&self, catch_up: &CatchUp) -> bool {
+        self.is_heavy(catch_up.principal) && !catch_up.served.is_empty()
     }
 
-    fn change_live(&mut self, behind: &mut Option<Box<Behind>>) -> Step {
+    fn change_live(&mut self, behind: &mut Option<Box<Behind>>) -> TurnFlow {
         if self.changes.is_empty() {
             return Break(Need::Nothing);
         }
-        let watcher = self.live.watcher(self.viewer);
-        let is_heavy = self.is_heavy(watcher.principal);
-        let Some(change) = next_change(&mut self.changes, &watcher.suspended) else {
+        let subscriber = self.live.subscriber(self.connection);
+        let is_heavy = self.is_heavy(subscriber.principal);
+        let Some(change) = next_change(&mut self.changes, &subscriber.suspended) else {
             return Continue(());
         };
         if change.is_long || is_heavy {
             self.allow(Need::Reading)?;
-            let follower = Follower::detach(&self.slice, self.live, self.viewer, self.deltas);
-            self.begin_change(&mut behind.insert(Behind::new(follower)).follower);
+            let catch_up = CatchUp::detach(&self.slice, self.live, self.connection, self.deltas);
+            self.begin_change(&mut behind.insert(Behind::new(catch_up)).catch_up);
             return Continue(());
         }
         self.allow(Need::CatchingUp)?;
         let mut change = self.changes.pop_front().expect("just seen");
-        let rows = match watcher.before_adding(&change.drop, &change.set) {
+        let rows = match subscriber.before_adding(&change.drop, &change.set) {
             Ok(kept) => self.try_at_once(kept, &change.set),
             Err(error) => Some(Err(error)),
         };
@@ -100,26 +100,26 @@ impl Turn<'_> {
         Continue(())
     }
 
-    /// Makes `watcher` live, with `set` added. `None` if that is not brief. Only success changes anything.
+    /// Makes `subscriber` live, with `set` added. `None` if that is not brief. Only success changes anything.
     fn try_at_once(
         &mut self,
-        mut watcher: Watcher,
-        set: &[StandingQuery],
+        mut subscriber: Subscriber,
+        set: &[SubscribedQuery],
     ) -> Option<Result<CacheRows, QueryError>> {
-        let (limits, principal) = (self.slice.limits, watcher.principal);
+        let (limits, principal) = (self.slice.limits, subscriber.principal);
         let budget = Budget::new(limits.brief_work);
         let latest = self.slice.latest.spending(&budget);
         let bound = set.iter().try_for_each(|query| {
             let mut subscription = query.plan(latest, self.slice.plans, principal)?;
             subscription.bind(latest, &mut self.live.topics, principal.identity)?;
-            budget.spend(watcher.subscriptions.len() / 8);
-            watcher.add(subscription, latest.catalog, limits)
+            budget.spend(subscriber.subscriptions.len() / 8);
+            subscriber.add(subscription, latest.catalog, limits)
         });
         let rows = bound
-            .and_then(|()| self.live.rows_for(latest, &watcher))
+            .and_then(|()| self.live.rows_for(latest, &subscriber))
             .map(|ops| {
-                let (offset, shapes) = (latest.offset, watcher.shapes(latest.catalog));
-                self.live.install(watcher, self.deltas);
+                let (offset, shapes) = (latest.offset, subscriber.shapes(latest.catalog));
+                self.live.install(subscriber, self.deltas);
                 CacheRows {
                     offset,
                     time: latest.time(),
@@ -137,30 +137,30 @@ impl Turn<'_> {
         (!budget.is_exhausted()).then_some(rows)
     }
 
-    fn begin_change(&mut self, follower: &mut Follower) {
+    fn begin_change(&mut self, catch_up: &mut CatchUp) {
         let change = &self.changes[0];
-        if let Err(error) = follower.begin_change(&change.drop, &change.set) {
+        if let Err(error) = catch_up.begin_change(&change.drop, &change.set) {
             self.answer_first(Err(error));
         }
     }
 
-    fn read_change(&mut self, behind: &mut Behind) -> Step {
+    fn read_change(&mut self, behind: &mut Behind) -> TurnFlow {
         self.allow(Need::Reading)?;
-        let (follower, before) = (&mut behind.follower, self.slice.latest.budget.spent());
-        let (found, change) = (follower.advance(&mut self.slice), &mut self.changes[0]);
+        let (catch_up, before) = (&mut behind.catch_up, self.slice.latest.budget.spent());
+        let (found, change) = (catch_up.advance(&mut self.slice), &mut self.changes[0]);
         change.work += self.slice.latest.budget.spent() - before;
         match found {
             Ok(Some(Found::Rows(rows))) => self.answer_first(Ok(rows)),
             Ok(_) => {}
             Err(_)
-                if follower.is_outlasted(self.slice.latest)
+                if catch_up.is_outlasted(self.slice.latest)
                     && self.slice.limits.allows_another_try(change.work) =>
             {
-                follower.abandon_change()
+                catch_up.abandon_change()
             }
             // Once those queries are suspended, the change has no row left to read.
             Err(_) if change.set.is_empty() => {
-                let served = follower.served.iter().map(|it| it.id);
+                let served = catch_up.served.iter().map(|it| it.id);
                 let ids = Vec::from_iter(served.filter(|id| change.drop.contains(id)));
                 behind.lose_queries(
                     &ids,
@@ -168,7 +168,7 @@ impl Turn<'_> {
                 );
             }
             Err(error) => {
-                follower.abandon_change();
+                catch_up.abandon_change();
                 self.answer_first(Err(error));
             }
         }
@@ -190,11 +190,11 @@ impl Turn<'_> {
         });
     }
 
-    fn catch_up(&mut self, behind: &mut Behind) -> Step {
-        let (follower, latest) = (&mut behind.follower, self.slice.latest);
-        if !follower.has_reached(latest.offset) {
+    fn catch_up(&mut self, behind: &mut Behind) -> TurnFlow {
+        let (catch_up, latest) = (&mut behind.catch_up, self.slice.latest);
+        if !catch_up.has_reached(latest.offset) {
             self.allow(Need::CatchingUp)?;
-            match follower.advance(&mut self.slice) {
+            match catch_up.advance(&mut self.slice) {
                 Ok(Some(Found::Transaction(found))) => self.pass_on(behind, found),
                 Ok(_) => {}
                 Err(_) if matches!(behind.cache, Cache::Kept) => {
@@ -205,21 +205,22 @@ impl Turn<'_> {
             return Continue(());
         }
         if let Cache::Resuming(resume) = std::mem::replace(&mut behind.cache, Cache::Kept) {
-            self.updates
-                .push(Update::Resumed(follower.watcher().shapes(latest.catalog)));
+            self.updates.push(Update::Resumed(
+                catch_up.subscriber().shapes(latest.catalog),
+            ));
             self.updates
                 .extend(resume.transactions.into_iter().map(Update::Transaction));
         }
-        if !self.must_trail(follower) {
-            follower.attach(latest, self.live, self.deltas);
+        if !self.must_trail(catch_up) {
+            catch_up.attach(latest, self.live, self.deltas);
             return Break(Need::Nothing);
         }
-        if next_change(&mut self.changes, &follower.suspended).is_none() {
+        if next_change(&mut self.changes, &catch_up.suspended).is_none() {
             return Break(Need::NextCommit);
         }
-        // It begins even at the end of a slice, since the next may find the viewer behind again.
+        // It begins even at the end of a slice, since the next may find the connection behind again.
         if self.may_read {
-            self.begin_change(follower);
+            self.begin_change(catch_up);
         }
         self.allow(Need::Reading)
     }
@@ -238,21 +239,25 @@ impl Turn<'_> {
     }
 
     /// Collects the missed events, and then makes the snapshot at once or begins to read it.
-    fn begin_snapshot(&mut self, behind: &mut Behind) -> Step {
-        let (replacement, follower) = (behind.cache.replacement(), &mut behind.follower);
+    fn begin_snapshot(&mut self, behind: &mut Behind) -> TurnFlow {
+        let (replacement, catch_up) = (behind.cache.replacement(), &mut behind.catch_up);
         while !replacement.events.has_reached(self.slice.latest.offset) {
             self.allow(Need::CatchingUp)?;
             replacement.events.advance(&mut self.slice);
         }
-        if std::mem::replace(&mut replacement.is_long, true) || self.must_trail(follower) {
+        if std::mem::replace(&mut replacement.is_long, true) || self.must_trail(catch_up) {
             // It begins even at the end of a slice, since the next may find the events behind again.
             if self.may_read {
-                follower.begin_snapshot(&self.slice);
+                catch_up.begin_snapshot(&self.slice);
             }
             return self.allow(Need::Reading);
         }
-        let watcher = Watcher::new(self.viewer, follower.principal, follower.suspended.clone());
-        match self.try_at_once(watcher, &follower.served) {
+        let subscriber = Subscriber::new(
+            self.connection,
+            catch_up.principal,
+            catch_up.suspended.clone(),
+        );
+        match self.try_at_once(subscriber, &catch_up.served) {
             Some(Ok(rows)) => {
                 self.send_snapshot(behind, rows);
                 Break(Need::Nothing)
@@ -263,40 +268,40 @@ impl Turn<'_> {
         }
     }
 
-    fn read_snapshot(&mut self, behind: &mut Behind) -> Step {
+    fn read_snapshot(&mut self, behind: &mut Behind) -> TurnFlow {
         self.allow(Need::Reading)?;
-        let (replacement, follower) = (behind.cache.replacement(), &mut behind.follower);
+        let (replacement, catch_up) = (behind.cache.replacement(), &mut behind.catch_up);
         let before = self.slice.latest.budget.spent();
-        let found = follower.advance(&mut self.slice);
+        let found = catch_up.advance(&mut self.slice);
         replacement.work += self.slice.latest.budget.spent() - before;
-        let is_outlasted = follower.is_outlasted(self.slice.latest);
+        let is_outlasted = catch_up.is_outlasted(self.slice.latest);
         match found {
             Ok(Some(Found::Rows(rows))) => self.send_snapshot(behind, rows),
             Ok(_) => {}
             Err(_) if is_outlasted && self.slice.limits.allows_another_try(replacement.work) => {
-                follower.rest()
+                catch_up.rest()
             }
             Err(error) if !behind.may_suspend => return self.refuse(error),
             Err(error) => {
                 let ids = match is_outlasted {
-                    true => Vec::from_iter(follower.present_query()),
-                    false => follower.leave_out_failed(),
+                    true => Vec::from_iter(catch_up.present_query()),
+                    false => catch_up.leave_out_failed(),
                 };
-                follower.suspend(&ids);
+                catch_up.suspend(&ids);
                 (replacement.left_out).extend(ids.iter().map(|&id| blame(id, error.clone())));
                 if replacement
                     .events
-                    .leave_out(follower, &ids, EVENTS_WORK_MAX)
+                    .leave_out(catch_up, &ids, EVENTS_WORK_MAX)
                     || is_outlasted
                 {
-                    follower.rest();
+                    catch_up.rest();
                 }
             }
         }
         Continue(())
     }
 
-    fn refuse(&mut self, error: QueryError) -> Step {
+    fn refuse(&mut self, error: QueryError) -> TurnFlow {
         self.updates.push(Update::Refused(error));
         self.changes.clear();
         Break(Need::Nothing)
@@ -322,7 +327,7 @@ impl Turn<'_> {
 /// Passes over the restoring of queries that are no longer suspended.
 fn next_change<'c>(
     changes: &'c mut VecDeque<Change>,
-    suspended: &[StandingQuery],
+    suspended: &[SubscribedQuery],
 ) -> Option<&'c Change> {
     while let Some(id) = changes.front()?.restores {
         if let Some(query) = suspended.iter().find(|it| it.id == id) {

@@ -1,7 +1,7 @@
-//! A snapshot has every event that its viewer missed, or does not claim to.
+//! A snapshot has every event that its connection missed, or does not claim to.
 
 use crate::row;
-use crate::stage::{Stage, viewer};
+use crate::stage::{Stage, connection};
 use crate::tables::{numbers, schema};
 use worldkeep_protocol::{Query, QueryId};
 use worldkeep_schema::Schema;
@@ -60,7 +60,7 @@ fn snapshot(stage: &mut Stage) -> (usize, bool) {
 }
 
 #[test]
-fn a_viewer_that_a_publish_leaves_behind_gets_its_events_and_all_later_ones() {
+fn a_connection_that_a_publish_leaves_behind_gets_its_events_and_all_later_ones() {
     for (hits, written) in [(HITS, 1), (NEAR_HITS, 1), (HITS, 80_000)] {
         let mut stage = arena(&[HEROES, hits], Limits::default());
         stage.publish(with_rule("id < 5", "zone number"), |writes| {
@@ -103,7 +103,7 @@ fn events_are_kept_however_long_a_snapshot_waits_for_its_turn() {
         let (deltas, updates) = (&mut Deltas::default(), &mut Vec::new());
         while stage
             .views
-            .advance(&stage.world, (viewer(1), false), deltas, updates)
+            .advance(&stage.world, (connection(1), false), deltas, updates)
             .1
             != Need::Reading
         {}
@@ -138,7 +138,7 @@ fn a_client_that_has_missed_too_much_to_resume_gets_the_events_in_its_snapshot()
 }
 
 #[test]
-fn a_viewer_that_was_behind_before_a_publish_loses_only_the_events_whose_shape_it_changes() {
+fn a_connection_that_was_behind_before_a_publish_loses_only_the_events_whose_shape_it_changes() {
     for (hit, expected) in [("zone number", (200, true)), ("zone count", (100, false))] {
         let mut stage = left_behind();
         strike(&mut stage, 100);

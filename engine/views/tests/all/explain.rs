@@ -41,7 +41,7 @@ fn it_names_the_index_that_is_used_and_the_one_that_is_lacking() {
 }
 
 #[test]
-fn it_shows_a_rule_for_the_viewer_that_is_named_and_never_to_a_player() {
+fn it_shows_a_rule_for_the_connection_that_is_named_and_never_to_a_player() {
     let mut stage = Stage::new(game());
     stage.put("player", row![identity(1), 7]);
     stage.put("item", row![1, 7, 1]);

@@ -12,7 +12,7 @@ use worldkeep_views::{Eviction, Limits};
 const IS_MEMBER: &str =
     "EXISTS (SELECT 1 FROM member m WHERE m.channel = message.channel AND m.who = :viewer)";
 
-/// The rule becomes a link, or an anchor if the viewer's own rows can be found.
+/// The rule becomes a semi-join, or an anchor if the viewer's own rows can be found.
 fn chats() -> [Stage; 2] {
     let member = || {
         let columns = [
@@ -147,7 +147,7 @@ fn a_wide_hidden_row_cannot_be_counted_until_it_shows() {
 }
 
 #[test]
-fn a_guess_at_who_is_banned_or_has_blocked_the_viewer_changes_no_refusal() {
+fn a_guess_at_who_is_banned_or_has_blocked_the_connection_changes_no_refusal() {
     let probe = "SELECT * FROM shout WHERE author = :guess AND id IN (:some) AND mood IN (:some)";
     let columns = [("author", Type::U32), ("who", Type::Identity)];
     for condition in ["", "WHERE who = :viewer"] {
@@ -563,10 +563,10 @@ fn hidden_work_in_commits_only_leaves_a_view_behind() {
             stage.evicted
         });
         assert!(
-            few.iter().all(|(_, why)| *why == Eviction::Postponed),
+            few.iter().all(|(_, why)| *why == Eviction::TooLong),
             "{few:?}"
         );
-        assert_eq!(many, [(1, Eviction::Postponed)], "{text}");
+        assert_eq!(many, [(1, Eviction::TooLong)], "{text}");
     }
 }
 
@@ -688,7 +688,7 @@ fn padded_move() -> String {
     format!("SELECT b.* {rows} AND l.id = 0").replace("WHERE id", "WHERE b.id")
 }
 
-/// The [`edges`] of a padded move. It passes unless its viewer is still evicted `after_move`.
+/// The [`edges`] of a padded move. It passes unless its connection is still evicted `after_move`.
 fn edges_of_a_move(mut after_move: impl FnMut(&mut Stage)) -> [usize; 2] {
     let (mut stage, text) = (auction(30_000), padded_move());
     edges(30_000, &text, |query| {

@@ -164,7 +164,7 @@ fn a_move_that_is_too_large_for_a_commit_is_replayed() {
     stage.put("avatar", row![1, 5, 5, 1]);
     stage.set(1, 0, around("monster", 1)).unwrap();
     stage.put("avatar", row![1, 20, 20, 1]);
-    assert_eq!(stage.evicted, [(1, Eviction::Postponed)]);
+    assert_eq!(stage.evicted, [(1, Eviction::TooLong)]);
     assert_eq!(stage.catch_up(), 1);
     assert_eq!(stage.caches[&1].rows().len(), 1000);
 }

@@ -1,7 +1,7 @@
-//! Commits stop working for a player whose standing queries take too much of them, and for nobody else.
+//! Commits stop working for a player whose subscribed queries take too much of them, and for nobody else.
 
 use crate::row;
-use crate::stage::{ADMIN, SAME_PLAYER, Stage, viewer};
+use crate::stage::{ADMIN, SAME_PLAYER, Stage, connection};
 use crate::tables::{numbers, schema};
 use std::time::Duration;
 use worldkeep_protocol::Query;
@@ -88,7 +88,7 @@ fn each_costly_kind_of_standing_query_leaves_only_its_own_player_behind() {
         for (client, eviction) in &stage.evicted {
             assert_eq!(
                 (client % SAME_PLAYER, eviction),
-                (ABUSER, &Eviction::Postponed)
+                (ABUSER, &Eviction::TooLong)
             );
         }
     }
@@ -121,7 +121,7 @@ fn one_commit_stops_working_for_a_player_who_has_run_out() {
         stage.set(ABUSER, n, top.as_str()).unwrap();
     }
     let work = stage.work(|stage| stage.put("unit", row![0, 0, 9, 0]));
-    assert_eq!(stage.evicted, [(ABUSER, Eviction::Postponed)]);
+    assert_eq!(stage.evicted, [(ABUSER, Eviction::TooLong)]);
     assert!(work < 400_000, "{work}; all the rankings take 8 million");
 }
 
@@ -190,7 +190,7 @@ fn one_players_join_that_is_too_wide_does_not_break_the_others() {
         writes.put("zone", row![0, 1]);
         writes.put("zone", row![1, 2]);
     });
-    assert_eq!(stage.evicted, [(ABUSER, Eviction::Postponed)]);
+    assert_eq!(stage.evicted, [(ABUSER, Eviction::TooLong)]);
     assert_eq!(stage.told(3), "+unit 1 1 6 1");
 }
 
@@ -270,7 +270,7 @@ fn blamed(stage: &mut Stage) -> Vec<u32> {
         play(stage, 1);
         stage.catch_up();
     }
-    assert!(stage.views.give_up(viewer(ABUSER), true));
+    assert!(stage.views.give_up(connection(ABUSER), true));
     stage.resnapshot_what_fits(ABUSER)
 }
 
@@ -336,7 +336,7 @@ fn a_move_that_cannot_end_in_its_commit_is_not_begun() {
         stage.pass(Duration::from_millis(200));
         let before = stage.views.commit_work();
         stage.put("player", row![0, guild]);
-        assert_eq!(stage.evicted, [(1, Eviction::Postponed)], "at {guild}");
+        assert_eq!(stage.evicted, [(1, Eviction::TooLong)], "at {guild}");
         assert!(stage.views.commit_work() - before < 1000);
         assert_eq!(stage.catch_up(), 1);
         stage.set(ADMIN, 0, ESTATE).unwrap();
@@ -377,7 +377,7 @@ fn a_crowds_text_does_not_pay_for_one_players_many_topics() {
     CROWD.for_each(|client| stage.set(client, 1, below(2)).unwrap());
     (0..40).for_each(|n| stage.set(ABUSER, n, below(n + 2)).unwrap());
     assert!(play(&mut stage, 20_000).is_some());
-    assert_eq!(stage.evicted, [(ABUSER, Eviction::Postponed)]);
+    assert_eq!(stage.evicted, [(ABUSER, Eviction::TooLong)]);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! A publish evicts the viewers whose queries it changes, and no others.
+//! A publish evicts the connections whose queries it changes, and no others.
 
 use crate::row;
 use crate::stage::{Stage, identity};

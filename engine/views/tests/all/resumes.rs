@@ -2,7 +2,7 @@
 
 use crate::hidden::with_remainder;
 use crate::row;
-use crate::stage::{Stage, identity, viewer};
+use crate::stage::{Stage, connection, identity};
 use crate::tables::{numbers, schema, table};
 use worldkeep_protocol::{Query, QueryError, QueryId};
 use worldkeep_schema::{Offset, Type};
@@ -88,7 +88,7 @@ fn a_replay_that_does_not_catch_up_in_time_becomes_a_snapshot() {
     let set = [(QueryId(0), top)];
     stage.arrive(1, &set, (Has::Cache(from), false)).unwrap();
     assert_eq!(stage.slice(1).1, Need::CatchingUp);
-    assert!(stage.views.give_up(viewer(1), false));
+    assert!(stage.views.give_up(connection(1), false));
     stage.caches.insert(1, Default::default());
     assert!(matches!(
         stage.settle(1, |_| {})[..],

@@ -1,4 +1,4 @@
-//! A node's committed half with two shards, and the caches of its clients.
+//! A node's committed half with two connection groups, and the caches of its clients.
 
 use crate::cache::{Cache, describe};
 use crate::tables::encode;
@@ -12,10 +12,11 @@ use worldkeep_state::{
     Applied, Attachment, Cause, Migration, Session, Status, Transaction, Undo, World,
 };
 use worldkeep_views::{
-    Arrival, CacheRows, Deltas, Eviction, Fanout, Has, Limits, Need, Steps, Update, Viewer, Views,
+    Arrival, CacheRows, ConnectionId, DeltaSteps, Deltas, Eviction, Fanout, Has, Limits, Need,
+    Update, Views,
 };
 
-const SHARDS: u32 = 2;
+const GROUPS: u32 = 2;
 /// The one client who is an administrator.
 pub const ADMIN: u32 = 5;
 /// Clients whose numbers are this far apart have one identity.
@@ -61,15 +62,15 @@ pub fn principal(client: u32) -> Principal {
     }
 }
 
-pub fn viewer(client: u32) -> Viewer {
-    Viewer {
-        shard: (client % SHARDS) as u16,
-        slot: client / SHARDS,
+pub fn connection(client: u32) -> ConnectionId {
+    ConnectionId {
+        group: (client % GROUPS) as u16,
+        slot: client / GROUPS,
     }
 }
 
-fn client(viewer: Viewer) -> u32 {
-    viewer.slot * SHARDS + u32::from(viewer.shard)
+fn client(connection: ConnectionId) -> u32 {
+    connection.slot * GROUPS + u32::from(connection.group)
 }
 
 impl Writes<'_, '_> {
@@ -101,7 +102,7 @@ impl Stage {
             primary: world.clone(),
             views: Views::new(&world, limits),
             world,
-            fanouts: (0..SHARDS as u16).map(Fanout::new).collect(),
+            fanouts: (0..GROUPS as u16).map(Fanout::new).collect(),
             deltas: Deltas::default(),
             caches: BTreeMap::new(),
             queries: BTreeMap::new(),
@@ -192,11 +193,13 @@ impl Stage {
         self.world
             .file_rows(if self.delays_filing { 0 } else { usize::MAX });
         let evicted = self.views.take_evicted().into_iter();
-        self.evicted = evicted.map(|(viewer, why)| (client(viewer), why)).collect();
+        self.evicted = evicted
+            .map(|(connection, why)| (client(connection), why))
+            .collect();
         if self.world.offset() > before {
             let trailing = std::mem::take(&mut self.trailing).into_iter();
             self.evicted
-                .extend(trailing.map(|it| (it, Eviction::Postponed)));
+                .extend(trailing.map(|it| (it, Eviction::TooLong)));
         }
         for (client, _) in &self.evicted {
             assert!(!delivered.contains_key(client), "part of a transaction");
@@ -207,12 +210,12 @@ impl Stage {
         assert!(delivered.is_empty(), "a delivery to nobody");
     }
 
-    fn run(&mut self, steps: Steps) -> BTreeMap<u32, Vec<u8>> {
+    fn run(&mut self, steps: DeltaSteps) -> BTreeMap<u32, Vec<u8>> {
         let mut delivered = BTreeMap::<u32, Vec<u8>>::new();
-        for (shard, fanout) in (0..).zip(&mut self.fanouts) {
+        for (group, fanout) in (0..).zip(&mut self.fanouts) {
             fanout.run(&self.deltas, steps, |slot, ops| {
                 assert!(!ops.is_empty());
-                let outbox = delivered.entry(client(Viewer { shard, slot }));
+                let outbox = delivered.entry(client(ConnectionId { group, slot }));
                 outbox.or_default().extend_from_slice(ops);
             });
         }
@@ -227,7 +230,7 @@ impl Stage {
         let (before, mut updates) = (self.views.work(), Vec::new());
         let (steps, need) = (self.views).advance(
             &self.world,
-            (viewer(client), true),
+            (connection(client), true),
             &mut self.deltas,
             &mut updates,
         );
@@ -271,7 +274,7 @@ impl Stage {
         self.queries
             .insert(client, queries.iter().cloned().collect());
         self.views.add(
-            viewer(client),
+            connection(client),
             &Arrival {
                 waiting: self.waiting,
                 principal,
@@ -306,7 +309,7 @@ impl Stage {
         if is_new {
             self.connect(client, &[]);
         }
-        self.views.change(viewer(client), change);
+        self.views.change(connection(client), change);
         let answer = self
             .settle(client, between)
             .into_iter()
@@ -375,14 +378,14 @@ impl Stage {
             matches!(it, Update::Snapshot { .. })
         });
         evicted.retain(|&(client, why)| {
-            why != Eviction::Postponed || self.settle(client, |_| {}).iter().any(is_snapshot)
+            why != Eviction::TooLong || self.settle(client, |_| {}).iter().any(is_snapshot)
         });
         self.evicted = evicted;
         count - self.evicted.len()
     }
 
     pub fn disconnect(&mut self, client: u32) -> Cache {
-        let steps = self.views.remove(viewer(client), &mut self.deltas);
+        let steps = self.views.remove(connection(client), &mut self.deltas);
         assert!(self.run(steps).is_empty());
         self.trailing.remove(&client);
         self.caches.remove(&client).unwrap_or_default()
@@ -426,7 +429,7 @@ impl Stage {
         let before = self.views.work();
         let result = self
             .views
-            .answer(&self.world, (viewer(client), principal(client)), query);
+            .answer(&self.world, (connection(client), principal(client)), query);
         self.longest_slice = self.longest_slice.max(self.views.work() - before);
         result
     }

@@ -51,7 +51,7 @@ fn a_view_moves_in_the_transaction_that_moves_its_avatar() {
 }
 
 #[test]
-fn a_row_that_crosses_cells_is_one_operation_for_each_watcher() {
+fn a_row_that_crosses_cells_is_one_operation_for_each_subscriber() {
     let mut stage = Stage::new(game());
     stage.put("monster", row![9, 5, 5, 10]);
     for (client, x) in [(0, 4), (1, 5), (2, 7), (3, 9)] {
@@ -161,7 +161,7 @@ fn an_administrator_with_the_same_query_lends_a_player_nothing() {
 }
 
 #[test]
-fn a_topic_outlives_all_but_its_last_watcher() {
+fn a_topic_outlives_all_but_its_last_subscriber() {
     let mut stage = Stage::new(game());
     for client in [0, 2] {
         stage

@@ -1,4 +1,4 @@
-//! A subquery of many rows is a join that all viewers share, and costs by the rows that it moves.
+//! A subquery of many rows is a join that all connections share, and costs by the rows that it moves.
 
 use crate::row;
 use crate::stage::{Stage, identity};
@@ -91,7 +91,7 @@ fn a_short_list_leads_into_a_large_table() {
 }
 
 #[test]
-fn a_list_of_viewers_binds_again_only_the_one_who_joins_it() {
+fn a_list_of_connections_binds_again_only_the_one_who_joins_it() {
     let banned = table("banned", &[("who", Type::Identity)]).private();
     let news = numbers("news", "id").rule(":viewer NOT IN (SELECT who FROM banned)");
     let mut stage = Stage::new(schema([banned, news]));

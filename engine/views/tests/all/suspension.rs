@@ -1,4 +1,4 @@
-//! Trouble with one standing query costs only that one, and its parameters keep their meaning.
+//! Trouble with one subscribed query costs only that one, and its parameters keep their meaning.
 
 use crate::row;
 use crate::stage::Stage;

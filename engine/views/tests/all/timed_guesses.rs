@@ -142,12 +142,12 @@ fn a_join_under_many_keys_looks_only_under_those_with_its_value() {
     }
 }
 
-fn join_in_a_commit(watchers: u32) {
+fn join_in_a_commit(subscribers: u32) {
     assert_equal_work(|code| {
-        let mut stage = guilds(watchers);
+        let mut stage = guilds(subscribers);
         stage.put("note", row![1, 99, code]);
         let text = "SELECT n.* FROM note n JOIN lock l ON l.code = n.code";
-        (10..10 + watchers).for_each(|client| stage.set(client, 0, text).unwrap());
+        (10..10 + subscribers).for_each(|client| stage.set(client, 0, text).unwrap());
         stage.work(|stage| stage.put("lock", row![1, 4711]))
     });
 }

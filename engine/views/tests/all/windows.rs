@@ -89,7 +89,7 @@ fn a_window_follows_every_row_when_a_publish_changes_what_is_unique() {
         hero.0.indexes[0].unique = unique;
         schema([hero, numbers("orc", "id x").hashed("x")])
     };
-    // With no work to spare, the viewer is behind during the publish.
+    // With no work to spare, the connection is behind during the publish.
     for commit_work_max in [Limits::default().commit_work_max, 0] {
         let limits = Limits {
             commit_work_max,

@@ -8,7 +8,7 @@ use emberfall::plan::Plan;
 use worldkeep_protocol::QueryId;
 use worldkeep_schema::{Principal, Reader};
 use worldkeep_state::{Applied, World};
-use worldkeep_views::{Arrival, Deltas, Has, Limits, Need, Viewer, Views};
+use worldkeep_views::{Arrival, ConnectionId, Deltas, Has, Limits, Need, Views};
 
 pub struct Edge {
     world: World,
@@ -21,7 +21,7 @@ impl Edge {
         while world.file_rows(usize::MAX) {}
         let mut views = Views::new(&world, Limits::default());
         for slot in 0..clients {
-            let viewer = Viewer { shard: 0, slot };
+            let connection = ConnectionId { group: 0, slot };
             let queries = (0..).map(QueryId).zip(emberfall::queries_of(plan, slot));
             let (identity, admin, since) = (identity(slot), false, world.offset());
             let arrival = Arrival {
@@ -32,9 +32,9 @@ impl Edge {
                 may_suspend: false,
                 has: Has::NoCache { since },
             };
-            (views.add(viewer, &arrival)).map_err(|error| anyhow!("{error:?}"))?;
+            (views.add(connection, &arrival)).map_err(|error| anyhow!("{error:?}"))?;
             let (deltas, updates) = (&mut Deltas::default(), &mut Vec::new());
-            while views.advance(&world, (viewer, true), deltas, updates).1 != Need::Nothing {}
+            while views.advance(&world, (connection, true), deltas, updates).1 != Need::Nothing {}
         }
         Ok(Edge { world, views })
     }

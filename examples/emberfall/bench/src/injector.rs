@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use std::time::{Duration, Instant};
 use worldkeep_cluster::Restore;
-use worldkeep_node::{Followed, Follower};
+use worldkeep_node::{LogTail, TailItem};
 use worldkeep_schema::{Codec, Outcome, Reader};
 use worldkeep_state::{Applied, ImageLoader, Input, Receipt, World};
 
@@ -18,7 +18,7 @@ pub struct Injector {
     /// The inputs that await their receipts.
     pub under_way: u64,
     pub not_committed: u64,
-    follower: Follower,
+    tail: LogTail,
     /// The pieces since no input was under way.
     sent: Vec<Bytes>,
     image: Vec<Bytes>,
@@ -40,12 +40,12 @@ impl Host for Injector {
 }
 
 impl Injector {
-    pub fn join(follower: Follower) -> Result<Self> {
+    pub fn join(tail: LogTail) -> Result<Self> {
         let mut injector = Injector {
             world: World::new(),
             under_way: 0,
             not_committed: 0,
-            follower,
+            tail,
             sent: Vec::new(),
             image: Vec::new(),
             applied: Applied::default(),
@@ -59,7 +59,7 @@ impl Injector {
     /// The caller counts the piece's inputs as under way.
     pub fn send(&mut self, piece: Bytes) {
         self.sent.push(piece.clone());
-        self.follower.send_inputs(piece);
+        self.tail.send_inputs(piece);
     }
 
     /// As a node's sessions do after an election or a change of source.
@@ -69,7 +69,7 @@ impl Injector {
             let (inputs, term) = (self.under_way, self.world.history_mark().term);
             eprintln!("The route changed after term {term} began: {inputs} inputs go again.");
         }
-        (self.sent.iter()).for_each(|piece| self.follower.send_inputs(piece.clone()));
+        (self.sent.iter()).for_each(|piece| self.tail.send_inputs(piece.clone()));
     }
 
     /// Keeps its links and its players' sessions while another thread does `work`.
@@ -85,7 +85,7 @@ impl Injector {
 
     pub fn catch_up(&mut self) -> Result<()> {
         self.is_current = false;
-        self.follower.catch_up();
+        self.tail.catch_up();
         self.follow_until(|it| it.is_current)
     }
 
@@ -107,18 +107,18 @@ impl Injector {
         if Instant::now() >= self.next_sign_of_life {
             self.next_sign_of_life = Instant::now() + SIGN_OF_LIFE_PERIOD;
             let node_boot = NODE_BOOT;
-            (self.follower).send_inputs(Input::Alive { node_boot }.to_bytes().into());
+            (self.tail).send_inputs(Input::Alive { node_boot }.to_bytes().into());
         }
-        if self.follower.take_route_change() {
+        if self.tail.take_route_change() {
             self.send_again();
         }
-        match self.follower.next(Duration::from_millis(5))? {
-            Some(Followed::Image(Restore::Begin { .. })) => self.image.clear(),
-            Some(Followed::Image(Restore::Chunk(chunk))) => self.image.push(chunk),
-            Some(Followed::Image(_)) if self.image.is_empty() => {}
-            Some(Followed::Image(_)) => self.world = ImageLoader::load(&self.image)?,
-            Some(Followed::Batch(batch)) => self.apply(batch.records())?,
-            Some(Followed::CaughtUp) => self.is_current = true,
+        match self.tail.next(Duration::from_millis(5))? {
+            Some(TailItem::Image(Restore::Begin { .. })) => self.image.clear(),
+            Some(TailItem::Image(Restore::Chunk(chunk))) => self.image.push(chunk),
+            Some(TailItem::Image(_)) if self.image.is_empty() => {}
+            Some(TailItem::Image(_)) => self.world = ImageLoader::load(&self.image)?,
+            Some(TailItem::Batch(batch)) => self.apply(batch.records())?,
+            Some(TailItem::CaughtUp) => self.is_current = true,
             None => {}
         }
         Ok(())

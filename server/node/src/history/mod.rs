@@ -12,7 +12,7 @@ use worldkeep_metrics::Distribution;
 
 use crate::node::Node;
 use crate::threads::sessions::ToSessions;
-use crate::threads::{Letter, visit};
+use crate::threads::{Envelope, visit};
 use events::Witness;
 
 const SAMPLE_PERIOD: Duration = Duration::from_secs(1);
@@ -71,8 +71,8 @@ impl Node {
 
     async fn read(&self) -> Reading {
         let metrics = &self.router.metrics;
-        for shard in &self.router.shards {
-            shard.send(Letter::Local(ToSessions::Survey(metrics.clone())));
+        for group in &self.router.connection_groups {
+            group.send(Envelope::Local(ToSessions::Survey(metrics.clone())));
         }
         Reading {
             status: self.status().await,

@@ -37,7 +37,7 @@ pub(super) struct Caller {
 pub(super) struct Admin(pub Caller);
 
 /// A [`Caller`], or the holder of a reading token. A handler that takes one must only read.
-pub(super) struct Viewer(pub Caller);
+pub(super) struct ReadAccess(pub Caller);
 
 /// An administrator, or the holder of a reading token.
 pub(super) struct Observer;
@@ -63,7 +63,7 @@ macro_rules! takes {
 
 takes!(Caller, Full, admin: false, |caller| caller);
 takes!(Admin, Full, admin: true, Admin);
-takes!(Viewer, Read, admin: false, Viewer);
+takes!(ReadAccess, Read, admin: false, ReadAccess);
 takes!(Observer, Read, admin: true, |_| Observer);
 takes!(Scraper, Metrics, admin: true, |_| Scraper);
 

@@ -73,8 +73,8 @@ async fn signs_of_life(node: &Node) {
     if node.config.id.is_some() {
         answer_or_work(visit(&router.voter.writer, |_| ()), "writer", silence).await;
     }
-    for shard in &router.shards {
-        visit(shard, |_| ()).await;
+    for group in &router.connection_groups {
+        visit(group, |_| ()).await;
     }
     node.replica_status().await;
 }

@@ -15,7 +15,7 @@ use worldkeep_schema::{
 };
 
 use super::error::Json;
-use super::extract::{Caller, Empty, JSON_BYTES_MAX, JsonBody, Options, Viewer};
+use super::extract::{Caller, Empty, JSON_BYTES_MAX, JsonBody, Options, ReadAccess};
 use super::freshness::READ_AGE_MAX;
 use super::large_answers::Text;
 use super::lease::Lease;
@@ -44,7 +44,7 @@ struct Found {
 
 pub(super) async fn query(
     State(gateway): Shared,
-    Viewer(caller): Viewer,
+    ReadAccess(caller): ReadAccess,
     JsonBody(body): JsonBody<QueryBody>,
 ) -> Result<Response, HttpError> {
     let summary = contain_panic(|| Summary::parse(&body.query).transpose())?;
@@ -223,7 +223,7 @@ pub(super) struct SchemaOptions {
 
 pub(super) async fn schema(
     State(gateway): Shared,
-    Viewer(caller): Viewer,
+    ReadAccess(caller): ReadAccess,
     Options(options): Options<SchemaOptions>,
     _: JsonBody<Empty>,
 ) -> Result<Response, HttpError> {

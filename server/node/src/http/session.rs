@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use tokio::sync::mpsc::{self, UnboundedReceiver};
-use worldkeep_parts::{CommittedPart, ShardPart};
+use worldkeep_parts::{CommittedPart, ConnectionGroupPart};
 use worldkeep_protocol::ops::{self, Item};
 use worldkeep_protocol::{
     Action, CLIENT_HEARTBEAT_PERIOD, ClientMessage, CloseReason, Found, Hello, Origin, Parts,
@@ -22,7 +22,7 @@ use worldkeep_state::Stream;
 use super::HttpError;
 use crate::node::Node;
 use crate::threads::sessions::ToSessions;
-use crate::threads::{Address, Letter, visit};
+use crate::threads::{Address, Envelope, visit};
 
 /// How many of a stream's latest outcomes stay open to look-up.
 const OUTCOMES_KEPT: usize = 64;
@@ -42,7 +42,7 @@ const READ_PATIENCE: Duration = Duration::from_secs(u32::MAX as u64);
 const RATION_CHECK_PERIOD: Duration = Duration::from_millis(250);
 
 pub(super) struct Session {
-    thread: Address<ShardPart, ToSessions>,
+    thread: Address<ConnectionGroupPart, ToSessions>,
     committed: Address<CommittedPart>,
     /// Whether to look at the world's ration of outcomes before the next request.
     may_be_rationed: bool,
@@ -94,7 +94,7 @@ enum Heard {
 
 impl Session {
     fn new(
-        thread: Address<ShardPart, ToSessions>,
+        thread: Address<ConnectionGroupPart, ToSessions>,
         committed: Address<CommittedPart>,
         number: u64,
         frames: UnboundedReceiver<Vec<u8>>,
@@ -137,9 +137,11 @@ impl Session {
             .into());
         };
         let number = NEXT_NUMBER.fetch_add(1, Ordering::Relaxed);
-        let thread = Arc::clone(&node.router.shards[number as usize % node.router.shards.len()]);
+        let thread = Arc::clone(
+            &node.router.connection_groups[number as usize % node.router.connection_groups.len()],
+        );
         let (sender, frames) = mpsc::unbounded_channel();
-        thread.send(Letter::Local(ToSessions::Attach {
+        thread.send(Envelope::Local(ToSessions::Attach {
             number,
             frames: sender,
         }));
@@ -334,7 +336,7 @@ impl Session {
     }
 
     fn send(&self, message: ClientMessage) {
-        self.thread.send(Letter::Local(ToSessions::Message {
+        self.thread.send(Envelope::Local(ToSessions::Message {
             number: self.number,
             message: message.to_bytes(),
         }));
@@ -472,7 +474,7 @@ impl Session {
 impl Drop for Session {
     fn drop(&mut self) {
         self.send(ClientMessage::Goodbye);
-        self.thread.send(Letter::Local(ToSessions::Detach {
+        self.thread.send(Envelope::Local(ToSessions::Detach {
             number: self.number,
         }));
         if let Some(keep) = self.if_unused.take().filter(|_| self.next_sequence == 1) {

@@ -13,7 +13,7 @@ use worldkeep_net::Stream;
 use super::{HttpError, Shared};
 use crate::admission::Ticket;
 use crate::node::Node;
-use crate::threads::Letter;
+use crate::threads::Envelope;
 use crate::threads::sessions::{Carrier, NewSocket, ToSessions};
 
 pub(super) async fn connect(
@@ -58,7 +58,7 @@ async fn hand_to_sessions(
         .expect("served as a `Stream`");
     let wire = parts.io.into_inner().into_wire()?;
     wire.limit_send_buffer(node.config.clients.send_buffer_bytes)?;
-    let threads = node.seats.iter().zip(&node.router.shards);
+    let threads = node.seats.iter().zip(&node.router.connection_groups);
     let (seat, thread) = threads
         .min_by_key(|(seat, _)| seat.taken())
         .expect("there is a session thread");
@@ -71,6 +71,6 @@ async fn hand_to_sessions(
         carrier,
         datagram_address: node.config.clients.datagram_address,
     };
-    thread.send(Letter::Local(ToSessions::Socket(Box::new(socket))));
+    thread.send(Envelope::Local(ToSessions::Socket(Box::new(socket))));
     Ok(())
 }

@@ -17,7 +17,7 @@ use worldkeep_parts::ToWriter;
 use worldkeep_writer::{Attempt, AttemptError, AttemptResult, HOST_ATTEMPTS_MAX};
 
 use crate::NodeError;
-use crate::threads::{Letter, Router};
+use crate::threads::{Envelope, Router};
 use secrets::Secrets;
 
 const REDIRECTS_MAX: usize = 5;
@@ -80,7 +80,7 @@ pub(crate) fn send(router: &Arc<Router>, attempt: Attempt) {
         let class = (result.as_ref()).map_or("error".into(), |it| format!("{}xx", it.status / 100));
         (router.metrics.outgoing_attempts_total.with([label, &class])).inc();
         let mail = ToWriter::AttemptEnded(Box::new((id, result)));
-        router.voter.writer.send(Letter::Mail(mail));
+        router.voter.writer.send(Envelope::Mail(mail));
     };
     let name = &attempt.id.host;
     match SENDER

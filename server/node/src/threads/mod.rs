@@ -15,16 +15,16 @@ use std::time::Duration;
 
 use tokio::sync::oneshot;
 use worldkeep_net::Mailbox;
-use worldkeep_parts::{CommittedPart, Part, Post, WriterPart};
+use worldkeep_parts::{CommittedPart, MailOut, Part, WriterPart};
 use worldkeep_schema::Clock;
 
 use crate::clock;
 use crate::process::{self, Priority};
 use outgoing::{Outgoing, Usage};
-pub(crate) use router::{Courier, Router, VoterAddresses};
+pub(crate) use router::{MailSender, Router, VoterAddresses};
 
 /// What the thread of part `P` receives.
-pub(crate) enum Letter<P: Part, Local> {
+pub(crate) enum Envelope<P: Part, Local> {
     Mail(P::Message),
     /// Lets another thread look at the part between two messages.
     Visit(Box<dyn FnOnce(&mut P) + Send>),
@@ -32,19 +32,19 @@ pub(crate) enum Letter<P: Part, Local> {
     Local(Local),
 }
 
-impl<P: Part, Local> Letter<P, Local> {
+impl<P: Part, Local> Envelope<P, Local> {
     /// Returns what is not for the part.
-    fn open(self, part: &mut P, clock: Clock, post: &mut Post) -> Option<Local> {
+    fn open(self, part: &mut P, clock: Clock, mail_out: &mut MailOut) -> Option<Local> {
         match self {
-            Letter::Mail(message) => part.handle(clock, message, post),
-            Letter::Visit(visit) => visit(part),
-            Letter::Local(local) => return Some(local),
+            Envelope::Mail(message) => part.handle(clock, message, mail_out),
+            Envelope::Visit(visit) => visit(part),
+            Envelope::Local(local) => return Some(local),
         }
         None
     }
 }
 
-pub(crate) type Address<P, Local = Infallible> = Arc<Mailbox<Letter<P, Local>>>;
+pub(crate) type Address<P, Local = Infallible> = Arc<Mailbox<Envelope<P, Local>>>;
 
 /// Runs `look` on the part's own thread. It is sent at once, so several visits can be under way.
 pub(crate) fn visit<
@@ -57,7 +57,7 @@ pub(crate) fn visit<
     look: Look,
 ) -> impl Future<Output = T> + use<P, Local, T, Look> {
     let (answer, answered) = oneshot::channel();
-    address.send(Letter::Visit(Box::new(move |part| {
+    address.send(Envelope::Visit(Box::new(move |part| {
         _ = answer.send(look(part))
     })));
     async { answered.await.expect("parts run as long as the process") }
@@ -71,8 +71,8 @@ pub(crate) fn spawn<P: Part + 'static>(
     address: &Address<P>,
     router: &Arc<Router>,
 ) -> io::Result<()> {
-    let mut courier = Courier::new(router);
-    let send = move |post: &mut Post, _| courier.deliver(post, None);
+    let mut mail_sender = MailSender::new(router);
+    let send = move |mail_out: &mut MailOut, _| mail_sender.deliver(mail_out, None);
     spawn_resting(name, priority, part, address, send, || Duration::ZERO)
 }
 
@@ -101,10 +101,10 @@ fn spawn_with_helper<P: Part + 'static>(
     router: &Arc<Router>,
     turn_min: impl Fn() -> Duration + Send + 'static,
 ) -> io::Result<()> {
-    let mut courier = Courier::new(router);
-    let deliver = move |post: &mut Post| courier.deliver(post, None);
+    let mut mail_sender = MailSender::new(router);
+    let deliver = move |mail_out: &mut MailOut| mail_sender.deliver(mail_out, None);
     let outgoing = Outgoing::new(format!("{name}-mail"), Priority::High, deliver)?;
-    let send = move |post: &mut Post, is_busy| outgoing.send(post, is_busy);
+    let send = move |mail_out: &mut MailOut, is_busy| outgoing.send(mail_out, is_busy);
     spawn_resting(name, Priority::High, part, address, send, turn_min)
 }
 
@@ -115,7 +115,7 @@ fn spawn_resting<P: Part + 'static>(
     priority: Priority,
     mut part: P,
     address: &Address<P>,
-    mut send: impl FnMut(&mut Post, bool) + Send + 'static,
+    mut send: impl FnMut(&mut MailOut, bool) + Send + 'static,
     turn_min: impl Fn() -> Duration + Send + 'static,
 ) -> io::Result<()> {
     let mailbox = Arc::clone(address);
@@ -124,21 +124,22 @@ fn spawn_resting<P: Part + 'static>(
         false => process::STACK_BYTES,
     };
     process::spawn_with_stack(name, priority, stack_bytes, move || {
-        let (mut letters, mut post, mut usage) = (Vec::new(), Post::new(), Usage::default());
+        let (mut envelopes, mut mail_out, mut usage) =
+            (Vec::new(), MailOut::new(), Usage::default());
         loop {
             let start = clock::read();
-            let wake = part.poll(start, &mut post);
-            send(&mut post, usage.is_busy);
+            let wake = part.poll(start, &mut mail_out);
+            send(&mut mail_out, usage.is_busy);
             let done_at = clock::now();
             let turn_min = turn_min();
             if !turn_min.is_zero() && wake.is_none_or(|wake| wake > start.now) {
                 std::thread::sleep(clock::until(start.now + turn_min));
             }
-            mailbox.wait(wake.map(clock::until), &mut letters);
+            mailbox.wait(wake.map(clock::until), &mut envelopes);
             let clock = clock::read();
             usage.note_rest(done_at, clock.now);
-            for letter in letters.drain(..) {
-                letter.open(&mut part, clock, &mut post);
+            for envelope in envelopes.drain(..) {
+                envelope.open(&mut part, clock, &mut mail_out);
             }
         }
     })

@@ -9,9 +9,9 @@ use std::time::Instant;
 use mio::{Events, Poll};
 use worldkeep_auth::TokenClock;
 use worldkeep_net::{LinkSettings, Links};
-use worldkeep_parts::{Part, Post, ReplicaPart, ToReplica};
+use worldkeep_parts::{MailOut, Part, ReplicaPart, ToReplica};
 
-use super::{Courier, Letter, Router};
+use super::{Envelope, MailSender, Router};
 use crate::clock;
 use crate::process::{self, Priority};
 
@@ -24,16 +24,16 @@ pub(crate) fn spawn(
 ) -> io::Result<()> {
     let mailbox = Arc::clone(&router.replica);
     let mut links = Links::start(settings, poll.registry(), move |link| {
-        mailbox.send(Letter::Local(link))
+        mailbox.send(Envelope::Local(link))
     })?;
-    let (mailbox, mut courier) = (Arc::clone(&router.replica), Courier::new(router));
+    let (mailbox, mut mail_sender) = (Arc::clone(&router.replica), MailSender::new(router));
     let router = Arc::clone(router);
     process::spawn("replica", Priority::Urgent, move || {
-        let (mut letters, mut post, mut ready) =
-            (Vec::new(), Post::new(), Events::with_capacity(256));
+        let (mut envelopes, mut mail_out, mut ready) =
+            (Vec::new(), MailOut::new(), Events::with_capacity(256));
         let mut agreed = None;
         loop {
-            let wake = part.poll(clock::read(), &mut post);
+            let wake = part.poll(clock::read(), &mut mail_out);
             if let Some(time) = part.agreed_time().filter(|&time| agreed != Some(time)) {
                 agreed = Some(time);
                 token_clock.set(move || {
@@ -41,21 +41,21 @@ pub(crate) fn spawn(
                     time.earliest + passed..=time.latest + passed
                 });
             }
-            courier.deliver(&mut post, Some(&mut links));
+            mail_sender.deliver(&mut mail_out, Some(&mut links));
             links.set_has_primary(part.has_primary());
             let links_wait = links.flush(Instant::now());
             (router.links_on_datagrams).store(links.on_datagrams() as u64, Relaxed);
             let timeout = wake.map_or(links_wait, |wake| links_wait.min(clock::until(wake)));
-            mailbox.wait_exactly_with_sockets(&mut poll, &mut ready, timeout, &mut letters);
+            mailbox.wait_exactly_with_sockets(&mut poll, &mut ready, timeout, &mut envelopes);
 
             let (clock, now) = (clock::read(), Instant::now());
-            for letter in letters.drain(..) {
-                if let Some(link) = letter.open(&mut part, clock, &mut post) {
+            for envelope in envelopes.drain(..) {
+                if let Some(link) = envelope.open(&mut part, clock, &mut mail_out) {
                     links.adopt(now, link);
                 }
             }
             for event in links.read(now, &ready) {
-                part.handle(clock, ToReplica::Event(event), &mut post);
+                part.handle(clock, ToReplica::Event(event), &mut mail_out);
             }
         }
     })

@@ -10,8 +10,8 @@ use worldkeep_log::{Lane, RealDisk};
 use worldkeep_metrics::Metrics;
 use worldkeep_net::{Established, Links, Mailbox};
 use worldkeep_parts::{
-    BackgroundPart, CommittedPart, CompilerPart, Link, LogPart, Mail, Part, Post, ReplicaPart,
-    ShardPart, ToReplica, WriterPart,
+    BackgroundPart, CommittedPart, CompilerPart, ConnectionGroupPart, LinkOp, LogPart, Mail,
+    MailOut, Part, ReplicaPart, ToReplica, WriterPart,
 };
 use worldkeep_schema::Codec;
 use worldkeep_state::Input;
@@ -19,7 +19,7 @@ use worldkeep_state::Input;
 use super::sessions::{DatagramCounts, ToSessions};
 use super::slack::Slack;
 use super::traces::Traces;
-use super::{Address, Letter};
+use super::{Address, Envelope};
 use crate::module_log::ModuleLog;
 use crate::{clock, process};
 
@@ -29,7 +29,7 @@ type Reply = oneshot::Sender<Result<(), CommandError>>;
 pub(crate) struct Router {
     pub replica: Address<ReplicaPart, Established>,
     pub committed: Address<CommittedPart>,
-    pub shards: Vec<Address<ShardPart, ToSessions>>,
+    pub connection_groups: Vec<Address<ConnectionGroupPart, ToSessions>>,
     pub voter: VoterAddresses,
     pub metrics: Metrics,
     pub module_log: ModuleLog,
@@ -53,7 +53,7 @@ pub(crate) struct VoterAddresses {
 impl Router {
     pub fn new(
         replica: Address<ReplicaPart, Established>,
-        shards: Vec<Address<ShardPart, ToSessions>>,
+        connection_groups: Vec<Address<ConnectionGroupPart, ToSessions>>,
         metrics: Metrics,
     ) -> Arc<Self> {
         let voter = VoterAddresses {
@@ -66,10 +66,10 @@ impl Router {
         Arc::new(Self {
             replica,
             committed: Mailbox::new(),
-            slack: Slack::new(shards.len()),
-            datagram_counts: shards.iter().map(|_| Arc::default()).collect(),
+            slack: Slack::new(connection_groups.len()),
+            datagram_counts: connection_groups.iter().map(|_| Arc::default()).collect(),
             links_on_datagrams: AtomicU64::default(),
-            shards,
+            connection_groups,
             voter,
             metrics,
             module_log,
@@ -90,7 +90,7 @@ impl Router {
             .expect("a panic ends the process")
             .insert(token, reply);
         self.replica
-            .send(Letter::Mail(ToReplica::Event(Event::Command {
+            .send(Envelope::Mail(ToReplica::Event(Event::Command {
                 token,
                 command,
             })));
@@ -100,7 +100,7 @@ impl Router {
     /// It may be lost on its way to the primary.
     pub fn send_to_writer(&self, input: &Input) {
         let event = Event::Inputs(input.to_bytes().into());
-        self.replica.send(Letter::Mail(ToReplica::Event(event)));
+        self.replica.send(Envelope::Mail(ToReplica::Event(event)));
     }
 
     pub fn traces(&self) -> MutexGuard<'_, Traces> {
@@ -120,23 +120,23 @@ impl Router {
 }
 
 /// One thread's outgoing mail. Each receiver gets a whole turn's at once, and so wakes once.
-pub(crate) struct Courier {
+pub(crate) struct MailSender {
     router: Arc<Router>,
-    replica: Bag<ReplicaPart, Established>,
-    committed: Bag<CommittedPart>,
-    shards: Vec<Bag<ShardPart, ToSessions>>,
-    log: Bag<LogPart<RealDisk>>,
-    background: Bag<BackgroundPart<RealDisk>>,
-    writer: Bag<WriterPart>,
-    compiler: Bag<CompilerPart>,
+    replica: PendingMail<ReplicaPart, Established>,
+    committed: PendingMail<CommittedPart>,
+    connection_groups: Vec<PendingMail<ConnectionGroupPart, ToSessions>>,
+    log: PendingMail<LogPart<RealDisk>>,
+    background: PendingMail<BackgroundPart<RealDisk>>,
+    writer: PendingMail<WriterPart>,
+    compiler: PendingMail<CompilerPart>,
 }
 
-struct Bag<P: Part, Local = std::convert::Infallible> {
+struct PendingMail<P: Part, Local = std::convert::Infallible> {
     address: Address<P, Local>,
     messages: Vec<P::Message>,
 }
 
-impl<P: Part, Local> Bag<P, Local> {
+impl<P: Part, Local> PendingMail<P, Local> {
     fn new(address: &Address<P, Local>) -> Self {
         Self {
             address: Arc::clone(address),
@@ -147,28 +147,32 @@ impl<P: Part, Local> Bag<P, Local> {
     fn send(&mut self) {
         if !self.messages.is_empty() {
             self.address
-                .send_all(self.messages.drain(..).map(Letter::Mail));
+                .send_all(self.messages.drain(..).map(Envelope::Mail));
         }
     }
 }
 
-impl Courier {
+impl MailSender {
     pub fn new(router: &Arc<Router>) -> Self {
         Self {
             router: Arc::clone(router),
-            replica: Bag::new(&router.replica),
-            committed: Bag::new(&router.committed),
-            shards: router.shards.iter().map(Bag::new).collect(),
-            log: Bag::new(&router.voter.log),
-            background: Bag::new(&router.voter.background),
-            writer: Bag::new(&router.voter.writer),
-            compiler: Bag::new(&router.voter.compiler),
+            replica: PendingMail::new(&router.replica),
+            committed: PendingMail::new(&router.committed),
+            connection_groups: router
+                .connection_groups
+                .iter()
+                .map(PendingMail::new)
+                .collect(),
+            log: PendingMail::new(&router.voter.log),
+            background: PendingMail::new(&router.voter.background),
+            writer: PendingMail::new(&router.voter.writer),
+            compiler: PendingMail::new(&router.voter.compiler),
         }
     }
 
     /// Only the replica's thread has `links`, and only its part posts to them.
-    pub fn deliver(&mut self, post: &mut Post, mut links: Option<&mut Links>) {
-        for mail in post.drain(..) {
+    pub fn deliver(&mut self, mail_out: &mut MailOut, mut links: Option<&mut Links>) {
+        for mail in mail_out.drain(..) {
             match mail {
                 Mail::Replica(message) => self.replica.messages.push(message),
                 Mail::Disk(job) if job.lane() == Lane::Log => self.log.messages.push(job),
@@ -176,9 +180,9 @@ impl Courier {
                 Mail::Writer(message) => self.writer.messages.push(message),
                 Mail::Compiler(job) => self.compiler.messages.push(job),
                 Mail::Committed(message) => self.committed.messages.push(message),
-                Mail::Shard(shard, message) => {
-                    self.shards[usize::from(shard)].messages.push(message)
-                }
+                Mail::ConnectionGroup(group, message) => self.connection_groups[usize::from(group)]
+                    .messages
+                    .push(message),
                 Mail::Link(link) => use_link(
                     links.as_mut().expect("only the replica posts to links"),
                     link,
@@ -201,16 +205,18 @@ impl Courier {
         self.replica.send();
         self.writer.send();
         self.committed.send();
-        self.shards.iter_mut().for_each(Bag::send);
+        self.connection_groups
+            .iter_mut()
+            .for_each(PendingMail::send);
         self.background.send();
         self.compiler.send();
     }
 }
 
-fn use_link(links: &mut Links, link: Link) {
+fn use_link(links: &mut Links, link: LinkOp) {
     match link {
-        Link::Send { to, lane, message } => links.send(to, lane, &message),
-        Link::Dial { peer, address } => links.dial(peer, address),
-        Link::HangUp(peer) => links.hang_up(peer),
+        LinkOp::Send { to, lane, message } => links.send(to, lane, &message),
+        LinkOp::Dial { peer, address } => links.dial(peer, address),
+        LinkOp::HangUp(peer) => links.hang_up(peer),
     }
 }

@@ -24,20 +24,20 @@ pub(crate) fn between_reads(hold: Duration) -> Duration {
 pub(crate) struct Slack(Box<[AtomicU32]>);
 
 impl Slack {
-    pub fn new(shards: usize) -> Self {
-        Self((0..shards).map(|_| AtomicU32::new(0)).collect())
+    pub fn new(connection_groups: usize) -> Self {
+        Self((0..connection_groups).map(|_| AtomicU32::new(0)).collect())
     }
 
-    /// Takes how long a shard's oldest frame has waited, and returns how long its thread may rest.
-    pub fn report(&self, shard: usize, hold: Duration) -> Duration {
+    /// Takes how long a connection group's oldest frame has waited, and returns how long its thread may rest.
+    pub fn report(&self, group: usize, hold: Duration) -> Duration {
         let slack = hold.saturating_sub(HOLD_WITHOUT_SLACK) / 2;
         let slack = Some(slack.min((hold / 8).clamp(SLACK_USUAL, SLACK_MAX)));
         let slack = slack.filter(|&it| it >= SLACK_MIN).unwrap_or_default();
-        self.0[shard].store(slack.as_micros() as u32, Ordering::Relaxed);
+        self.0[group].store(slack.as_micros() as u32, Ordering::Relaxed);
         slack
     }
 
-    /// What all shards can spare.
+    /// What all connection groups can spare.
     pub fn common(&self) -> Duration {
         let each = self.0.iter().map(|micros| micros.load(Ordering::Relaxed));
         Duration::from_micros(each.min().unwrap_or(0).into())
@@ -49,7 +49,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn there_is_slack_only_while_every_shard_holds_frames() {
+    fn there_is_slack_only_while_every_group_holds_frames() {
         let (slack, ms) = (Slack::new(2), Duration::from_millis);
         assert_eq!(slack.report(0, ms(5000)), SLACK_MAX);
         assert_eq!(slack.common(), Duration::ZERO);

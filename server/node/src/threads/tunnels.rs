@@ -13,8 +13,8 @@ use worldkeep_net::Mailbox;
 use worldkeep_net::webtransport::{Certificates, Host, Server, TunnelId};
 use worldkeep_transport::datagram::DATAGRAM_BYTES_MAX;
 
-use super::sessions::{Seat, ToSessions};
-use super::{Letter, Router};
+use super::sessions::{LiveCount, ToSessions};
+use super::{Envelope, Router};
 use crate::admission::{Admission, Ticket};
 use crate::process::{self, Priority};
 
@@ -35,11 +35,11 @@ pub(crate) struct Tunnel {
 /// A datagram between two threads.
 pub(crate) struct Queued {
     pub datagram: Vec<u8>,
-    _place: Seat,
+    _place: LiveCount,
 }
 
 impl Queued {
-    fn new(datagram: &[u8], queue: &Seat) -> Option<Self> {
+    fn new(datagram: &[u8], queue: &LiveCount) -> Option<Self> {
         (queue.taken() < QUEUED_MAX).then(|| Queued {
             datagram: datagram.to_vec(),
             _place: queue.clone(),
@@ -58,7 +58,7 @@ type Address = Arc<Mailbox<(TunnelId, Order)>>;
 
 /// How one session thread reaches the tunnel threads.
 pub(crate) struct Tunnels {
-    threads: Vec<(Address, Seat)>,
+    threads: Vec<(Address, LiveCount)>,
     certificates: Arc<Certificates>,
 }
 
@@ -82,16 +82,20 @@ impl Tunnels {
                 socket,
                 admission: Arc::clone(&admission),
                 router: Arc::clone(router),
-                queues: router.shards.iter().map(|_| Seat::default()).collect(),
+                queues: router
+                    .connection_groups
+                    .iter()
+                    .map(|_| LiveCount::default())
+                    .collect(),
             };
             addresses.push(thread.spawn(Arc::clone(&certificates))?);
         }
-        let with_queue = |address| (Arc::clone(address), Seat::default());
-        let for_shard = |_| Tunnels {
+        let with_queue = |address| (Arc::clone(address), LiveCount::default());
+        let for_group = |_| Tunnels {
             threads: addresses.iter().map(with_queue).collect(),
             certificates: Arc::clone(&certificates),
         };
-        Ok(router.shards.iter().map(for_shard).collect())
+        Ok(router.connection_groups.iter().map(for_group).collect())
     }
 
     pub fn certificate_hashes(&self) -> [[u8; 32]; 2] {
@@ -137,7 +141,7 @@ struct Thread {
     admission: Arc<Admission>,
     router: Arc<Router>,
     /// One for each session thread.
-    queues: Vec<Seat>,
+    queues: Vec<LiveCount>,
 }
 
 impl Thread {
@@ -197,12 +201,12 @@ impl Host for Thread {
 
     fn deliver(&mut self, id: TunnelId, datagram: &[u8]) {
         let thread = self.number;
-        if let Some(shard) = datagram.first().map(|&first| usize::from(first))
+        if let Some(group) = datagram.first().map(|&first| usize::from(first))
             && datagram.len() <= DATAGRAM_BYTES_MAX
-            && let Some(queued) = (self.queues.get(shard)).and_then(|to| Queued::new(datagram, to))
+            && let Some(queued) = (self.queues.get(group)).and_then(|to| Queued::new(datagram, to))
         {
             let message = ToSessions::Datagram(Tunnel { thread, id }, queued);
-            self.router.shards[shard].send(Letter::Local(message));
+            self.router.connection_groups[group].send(Envelope::Local(message));
         }
     }
 }

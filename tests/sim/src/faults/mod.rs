@@ -353,11 +353,11 @@ impl Simulation {
     }
 
     fn set_draining(&mut self, machine: usize, draining: bool) {
-        let shards = self.machines[machine]
+        let connection_groups = self.machines[machine]
             .process
             .iter_mut()
-            .flat_map(|process| &mut process.parts.shards);
-        shards.for_each(|shard| shard.sessions.set_draining(draining));
+            .flat_map(|process| &mut process.parts.connection_groups);
+        connection_groups.for_each(|group| group.sessions.set_draining(draining));
     }
 
     /// Ends the faults that have no end of their own. The rest end within their length.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use worldkeep_cluster::{Event as ReplicaEvent, Lane, Peer};
-use worldkeep_parts::Link;
+use worldkeep_parts::LinkOp;
 use worldkeep_schema::Moment;
 
 use super::{Death, MachineEvent};
@@ -106,26 +106,26 @@ impl Simulation {
             .collect()
     }
 
-    pub(super) fn use_link(&mut self, machine: usize, link: Link) {
+    pub(super) fn use_link(&mut self, machine: usize, link: LinkOp) {
         let Some(process) = &mut self.machines[machine].process else {
             return;
         };
         match link {
-            Link::Send { to, lane, message } => {
+            LinkOp::Send { to, lane, message } => {
                 let from = process.id;
                 self.agenda.absorb(&message);
                 for target in self.linked_machines(machine, to) {
                     self.send((machine, target), (from, to), lane, message.clone());
                 }
             }
-            Link::Dial { peer, address } => {
+            LinkOp::Dial { peer, address } => {
                 process.dials.insert(
                     peer,
                     address.parse().expect("addresses are machine numbers"),
                 );
                 self.plan_dial(machine, self.scenario.network_delay_max);
             }
-            Link::HangUp(peer) => {
+            LinkOp::HangUp(peer) => {
                 let (id, dialled) = (process.id, process.dials.remove(&peer));
                 let linked = self.linked_machines(machine, peer);
                 let Some(other) = dialled.filter(|other| linked.contains(other)) else {

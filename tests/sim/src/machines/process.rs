@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use worldkeep_cluster::Peer;
 use worldkeep_log::{Lane, MemoryDisk};
-use worldkeep_parts::{ConnectionId, Mail, Parts, VoterParts};
+use worldkeep_parts::{ConnectionSlot, Mail, Parts, VoterParts};
 use worldkeep_schema::{Moment, Offset, WorldId};
 
 use super::{MachineEvent, Upward};
@@ -20,7 +20,7 @@ pub(crate) enum Thread {
     Compiler,
     Replica,
     Committed,
-    Shard(u16),
+    ConnectionGroup(u16),
 }
 
 impl Thread {
@@ -33,7 +33,7 @@ impl Thread {
             Mail::Writer(_) => Thread::Writer,
             Mail::Compiler(_) => Thread::Compiler,
             Mail::Committed(_) => Thread::Committed,
-            Mail::Shard(shard, _) => Thread::Shard(*shard),
+            Mail::ConnectionGroup(group, _) => Thread::ConnectionGroup(*group),
             _ => return None,
         })
     }
@@ -46,7 +46,7 @@ impl Thread {
             Thread::Compiler => 3,
             Thread::Replica => 4,
             Thread::Committed => 5,
-            Thread::Shard(shard) => 6 + usize::from(shard),
+            Thread::ConnectionGroup(group) => 6 + usize::from(group),
         }
     }
 }
@@ -54,7 +54,7 @@ impl Thread {
 #[derive(Default)]
 pub(crate) struct Mailbox {
     pub mail: Vec<Mail>,
-    /// For a shard: what its sockets did, by the simulator's number for each connection.
+    /// For a connection group: what its sockets did, by the simulator's number for each connection.
     pub socket_events: Vec<(usize, Upward)>,
     pub next_turn: Option<Moment>,
     pub paused_until: Moment,
@@ -74,7 +74,7 @@ pub(crate) struct Process {
     /// The machine of each peer that it keeps a link to.
     pub dials: BTreeMap<Peer, usize>,
     pub is_dial_planned: bool,
-    pub sockets: BTreeMap<(u16, ConnectionId), usize>,
+    pub sockets: BTreeMap<(u16, ConnectionSlot), usize>,
     pub unsynced: Unsynced,
     /// The term of the last entry that it appended.
     pub term_appended: u64,
@@ -94,7 +94,7 @@ impl Process {
         offset_at_start: Offset,
         agenda: &mut Agenda,
     ) -> Self {
-        let threads = Thread::Shard(parts.shards.len() as u16).number();
+        let threads = Thread::ConnectionGroup(parts.connection_groups.len() as u16).number();
         let mut process = Process {
             machine,
             boot,
@@ -124,7 +124,7 @@ impl Process {
 
     pub fn threads(&self) -> Vec<Thread> {
         let mut threads = vec![Thread::Replica, Thread::Committed];
-        threads.extend((0..self.parts.shards.len() as u16).map(Thread::Shard));
+        threads.extend((0..self.parts.connection_groups.len() as u16).map(Thread::ConnectionGroup));
         if self.voter.is_some() {
             threads.extend([
                 Thread::Log,

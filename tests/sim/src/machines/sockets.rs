@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use worldkeep_parts::{ConnectionId, Sent, Sockets};
+use worldkeep_parts::{ConnectionSlot, Sent, Sockets};
 use worldkeep_schema::{Clock, Moment};
 
 use super::datagrams::{Address, DatagramLink, End};
@@ -31,11 +31,11 @@ pub(crate) struct Connection {
     pub link: Link,
     pub client: End,
     node: End,
-    shard: u16,
+    group: u16,
     /// The process that accepted it.
     boot: Option<u64>,
-    /// Set while the shard knows it.
-    id: Option<ConnectionId>,
+    /// Set while the connection group knows it.
+    id: Option<ConnectionSlot>,
     /// Arrived at the client, which is not reading.
     pub unread: VecDeque<Downward>,
 }
@@ -134,7 +134,10 @@ impl Simulation {
             link,
             client: End::new(true),
             node: End::new(false),
-            shard: self.agenda.random.u16(..self.scenario.node.shards),
+            group: self
+                .agenda
+                .random
+                .u16(..self.scenario.node.connection_groups),
             boot: None,
             id: None,
             unread: VecDeque::new(),
@@ -149,7 +152,7 @@ impl Simulation {
         }
         match &mut machine.process {
             Some(process) if connection.boot == Some(process.boot) => {
-                let thread = Thread::Shard(connection.shard);
+                let thread = Thread::ConnectionGroup(connection.group);
                 process.mailbox(thread).socket_events.push((number, event));
                 process.nudge(thread, self.scenario.turn_delay_max, &mut self.agenda);
             }
@@ -161,19 +164,21 @@ impl Simulation {
         }
     }
 
-    pub(super) fn read_sockets(&mut self, machine: usize, shard: u16, clock: Clock) {
+    pub(super) fn read_sockets(&mut self, machine: usize, group: u16, clock: Clock) {
         let Some(process) = &mut self.machines[machine].process else {
             return;
         };
-        for (number, event) in
-            std::mem::take(&mut process.mailbox(Thread::Shard(shard)).socket_events)
-        {
-            let sessions = &mut process.parts.shards[usize::from(shard)].sessions;
+        for (number, event) in std::mem::take(
+            &mut process
+                .mailbox(Thread::ConnectionGroup(group))
+                .socket_events,
+        ) {
+            let sessions = &mut process.parts.connection_groups[usize::from(group)].sessions;
             let connection = &mut self.connections[number];
             match (event, connection.id) {
                 (Upward::Open, _) => {
                     let id = *connection.id.insert(sessions.connected(clock.now));
-                    process.sockets.insert((shard, id), number);
+                    process.sockets.insert((group, id), number);
                     connection.node.open(clock.now, &connection.link);
                     connection
                         .link
@@ -192,35 +197,35 @@ impl Simulation {
                 (Upward::Writable, Some(id)) => sessions.writable(id),
                 (Upward::Closed, Some(id)) => {
                     sessions.disconnected(id);
-                    process.sockets.remove(&(shard, id));
+                    process.sockets.remove(&(group, id));
                     connection.id = None;
                 }
             }
         }
     }
 
-    pub(super) fn write_sockets(&mut self, machine: usize, shard: u16, clock: Clock) {
+    pub(super) fn write_sockets(&mut self, machine: usize, group: u16, clock: Clock) {
         let Some(process) = &mut self.machines[machine].process else {
             return;
         };
-        let mut sockets = ShardSockets {
-            shard,
+        let mut sockets = GroupSockets {
+            group,
             numbers: &mut process.sockets,
             connections: &mut self.connections,
             now: clock.now,
             agenda: &mut self.agenda,
         };
-        process.parts.shards[usize::from(shard)]
+        process.parts.connection_groups[usize::from(group)]
             .sessions
             .flush(clock.now, &mut sockets);
-        let own = (process.sockets.iter()).filter(|((of, _), _)| *of == shard);
+        let own = (process.sockets.iter()).filter(|((of, _), _)| *of == group);
         let wakes = own.filter_map(|(_, &number)| {
             let Connection { node, link, .. } = &mut self.connections[number];
             node.poll(clock.now, link, &mut self.agenda)
         });
         if let Some(wake) = wakes.min() {
             let at = self.agenda.now + wake.since(clock.now).max(millis(1));
-            process.wake(Thread::Shard(shard), at, &mut self.agenda);
+            process.wake(Thread::ConnectionGroup(group), at, &mut self.agenda);
         }
     }
 
@@ -240,18 +245,18 @@ impl Simulation {
     }
 }
 
-struct ShardSockets<'a> {
-    shard: u16,
-    numbers: &'a mut BTreeMap<(u16, ConnectionId), usize>,
+struct GroupSockets<'a> {
+    group: u16,
+    numbers: &'a mut BTreeMap<(u16, ConnectionSlot), usize>,
     connections: &'a mut [Connection],
     now: Moment,
     agenda: &'a mut Agenda,
 }
 
-impl Sockets for ShardSockets<'_> {
-    fn send(&mut self, id: ConnectionId, frame: &[u8]) -> Sent {
+impl Sockets for GroupSockets<'_> {
+    fn send(&mut self, id: ConnectionSlot, frame: &[u8]) -> Sent {
         self.agenda.absorb(frame);
-        let connection = &mut self.connections[self.numbers[&(self.shard, id)]];
+        let connection = &mut self.connections[self.numbers[&(self.group, id)]];
         (connection.node).send(self.now, frame, &mut connection.link, self.agenda);
         if connection.link.is_blocked {
             Sent::Blocked
@@ -260,11 +265,11 @@ impl Sockets for ShardSockets<'_> {
         }
     }
 
-    fn close(&mut self, id: ConnectionId) {
+    fn close(&mut self, id: ConnectionSlot) {
         let number = self
             .numbers
-            .remove(&(self.shard, id))
-            .expect("a shard closes only open sockets");
+            .remove(&(self.group, id))
+            .expect("a connection group closes only open sockets");
         let Connection { id, node, link, .. } = &mut self.connections[number];
         *id = None;
         node.finish(self.now, link, self.agenda);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use worldkeep_cluster::{Event as ReplicaEvent, Fatal, Peer, Restore, Role};
 use worldkeep_log::{Done, Job};
-use worldkeep_parts::{Link, Mail, Part, Post, ToCommitted, ToReplica, ToWriter};
+use worldkeep_parts::{LinkOp, Mail, MailOut, Part, ToCommitted, ToReplica, ToWriter};
 use worldkeep_schema::{Clock, Moment, Timestamp};
 
 use super::{Death, Machine, Process, Thread};
@@ -49,9 +49,9 @@ impl Simulation {
             now: Moment(now.0.wrapping_add(process.clock_lead_micros)),
             wall: Timestamp(EPOCH_MICROS + now.0 as i64 + machine.wall_skew_micros),
         };
-        let mut post = std::mem::take(&mut self.post);
-        if let Thread::Shard(shard) = thread {
-            self.read_sockets(number, shard, clock);
+        let mut mail_out = std::mem::take(&mut self.mail_out);
+        if let Thread::ConnectionGroup(group) = thread {
+            self.read_sockets(number, group, clock);
         }
         let process = self.machines[number]
             .process
@@ -59,23 +59,23 @@ impl Simulation {
             .expect("it is taking a turn");
         for letter in mail.drain(..) {
             process
-                .handle(clock, letter, &mut post, &self.oracle)
+                .handle(clock, letter, &mut mail_out, &self.oracle)
                 .map_err(|violation| violation.at(number))?;
         }
         if thread == Thread::Committed {
-            (process.commit(clock, &mut post, &self.oracle))
+            (process.commit(clock, &mut mail_out, &self.oracle))
                 .map_err(|violation| violation.at(number))?;
         }
         mail.append(&mut process.mailbox(thread).mail);
         process.mailbox(thread).mail = mail;
-        if let Thread::Shard(shard) = thread {
-            self.write_sockets(number, shard, clock);
+        if let Thread::ConnectionGroup(group) = thread {
+            self.write_sockets(number, group, clock);
         }
         let process = self.machines[number]
             .process
             .as_mut()
             .expect("it is taking a turn");
-        let wake = process.poll(thread, clock, &mut post);
+        let wake = process.poll(thread, clock, &mut mail_out);
         if self.surge.is_some() {
             process.mailbox(thread).paused_until = now + (writers_time() - writers_time_before);
         }
@@ -100,16 +100,16 @@ impl Simulation {
         else {
             unreachable!("it is taking a turn");
         };
-        if let Some(ration) = ration.as_mut().filter(|_| post.iter().any(has_synced))
+        if let Some(ration) = ration.as_mut().filter(|_| mail_out.iter().any(has_synced))
             && let Some(until) = ration.take(now)
         {
             process.pause(thread, until, &mut self.agenda);
         }
-        for letter in post.drain(..) {
+        for letter in mail_out.drain(..) {
             self.route(number, letter)
                 .map_err(|violation| violation.at(number))?;
         }
-        self.post = post;
+        self.mail_out = mail_out;
         Ok(())
     }
 
@@ -210,7 +210,7 @@ impl Simulation {
             Mail::Replica(ToReplica::Event(ReplicaEvent::Checksum { .. })) => {
                 tally.add("checksums taken")
             }
-            Mail::Link(Link::Dial {
+            Mail::Link(LinkOp::Dial {
                 peer: Peer::Edge(_),
                 ..
             }) => tally.add("edges sent down the tree"),
@@ -261,28 +261,40 @@ impl Simulation {
 }
 
 impl Process {
-    fn handle(&mut self, clock: Clock, mail: Mail, post: &mut Post, oracle: &Oracle) -> Verdict {
+    fn handle(
+        &mut self,
+        clock: Clock,
+        mail: Mail,
+        mail_out: &mut MailOut,
+        oracle: &Oracle,
+    ) -> Verdict {
         match (Thread::of(&mail), mail, &mut self.voter) {
-            (_, Mail::Replica(message), _) => self.parts.replica.handle(clock, message, post),
+            (_, Mail::Replica(message), _) => self.parts.replica.handle(clock, message, mail_out),
             (_, Mail::Committed(message), _) => {
-                self.commit(clock, post, oracle)?;
-                self.parts.committed.handle(clock, message, post)
+                self.commit(clock, mail_out, oracle)?;
+                self.parts.committed.handle(clock, message, mail_out)
             }
-            (_, Mail::Shard(shard, message), _) => {
-                self.parts.shards[usize::from(shard)].handle(clock, message, post)
+            (_, Mail::ConnectionGroup(group, message), _) => {
+                self.parts.connection_groups[usize::from(group)].handle(clock, message, mail_out)
             }
-            (_, Mail::Writer(message), Some(voter)) => voter.writer.handle(clock, message, post),
-            (_, Mail::Compiler(module), Some(voter)) => voter.compiler.handle(clock, module, post),
-            (Some(Thread::Log), Mail::Disk(job), Some(voter)) => voter.log.handle(clock, job, post),
-            (_, Mail::Disk(job), Some(voter)) => voter.background.handle(clock, job, post),
+            (_, Mail::Writer(message), Some(voter)) => {
+                voter.writer.handle(clock, message, mail_out)
+            }
+            (_, Mail::Compiler(module), Some(voter)) => {
+                voter.compiler.handle(clock, module, mail_out)
+            }
+            (Some(Thread::Log), Mail::Disk(job), Some(voter)) => {
+                voter.log.handle(clock, job, mail_out)
+            }
+            (_, Mail::Disk(job), Some(voter)) => voter.background.handle(clock, job, mail_out),
             (thread, ..) => broken!(NoCrash, "an edge has no {thread:?}"),
         }
         Ok(())
     }
 
     /// Has committed state take its mail one by one, so that the world is checked after each.
-    fn commit(&mut self, clock: Clock, post: &mut Post, oracle: &Oracle) -> Verdict {
-        while let Some(message) = self.parts.committed.step(clock.now, post) {
+    fn commit(&mut self, clock: Clock, mail_out: &mut MailOut, oracle: &Oracle) -> Verdict {
+        while let Some(message) = self.parts.committed.step(clock.now, mail_out) {
             self.check_commit(message, oracle)?;
         }
         Ok(())
@@ -316,15 +328,17 @@ impl Process {
         Ok(())
     }
 
-    fn poll(&mut self, thread: Thread, clock: Clock, post: &mut Post) -> Option<Moment> {
+    fn poll(&mut self, thread: Thread, clock: Clock, mail_out: &mut MailOut) -> Option<Moment> {
         match thread {
-            Thread::Replica => self.parts.replica.poll(clock, post),
-            Thread::Committed => self.parts.committed.poll(clock, post),
-            Thread::Shard(shard) => self.parts.shards[usize::from(shard)].poll(clock, post),
-            Thread::Log => self.voter.as_mut()?.log.poll(clock, post),
-            Thread::Background => self.voter.as_mut()?.background.poll(clock, post),
-            Thread::Writer => self.voter.as_mut()?.writer.poll(clock, post),
-            Thread::Compiler => self.voter.as_mut()?.compiler.poll(clock, post),
+            Thread::Replica => self.parts.replica.poll(clock, mail_out),
+            Thread::Committed => self.parts.committed.poll(clock, mail_out),
+            Thread::ConnectionGroup(group) => {
+                self.parts.connection_groups[usize::from(group)].poll(clock, mail_out)
+            }
+            Thread::Log => self.voter.as_mut()?.log.poll(clock, mail_out),
+            Thread::Background => self.voter.as_mut()?.background.poll(clock, mail_out),
+            Thread::Writer => self.voter.as_mut()?.writer.poll(clock, mail_out),
+            Thread::Compiler => self.voter.as_mut()?.compiler.poll(clock, mail_out),
         }
     }
 }
@@ -359,7 +373,7 @@ fn describe(mail: &Mail) -> Option<String> {
         Mail::Writer(ToWriter::Follow) => "follows".into(),
         Mail::Writer(ToWriter::DiskFull(full)) => format!("disk full: {full}"),
         Mail::Reply { token, result } => format!("answers command {token}: {result:?}"),
-        Mail::Link(link @ (Link::Dial { .. } | Link::HangUp(_))) => format!("{link:?}"),
+        Mail::Link(link @ (LinkOp::Dial { .. } | LinkOp::HangUp(_))) => format!("{link:?}"),
         Mail::Fatal(message) => format!("exits: {message}"),
         _ => return None,
     })

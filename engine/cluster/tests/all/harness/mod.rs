@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use worldkeep_cluster::{
-    Command, CommandError, Config, Event, Fatal, Lane, Mark, Member, Peer, Replica, Status, Tuning,
-    VoterId,
+    Command, CommandError, Config, Event, Fatal, Lane, Member, Peer, Replica, Status, Tuning,
+    VoterId, Watermark,
 };
 use worldkeep_log::{Job, MemoryDisk, Storage};
 use worldkeep_schema::{Moment, WorldId};
@@ -106,7 +106,7 @@ pub struct Machine {
 
 enum Happening {
     Event(Event),
-    Applied(Mark, usize),
+    Applied(Watermark, usize),
     DiskWork(worldkeep_log::Lane, Vec<Job>),
     Wake,
 }

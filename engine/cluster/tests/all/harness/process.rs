@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use worldkeep_cluster::{CallTrip, Effect, Event, Peer, Replica, Role, TimeBounds, Uptake};
+use worldkeep_cluster::{ApplyProgress, CallTrip, Effect, Event, Peer, Replica, Role, TimeBounds};
 use worldkeep_log::{Background, Job, Lane, Log, MemoryDisk, Output, Position};
 use worldkeep_schema::{Clock, Codec, Moment, Timestamp};
 
@@ -23,7 +23,7 @@ pub struct Process {
     pub heard_at: BTreeMap<u64, Moment>,
     /// Inputs that have not come back as records, with when each was first and last sent.
     pub unconfirmed: BTreeMap<u64, (Input, Moment, Moment)>,
-    /// Bytes released, and how many of those lay before the last mark that was sent back.
+    /// Bytes released, and how many of those lay before the last watermark that was sent back.
     pub released_bytes: usize,
     pub applied_bytes: usize,
     /// How many records were durable when this run began.
@@ -32,7 +32,7 @@ pub struct Process {
     pub uplink_full_count: u32,
     /// The last input of a large request that has not come back yet, and all its bytes.
     pub large: Option<(u64, bytes::Bytes)>,
-    pub uptake: Option<Uptake>,
+    pub apply_progress: Option<ApplyProgress>,
     pub traced: Option<CallTrip>,
     wake: Option<Moment>,
     /// For each lane: the jobs that wait, and whether its worker is busy.
@@ -63,7 +63,7 @@ impl Process {
             time_bounds: None,
             uplink_full_count: 0,
             large: None,
-            uptake: None,
+            apply_progress: None,
             traced: None,
             wake: None,
             lanes: Default::default(),
@@ -81,9 +81,9 @@ impl Cluster {
         process.replica.set_wall_clock(Clock { now, wall });
         match happening {
             Happening::Event(event) => process.replica.handle(now, event),
-            Happening::Applied(mark, bytes) => {
+            Happening::Applied(watermark, bytes) => {
                 process.applied_bytes = bytes;
-                process.replica.handle(now, Event::Reached(mark));
+                process.replica.handle(now, Event::Reached(watermark));
             }
             Happening::Wake if process.wake.take_if(|wake| *wake <= now).is_none() => return,
             Happening::Wake => self.resend(name, RESEND),
@@ -158,8 +158,8 @@ impl Cluster {
                     }
                 }
             }
-            Effect::Mark(mark) => {
-                let applied = Happening::Applied(mark, process.released_bytes);
+            Effect::Watermark(watermark) => {
+                let applied = Happening::Applied(watermark, process.released_bytes);
                 self.answer(name, applied);
             }
             Effect::TakeImage(image) => app.take_image(image),
@@ -172,7 +172,7 @@ impl Cluster {
             Effect::Time(bounds) => process.time_bounds = bounds,
             Effect::Note(..) => {}
             Effect::Traced(trip) => process.traced = Some(trip),
-            Effect::Applied(uptake) => process.uptake = Some(uptake),
+            Effect::Applied(apply_progress) => process.apply_progress = Some(apply_progress),
             Effect::TakeChecksum(position) => {
                 let checksum =
                     app.committed.expect("a checksum of nothing").hash ^ app.flipped_bits;

@@ -8,12 +8,12 @@ mod odd_schemas;
 mod probes;
 mod proportion;
 pub mod sqlite;
-mod two_audiences;
 mod two_histories;
+mod two_subscriber_sets;
 mod two_worlds;
 
 use crate::cache::{Cache, Rows};
-use crate::stage::{ADMIN, Stage, Writes, principal, viewer};
+use crate::stage::{ADMIN, Stage, Writes, connection, principal};
 use crate::tables::encode;
 use fastrand::Rng;
 use generate::Select;
@@ -251,7 +251,7 @@ impl<'t> Run<'t> {
             self.stage.disconnect(client);
         }
         let left = self.stage.views.statistics();
-        assert_eq!((left.viewers, left.topics, left.groups), (0, 0, 0));
+        assert_eq!((left.connections, left.topics, left.groups), (0, 0, 0));
     }
 
     fn count(&mut self, what: &'static str, count: usize) {
@@ -351,12 +351,12 @@ impl<'t> Run<'t> {
                 self.clients[number as usize] = Client::default();
                 return;
             }
-            if !self.stage.views.is_behind(viewer(number)) {
+            if !self.stage.views.is_behind(connection(number)) {
                 self.pass_to(number, &mut lag, latest);
                 self.stage.caches.insert(number, lag.cache);
                 continue;
             }
-            let reached = self.stage.views.offset_of(viewer(number));
+            let reached = self.stage.views.offset_of(connection(number));
             reached.inspect(|&offset| self.pass_to(number, &mut lag, offset));
             self.clients[number as usize].lag = Some(lag);
             if need == Need::NextCommit {
@@ -453,14 +453,17 @@ impl<'t> Run<'t> {
 
     /// As a node does when a client has to wait, or has taken too long.
     fn interrupt(&mut self, client: u32) {
-        self.count("rests", self.stage.views.is_behind(viewer(client)).into());
+        self.count(
+            "rests",
+            self.stage.views.is_behind(connection(client)).into(),
+        );
         match self
             .rng
             .choice([Some(Need::CatchingUp), Some(Need::Reading), None])
             .unwrap()
         {
-            Some(need) => self.stage.views.rest(viewer(client), need),
-            None => _ = self.stage.views.give_up(viewer(client), false),
+            Some(need) => self.stage.views.rest(connection(client), need),
+            None => _ = self.stage.views.give_up(connection(client), false),
         }
     }
 
@@ -559,7 +562,7 @@ impl<'t> Run<'t> {
         }
         self.clients[number as usize].asked = Some((selects, taste));
         self.note_views(number);
-        self.stage.views.change(viewer(number), &change);
+        self.stage.views.change(connection(number), &change);
         self.work_for(number);
     }
 

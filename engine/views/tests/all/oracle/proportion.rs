@@ -1,6 +1,6 @@
 //! Flags a commit whose work is out of proportion to what it changes for anybody.
 //!
-//! The random worlds are too small to show that. These have thousands of rows and many viewers, with
+//! The random worlds are too small to show that. These have thousands of rows and many connections, with
 //! each kind of rule, query and index that should scale, and SQLite checks their caches too.
 
 use super::generate::Select;
@@ -15,7 +15,7 @@ use worldkeep_schema::{Schema, TableDef, TableId, Type, Value};
 use worldkeep_views::Eviction;
 
 const ROWS: u32 = 3000;
-const VIEWERS: std::ops::Range<u32> = 10..50;
+const CONNECTIONS: std::ops::Range<u32> = 10..50;
 const COMMITS: usize = 60;
 /// For the row that a commit writes, and for each that it changes in some cache.
 const WORK_PER_ROW_MAX: usize = 600;
@@ -118,7 +118,7 @@ fn play(seed: u64) {
         ..Select::default()
     };
     let context = format!("seed {seed}: {:?}\n{schema:?}", select.query());
-    VIEWERS.for_each(|client| stage.set(client, 0, select.query()).expect(&context));
+    CONNECTIONS.for_each(|client| stage.set(client, 0, select.query()).expect(&context));
     let (mut work, mut effect) = (0, 0);
     for _ in 0..COMMITS {
         let table = rng.choice(&schema.tables).unwrap();
@@ -137,10 +137,10 @@ fn play(seed: u64) {
         work <= WORK_PER_ROW_MAX,
         "work of {work} for each row, with {effect} changed, {context}"
     );
-    let expected = sqlite.answer(&schema, &select, principal(VIEWERS.start));
+    let expected = sqlite.answer(&schema, &select, principal(CONNECTIONS.start));
     let expected = expected.into_iter().map(|(_, row)| (select.table, row));
     assert_eq!(
-        stage.caches[&VIEWERS.start].rows(),
+        stage.caches[&CONNECTIONS.start].rows(),
         expected.collect(),
         "{context}"
     );
@@ -163,7 +163,7 @@ fn follow(seed: u64) -> usize {
     };
     let context = format!("seed {seed}: {:?}\n{schema:?}", select.query());
     FOLLOWERS.for_each(|client| stage.set(client, 0, select.query()).expect(&context));
-    let mut postponed = 0;
+    let mut too_long = 0;
     for table in schema.tables.iter().cycle().take(4) {
         let (row, before) = (row(&mut rng, table, 0), stage.views.commit_work());
         stage.pass(Duration::from_secs(1));
@@ -171,9 +171,9 @@ fn follow(seed: u64) -> usize {
         sqlite.put(table, row);
         let work = stage.views.commit_work() - before;
         assert!(work <= COMMIT_WORK_MAX, "work of {work}, {context}");
-        postponed += stage.catch_up();
+        too_long += stage.catch_up();
         for (client, why) in std::mem::take(&mut stage.evicted) {
-            assert_eq!(why, Eviction::Postponed, "{context}");
+            assert_eq!(why, Eviction::TooLong, "{context}");
             stage.resnapshot(client).unwrap();
         }
         for client in [FOLLOWERS.start, FOLLOWERS.end - 1] {
@@ -186,7 +186,7 @@ fn follow(seed: u64) -> usize {
             );
         }
     }
-    postponed
+    too_long
 }
 
 #[test]

@@ -186,8 +186,8 @@ impl Sqlite {
             .connection
             .prepare_cached(&select.sql(schema, principal.admin)))
         .unwrap();
-        let viewer = [("viewer".to_owned(), Value::Identity(principal.identity))];
-        for (name, value) in select.parameters.iter().chain(&viewer) {
+        let connection = [("viewer".to_owned(), Value::Identity(principal.identity))];
+        for (name, value) in select.parameters.iter().chain(&connection) {
             if let Some(index) = statement.parameter_index(&format!(":{name}")).unwrap() {
                 statement.raw_bind_parameter(index, to_sql(value)).unwrap();
             }

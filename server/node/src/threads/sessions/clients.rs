@@ -13,17 +13,17 @@ use mio::{Events, Registry, Token};
 use slab::Slab;
 use tokio::sync::mpsc::UnboundedSender;
 use worldkeep_net::{Scratch, Wire, websocket};
-use worldkeep_parts::{ConnectionId, Sent, Sockets};
+use worldkeep_parts::{ConnectionSlot, Sent, Sockets};
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Clock, Moment};
-use worldkeep_sessions::{Shard, SharedFrame};
+use worldkeep_sessions::{ConnectionGroup, SharedFrame};
 use worldkeep_store::{Burst, CacheLine};
 use worldkeep_transport::datagram::{DATAGRAM_BYTES_MAX, Path, write_address};
 
 use super::datagrams::{self, Datagrams, Output, Peer};
 use super::reading::Inbound;
 use super::survey::Survey;
-use super::{NewSocket, Seat, ToSessions};
+use super::{LiveCount, NewSocket, ToSessions};
 use crate::admission::Ticket;
 use crate::clock;
 
@@ -48,7 +48,7 @@ pub(super) struct Clients {
     sockets: Slab<Socket>,
     /// Indexed by connection.
     ends: Vec<End>,
-    in_process: HashMap<u64, (ConnectionId, UnboundedSender<Vec<u8>>)>,
+    in_process: HashMap<u64, (ConnectionSlot, UnboundedSender<Vec<u8>>)>,
     /// Sockets to read in the next turn. A key here may have been reused, which costs one idle read.
     unread: Vec<usize>,
     lingering: HashMap<usize, Lingering>,
@@ -75,7 +75,7 @@ struct Socket {
     queued_for_read: bool,
     _ticket: Arc<Ticket>,
     /// Counts it among the node's clients, for whom a drain waits.
-    seat: Option<Seat>,
+    seat: Option<LiveCount>,
 }
 
 struct Lingering {
@@ -104,11 +104,11 @@ impl Clients {
         }
     }
 
-    pub fn handle(&mut self, clock: Clock, message: ToSessions, shard: &mut Shard) {
+    pub fn handle(&mut self, clock: Clock, message: ToSessions, group: &mut ConnectionGroup) {
         match message {
-            ToSessions::Socket(socket) => self.adopt(clock, *socket, shard),
+            ToSessions::Socket(socket) => self.adopt(clock, *socket, group),
             ToSessions::Datagram(tunnel, mut queued) => {
-                self.take_datagram(clock, Peer::Tunnel(tunnel), &mut queued.datagram, shard);
+                self.take_datagram(clock, Peer::Tunnel(tunnel), &mut queued.datagram, group);
             }
             ToSessions::Survey(metrics) => {
                 self.survey
@@ -118,23 +118,23 @@ impl Clients {
                     });
             }
             ToSessions::Attach { number, frames } => {
-                let connection = self.connect(clock, End::InProcess(number), shard);
+                let connection = self.connect(clock, End::InProcess(number), group);
                 self.in_process.insert(number, (connection, frames));
             }
             ToSessions::Message { number, message } => {
                 if let Some((connection, _)) = self.in_process.get(&number) {
-                    shard.received(clock, *connection, &message);
+                    group.received(clock, *connection, &message);
                 }
             }
             ToSessions::Detach { number } => {
                 if let Some((connection, _)) = self.in_process.remove(&number) {
-                    shard.disconnected(connection);
+                    group.disconnected(connection);
                 }
             }
         }
     }
 
-    fn adopt(&mut self, clock: Clock, new: NewSocket, shard: &mut Shard) {
+    fn adopt(&mut self, clock: Clock, new: NewSocket, group: &mut ConnectionGroup) {
         let NewSocket {
             mut wire,
             mut early_bytes,
@@ -159,11 +159,11 @@ impl Clients {
                 return;
             }
         }
-        let mut inbound = Inbound::new(self.connect(clock, End::Socket(key), shard), path);
+        let mut inbound = Inbound::new(self.connect(clock, End::Socket(key), group), path);
         if let Some(limit) = &ticket.over_limit {
-            inbound.refuse(CloseReason::OverLimit(limit.to_string()), shard);
+            inbound.refuse(CloseReason::OverLimit(limit.to_string()), group);
         }
-        inbound.feed(clock, &mut early_bytes, &mut self.held_bytes, shard);
+        inbound.feed(clock, &mut early_bytes, &mut self.held_bytes, group);
         self.sockets.insert(Socket {
             wire,
             inbound: Some(inbound),
@@ -174,8 +174,8 @@ impl Clients {
         self.unread.push(key);
     }
 
-    fn connect(&mut self, clock: Clock, end: End, shard: &mut Shard) -> ConnectionId {
-        let connection = shard.connected(clock.now);
+    fn connect(&mut self, clock: Clock, end: End, group: &mut ConnectionGroup) -> ConnectionSlot {
+        let connection = group.connected(clock.now);
         let slot = connection.0 as usize;
         self.ends.resize(self.ends.len().max(slot + 1), end);
         self.ends[slot] = end;
@@ -188,7 +188,7 @@ impl Clients {
     }
 
     /// Acts on the sockets that are ready. Returns whether any was read.
-    pub fn serve(&mut self, clock: Clock, ready: &Events, shard: &mut Shard) -> bool {
+    pub fn serve(&mut self, clock: Clock, ready: &Events, group: &mut ConnectionGroup) -> bool {
         for event in ready {
             if let (datagrams::TOKEN, Some(datagrams)) = (event.token(), &mut self.datagrams) {
                 datagrams.is_readable = true;
@@ -204,17 +204,17 @@ impl Clients {
             }
             if event.is_writable()
                 && socket.wire.unsent_bytes() > 0
-                && self.flush(clock.now, key, shard).is_err()
+                && self.flush(clock.now, key, group).is_err()
             {
-                self.disconnect(key, shard);
+                self.disconnect(key, group);
             }
         }
         let any = self.have_unread();
-        self.read_datagrams(clock, shard);
+        self.read_datagrams(clock, group);
         let mut unread = std::mem::take(&mut self.unread);
         unread.retain(|&key| {
-            self.read(clock, key, shard).unwrap_or_else(|_| {
-                self.disconnect(key, shard);
+            self.read(clock, key, group).unwrap_or_else(|_| {
+                self.disconnect(key, group);
                 false
             })
         });
@@ -222,7 +222,7 @@ impl Clients {
         any
     }
 
-    fn read_datagrams(&mut self, clock: Clock, shard: &mut Shard) {
+    fn read_datagrams(&mut self, clock: Clock, group: &mut ConnectionGroup) {
         let mut buffers = std::mem::take(&mut self.received);
         for _ in 0..DATAGRAMS_PER_TURN / PATHS_AT_ONCE {
             let Some(datagrams) = self.datagrams.as_mut().filter(|each| each.is_readable) else {
@@ -234,9 +234,9 @@ impl Clients {
             let keys = received.iter().map(|(bytes, _)| Datagrams::key_of(bytes));
             self.prefetch_sockets(keys.clone().flatten());
             let inbound = keys.filter_map(|key| self.sockets.get(key?)?.inbound.as_ref());
-            shard.prefetch(inbound.map(|it| it.connection));
+            group.prefetch(inbound.map(|it| it.connection));
             for (datagram, from) in received {
-                self.take_datagram(clock, from, datagram, shard);
+                self.take_datagram(clock, from, datagram, group);
             }
         }
         self.received = buffers;
@@ -258,32 +258,38 @@ impl Clients {
     }
 
     #[inline]
-    fn take_datagram(&mut self, clock: Clock, from: Peer, datagram: &mut [u8], shard: &mut Shard) {
+    fn take_datagram(
+        &mut self,
+        clock: Clock,
+        from: Peer,
+        datagram: &mut [u8],
+        group: &mut ConnectionGroup,
+    ) {
         if let Some(key) = Datagrams::key_of(datagram)
             && let Some(inbound) = (self.sockets.get_mut(key)).and_then(|to| to.inbound.as_mut())
-            && inbound.take_datagram(clock, from, datagram, shard)
+            && inbound.take_datagram(clock, from, datagram, group)
             && let (Some(datagrams), Some(client)) = (&self.datagrams, &mut inbound.path)
         {
             datagrams.heard(client, from);
             if let Some(Err(_)) = self.drive_path(clock.now, key, |_, _| {}) {
-                self.disconnect(key, shard);
+                self.disconnect(key, group);
             }
         }
     }
 
     /// Gives each path that is due its turn. Returns when the next one is.
-    pub fn tend_paths(&mut self, now: Moment, shard: &mut Shard) -> Option<Moment> {
+    pub fn tend_paths(&mut self, now: Moment, group: &mut ConnectionGroup) -> Option<Moment> {
         let datagrams = self.datagrams.as_mut()?;
-        datagrams.has_room = shard.has_room(now);
-        datagrams.is_busy = !shard.hold(now).is_zero();
-        datagrams.is_network_full = shard.is_network_full(now);
+        datagrams.has_room = group.has_room(now);
+        datagrams.is_busy = !group.hold(now).is_zero();
+        datagrams.is_network_full = group.is_network_full(now);
         for keys in datagrams.timers.take_due(now).chunks(PATHS_AT_ONCE) {
             self.prefetch_sockets(keys.iter().copied());
             for &key in keys {
                 if self.sockets.contains(key)
                     && let Some(Err(_)) = self.drive_path(now, key, |_, _| {})
                 {
-                    self.disconnect(key, shard);
+                    self.disconnect(key, group);
                 }
             }
         }
@@ -308,23 +314,23 @@ impl Clients {
         Some((self.datagrams.as_mut()?).drive(now, (key, client), (wire, &mut self.scratch), act))
     }
 
-    fn flush(&mut self, now: Moment, key: usize, shard: &mut Shard) -> io::Result<()> {
+    fn flush(&mut self, now: Moment, key: usize, group: &mut ConnectionGroup) -> io::Result<()> {
         let socket = &mut self.sockets[key];
         let before = socket.wire.unsent_bytes();
         socket.wire.flush()?;
         match &socket.inbound {
             Some(inbound) if (1..before).contains(&socket.wire.unsent_bytes()) => {
-                shard.took_some(now, inbound.connection)
+                group.took_some(now, inbound.connection)
             }
             _ if socket.wire.unsent_bytes() > 0 => {}
-            Some(inbound) => shard.writable(inbound.connection),
+            Some(inbound) => group.writable(inbound.connection),
             None => self.linger(now, key)?,
         }
         Ok(())
     }
 
     /// Returns whether there is more to read.
-    fn read(&mut self, clock: Clock, key: usize, shard: &mut Shard) -> io::Result<bool> {
+    fn read(&mut self, clock: Clock, key: usize, group: &mut ConnectionGroup) -> io::Result<bool> {
         let Some(socket) = self.sockets.get_mut(key) else {
             return Ok(false);
         };
@@ -333,9 +339,9 @@ impl Clients {
         let Some(inbound) = &mut socket.inbound else {
             return Ok(received.more);
         };
-        let heard = inbound.feed(clock, received.bytes, &mut self.held_bytes, shard);
+        let heard = inbound.feed(clock, received.bytes, &mut self.held_bytes, group);
         if heard.closed {
-            shard.disconnected(inbound.connection);
+            group.disconnected(inbound.connection);
             self.close_socket(key);
             return Ok(true);
         }
@@ -350,14 +356,14 @@ impl Clients {
         Ok(more)
     }
 
-    fn disconnect(&mut self, key: usize, shard: &mut Shard) {
+    fn disconnect(&mut self, key: usize, group: &mut ConnectionGroup) {
         if let Some(connection) = self.remove(key) {
-            shard.disconnected(connection);
+            group.disconnected(connection);
         }
     }
 
     /// Returns the socket's connection, if it still had one.
-    fn remove(&mut self, key: usize) -> Option<ConnectionId> {
+    fn remove(&mut self, key: usize) -> Option<ConnectionSlot> {
         self.lingering_bytes -= self
             .lingering
             .remove(&key)
@@ -440,7 +446,7 @@ impl Clients {
 }
 
 impl Sockets for Clients {
-    fn send(&mut self, connection: ConnectionId, frame: &[u8]) -> Sent {
+    fn send(&mut self, connection: ConnectionSlot, frame: &[u8]) -> Sent {
         let key = match self.ends[connection.0 as usize] {
             End::Socket(key) => key,
             End::InProcess(number) => {
@@ -461,7 +467,7 @@ impl Sockets for Clients {
         self.after_sending(key, sent)
     }
 
-    fn send_shared(&mut self, connection: ConnectionId, frame: SharedFrame) -> Sent {
+    fn send_shared(&mut self, connection: ConnectionSlot, frame: SharedFrame) -> Sent {
         let End::Socket(key) = self.ends[connection.0 as usize] else {
             return self.send(connection, &frame.into_bytes());
         };
@@ -481,15 +487,15 @@ impl Sockets for Clients {
         self.after_sending(key, sent)
     }
 
-    fn prefetch(&self, connections: &[ConnectionId]) {
-        let key = |connection: &ConnectionId| match self.ends[connection.0 as usize] {
+    fn prefetch(&self, connections: &[ConnectionSlot]) {
+        let key = |connection: &ConnectionSlot| match self.ends[connection.0 as usize] {
             End::Socket(key) => Some(key),
             End::InProcess(_) => None,
         };
         self.prefetch_sockets(connections.iter().filter_map(key));
     }
 
-    fn close(&mut self, connection: ConnectionId) {
+    fn close(&mut self, connection: ConnectionSlot) {
         match self.ends[connection.0 as usize] {
             End::Socket(key) => self.close_socket(key),
             End::InProcess(number) => _ = self.in_process.remove(&number),

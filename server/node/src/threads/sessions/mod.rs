@@ -1,4 +1,4 @@
-//! A session thread: one shard of sessions, and its clients' sockets.
+//! A session thread: one connection group, and its clients' sockets.
 //!
 //! Each connection gets one read a turn, so a client that floods waits behind the others.
 
@@ -15,10 +15,10 @@ use std::time::Duration;
 use mio::{Events, Poll};
 use tokio::sync::mpsc::UnboundedSender;
 use worldkeep_net::Wire;
-use worldkeep_parts::{Part, Post, ShardPart};
+use worldkeep_parts::{ConnectionGroupPart, MailOut, Part};
 
 use super::tunnels::{Queued, Tunnel};
-use super::{Courier, Router, slack};
+use super::{MailSender, Router, slack};
 use crate::admission::Ticket;
 use crate::clock;
 use crate::process::{self, Priority};
@@ -56,7 +56,7 @@ pub(crate) struct NewSocket {
     pub early_bytes: Vec<u8>,
     /// What the connection holds for as long as it lasts.
     pub ticket: Arc<Ticket>,
-    pub seat: Seat,
+    pub seat: LiveCount,
     /// Set if the handshake agreed on a path for datagrams.
     pub carrier: Option<Carrier>,
     pub datagram_address: Option<std::net::SocketAddr>,
@@ -64,9 +64,9 @@ pub(crate) struct NewSocket {
 
 /// Counts things of one kind, such as a thread's sockets: each holds a clone.
 #[derive(Clone, Default)]
-pub(crate) struct Seat(Arc<()>);
+pub(crate) struct LiveCount(Arc<()>);
 
-impl Seat {
+impl LiveCount {
     pub fn taken(&self) -> usize {
         Arc::strong_count(&self.0) - 1
     }
@@ -74,29 +74,32 @@ impl Seat {
 
 pub(crate) fn spawn(
     number: usize,
-    mut part: ShardPart,
+    mut part: ConnectionGroupPart,
     mut poll: Poll,
     ports: Option<Ports>,
     router: &Arc<Router>,
 ) -> io::Result<()> {
-    let (mailbox, mut courier) = (Arc::clone(&router.shards[number]), Courier::new(router));
+    let (mailbox, mut mail_sender) = (
+        Arc::clone(&router.connection_groups[number]),
+        MailSender::new(router),
+    );
     let router = Arc::clone(router);
     let counts = Arc::clone(&router.datagram_counts[number]);
     let datagrams = ports.map(|ports| Datagrams::new(ports, number, counts, poll.registry()));
     let mut clients = Clients::new(poll.registry().try_clone()?, datagrams.transpose()?);
     process::spawn(format!("sessions-{number}"), Priority::Normal, move || {
-        let (mut letters, mut post) = (Vec::new(), Post::new());
-        let (mut first_letters, mut read_at) = (Vec::new(), clock::now());
+        let (mut envelopes, mut mail_out) = (Vec::new(), MailOut::new());
+        let (mut first_envelopes, mut read_at) = (Vec::new(), clock::now());
         let mut ready = Events::with_capacity(EVENTS_PER_TURN);
         loop {
             let clock = clock::read();
             let paths = clients.tend_paths(clock.now, &mut part.sessions);
             let wakes = [
                 paths,
-                part.poll(clock, &mut post),
+                part.poll(clock, &mut mail_out),
                 clients.expire(clock.now),
             ];
-            courier.deliver(&mut post, None);
+            mail_sender.deliver(&mut mail_out, None);
             let unread = clients.have_unread().then_some(clock.now);
             let wake = wakes.into_iter().chain([unread]).flatten().min();
             let hold = part.sessions.processor_hold(clock.now);
@@ -105,27 +108,27 @@ pub(crate) fn spawn(
             let timeout = wake.map(clock::until);
             let rests = !slack.is_zero() && timeout != Some(Duration::ZERO);
             if rests {
-                // A release ends the rest, so that results leave at once.
-                mailbox.wait(Some(slack), &mut first_letters);
+                // A delta batch ends the rest, so that results leave at once.
+                mailbox.wait(Some(slack), &mut first_envelopes);
                 std::thread::sleep(clock::until(next_read));
             }
             if slack.is_zero() || unread.is_some() || clock::now() >= next_read {
                 let timeout = if rests { Some(Duration::ZERO) } else { timeout };
-                mailbox.wait_with_sockets(&mut poll, &mut ready, timeout, &mut letters);
+                mailbox.wait_with_sockets(&mut poll, &mut ready, timeout, &mut envelopes);
                 read_at = clock::now();
             } else {
                 ready.clear();
-                mailbox.wait(Some(Duration::ZERO), &mut letters);
+                mailbox.wait(Some(Duration::ZERO), &mut envelopes);
             }
 
             let clock = clock::read();
             if clients.serve(clock, &ready, &mut part.sessions) {
                 // Calls start on their way before the fan-out and the writes below take their time.
-                part.poll(clock, &mut post);
-                courier.deliver(&mut post, None);
+                part.poll(clock, &mut mail_out);
+                mail_sender.deliver(&mut mail_out, None);
             }
-            for letter in first_letters.drain(..).chain(letters.drain(..)) {
-                if let Some(local) = letter.open(&mut part, clock, &mut post) {
+            for envelope in first_envelopes.drain(..).chain(envelopes.drain(..)) {
+                if let Some(local) = envelope.open(&mut part, clock, &mut mail_out) {
                     clients.handle(clock, local, &mut part.sessions);
                 }
             }

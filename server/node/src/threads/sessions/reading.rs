@@ -1,13 +1,13 @@
-//! Turns a socket's bytes into messages for its shard, within limits that the shard cannot see.
+//! Turns a socket's bytes into messages for its connection group, within limits that the connection group cannot see.
 
 use std::time::Duration;
 
 use tokio::sync::{Semaphore, SemaphorePermit};
 use worldkeep_net::websocket::{Decoder, Ending, Listener};
-use worldkeep_parts::ConnectionId;
+use worldkeep_parts::ConnectionSlot;
 use worldkeep_protocol::{CloseReason, MESSAGE_BYTES_MAX};
 use worldkeep_schema::{Clock, Moment};
-use worldkeep_sessions::{LinkReport, Shard};
+use worldkeep_sessions::{ConnectionGroup, LinkReport};
 use worldkeep_transport::datagram::{PIECE_OVERHEAD_BYTES, Violation};
 
 use super::datagrams::{ClientPath, Peer};
@@ -27,7 +27,7 @@ const REPEATS_MAX: u32 = 4096;
 
 /// The reading half of a connection.
 pub(super) struct Inbound {
-    pub connection: ConnectionId,
+    pub connection: ConnectionSlot,
     pub path: Option<Box<ClientPath>>,
     /// `None` once the connection was refused, after which its bytes are skipped.
     decoder: Option<Decoder>,
@@ -47,7 +47,7 @@ pub(super) struct Heard {
 }
 
 impl Inbound {
-    pub fn new(connection: ConnectionId, path: Option<Box<ClientPath>>) -> Self {
+    pub fn new(connection: ConnectionSlot, path: Option<Box<ClientPath>>) -> Self {
         Self {
             connection,
             path,
@@ -65,7 +65,7 @@ impl Inbound {
         clock: Clock,
         bytes: &mut [u8],
         all_held: &mut usize,
-        shard: &mut Shard,
+        group: &mut ConnectionGroup,
     ) -> Heard {
         let Some(decoder) = &mut self.decoder else {
             return Heard::default();
@@ -78,14 +78,14 @@ impl Inbound {
             clock,
             connection: self.connection,
             path: self.path.as_deref_mut(),
-            shard,
+            group,
             ping: None,
             other_frames: 0,
             repeats_left: &mut self.repeats_left,
         };
         let has_bytes = !bytes.is_empty();
         let ending = decoder.feed(bytes, &mut delivery).err();
-        let is_player = delivery.shard.message_bytes_max(self.connection) <= MESSAGE_BYTES_MAX;
+        let is_player = delivery.group.message_bytes_max(self.connection) <= MESSAGE_BYTES_MAX;
         let heard = Heard {
             ping: delivery.ping,
             closed: matches!(ending, Some(Ending::Closed(_))),
@@ -99,7 +99,7 @@ impl Inbound {
         };
         let refusal = match ending {
             Some(Ending::TooLarge(_)) => CloseReason::TooLarge {
-                limit: shard.message_bytes_max(self.connection) as u64,
+                limit: group.message_bytes_max(self.connection) as u64,
             },
             Some(Ending::Malformed(problem)) => CloseReason::Malformed(problem.to_owned()),
             None if is_player && self.other_frames > OTHER_FRAMES_MAX => CloseReason::OverLimit(
@@ -114,12 +114,12 @@ impl Inbound {
             Some(Ending::Closed(_)) | None => {
                 *all_held += held;
                 if held > 0 && has_bytes {
-                    shard.heard(clock.now, self.connection);
+                    group.heard(clock.now, self.connection);
                 }
                 return heard;
             }
         };
-        self.refuse(refusal, shard);
+        self.refuse(refusal, group);
         heard
     }
 
@@ -129,14 +129,14 @@ impl Inbound {
         clock: Clock,
         from: Peer,
         datagram: &mut [u8],
-        shard: &mut Shard,
+        group: &mut ConnectionGroup,
     ) -> bool {
         let (Some(client), connection) = (&mut self.path, self.connection) else {
             return false;
         };
         let mut deliver = |message: &[u8]| {
             self.repeats_left = REPEATS_MAX.min(self.repeats_left + 1);
-            shard.received(clock, connection, message);
+            group.received(clock, connection, message);
         };
         let taken = (client.path).receive_datagram(clock.now, from, datagram, &mut deliver);
         if let Some((sent_at, delay)) = client.path.take_delay() {
@@ -147,21 +147,21 @@ impl Inbound {
                 loss,
                 span,
             };
-            shard.hear_link(clock.now, report);
+            group.hear_link(clock.now, report);
         }
         taken.unwrap_or_else(|violation| {
-            close_for(&violation, connection, shard);
+            close_for(&violation, connection, group);
             false
         })
     }
 
     /// Its unfinished message must not be counted in `all_held`.
-    pub fn refuse(&mut self, reason: CloseReason, shard: &mut Shard) {
+    pub fn refuse(&mut self, reason: CloseReason, group: &mut ConnectionGroup) {
         (self.decoder, self.upload) = (None, None);
-        shard.close(self.connection, reason);
+        group.close(self.connection, reason);
     }
 
-    pub fn end(self, all_held: &mut usize) -> ConnectionId {
+    pub fn end(self, all_held: &mut usize) -> ConnectionSlot {
         *all_held -= self.decoder.map_or(0, |decoder| decoder.held_bytes());
         self.connection
     }
@@ -169,9 +169,9 @@ impl Inbound {
 
 struct Delivery<'a> {
     clock: Clock,
-    connection: ConnectionId,
+    connection: ConnectionSlot,
     path: Option<&'a mut ClientPath>,
-    shard: &'a mut Shard,
+    group: &'a mut ConnectionGroup,
     ping: Option<Vec<u8>>,
     other_frames: u32,
     repeats_left: &'a mut u32,
@@ -180,14 +180,14 @@ struct Delivery<'a> {
 impl Listener for Delivery<'_> {
     fn message_bytes_max(&self) -> usize {
         let overhead = self.path.as_ref().map_or(0, |_| PIECE_OVERHEAD_BYTES);
-        self.shard.message_bytes_max(self.connection) + overhead
+        self.group.message_bytes_max(self.connection) + overhead
     }
 
     fn message(&mut self, bytes: &[u8]) {
         let mut count = 0;
         let mut deliver = |message: &[u8]| {
             count += 1;
-            self.shard.received(self.clock, self.connection, message);
+            self.group.received(self.clock, self.connection, message);
         };
         let Some(client) = &mut self.path else {
             return deliver(bytes);
@@ -197,7 +197,7 @@ impl Listener for Delivery<'_> {
         }
         if let Err(violation) = (client.path).receive_reliable(self.clock.now, bytes, &mut deliver)
         {
-            close_for(&violation, self.connection, self.shard);
+            close_for(&violation, self.connection, self.group);
         }
         match (*self.repeats_left + count).checked_sub(u32::from(count == 0)) {
             Some(left) => *self.repeats_left = REPEATS_MAX.min(left),
@@ -211,6 +211,6 @@ impl Listener for Delivery<'_> {
     }
 }
 
-fn close_for(violation: &Violation, connection: ConnectionId, shard: &mut Shard) {
-    shard.close(connection, CloseReason::Malformed(violation.to_string()));
+fn close_for(violation: &Violation, connection: ConnectionSlot, group: &mut ConnectionGroup) {
+    group.close(connection, CloseReason::Malformed(violation.to_string()));
 }

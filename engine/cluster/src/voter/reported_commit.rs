@@ -1,0 +1,374 @@
+//! A commit that this voter has heard of, and does not hold.
+//!
+//! Nearly always it only lags. But the two disks with that commit may both be lost, or be those of
+//! processes without a seat, and the restart rule sees only the disks in the seats. So the voter
+//! tells the others of the commit, and helps to elect no log that lacks it. Once all of them have
+//! answered that they lack it too, it records a [loss](super::loss), which waits for an operator.
+//!
+//! Word counts from any process, even a stray one. It can only hold up an election, and only until
+//! a voter shows a commit of another history.
+//!
+//! An operator gives up all that lies past the best log, whoever may tell of it. So the voters pass
+//! that on too, and heed no such word until the world has gone on, or could have without
+//! any of them knowing.
+//!
+//! Word that comes once the world has gone on can save nothing, but the voter tells its operator.
+
+use std::collections::BTreeSet;
+
+use worldkeep_log::Position;
+use worldkeep_schema::{Codec, Moment, WorldId};
+
+use super::remembered_commits::{RememberedCommits, are_at_odds};
+use super::store::Store;
+use super::{Phase, Voter};
+use crate::context::Context;
+use crate::incarnation::Incarnations;
+use crate::wire::{Answer, Message, Raft, WirePosition};
+use crate::{ErasedEntries, Role, VOTERS, VoterId};
+
+/// An operator's consent to going on from the best log.
+#[derive(Clone, Copy, Debug, Codec)]
+struct Waiver {
+    /// The end of that log.
+    kept: WirePosition,
+    /// The voters' term at the time. What a primary commits in a later one is not given up.
+    term: u64,
+    runs: Incarnations,
+}
+
+impl Waiver {
+    /// Any commit since takes two voters. So one of them can tell of it, until two have restarted.
+    fn has_lapsed(&self, store: &Store) -> bool {
+        store.incarnations().changes_since(self.runs) >= 2
+    }
+}
+
+/// What a voter passes on in its answers.
+#[derive(Clone, Debug, Codec)]
+pub(crate) struct Word {
+    /// They end at a commit that it has only heard of, or are empty.
+    commits: RememberedCommits,
+    disputed: WirePosition,
+    waiver: Option<Waiver>,
+    has_heard_edges: bool,
+}
+
+#[derive(Default)]
+pub(super) struct ReportedCommit {
+    /// They end at the commit, and tell its history from others.
+    commits: RememberedCommits,
+    /// Drawn once there is no primary to send it. An answer without this may be older than the commit.
+    nonce: Option<u64>,
+    /// The voters that have answered to that, with a log that ends before the commit.
+    lacking: BTreeSet<VoterId>,
+    /// Whoever holds this one will go on telling of it.
+    given_up: Position,
+    /// That of the last word that was at odds with this voter's commits. When a third voter passes
+    /// it on, it may not reach back far enough to show that.
+    foreign_term: u64,
+    /// The furthest commit that it has given up for a fork that it still sees. Those whom it has told
+    /// of that commit must hear this too, since its holder may stop before they can ask.
+    disputed: Position,
+    /// Held until this voter knows of a commit that was made after it.
+    waiver: Option<Waiver>,
+    /// The latest word that it has silenced, and that may be of a commit since.
+    waived: RememberedCommits,
+    /// The term of this voter's last commit, and the later ones that it has been in. Empty until the run
+    /// has served, so that no erased history has any, or holds a waiver, which silences such a history.
+    terms: BTreeSet<u64>,
+    /// This run has yet to serve, and knows that a disk has lost data or takes no part.
+    misses_a_disk: bool,
+    /// Some voter has run for as long as an edge can take to dial it again.
+    has_heard_edges: bool,
+    /// The furthest commit of another process that this voter's history has replaced.
+    erased: Option<ErasedEntries>,
+    /// The longest log of an edge that has passed through none of those terms.
+    unproved: Option<(WorldId, RememberedCommits)>,
+    next_word_of_unproved: Moment,
+}
+
+impl ReportedCommit {
+    fn missing(&self, store: &Store) -> Option<Position> {
+        Some(self.commits.last()).filter(|commit| *commit > store.log.end())
+    }
+
+    fn hear(&mut self, store: &Store, commits: RememberedCommits) {
+        let commit = commits.last();
+        self.note_if_erased(store, &commits);
+        if commits.positions().any(|it| store.is_contradicted_by(it)) {
+            self.foreign_term = commit.term;
+            if commits.include(self.commits.last()) {
+                self.give_up();
+            }
+            return;
+        }
+        let is_news = commit > self.commits.last().max(store.log.end())
+            && (commit.term != self.given_up.term || commit > self.given_up)
+            && commit.term != self.foreign_term;
+        if !is_news {
+            return;
+        }
+        match self.waiver.filter(|it| commit > it.kept.0) {
+            None => {
+                (self.commits, self.nonce) = (commits, None);
+                self.lacking.clear();
+            }
+            Some(it) if commit.term > it.term && commit > self.waived.last() => {
+                self.waived = commits
+            }
+            Some(_) => {}
+        }
+    }
+
+    /// Goes by the remembered commits, since the log may be pruned past these commits.
+    fn note_if_erased(&mut self, store: &Store, commits: &RememberedCommits) {
+        let (own, last) = (store.remembered_commits(), commits.last().index);
+        let is_erased = commits.positions().any(|it| own.contradict(it));
+        if is_erased && self.erased.is_none_or(|known| known.last < last) {
+            let first = own.shared_through(commits) + 1;
+            let erased = self.erased.insert(ErasedEntries { first, last });
+            tracing::error!("{erased}");
+        }
+    }
+
+    pub fn erased(&self) -> Option<ErasedEntries> {
+        self.erased
+    }
+
+    pub fn accept_loss(&mut self, store: &Store, kept: Position) {
+        let (kept, term, runs) = (WirePosition(kept), store.term(), store.incarnations());
+        self.waived = RememberedCommits::default();
+        self.waive(Waiver { kept, term, runs });
+    }
+
+    fn waive(&mut self, waiver: Waiver) {
+        self.waiver = Some(waiver);
+        if self.commits.last() > waiver.kept.0 {
+            self.give_up();
+        }
+    }
+
+    fn has_seen_term_of(&self, store: &Store, commits: &RememberedCommits) -> bool {
+        let terms = self.terms.range(store.committed().term..);
+        (commits.positions()).any(|it| terms.clone().any(|term| *term == it.term))
+    }
+
+    fn note_lost_data(&mut self, lost_through: Position) {
+        self.misses_a_disk |= self.terms.is_empty() && lost_through != Position::default();
+    }
+
+    fn awaits_edges(&self) -> bool {
+        self.misses_a_disk && !self.has_heard_edges
+    }
+
+    fn give_up(&mut self) {
+        if self.commits != RememberedCommits::default() {
+            self.given_up = std::mem::take(&mut self.commits).last();
+        }
+    }
+
+    fn is_at_odds_with(&self, commit: Position) -> bool {
+        self.commits.positions().any(|it| are_at_odds(it, commit))
+    }
+
+    /// Learns from a heartbeat. Returns whether the message would help to elect a log without the commit.
+    pub fn screen(&mut self, store: &Store, message: &Raft) -> bool {
+        match *message {
+            Raft::Heartbeat { commit, .. } if commit.0 > store.log.end() => {
+                self.waiver.take_if(|it| commit.0.term > it.term);
+                self.hear(store, RememberedCommits::default().ending_at(commit.0));
+                false
+            }
+            Raft::Solicit { end, .. } => self.missing(store).is_some_and(|it| end.0 < it),
+            Raft::Vote { granted, .. } => {
+                granted && (self.awaits_edges() || self.missing(store).is_some())
+            }
+            _ => false,
+        }
+    }
+
+    /// For a routine query, while it is open whether that voter lacks the commit.
+    pub fn nonce_for(&self, store: &Store, voter: VoterId) -> Option<u64> {
+        (self.nonce).filter(|_| self.missing(store).is_some() && !self.lacking.contains(&voter))
+    }
+
+    pub fn to_tell(&self, store: &Store) -> Word {
+        let commits = self.missing(store).map(|_| self.commits.clone());
+        Word {
+            commits: commits.unwrap_or_default(),
+            disputed: WirePosition(self.disputed),
+            waiver: self.waiver,
+            has_heard_edges: self.has_heard_edges,
+        }
+    }
+}
+
+impl Voter {
+    pub(super) fn hear_of_commits(&mut self, from: VoterId, is_from_holder: bool, answer: &Answer) {
+        let (reported_commit, committed) = (&mut self.reported_commit, answer.committed.0);
+        let Word {
+            commits,
+            disputed,
+            waiver,
+            has_heard_edges,
+        } = answer.word.clone();
+        reported_commit.has_heard_edges |= has_heard_edges && is_from_holder;
+        if let Some(waiver) = waiver.filter(|_| is_from_holder)
+            && !waiver.has_lapsed(&self.store)
+            && self.store.term() <= waiver.term
+            && self.store.committed() <= waiver.kept.0
+        {
+            reported_commit.waive(waiver);
+        }
+        reported_commit.hear(&self.store, commits);
+        (reported_commit.waiver).take_if(|it| is_from_holder && committed > it.kept.0);
+        reported_commit.hear(&self.store, answer.outline.ending_at(committed));
+        if is_from_holder {
+            reported_commit.note_lost_data(answer.lost_through.0);
+            if reported_commit.is_at_odds_with(committed)
+                || reported_commit.commits.last() == disputed.0
+            {
+                reported_commit.give_up();
+            }
+            if answer.end.0 >= reported_commit.commits.last() {
+                reported_commit.lacking.remove(&from);
+            } else if reported_commit.nonce == Some(answer.nonce) {
+                reported_commit.lacking.insert(from);
+            }
+        }
+    }
+
+    /// An edge may have outlived a rollback of all disks, after which it is the edge that stops. One
+    /// whose log has passed through a term of this run has not.
+    pub(super) fn hear_of_edges_log(&mut self, world: Option<WorldId>, commits: RememberedCommits) {
+        let Some(world) = world else {
+            return;
+        };
+        let reported_commit = &mut self.reported_commit;
+        let is_shorter = |(its, known): &(WorldId, RememberedCommits)| {
+            *its != world || known.last() < commits.last()
+        };
+        if reported_commit.has_seen_term_of(&self.store, &commits) {
+            reported_commit.hear(&self.store, commits);
+        } else if reported_commit.unproved.as_ref().is_none_or(is_shorter) {
+            reported_commit.unproved = Some((world, commits));
+        }
+    }
+
+    /// A voter that has run all along can tell what one that restarted cannot. The edge itself may
+    /// not reach it before the election.
+    fn pass_on_unproved_edge(&mut self, cx: &mut Context) {
+        if let Some((world, commits)) = &self.reported_commit.unproved
+            && cx.world == Some(*world)
+            && commits.last() > self.store.log.end()
+            && cx.tick(
+                &mut self.reported_commit.next_word_of_unproved,
+                cx.tuning.heartbeat,
+            )
+        {
+            for other in (self.contacts.members().iter()).filter(|it| it.id != self.store.id()) {
+                cx.send(other.id, Message::EdgesLog(commits.clone()));
+            }
+        }
+    }
+
+    pub(super) fn hear_of_unproved_edge(&mut self, commits: &RememberedCommits) {
+        if self.reported_commit.has_seen_term_of(&self.store, commits) {
+            self.reported_commit.hear(&self.store, commits.clone());
+        }
+    }
+
+    /// A rollback leaves three whole disks. With fewer, any edge may hold the only copy of a commit.
+    fn heed_unproved_edge(&mut self, cx: &Context) {
+        // One that is out may yet answer during the restart rule.
+        let is_unheard = |out| self.phase.consensus().is_some() && !self.reports.contains_key(&out);
+        let are_fewer = self.voter_done_without().is_some_and(is_unheard)
+            || self.contacts.members().len() < VOTERS;
+        let (reported_commit, is_serving) = (&mut self.reported_commit, self.gate.is_serving());
+        reported_commit.has_heard_edges |=
+            !cx.is_recent(Some(self.started_at), cx.tuning.redial_max);
+        reported_commit.note_lost_data(self.store.lost_through());
+        reported_commit.misses_a_disk |= are_fewer && reported_commit.terms.is_empty();
+        reported_commit.misses_a_disk &= !is_serving;
+        let counts =
+            |world| (is_serving || reported_commit.misses_a_disk) && cx.world == Some(world);
+        match reported_commit
+            .unproved
+            .take_if(|(world, _)| counts(*world))
+        {
+            Some((_, commits)) if is_serving => {
+                reported_commit.note_if_erased(&self.store, &commits)
+            }
+            Some((_, commits)) => reported_commit.hear(&self.store, commits),
+            None => {}
+        }
+    }
+
+    /// Other voters hold back their votes meanwhile, but a world's only voter needs none.
+    pub(super) fn listens_for_edges(&self) -> bool {
+        self.store.is_sole_voter() && self.reported_commit.awaits_edges()
+    }
+
+    pub(super) fn look_for_missing_commit(&mut self, cx: &mut Context) {
+        self.store.is_loss_certain = false;
+        (self.reported_commit.waiver).take_if(|it| self.store.committed() > it.kept.0);
+        if self
+            .reported_commit
+            .waiver
+            .is_none_or(|it| it.has_lapsed(&self.store))
+        {
+            let waived = std::mem::take(&mut self.reported_commit.waived);
+            if self.reported_commit.waiver.take().is_some() {
+                self.reported_commit.hear(&self.store, waived);
+            }
+        }
+        let (terms, committed) = (&mut self.reported_commit.terms, self.store.committed());
+        if self.gate.is_serving() || self.reported_commit.waiver.is_some() || !terms.is_empty() {
+            terms.extend([committed.term, self.store.term()]);
+            terms.retain(|term| *term >= committed.term);
+        }
+        self.heed_unproved_edge(cx);
+        self.pass_on_unproved_edge(cx);
+        let is_forked = matches!(&self.phase, Phase::Recovering(it) if it.has_found_fork());
+        if !is_forked {
+            self.reported_commit.disputed = Position::default();
+        }
+        let Some(commit) = self.reported_commit.missing(&self.store) else {
+            return;
+        };
+        // Of two histories, an operator says which stays, by moving a disk aside.
+        if is_forked {
+            self.reported_commit.disputed = self.reported_commit.disputed.max(commit);
+        }
+        if is_forked || self.reported_commit.is_at_odds_with(self.store.committed()) {
+            return self.reported_commit.give_up();
+        }
+        let is_standing = (self.phase.consensus()).is_some_and(|it| it.role() == Role::Candidate);
+        if self.primary_id(cx).is_some() && !is_standing {
+            self.reported_commit.nonce = None;
+            return;
+        }
+        let members = self.contacts.members().iter().map(|member| member.id);
+        let others = Vec::from_iter(members.filter(|id| *id != self.store.id()));
+        // They may be about to elect a primary, so they are answered before they ask.
+        if self.reported_commit.nonce.is_none() {
+            self.reported_commit.nonce = Some(cx.rng.u64(1..));
+            for voter in &others {
+                self.queries.entry(*voter).or_default();
+            }
+            self.next_query = cx.now;
+        }
+        let out = self.voter_done_without();
+        self.store.is_loss_certain =
+            (others.iter()).all(|id| self.reported_commit.lacking.contains(id) || out == Some(*id));
+        if self.store.is_loss_certain && commit > self.store.lost_through() {
+            tracing::error!(
+                index = commit.index,
+                "an entry was committed that no voter in a seat holds"
+            );
+            self.store.set_lost_through(cx, commit);
+            self.recover_again(cx);
+        }
+    }
+}

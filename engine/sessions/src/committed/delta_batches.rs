@@ -1,0 +1,65 @@
+//! The delta batch being written, and those that connection groups are still reading.
+
+use crate::messages::DeltaBatch;
+use std::collections::VecDeque;
+use std::sync::Arc;
+use worldkeep_schema::Offset;
+use worldkeep_state::World;
+
+/// A finished delta batch's buffers are used again unless they are larger than this.
+const REUSED_BYTES_MAX: usize = 1 << 20;
+/// Connection groups that rest hand several delta batches back at once.
+const SPARES_MAX: usize = 8;
+
+#[derive(Default)]
+pub(super) struct DeltaBatches {
+    pub open: DeltaBatch,
+    unread: VecDeque<(Arc<DeltaBatch>, usize)>,
+    unread_bytes: usize,
+    spares: Vec<DeltaBatch>,
+    last_offset: Offset,
+    closed: u64,
+}
+
+impl DeltaBatches {
+    pub fn unread_bytes(&self) -> usize {
+        self.unread_bytes
+    }
+
+    /// How many have been closed, and how many of those taken back.
+    pub fn counts(&self) -> (u64, u64) {
+        (self.closed, self.closed - self.unread.len() as u64)
+    }
+
+    /// Takes back the delta batches that every connection group has dropped.
+    pub fn reclaim(&mut self) {
+        while let Some((delta_batch, size)) =
+            self.unread.pop_front_if(|(r, _)| Arc::strong_count(r) == 1)
+        {
+            self.unread_bytes -= size;
+            if size <= REUSED_BYTES_MAX && self.spares.len() < SPARES_MAX {
+                self.spares.extend(Arc::into_inner(delta_batch));
+            }
+        }
+    }
+
+    /// Ends the open delta batch at the world's offset, if connection groups have a use for it.
+    pub fn close(&mut self, world: Option<&World>, has_clients: bool) -> Option<Arc<DeltaBatch>> {
+        let offset = world.map_or(Offset(0), World::offset);
+        if self.open.entries.is_empty() && (offset == self.last_offset || !has_clients) {
+            self.open.clear();
+            return None;
+        }
+        self.last_offset = offset;
+        self.open.offset = offset;
+        self.open.memory_limit = world.and_then(World::memory_limit);
+        let mut next = self.spares.pop().unwrap_or_default();
+        next.clear();
+        let delta_batch = Arc::new(std::mem::replace(&mut self.open, next));
+        let size = delta_batch.size();
+        self.unread_bytes += size;
+        self.closed += 1;
+        self.unread.push_back((delta_batch.clone(), size));
+        Some(delta_batch)
+    }
+}

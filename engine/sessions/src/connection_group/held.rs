@@ -1,0 +1,154 @@
+//! The bound on what a group holds for all its clients together.
+//!
+//! Whatever is added is summed at once, and every so many bytes all connections are counted anew.
+//! While too much waits only for its turn to be written, the group reads no further transaction.
+//! So the bound itself is reached only by clients that do not take what they are sent.
+
+use super::{Connection, ConnectionGroup, ConnectionSlot, Phase};
+use std::time::Duration;
+use worldkeep_protocol::CloseReason;
+use worldkeep_schema::Moment;
+
+/// Any link may be this far behind for a moment.
+const BEHIND_MIN: Duration = Duration::from_millis(500);
+/// Queries of this size in all come on top of the bound, so that however low it is, a client can ask.
+const ASKED_BYTES_FREE: usize = 64 << 10;
+
+#[derive(Default)]
+pub(super) struct Held {
+    /// As of the last count.
+    pub bytes: usize,
+    /// Added since then.
+    uncounted: usize,
+    /// In outboxes whose sockets have room, without what is shared.
+    unwritten: usize,
+    /// In Hellos, queries and the requests that wait for those.
+    asked: usize,
+    /// Whether those that were spared keep the group past its bound.
+    is_over: bool,
+}
+
+impl Held {
+    pub fn note_written(&mut self, bytes: usize) {
+        self.unwritten = self.unwritten.saturating_sub(bytes);
+    }
+}
+
+impl Connection {
+    fn asked_bytes(&self) -> usize {
+        match &self.phase {
+            Phase::Live(live) => live.reads.held_bytes() + live.requests.parked_bytes(),
+            Phase::Opening | Phase::Admitted => self.hello_bytes,
+            Phase::Greeting | Phase::Ended => 0,
+        }
+    }
+}
+
+impl ConnectionGroup {
+    pub(super) fn has_too_much_to_write(&self) -> bool {
+        self.held.is_over || self.held.unwritten > self.config.unwritten_bytes_max()
+    }
+
+    /// May close connections.
+    #[inline]
+    pub(super) fn count_held(&mut self, now: Moment, added_bytes: usize) {
+        self.held.uncounted += added_bytes;
+        if self.held.uncounted > self.config.uncounted_bytes_max() {
+            self.count_all(now);
+        }
+    }
+
+    /// May close connections.
+    pub(super) fn count_all(&mut self, now: Moment) {
+        self.held = self.measure();
+        let bytes_max = self.room() + self.held.asked.min(ASKED_BYTES_FREE);
+        if self.held.bytes > bytes_max {
+            self.frames.iter_mut().for_each(|frame| frame.shrink());
+            self.close_furthest_behind(now, bytes_max);
+            self.held = self.measure();
+            self.held.is_over = self.held.bytes > bytes_max;
+        }
+        self.shared.forget_unused();
+        self.known_layouts.forget_unused();
+    }
+
+    /// The bound, less what may be added before the next count.
+    fn room(&self) -> usize {
+        self.config.queued_bytes_max - self.config.uncounted_bytes_max()
+    }
+
+    fn measure(&self) -> Held {
+        let mut held = Held::default();
+        for (slot, connection) in self.connections.iter().enumerate() {
+            held.bytes += self.own_bytes(slot);
+            held.asked += connection.asked_bytes();
+            if matches!(connection.phase, Phase::Live(_)) && connection.blocked.is_none() {
+                held.unwritten += self.frames[slot].own_bytes() + connection.sealed.own_bytes();
+            }
+        }
+        held.bytes += self.shared.bytes();
+        held
+    }
+
+    /// What is held for this connection alone.
+    fn own_bytes(&self, slot: usize) -> usize {
+        let (connection, frame) = (&self.connections[slot], &self.frames[slot]);
+        if !matches!(connection.phase, Phase::Live(_)) {
+            return connection.asked_bytes();
+        }
+        let blocked = (connection.blocked.as_ref()).map_or(0, |blocked| blocked.own_bytes);
+        let outgoing = frame.own_bytes() + frame.spare_bytes() + connection.sealed.own_bytes();
+        outgoing + blocked + connection.asked_bytes()
+    }
+
+    fn share_of_buffers(&self, slot: usize) -> usize {
+        let connection = &self.connections[slot];
+        let blocked = connection.blocked.iter().flat_map(|it| &it.portions);
+        let all = (self.frames[slot].portions().iter()).chain(connection.sealed.portions());
+        all.chain(blocked).map(|it| it.1.share_of_buffer()).sum()
+    }
+
+    /// For how long its socket has taken nothing, or its next live frame has waited. One that is
+    /// reading a snapshot is not behind for that, however long it takes.
+    fn time_behind(&self, now: Moment, slot: usize) -> Duration {
+        let connection = &self.connections[slot];
+        let since = match &connection.blocked {
+            Some(blocked) => Some(blocked.live_since.unwrap_or(blocked.since)),
+            None => connection.sealed.next_live_since(),
+        };
+        since.map_or(Duration::ZERO, |since| now.since(since))
+    }
+
+    /// Outboxes that wait only for their turn to be written are spared, and the others make room.
+    /// Among those that are not behind, or whose end would free little, the largest holders go first.
+    fn close_furthest_behind(&mut self, now: Moment, bytes_max: usize) {
+        let little = bytes_max / self.status.connections.max(1) / 2;
+        let (mut holders, mut spared, mut largest_reader) = (Vec::new(), 0, 0);
+        for (slot, connection) in self.connections.iter().enumerate() {
+            let mut bytes = self.own_bytes(slot) + self.share_of_buffers(slot);
+            let behind = Some(self.time_behind(now, slot)).filter(|&it| it >= BEHIND_MIN);
+            let is_stalled = connection.blocked.is_some();
+            if behind.is_none() && !is_stalled {
+                spared += bytes - connection.asked_bytes();
+                bytes = connection.asked_bytes();
+            } else if behind.is_none() {
+                largest_reader = largest_reader.max(bytes - connection.asked_bytes());
+            }
+            let rank = Some((behind, is_stalled)).filter(|_| bytes > little);
+            holders.extend((bytes > 0).then_some((rank, bytes, slot)));
+        }
+        holders.sort_unstable();
+        // One reader always fits, or it would come back for the same bytes and be closed again.
+        // Some room is always left for the others.
+        let bytes_max = bytes_max + (spared + largest_reader).saturating_sub(self.room() / 8 * 7);
+        let mut own_bytes: usize = (0..self.frames.len())
+            .map(|slot| self.own_bytes(slot))
+            .sum();
+        while own_bytes + self.shared.bytes() > bytes_max
+            && let Some((.., slot)) = holders.pop()
+        {
+            own_bytes -= self.own_bytes(slot);
+            self.close(ConnectionSlot(slot as u32), CloseReason::Lagging);
+        }
+    }
+}

@@ -1,0 +1,251 @@
+//! Decides whose frame is written next, and when.
+//!
+//! Frames queue from their first pending change. While they are few, they leave at once. More than
+//! that wait, and so grow, but only for a time that no player can see. Past that they leave as fast
+//! as the thread can write them, unless the operator's limit or [`congestion`] holds them longer,
+//! up to `hold_max`. A caller's own result goes before them all.
+
+mod congestion;
+mod unseen;
+
+use super::GroupStatus;
+use super::outbox::OpenFrame;
+use crate::Config;
+pub use congestion::LinkReport;
+use congestion::{Congestion, Load};
+use std::collections::VecDeque;
+use std::time::Duration;
+use unseen::{HOLD_MIN, UNSEEN, Unseen};
+use worldkeep_schema::Moment;
+
+/// How much unused budget is saved up.
+const BURST: Duration = Duration::from_millis(4);
+/// The least sleep while waiting for budget, so that frames leave in groups.
+const TICK: Duration = Duration::from_millis(1);
+const UPCOMING_MAX: usize = 32;
+
+/// One frame in this many is a held one if any is due, so that snapshots cannot starve live traffic.
+const HELD_TURN: u8 = 8;
+
+pub(super) struct Pacer {
+    held: VecDeque<Held>,
+    urgent: VecDeque<Entry>,
+    urgent_in_a_row: u8,
+    /// How many of the first frames of each kind [`Pacer::take_upcoming`] has named.
+    named_held: usize,
+    named_urgent: usize,
+    hold_max: Duration,
+    unseen: Unseen,
+    /// For a frame that begins now.
+    unseen_hold: Duration,
+    at_once: Budget,
+    /// The operator's.
+    limit: Budget,
+    congestion: Congestion,
+}
+
+#[derive(Clone, Copy)]
+struct Entry {
+    slot: u32,
+    ticket: u32,
+}
+
+struct Held {
+    entry: Entry,
+    since: Moment,
+    unseen_until: Moment,
+}
+
+/// A rate of frames.
+struct Budget {
+    nanos_per_frame: u64,
+    /// It is spent up to this time, in nanoseconds.
+    spent_until: u64,
+}
+
+impl Budget {
+    fn new(frames_per_second: u64) -> Self {
+        Budget {
+            nanos_per_frame: 1_000_000_000 / frames_per_second.max(1),
+            spent_until: 0,
+        }
+    }
+
+    /// Debt is capped, or a spell over the budget would hold frames long after it ended.
+    fn spend(&mut self, now: Moment) {
+        let (now, burst) = (now.0 * 1000, BURST.as_nanos() as u64);
+        self.spent_until = (self.spent_until.max(now) + self.nanos_per_frame).min(now + 2 * burst);
+    }
+
+    fn has_room_at(&self) -> Moment {
+        Moment((self.spent_until / 1000).saturating_sub(BURST.as_micros() as u64))
+    }
+}
+
+impl Pacer {
+    pub fn new(config: &Config) -> Self {
+        Pacer {
+            held: VecDeque::new(),
+            urgent: VecDeque::new(),
+            urgent_in_a_row: 0,
+            named_held: 0,
+            named_urgent: 0,
+            hold_max: config.hold_max,
+            unseen: Unseen::default(),
+            unseen_hold: HOLD_MIN,
+            at_once: Budget::new(config.frames_at_once_per_second),
+            limit: Budget::new(config.frames_per_second),
+            congestion: Congestion::new(config.hold_max, config.connection_groups),
+        }
+    }
+
+    /// The transactions that are being delivered ran this long ago, give or take any constant.
+    pub fn set_age_micros(&mut self, age: i64) {
+        self.unseen_hold = self.unseen.hold_for(age);
+    }
+
+    /// A call took this long from its arrival until its commit came back.
+    pub fn note_commit(&mut self, took: Duration) {
+        self.unseen.note_commit(took);
+    }
+
+    #[inline]
+    pub fn schedule(&mut self, now: Moment, slot: u32, frame: &mut OpenFrame) {
+        if !frame.scheduled {
+            frame.scheduled = true;
+            let entry = Entry {
+                slot,
+                ticket: frame.ticket,
+            };
+            self.held.push_back(Held {
+                entry,
+                since: now,
+                unseen_until: now + self.unseen_hold,
+            });
+        }
+    }
+
+    pub fn hurry(&mut self, slot: u32, frame: &mut OpenFrame) {
+        frame.scheduled = true;
+        self.urgent.push_back(Entry {
+            slot,
+            ticket: frame.ticket,
+        });
+    }
+
+    /// The slot of a frame that should leave now. The frame is no longer scheduled.
+    pub fn next(&mut self, now: Moment, frames: &mut [OpenFrame]) -> Option<u32> {
+        loop {
+            let is_held_turn = self.urgent.is_empty() || self.urgent_in_a_row + 1 >= HELD_TURN;
+            let entry = if is_held_turn && self.held_due().is_some_and(|due| due <= now) {
+                (self.named_held, self.urgent_in_a_row) = (self.named_held.saturating_sub(1), 0);
+                self.held.pop_front()?.entry
+            } else if let Some(entry) = self.urgent.pop_front() {
+                self.named_urgent = self.named_urgent.saturating_sub(1);
+                self.urgent_in_a_row = HELD_TURN.min(self.urgent_in_a_row + 1);
+                entry
+            } else {
+                self.urgent_in_a_row = 0;
+                return None;
+            };
+            let frame = &mut frames[entry.slot as usize];
+            if frame.ticket == entry.ticket {
+                frame.ticket = frame.ticket.wrapping_add(1);
+                frame.scheduled = false;
+                return Some(entry.slot);
+            }
+        }
+    }
+
+    /// The slots of the next frames to leave. It names none of a kind while some that it named still wait.
+    pub fn take_upcoming(&mut self, now: Moment) -> impl Iterator<Item = u32> {
+        let mut counts = [0; 2];
+        if self.named_urgent == 0 {
+            counts[0] = self.urgent.len().min(UPCOMING_MAX);
+            self.named_urgent = counts[0];
+        }
+        if self.named_held == 0 && self.held_due().is_some_and(|due| due <= now) {
+            counts[1] = self.held.len().min(UPCOMING_MAX);
+            self.named_held = counts[1];
+        }
+        let held = self.held.range(..counts[1]).map(|held| &held.entry);
+        (self.urgent.range(..counts[0]).chain(held)).map(|entry| entry.slot)
+    }
+
+    /// Whether [`Pacer::take_upcoming`] may have any.
+    #[inline]
+    pub fn has_unnamed(&self) -> bool {
+        self.named_held == 0 || self.named_urgent == 0 && !self.urgent.is_empty()
+    }
+
+    /// How many frames wait. It may count some that have left.
+    pub fn queued(&self) -> usize {
+        self.held.len() + self.urgent.len()
+    }
+
+    /// Counts a frame that was written.
+    pub fn spend(&mut self, now: Moment) {
+        self.at_once.spend(now);
+        self.limit.spend(now);
+    }
+
+    pub fn begin_turn(&mut self, now: Moment) {
+        self.congestion.begin_turn(now);
+    }
+
+    /// False while frames wait for the thread, the network or the operator's limit.
+    pub fn has_room(&self, now: Moment) -> bool {
+        self.hold(now) <= UNSEEN + 2 * TICK && self.congestion.hold() < HOLD_MIN
+    }
+
+    pub fn is_network_full(&self, now: Moment) -> bool {
+        self.congestion.is_full(now)
+    }
+
+    pub fn hear_link(&mut self, now: Moment, report: LinkReport, status: &GroupStatus) {
+        let load = Load {
+            frames: status.frames,
+            connections: status.connections,
+            hold: self.hold(now),
+        };
+        self.congestion.hear(now, report, load);
+    }
+
+    /// When [`Pacer::next`] will have something.
+    pub fn due(&self, now: Moment) -> Option<Moment> {
+        if !self.urgent.is_empty() {
+            return Some(now);
+        }
+        match self.held_due()? {
+            due if due <= now => Some(now),
+            due => Some(due.max(now + TICK)),
+        }
+    }
+
+    fn held_due(&self) -> Option<Moment> {
+        let &Held {
+            since,
+            unseen_until,
+            ..
+        } = self.held.front()?;
+        let due = (self.at_once.has_room_at().min(unseen_until))
+            .max(self.limit.has_room_at())
+            .max(since + self.congestion.hold());
+        Some(due.min(since + self.hold_max))
+    }
+
+    /// The part of [`Pacer::hold`] that is not for the network's sake.
+    pub fn processor_hold(&self, now: Moment) -> Duration {
+        match self.hold(now) {
+            hold if hold <= self.congestion.hold() + 2 * TICK => hold.min(UNSEEN),
+            hold => hold,
+        }
+    }
+
+    /// How long the oldest frame has waited.
+    pub fn hold(&self, now: Moment) -> Duration {
+        self.held
+            .front()
+            .map_or(Duration::ZERO, |held| now.since(held.since))
+    }
+}

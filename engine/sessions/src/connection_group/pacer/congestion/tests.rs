@@ -1,0 +1,238 @@
+use super::*;
+
+const CLIENTS: usize = 500;
+
+/// A queue that passes `capacity` frames a second, and clients that get one every `period_ms` plus the hold.
+#[derive(Clone, Copy)]
+struct Network {
+    capacity: f64,
+    period_ms: f64,
+    queue_max_ms: f64,
+    /// What the clients' own links lose from the fifth second on.
+    own_loss: f64,
+    /// The share of the clients whose links do.
+    lossy_share: f64,
+    connection_groups: u16,
+}
+
+const WIDE: Network = Network {
+    capacity: 1e6,
+    period_ms: 13.0,
+    queue_max_ms: f64::MAX,
+    own_loss: 0.0,
+    lossy_share: 1.0,
+    connection_groups: 1,
+};
+
+struct Millisecond {
+    hold_ms: f64,
+    queue_ms: f64,
+    /// As a share of the frames.
+    dropped: f64,
+    is_full: bool,
+}
+
+impl Network {
+    /// Plays a minute.
+    fn play(self, own_delay_ms: impl Fn(u64) -> f64) -> Vec<Millisecond> {
+        let mut congestion = Congestion::new(Duration::from_millis(35), self.connection_groups);
+        let (mut answers, mut log) = (VecDeque::new(), Vec::<Millisecond>::new());
+        let (mut frames, mut queue_ms) = (0.0, 0.0f64);
+        let [mut rng, mut loss_rng] = [16, 17].map(fastrand::Rng::with_seed);
+        for ms in 1..=60_000 {
+            let now = Moment(ms * 1000);
+            congestion.begin_turn(now);
+            let hold_ms = congestion.hold().as_secs_f64() * 1000.0;
+            // The first second is quiet.
+            let period_ms = if ms < 1000 { 250.0 } else { self.period_ms };
+            let written = CLIENTS as f64 / (period_ms + hold_ms);
+            frames += written;
+            let added_ms = written / self.capacity * 1000.0;
+            let wanted_ms = (queue_ms + added_ms - 1.0).max(0.0);
+            queue_ms = wanted_ms.min(self.queue_max_ms);
+            let dropped = (wanted_ms - queue_ms) / added_ms;
+            // Each client times five packets a second, and answers with its next acknowledgement.
+            for _ in 0..2 + ms % 2 {
+                let delay_ms = queue_ms + own_delay_ms(ms) * rng.f64();
+                let wait = delay_ms as usize + rng.usize(..200);
+                answers.resize(answers.len().max(wait + 1), Vec::new());
+                answers[wait].push((now, Duration::from_secs_f64(delay_ms / 1000.0)));
+            }
+            for (sent_at, delay) in answers.pop_front().expect("some were just added") {
+                let load = Load {
+                    frames: frames as u64,
+                    connections: CLIENTS,
+                    hold: congestion.hold(),
+                };
+                let is_lossy = ms >= 5000 && loss_rng.f64() < self.lossy_share;
+                let own_loss = if is_lossy { self.own_loss } else { 0.0 };
+                let packets = (log.iter().rev().take(200)).step_by((period_ms + hold_ms) as usize);
+                let sent = packets.len().max(1);
+                let lost = packets.filter(|it| loss_rng.f64() < it.dropped + own_loss);
+                let loss = lost.count() as f32 / sent as f32;
+                congestion.hear(now, report(sent_at, delay, loss), load);
+            }
+            log.push(Millisecond {
+                hold_ms,
+                queue_ms,
+                dropped,
+                is_full: congestion.is_full(now),
+            });
+        }
+        log
+    }
+}
+
+fn report(sent_at: Moment, delay: Duration, loss: f32) -> LinkReport {
+    LinkReport {
+        sent_at,
+        delay,
+        loss,
+        span: Duration::from_millis(200),
+    }
+}
+
+/// Returns each millisecond's hold and queue.
+fn play(capacity: f64, period_ms: f64, own_delay_ms: impl Fn(u64) -> f64) -> Vec<(f64, f64)> {
+    let network = Network {
+        capacity,
+        period_ms,
+        ..WIDE
+    };
+    let log = network.play(own_delay_ms);
+    log.iter().map(|it| (it.hold_ms, it.queue_ms)).collect()
+}
+
+fn p99(values: impl Iterator<Item = f64>) -> f64 {
+    let mut values: Vec<_> = values.collect();
+    values.sort_by(f64::total_cmp);
+    values[values.len() * 99 / 100]
+}
+
+#[test]
+fn frames_are_held_until_a_narrow_network_keeps_up() {
+    // Unheld, these clients get 38,500 frames a second.
+    for (capacity, needed_ms) in [(36_000.0, 0.9), (30_000.0, 3.7), (20_000.0, 12.0)] {
+        let log = play(capacity, 13.0, |_| 2.0);
+        let wait = p99(log[5000..].iter().map(|(hold, queue)| hold + queue));
+        assert!(wait < 2.0 * needed_ms + 16.0, "{wait} ms at {capacity}");
+    }
+}
+
+#[test]
+fn clients_that_poll_once_a_frame_cause_no_hold() {
+    let log = play(1e6, 13.0, |_| 17.0);
+    assert_eq!(p99(log.iter().map(|(hold, _)| *hold)), 0.0);
+}
+
+#[test]
+fn a_delay_that_holding_does_not_cure_is_answered_only_for_a_while() {
+    let log = play(1e6, 13.0, |ms| if ms < 5000 { 0.0 } else { 20.0 });
+    let longest = log.iter().map(|(hold, _)| *hold).fold(0.0, f64::max);
+    assert!((1.0..22.0).contains(&longest), "{longest}");
+    assert!(log.last().unwrap().0 < longest / 4.0);
+}
+
+#[test]
+fn a_thread_that_loses_its_processor_now_and_then_holds_nothing() {
+    let mut congestion = Congestion::new(Duration::from_millis(35), 1);
+    let mut unread = Vec::new();
+    for ms in 1..10_000 {
+        let now = Moment(ms * 1000);
+        unread.extend([now; 5]);
+        if ms > 1000 && ms % 200 < 60 {
+            continue;
+        }
+        for sent_at in unread.drain(..) {
+            let load = Load {
+                frames: 40 * ms,
+                connections: CLIENTS,
+                hold: Duration::ZERO,
+            };
+            congestion.hear(now, report(sent_at, now.since(sent_at), 0.0), load);
+        }
+        congestion.begin_turn(now);
+        assert_eq!(congestion.hold(), Duration::ZERO);
+    }
+}
+
+#[test]
+fn few_frames_are_not_held_whatever_the_delay() {
+    let log = play(1000.0, 60.0, |_| 0.0);
+    assert_eq!(p99(log.iter().map(|(hold, _)| *hold)), 0.0);
+}
+
+#[test]
+fn frames_are_held_for_a_network_whose_queue_is_too_short_to_show() {
+    for queue_max_ms in [0.0, 3.0, 10.0] {
+        let network = Network {
+            capacity: 15_000.0,
+            queue_max_ms,
+            ..WIDE
+        };
+        let log = network.play(|_| 2.0);
+        let dropped = log[5000..].iter().map(|it| it.dropped).sum::<f64>() / 55_000.0;
+        assert!(dropped < 0.03, "{dropped} with {queue_max_ms} ms");
+        assert!(log.iter().any(|it| it.is_full));
+    }
+}
+
+#[test]
+fn loss_on_the_clients_own_links_is_answered_only_if_heavy_and_only_for_a_while() {
+    let [light, heavy] = [0.05, 0.2].map(|own_loss| Network { own_loss, ..WIDE }.play(|_| 2.0));
+    assert!(light.iter().all(|it| it.hold_ms == 0.0 && !it.is_full));
+    assert!(heavy[9000..].iter().all(|it| !it.is_full));
+    assert_eq!(heavy[30_000].hold_ms, 0.0);
+}
+
+#[test]
+fn a_minority_of_very_bad_links_causes_no_hold() {
+    for (lossy_share, own_loss) in [(0.1, 1.0), (0.15, 0.6)] {
+        let network = Network {
+            own_loss,
+            lossy_share,
+            ..WIDE
+        };
+        let log = network.play(|_| 2.0);
+        assert!(log.iter().all(|it| it.hold_ms == 0.0 && !it.is_full));
+    }
+}
+
+#[test]
+fn a_hold_that_did_not_cure_a_sudden_loss_is_taken_back() {
+    // With the second, the hold itself leaves too few frames to be judged.
+    for (period_ms, connection_groups) in [(13.0, 1), (30.0, 1), (60.0, 2)] {
+        for own_loss in [0.07, 0.08, 0.09, 0.1, 0.12, 0.2] {
+            let network = Network {
+                own_loss,
+                period_ms,
+                connection_groups,
+                ..WIDE
+            };
+            let log = network.play(|_| 2.0);
+            let slowed = log.iter().filter(|it| it.hold_ms > 0.0 || it.is_full);
+            let slowed_ms = slowed.count();
+            assert!(slowed_ms < 2500, "{slowed_ms} at {own_loss}, {period_ms}");
+        }
+    }
+}
+
+#[test]
+fn many_threads_with_few_frames_each_answer_a_long_queue() {
+    let network = Network {
+        capacity: 6_500.0,
+        period_ms: 60.0,
+        connection_groups: 12,
+        ..WIDE
+    };
+    let queue_ms = p99(network.play(|_| 2.0)[5000..].iter().map(|it| it.queue_ms));
+    assert!(queue_ms < 80.0, "{queue_ms}");
+}
+
+#[test]
+fn a_network_with_far_too_little_room_is_answered_before_its_queue_takes_seconds() {
+    let log = play(14_000.0, 13.0, |_| 2.0);
+    let longest = log.iter().map(|(_, queue)| *queue).fold(0.0, f64::max);
+    let late = p99(log[10_000..].iter().map(|(_, queue)| *queue));
+    assert!(longest < 1200.0 && late < 50.0, "{longest} {late}");
+}

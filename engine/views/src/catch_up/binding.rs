@@ -1,0 +1,111 @@
+//! Binds a catch-up's queries one at a time, in a subscriber set of their own.
+
+use super::Slice;
+use crate::anchors::check_followed;
+use crate::subscriber_set::{SubscribedQuery, Subscriber, SubscriberSet, blame};
+use crate::topics::Topics;
+use crate::{ConnectionId, Deltas, Fanout, Limits};
+use std::collections::VecDeque;
+use worldkeep_protocol::QueryError;
+use worldkeep_schema::Offset;
+use worldkeep_search::Recall;
+
+/// What the one connection of such a subscriber set is called.
+pub(super) const CONNECTION: ConnectionId = ConnectionId { group: 0, slot: 0 };
+
+/// A subscriber set of one.
+pub(super) struct Bound {
+    pub subscriber_set: SubscriberSet,
+    fanout: Fanout,
+    deltas: Deltas,
+}
+
+pub(super) struct Binding {
+    /// With the queries that are bound. Their topics are not held until it is installed.
+    pub subscriber: Subscriber,
+    /// The first is under way, and stays there if it fails.
+    pub unbound: VecDeque<SubscribedQuery>,
+    recall: Recall,
+}
+
+impl Bound {
+    pub fn new(limits: &Limits) -> Bound {
+        let limits = Limits {
+            commit_work_max: limits.step_work(),
+            searches_work_max: limits.brief_work,
+            encoded_bytes_max: 0,
+            // Those lists must be shown every write.
+            joined_values_max: 0,
+            paced: false,
+            ..*limits
+        };
+        Bound {
+            subscriber_set: SubscriberSet::new(limits),
+            fanout: Fanout::new(CONNECTION.group),
+            deltas: Deltas::default(),
+        }
+    }
+
+    pub fn subscriber(&self) -> &Subscriber {
+        self.subscriber_set.subscriber(CONNECTION)
+    }
+
+    pub fn install(&mut self, subscriber: Subscriber) {
+        self.change(|subscriber_set, deltas| subscriber_set.install(subscriber, deltas));
+    }
+
+    /// Returns the operations that `change` has for the connection.
+    pub fn change(&mut self, change: impl FnOnce(&mut SubscriberSet, &mut Deltas)) -> Vec<u8> {
+        self.deltas.clear();
+        let (steps, ()) = (self.deltas).record(|deltas| change(&mut self.subscriber_set, deltas));
+        let mut ops = Vec::new();
+        (self.fanout).run(&self.deltas, steps, |_, more| ops.extend_from_slice(more));
+        ops
+    }
+}
+
+impl Binding {
+    pub fn new(subscriber: Subscriber, unbound: &[SubscribedQuery]) -> Binding {
+        Binding {
+            subscriber,
+            unbound: unbound.iter().cloned().collect(),
+            recall: Recall::default(),
+        }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.unbound.is_empty()
+    }
+
+    /// Takes the query that is under way.
+    pub fn take_first(&mut self) -> Option<SubscribedQuery> {
+        self.recall = Recall::default();
+        self.unbound.pop_front()
+    }
+
+    pub fn step(
+        &mut self,
+        slice: &mut Slice,
+        offset: Offset,
+        topics: &mut Topics,
+    ) -> Result<(), QueryError> {
+        let (world_at, principal) = (slice.latest.at(offset), self.subscriber.principal);
+        let query = &self.unbound[0];
+        let bound = self
+            .recall
+            .step(world_at, slice.limits.step_work(), |world_at| {
+                let mut subscription = query.plan(world_at, slice.plans, principal)?;
+                subscription
+                    .bind(world_at, topics, principal.identity)
+                    .map(|()| subscription)
+            });
+        check_followed(self.recall.bytes()).map_err(|error| blame(query.id, error))?;
+        if let Some(subscription) = bound {
+            world_at.budget.spend(self.subscriber.subscriptions.len());
+            self.subscriber
+                .add(subscription?, world_at.catalog, slice.limits)?;
+            self.take_first();
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,546 @@
+//! One transaction: binds again the connections whose anchors it changed, and writes the operations.
+
+use super::apart::Apart;
+use super::counts::write_counts;
+use super::matching::{Matched, Matching, report};
+use super::routing::{Hit, Router, merge};
+use super::subscription::distinct;
+use super::view_move::ViewMove;
+use super::{Subscriber, SubscriberId, SubscriberSet, TopicIds};
+use crate::cause::Cause;
+use crate::deltas::{DeltaStep, Sides, Span, TopicId};
+use crate::topics::{Role, Topics};
+use crate::{Deltas, Eviction};
+use smallvec::SmallVec;
+use worldkeep_query::Catalog;
+use worldkeep_schema::TableId;
+use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
+use worldkeep_search::{Budget, Lapses, WorldAt, work};
+use worldkeep_state::Change;
+use worldkeep_store::{CacheLine, SlotId};
+
+/// A commit may always move views for this much work for each row that it writes. So each avatar that
+/// it moves takes its own view along, however many they are.
+const MOVE_WORK_PER_WRITTEN_ROW: usize = 2048;
+/// One connection's own move gets less than a search that many may share.
+const MOVE_WORK_MAX: usize = 25_000;
+
+type AnchorIds = SmallVec<[TopicId; 4]>;
+type ViewMoves = Vec<(SubscriberId, ViewMove, Movers)>;
+/// The positions of a subscriber's queries that were bound again.
+pub(super) type Movers = SmallVec<[usize; 8]>;
+/// Subscribers, each with an anchor of its own that changed.
+type Disturbed = SmallVec<[(SubscriberId, TopicId); 4]>;
+
+impl Eviction {
+    /// For a move that has failed with this budget.
+    fn after(budget: &Budget) -> Eviction {
+        match budget.is_exhausted() {
+            true => Eviction::TooLong,
+            false => Eviction::TooLarge,
+        }
+    }
+}
+
+impl SubscriberSet {
+    /// `after` is the world that `changes` led to. Its budget is not used: each search, each view and
+    /// each ranking that moves has one of its own.
+    #[inline]
+    pub fn commit<'a>(
+        &mut self,
+        after: WorldAt<'a, '_>,
+        changes: impl Iterator<Item = Change<'a>> + Clone,
+        deltas: &mut Deltas,
+    ) {
+        let mut router = Router::new(after, &self.limits);
+        for change in changes.clone() {
+            change
+                .new
+                .inspect(|row| self.topics.note(after, change.table, row));
+        }
+        // Binding comes first, so that the topics that it makes are matched with all the others.
+        let disturbed = self.disturbed_anchors(&mut router, changes.clone());
+        let (mut view_moves, mut moves_max, mut apart) = (ViewMoves::new(), 0, None);
+        if !disturbed.is_empty() {
+            // Once for binding them, and once for their rows.
+            moves_max = self.limits.commit_work_max / 2
+                + changes.clone().count() * MOVE_WORK_PER_WRITTEN_ROW;
+            let until = self.commit_work() + moves_max;
+            for anchors in disturbed.chunk_by(|left, right| left.0 == right.0) {
+                if self.has_time_for(anchors[0].0, until, deltas) {
+                    view_moves.extend(self.rebind(after, anchors, deltas));
+                }
+            }
+            let view_moves = view_moves.iter().map(|it| &it.1);
+            apart = Apart::set(after, &mut self.topics, changes.clone(), view_moves);
+        }
+        let mut matching =
+            Matching::new(&mut router, &mut self.loads, std::mem::take(&mut self.hits));
+        matching.keeps_all = apart.is_some();
+        let mut matched = matching.run(&mut self.topics, changes, &self.limits);
+        if let Some(apart) = &mut apart {
+            apart.end_matching(after, &mut self.topics, &matched.rows);
+        }
+        self.work += router.searched.get();
+        self.tried += router.tried.get();
+        let (mut overgrown, broken) = (false, router.broken.get_mut());
+        for hit in &matched.hits {
+            overgrown |= self.count(after.catalog, &matched.rows[hit.row as usize], hit);
+        }
+        let heeded = std::mem::replace(&mut self.heeded_verdicts, self.loads.verdicts);
+        if overgrown || !broken.is_empty() || self.loads.verdicts > heeded {
+            self.evict_broken(
+                (distinct(std::mem::take(broken)), overgrown),
+                &view_moves,
+                deltas,
+            );
+        }
+        let oversized = matched.may_be_oversized(&self.limits).then(|| {
+            let moved = view_moves.iter().map(|(id, ..)| *id);
+            self.evict_oversized((after.catalog, &matched), moved, deltas)
+        });
+        if !view_moves.is_empty() {
+            self.write_view_moves(
+                (after, &matched, apart.as_ref()),
+                (&view_moves, self.commit_work() + moves_max),
+                deltas,
+            );
+        }
+        if let Some(topics) = oversized {
+            matched.hits.retain(|hit| !topics.contains(&hit.topic));
+        }
+        for hits in (matched.hits).chunk_by_mut(|left, right| left.row == right.row) {
+            let change = &matched.rows[hits[0].row as usize];
+            self.write_shared(after.catalog, change, hits, deltas);
+        }
+        for &(topic, _) in &matched.counts {
+            let write =
+                |out: &mut Vec<u8>| write_counts(&self.topics, [&[topic]; 2], &matched.counts, out);
+            let op = Span::extending(&mut deltas.ops, write);
+            deltas.steps.push(DeltaStep::Row { topic, op });
+        }
+        self.hits = matched.hits;
+        self.hits.clear();
+        self.topics.sweep();
+    }
+
+    /// Evicts the subscriber if its player is heavy, or once this commit's moves have taken the work up to `until`.
+    #[inline]
+    fn has_time_for(&mut self, id: SubscriberId, until: usize, deltas: &mut Deltas) -> bool {
+        let subscriber = &self.subscribers[SlotId(id)];
+        if !subscriber.evicted
+            && (self.commit_work() > until || self.loads.is_heavy(subscriber.player()))
+        {
+            self.evict(id, Eviction::TooLong, deltas);
+        }
+        !self.subscribers[SlotId(id)].evicted
+    }
+
+    fn move_budget(&self) -> Budget {
+        Budget::new(self.limits.commit_work_max.min(MOVE_WORK_MAX))
+    }
+
+    fn count_move(&mut self, id: SubscriberId, movers: &Movers, work: usize) {
+        let subscriber = &mut self.subscribers[SlotId(id)];
+        for &position in movers {
+            subscriber.subscriptions[position].move_work += work / movers.len();
+            (subscriber.subscriptions[position].prepared.cost).add(work / movers.len());
+        }
+        subscriber
+            .player()
+            .inspect(|&it| self.loads.add_own(it, work));
+    }
+
+    /// Sorted and distinct.
+    #[inline]
+    fn disturbed_anchors<'a>(
+        &mut self,
+        router: &mut Router<'a, '_>,
+        changes: impl Iterator<Item = Change<'a>> + Clone,
+    ) -> Disturbed {
+        let mut anchors = AnchorIds::new();
+        if self.add_hit_anchors(router, (changes.clone(), false), &mut anchors) {
+            // A query that is bound again anyway may be losing a permission, and must try nothing under it.
+            let spared = self.anchors_of_none_but(&self.dependents_of(&anchors));
+            spared.iter().for_each(|&id| self.topics.unlist(id));
+            self.add_hit_anchors(router, (changes, true), &mut anchors);
+            spared
+                .iter()
+                .for_each(|&id| self.topics.list(router.after, id));
+            anchors.extend(spared);
+        }
+        match anchors.is_empty() {
+            true => Disturbed::new(),
+            false => self.dependents_of(&anchors),
+        }
+    }
+
+    /// Tries only the groups that `can_close`, or only the others. Returns whether it passed over any.
+    #[inline]
+    fn add_hit_anchors<'a>(
+        &mut self,
+        router: &mut Router<'a, '_>,
+        (changes, can_close): (impl Iterator<Item = Change<'a>>, bool),
+        anchors: &mut AnchorIds,
+    ) -> bool {
+        let mut has_others = false;
+        for change in changes {
+            for &id in &self.topics.interest(change.table).anchors {
+                let group = &self.topics[id];
+                has_others |= group.can_close != can_close;
+                if group.can_close == can_close && group.is_followed_in(&change) {
+                    let used = group.uses(change.columns);
+                    router.find_hits((&self.topics, id), (0, &change), &mut self.hits);
+                    let disturbing = self
+                        .hits
+                        .drain(..)
+                        .filter(|hit| used || hit.sides != Sides::BOTH);
+                    anchors.extend(disturbing.map(|hit| hit.topic));
+                }
+            }
+            report(router, &mut self.loads, &mut self.topics);
+        }
+        has_others
+    }
+
+    fn dependents_of(&self, anchors: &AnchorIds) -> Disturbed {
+        let dependents = |anchor: TopicId| {
+            self.topics[anchor]
+                .dependents
+                .iter()
+                .map(move |&it| (it, anchor))
+        };
+        distinct(
+            distinct(anchors.clone())
+                .into_iter()
+                .flat_map(dependents)
+                .collect(),
+        )
+    }
+
+    /// The anchors under permissions that can close, which only queries that are `disturbed` follow.
+    fn anchors_of_none_but(&self, disturbed: &Disturbed) -> AnchorIds {
+        let mut anchors = AnchorIds::new();
+        for own in disturbed.chunk_by(|left, right| left.0 == right.0) {
+            let is_disturbed = |&topic: &TopicId| own.binary_search(&(own[0].0, topic)).is_ok();
+            let queries = self.subscribers[SlotId(own[0].0)].subscriptions.iter();
+            let topics = queries
+                .map(|it| &it.topics)
+                .filter(|it| it.iter().any(is_disturbed));
+            anchors.extend(topics.flatten().copied().filter(|&id| {
+                let group = self.topics.group_of(id);
+                group.can_close && matches!(group.form.role, Role::Anchor { .. })
+            }));
+        }
+        let is_disturbed = |subscriber| {
+            disturbed
+                .binary_search_by_key(subscriber, |it| it.0)
+                .is_ok()
+        };
+        let mut anchors = distinct(anchors);
+        anchors.retain(|&mut id| {
+            self.topics[id].listed && self.topics[id].dependents.iter().all(is_disturbed)
+        });
+        anchors
+    }
+
+    /// Binds again one subscriber's queries that follow `anchors`. Returns how its topics change.
+    fn rebind(
+        &mut self,
+        after: WorldAt,
+        anchors: &[(SubscriberId, TopicId)],
+        deltas: &mut Deltas,
+    ) -> Option<(SubscriberId, ViewMove, Movers)> {
+        let (id, budget) = (anchors[0].0, self.move_budget());
+        self.topics.prefetch_subject(anchors[0].1);
+        for subscription in &self.subscribers[SlotId(id)].subscriptions {
+            let first = CacheLine::of(subscription);
+            [first, first.next(), first.next().next()]
+                .into_iter()
+                .for_each(|it| it.prefetch());
+        }
+        if let [only] = *anchors
+            && let Some((view_move, movers)) = self.slide(after.spending(&budget), only, deltas)
+        {
+            self.bindings += 1;
+            self.work += budget.spent();
+            self.count_move(id, &movers, budget.spent());
+            return (!view_move.new.is_empty()).then_some((id, view_move, movers));
+        }
+        let subscriber = &mut self.subscribers[SlotId(id)];
+        let old = subscriber.topics();
+        // They arrive while the queries are bound.
+        old.iter().for_each(|&topic| self.topics.prefetch(topic));
+        let (mut movers, mut bound) = (Movers::new(), Ok(()));
+        for (position, subscription) in subscriber.subscriptions.iter_mut().enumerate() {
+            let is_disturbed = |&topic: &TopicId| anchors.binary_search(&(id, topic)).is_ok();
+            if subscription.topics.iter().any(is_disturbed) && bound.is_ok() {
+                let connection = subscriber.principal.identity;
+                bound = subscription.bind(after.spending(&budget), &mut self.topics, connection);
+                movers.push(position);
+            }
+        }
+        let (new, fits) = (
+            subscriber.topics(),
+            bound.and(subscriber.check(&self.limits)).is_ok(),
+        );
+        self.rehold(id, &old, &new, deltas);
+        let holding = new.len() * work::HELD_TOPIC;
+        self.bindings += 1;
+        self.work += budget.spent();
+        self.tried += holding;
+        self.count_move(id, &movers, budget.spent() + holding);
+        if !fits {
+            self.evict(id, Eviction::after(&budget), deltas);
+            return None;
+        }
+        let [old, new]: [TopicIds; 2] = [old, new].map(|held| self.watched(&held).collect());
+        let shuffle = self.next_shuffle(after);
+        (old != new).then_some((
+            id,
+            ViewMove {
+                old,
+                new,
+                shuffle,
+                has_all: true,
+            },
+            movers,
+        ))
+    }
+
+    /// Keeps a selection's row count, and drops its encoded rows. Returns whether it grew past the limit.
+    #[inline]
+    pub(super) fn count(&mut self, catalog: &Catalog, change: &Change, hit: &Hit) -> bool {
+        self.topics.mark_changed(hit.topic);
+        if hit.sides == Sides::BOTH || catalog.table(change.table).holds_events() {
+            return false;
+        }
+        let Some(mut count) = self.topics[hit.topic].row_count() else {
+            return false;
+        };
+        // A ranking has counted for itself.
+        if self.topics[hit.group].form.search.is_some() {
+            count = count.saturating_add_signed(hit.sides.growth());
+            self.topics.set_row_count(hit.topic, count);
+        }
+        count as usize > self.limits.rows_max
+    }
+
+    /// Evicts those for whom the matching is incomplete, or whose topics have too many rows.
+    #[cold]
+    fn evict_broken(
+        &mut self,
+        (causes, overgrown): (SmallVec<[Cause; 1]>, bool),
+        view_moves: &ViewMoves,
+        deltas: &mut Deltas,
+    ) {
+        let is_incomplete = |id: &TopicId| {
+            let topic = &self.topics[*id];
+            let mut is_incomplete = causes
+                .binary_search(&Cause::TopicGroup(topic.group))
+                .is_ok();
+            (self.topics)
+                .for_each_cause(*id, |it| is_incomplete |= causes.binary_search(&it).is_ok());
+            is_incomplete || !topic.listed
+        };
+        let rows_max = self.limits.rows_max;
+        let is_overgrown = |topics: &Topics, id: TopicId| topics.sent_rows(id) > rows_max;
+        let is_broken = |id: &TopicId| {
+            let topic = &self.topics[*id];
+            is_incomplete(id)
+                || (topic.ranking()).is_some_and(|r| r.spec.inputs.iter().any(is_incomplete))
+                || is_overgrown(&self.topics, *id)
+        };
+        let mut broken = self.subscribers_with(|subscriber| {
+            self.loads.is_heavy(subscriber.player()) && !subscriber.subscriptions.is_empty()
+        });
+        // Reading every subscriber's topics takes milliseconds, which a heavy player must not cause.
+        if overgrown || !causes.is_empty() {
+            broken.extend(self.subscribers_with(|subscriber| {
+                (subscriber.subscriptions.iter()).any(|s| s.topics.iter().any(is_broken))
+            }));
+        }
+        let leaving = (view_moves.iter()).filter(|(id, view_move, _)| {
+            !self.subscribers[SlotId(*id)].evicted && view_move.old.iter().any(is_broken)
+        });
+        broken.extend(leaving.map(|(id, ..)| id));
+        for id in distinct::<[_; 1]>(broken.into()) {
+            let subscriber = &self.subscribers[SlotId(id)];
+            let mut topics = subscriber.subscriptions.iter().flat_map(|it| &it.topics);
+            let eviction = match topics.any(|&topic| is_overgrown(&self.topics, topic)) {
+                true => Eviction::TooLarge,
+                false => Eviction::TooLong,
+            };
+            self.evict(id, eviction, deltas);
+        }
+    }
+
+    /// A connection whose topics change gets its own operations, since the shared ones would be wrong.
+    fn write_view_moves(
+        &mut self,
+        (after, matching, apart): (WorldAt, &Matched, Option<&Apart>),
+        (view_moves, until): (&ViewMoves, usize),
+        deltas: &mut Deltas,
+    ) {
+        let mut by_topic = SmallVec::<[Hit; 8]>::from_slice(&matching.hits);
+        by_topic.sort_unstable_by_key(|hit| hit.topic);
+        let touched = matching
+            .rows
+            .iter()
+            .filter_map(|row| Some((row.table, row.new?)));
+        let touched: SmallVec<[(TableId, &[u8]); 4]> = distinct(touched.collect());
+        for &(id, ref view_move, ref movers) in view_moves {
+            let subscriber = &self.subscribers[SlotId(id)];
+            let (connection, principal) = (subscriber.connection, subscriber.principal);
+            if !self.has_time_for(id, until, deltas) {
+                continue;
+            }
+            let budget = self.move_budget();
+            if deltas.ops.len() > self.limits.deltas_bytes_max {
+                self.evict(id, Eviction::TooLong, deltas);
+                continue;
+            }
+            let start = deltas.ops.len();
+            let (lapses, mut hits) = (
+                Lapses::new(principal.identity),
+                own_hits(view_move, &self.subscribers[SlotId(id)], &by_topic),
+            );
+            let own = after
+                .spending(&budget)
+                .minding(after.lapses.unwrap_or(&lapses));
+            let rows = apart.map(|it| it.read((own, &self.topics), view_move, &mut hits));
+            merge(&mut hits, 0);
+            self.write_touched(after.catalog, &matching.rows, &mut hits, &mut deltas.ops);
+            let mut counts =
+                |held| write_counts(&self.topics, held, &matching.counts, &mut deltas.ops);
+            if view_move.has_all {
+                counts([&view_move.old, &view_move.new]);
+            } else if !matching.counts.is_empty() {
+                (self.subscribers[SlotId(id)].subscriptions.iter())
+                    .for_each(|it| counts([&it.topics; 2]));
+            }
+            let is_begun = view_move.write_moved_rows(
+                own,
+                &mut self.topics,
+                (&touched, rows.as_ref().filter(|it| !it.by_topic.is_empty())),
+                (&mut deltas.ops, SNAPSHOT_BYTES_MAX),
+            );
+            let bytes = deltas.ops.len() - start;
+            self.work += budget.spent();
+            self.tried += bytes / work::BYTES_PER_ROW;
+            self.count_move(id, movers, budget.spent() + bytes / work::BYTES_PER_ROW);
+            if !is_begun {
+                deltas.ops.truncate(start);
+                self.evict(id, Eviction::TooLong, deltas);
+            } else if budget.is_exhausted()
+                || self
+                    .check_size(&self.subscribers[SlotId(id)], bytes)
+                    .is_err()
+            {
+                deltas.ops.truncate(start);
+                self.evict(id, Eviction::after(&budget), deltas);
+            } else {
+                let ops = Span::since(start, &deltas.ops);
+                deltas.steps.push(DeltaStep::Own { connection, ops });
+            }
+        }
+    }
+
+    fn write_touched(
+        &self,
+        catalog: &Catalog,
+        rows: &[Change],
+        hits: &mut [Hit],
+        out: &mut Vec<u8>,
+    ) {
+        let place = |hit: &Hit| (hit.row, self.topics[hit.group].form.role.shape());
+        hits.sort_unstable_by_key(place);
+        for hits in hits.chunk_by(|left, right| place(left) == place(right)) {
+            let change = &rows[hits[0].row as usize];
+            let sides = hits
+                .iter()
+                .fold(Sides::NEITHER, |sides, hit| sides | hit.sides);
+            let encoder = self.topics[hits[0].group].encoder();
+            encoder.write_change(catalog.table(change.table), change, sides, out);
+        }
+    }
+
+    /// Encodes one row once for each shape and choice of columns. A connection has only one choice for a shape.
+    #[inline]
+    pub(super) fn write_shared(
+        &self,
+        catalog: &Catalog,
+        change: &Change,
+        hits: &mut [Hit],
+        deltas: &mut Deltas,
+    ) {
+        let table = catalog.table(change.table);
+        let encoder = |hit: &Hit| self.topics[hit.group].encoder();
+        if hits.len() > 1 {
+            hits.sort_unstable_by_key(|hit| {
+                let output = encoder(hit).output();
+                (output.shape, output.columns.0, hit.topic)
+            });
+        }
+        for hits in hits.chunk_by(|left, right| encoder(left).output() == encoder(right).output()) {
+            let mut encode = |sides| {
+                let (encoder, ops) = (encoder(&hits[0]), &mut deltas.ops);
+                Span::extending(ops, |out| encoder.write_change(table, change, sides, out))
+            };
+            if let [Hit { topic, sides, .. }] = *hits {
+                let op = encode(sides);
+                deltas
+                    .steps
+                    .extend((!op.is_empty()).then_some(DeltaStep::Row { topic, op }));
+                continue;
+            }
+            let all = hits
+                .iter()
+                .fold(Sides::NEITHER, |sides, hit| sides | hit.sides);
+            let occurs = |sides| sides == all || hits.iter().any(|hit| hit.sides == sides);
+            let ops = Sides::SOME.map(|sides| {
+                if occurs(sides) {
+                    encode(sides)
+                } else {
+                    Span::default()
+                }
+            });
+            if ops.iter().any(|op| !op.is_empty()) {
+                let sides = hits.iter().map(|hit| (hit.topic, hit.sides));
+                let topics = Span::extending(&mut deltas.sides, |out| out.extend(sides));
+                deltas.steps.push(DeltaStep::Netted { topics, ops });
+            }
+        }
+    }
+}
+
+/// The rows that the old topics had and that the new ones have.
+fn own_hits(view_move: &ViewMove, subscriber: &Subscriber, by_topic: &[Hit]) -> Vec<Hit> {
+    let hits_on = |topic: TopicId| {
+        let from = &by_topic[by_topic.partition_point(|hit| hit.topic < topic)..];
+        from.iter().take_while(move |hit| hit.topic == topic)
+    };
+    let mut own = Vec::new();
+    for (topics, side) in [
+        (&view_move.old, Sides::BEFORE),
+        (&view_move.new, Sides::AFTER),
+    ] {
+        for &topic in topics {
+            let on_side = hits_on(topic).filter(|hit| hit.sides | side == hit.sides);
+            own.extend(on_side.map(|hit| Hit {
+                sides: side,
+                ..*hit
+            }));
+        }
+    }
+    for subscription in subscriber
+        .subscriptions
+        .iter()
+        .filter(|_| !view_move.has_all)
+    {
+        for &topic in &subscription.topics {
+            own.extend(hits_on(topic).filter(|_| !view_move.new.contains(&topic)));
+        }
+    }
+    own
+}

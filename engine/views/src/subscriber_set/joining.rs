@@ -1,0 +1,201 @@
+//! Finds the rows that a commit did not write, but whose partners it changed.
+//!
+//! They are read only if a value has gained its first partner for some topic, or lost its last.
+
+use super::matching::Matching;
+use crate::cause::Cause;
+use crate::topics::{Fit, TopicGroup, TopicGroupId, Topics};
+use foldhash::fast::FixedState;
+use hashbrown::{HashMap, HashSet};
+use std::cell::RefCell;
+use std::hash::BuildHasher;
+use worldkeep_query::{Filter, Selection, Table};
+use worldkeep_schema::{ColumnMask, Offset};
+use worldkeep_search::{WorldAt, conceal_order, work};
+use worldkeep_state::Change;
+
+/// What one commit has followed so far.
+#[derive(Default)]
+pub(super) struct Joins {
+    /// The work of each search for rows, and whether they could all be routed.
+    searches: HashMap<Vec<Selection>, (usize, bool), FixedState>,
+    /// The causes that have counted each, by its hash.
+    counted: HashSet<(Cause, u64), FixedState>,
+    steady: RefCell<Steady>,
+}
+
+/// Whether the rows with some key have one that passes a filter, both before and after the commit.
+/// Finding out passes all its changes under that key, so it is done once.
+type Steady = HashMap<(Filter, Filter), bool, FixedState>;
+
+/// One image of a changed row, as the far side of one semi-join.
+struct Partner<'p> {
+    table: &'p Table,
+    row: &'p [u8],
+    /// Its other image, if that joins the same rows.
+    twin: Option<&'p [u8]>,
+    on: &'p [(usize, usize)],
+    /// The columns that changed, unless it has come, gone or moved.
+    changed: Option<ColumnMask>,
+}
+
+impl Partner<'_> {
+    /// False only if the rows that it joins have a partner in `filter` both before and after the
+    /// commit, or neither.
+    fn may_decide(&self, after: WorldAt, filter: &Filter, known: &mut Steady) -> bool {
+        let matches = |row| filter.matches(self.table, row);
+        if !matches(self.row) || self.twin.is_some_and(matches) {
+            return false;
+        }
+        let on = self.on.iter().map(|&(_, far)| (far, far));
+        let peers = Filter::joining(self.table, (self.table, self.row), on);
+        let Some(peers) = peers.and_then(|it| it.with_key_of(filter, self.table)) else {
+            return false;
+        };
+        let has_any = |at: WorldAt, peers: &Filter| at.has_any(peers, filter);
+        let is_steady = |(peers, _): &(Filter, _)| {
+            has_any(after, peers) && has_any(after.at(Offset(after.offset.0 - 1)), peers)
+        };
+        if self.table.is_identified_by(peers.non_null(self.table)) {
+            return true;
+        }
+        let key = (peers, filter.clone());
+        let steady = known.get(&key).copied().unwrap_or_else(|| is_steady(&key));
+        // A search that ended early must not mislead one with another budget.
+        if !after.budget.is_exhausted() {
+            known.insert(key, steady);
+        }
+        !steady
+    }
+}
+
+impl<'a> Matching<'a, '_, '_> {
+    pub(super) fn add_joined(&mut self, topics: &mut Topics, id: TopicGroupId, change: &Change) {
+        let (group, after) = (&topics[id], self.router.after);
+        let near = after.catalog.table(group.form.table);
+        self.router.count_look_up(topics, id, change.table);
+        let mut searches = Vec::new();
+        for (position, semi_join) in group.search().semi_joins.iter().enumerate() {
+            let is_moved =
+                (semi_join.on.iter()).any(|&(_, column)| change.columns.contains(column));
+            let matters = is_moved || change.columns.intersects(group.tested[1 + position]);
+            if semi_join.table != change.table || !matters || near.holds_events() {
+                continue;
+            }
+            let (router, far) = (&*self.router, after.catalog.table(semi_join.table));
+            let images = [
+                (router.before(), change.old, change.new),
+                (after, change.new, change.old),
+            ];
+            let images = images.map(|(at, row, other)| {
+                Some((
+                    row.filter(|row| router.passes_gate(at, (id, &semi_join.gate), (far, row)))?,
+                    other,
+                ))
+            });
+            let images = images.into_iter().flatten();
+            // After `NOT IN`, a NULL joins whatever there is.
+            let nulls = Filter::null_in(near, semi_join.on[0].0).filter(|_| semi_join.kind.negated);
+            let ways = std::iter::once(None).chain(nulls.as_ref().map(Some));
+            for (nulls, (row, other)) in ways.flat_map(|way| images.clone().map(move |i| (way, i)))
+            {
+                let partner = Partner {
+                    table: far,
+                    row,
+                    twin: other.filter(|_| !is_moved || nulls.is_some()),
+                    on: if nulls.is_some() { &[] } else { &semi_join.on },
+                    changed: (!is_moved).then_some(change.columns),
+                };
+                let causes = self.causes_decided(topics, (group, position), &partner);
+                if causes.is_empty() {
+                    continue;
+                }
+                let on = semi_join.on.iter().map(|&(near, far)| (far, near));
+                let joined =
+                    (nulls.cloned()).or_else(|| Filter::joining(near, (partner.table, row), on));
+                // A player picks the values of its own semi-joins, but not those of a rule's.
+                let rows = joined.map(|joined| match semi_join.kind.of_rule {
+                    true => vec![joined.into()],
+                    false => group.permitted_rows(joined),
+                });
+                searches.extend(rows.map(|rows| (rows, causes)));
+            }
+        }
+        for (joined, causes) in searches {
+            let (work, is_done) = self.add_rows_of(topics, &joined);
+            let search = FixedState::default().hash_one(&joined);
+            for cause in causes {
+                self.router
+                    .broken
+                    .get_mut()
+                    .extend((!is_done).then_some(cause));
+                if self.joins.counted.insert((cause, search)) {
+                    self.router.put_down_to(cause, work);
+                }
+            }
+        }
+        self.report(topics);
+    }
+
+    /// Does that once in a commit. Returns its price, and whether it could be finished.
+    fn add_rows_of(&mut self, topics: &mut Topics, joined: &[Selection]) -> (usize, bool) {
+        if let Some(&known) = self.joins.searches.get(joined) {
+            return known;
+        }
+        let Some(table) = joined.first().map(|it| it.filter.table) else {
+            return (0, true);
+        };
+        let (router, most) = (&self.router, self.router.search_work_max);
+        let (rows, work) = router.search(router.after, (0, most), |after| {
+            // Too many rows are not even begun, so that they hold up nobody else.
+            let least: usize = joined.iter().map(|it| after.least_rows_to_pass(it)).sum();
+            let mut rows = (least <= most).then(|| after.rows_of(joined).into_vec())?;
+            if !after.catalog.table(table).is_public() {
+                conceal_order(&mut rows);
+            }
+            Some(rows)
+        });
+        let rows = rows.flatten();
+        let price = work + rows.as_ref().map_or(0, Vec::len) * work::UNWRITTEN_ROW;
+        let is_done = rows.is_some_and(|rows| self.add_unwritten(topics, table, rows));
+        self.joins
+            .searches
+            .insert(joined.to_vec(), (price, is_done));
+        (price, is_done)
+    }
+
+    /// The causes of the topics whose rows `partner` may decide.
+    fn causes_decided(
+        &self,
+        topics: &Topics,
+        (group, position): (&TopicGroup, usize),
+        partner: &Partner,
+    ) -> Vec<Cause> {
+        let (router, mut causes) = (&self.router, Vec::new());
+        let mut try_filter = |filter: &Filter, cause| {
+            // Only the columns that other topics test may have led here.
+            let is_idle = (partner.changed).is_some_and(|it| !it.intersects(filter.columns()));
+            router.count_try(Some(cause), work::SEARCH);
+            if is_idle || !filter.matches(partner.table, partner.row) {
+                return;
+            }
+            let decides = router.search_for(cause, router.after, |after| {
+                partner.may_decide(after, filter, &mut self.joins.steady.borrow_mut())
+            });
+            causes.extend((decides == Some(true)).then_some(cause));
+        };
+        if group.search().driver == Some(position) {
+            group.near(partner.table, partner.row, |topic, fit| match fit {
+                Fit::No => router.count_try(None, work::SEARCH),
+                _ => try_filter(
+                    &topics[topic].selection().semi_joins[position].filter,
+                    Cause::Topic(topic),
+                ),
+            });
+        } else {
+            let filters = group.semi_join_filters(position, (partner.table, partner.row));
+            filters.for_each(|(filter, cause)| try_filter(filter, *cause));
+        }
+        causes
+    }
+}

@@ -1,0 +1,312 @@
+//! Finds, for one transaction, the topics that have each affected row before and after it.
+//!
+//! The affected rows are those that it wrote, those joined to them through a semi-join, and those that
+//! a ranking's boundary passes over. No other row enters or leaves any topic.
+
+use super::counts::ChangedCounts;
+use super::joining::Joins;
+use super::loads::Loads;
+use super::routing::{Hit, LONG_SEARCHES_MAX, Router, merge};
+use crate::Limits;
+use crate::cause::Cause;
+use crate::deltas::{Sides, TopicId};
+use crate::topics::{Boundary, BoundaryMove, Role, Topics};
+use foldhash::fast::FixedState;
+use hashbrown::HashSet;
+use smallvec::SmallVec;
+use std::cell::RefCell;
+use worldkeep_schema::{ColumnMask, TableId};
+use worldkeep_search::work;
+use worldkeep_state::Change;
+
+/// What a commit may always spend on a row that a semi-join or a ranking has it route.
+pub(super) const SEMI_JOIN_WORK_PER_ROW: usize = 64;
+/// So much of routing a row that was not written is put down to nobody, since another player may have asked for it.
+const UNCOUNTED_WORK_PER_ROW: usize = 256;
+
+pub(super) struct Matching<'a, 'b, 'r> {
+    pub router: &'r mut Router<'a, 'b>,
+    /// Those that some topic has. A row that was not written is its own old and new value.
+    pub rows: SmallVec<[Change<'a>; 4]>,
+    /// Sorted by row, with one at most for each row and topic.
+    pub hits: Vec<Hit>,
+    loads: &'r mut Loads,
+    /// The stored rows that have been matched. Filled only if rows that were not written may be.
+    known: HashSet<(TableId, &'a [u8]), FixedState>,
+    feeds_hit: bool,
+    /// Whether `rows` gets those that no listed topic has, too.
+    pub keeps_all: bool,
+    /// Kept for its capacity.
+    sort_key: RefCell<Vec<u8>>,
+    pub joins: Joins,
+    counts: ChangedCounts,
+}
+
+/// What is left of a [`Matching`] once it has run.
+pub(super) struct Matched<'a> {
+    pub rows: SmallVec<[Change<'a>; 4]>,
+    pub hits: Vec<Hit>,
+    pub counts: ChangedCounts,
+}
+
+impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
+    /// `hits` is an empty buffer.
+    #[inline]
+    pub fn new(router: &'r mut Router<'a, 'b>, loads: &'r mut Loads, hits: Vec<Hit>) -> Self {
+        Matching {
+            router,
+            rows: SmallVec::new(),
+            hits,
+            loads,
+            known: HashSet::default(),
+            feeds_hit: false,
+            keeps_all: false,
+            sort_key: RefCell::default(),
+            joins: Joins::default(),
+            counts: Vec::new(),
+        }
+    }
+
+    #[inline]
+    pub fn run(
+        mut self,
+        topics: &mut Topics,
+        changes: impl Iterator<Item = Change<'a>> + Clone,
+        limits: &Limits,
+    ) -> Matched<'a> {
+        let mut joined = false;
+        for change in changes.clone() {
+            joined |= !topics.interest(change.table).joining.is_empty();
+            self.add(topics, change);
+        }
+        if joined || self.feeds_hit {
+            self.follow(topics, changes, limits);
+        }
+        let (rows, hits, counts) = (self.rows, self.hits, self.counts);
+        Matched { rows, hits, counts }
+    }
+
+    /// Adds the rows that the changes reach through semi-joins and rankings.
+    fn follow(
+        &mut self,
+        topics: &mut Topics,
+        changes: impl Iterator<Item = Change<'a>> + Clone,
+        limits: &Limits,
+    ) {
+        let written = changes
+            .clone()
+            .filter_map(|change| Some((change.table, change.new?)));
+        self.known.extend(written);
+        for change in changes {
+            for position in 0..topics.interest(change.table).joining.len() {
+                self.add_joined(
+                    topics,
+                    topics.interest(change.table).joining[position],
+                    &change,
+                );
+            }
+        }
+        if self.feeds_hit {
+            self.rank(topics, limits);
+        }
+        self.report(topics);
+    }
+
+    #[inline]
+    pub fn report(&mut self, topics: &mut Topics) {
+        report(self.router, self.loads, topics);
+    }
+
+    #[inline]
+    fn add(&mut self, topics: &mut Topics, change: Change<'a>) {
+        let (row, first) = (self.rows.len() as u32, self.hits.len());
+        for &id in &topics.interest(change.table).selecting {
+            let (group, before) = (&topics[id], self.hits.len());
+            (self.router).find_hits((topics, id), (row, &change), &mut self.hits);
+            self.feeds_hit |= self.hits.len() > before && group.form.role == Role::Feed;
+        }
+        if self.hits.len() > first || self.keeps_all {
+            self.rows.push(change);
+        }
+        self.report(topics);
+    }
+
+    /// Adds stored rows, unless they have been matched already. Returns false if it took too long.
+    pub fn add_unwritten(
+        &mut self,
+        topics: &mut Topics,
+        table: TableId,
+        rows: Vec<&'a [u8]>,
+    ) -> bool {
+        let mut paid_until = self.router.work() + self.router.sure_work(0);
+        for row in rows {
+            if self.known.insert((table, row)) {
+                let change = Change {
+                    table,
+                    old: Some(row),
+                    new: Some(row),
+                    columns: ColumnMask(0),
+                };
+                topics.note(self.router.after, table, row);
+                self.router.uncounted_until = self.router.work() + UNCOUNTED_WORK_PER_ROW;
+                self.add(topics, change);
+                self.router.uncounted_until = 0;
+            }
+            paid_until += SEMI_JOIN_WORK_PER_ROW;
+            if !self
+                .router
+                .draw(self.router.work().saturating_sub(paid_until))
+            {
+                return false;
+            }
+            paid_until = paid_until.max(self.router.work());
+        }
+        true
+    }
+
+    /// Moves the boundaries, then replaces the hits on inputs with hits on their rankings.
+    fn rank(&mut self, topics: &mut Topics, limits: &Limits) {
+        let mut boundaries_before = Vec::new();
+        let work_max = limits.commit_work_max.saturating_mul(LONG_SEARCHES_MAX);
+        for hits in self
+            .ranking_hits(topics)
+            .chunk_by(|left, right| left.topic == right.topic)
+        {
+            if topics[hits[0].topic].listed {
+                boundaries_before.extend(self.move_boundary(topics, hits, work_max));
+                self.report(topics);
+            }
+        }
+        let mut ranked = self.ranking_hits(topics);
+        ranked.retain(|hit| !topics[hit.group].form.role.is_count());
+        let ranked = ranked.into_iter().map(|hit| {
+            let moved = boundaries_before.binary_search_by_key(&hit.topic, |(topic, _)| *topic);
+            let before = moved.ok().map(|position| &boundaries_before[position].1);
+            let sides = self.within(topics, hit, before);
+            Hit { sides, ..hit }
+        });
+        let ranked: Vec<Hit> = ranked.filter(|hit| hit.sides != Sides::NEITHER).collect();
+        self.hits
+            .retain(|hit| topics[hit.group].form.role != Role::Feed);
+        self.hits.extend(ranked);
+        merge(&mut self.hits, 0);
+    }
+
+    /// For each ranking, the rows that any of its inputs has. Sorted by ranking.
+    fn ranking_hits(&self, topics: &Topics) -> Vec<Hit> {
+        let mut hits = Vec::new();
+        for hit in self
+            .hits
+            .iter()
+            .filter(|hit| topics[hit.group].form.role == Role::Feed)
+        {
+            for &ranking in &topics[hit.topic].dependents {
+                let (topic, group) = (TopicId(ranking), topics[TopicId(ranking)].group);
+                hits.push(Hit {
+                    topic,
+                    group,
+                    ..*hit
+                });
+            }
+        }
+        merge(&mut hits, 0);
+        hits.sort_by_key(|hit| hit.topic);
+        hits
+    }
+
+    /// The sides on which a row of a ranking's inputs is also within its boundary.
+    fn within(&self, topics: &Topics, hit: Hit, before: Option<&Boundary>) -> Sides {
+        let ranking = topics[hit.topic]
+            .ranking()
+            .expect("feeds are followed by rankings");
+        let (change, order) = (&self.rows[hit.row as usize], &ranking.spec.order);
+        let table = self.router.after.catalog.table(change.table);
+        let admits = |boundary: &Boundary, row: Option<_>| {
+            row.is_some_and(|row| {
+                boundary.admits((table, order), row, &mut self.sort_key.borrow_mut())
+            })
+        };
+        Sides::new(
+            hit.sides.before() && admits(before.unwrap_or(&ranking.state.boundary), change.old),
+            hit.sides.after() && admits(&ranking.state.boundary, change.new),
+        )
+    }
+
+    /// Returns the ranking with its boundary from before, if that moved.
+    fn move_boundary(
+        &mut self,
+        topics: &mut Topics,
+        hits: &[Hit],
+        work_max: usize,
+    ) -> Option<(TopicId, Boundary)> {
+        let id = hits[0].topic;
+        let growth: i32 = hits
+            .iter()
+            .map(|&hit| self.within(topics, hit, None).growth())
+            .sum();
+        let (after, spec) = (self.router.after, &topics[id].ranking()?.spec);
+        let (table, limit, cause) = (spec.table, spec.limit, Cause::Topic(id));
+        self.router
+            .count_try(Some(cause), hits.len() * work::RANKED_ROW);
+        if topics[id].born == after.offset {
+            return None;
+        }
+        let count = topics[id].row_count()?.saturating_add_signed(growth) as usize;
+        if topics.role(id).is_count() {
+            self.counts
+                .extend((growth != 0).then_some((id, topics[id].row_count()?)));
+            topics.set_count(id, count as u32);
+            return None;
+        }
+        let changes = hits.iter().map(|hit| {
+            let Change { old, new, .. } = self.rows[hit.row as usize];
+            [
+                old.filter(|_| hit.sides.before()),
+                new.filter(|_| hit.sides.after()),
+            ]
+        });
+        let (moved, work) = self.router.search(after, (hits.len(), work_max), |after| {
+            topics.with_ranking_state((after, id), |state, reader| {
+                let table = after.catalog.table(reader.spec.table);
+                state.note((table, &reader.spec.order), changes);
+                state.settle(reader, count)
+            })
+        });
+        let crossed = moved.as_ref().map_or(0, |moved| moved.crossed.len());
+        self.router
+            .put_down_to(cause, work + crossed * work::UNWRITTEN_ROW);
+        topics.set_row_count(id, limit.min(count + crossed) as u32);
+        let from = moved.and_then(|BoundaryMove { from, crossed }| {
+            self.add_unwritten(topics, table, crossed).then_some(from)
+        });
+        self.router
+            .broken
+            .get_mut()
+            .extend(from.is_none().then_some(cause));
+        Some((id, from??))
+    }
+}
+
+/// Hands over the router's readings. The rest of the commit does nothing for the topics that only
+/// heavy players hold.
+#[inline]
+pub(super) fn report(router: &mut Router, loads: &mut Loads, topics: &mut Topics) {
+    let verdicts = loads.verdicts;
+    while let Some((cause, work)) = router.readings.get_mut().pop() {
+        loads.add_shared(cause, work);
+    }
+    if loads.verdicts > verdicts {
+        unlist_those_of_heavy(loads, topics);
+    }
+}
+
+#[cold]
+fn unlist_those_of_heavy(loads: &Loads, topics: &mut Topics) {
+    for (cause, holds) in loads.causes_of_heavy() {
+        if let Cause::Topic(topic) = cause
+            && topics[topic].holders == holds
+        {
+            topics.unlist(topic);
+        }
+    }
+}

@@ -1,0 +1,324 @@
+//! Finds the topics of one group that have a row, and notes for whom that work is done.
+
+use super::matching::SEMI_JOIN_WORK_PER_ROW;
+use crate::Limits;
+use crate::cause::Cause;
+use crate::deltas::{Sides, TopicId};
+use crate::topics::{Fit, TopicGroupId, Topics};
+use foldhash::fast::FixedState;
+use hashbrown::{HashMap, HashSet};
+use smallvec::SmallVec;
+use std::cell::{Cell, RefCell};
+use worldkeep_query::{Filter, Gate, Selection, SemiJoin, SemiJoinTurn, Table};
+use worldkeep_schema::{Offset, TableId};
+use worldkeep_search::{Budget, SHORT_WORK_MAX, WorldAt, work};
+use worldkeep_state::Change;
+
+/// The long searches of one commit may together take this many times what one may.
+pub(super) const LONG_SEARCHES_MAX: usize = 4;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Hit {
+    /// A position among the affected rows.
+    pub row: u32,
+    pub topic: TopicId,
+    /// The topic's. Having it here saves most commits from reading the topic at all.
+    pub group: TopicGroupId,
+    pub sides: Sides,
+}
+
+/// Whether each of the rules' semi-joins holds for one row. Many topics can have the same.
+type KnownSemiJoins<'t> = HashMap<&'t SemiJoin, bool, FixedState>;
+
+/// For one transaction.
+pub(super) struct Router<'a, 'b> {
+    /// The world after the transaction. Each search replaces its budget.
+    pub after: WorldAt<'a, 'b>,
+    pub search_work_max: usize,
+    searches_work_max: usize,
+    /// What is left for searches that are not short. A short one never fails.
+    long_work_left: Cell<usize>,
+    /// For the loads to take.
+    pub readings: RefCell<SmallVec<[(Cause, usize); 4]>>,
+    /// Too much had to be read to keep the topics with these causes exact.
+    pub broken: RefCell<SmallVec<[Cause; 1]>>,
+    /// Of searches, and of all else.
+    pub searched: Cell<usize>,
+    pub tried: Cell<usize>,
+    /// No work is put down to a cause until so much has been done.
+    pub uncounted_until: usize,
+}
+
+impl<'a, 'b> Router<'a, 'b> {
+    #[inline]
+    pub fn new(after: WorldAt<'a, 'b>, limits: &Limits) -> Self {
+        Router {
+            after,
+            search_work_max: limits.commit_work_max,
+            searches_work_max: limits.searches_work_max,
+            long_work_left: Cell::new(limits.commit_work_max.saturating_mul(LONG_SEARCHES_MAX)),
+            readings: RefCell::default(),
+            broken: RefCell::default(),
+            searched: Cell::new(0),
+            tried: Cell::new(0),
+            uncounted_until: 0,
+        }
+    }
+
+    /// Appends the topics of a group that have the row, merging those that have it on both sides.
+    #[inline]
+    pub fn find_hits(
+        &self,
+        (topics, id): (&Topics, TopicGroupId),
+        (row, change): (u32, &Change),
+        hits: &mut Vec<Hit>,
+    ) {
+        let (group, first) = (&topics[id], hits.len());
+        self.count_look_up(topics, id, change.table);
+        let mut find = |world_at, value, sides| {
+            self.for_each_topic(world_at, (topics, id), value, |topic| {
+                hits.push(Hit {
+                    row,
+                    topic,
+                    group: id,
+                    sides,
+                })
+            });
+        };
+        if let Some(new) = change.new
+            && !change.columns.intersects(group.tested[0])
+            && change.old.is_some()
+            && group.tested.len() == 1
+        {
+            return find(self.after, new, Sides::BOTH);
+        }
+        if let Some(old) = change.old {
+            find(self.before(), old, Sides::BEFORE);
+        }
+        if let Some(new) = change.new {
+            find(self.after, new, Sides::AFTER);
+        }
+        if hits.len() > first + 1 {
+            merge(hits, first);
+        }
+    }
+
+    /// May visit a topic twice.
+    #[inline]
+    fn for_each_topic(
+        &self,
+        world_at: WorldAt<'a, '_>,
+        (topics, id): (&Topics, TopicGroupId),
+        row: &[u8],
+        mut visit: impl FnMut(TopicId),
+    ) {
+        let group = &topics[id];
+        let (search, table) = (group.search(), world_at.catalog.table(group.form.table));
+        if !self.passes_gate(world_at, (id, &search.gate), (table, row)) {
+            return;
+        }
+        let mut known = KnownSemiJoins::default();
+        let mut check = |topic: TopicId, fit: Fit| {
+            let cause = (!search.exact).then_some(Cause::Topic(topic));
+            let has_row = match fit {
+                Fit::No => return self.count_try(cause, work::SEARCH),
+                Fit::Maybe if search.boxed => topics[topic].selection().filter.matches(table, row),
+                Fit::Maybe => self.selects(world_at, (topics, topic), (table, row), &mut known),
+                Fit::Sure => true,
+            };
+            if has_row {
+                self.count_try(cause, work::HIT);
+                visit(topic);
+            }
+        };
+        let Some(semi_join) = search.driver.map(|semi_join| &search.semi_joins[semi_join]) else {
+            return group.near(table, row, check);
+        };
+        let far = world_at.catalog.table(semi_join.table);
+        if let Some(own_key) = group.own_key(table, row)
+            && let Some(joined) = Filter::joining(far, (table, row), semi_join.on.iter().copied())
+        {
+            let mut tried = HashSet::<_, FixedState>::default();
+            let mut check = |topic, fit| match fit {
+                Fit::Maybe if !tried.insert(topic) => check(topic, Fit::No),
+                _ => check(topic, fit),
+            };
+            self.search_for(Cause::TopicGroup(id), world_at, |world_at| {
+                for partners in group.permitted_partners(joined, far) {
+                    world_at.for_each(&partners, |partner| {
+                        if self.passes_gate(world_at, (id, &semi_join.gate), (far, partner)) {
+                            group.near_partner(&own_key, (far, partner), &mut check);
+                        }
+                        true
+                    });
+                }
+            });
+        }
+    }
+
+    /// False if no topic of the group can have `row`, or have it as a partner, whatever its key.
+    #[inline]
+    pub fn passes_gate(
+        &self,
+        at: WorldAt<'a, '_>,
+        (group, gate): (TopicGroupId, &Gate),
+        row: (&Table, &[u8]),
+    ) -> bool {
+        let passes_hints = |at: WorldAt| match gate.lists_hints {
+            false => at.passes_hints(gate, row),
+            // The group has topics from before this commit's bindings, and from after.
+            true => [self.after, self.before()]
+                .iter()
+                .any(|it| at.at(it.offset).passes_hints(gate, row)),
+        };
+        gate.passes_tests(row.0, row.1)
+            && (gate.hints().is_empty()
+                || self.search_for(Cause::TopicGroup(group), at, passes_hints) == Some(true))
+    }
+
+    #[inline]
+    pub fn before(&self) -> WorldAt<'a, 'b> {
+        self.after.at(Offset(self.after.offset.0 - 1))
+    }
+
+    /// Tries the rule before anything that the player wrote. The row has passed the group's gate.
+    fn selects<'t>(
+        &self,
+        world_at: WorldAt<'a, '_>,
+        (topics, id): (&'t Topics, TopicId),
+        (table, row): (&Table, &[u8]),
+        known: &mut KnownSemiJoins<'t>,
+    ) -> bool {
+        let (Selection { filter, semi_joins }, cause) = (topics[id].selection(), Cause::Topic(id));
+        let holds = |semi_join| {
+            self.search_for(cause, world_at, |at| {
+                at.semi_join_holds(semi_join, (table, row))
+            })
+        };
+        let due = |turn| {
+            semi_joins
+                .iter()
+                .enumerate()
+                .filter(move |(_, semi_join)| filter.turn_of(semi_join) == turn)
+        };
+        let holds_once = |(_, semi_join): (usize, &'t SemiJoin)| {
+            let found = known.get(semi_join).copied().or_else(|| holds(semi_join));
+            known.extend(found.map(|holds| (semi_join, holds)));
+            found == Some(true)
+        };
+        let is_shown = filter.permits(table, row) && due(SemiJoinTurn::First).all(holds_once);
+        self.count_try(
+            Some(cause),
+            if is_shown {
+                filter.work(row)
+            } else {
+                work::SEARCH
+            },
+        );
+        is_shown
+            && filter.matches_key(table, row)
+            && filter.passes_tests(table, row)
+            && due(SemiJoinTurn::Last).all(|(at, semi_join)| {
+                match topics
+                    .group_of(id)
+                    .may_have_partner((at, semi_join), (table, row))
+                {
+                    true => holds(semi_join) == Some(true),
+                    false => {
+                        self.count_try(Some(cause), work::LOOKUP);
+                        semi_join.kind.negated
+                    }
+                }
+            })
+    }
+
+    /// Runs a search for the topics with one cause. `None` if it was too long, which breaks them.
+    pub fn search_for<T>(
+        &self,
+        cause: Cause,
+        world_at: WorldAt<'a, '_>,
+        search: impl FnOnce(WorldAt<'a, '_>) -> T,
+    ) -> Option<T> {
+        if self.broken.borrow().last() == Some(&cause) {
+            return None;
+        }
+        let (found, work) = self.search(world_at, (0, self.search_work_max), search);
+        self.put_down_to(cause, work);
+        self.broken
+            .borrow_mut()
+            .extend(found.is_none().then_some(cause));
+        found
+    }
+
+    /// Returns its work too. It may take `most`, of which a short part and as much as `rows` are worth
+    /// are sure.
+    pub fn search<T>(
+        &self,
+        world_at: WorldAt<'a, '_>,
+        (rows, most): (usize, usize),
+        search: impl FnOnce(WorldAt<'a, '_>) -> T,
+    ) -> (Option<T>, usize) {
+        let sure = self.sure_work(rows);
+        let most = most.min(self.searches_work_max.saturating_sub(self.searched.get()));
+        let budget = Budget::new(most.min(sure + self.long_work_left.get()));
+        let found = search(world_at.spending(&budget));
+        self.searched.set(self.searched.get() + budget.spent());
+        self.draw(budget.spent().saturating_sub(sure));
+        ((!budget.is_exhausted()).then_some(found), budget.spent())
+    }
+
+    pub fn sure_work(&self, rows: usize) -> usize {
+        SHORT_WORK_MAX.min(self.search_work_max) + rows * SEMI_JOIN_WORK_PER_ROW
+    }
+
+    /// Takes from what is left for long work, and returns whether there was enough.
+    pub fn draw(&self, work: usize) -> bool {
+        let left = self.long_work_left.get();
+        self.long_work_left.set(left.saturating_sub(work));
+        work <= left
+    }
+
+    pub fn work(&self) -> usize {
+        self.searched.get() + self.tried.get()
+    }
+
+    /// For work that has been counted already.
+    #[inline]
+    pub fn put_down_to(&self, cause: Cause, work: usize) {
+        if self.work() >= self.uncounted_until {
+            self.readings.borrow_mut().push((cause, work));
+        }
+    }
+
+    #[inline]
+    pub fn count_try(&self, cause: Option<Cause>, work: usize) {
+        self.tried.set(self.tried.get() + work);
+        cause.inspect(|&cause| self.put_down_to(cause, work));
+    }
+
+    /// For looking in a group on behalf of a row of `table`.
+    #[inline]
+    pub fn count_look_up(&self, topics: &Topics, group: TopicGroupId, table: TableId) {
+        let is_crowded = topics.interest(table).is_crowded();
+        self.count_try(is_crowded.then_some(Cause::TopicGroup(group)), work::SEARCH);
+    }
+}
+
+/// Sorts the hits from `first` on, and joins those of one row and topic.
+pub(super) fn merge(hits: &mut Vec<Hit>, first: usize) {
+    hits[first..].sort_unstable_by_key(|hit| (hit.row, hit.topic));
+    let mut kept = first;
+    for next in first..hits.len() {
+        let hit = hits[next];
+        match hits[first..kept].last_mut() {
+            Some(last) if (last.row, last.topic) == (hit.row, hit.topic) => {
+                last.sides = last.sides | hit.sides
+            }
+            _ => {
+                hits[kept] = hit;
+                kept += 1;
+            }
+        }
+    }
+    hits.truncate(kept);
+}

@@ -1,0 +1,268 @@
+//! The rows that enter and leave when a connection's topics change.
+
+use super::apart::RowsApart;
+use super::overlaps::Overlaps;
+use super::{TopicIds, lacking};
+use crate::deltas::TopicId;
+use crate::topics::{ENCODED_BYTES_MAX, RankingReader, Subject, Topics};
+use smallvec::SmallVec;
+use worldkeep_schema::TableId;
+use worldkeep_search::{WorldAt, conceal_order, work};
+use worldkeep_state::Rows;
+
+/// The rows of this many topics are fetched side by side, before any is read.
+const PREFETCHED_TOPICS_MAX: usize = 32;
+
+/// The topics whose rows a connection gets, before and after. Both are sorted.
+pub(super) struct ViewMove {
+    pub old: TopicIds,
+    pub new: TopicIds,
+    /// Draws the order in which topics are written. That of their ids would show which were made.
+    pub shuffle: u64,
+    /// Otherwise it leaves out the topics that stay, of which none has a row of those that move.
+    pub has_all: bool,
+}
+
+/// Whether a topic is added, and its turn.
+type Moved = (bool, (u64, TopicId));
+
+/// What else may have the rows of a topic that moves.
+struct Besides<'a, 'b> {
+    overlaps: &'b Overlaps,
+    touched: &'b [(TableId, &'b [u8])],
+    apart: Option<&'b RowsApart<'a>>,
+}
+
+impl ViewMove {
+    #[inline]
+    fn turn_of(&self, topic: TopicId) -> (u64, TopicId) {
+        let turn = fastrand::Rng::with_seed(self.shuffle ^ u64::from(topic.0)).u64(..);
+        (turn, topic)
+    }
+
+    /// Writes deletes and inserts, and counts the rows of the added topics. It leaves out the rows
+    /// of `touched`, which is sorted. Every other row must be in the same topics as it was before,
+    /// unless those are `apart`.
+    /// It gives up once it has written more than `room` bytes. It returns false, without beginning, if
+    /// the budget is sure to run out.
+    #[must_use]
+    pub fn write_moved_rows<'a>(
+        &self,
+        world_at: WorldAt<'a, '_>,
+        topics: &mut Topics,
+        (touched, apart): (&[(TableId, &[u8])], Option<&RowsApart<'a>>),
+        (out, room): (&mut Vec<u8>, usize),
+    ) -> bool {
+        let bytes_max = out.len() + room;
+        let mut known: SmallVec<[(TableId, Overlaps); 4]> = SmallVec::new();
+        let removed = lacking(&self.old, &self.new).map(|topic| (false, self.turn_of(topic)));
+        let added = lacking(&self.new, &self.old).map(|topic| (true, self.turn_of(topic)));
+        let mut moved: SmallVec<[_; PREFETCHED_TOPICS_MAX]> = removed.chain(added).collect();
+        if topics.has_counts() {
+            moved.retain(|it: &mut Moved| !topics.role(it.1.1).is_count());
+        }
+        moved.sort_unstable();
+        let found = prefetch(world_at, topics, if apart.is_none() { &moved } else { &[] });
+        let least_rows = |(position, &(added, (_, id))): (usize, &Moved)| match found.get(position)
+        {
+            _ if topics.group_of(id).is_guarded || topics.encoded(id, added).is_some() => 0,
+            Some(Some(rows)) if topics.group_of(id).search().exact => rows.size_hint().0,
+            _ if topics[id].ranking().is_some() => 0,
+            _ => world_at.least_rows_to_pass(topics[id].selection()),
+        };
+        if moved.iter().enumerate().map(least_rows).sum::<usize>() > world_at.budget.left() {
+            return false;
+        }
+        let mut found = found.into_iter();
+        for (added, (_, topic)) in moved {
+            let found = found.next().flatten();
+            let table = topics.group_of(topic).form.table;
+            let shape = topics.role(topic).shape().expect("it is watched");
+            let position = known.iter().position(|(id, _)| *id == shape);
+            let position = position.unwrap_or_else(|| {
+                let held = self
+                    .old
+                    .iter()
+                    .copied()
+                    .chain(lacking(&self.new, &self.old));
+                let held = held.filter(|id| apart.is_none_or(|it| !it.by_topic.contains_key(id)));
+                // A client with hundreds of lists would otherwise pass all its topics for each, uncounted.
+                world_at
+                    .budget
+                    .spend(usize::from(shape != table) * (self.old.len() + self.new.len()) / 8);
+                known.push((shape, Overlaps::new(topics, shape, held)));
+                known.len() - 1
+            });
+            let overlaps = &known[position].1;
+            let is_alone = apart.is_none() && overlaps.are_none();
+            if let Some(ops) = topics.encoded(topic, added).filter(|_| is_alone) {
+                out.extend_from_slice(ops);
+                topics.note_use_of_encoded(topic);
+            } else {
+                let besides = Besides {
+                    overlaps,
+                    touched: rows_of(touched, table),
+                    apart,
+                };
+                self.write_stored_rows(
+                    world_at,
+                    topics,
+                    (topic, added, found),
+                    besides,
+                    (out, bytes_max),
+                );
+            }
+            if world_at.budget.is_exhausted() || out.len() > bytes_max {
+                break;
+            }
+        }
+        true
+    }
+
+    /// Reads one topic that is added or removed. If that ends in time, the topic keeps what was found.
+    fn write_stored_rows<'a>(
+        &self,
+        world_at: WorldAt<'a, '_>,
+        topics: &mut Topics,
+        (topic, added, found): (TopicId, bool, Option<Rows<'a>>),
+        Besides {
+            overlaps,
+            touched,
+            apart,
+        }: Besides<'a, '_>,
+        (out, bytes_max): (&mut Vec<u8>, usize),
+    ) {
+        let is_worth_keeping = topics.is_worth_encoding(topic);
+        let group = topics.group_of(topic);
+        let (table, encoder) = (world_at.catalog.table(group.form.table), group.encoder());
+        let write = |row, is_insert, out: &mut Vec<u8>| match is_insert {
+            true => encoder.write_insert(table, row, out),
+            false => encoder.write_delete(table, row, out),
+        };
+        // Of the topics that move together, the first one that has a row reports it.
+        let (moving, staying) = match added {
+            true => (&self.new, &self.old),
+            false => (&self.old, &self.new),
+        };
+        let reports = |other: TopicId| {
+            staying.binary_search(&other).is_ok()
+                || self.turn_of(other) < self.turn_of(topic) && moving.binary_search(&other).is_ok()
+        };
+        let (alone, own_group) = (apart.is_none() && overlaps.are_none(), topics[topic].group);
+        let is_reported = |row| {
+            let others = apart.and_then(|it| it.topics_of.get(&(table.id(), row)));
+            let reports_here = |&it: &TopicId| topics.role(it) == group.form.role && reports(it);
+            others.is_some_and(|it| it.iter().any(reports_here))
+                || overlaps.any(world_at, topics, (table, row, Some(own_group)), reports)
+        };
+        let read = apart.and_then(|it| it.by_topic.get(&topic));
+        let conceals = group.is_guarded;
+        // A topic that nobody holds is about to be dropped, or may be one player's own rows.
+        let mut keeps =
+            alone && topics[topic].holders > 0 && !table.holds_events() && is_worth_keeping;
+        let (start, mut count, mut kept) = (out.len(), 0, SmallVec::<[&[u8]; 64]>::new());
+        let visit = |row: &'a [u8]| {
+            count += 1;
+            let is_touched = touched
+                .binary_search_by(|(_, other)| (*other).cmp(row))
+                .is_ok();
+            if !is_touched && (alone || !is_reported(row)) {
+                write(row, added, out);
+            }
+            keeps &= !is_touched && out.len() - start <= ENCODED_BYTES_MAX;
+            if keeps {
+                kept.push(row);
+            }
+            out.len() <= bytes_max
+        };
+        if let Some((rows, _)) = read {
+            let mut rows = rows.clone();
+            conceal_order(&mut rows);
+            rows.into_iter().all(visit);
+        } else if conceals {
+            let mut rows = SmallVec::<[_; 64]>::new();
+            for_each_row(world_at, topics, topic, |row| {
+                rows.push(row);
+                true
+            });
+            if !world_at.budget.is_exhausted() {
+                conceal_order(&mut rows);
+                rows.into_iter().all(visit);
+            }
+        } else if let Some(mut rows) =
+            found.filter(|_| group.search().exact && world_at.offset == world_at.world.offset())
+        {
+            _ = world_at.budget.spend(work::LOOKUP + rows.size_hint().0) && rows.all(visit);
+        } else {
+            for_each_row(world_at, topics, topic, visit);
+        }
+        if world_at.budget.is_exhausted() || out.len() > bytes_max {
+            return;
+        }
+        if keeps {
+            let end = out.len();
+            kept.iter().for_each(|row| write(row, !added, out));
+            let (own, opposite) = out[start..].split_at(end - start);
+            match added {
+                true => topics.keep_encoded(topic, own, opposite),
+                false => topics.keep_encoded(topic, opposite, own),
+            }
+            out.truncate(end);
+        }
+        topics.set_row_count(topic, read.map_or(count, |it| it.1));
+    }
+}
+
+/// Asks for memory in rounds, so that the waits of all the topics overlap. Returns what [`WorldAt::prefetch`] does.
+fn prefetch<'a>(
+    world_at: WorldAt<'a, '_>,
+    topics: &Topics,
+    moved: &[Moved],
+) -> SmallVec<[Option<Rows<'a>>; 20]> {
+    let stored = moved
+        .iter()
+        .take(PREFETCHED_TOPICS_MAX)
+        .map(|&(added, (_, topic))| {
+            Some(topic)
+                .filter(|_| !topics.prefetch_encoded(topic, added))
+                .inspect(|_| topics.prefetch_subject(topic))
+        });
+    let stored = SmallVec::<[_; PREFETCHED_TOPICS_MAX]>::from_iter(stored);
+    world_at.prefetch(stored.into_iter().map(|id| match &topics[id?].subject {
+        Subject::Selection(selection) => Some(&selection.filter),
+        Subject::Ranking(_) => None,
+    }))
+}
+
+fn rows_of<'t, 'r>(
+    touched: &'t [(TableId, &'r [u8])],
+    table: TableId,
+) -> &'t [(TableId, &'r [u8])] {
+    let from = &touched[touched.partition_point(|(other, _)| *other < table)..];
+    &from[..from.partition_point(|(other, _)| *other == table)]
+}
+
+#[inline]
+pub(crate) fn for_each_row<'a>(
+    world_at: WorldAt<'a, '_>,
+    topics: &Topics,
+    topic: TopicId,
+    visit: impl FnMut(&'a [u8]) -> bool,
+) {
+    match &topics[topic].subject {
+        Subject::Selection(selection) => {
+            if !world_at
+                .catalog
+                .table(selection.filter.table)
+                .holds_events()
+            {
+                world_at.for_each(selection, visit);
+            }
+        }
+        Subject::Ranking(ranking) => {
+            let read = |reader: &RankingReader<'a, '_, '_>| ranking.state.rows(reader);
+            let rows = topics.with_ranking_reader(world_at, &ranking.spec, read);
+            rows.into_iter().all(visit);
+        }
+    }
+}

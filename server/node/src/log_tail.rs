@@ -1,0 +1,193 @@
+//! An edge with no clients and no state, which hands what it receives to its caller.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use mio::{Events, Poll};
+use worldkeep_auth::WorldKeys;
+use worldkeep_cluster::{DurableBatch, Effect, Event, Replica, Restore};
+use worldkeep_config::NodeConfig;
+use worldkeep_net::{Established, LinkSettings, Links, Mailbox};
+
+use crate::start::cluster_config;
+use crate::{NodeError, clock};
+
+/// A longer time between two turns was the caller's, or a pause of the process.
+const TURN_MAX: Duration = Duration::from_secs(1);
+/// Catching up fails once this many images in a row have broken off.
+const BROKEN_IMAGES_MAX: u32 = 5;
+
+/// The next piece of a world's history.
+#[derive(Clone, Debug)]
+pub enum TailItem {
+    /// The history starts with an image. Another follows if this falls behind what the voters keep.
+    Image(Restore),
+    Batch(DurableBatch),
+    /// Answers [`LogTail::catch_up`].
+    CaughtUp,
+}
+
+/// Follows a world through failovers, on the thread that calls [`LogTail::next`].
+pub struct LogTail {
+    replica: Replica,
+    links: Links,
+    poll: Poll,
+    ready: Events,
+    established: Arc<Mailbox<Established>>,
+    /// What the caller has yet to take. It is bounded, since marks are answered only when reached.
+    pending: VecDeque<Effect>,
+    /// Set while it catches up: how long it has got no nearer to that.
+    stalled_for: Option<Duration>,
+    /// While it catches up: how many images have begun since one was complete.
+    images_begun: u32,
+    turned_at: Instant,
+    has_new_route: bool,
+}
+
+/// Starts to follow the voters in `config`, which may be any node's. It listens on nothing.
+pub fn follow(config: &NodeConfig) -> Result<LogTail, NodeError> {
+    let keys = WorldKeys::load(&config.keys).map_err(NodeError::Keys)?;
+    let replica = Replica::edge(cluster_config(config), None)?;
+    let poll = Poll::new()?;
+    let established = Mailbox::for_poll(&poll)?;
+    let mailbox = Arc::clone(&established);
+    let settings = LinkSettings {
+        me: replica.id(),
+        keys,
+        encryption: config.peers.tls,
+        listener: None,
+    };
+    let links = Links::start(settings, poll.registry(), move |link| mailbox.send(link))?;
+    Ok(LogTail {
+        replica,
+        links,
+        poll,
+        ready: Events::with_capacity(64),
+        established,
+        pending: VecDeque::new(),
+        stalled_for: None,
+        images_begun: 0,
+        turned_at: Instant::now(),
+        has_new_route: false,
+    })
+}
+
+impl LogTail {
+    /// From now on it skips only what no voter can send, so a first image is the oldest there is.
+    pub fn want_past(&mut self) {
+        self.replica.want_past();
+    }
+
+    /// [`TailItem::CaughtUp`] will come after every commit that was confirmed before this call.
+    pub fn catch_up(&mut self) {
+        self.replica.catch_up(0);
+        self.stalled_for = Some(Duration::ZERO);
+    }
+
+    /// Passes encoded inputs toward the writer, as an edge does for its clients. They leave during
+    /// [`LogTail::next`], and may be lost.
+    pub fn send_inputs(&mut self, inputs: bytes::Bytes) {
+        self.replica.handle(clock::now(), Event::Inputs(inputs));
+    }
+
+    /// Whether inputs may have been lost since this was last asked, and should be sent again now.
+    pub fn take_route_change(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_route)
+    }
+
+    /// How long it has been catching up without progress. Batches are none until the voters have
+    /// said where they are to end.
+    pub fn stalled_for(&self) -> Duration {
+        self.stalled_for.unwrap_or_default()
+    }
+
+    /// `None` if nothing came within `patience`.
+    pub fn next(&mut self, patience: Duration) -> Result<Option<TailItem>, NodeError> {
+        let deadline = Instant::now() + patience;
+        loop {
+            match self.pending.pop_front() {
+                Some(Effect::Restore(step)) => {
+                    self.count_images(&step)?;
+                    return Ok(Some(self.note(TailItem::Image(step))));
+                }
+                Some(Effect::Durable(batch)) => return Ok(Some(self.note(TailItem::Batch(batch)))),
+                Some(Effect::Reply { .. }) => return Ok(Some(self.note(TailItem::CaughtUp))),
+                Some(Effect::Watermark(watermark)) => {
+                    self.replica.handle(clock::now(), Event::Reached(watermark))
+                }
+                Some(Effect::Fatal(fatal)) => return Err(fatal.into()),
+                Some(_) => {}
+                None if Instant::now() > deadline => return Ok(None),
+                None => self.turn(deadline),
+            }
+        }
+    }
+
+    /// Each chunk counts as progress, but a voter keeps a checkpoint only for so much further log.
+    fn count_images(&mut self, step: &Restore) -> Result<(), NodeError> {
+        match step {
+            Restore::Begin { .. } if self.stalled_for.is_some() => self.images_begun += 1,
+            Restore::End => self.images_begun = 0,
+            _ => {}
+        }
+        match self.images_begun > BROKEN_IMAGES_MAX {
+            true => Err(NodeError::ImagesBrokeOff(BROKEN_IMAGES_MAX)),
+            false => Ok(()),
+        }
+    }
+
+    fn note(&mut self, item: TailItem) -> TailItem {
+        self.stalled_for = match item {
+            TailItem::CaughtUp => None,
+            TailItem::Batch(_) if self.replica.lacks_answers() => self.stalled_for,
+            _ => self.stalled_for.and(Some(Duration::ZERO)),
+        };
+        item
+    }
+
+    /// What keeps this from being current, in words for an operator.
+    pub fn waiting_for(&self) -> Option<String> {
+        let answers = "two voters to say how far their logs reach; can this machine reach them?";
+        let lacking = || self.replica.lacks_answers().then(|| answers.to_owned());
+        self.replica.status().waiting_for.or_else(lacking)
+    }
+
+    fn turn(&mut self, deadline: Instant) {
+        let wake = self.replica.advance(clock::now());
+        while let Some(effect) = self.replica.poll_effect() {
+            match effect {
+                Effect::Send { to, lane, message } => self.links.send(to, lane, &message),
+                Effect::Dial { peer, address } => self.links.dial(peer, address),
+                Effect::HangUp(peer) => self.links.hang_up(peer),
+                Effect::RouteChanged => self.has_new_route = true,
+                effect => self.pending.push_back(effect),
+            }
+        }
+        let now = Instant::now();
+        let took = now - std::mem::replace(&mut self.turned_at, now);
+        self.stalled_for = self.stalled_for.map(|time| time + took.min(TURN_MAX));
+        let timeout = self
+            .links
+            .flush(now)
+            .min(clock::until(wake))
+            .min(deadline - now);
+        if !self.pending.is_empty() {
+            return;
+        }
+        let mut established = Vec::new();
+        self.established.wait_with_sockets(
+            &mut self.poll,
+            &mut self.ready,
+            Some(timeout),
+            &mut established,
+        );
+        let now = Instant::now();
+        established
+            .into_iter()
+            .for_each(|link| self.links.adopt(now, link));
+        for event in self.links.read(now, &self.ready) {
+            self.replica.handle(clock::now(), event);
+        }
+    }
+}
