@@ -1,6 +1,6 @@
 //! This version writes the fixture's files again, byte for byte.
 //!
-//! The files are taken apart here as `docs/internals/log-format.md` and `docs/guide/backup.md` describe them, without
+//! The files are taken apart here as `docs/internals/log-format.md` describes them, without
 //! the product's readers. After a deliberate change of format, write a new fixture and name it here.
 
 use std::fs;
