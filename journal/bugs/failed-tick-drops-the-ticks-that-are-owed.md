@@ -32,7 +32,7 @@ before. A run is larger than a timer, and admitting any number [used up the rese
 
 ## The second mend
 
-The timer stays in `$timers`, at the next tick that it owes, and only the primary remembers its rest (`crates/writer/src/rests.rs`). So it is in the timers' share, the backlog and
+The timer stays in `$timers`, at the next tick that it owes, and only the primary remembers its rest (`crates/writer/src/timer_rests.rs`). So it is in the timers' share, the backlog and
 the metric of delay, and no record or row changes. A tick that finds no memory and no room in `$runs` rests in the same way.
 
 This had been ruled out because resting timers come first in the order of due times. While any rest, the writer now keeps its own list of the others that are due. It adds each timer once,

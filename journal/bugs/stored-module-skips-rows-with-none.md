@@ -18,4 +18,4 @@ Found by a model that tested [the new rule for `None`](unique-none-clashes.md) w
 **What no host can tell,** since the requests are the same bytes. A stored module's `cx.find(index, &None)` gives the only such row, as it did, and fails its call once there are two.
 And if its job, while visiting a `None`, itself asks the job's own one-column index for the first row after `None`, that is taken for the loop's scan. A rebuild ends both.
 
-**Tests.** `engine/logic/src/walk/tests.rs`.
+**Tests.** `engine/logic/src/job_walk/tests.rs`.

@@ -13,7 +13,7 @@ use worldkeep_schema::{Codec, Schema};
 use crate::consent::Consent;
 use crate::local::{Layout, restart_ended_node};
 use crate::requests::read_module;
-use crate::status::LogTail;
+use crate::status::ModuleLogTail;
 use crate::target::{Target, ready_node};
 use crate::terminal::{progress, stop_flag};
 
@@ -59,7 +59,7 @@ pub struct Dev {
 struct DevCluster {
     cluster: LocalCluster,
     consent: Consent,
-    logs: LogTail,
+    logs: ModuleLogTail,
 }
 
 impl Dev {
@@ -76,7 +76,7 @@ impl Dev {
         }
         let stop = stop_flag()?;
         let cluster = self.layout.start(&world, 1, true)?;
-        let logs = LogTail::new(Fleet {
+        let logs = ModuleLogTail::new(Fleet {
             nodes: voters(&cluster).map(|voter| cluster.admin(voter)).collect(),
         });
         let mut world = DevCluster {

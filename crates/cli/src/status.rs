@@ -171,7 +171,7 @@ impl Logs {
     pub fn run(self) -> Result<()> {
         let fleet = self.target.fleet()?;
         fleet.voter()?;
-        let mut tail = LogTail::new(fleet);
+        let mut tail = ModuleLogTail::new(fleet);
         loop {
             tail.new_lines().iter().for_each(|line| show!("{line}"));
             tail.check_signed_in()?;
@@ -184,7 +184,7 @@ impl Logs {
 }
 
 /// Logic logs on whichever voter is the primary, so this reads them all.
-pub struct LogTail {
+pub struct ModuleLogTail {
     nodes: Vec<NodeLog>,
 }
 
@@ -198,7 +198,7 @@ struct NodeLog {
     failure: Option<ApiError>,
 }
 
-impl LogTail {
+impl ModuleLogTail {
     pub fn new(fleet: Fleet) -> Self {
         let nodes = fleet.nodes.iter().map(|node| NodeLog {
             node: node.with_timeout(LOGS_TIMEOUT),

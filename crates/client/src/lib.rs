@@ -16,7 +16,7 @@ mod dialer;
 mod error;
 mod event;
 mod expiry;
-mod held;
+mod held_events;
 mod interpolator;
 mod kept;
 #[cfg(feature = "net")]

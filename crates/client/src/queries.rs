@@ -25,7 +25,7 @@ pub(crate) struct Queries {
     standing: BTreeMap<QueryId, Query>,
     /// Those of them whose rows the cache lacks, and why.
     suspended: BTreeMap<QueryId, QueryError>,
-    changes: VecDeque<Pending>,
+    changes: VecDeque<PendingQuery>,
     /// How many of `changes` this connection has been told of.
     sent: usize,
     /// How many of them went in its Hello, to be answered by its first snapshot.
@@ -39,7 +39,7 @@ pub(crate) struct Queries {
     next_id: u32,
 }
 
-struct Pending {
+struct PendingQuery {
     /// Those of the changes that it took the place of, then its own.
     tickets: Vec<Ticket>,
     change: QueryChange,
@@ -49,7 +49,7 @@ struct Pending {
     may_be_overtaken: bool,
 }
 
-impl Pending {
+impl PendingQuery {
     fn names_events_before(&self, call: Ticket, catalog: &Catalog) -> bool {
         self.tickets[0] < call
             && (self.change.set.iter())
@@ -101,7 +101,7 @@ impl Queries {
         let only_drops = change.set.is_empty();
         let ids = change.set.iter().map(|(id, _)| id.0.wrapping_add(1));
         self.next_id = ids.fold(self.next_id, u32::max);
-        self.changes.push_back(Pending {
+        self.changes.push_back(PendingQuery {
             tickets: vec![ticket],
             change,
             bytes: 1 + own_bytes,
@@ -169,7 +169,7 @@ impl Queries {
     /// The queries as they will be once this many changes have taken effect.
     fn after(&self, changes: usize) -> BTreeMap<QueryId, &Query> {
         let mut queries: BTreeMap<_, _> = self.standing().collect();
-        for Pending { change, .. } in self.changes.iter().take(changes) {
+        for PendingQuery { change, .. } in self.changes.iter().take(changes) {
             change.drop.iter().for_each(|id| _ = queries.remove(id));
             queries.extend(change.set.iter().map(|(id, query)| (*id, query)));
         }
@@ -304,7 +304,7 @@ impl Queries {
     pub fn answer(&mut self, applied: bool) -> Result<Vec<Ticket>, Reason> {
         self.expect_answer()?;
         self.sent -= 1;
-        let Pending {
+        let PendingQuery {
             tickets, change, ..
         } = self.changes.pop_front().expect("a change was sent");
         if applied {

@@ -10,10 +10,10 @@ use bytes::Bytes;
 use worldkeep_log::{Entry, Position};
 use worldkeep_schema::{Codec, Moment};
 
-use crate::batch::{ROSTER, Unpacker};
+use crate::batch::{EntryUnpacker, ROSTER};
 use crate::checksums::Checksums;
 use crate::context::Context;
-use crate::log::{Log, Read, weight};
+use crate::log::{LogRead, ReplicaLog, weight};
 use crate::roster::Roster;
 use crate::{DurableBatch, Effect, Fatal, Member, Restore, Watermark};
 
@@ -28,7 +28,7 @@ pub(crate) struct ApplyGate {
     boundary: Position,
     /// The bytes that had been passed on by then.
     boundary_bytes: u64,
-    unpacker: Unpacker,
+    unpacker: EntryUnpacker,
     /// The last roster that was let through, until it is taken.
     roster: Option<Roster>,
     pub checksums: Checksums,
@@ -145,7 +145,7 @@ impl ApplyGate {
         self.released = None;
         self.current_as_of = None;
         self.checksums = Checksums::default();
-        self.unpacker = Unpacker::default();
+        self.unpacker = EntryUnpacker::default();
         cx.counters.restores += 1;
         let world = cx.world.expect("an image belongs to a world");
         cx.emit(Effect::Restore(Restore::Begin { world }));
@@ -167,15 +167,15 @@ impl ApplyGate {
     }
 
     /// Lets entries through, up to `durable`.
-    pub fn advance(&mut self, cx: &mut Context, log: &Log, durable: u64) {
+    pub fn advance(&mut self, cx: &mut Context, log: &ReplicaLog, durable: u64) {
         while let Some(released) = self.released
             && released < durable
             && self.has_room(cx)
         {
             match log.read(released + 1, durable, cx.tuning.entry_bytes_max) {
-                Read::Entries(entries) => entries.into_iter().for_each(|e| self.pass(cx, e)),
-                Read::Later => break,
-                Read::Pruned => unreachable!("the log is pruned only behind what was released"),
+                LogRead::Entries(entries) => entries.into_iter().for_each(|e| self.pass(cx, e)),
+                LogRead::Later => break,
+                LogRead::Pruned => unreachable!("the log is pruned only behind what was released"),
             }
         }
         if self.emitted > self.watermarked

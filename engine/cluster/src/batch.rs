@@ -21,13 +21,13 @@ pub(crate) const ROSTER: u8 = 5;
 
 /// Proposals that are not in the log yet.
 #[derive(Default)]
-pub(crate) struct Packer {
+pub(crate) struct EntryPacker {
     waiting: VecDeque<Bytes>,
     /// What is left of a proposal that is being split.
     remainder: Bytes,
 }
 
-impl Packer {
+impl EntryPacker {
     pub fn push(&mut self, proposal: Bytes) {
         if !proposal.is_empty() {
             self.waiting.push_back(proposal);
@@ -64,12 +64,12 @@ impl Packer {
 }
 
 #[derive(Default)]
-pub(crate) struct Unpacker {
+pub(crate) struct EntryUnpacker {
     /// The parts so far of a split proposal, and its full length.
     partial: Option<(Vec<u8>, usize)>,
 }
 
-impl Unpacker {
+impl EntryUnpacker {
     pub fn is_between_batches(&self) -> bool {
         self.partial.is_none()
     }

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use worldkeep_log::Job;
 use worldkeep_schema::{Clock, Moment, WorldId};
 
+use crate::awaited_jobs::AwaitedJobs;
 use crate::incarnation::Incarnations;
-use crate::owed::Owed;
 use crate::peers::Peers;
 use crate::transfer::Setbacks;
 use crate::wire::{self, Message, Payload};
@@ -28,7 +28,7 @@ pub(crate) struct Context {
     pub counters: Counters,
     pub peers: Peers,
     pub setbacks: Setbacks,
-    pub owed: Owed,
+    pub awaited_jobs: AwaitedJobs,
     pub rng: fastrand::Rng,
     /// The last reading of it.
     pub wall_clock: Clock,
@@ -51,7 +51,7 @@ impl Context {
             counters: Counters::default(),
             peers: Peers::default(),
             setbacks: Setbacks::default(),
-            owed: Owed::default(),
+            awaited_jobs: AwaitedJobs::default(),
             rng: fastrand::Rng::with_seed(config.boot),
             wall_clock: Clock::default(),
             real_now: None,
@@ -134,7 +134,7 @@ impl Context {
 
     /// For a sync or a read that this voter cannot go on without.
     pub fn await_disk(&mut self, job: Job) {
-        self.owed.asked(self.now, &job);
+        self.awaited_jobs.asked(self.now, &job);
         self.disk(job);
     }
 

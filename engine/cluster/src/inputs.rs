@@ -11,8 +11,8 @@ use worldkeep_schema::limits::LARGE_REQUEST_BYTES_MIN;
 
 use crate::context::Context;
 use crate::first_copies::FirstCopies;
+use crate::input_parts::{IncomingParts, OutgoingParts};
 use crate::pace::Pace;
-use crate::parts::{Incoming, Outgoing};
 use crate::wire::{Label, Part};
 use crate::{Effect, Peer};
 
@@ -22,10 +22,10 @@ const PART_BYTES_MIN: usize = 8 << 10;
 pub(crate) struct Inputs {
     waiting: VecDeque<Piece>,
     /// Large pieces whose turn has come. They share the link evenly with those behind them.
-    outgoing: Outgoing,
+    outgoing: OutgoingParts,
     /// By how many bytes their parts are ahead of that share.
     parts_ahead: usize,
-    incoming: Incoming,
+    incoming: IncomingParts,
     is_full: bool,
     /// When the sessions may next be told so.
     next_word_of_full: Moment,
@@ -49,7 +49,7 @@ struct Piece {
 
 /// To be sent in this order.
 #[derive(Default)]
-pub(crate) struct Due {
+pub(crate) struct DueInputs {
     pub bundles: Vec<Bundle>,
     pub parts: Vec<(Part, Bytes)>,
 }
@@ -177,9 +177,15 @@ impl Inputs {
 
     /// Takes what waits, about once in each `interval` at most. The last piece that is
     /// taken may go past `room`.
-    pub fn take_due(&mut self, cx: &mut Context, to: Peer, interval: Duration, room: usize) -> Due {
+    pub fn take_due(
+        &mut self,
+        cx: &mut Context,
+        to: Peer,
+        interval: Duration,
+        room: usize,
+    ) -> DueInputs {
         self.expire_parts(cx);
-        let mut due = Due::default();
+        let mut due = DueInputs::default();
         if (self.waiting.is_empty() && self.outgoing.is_empty()) || !self.pace.is_due(cx) {
             return due;
         }

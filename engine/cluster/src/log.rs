@@ -20,7 +20,7 @@ pub(crate) fn weight(entry: &Entry) -> usize {
 }
 
 #[derive(Default)]
-pub(crate) struct Log {
+pub(crate) struct ReplicaLog {
     /// Just before the first entry.
     base: Position,
     end: Position,
@@ -39,7 +39,7 @@ pub(crate) struct Log {
     unreadable: u64,
 }
 
-pub(crate) enum Read {
+pub(crate) enum LogRead {
     /// At least one.
     Entries(Vec<Entry>),
     /// They are being fetched from disk: ask again after the next event.
@@ -47,7 +47,7 @@ pub(crate) enum Read {
     Pruned,
 }
 
-impl Log {
+impl ReplicaLog {
     pub fn starting_after(base: Position) -> Self {
         Self {
             base,
@@ -109,7 +109,7 @@ impl Log {
     }
 
     /// The last position that both logs hold.
-    pub fn last_shared(&self, other: &Log) -> Option<Position> {
+    pub fn last_shared(&self, other: &ReplicaLog) -> Option<Position> {
         let mut candidate = other.end;
         while !self.holds(candidate) {
             candidate = other.last_possible_match(self.last_possible_match(candidate)?)?;
@@ -189,13 +189,13 @@ impl Log {
     }
 
     /// Entries from `first`, up to `last` or until they weigh `bytes_max`. May stop earlier.
-    pub fn read(&self, first: u64, last: u64, bytes_max: usize) -> Read {
+    pub fn read(&self, first: u64, last: u64, bytes_max: usize) -> LogRead {
         assert!(
             first <= last && last <= self.end.index,
             "read outside the log"
         );
         if first <= self.base.index {
-            return Read::Pruned;
+            return LogRead::Pruned;
         }
         if let Some(skipped) = first.checked_sub(self.evicted_through() + 1) {
             return take(self.tail.range(skipped as usize..), last, bytes_max);
@@ -210,7 +210,7 @@ impl Log {
         if !missed.contains(&first) {
             missed.push(first);
         }
-        Read::Later
+        LogRead::Later
     }
 
     /// Asks the disk for what readers missed.
@@ -246,12 +246,12 @@ impl Log {
     }
 }
 
-fn take<'a>(entries: impl Iterator<Item = &'a Entry>, last: u64, bytes_max: usize) -> Read {
+fn take<'a>(entries: impl Iterator<Item = &'a Entry>, last: u64, bytes_max: usize) -> LogRead {
     let mut bytes = 0;
     let wanted = entries.take_while(|entry| {
         let fits = entry.position.index <= last && bytes < bytes_max.max(1);
         bytes += weight(entry);
         fits
     });
-    Read::Entries(wanted.cloned().collect())
+    LogRead::Entries(wanted.cloned().collect())
 }

@@ -15,12 +15,12 @@ use crate::{Config, Effect, Member, VOTERS, VoterId};
 
 #[derive(Clone, Debug, Codec, Eq, PartialEq)]
 pub(crate) struct Roster {
-    seats: (Holder, Holder, Holder),
+    seats: (SeatHolder, SeatHolder, SeatHolder),
 }
 
 /// Ordered by age: of two holders of one seat, the greater came later.
 #[derive(Clone, Debug, Eq, Ord, PartialEq, PartialOrd)]
-struct Holder {
+struct SeatHolder {
     tenure: Tenure,
     removed: bool,
     address: String,
@@ -41,7 +41,7 @@ impl Tenure {
 }
 
 /// The round shares a number with `removed`, which is all that earlier releases stored there.
-impl Codec for Holder {
+impl Codec for SeatHolder {
     fn encode(&self, out: &mut Vec<u8>) {
         let state = 2 * u64::from(self.tenure.round) + u64::from(self.removed);
         (self.tenure.voter, state).encode(out);
@@ -81,15 +81,15 @@ impl Seat {
 
 /// Fills the two seats that a world of one voter does not have. It comes before any voter, so the
 /// seats of a world of three can never come to this, whoever is removed.
-const NOBODY: Holder = Holder {
+const NOBODY: SeatHolder = SeatHolder {
     tenure: Tenure::first(VoterId(0)),
     removed: true,
     address: String::new(),
 };
 
-impl From<Member> for Holder {
+impl From<Member> for SeatHolder {
     fn from(Member { id, address }: Member) -> Self {
-        Holder {
+        SeatHolder {
             tenure: Tenure::first(id),
             removed: false,
             address,
@@ -101,7 +101,7 @@ impl Roster {
     pub fn founding(members: &[Member]) -> Self {
         let mut members = members.to_vec();
         members.sort();
-        let mut holders = members.into_iter().map(Holder::from);
+        let mut holders = members.into_iter().map(SeatHolder::from);
         Self {
             seats: std::array::from_fn(|_| holders.next().unwrap_or(NOBODY)).into(),
         }
@@ -123,11 +123,11 @@ impl Roster {
         self.seat_count() / 2 + 1
     }
 
-    fn holders(&self) -> [&Holder; VOTERS] {
+    fn holders(&self) -> [&SeatHolder; VOTERS] {
         [&self.seats.0, &self.seats.1, &self.seats.2]
     }
 
-    fn holders_mut(&mut self) -> [&mut Holder; VOTERS] {
+    fn holders_mut(&mut self) -> [&mut SeatHolder; VOTERS] {
         [&mut self.seats.0, &mut self.seats.1, &mut self.seats.2]
     }
 
@@ -176,9 +176,9 @@ impl Roster {
 
     /// Rises with every change.
     pub fn version(&self) -> u64 {
-        let age = |Holder {
+        let age = |SeatHolder {
                        tenure, removed, ..
-                   }: &Holder| {
+                   }: &SeatHolder| {
             u64::from(tenure.round) << 33 | u64::from(tenure.voter.0) << 1 | u64::from(*removed)
         };
         self.holders()
@@ -198,7 +198,7 @@ impl Roster {
 
     pub fn replace(&mut self, seat: Seat, member: Member) {
         assert!(self.seat(member.id).is_none(), "a voter has one seat");
-        let (last, mut next) = (self.tenure(seat), Holder::from(member));
+        let (last, mut next) = (self.tenure(seat), SeatHolder::from(member));
         next.tenure.round = last.round + u32::from(next.tenure.voter <= last.voter);
         *self.holders_mut()[seat.0] = next;
     }

@@ -48,7 +48,7 @@ pub(crate) struct Stays {
 }
 
 /// How far a node has got, and where its calls go.
-pub(crate) struct Station {
+pub(crate) struct NodeProgress {
     pub id: Peer,
     pub logged: u64,
     pub durable: u64,
@@ -122,7 +122,7 @@ impl Tracer {
         self.waiting.push((from, message));
     }
 
-    pub fn advance(&mut self, cx: &mut Context, here: &Station) {
+    pub fn advance(&mut self, cx: &mut Context, here: &NodeProgress) {
         let now = cx.clock().now;
         self.logged.reach(here.logged, now);
         self.durable.reach(here.durable, now);
@@ -142,7 +142,7 @@ impl Tracer {
     fn act_on(
         &mut self,
         cx: &mut Context,
-        here: &Station,
+        here: &NodeProgress,
         from: Peer,
         message: Trace,
     ) -> Option<()> {

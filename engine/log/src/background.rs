@@ -12,7 +12,7 @@ use bytes::Bytes;
 use crate::checkpoint::{self, Saved, Unfinished, Unverified};
 use crate::disk::{BULK_SYNC_BYTES, Directory};
 use crate::job::{BackgroundChore, Chore, LogChore};
-use crate::scrub::{Extent, Extents, Files, Scrub, Target};
+use crate::scrub::{Extents, Files, Scrub, SegmentExtent, Target};
 use crate::segment::Unprepared;
 use crate::{Checks, Config, Disk, Done, Error, Job, Output, Position, Upkeep, segment};
 
@@ -246,7 +246,7 @@ impl<D: Disk> Background<D> {
                     .done
                     .push(Done::CheckpointDamaged { position, finding });
             }
-            Target::Segment(Extent { number, .. }) => {
+            Target::Segment(SegmentExtent { number, .. }) => {
                 output.tell_log(LogChore::SegmentDamaged { number, finding })
             }
         }

@@ -71,7 +71,7 @@ impl<D: Disk> Unfinished<D> {
         })?;
         self.file.sync()?;
         self.file.forget_cached();
-        let mut reading = Reading::begin(&self.file, checks)?;
+        let mut reading = CheckpointReading::begin(&self.file, checks)?;
         reading.ahead_bytes = if self.is_rushed { RUSHED_READ_BYTES } else { 0 };
         Ok(Unverified {
             reading,
@@ -103,7 +103,7 @@ pub(crate) fn find(all: &[Saved], position: Position) -> Option<&Saved> {
 /// A checkpoint that is synced, and is being read back.
 pub(crate) struct Unverified<D: Disk> {
     file: File<D>,
-    reading: Reading,
+    reading: CheckpointReading,
 }
 
 impl<D: Disk> Unverified<D> {
@@ -121,7 +121,7 @@ impl<D: Disk> Unverified<D> {
 }
 
 /// Checks a file from start to end, one record at a time.
-struct Reading {
+struct CheckpointReading {
     so_far: Saved,
     offset: u64,
     /// What has been read from there on, and how much to read beyond a record.
@@ -130,7 +130,7 @@ struct Reading {
     check: ImageCheck,
 }
 
-impl Reading {
+impl CheckpointReading {
     fn begin<D: Disk>(file: &File<D>, checks: Checks) -> Result<Self, Error> {
         let start = read_record(file, 0)?;
         let checkpoint = match Record::decode(&mut &start[..]) {
@@ -192,7 +192,7 @@ impl Reading {
 
 impl Saved {
     pub fn verify<D: Disk>(file: &File<D>, checks: Checks) -> Result<Saved, Error> {
-        let mut reading = Reading::begin(file, checks)?;
+        let mut reading = CheckpointReading::begin(file, checks)?;
         reading.go_on(file, u64::MAX)?;
         Ok(reading.so_far)
     }

@@ -1,7 +1,7 @@
 //! Which entries the log holds, and where each lies on disk.
 //!
 //! Segments are only ever appended to: an entry is dropped by a later record, not erased. Writing
-//! and recovery both go through [`Index::apply`], so they cannot disagree on what records mean.
+//! and recovery both go through [`EntryIndex::apply`], so they cannot disagree on what records mean.
 
 use std::collections::VecDeque;
 
@@ -36,25 +36,25 @@ impl Slot {
 }
 
 #[derive(Clone, Default)]
-pub(crate) struct Index {
+pub(crate) struct EntryIndex {
     base: Position,
     /// The entry before the first was lost, and may have been of an earlier term.
     is_base_presumed: bool,
     slots: VecDeque<Slot>,
 }
 
-impl Index {
+impl EntryIndex {
     pub fn starting_after(base: Position) -> Self {
-        Index {
+        EntryIndex {
             base,
-            ..Index::default()
+            ..EntryIndex::default()
         }
     }
 
     pub fn presumed_before(first: Position) -> Self {
-        Index {
+        EntryIndex {
             is_base_presumed: true,
-            ..Index::starting_after(first.presumed_predecessor())
+            ..EntryIndex::starting_after(first.presumed_predecessor())
         }
     }
 
@@ -119,7 +119,7 @@ impl Index {
         if self.holds(last) {
             self.slots.truncate((last.index - self.base.index) as usize);
         } else {
-            *self = Index::starting_after(last);
+            *self = EntryIndex::starting_after(last);
         }
     }
 

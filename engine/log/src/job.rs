@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 
-use crate::scrub::Extent;
+use crate::scrub::SegmentExtent;
 
 /// A place in the log. Positions compare by term, then index, as Raft compares log ends.
 ///
@@ -318,7 +318,7 @@ pub(crate) enum BackgroundChore {
         segments: std::ops::Range<u64>,
         checkpoints_before: u64,
     },
-    Seal(Extent),
+    Seal(SegmentExtent),
     LogStalled(bool),
 }
 

@@ -10,10 +10,10 @@ use bytes::Bytes;
 use crate::checkpoint::{self, Saved};
 use crate::checks::Worlds;
 use crate::disk::Directory;
-use crate::index::Index;
+use crate::index::EntryIndex;
 use crate::log::{Active, Content};
 use crate::scan::SegmentScan;
-use crate::scrub::Extent;
+use crate::scrub::SegmentExtent;
 use crate::{
     Background, Checkpoint, Checks, Config, Disk, Error, Log, Piece, Position, Recovered, Storage,
 };
@@ -78,7 +78,7 @@ pub(crate) fn recover<D: Disk>(
         None => None,
     };
 
-    let as_piece = |piece: &Index| Piece {
+    let as_piece = |piece: &EntryIndex| Piece {
         base: piece.base(),
         entries: piece.positions(),
     };
@@ -95,7 +95,7 @@ pub(crate) fn recover<D: Disk>(
         damage,
     };
     let is_new = active.used_bytes == 0;
-    let ended = (scan.segments.back().filter(|_| is_new)).map(|start| Extent {
+    let ended = (scan.segments.back().filter(|_| is_new)).map(|start| SegmentExtent {
         number: start.number,
         used_bytes: scan.tail.used_bytes,
     });
@@ -147,10 +147,10 @@ fn reached(scan: &SegmentScan, checkpoint: Position) -> Position {
 
 /// The piece that continues from the checkpoint, and the others that have entries.
 fn split_off_log(
-    current: Index,
-    mut earlier: Vec<Index>,
+    current: EntryIndex,
+    mut earlier: Vec<EntryIndex>,
     checkpoint: Position,
-) -> (Index, Vec<Index>) {
+) -> (EntryIndex, Vec<EntryIndex>) {
     let mut index = if current.holds(checkpoint) {
         current
     } else {
@@ -158,7 +158,7 @@ fn split_off_log(
         let holders = (0..earlier.len()).filter(|&piece| earlier[piece].holds(checkpoint));
         match holders.max_by_key(|&piece| earlier[piece].last()) {
             Some(piece) => earlier.remove(piece),
-            None => Index::starting_after(checkpoint),
+            None => EntryIndex::starting_after(checkpoint),
         }
     };
     index.prove_base(checkpoint);
@@ -216,7 +216,7 @@ fn older_checkpoint<D: Disk>(
     directory: &Directory<D>,
     checks: Checks,
     newest: &Checkpoint,
-    log: &Index,
+    log: &EntryIndex,
 ) -> Result<Option<Saved>, Error> {
     let useful = log.base().index..newest.position.index;
     let mut indexes = directory.numbered(checkpoint::PREFIX)?.into_iter();

@@ -9,20 +9,20 @@ use std::collections::VecDeque;
 use crate::checks::Worlds;
 use crate::disk::Directory;
 use crate::error::damaged_at;
-use crate::index::{Index, Slot};
+use crate::index::{EntryIndex, Slot};
 use crate::log::SegmentStart;
 use crate::record::Record;
-use crate::scrub::Extent;
+use crate::scrub::SegmentExtent;
 use crate::segment::{self, GROUP_HEADER_BYTES, Located, Scanner};
 use crate::{Config, Disk, Error, Position};
 
 #[derive(Default)]
 pub(crate) struct SegmentScan {
     /// The log had been synced at least this far.
-    pub synced_end: Option<Extent>,
+    pub synced_end: Option<SegmentExtent>,
     /// The piece that was written last.
-    pub current: Index,
-    pub earlier: Vec<Index>,
+    pub current: EntryIndex,
+    pub earlier: Vec<EntryIndex>,
     pub metadata: Option<Vec<u8>>,
     pub committed: Option<Position>,
     pub lost_through: Position,
@@ -35,7 +35,7 @@ pub(crate) struct SegmentScan {
     /// The last segments, if they have no whole group. They were only prepared.
     pub unused: Vec<u64>,
     /// Whole segments that have a successor and no seal: those of format 1, or a crash came first.
-    pub unsealed: Vec<Extent>,
+    pub unsealed: Vec<SegmentExtent>,
 }
 
 /// How a segment ends.
@@ -132,7 +132,7 @@ impl SegmentScan {
                 self.tail_is_damaged(previous, &path(previous), worlds);
             } else if !self.tail.is_sealed && !self.tail.is_unreadable {
                 let (number, used_bytes) = (previous, self.tail.used_bytes);
-                self.unsealed.push(Extent { number, used_bytes });
+                self.unsealed.push(SegmentExtent { number, used_bytes });
             }
             if previous + 1 != number && !self.unused.contains(&(previous + 1)) {
                 self.found(format!("{} is missing", path(previous + 1)));
@@ -216,7 +216,7 @@ impl SegmentScan {
 
     fn add_after_gap(&mut self, slot: Slot) {
         if self.current.last() != slot.position.presumed_predecessor() {
-            let next = Index::presumed_before(slot.position);
+            let next = EntryIndex::presumed_before(slot.position);
             self.earlier
                 .push(std::mem::replace(&mut self.current, next));
         }
@@ -265,7 +265,7 @@ impl SegmentScan {
         self.current = match holders.min_by_key(|&piece| pieces[piece].base().index) {
             Some(piece) if pieces[piece].last() == last => pieces.remove(piece),
             Some(piece) => pieces[piece].clone(),
-            None => Index::default(),
+            None => EntryIndex::default(),
         };
         self.current.end_at(last);
         self.earlier = pieces;

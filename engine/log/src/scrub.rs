@@ -10,7 +10,7 @@ use crate::{Disk, Error, Position, segment};
 
 /// A segment, and how much of it is synced.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Extent {
+pub(crate) struct SegmentExtent {
     pub number: u64,
     pub used_bytes: u64,
 }
@@ -18,10 +18,10 @@ pub(crate) struct Extent {
 /// The segments that are worth checking, which the log lane keeps up to date. The scrub need not
 /// ask for them, so it never takes a turn from a sync.
 #[derive(Clone, Default)]
-pub(crate) struct Extents(Arc<Mutex<Vec<Extent>>>);
+pub(crate) struct Extents(Arc<Mutex<Vec<SegmentExtent>>>);
 
 impl Extents {
-    pub fn lock(&self) -> MutexGuard<'_, Vec<Extent>> {
+    pub fn lock(&self) -> MutexGuard<'_, Vec<SegmentExtent>> {
         self.0.lock().expect("the other lane panicked")
     }
 }
@@ -29,7 +29,7 @@ impl Extents {
 #[derive(Clone, Copy)]
 pub(crate) enum Target {
     Checkpoint(Position),
-    Segment(Extent),
+    Segment(SegmentExtent),
 }
 
 /// One pass over the files that there were when it began.
@@ -45,7 +45,7 @@ pub(crate) struct Files<'a, D> {
     pub directory: &'a Directory<D>,
     pub checkpoints: &'a [Saved],
     /// The last one is being written.
-    pub segments: &'a [Extent],
+    pub segments: &'a [SegmentExtent],
 }
 
 impl<D: Disk> Files<'_, D> {
@@ -118,7 +118,7 @@ impl Scrub {
                 self.next += 1;
                 Ok(record.map(|record| record.len() as u64))
             }
-            Target::Segment(Extent { number, used_bytes }) => {
+            Target::Segment(SegmentExtent { number, used_bytes }) => {
                 let place = files.segments.iter().position(|it| it.number == number);
                 let Some(place) = place.filter(|_| self.next < used_bytes) else {
                     return Ok(None);

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use crate::disk::{Directory, File, numbered_name};
 use crate::record::Record;
-use crate::scrub::Extent;
+use crate::scrub::SegmentExtent;
 use crate::{Disk, Error};
 
 pub(crate) const PREFIX: &str = "log-";
@@ -58,8 +58,8 @@ impl<D: Disk> Unprepared<D> {
 }
 
 /// Ends a segment with an empty group, which shows that a later segment had been begun.
-pub(crate) fn seal<D: Disk>(directory: &Directory<D>, extent: Extent) -> Result<(), Error> {
-    let Extent { number, used_bytes } = extent;
+pub(crate) fn seal<D: Disk>(directory: &Directory<D>, extent: SegmentExtent) -> Result<(), Error> {
+    let SegmentExtent { number, used_bytes } = extent;
     let file = directory.open(&name(number))?;
     match file.write(used_bytes, &group_header(number, used_bytes, 0)) {
         Err(error) if error.is_disk_full() => Ok(()),

@@ -7,7 +7,7 @@
 use bytes::{Buf, BufMut};
 
 use crate::disk::{Directory, File};
-use crate::scrub::Extent;
+use crate::scrub::SegmentExtent;
 use crate::{Disk, Error};
 
 pub(crate) const NAME: &str = "synced";
@@ -17,10 +17,10 @@ const BYTES: usize = 20;
 pub(crate) struct SyncedEnd<D: Disk>(Option<File<D>>);
 
 /// A note that is missing or spoiled says nothing. It held no data, so that is no damage.
-pub(crate) fn read<D: Disk>(directory: &Directory<D>) -> Option<Extent> {
+pub(crate) fn read<D: Disk>(directory: &Directory<D>) -> Option<SegmentExtent> {
     let note = directory.open(NAME).ok()?.read(0, BYTES as u64).ok()?;
     let mut note = &note[..];
-    (note.get_u32_le() == crc32fast::hash(note)).then(|| Extent {
+    (note.get_u32_le() == crc32fast::hash(note)).then(|| SegmentExtent {
         number: note.get_u64_le(),
         used_bytes: note.get_u64_le(),
     })
@@ -38,7 +38,7 @@ impl<D: Disk> SyncedEnd<D> {
         }
     }
 
-    pub fn write(&self, end: Extent) -> Result<(), Error> {
+    pub fn write(&self, end: SegmentExtent) -> Result<(), Error> {
         let mut note = [0; BYTES];
         let (checksum, fields) = note.split_at_mut(4);
         let mut rest = &mut *fields;

@@ -3,11 +3,11 @@
 mod scans;
 
 use crate::chained_step::{ShortenedStep, with_whole_place};
-use crate::derivations::{Derivations, Kind};
+use crate::derivations::{Derivations, DerivedKind};
 use crate::former_calls::FormerCall;
+use crate::job_walk::JobWalk;
 use crate::limits::Limits;
-use crate::log::{Log, line_text};
-use crate::walk::Walk;
+use crate::module_log::{ModuleLog, line_text};
 use crate::{Level, TimerId, outgoing};
 use scans::{index_of, next_row, rank, rows_between, scan, write_rows};
 use std::collections::BTreeMap;
@@ -109,7 +109,7 @@ pub(crate) struct Bridge<'a, 'w> {
     /// Descriptions and conversions have none.
     transaction: Option<&'a mut Transaction<'w>>,
     binding: &'a Binding,
-    pub log: &'a mut Log,
+    pub log: &'a mut ModuleLog,
     derivations: &'a mut Derivations,
     pub limits: &'a Limits,
     pub first_scan: Option<Subject>,
@@ -117,9 +117,9 @@ pub(crate) struct Bridge<'a, 'w> {
     /// Whether the entry is a [chained step](crate::chained_step).
     pub is_chained_step: bool,
     pub shortened_step: Option<ShortenedStep>,
-    walk: Walk,
+    walk: JobWalk,
     /// Where a chained step stands. It scans only once, so any later scan is the game's own.
-    chained_walk: Walk,
+    chained_walk: JobWalk,
 }
 
 impl<'a, 'w> Bridge<'a, 'w> {
@@ -127,7 +127,7 @@ impl<'a, 'w> Bridge<'a, 'w> {
     pub fn new(
         transaction: Option<&'a mut Transaction<'w>>,
         binding: &'a Binding,
-        log: &'a mut Log,
+        log: &'a mut ModuleLog,
         derivations: &'a mut Derivations,
         limits: &'a Limits,
     ) -> Self {
@@ -141,8 +141,8 @@ impl<'a, 'w> Bridge<'a, 'w> {
             is_hook: false,
             is_chained_step: false,
             shortened_step: None,
-            walk: Walk::default(),
-            chained_walk: Walk::default(),
+            walk: JobWalk::default(),
+            chained_walk: JobWalk::default(),
         }
     }
 
@@ -220,14 +220,14 @@ impl<'a, 'w> Bridge<'a, 'w> {
                 )
             }
             Op::NextRow => {
-                let exclusive = std::mem::take(&mut self.walk) != Walk::Begun { is_ahead: true };
+                let exclusive = std::mem::take(&mut self.walk) != JobWalk::Begun { is_ahead: true };
                 let place = Option::from_bytes(input)?.map(|values| Edge { values, exclusive });
                 next_row(tx.table(id()?)?, index, &place.unwrap_or_default(), output)
             }
             Op::Scan => {
                 let (table, mut range) = (tx.table(id()?)?, Range::from_bytes(input)?);
                 if self.is_chained_step && self.first_scan.is_none() && range.limit > 0 {
-                    self.walk = Walk::Begun { is_ahead: false };
+                    self.walk = JobWalk::Begun { is_ahead: false };
                 }
                 self.first_scan.get_or_insert(subject);
                 let Some(lower) = self.walk.start_of_scan(subject, &range) else {
@@ -242,7 +242,7 @@ impl<'a, 'w> Bridge<'a, 'w> {
                     output,
                 )?;
                 if count > 0 {
-                    self.walk = Walk::at(subject, table, output);
+                    self.walk = JobWalk::at(subject, table, output);
                     if rows_wanted > 1 {
                         let step = ShortenedStep::new(rows_wanted, table, index, output);
                         self.shortened_step = Some(step);
@@ -296,7 +296,7 @@ impl<'a, 'w> Bridge<'a, 'w> {
                 let run = tx.world().run(TimerId::from_bytes(input)?.0);
                 let run = run.ok_or_else(|| Fault::Other("a job has no pass under way".into()))?;
                 let is_ahead = run.place.as_ref().is_some_and(JobCursor::is_ahead);
-                self.walk = Walk::Begun { is_ahead };
+                self.walk = JobWalk::Begun { is_ahead };
                 answer(run.place.map(|place| place.values), output)
             }
             Op::EndStep => end_step(tx, (id()?, index), &self.walk, input),
@@ -340,7 +340,7 @@ impl<'a, 'w> Bridge<'a, 'w> {
                 let (position, name) = (subject.table, line_text(input));
                 answer(
                     self.derivations
-                        .ask_to_build(Kind { position, name }, tx.world())?,
+                        .ask_to_build(DerivedKind { position, name }, tx.world())?,
                     output,
                 )
             }
@@ -388,7 +388,7 @@ fn written(result: Result<(), TransactionError>, output: &mut Vec<u8>) -> Result
 fn schedule(
     tx: &mut Transaction<'_>,
     binding: &Binding,
-    chained_walk: &Walk,
+    chained_walk: &JobWalk,
     input: &[u8],
 ) -> Result<TimerId, Fault> {
     let mut input = Reader::new(input);
@@ -406,7 +406,7 @@ fn schedule(
 fn end_step(
     tx: &mut Transaction<'_>,
     (id, index): (TableId, usize),
-    walk: &Walk,
+    walk: &JobWalk,
     input: &[u8],
 ) -> Result<u32, Fault> {
     let StepEnd { pass, rows, place } = StepEnd::from_bytes(input)?;

@@ -6,7 +6,7 @@
 //! timer for the next step is set here too.
 
 use crate::bridge::Fault;
-use crate::walk::Walk;
+use crate::job_walk::JobWalk;
 use std::time::Duration;
 use worldkeep_schema::{Access, CallDef, CallId, Codec, Field, Reader, Timestamp, Type};
 use worldkeep_state::{JobCursor, Table, Transaction, World};
@@ -35,14 +35,14 @@ fn split_arguments<'a>(call: &CallDef, arguments: &'a [u8]) -> Result<(&'a [u8],
 }
 
 /// A job whose steps have one row sets the next timer itself. If these are that timer's arguments,
-/// this returns them with the [whole place](Walk::whole_place).
+/// this returns them with the [whole place](JobWalk::whole_place).
 pub(crate) fn with_whole_place(
     world: &World,
     call: CallId,
     arguments: &[u8],
-    walk: &Walk,
+    walk: &JobWalk,
 ) -> Option<Vec<u8>> {
-    if *walk == Walk::Idle {
+    if *walk == JobWalk::Idle {
         return None;
     }
     let (own, place) =

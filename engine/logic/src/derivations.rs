@@ -14,7 +14,7 @@ const KINDS_MAX: u32 = 256;
 
 /// One kind of derived data.
 #[derive(Clone)]
-pub(crate) struct Kind {
+pub(crate) struct DerivedKind {
     pub position: u32,
     pub name: String,
 }
@@ -22,7 +22,7 @@ pub(crate) struct Kind {
 #[derive(Default)]
 pub(crate) struct Derivations {
     /// What the last entry was stopped for.
-    pub wanted: Option<Kind>,
+    pub wanted: Option<DerivedKind>,
     /// Whether the entry builds all that it needs by itself.
     pub builds_freely: bool,
     /// What has been built since the call first started.
@@ -61,7 +61,7 @@ impl Derivations {
     }
 
     /// Returns if the entry is to build the data by itself.
-    pub fn ask_to_build(&mut self, kind: Kind, world: &World) -> Result<(), Fault> {
+    pub fn ask_to_build(&mut self, kind: DerivedKind, world: &World) -> Result<(), Fault> {
         if kind.position >= KINDS_MAX {
             let problem = format!("a module has at most {KINDS_MAX} kinds of derived data");
             return Err(Fault::Other(problem));
@@ -78,14 +78,14 @@ impl Derivations {
         Err(Fault::Restart)
     }
 
-    pub fn begin_build(&mut self, kind: &Kind) {
+    pub fn begin_build(&mut self, kind: &DerivedKind) {
         self.built_for_call.push(kind.position);
         self.failed.retain(|it| it.position != kind.position);
         (self.builds_freely, self.sources) = (true, Some(Vec::new()));
     }
 
     /// Returns only a fault of the machine. The call meets any other when it asks again.
-    pub fn end_build(&mut self, kind: &Kind, built: Result<(), Fault>) -> Result<(), Fault> {
+    pub fn end_build(&mut self, kind: &DerivedKind, built: Result<(), Fault>) -> Result<(), Fault> {
         let sources = self.sources.take().unwrap_or_default();
         let fault = match built {
             Ok(()) | Err(Fault::Host(_)) => return built,

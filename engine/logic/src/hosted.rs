@@ -2,9 +2,9 @@
 
 use crate::bridge::{Binding, Bridge, Fault};
 use crate::chained_step::is_chained;
-use crate::derivations::{Derivations, Kind};
+use crate::derivations::{Derivations, DerivedKind};
 use crate::limits::{self, Limits, ModuleLimits};
-use crate::log::Log;
+use crate::module_log::ReplicaLog;
 use crate::{CompileError, Context, Description, Entry, Failure, Hook, LogLine, Logic};
 use std::time::Duration;
 use worldkeep_module::abi::{self, REPLY_ERROR, REPLY_OK, REPLY_TAGGED, Subject};
@@ -96,7 +96,11 @@ fn read_description(reply: &[u8]) -> Result<Description, String> {
 
 impl<R: Runtime> Hosted<R> {
     #[cold]
-    fn derive(&mut self, kind: &Kind, transaction: &mut Transaction<'_>) -> Result<(), Fault> {
+    fn derive(
+        &mut self,
+        kind: &DerivedKind,
+        transaction: &mut Transaction<'_>,
+    ) -> Result<(), Fault> {
         self.derivations.begin_build(kind);
         let mut bridge = Bridge::new(
             Some(transaction),

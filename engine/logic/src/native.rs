@@ -4,7 +4,7 @@ mod stack;
 
 use crate::bridge::{Bridge, Fault};
 use crate::hosted::{self, Runtime};
-use crate::log::line_text;
+use crate::module_log::line_text;
 use crate::{CompileError, Compiler, Logic};
 use std::cell::Cell;
 use std::panic::{self, AssertUnwindSafe};

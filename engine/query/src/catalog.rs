@@ -27,7 +27,7 @@ pub struct Table {
     definition: TableDef,
     layout: RowLayout,
     /// The declared ones, those for rules' partners, and then the added ones.
-    paths: Vec<Path>,
+    paths: Vec<IndexPath>,
     declared_paths: usize,
     first_added_path: usize,
     rule: Option<Result<Arc<Rule>>>,
@@ -38,7 +38,7 @@ pub type HashKey = SmallVec<[u8; 32]>;
 
 /// A way to find rows without reading the whole table.
 #[derive(Debug)]
-pub struct Path {
+pub struct IndexPath {
     /// A position in the table's indexes, from [`FIRST_ADDED_INDEX`] on if a rule adds it, or `None` for its primary key.
     pub index: Option<usize>,
     pub columns: Vec<u16>,
@@ -115,7 +115,7 @@ impl Catalog {
         let mut lacking = Vec::from_iter(self.rules().flat_map(|rule| rule.lookups(self)));
         lacking.retain(|&(table, columns)| {
             let has_all =
-                |path: &Path| path.known_prefix(columns) == columns.0.count_ones() as usize;
+                |path: &IndexPath| path.known_prefix(columns) == columns.0.count_ones() as usize;
             let table = self.table(table);
             // The rule may ask for NULL in an optional column.
             let is_optional = |&it: &usize| matches!(table.column_type(it), Type::Option(_));
@@ -164,7 +164,7 @@ impl Catalog {
 
 impl Table {
     fn new(definition: &TableDef) -> Table {
-        let path = |index, columns: &[u16], kind, unique| Path {
+        let path = |index, columns: &[u16], kind, unique| IndexPath {
             index,
             columns: columns.to_vec(),
             mask: ColumnMask::of(columns),
@@ -188,7 +188,7 @@ impl Table {
     }
 
     fn add_partner_index(&mut self, mask: ColumnMask) {
-        self.paths.push(Path {
+        self.paths.push(IndexPath {
             index: Some(self.definition.indexes.len() + self.partner_paths().len()),
             columns: self.positions(mask).map(|column| column as u16).collect(),
             mask,
@@ -206,7 +206,7 @@ impl Table {
         }
         let leading = self.positions(wanted.leading).map(|column| column as u16);
         let columns = Vec::from_iter(leading.chain(wanted.sorted.iter().copied()));
-        self.paths.push(Path {
+        self.paths.push(IndexPath {
             index: Some(FIRST_ADDED_INDEX + added),
             mask: ColumnMask::of(&columns),
             columns,
@@ -246,18 +246,18 @@ impl Table {
 
     /// Its primary key and the indexes that the game declares.
     #[inline]
-    pub fn paths(&self) -> &[Path] {
+    pub fn paths(&self) -> &[IndexPath] {
         &self.paths[..self.declared_paths]
     }
 
     /// The indexes that rules add. Only committed state has them, and not at once after a publish.
     #[inline]
-    pub fn added_paths(&self) -> &[Path] {
+    pub fn added_paths(&self) -> &[IndexPath] {
         &self.paths[self.first_added_path..]
     }
 
     /// The indexes in which other tables' rules look values up. Every copy of the world has them.
-    pub fn partner_paths(&self) -> &[Path] {
+    pub fn partner_paths(&self) -> &[IndexPath] {
         &self.paths[self.declared_paths..self.first_added_path]
     }
 
@@ -275,16 +275,16 @@ impl Table {
             .any(|it| it.may_lapse && it.hints().contains(hint))
     }
 
-    /// The hash index of all its rows on exactly `columns`, as in [`Path::index`], and what it files `key` under.
+    /// The hash index of all its rows on exactly `columns`, as in [`IndexPath::index`], and what it files `key` under.
     #[inline]
     pub fn hashed(&self, columns: ColumnMask, key: &[u8]) -> Option<(Option<usize>, HashKey)> {
-        let fits = |path: &&Path| !path.ordered && path.mask == columns && path.flag.is_none();
+        let fits = |path: &&IndexPath| !path.ordered && path.mask == columns && path.flag.is_none();
         let path = self.paths.iter().find(fits)?;
         Some((path.index, path.key_of(self, columns, key)))
     }
 
     #[inline]
-    pub fn all_paths(&self) -> &[Path] {
+    pub fn all_paths(&self) -> &[IndexPath] {
         &self.paths
     }
 
@@ -429,7 +429,7 @@ impl Table {
     }
 }
 
-impl Path {
+impl IndexPath {
     /// What a hash index files the rows under whose `columns`, which include its own, hold `key`.
     #[inline]
     pub fn key_of(&self, table: &Table, columns: ColumnMask, key: &[u8]) -> HashKey {
@@ -464,7 +464,7 @@ impl Path {
     }
 
     /// Whether it files the same rows in the same way.
-    pub fn is_like(&self, other: &Path) -> bool {
+    pub fn is_like(&self, other: &IndexPath) -> bool {
         (&self.columns, self.ordered, &self.flag) == (&other.columns, other.ordered, &other.flag)
     }
 

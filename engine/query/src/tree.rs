@@ -41,14 +41,14 @@ pub(crate) struct Subquery {
 #[derive(Debug, PartialEq)]
 pub(crate) struct Parameter {
     pub name: String,
-    pub kind: Kind,
+    pub kind: ValueKind,
     /// Whether it stands in an `IN` list, where a list of values may take its place.
     pub spreads: bool,
 }
 
 /// Values can be compared if they are of one kind.
 #[derive(Clone, Debug, PartialEq)]
-pub(crate) enum Kind {
+pub(crate) enum ValueKind {
     Number,
     Typed(Type),
     /// Only tested for NULL.
@@ -126,22 +126,22 @@ pub(crate) struct Column {
     pub position: usize,
 }
 
-impl Kind {
-    pub fn of(ty: &Type) -> Kind {
+impl ValueKind {
+    pub fn of(ty: &Type) -> ValueKind {
         match present_type(ty) {
-            Type::Timestamp | Type::Duration => Kind::Number,
-            number if number.is_integer() || is_float(number) => Kind::Number,
-            other => Kind::Typed(other.clone()),
+            Type::Timestamp | Type::Duration => ValueKind::Number,
+            number if number.is_integer() || is_float(number) => ValueKind::Number,
+            other => ValueKind::Typed(other.clone()),
         }
     }
 }
 
-impl fmt::Display for Kind {
+impl fmt::Display for ValueKind {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Kind::Number => f.write_str("number"),
-            Kind::Typed(ty) => ty.fmt(f),
-            Kind::Any => f.write_str("value"),
+            ValueKind::Number => f.write_str("number"),
+            ValueKind::Typed(ty) => ty.fmt(f),
+            ValueKind::Any => f.write_str("value"),
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Counts the rows of some selections: from an index's own counts, by reading them, or in steps.
 
 use crate::budget::work;
-use crate::recollection::Reading;
+use crate::sliced_search::Reading;
 use crate::{Search, WorldAt, primary_key};
 use hashbrown::{DefaultHashBuilder, HashSet};
 use std::hash::BuildHasher;
@@ -39,11 +39,11 @@ impl WorldAt<'_, '_> {
         });
         (is_plain && semi_joins.is_empty()).then_some(())?;
         let sought = self.seek_without_semi_joins(filter);
-        let route = sought
-            .routes()
+        let access = sought
+            .accesses()
             .chain([sought.best()])
             .find(|&it| sought.is_exact(it))?;
-        let mut count = sought.count(route) as isize;
+        let mut count = sought.count(access) as isize;
         self.budget.spend(work::LOOKUP);
         if self.offset < self.world.offset() {
             self.changes(

@@ -5,26 +5,26 @@
 //! so they are read from the last to the first.
 
 use crate::WorldAt;
+use crate::access_path::{AccessPath, Sought};
 use crate::budget::work;
-use crate::hints::Progress;
+use crate::hints::HintProgress;
 use crate::ordered::Ties;
 use crate::partners::Known;
-use crate::route::{Route, Sought};
-use crate::sieve::Sieve;
-use crate::stored::KeyRange;
-use crate::written::Written;
+use crate::row_test::RowTest;
+use crate::stored_rows::KeyRange;
+use crate::written_rows::WrittenRows;
 use std::ops::Bound::{Excluded, Included};
 use worldkeep_query::{Filter, HashKey, Order, SemiJoin, Table};
 use worldkeep_store::SlotId;
 
 /// It holds only until the schema changes.
-pub(crate) struct Cursor {
+pub(crate) struct ScanCursor {
     filter: Filter,
     has_passed_semi_joins: bool,
     /// The last is read first.
     rests: Vec<Rest>,
     /// Set while it reads an index that may lose rows to a hint.
-    refiled: Option<Progress>,
+    refiled: Option<HintProgress>,
 }
 
 /// Rows that are yet to be met.
@@ -48,30 +48,30 @@ enum Rest {
     },
 }
 
-impl Cursor {
+impl ScanCursor {
     /// `semi_joins` are those of the filter's selection. With `first`, it meets the first rows in that
     /// order early if an index allows it. It then also returns which rows may come in any order.
     pub fn new(
         world_at: WorldAt,
         (filter, semi_joins): (Filter, &[SemiJoin]),
         first: Option<(&Order, usize)>,
-    ) -> (Cursor, Option<Ties>) {
+    ) -> (ScanCursor, Option<Ties>) {
         world_at.budget.spend(work::LOOKUP);
         let (mut rests, mut refiled, mut ties, mut has_passed_semi_joins) =
             (Vec::new(), None, None, false);
         if let Some(sought) = world_at.seek(&filter, semi_joins) {
             let walk = first.and_then(|first| world_at.best_walk(&sought, first));
-            let (route, descending) = (walk.as_ref()).map_or_else(
+            let (access, descending) = (walk.as_ref()).map_or_else(
                 || (sought.narrowest(), false),
-                |it| (it.route, it.descending),
+                |it| (it.access, it.descending),
             );
-            rests.push(Rest::of(&sought, route, descending));
-            refiled = route
+            rests.push(Rest::of(&sought, access, descending));
+            refiled = access
                 .is_flagged()
                 .then(|| world_at.refiling_progress(&filter));
             (ties, has_passed_semi_joins) = (walk.map(|it| it.ties), sought.has_passed_semi_joins);
         }
-        let cursor = Cursor {
+        let cursor = ScanCursor {
             filter,
             has_passed_semi_joins,
             rests,
@@ -98,7 +98,7 @@ impl Cursor {
     pub fn read<'a>(
         &mut self,
         world_at: WorldAt<'a, '_>,
-        (semi_joins, known, written): (&[SemiJoin], &mut Known, &Written),
+        (semi_joins, known, written): (&[SemiJoin], &mut Known, &WrittenRows),
         (count, out): (usize, &mut Vec<&'a [u8]>),
     ) {
         let Some(rest) = self.rests.last_mut() else {
@@ -119,15 +119,15 @@ impl Cursor {
         if rest.read((sought.table, sought.stored), count, &mut met) {
             self.rests.pop();
         }
-        let mut sieve = Sieve::new(world_at, (&sought, None), (&self.filter, semi_joins));
-        (sieve.known, sieve.is_by_unique_key) = (std::mem::take(known), is_by_unique_key);
+        let mut row_test = RowTest::new(world_at, (&sought, None), (&self.filter, semi_joins));
+        (row_test.known, row_test.is_by_unique_key) = (std::mem::take(known), is_by_unique_key);
         for row in met {
             match written.has(sought.table, row) {
                 true => _ = world_at.budget.spend(usize::from(!is_by_unique_key)),
-                false => out.extend(sieve.passes(row, false).then_some(row)),
+                false => out.extend(row_test.passes(row, false).then_some(row)),
             }
         }
-        *known = sieve.known;
+        *known = row_test.known;
     }
 
     fn turn_to_unfiled(&mut self, world_at: WorldAt, semi_joins: &[SemiJoin]) {
@@ -140,20 +140,20 @@ impl Cursor {
                     .into_iter()
                     .map(|(index, key)| Rest::group(index, key)),
             ),
-            None => *self = Cursor::new(world_at, (self.filter.clone(), semi_joins), None).0,
+            None => *self = ScanCursor::new(world_at, (self.filter.clone(), semi_joins), None).0,
         }
     }
 }
 
 impl Rest {
-    fn of(sought: &Sought, route: Route, descending: bool) -> Rest {
-        match route.path {
-            _ if route.merit.unique => Rest::Unique,
+    fn of(sought: &Sought, access: AccessPath, descending: bool) -> Rest {
+        match access.path {
+            _ if access.merit.unique => Rest::Unique,
             None => Rest::SlotsBelow(sought.stored.slot_count()),
             Some(path) if path.ordered => Rest::Range {
                 index: path.index.expect("an ordered index"),
                 columns: [&path.columns[..], &sought.table.definition().key].concat(),
-                range: sought.range(route),
+                range: sought.range(access),
                 descending,
                 past: None,
             },

@@ -2,14 +2,14 @@
 
 use crate::WorldAt;
 use crate::budget::work;
-use crate::stored::Stored;
+use crate::stored_rows::Stored;
 use smallvec::SmallVec;
 use worldkeep_query::{Filter, Gate, HashKey, Hint, Key, Table};
 use worldkeep_schema::{ColumnMask, Offset};
 use worldkeep_state::HintLog;
 
 /// For each hint of a flag, how far its refiling has come.
-pub(crate) type Progress = SmallVec<[u64; 2]>;
+pub(crate) type HintProgress = SmallVec<[u64; 2]>;
 
 impl<'a> WorldAt<'a, '_> {
     #[inline]
@@ -45,7 +45,7 @@ impl<'a> WorldAt<'a, '_> {
             .collect()
     }
 
-    pub(crate) fn refiling_progress(self, filter: &Filter) -> Progress {
+    pub(crate) fn refiling_progress(self, filter: &Filter) -> HintProgress {
         self.hint_logs(filter)
             .into_iter()
             .flatten()
@@ -83,7 +83,7 @@ impl<'a> WorldAt<'a, '_> {
     pub(crate) fn unfiled(
         self,
         filter: &Filter,
-        progress: &Progress,
+        progress: &HintProgress,
     ) -> Option<Vec<(Option<usize>, HashKey)>> {
         let mut places = Vec::new();
         let logs = self.hint_logs(filter)?.into_iter().zip(progress);

@@ -4,9 +4,9 @@
 //! chain for those columns when it is first asked, and keeps it for the next resume. So a node
 //! that resumes nobody pays nothing for it, and one that resumes many pays once.
 
-use crate::Findings;
+use crate::SearchCache;
 use crate::budget::Budget;
-use crate::chains::{ChainKey, Chains};
+use crate::change_chains::{ChainKey, Chains};
 use hashbrown::HashMap;
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -32,7 +32,7 @@ pub struct History {
     start: Offset,
     /// The same for the tables that a publish has added or altered since.
     table_starts: HashMap<TableId, Offset>,
-    pub findings: RefCell<Findings>,
+    pub search_cache: RefCell<SearchCache>,
     blocks: VecDeque<Block>,
     bytes_max: usize,
     /// The oldest offset that has been read since the last block was opened.
@@ -65,14 +65,14 @@ struct Entry {
 }
 
 /// A row before and after a commit.
-pub type Images<'a> = [Option<&'a [u8]>; 2];
+pub type RowVersions<'a> = [Option<&'a [u8]>; 2];
 
 impl History {
     pub fn new(start: Offset, bytes_max: usize) -> History {
         History {
             start,
             table_starts: HashMap::new(),
-            findings: RefCell::default(),
+            search_cache: RefCell::default(),
             blocks: VecDeque::new(),
             bytes_max,
             wanted: Cell::new(None),
@@ -99,7 +99,7 @@ impl History {
     /// in their blocks, and must not be read, since their columns may be others by now.
     pub fn restart_tables(&mut self, tables: &[TableId], start: Offset) {
         (self.table_starts).extend(tables.iter().map(|&table| (table, start)));
-        self.findings.take();
+        self.search_cache.take();
         // No block then has changes to a table from both before and after.
         self.blocks
             .back_mut()
@@ -247,7 +247,7 @@ impl History {
         (offset, until): (Offset, Offset),
         key: &ChainKey,
         budget: &Budget,
-        mut visit: impl FnMut(Offset, Images<'a>),
+        mut visit: impl FnMut(Offset, RowVersions<'a>),
     ) {
         let start = self.start_of([&key.table.id()]);
         assert!(offset >= start, "offset {offset} is forgotten");
@@ -326,7 +326,7 @@ impl Block {
         }
     }
 
-    fn images(&self, entry: &Entry) -> Images<'_> {
+    fn images(&self, entry: &Entry) -> RowVersions<'_> {
         let mut rest = &self.bytes[entry.start as usize..];
         (entry.lengths).map(|length| rest.split_off(..length.checked_sub(1)? as usize))
     }

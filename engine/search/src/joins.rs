@@ -1,11 +1,11 @@
 //! Decides from which side of its semi-joins a selection is read.
 
 use crate::WorldAt;
+use crate::access_path::Sought;
 use crate::budget::work;
-use crate::route::Sought;
-use crate::stored::Stored;
+use crate::stored_rows::Stored;
 use hashbrown::HashSet;
-use worldkeep_query::{Filter, Key, Path, Selection, SemiJoin, SemiJoinTurn};
+use worldkeep_query::{Filter, IndexPath, Key, Selection, SemiJoin, SemiJoinTurn};
 use worldkeep_schema::ColumnMask;
 
 /// A range is counted this far, to choose the side of a semi-join to start from.
@@ -90,10 +90,10 @@ impl<'a> WorldAt<'a, '_> {
 
     /// How many rows a scan meets. A range is counted as far as `most`, which is then the error.
     pub(crate) fn count_candidates(self, sought: &Sought, most: usize) -> Result<usize, usize> {
-        let route = sought.narrowest();
-        match sought.open(route) {
+        let access = sought.narrowest();
+        match sought.open(access) {
             // Its row may be hidden.
-            _ if route.merit.unique => Ok(1),
+            _ if access.merit.unique => Ok(1),
             Stored::One(_) => Ok(1),
             Stored::Scattered(rows, _) => Ok(rows.size_hint().0),
             Stored::All(_) => Ok(sought.stored.len()),
@@ -140,11 +140,11 @@ impl<'a> WorldAt<'a, '_> {
         self,
         filter: &Filter,
         semi_joins: &[SemiJoin],
-    ) -> Option<(&'a Path, usize)> {
-        let route = self.seek(filter, semi_joins)?.best();
+    ) -> Option<(&'a IndexPath, usize)> {
+        let access = self.seek(filter, semi_joins)?.best();
         Some((
-            route.path?,
-            route.merit.known_columns + usize::from(route.merit.ranged),
+            access.path?,
+            access.merit.known_columns + usize::from(access.merit.ranged),
         ))
     }
 }
@@ -170,8 +170,8 @@ fn leads(near: Sought, semi_join: &SemiJoin) -> bool {
 pub(crate) fn is_narrowed_by(sought: Sought, columns: ColumnMask) -> bool {
     let joined = sought.joined_on(columns);
     let is_led = joined.best().merit.is_led_by_rule;
-    let mut routes = joined
-        .routes()
+    let mut accesses = joined
+        .accesses()
         .filter(|it| it.merit.is_led_by_rule == is_led);
-    routes.any(|it| it.merit.unique || it.known().intersects(columns))
+    accesses.any(|it| it.merit.unique || it.known().intersects(columns))
 }

@@ -4,14 +4,16 @@
 //! agrees on only the leading columns serves too, with ties read whole. Else all rows are sorted.
 
 use crate::WorldAt;
+use crate::access_path::{AccessPath, Sought};
 use crate::budget::work;
 use crate::partners::Known;
-use crate::route::{Route, Sought};
 use crate::scan::Scan;
-use crate::stored::{Stored, write_sort_key};
+use crate::stored_rows::{Stored, write_sort_key};
 use smallvec::SmallVec;
 use std::mem::take;
-use worldkeep_query::{Filter, Order, Path, Selection, SemiJoin, SemiJoinTurn, SortColumn, Table};
+use worldkeep_query::{
+    Filter, IndexPath, Order, Selection, SemiJoin, SemiJoinTurn, SortColumn, Table,
+};
 
 /// Fewer rows are not worth cutting down before the end.
 const UNCUT_ROWS_MAX: usize = 256;
@@ -36,8 +38,8 @@ pub enum Start<'r> {
 }
 
 /// How far an index agrees with an order.
-pub(crate) struct Walk<'t> {
-    pub route: Route<'t>,
+pub(crate) struct OrderedWalk<'t> {
+    pub access: AccessPath<'t>,
     pub descending: bool,
     pub ties: Ties,
     /// The columns of the order that the filter fixes, and so the index need not have.
@@ -157,7 +159,7 @@ impl<'a> WorldAt<'a, '_> {
             let stored = walk.open(&sought, start_row);
             let mut scan = Scan::new(
                 self,
-                (&sought, walk.route, stored),
+                (&sought, walk.access, stored),
                 (filter, semi_joins),
                 take(known),
             );
@@ -176,10 +178,10 @@ impl<'a> WorldAt<'a, '_> {
                 offer(row);
             }
         };
-        let route = sought.narrowest();
+        let access = sought.narrowest();
         let mut scan = Scan::new(
             self,
-            (&sought, route, sought.open(route)),
+            (&sought, access, sought.open(access)),
             (filter, semi_joins),
             take(known),
         );
@@ -198,10 +200,10 @@ impl<'a> WorldAt<'a, '_> {
         self,
         sought: &Sought<'a, '_>,
         (order, count): (&Order, usize),
-    ) -> Option<Walk<'a>> {
-        let (walk, best) = (Walk::best(sought, order)?, sought.best());
-        let index = |route: Route| route.path.map(|path| path.index);
-        if best.merit.ranged && index(best) != index(walk.route) {
+    ) -> Option<OrderedWalk<'a>> {
+        let (walk, best) = (OrderedWalk::best(sought, order)?, sought.best());
+        let index = |access: AccessPath| access.path.map(|path| path.index);
+        if best.merit.ranged && index(best) != index(walk.access) {
             // If the range has n of the table's rows, a walk passes `rows / n` for each that it takes.
             let even = (self.size_for(sought).saturating_mul(count) / work::SORTED_ROW).isqrt();
             let most = even.min(self.budget.left() / work::LOOKUP);
@@ -221,14 +223,14 @@ impl<'a> WorldAt<'a, '_> {
         selection: &Selection,
         order: &Order,
         count: usize,
-    ) -> Option<&'a Path> {
+    ) -> Option<&'a IndexPath> {
         let mut walk = None;
         self.for_each_part(selection, |filter| {
             let sought = self.seek(filter, &selection.semi_joins);
             walk = sought.and_then(|it| self.best_walk(&it, (order, count)));
             false
         });
-        walk?.route.path
+        walk?.access.path
     }
 
     /// Whether an index leads from any row of `selection` straight to the next in `order`.
@@ -237,38 +239,39 @@ impl<'a> WorldAt<'a, '_> {
             &selection.filter,
             self.seek_without_semi_joins(&selection.filter),
         );
-        let is_direct = |Walk { route, ties, .. }: Walk| {
-            let is_hint =
-                |semi_join| route.is_flagged() && filter.turn_of(semi_join) == SemiJoinTurn::AsHint;
+        let is_direct = |OrderedWalk { access, ties, .. }: OrderedWalk| {
+            let is_hint = |semi_join| {
+                access.is_flagged() && filter.turn_of(semi_join) == SemiJoinTurn::AsHint
+            };
             ties.are_complete
-                && sought.has_whole_key(route)
-                && sought.has_all_tests(route)
+                && sought.has_whole_key(access)
+                && sought.has_all_tests(access)
                 && selection.semi_joins.iter().all(is_hint)
         };
-        sought.best().merit.unique || Walk::best(&sought, order).is_some_and(is_direct)
+        sought.best().merit.unique || OrderedWalk::best(&sought, order).is_some_and(is_direct)
     }
 }
 
-impl<'t> Walk<'t> {
+impl<'t> OrderedWalk<'t> {
     /// `None` if no index has the order, or if another narrows the search by more columns.
-    fn best(sought: &Sought<'t, '_>, order: &Order) -> Option<Walk<'t>> {
-        let narrowness = |it: &Route| (it.merit.is_led_by_rule, it.merit.known_columns);
+    fn best(sought: &Sought<'t, '_>, order: &Order) -> Option<OrderedWalk<'t>> {
+        let narrowness = |it: &AccessPath| (it.merit.is_led_by_rule, it.merit.known_columns);
         let best = Some(sought.best()).filter(|it| !it.merit.unique)?;
-        let routes = sought
-            .routes()
+        let accesses = sought
+            .accesses()
             .filter(|it| narrowness(it) >= narrowness(&best));
-        (routes.filter_map(|route| Walk::new(sought, route, order)))
+        (accesses.filter_map(|access| OrderedWalk::new(sought, access, order)))
             .max_by_key(|walk| (walk.ties.are_complete, walk.ties.columns.len()))
     }
 
-    fn new(sought: &Sought, route: Route<'t>, order: &Order) -> Option<Walk<'t>> {
-        let path = route.path.filter(|path| path.ordered)?;
+    fn new(sought: &Sought, access: AccessPath<'t>, order: &Order) -> Option<OrderedWalk<'t>> {
+        let path = access.path.filter(|path| path.ordered)?;
         let is_fixed = |column: u16| sought.filter.equal.contains(column.into());
         let mut wanted = (order.columns().iter().filter(|sort| !is_fixed(sort.column))).peekable();
         let first = **wanted.peek()?;
         // Where a walk starts and ends shows how many hidden rows lie between. Only ties are exempt.
-        let steered = route.steered | sought.table.key_columns();
-        route.steered.contains(first.column.into()).then_some(())?;
+        let steered = access.steered | sought.table.key_columns();
+        access.steered.contains(first.column.into()).then_some(())?;
         let mut columns = Vec::new();
         let sorted = path.columns.iter().chain(&sought.table.definition().key);
         for &column in sorted.take_while(|&&it| steered.contains(it.into())) {
@@ -281,8 +284,8 @@ impl<'t> Walk<'t> {
             columns.push(column);
         }
         let are_complete = wanted.next().is_none();
-        columns.contains(&first.column).then(|| Walk {
-            route,
+        columns.contains(&first.column).then(|| OrderedWalk {
+            access,
             descending: first.descending,
             ties: Ties {
                 columns,
@@ -295,7 +298,7 @@ impl<'t> Walk<'t> {
     }
 
     fn open<'a>(&self, sought: &Sought<'a, '_>, start: Option<&[u8]>) -> Stored<'a> {
-        let (table, mut range) = (sought.table, sought.range(self.route));
+        let (table, mut range) = (sought.table, sought.range(self.access));
         let value = |row, column: u16| {
             let fixed = sought.filter.value_of(table, column.into());
             fixed.unwrap_or_else(|| table.layout().column(row, column.into()))
@@ -310,7 +313,7 @@ impl<'t> Walk<'t> {
             }
             range.start_at(prefix, self.descending);
         }
-        let index = self.route.path.and_then(|path| path.index);
+        let index = self.access.path.and_then(|path| path.index);
         let rows = range.rows(sought.stored, index.expect("an ordered index"));
         match self.descending {
             true => Stored::Backward(rows),

@@ -7,7 +7,7 @@
 use crate::WorldAt;
 use crate::budget::{Budget, SHORT_WORK_MAX, work};
 use crate::joins::is_narrowed_by;
-use crate::recollection::Reading;
+use crate::sliced_search::Reading;
 use std::collections::{BTreeMap, BTreeSet};
 use worldkeep_query::{Filter, Key, Selection, SemiJoin, Table};
 

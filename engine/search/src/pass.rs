@@ -4,11 +4,11 @@
 
 use crate::WorldAt;
 use crate::budget::work;
-use crate::cursor::Cursor;
+use crate::cursor::ScanCursor;
 use crate::joins::JoinedKeys;
 use crate::ordered::Ties;
 use crate::partners::Known;
-use crate::written::Written;
+use crate::written_rows::WrittenRows;
 use worldkeep_query::{Filter, Order, Selection, SemiJoin};
 use worldkeep_schema::Offset;
 
@@ -22,7 +22,7 @@ pub(crate) struct Pass {
     pub first: Option<(Order, usize)>,
     /// The filters whose rows are yet to be read.
     waiting: Vec<Filter>,
-    cursor: Option<Cursor>,
+    cursor: Option<ScanCursor>,
     /// If the cursor meets the first rows early, so that it can stop.
     walk: Option<Walk>,
     /// If it starts from the far side of a semi-join.
@@ -34,9 +34,9 @@ pub(crate) struct Pass {
 
 struct Partners {
     semi_join: SemiJoin,
-    cursor: Cursor,
+    cursor: ScanCursor,
     keys: JoinedKeys,
-    written: Written,
+    written: WrittenRows,
 }
 
 struct Walk {
@@ -52,9 +52,9 @@ impl Pass {
             .best_semi_join(selection)
             .map(|semi_join| Partners {
                 semi_join: semi_join.clone(),
-                cursor: Cursor::new(world_at, (semi_join.filter.clone(), &[]), None).0,
+                cursor: ScanCursor::new(world_at, (semi_join.filter.clone(), &[]), None).0,
                 keys: JoinedKeys::default(),
-                written: Written::default(),
+                written: WrittenRows::default(),
             });
         let mut known = Known::default();
         known.puts_off = world_at.has_crowded_semi_join(selection);
@@ -96,7 +96,7 @@ impl Pass {
         &mut self,
         world_at: WorldAt<'a, '_>,
         (selection, count): (&Selection, usize),
-        written: &Written,
+        written: &WrittenRows,
     ) -> Option<Vec<&'a [u8]>> {
         let mut rows = Vec::new();
         let Some(cursor) = self.cursor.as_mut().filter(|it| !it.is_finished()) else {
@@ -138,7 +138,7 @@ impl Pass {
                 self.waiting.clear();
             }
             let first = self.first.as_ref().map(|(order, limit)| (order, *limit));
-            let (cursor, ties) = Cursor::new(world_at, (filter, &selection.semi_joins), first);
+            let (cursor, ties) = ScanCursor::new(world_at, (filter, &selection.semi_joins), first);
             self.cursor = Some(cursor);
             self.walk = ties.zip(first).map(|(ties, (_, limit))| Walk {
                 ties,

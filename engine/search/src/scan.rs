@@ -1,17 +1,17 @@
 //! The rows of one filter at one offset, all in one go.
 
+use crate::access_path::{AccessPath, Sought};
 use crate::budget::{Budget, work};
 use crate::partners::Known;
-use crate::route::{Route, Sought};
-use crate::sieve::Sieve;
-use crate::stored::Stored;
+use crate::row_test::RowTest;
+use crate::stored_rows::Stored;
 use crate::{WorldAt, primary_key};
 use std::collections::BTreeMap;
 use worldkeep_query::{Filter, SemiJoin};
 use worldkeep_schema::ColumnMask;
 
 pub(crate) struct Scan<'a, 'f> {
-    sieve: Sieve<'a, 'f>,
+    row_test: RowTest<'a, 'f>,
     stored: Stored<'a>,
     /// Whether every stored row that it meets has the filter's key.
     has_key: bool,
@@ -23,28 +23,28 @@ pub(crate) struct Scan<'a, 'f> {
 }
 
 impl<'a: 'f, 'f> Scan<'a, 'f> {
-    /// `stored` are the rows of `route`. They must also pass the tests of a filter, and some semi-joins.
+    /// `stored` are the rows of `access`. They must also pass the tests of a filter, and some semi-joins.
     #[inline]
     pub fn new(
         world_at: WorldAt<'a, 'f>,
-        (sought, route, stored): (&Sought<'a, 'f>, Route, Stored<'a>),
+        (sought, access, stored): (&Sought<'a, 'f>, AccessPath, Stored<'a>),
         also: (&'f Filter, &'f [SemiJoin]),
         known: Known,
     ) -> Self {
         world_at.budget.spend(work::LOOKUP);
         let mut scan = Scan {
-            sieve: Sieve::new(world_at, (sought, Some(route)), also),
+            row_test: RowTest::new(world_at, (sought, Some(access)), also),
             stored,
-            has_key: sought.has_whole_key(route),
+            has_key: sought.has_whole_key(access),
             rewritten: BTreeMap::new(),
             restored: Vec::new(),
             budget: world_at.budget,
         };
-        scan.sieve.known = known;
+        scan.row_test.known = known;
         if world_at.offset < world_at.world.offset() && !sought.table.holds_events() {
             scan.rewind(world_at, sought);
         }
-        if route.is_flagged() {
+        if access.is_flagged() {
             scan.add_unfiled(world_at, sought);
         }
         scan
@@ -52,7 +52,7 @@ impl<'a: 'f, 'f> Scan<'a, 'f> {
 
     /// For the next scan with the same semi-joins.
     pub fn into_known(self) -> Known {
-        self.sieve.known
+        self.row_test.known
     }
 
     /// A row's bytes include its key, so the oldest change that mentions them says it all.
@@ -68,7 +68,7 @@ impl<'a: 'f, 'f> Scan<'a, 'f> {
         {
             self.stored = Stored::One(None);
             self.restored
-                .extend(self.sieve.passes(row, false).then_some(row));
+                .extend(self.row_test.passes(row, false).then_some(row));
             return;
         }
         history.changes_between((offset, latest), &key, self.budget, |_, [old, new]| {
@@ -86,7 +86,7 @@ impl<'a: 'f, 'f> Scan<'a, 'f> {
             self.restored
                 .sort_by_cached_key(|row| primary_key(sought.table, row));
         }
-        self.restored.retain(|row| self.sieve.passes(row, false));
+        self.restored.retain(|row| self.row_test.passes(row, false));
     }
 
     fn add_unfiled(&mut self, world_at: WorldAt<'a, '_>, sought: &Sought<'a, 'f>) {
@@ -95,17 +95,17 @@ impl<'a: 'f, 'f> Scan<'a, 'f> {
         if unfiled.iter().map(Stored::least_count).sum::<usize>() > self.budget.left() {
             self.budget.spend(self.budget.left() + 1);
         }
-        let is_by_unique_key = self.sieve.is_by_unique_key;
+        let is_by_unique_key = self.row_test.is_by_unique_key;
         for rows in unfiled {
-            self.sieve.is_by_unique_key = matches!(rows, Stored::One(_));
+            self.row_test.is_by_unique_key = matches!(rows, Stored::One(_));
             for row in rows.take_while(|_| !self.budget.is_exhausted()) {
-                if !self.rewritten.contains_key(row) && self.sieve.passes(row, false) {
+                if !self.rewritten.contains_key(row) && self.row_test.passes(row, false) {
                     self.rewritten.insert(row, true);
                     self.restored.push(row);
                 }
             }
         }
-        self.sieve.is_by_unique_key = is_by_unique_key;
+        self.row_test.is_by_unique_key = is_by_unique_key;
     }
 }
 
@@ -122,7 +122,7 @@ impl<'a> Iterator for Scan<'a, '_> {
             if self.rewritten.contains_key(row) {
                 continue;
             }
-            if self.sieve.passes(row, self.has_key) {
+            if self.row_test.passes(row, self.has_key) {
                 return Some(row);
             }
         }

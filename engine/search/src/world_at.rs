@@ -4,8 +4,8 @@ use crate::budget::Budget;
 use crate::history::History;
 use crate::partners::Known;
 use crate::scan::Scan;
-use crate::stored::READ_AHEAD_ROWS;
-use crate::{Lapses, Recall};
+use crate::stored_rows::READ_AHEAD_ROWS;
+use crate::{DeferredSearches, Lapses};
 use smallvec::SmallVec;
 use worldkeep_query::{AnchorRows, Catalog, Filter, Selection, SemiJoin, SemiJoinTurn, Table};
 use worldkeep_schema::{ColumnMask, Offset, TableId, Timestamp};
@@ -20,7 +20,7 @@ pub struct WorldAt<'a, 'b> {
     pub offset: Offset,
     pub budget: &'b Budget,
     /// Set while a replay binds its queries.
-    pub recall: Option<&'a Recall>,
+    pub deferred: Option<&'a DeferredSearches>,
     /// Set while it is read for one viewer.
     pub lapses: Option<&'a Lapses>,
 }
@@ -46,7 +46,7 @@ impl<'a, 'b> WorldAt<'a, 'b> {
             history: self.history,
             offset: self.offset,
             budget,
-            recall: self.recall,
+            deferred: self.deferred,
             lapses: self.lapses,
         }
     }
@@ -74,10 +74,10 @@ impl<'a, 'b> WorldAt<'a, 'b> {
         'b: 'f,
     {
         let sought = self.seek(filter, semi_joins)?;
-        let route = sought.narrowest();
+        let access = sought.narrowest();
         Some(Scan::new(
             self,
-            (&sought, route, sought.open(route)),
+            (&sought, access, sought.open(access)),
             (filter, semi_joins),
             std::mem::take(known),
         ))
@@ -102,14 +102,14 @@ impl<'a, 'b> WorldAt<'a, 'b> {
     /// Whether `filter` has a row with the key of `joined`, which [has its key](Filter::with_key_of).
     pub fn has_any(self, joined: &Filter, filter: &Filter) -> bool {
         let sought = self.seek_without_semi_joins(joined);
-        let route = sought.narrowest();
+        let access = sought.narrowest();
         let mut scan = Scan::new(
             self,
-            (&sought, route, sought.open(route)),
+            (&sought, access, sought.open(access)),
             (filter, &[]),
             Known::default(),
         );
-        match joined.guard.is_none() || route.steered == ColumnMask::ALL {
+        match joined.guard.is_none() || access.steered == ColumnMask::ALL {
             true => scan.next().is_some(),
             // Stopping at a row that the player picks would count the hidden ones before it.
             false => scan.count() > 0,

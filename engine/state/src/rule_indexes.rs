@@ -7,7 +7,7 @@
 //! They follow from the schema, so neither the log nor an image has them. The tables keep them, so
 //! they count toward the world's size, and a publish prepares and keeps them like any other.
 
-use worldkeep_query::{Catalog, Path};
+use worldkeep_query::{Catalog, IndexPath};
 use worldkeep_schema::{IndexDef, IndexKind, Schema, TableDef, TableId};
 use worldkeep_store::Table;
 
@@ -24,7 +24,7 @@ impl RuleIndexes {
             .table(table.id)
             .partner_paths()
             .iter()
-            .map(Path::definition)
+            .map(IndexPath::definition)
     }
 
     /// Those that [only committed state](crate::World::keep_added_indexes) keeps.
@@ -33,7 +33,7 @@ impl RuleIndexes {
             .table(table.id)
             .added_paths()
             .iter()
-            .map(Path::definition)
+            .map(IndexPath::definition)
     }
 
     /// How much more of a voter's memory they take once `table` has the definition `new`.

@@ -19,7 +19,7 @@ pub(crate) struct Streams {
     likely_slots: Vec<SlotId>,
     by_attachment: SlotIndex,
     by_owner: BTreeSet<(Identity, StreamId)>,
-    holders: Slab<Holder>,
+    holders: Slab<StreamHolder>,
     holder_by_identity: SlotIndex,
     online_count: usize,
     kept_bytes: usize,
@@ -28,7 +28,7 @@ pub(crate) struct Streams {
 
 /// An identity that has streams.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Holder {
+pub(crate) struct StreamHolder {
     identity: Identity,
     pub(crate) streams: u32,
     /// How many of their sessions keep it online.
@@ -105,7 +105,7 @@ impl Streams {
         Some(&self.slab[slot])
     }
 
-    pub(crate) fn holder(&self, identity: Identity) -> Holder {
+    pub(crate) fn holder(&self, identity: Identity) -> StreamHolder {
         let slot = self.find_holder(identity);
         slot.map(|slot| self.holders[slot]).unwrap_or_default()
     }
@@ -198,9 +198,9 @@ impl Streams {
     fn count(&mut self, session: &Session, change: i32) {
         let identity = session.owner;
         let slot = self.find_holder(identity).unwrap_or_else(|| {
-            let slot = self.holders.insert(Holder {
+            let slot = self.holders.insert(StreamHolder {
                 identity,
-                ..Holder::default()
+                ..StreamHolder::default()
             });
             self.holder_by_identity.insert(&identity.0, slot);
             slot

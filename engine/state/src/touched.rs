@@ -3,7 +3,7 @@
 use crate::memory::Sizes;
 use crate::record::{op, write_op};
 use crate::system::is_system;
-use crate::{Ending, Found, TransactionError, Undo, memory_of_indexes, memory_to_write};
+use crate::{RowFinder, SessionEnding, TransactionError, Undo, memory_of_indexes, memory_to_write};
 use hashbrown::{DefaultHashBuilder, HashTable};
 use std::hash::{BuildHasher, Hasher};
 use std::ops::Range;
@@ -40,11 +40,11 @@ pub(crate) struct Pending {
     /// Encoded as operations.
     events: Vec<u8>,
     pub(crate) tag: Vec<u8>,
-    pub(crate) found: Found,
+    pub(crate) found: RowFinder,
     pub(crate) sizes: Sizes,
-    pub(crate) endings: Vec<Ending>,
+    pub(crate) endings: Vec<SessionEnding>,
     /// Those of earlier transactions.
-    pub(crate) committed_endings: Vec<Ending>,
+    pub(crate) committed_endings: Vec<SessionEnding>,
     /// Where a draft begins in `operations`.
     draft_start: usize,
     size: Size,

@@ -4,9 +4,9 @@
 //! Every argument may come from game logic and is checked; a write that fails changes nothing and
 //! leaves the transaction usable.
 
-use crate::ending::ENDINGS_MAX;
+use crate::session_endings::ENDINGS_MAX;
 use crate::system::is_system;
-use crate::{Cause, Found, Hints, PERIOD_MIN, Undo, World};
+use crate::{Cause, PERIOD_MIN, PlaceHints, RowFinder, Undo, World};
 use std::mem;
 use worldkeep_schema::limits::{ROW_BYTES_MAX, TAG_BYTES_MAX, TRANSACTION_BYTES_MAX};
 use worldkeep_schema::short::append;
@@ -118,13 +118,13 @@ impl Transaction<'_> {
 
     /// Comes before the first read.
     #[inline]
-    pub fn hint(&mut self, hints: Hints) {
+    pub fn hint(&mut self, hints: PlaceHints) {
         self.world.pending.found.hint(hints);
     }
 
     /// Which rows [`Transaction::get`] has found, and how.
     #[inline]
-    pub fn found(&self) -> &Found {
+    pub fn found(&self) -> &RowFinder {
         &self.world.pending.found
     }
 

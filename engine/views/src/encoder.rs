@@ -11,7 +11,7 @@ const SPLICED_UPDATE_BYTES_MIN: usize = 256;
 
 /// Where a topic's rows go in a client's cache.
 #[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
-pub(crate) struct Output {
+pub(crate) struct CacheOutput {
     /// The table's own id, or a list's.
     pub shape: TableId,
     pub columns: ColumnMask,
@@ -28,7 +28,7 @@ impl Encoder {
     pub fn new(table: &Table, columns: ColumnMask) -> Encoder {
         Encoder::to(
             table,
-            Output {
+            CacheOutput {
                 shape: table.id(),
                 columns,
             },
@@ -43,7 +43,7 @@ impl Encoder {
         }
     }
 
-    pub fn to(table: &Table, Output { shape, columns }: Output) -> Encoder {
+    pub fn to(table: &Table, CacheOutput { shape, columns }: CacheOutput) -> Encoder {
         Encoder {
             shape,
             columns,
@@ -52,8 +52,8 @@ impl Encoder {
     }
 
     #[inline]
-    pub fn output(&self) -> Output {
-        Output {
+    pub fn output(&self) -> CacheOutput {
+        CacheOutput {
             shape: self.shape,
             columns: self.columns,
         }

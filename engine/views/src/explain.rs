@@ -5,14 +5,14 @@
 
 use crate::Limits;
 use crate::anchors::OneOffAnchors;
-use crate::answer::Answer;
-use crate::once;
+use crate::brief_answer;
 use crate::plans::Prepared;
+use crate::sliced_answer::SlicedAnswer;
 use std::sync::Arc;
 use worldkeep_protocol::{Query, QueryError, QueryErrorKind, Rows, TableShape};
 use worldkeep_query::{
-    AnchorRows, AnchorSelections, Anchors, Filter, Flag, HiddenSearch, Meter, Order, Path, Plan,
-    Selection, SemiJoin, Table,
+    AnchorRows, AnchorSelections, Anchors, Filter, Flag, HiddenSearch, IndexPath, Meter, Order,
+    Plan, Selection, SemiJoin, Table,
 };
 use worldkeep_schema::{
     Codec, ColumnMask, Field, Identity, Principal, TableId, TableKind, Type, Value,
@@ -94,10 +94,10 @@ pub(crate) fn answer(
             identity: viewer,
             admin: false,
         };
-        let mut answer = Answer::new(prepared.clone(), player, world_at.offset);
+        let mut answer = SlicedAnswer::new(prepared.clone(), player, world_at.offset);
         answer.advance(world_at.spending(&budget), &query, (limits, RUN_WORK_MAX))
     } else {
-        let rows = once::answer(world_at.spending(&budget), (plan, &query), viewer);
+        let rows = brief_answer::answer(world_at.spending(&budget), (plan, &query), viewer);
         (!budget.is_exhausted()).then_some(rows).transpose()
     };
     let work = budget.spent();
@@ -142,7 +142,7 @@ fn names(table: &Table, columns: impl IntoIterator<Item = usize>) -> String {
     format!("({})", table.names(columns))
 }
 
-fn path_name(table: &Table, path: &Path) -> String {
+fn path_name(table: &Table, path: &IndexPath) -> String {
     let kind = match (path.index, path.ordered) {
         (None, _) => "the primary key",
         (_, false) => "the hash index",
@@ -302,7 +302,7 @@ impl<'a, 'b> Notes<'a, 'b> {
                 .map(usize::from)
                 .filter(|&c| !filter.equal.contains(c));
             let columns = Vec::from_iter(equal_columns(table, filter).chain(sorted));
-            let is_it = |path: &Path| {
+            let is_it = |path: &IndexPath| {
                 path.ordered
                     && path
                         .columns

@@ -3,7 +3,7 @@
 //! The former store a call as its id and its arguments as bytes. Here both are given their types: the
 //! call becomes an enum of the calls' names, and the arguments an enum of their parameters.
 
-use crate::once;
+use crate::brief_answer;
 use worldkeep_protocol::{Query, QueryError, Rows};
 use worldkeep_query::{Catalog, has_engine_name};
 use worldkeep_schema::{
@@ -28,7 +28,7 @@ pub(crate) fn answer(
         catalog,
         ..world_at
     };
-    let rows = once::answer(with_timers, (&plan, query), principal.identity)?;
+    let rows = brief_answer::answer(with_timers, (&plan, query), principal.identity)?;
     Ok(match plan.count() {
         None => with_typed_arguments(world_at.world, rows),
         Some(_) => rows,

@@ -206,7 +206,7 @@ impl Writer {
     }
 
     fn record_ending(&mut self, id: &AttemptId, result: AttemptResult) {
-        let (now, ending) = (self.ledger.time, Ending::of(result));
+        let (now, ending) = (self.ledger.time, AttemptEnding::of(result));
         let places = self.lead.attempts.free_place(id, now);
         (places.resting_until).extend(ending.repeat_after.map(|_| now + PLACE_REST));
         let outgoing = self.world().outgoing(id.request);
@@ -237,35 +237,35 @@ impl Writer {
 }
 
 /// What an attempt's result means for its request.
-struct Ending {
+struct AttemptEnding {
     response: Option<Vec<u8>>,
     error: Option<String>,
     /// The least wait before another attempt, if one may do better.
     repeat_after: Option<Duration>,
 }
 
-impl Ending {
-    fn of(result: AttemptResult) -> Ending {
+impl AttemptEnding {
+    fn of(result: AttemptResult) -> AttemptEnding {
         let (mut error, repeat_after) = match result {
-            Ok(response) => return Ending::of_response(&response),
+            Ok(response) => return AttemptEnding::of_response(&response),
             Err(AttemptError::Passing(error)) => (error, Some(Duration::ZERO)),
             Err(AttemptError::Final(error)) => (error, None),
         };
         error.truncate(error.floor_char_boundary(ERROR_BYTES_MAX));
-        Ending {
+        AttemptEnding {
             response: None,
             error: Some(error),
             repeat_after,
         }
     }
 
-    fn of_response(response: &Response) -> Ending {
+    fn of_response(response: &Response) -> AttemptEnding {
         let (status, encoded) = (response.status, response.to_bytes());
         if encoded.len() > RESPONSE_BYTES_MAX {
-            return Ending::of(Err(AttemptError::too_large()));
+            return AttemptEnding::of(Err(AttemptError::too_large()));
         }
         let seconds = (response.header("retry-after")).and_then(|it| it.parse::<u32>().ok());
-        Ending {
+        AttemptEnding {
             response: Some(encoded),
             error: (status >= 400).then(|| format!("status {status}")),
             repeat_after: matches!(status, 408 | 429 | 500..)

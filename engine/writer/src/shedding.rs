@@ -3,10 +3,10 @@
 //! Whoever has used least goes first, so it is the heaviest callers whose turn does not come. A
 //! call is refused once it has waited too long for the others, unless the lines are clearing.
 //!
-//! Cheap calls keep their order of arrival. They are [sifted](sifting) instead.
+//! Cheap calls keep their order of arrival. The heaviest callers' are [refused where they wait](refusing) instead.
 
 mod ranks;
-mod sifting;
+mod refusing;
 
 use crate::lines::Patience;
 use crate::shares::Kind;

@@ -6,8 +6,8 @@
 //! job's pass.
 
 use crate::Writer;
-use crate::rests::Rests;
 use crate::shares::Kind;
+use crate::timer_rests::TimerRests;
 use std::collections::VecDeque;
 use std::time::Duration;
 use worldkeep_logic::{Entry, Failure, Firing, TimerId};
@@ -41,7 +41,7 @@ pub(crate) enum Undone {
 pub(crate) struct Round(VecDeque<u64>);
 
 impl Round {
-    pub(crate) fn at(world: &World, rests: &Rests, time: Timestamp) -> Self {
+    pub(crate) fn at(world: &World, rests: &TimerRests, time: Timestamp) -> Self {
         let due = world.ticks_after(None).take_while(|tick| tick.due <= time);
         let free = due.filter(|&tick| !rests.holds_back(tick, time));
         Round(free.map(|tick| tick.id).collect())

@@ -28,7 +28,7 @@ const PAUSE_AFTER_ALARM: Duration = Duration::from_secs(30);
 
 /// What the writer did when it was asked for its figures.
 #[derive(Clone, Copy)]
-enum Writer {
+enum WriterAnswer {
     Answers(Stats),
     /// It is silent, but uses the CPU.
     Works,
@@ -54,28 +54,28 @@ impl Excuses {
         }
     }
 
-    fn judge(&mut self, writer: Writer, is_publishing: bool) -> Option<&'static str> {
+    fn judge(&mut self, writer: WriterAnswer, is_publishing: bool) -> Option<&'static str> {
         let migrating = std::mem::take(&mut self.migrating) + TURN_PATIENCE;
         let compiling = std::mem::take(&mut self.compiling) + CHECK_PERIOD;
         match writer {
-            Writer::Works if is_publishing && migrating <= self.migration_patience => {
+            WriterAnswer::Works if is_publishing && migrating <= self.migration_patience => {
                 self.migrating = migrating;
                 None
             }
-            Writer::Works if is_publishing => {
+            WriterAnswer::Works if is_publishing => {
                 self.migration_patience *= 2;
                 Some("a migration has held the writer for too long")
             }
-            Writer::Works | Writer::Stands => Some("the writer does not respond"),
-            Writer::Answers(stats) if stats.logic_pending => {
+            WriterAnswer::Works | WriterAnswer::Stands => Some("the writer does not respond"),
+            WriterAnswer::Answers(stats) if stats.logic_pending => {
                 self.compiling = compiling;
                 (compiling > COMPILER_PATIENCE).then_some("the world's module is not compiled yet")
             }
             // The publish may be what mends it.
-            Writer::Answers(stats) if stats.logic_failed && !is_publishing => {
+            WriterAnswer::Answers(stats) if stats.logic_failed && !is_publishing => {
                 Some("this voter cannot compile the world's module")
             }
-            Writer::Answers(stats) => (self.host_failures.replace(stats.host_failures))
+            WriterAnswer::Answers(stats) => (self.host_failures.replace(stats.host_failures))
                 .is_some_and(|before| before < stats.host_failures)
                 .then_some("this voter has no memory left for the module"),
         }
@@ -145,18 +145,22 @@ impl Node {
 }
 
 /// A thread whose CPU time cannot be read is taken to work.
-async fn observe(answer: impl Future<Output = Stats>, thread: &str, patience: Duration) -> Writer {
+async fn observe(
+    answer: impl Future<Output = Stats>,
+    thread: &str,
+    patience: Duration,
+) -> WriterAnswer {
     let mut answer = pin!(answer);
     if let Ok(stats) = timeout(patience / 10, &mut answer).await {
-        return Writer::Answers(stats);
+        return WriterAnswer::Answers(stats);
     }
     let before = process::cpu_time_of_thread(thread);
     match timeout(patience - patience / 10, answer).await {
-        Ok(stats) => Writer::Answers(stats),
+        Ok(stats) => WriterAnswer::Answers(stats),
         Err(_) if before.is_some() && process::cpu_time_of_thread(thread) == before => {
-            Writer::Stands
+            WriterAnswer::Stands
         }
-        Err(_) => Writer::Works,
+        Err(_) => WriterAnswer::Works,
     }
 }
 
@@ -166,25 +170,28 @@ mod tests {
 
     use super::*;
 
-    fn checks_until_alarm(excuses: &mut Excuses, writer: Writer) -> Option<usize> {
+    fn checks_until_alarm(excuses: &mut Excuses, writer: WriterAnswer) -> Option<usize> {
         (1..1000).find(|_| excuses.judge(writer, true).is_some())
     }
 
     #[test]
     fn a_publish_excuses_only_a_writer_that_works_and_for_longer_at_each_try() {
         let excuses = &mut Excuses::new();
-        assert_eq!(checks_until_alarm(excuses, Writer::Stands), Some(1));
-        assert_eq!(checks_until_alarm(excuses, Writer::Works), Some(61));
-        assert_eq!(checks_until_alarm(excuses, Writer::Works), Some(121));
-        assert!(excuses.judge(Writer::Works, false).is_some());
+        assert_eq!(checks_until_alarm(excuses, WriterAnswer::Stands), Some(1));
+        assert_eq!(checks_until_alarm(excuses, WriterAnswer::Works), Some(61));
+        assert_eq!(checks_until_alarm(excuses, WriterAnswer::Works), Some(121));
+        assert!(excuses.judge(WriterAnswer::Works, false).is_some());
     }
 
     #[test]
     fn a_primary_does_not_wait_for_its_compiler_without_end() {
         let (excuses, mut stats) = (&mut Excuses::new(), Stats::default());
-        assert_eq!(checks_until_alarm(excuses, Writer::Answers(stats)), None);
+        assert_eq!(
+            checks_until_alarm(excuses, WriterAnswer::Answers(stats)),
+            None
+        );
         stats.logic_pending = true;
-        let checks = checks_until_alarm(excuses, Writer::Answers(stats));
+        let checks = checks_until_alarm(excuses, WriterAnswer::Answers(stats));
         assert_eq!(checks, Some(21));
     }
 
@@ -198,7 +205,7 @@ mod tests {
             _ = stopped.recv();
         });
         while process::cpu_time_of_thread("watched").is_none() {}
-        let is_seen = async |as_expected: fn(Writer) -> bool| {
+        let is_seen = async |as_expected: fn(WriterAnswer) -> bool| {
             for _ in 0..300 {
                 let patience = Duration::from_millis(200);
                 if as_expected(observe(std::future::pending(), "watched", patience).await) {
@@ -207,9 +214,9 @@ mod tests {
             }
             false
         };
-        assert!(is_seen(|writer| matches!(writer, Writer::Works)).await);
+        assert!(is_seen(|writer| matches!(writer, WriterAnswer::Works)).await);
         stop.send(()).unwrap();
-        assert!(is_seen(|writer| matches!(writer, Writer::Stands)).await);
+        assert!(is_seen(|writer| matches!(writer, WriterAnswer::Stands)).await);
         drop(stop);
         thread.unwrap().join().unwrap();
     }

@@ -8,9 +8,9 @@ use clap::ValueEnum;
 use serde_json::Value as Json;
 use worldkeep_schema::{Type, Value};
 
-use super::guard;
 use super::records::Cell;
 use super::spelling::{Spelling, may_count_thousands};
+use super::spreadsheet_text;
 
 /// The last heading of an export that has guarded a text. Unlike a byte order mark, it outlasts a spreadsheet.
 pub const GUARD_HEADING: &str = "(an apostrophe guards text)";
@@ -49,10 +49,10 @@ pub fn holds_text(ty: &Type) -> bool {
 /// and `None` in a key.
 pub fn write(value: Json, ty: &Type, is_key: bool) -> String {
     match value {
-        Json::Null if is_key => guard::escaped(&value),
+        Json::Null if is_key => spreadsheet_text::escaped(&value),
         Json::Null => String::new(),
         Json::String(text) if text.is_empty() && !is_key && !matches!(ty, Type::Option(_)) => text,
-        Json::String(text) => guard::guarded(text),
+        Json::String(text) => spreadsheet_text::guarded(text),
         Json::Number(number) => {
             let digits = match number
                 .as_f64()
@@ -72,7 +72,7 @@ pub fn write(value: Json, ty: &Type, is_key: bool) -> String {
                 format!("'{digits}")
             }
         }
-        other => guard::json_cell(&other),
+        other => spreadsheet_text::json_cell(&other),
     }
 }
 
@@ -114,7 +114,7 @@ fn text_of(cell: &Cell<'_>, is_optional: bool, style: Style) -> Result<Json> {
             _ => {}
         }
     }
-    match (guard::unguarded(text), style.origin) {
+    match (spreadsheet_text::unguarded(text), style.origin) {
         (Some(value), Some(Origin::Export)) => Ok(value),
         (Some(_), None) => {
             bail!("its apostrophe may be an export's guard or a part of the text; {ASK}")
@@ -124,7 +124,7 @@ fn text_of(cell: &Cell<'_>, is_optional: bool, style: Style) -> Result<Json> {
 }
 
 fn json_of(cell: &str, ty: &Type, style: Style) -> Result<Json> {
-    let guarded = guard::unguarded(cell.trim_start());
+    let guarded = spreadsheet_text::unguarded(cell.trim_start());
     let plain = match &guarded {
         Some(Json::String(text)) => text.trim(),
         Some(other) => return Ok(other.clone()),

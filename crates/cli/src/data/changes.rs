@@ -15,7 +15,7 @@ use worldkeep_protocol::HistoryMark;
 use worldkeep_schema::{Codec, Offset, Outcome, Reader, Schema, TableId};
 use worldkeep_state::{Applied, Published, Receipt, World};
 
-use super::replay::{Replay, Replayed, Source};
+use super::replay::{Replayed, Source, WorldReplay};
 use crate::terminal::{printable_line, progress, stop_flag, unless_unread};
 use selection::{Request, Selection};
 
@@ -47,7 +47,7 @@ impl Changes {
         unless_unread(printed.and(out.flush().map_err(Into::into)))
     }
 
-    fn print(&self, replay: &mut Replay, out: &mut impl Write) -> Result<()> {
+    fn print(&self, replay: &mut WorldReplay, out: &mut impl Write) -> Result<()> {
         let oldest = replay.world().offset();
         let after = self.after.map_or(oldest, Offset);
         ensure!(
@@ -125,7 +125,7 @@ impl Changes {
                     is_cut_short = is_abandoned && matches!(step, Replayed::Current);
                     let is_end = is_cut_short || matches!(step, Replayed::End) || !self.follow;
                     // A backup that is still being written may not have got that far yet.
-                    if is_end || matches!(replay, Replay::Live(_)) {
+                    if is_end || matches!(replay, WorldReplay::Live(_)) {
                         ensure!(
                             offset >= after,
                             "there is no offset {after}; the latest is {offset}"

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum};
 use worldkeep_schema::{Offset, TableDef};
 
-use super::replay::{Replay, Replayed, Source};
+use super::replay::{Replayed, Source, WorldReplay};
 use super::{Progress, cells, table_of_rows};
 use crate::terminal::{printable_line, progress, unless_unread};
 
@@ -51,13 +51,13 @@ impl Export {
             mark.offset,
             mark.term
         ));
-        if let Replay::Backup(_, file) = &replay {
+        if let WorldReplay::Backup(_, file) = &replay {
             crate::files::finish_reading(file)?;
         }
         Ok(())
     }
 
-    fn replay(&self) -> Result<Replay> {
+    fn replay(&self) -> Result<WorldReplay> {
         let (mut replay, wanted) = (
             self.source.open(self.offset.is_some())?,
             self.offset.map(Offset),

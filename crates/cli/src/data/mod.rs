@@ -6,13 +6,13 @@ mod changes;
 mod edit;
 mod export;
 mod file;
-mod guard;
 mod import;
 mod records;
 mod replace;
 mod replay;
 mod rollback;
 mod spelling;
+mod spreadsheet_text;
 
 pub use changes::Changes;
 pub use edit::Edit;

@@ -29,14 +29,14 @@ pub struct Source {
     backup: Option<PathBuf>,
 }
 
-pub enum Replay {
+pub enum WorldReplay {
     Live(Box<Live>),
     /// With its file, whose lock shows whether it is still being written.
     Backup(Box<Reader<BufReader<File>>>, File),
 }
 
 pub enum Replayed {
-    /// [`Replay::applied`] describes it.
+    /// [`WorldReplay::applied`] describes it.
     Record,
     /// The copy has jumped to a later image.
     Gap(Gap),
@@ -59,25 +59,25 @@ pub struct Live {
 
 impl Source {
     /// Starts at the oldest offset there is, or if `is_past_wanted` is false, at any.
-    pub fn open(&self, is_past_wanted: bool) -> Result<Replay> {
+    pub fn open(&self, is_past_wanted: bool) -> Result<WorldReplay> {
         match &self.backup {
-            Some(path) => Replay::of_backup(path),
-            None => Replay::of_world(&self.node_file.path()?, is_past_wanted),
+            Some(path) => WorldReplay::of_backup(path),
+            None => WorldReplay::of_world(&self.node_file.path()?, is_past_wanted),
         }
     }
 }
 
-impl Replay {
-    pub fn of_backup(path: &Path) -> Result<Replay> {
-        let open = || -> Result<Replay, BackupError> {
+impl WorldReplay {
+    pub fn of_backup(path: &Path) -> Result<WorldReplay> {
+        let open = || -> Result<WorldReplay, BackupError> {
             let file = files::open_backup(path)?;
             let reader = Reader::new(BufReader::new(file.try_clone()?))?;
-            Ok(Replay::Backup(Box::new(reader), file))
+            Ok(WorldReplay::Backup(Box::new(reader), file))
         };
         open().with_context(|| format!("cannot read {}", files::input_name(path)))
     }
 
-    pub fn of_world(config: &Path, is_past_wanted: bool) -> Result<Replay> {
+    pub fn of_world(config: &Path, is_past_wanted: bool) -> Result<WorldReplay> {
         let mut tail = follow(config, is_past_wanted)?;
         tail.catch_up();
         let mut live = Box::new(Live {
@@ -94,41 +94,41 @@ impl Replay {
                 && let Some(world) = live.load(step)?
             {
                 live.world = world;
-                return Ok(Replay::Live(live));
+                return Ok(WorldReplay::Live(live));
             }
         }
     }
 
     pub fn world_id(&self) -> WorldId {
         match self {
-            Replay::Live(live) => live.world_id,
-            Replay::Backup(reader, _) => reader.world_id(),
+            WorldReplay::Live(live) => live.world_id,
+            WorldReplay::Backup(reader, _) => reader.world_id(),
         }
     }
 
     pub fn world(&self) -> &World {
         match self {
-            Replay::Live(live) => &live.world,
-            Replay::Backup(reader, _) => reader.world(),
+            WorldReplay::Live(live) => &live.world,
+            WorldReplay::Backup(reader, _) => reader.world(),
         }
     }
 
     pub fn applied(&self) -> &Applied {
         match self {
-            Replay::Live(live) => &live.applied,
-            Replay::Backup(reader, _) => reader.applied(),
+            WorldReplay::Live(live) => &live.applied,
+            WorldReplay::Backup(reader, _) => reader.applied(),
         }
     }
 
     /// Whether it is of a backup whose recorder has gone without marking its end. One more step may
     /// still find what that wrote last.
     pub fn is_abandoned(&self) -> bool {
-        matches!(self, Replay::Backup(reader, file) if !reader.is_finished() && !Recorder::is_writing(file))
+        matches!(self, WorldReplay::Backup(reader, file) if !reader.is_finished() && !Recorder::is_writing(file))
     }
 
     /// If so, a step waits for the next record, and is never [`Replayed::Current`].
     pub fn is_piped(&self) -> bool {
-        matches!(self, Replay::Backup(_, file) if files::is_pipe(file))
+        matches!(self, WorldReplay::Backup(_, file) if files::is_pipe(file))
     }
 
     pub fn step(&mut self) -> Result<Replayed> {
@@ -143,8 +143,8 @@ impl Replay {
             }
         };
         let (reader, file) = match self {
-            Replay::Live(live) => return live.step(look),
-            Replay::Backup(reader, file) => (reader, file),
+            WorldReplay::Live(live) => return live.step(look),
+            WorldReplay::Backup(reader, file) => (reader, file),
         };
         Ok(match reader.advance_after(look) {
             Ok(true) => Replayed::Record,

@@ -9,7 +9,7 @@ use worldkeep_logic::migration::last_publish;
 use worldkeep_schema::{Offset, Timestamp};
 use worldkeep_state::Module;
 
-use super::replay::{Replay, Replayed};
+use super::replay::{Replayed, WorldReplay};
 use crate::requests::Publishing;
 use crate::target::{NodeFile, ready_node};
 use crate::terminal::progress;
@@ -37,7 +37,7 @@ impl Rollback {
         let config = self.node_file.path_for(&self.publishing.target)?;
         let node = ready_node(self.publishing.target.fleet()?)?;
         progress("looking for the last publish in the voters' log");
-        let mut live = Replay::of_world(&config, true)?;
+        let mut live = WorldReplay::of_world(&config, true)?;
         ensure!(
             node.get::<Value>("/health")?["world"] == live.world_id().to_string(),
             "{} is a node of another world than {}",
@@ -53,7 +53,7 @@ impl Rollback {
             give --backup, or publish the earlier module's file";
         drop(live);
         if let (None, Some(path)) = (&found, &self.backup) {
-            let mut backup = Replay::of_backup(path)?;
+            let mut backup = WorldReplay::of_backup(path)?;
             found = last_replacement(&mut backup)?;
             // The running module may have been published more than once, after different ones.
             let end = backup.world();
@@ -84,7 +84,7 @@ impl Rollback {
     }
 }
 
-fn last_replacement(replay: &mut Replay) -> Result<Option<Replacement>> {
+fn last_replacement(replay: &mut WorldReplay) -> Result<Option<Replacement>> {
     let (mut running, mut found) = (replay.world().module().cloned(), None);
     loop {
         match replay.step()? {

@@ -7,7 +7,7 @@ use jiff::{SignedDuration, Timestamp};
 use serde_json::Value as Json;
 use worldkeep_schema::{Field, Type};
 
-use super::guard;
+use super::spreadsheet_text;
 
 /// From here on, a float stands for several whole numbers.
 const INEXACT_FLOATS: f64 = (1u64 << 53) as f64;
@@ -113,7 +113,7 @@ fn truth_of(word: &str) -> Option<bool> {
         is_among(["1", "t", "y", "yes", "on"]),
         is_among(["0", "f", "n", "no", "off"]),
     ) {
-        (false, false) => guard::truth_of(word),
+        (false, false) => spreadsheet_text::truth_of(word),
         (is_true, _) => Some(is_true),
     }
 }

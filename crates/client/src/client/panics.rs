@@ -6,7 +6,7 @@
 
 use super::{Client, Handler};
 use crate::Event;
-use crate::held::HeldEvents;
+use crate::held_events::HeldEvents;
 use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 

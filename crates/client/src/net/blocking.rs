@@ -6,7 +6,7 @@
 //! What happens while a request waits is kept for the next poll, so its handler sees every step.
 
 use super::{ClientId, Pool, SocketOptions, Waker};
-use crate::held::{FINISHED_MAX, HeldEvents};
+use crate::held_events::{FINISHED_MAX, HeldEvents};
 use crate::{
     Cache, CallError, Cause, Client, Config, Error, Event, Finished, Handler, Publish, QueryRows,
     Status, Ticket,

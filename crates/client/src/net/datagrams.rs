@@ -11,7 +11,7 @@ use worldkeep_transport::datagram::{
     Carriers, DATAGRAM_BYTES_MAX, KEYS_MARK, Keys, Path, read_address,
 };
 
-use super::link::Link;
+use super::shaped_link::ShapedLink;
 use super::socket::{SocketOptions, encode_message};
 use super::traffic::Traffic;
 
@@ -29,7 +29,7 @@ pub(super) struct Datagrams {
 pub(super) struct Udp {
     pub socket: UdpSocket,
     node: SocketAddr,
-    pub link: Option<Box<Link>>,
+    pub link: Option<Box<ShapedLink>>,
     pub traffic: Traffic,
 }
 

@@ -3,9 +3,9 @@
 mod blocking;
 mod datagrams;
 mod endpoint;
-mod link;
 mod moving;
 mod pool;
+mod shaped_link;
 mod slot;
 mod socket;
 mod timers;
@@ -14,8 +14,8 @@ mod traffic;
 mod websocket;
 
 pub use blocking::Connection;
-pub use link::Conditions;
 pub use pool::{ClientId, Pool, Waker};
+pub use shaped_link::Conditions;
 pub use socket::SocketOptions;
 pub use tls::Trust;
 pub use traffic::Traffic;

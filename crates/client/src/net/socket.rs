@@ -14,7 +14,7 @@ use worldkeep_schema::{Burst, Moment};
 
 use super::datagrams::{Datagrams, Turn};
 use super::endpoint::Endpoint;
-use super::link::{Conditions, Link};
+use super::shaped_link::{Conditions, ShapedLink};
 use super::tls::{Tls, Trust};
 use super::traffic::Traffic;
 use super::websocket::{self, Decoder, Incoming};
@@ -51,7 +51,7 @@ pub(crate) struct Socket {
     decoder: Decoder,
     datagrams: Option<Box<Datagrams>>,
     tls: Option<Box<Tls>>,
-    link: Option<Box<Link>>,
+    link: Option<Box<ShapedLink>>,
     /// Bytes for TCP that the kernel had no room for.
     unsent: Vec<u8>,
     /// Readiness is edge-triggered, so it is remembered until a read uses it up.
@@ -193,7 +193,7 @@ impl Socket {
 
     /// Whether `read` has work that no event will announce.
     pub fn has_input(&self) -> bool {
-        let has_room = |link: &Link| link.inbound.room(&link.conditions) > 0;
+        let has_room = |link: &ShapedLink| link.inbound.room(&link.conditions) > 0;
         self.readable && self.link.as_deref().is_none_or(has_room)
             || self.has_datagrams && self.datagrams.is_some()
     }

@@ -2,7 +2,7 @@
 
 use worldkeep_log::Position;
 
-use crate::log::Log;
+use crate::log::ReplicaLog;
 
 pub(super) enum Match {
     /// The two logs are the same up to that position.
@@ -13,7 +13,7 @@ pub(super) enum Match {
 }
 
 /// No two histories share a term that began after they parted, so one position decides.
-pub(super) fn compare(ours: &Log, theirs: Position) -> Match {
+pub(super) fn compare(ours: &ReplicaLog, theirs: Position) -> Match {
     let base = ours.base();
     match ours.position(theirs.index) {
         Some(position) if position == theirs => Match::Same,

@@ -2,12 +2,12 @@
 //! index from whichever node feeds it, and feeds other edges in turn.
 
 mod direct;
+mod extent_poll;
 mod history;
 mod lateness;
 mod past;
 mod report;
 mod source;
-mod survey;
 mod upstream;
 
 use std::time::Duration;
@@ -22,7 +22,7 @@ use crate::context::Context;
 use crate::download::Download;
 use crate::feed::Feed;
 use crate::inputs::Inputs;
-use crate::log::{Log, weight};
+use crate::log::{ReplicaLog, weight};
 use crate::roster::{Contacts, Roster};
 use crate::uplink::send_receipt;
 use crate::voter::RememberedCommits;
@@ -32,9 +32,9 @@ use crate::{
     CommandError, Config, EdgeId, Effect, Event, Fatal, Peer, Role, Status, VoterId, VoterStatus,
 };
 use direct::Direct;
+use extent_poll::ExtentPoll;
 use history::{Match, compare};
 use past::PastSearch;
-use survey::Survey;
 use upstream::Upstream;
 
 pub(crate) struct Edge {
@@ -50,8 +50,8 @@ pub(crate) struct Edge {
     wants_past: bool,
     past_search: Option<PastSearch>,
     /// The token to reply with.
-    catching_up: Option<(u64, Survey)>,
-    log: Log,
+    catching_up: Option<(u64, ExtentPoll)>,
+    log: ReplicaLog,
     /// They end where the log does, and reach back past pruning and the last image.
     remembered_commits: RememberedCommits,
     /// A voter's remembered commits, until they are joined to those of the image that it sends.
@@ -87,7 +87,7 @@ impl Edge {
             wants_past: false,
             past_search: None,
             catching_up: None,
-            log: Log::default(),
+            log: ReplicaLog::default(),
             remembered_commits: RememberedCommits::default(),
             earlier: None,
             gate: ApplyGate::default(),
@@ -113,11 +113,11 @@ impl Edge {
 
     pub fn lacks_answers(&self) -> bool {
         (self.catching_up.as_ref())
-            .is_some_and(|(_, survey)| survey.confirmed_bound(self.majority()).is_none())
+            .is_some_and(|(_, extent_poll)| extent_poll.confirmed_bound(self.majority()).is_none())
     }
 
     pub fn catch_up(&mut self, cx: &mut Context, token: u64) {
-        self.catching_up = Some((token, Survey::new(cx, self.gate.boundary())));
+        self.catching_up = Some((token, ExtentPoll::new(cx, self.gate.boundary())));
     }
 
     pub fn handle(&mut self, cx: &mut Context, event: Event) {
@@ -224,10 +224,16 @@ impl Edge {
                 }
             }
             (Peer::Voter(voter), Message::Extent(extent)) => {
-                let catching_up = self.catching_up.as_mut().map(|(_, survey)| survey);
-                let searching = self.past_search.as_mut().map(|search| &mut search.survey);
-                for survey in searching.into_iter().chain(catching_up) {
-                    survey.answered(voter, extent);
+                let catching_up = self
+                    .catching_up
+                    .as_mut()
+                    .map(|(_, extent_poll)| extent_poll);
+                let searching = self
+                    .past_search
+                    .as_mut()
+                    .map(|search| &mut search.extent_poll);
+                for extent_poll in searching.into_iter().chain(catching_up) {
+                    extent_poll.answered(voter, extent);
                 }
             }
             (_, Message::Receipt(total)) => {
@@ -461,13 +467,13 @@ impl Edge {
     fn advance_catching_up(&mut self, cx: &mut Context) {
         let Some(roster) = &self.roster else { return };
         let majority = self.majority();
-        if let Some((token, survey)) = &mut self.catching_up {
-            if survey.is_outdated() {
-                *survey = Survey::new(cx, self.gate.boundary());
+        if let Some((token, extent_poll)) = &mut self.catching_up {
+            if extent_poll.is_outdated() {
+                *extent_poll = ExtentPoll::new(cx, self.gate.boundary());
             }
             // The caller keeps what it has until a later image is complete.
             let reached = Some(self.gate.boundary()).filter(|it| *it != Position::default());
-            if survey
+            if extent_poll
                 .confirmed_bound(majority)
                 .is_some_and(|bound| reached >= Some(bound))
             {
@@ -477,7 +483,7 @@ impl Edge {
                 });
                 self.catching_up = None;
             } else {
-                survey.ask(cx, roster);
+                extent_poll.ask(cx, roster);
             }
         }
     }
@@ -497,15 +503,15 @@ impl Edge {
         if *begun && download.is_complete() {
             let position = download.position();
             self.gate.end_image(cx, position);
-            self.log = Log::starting_after(position);
+            self.log = ReplicaLog::starting_after(position);
             self.remembered_commits = RememberedCommits::default().ending_at(position);
             // The voter that had room to send its checkpoint may be the primary.
             cx.send(download.source(), Message::Leave);
             self.upstream.search_afresh();
             let majority = self.majority();
-            // The image may be of another history than the survey, and the caller judges that.
-            if let Some((_, survey)) = &mut self.catching_up {
-                survey.repeat(cx, position, majority);
+            // The image may be of another history than the poll, and the caller judges that.
+            if let Some((_, extent_poll)) = &mut self.catching_up {
+                extent_poll.repeat(cx, position, majority);
             }
             self.bootstrap = None;
         } else if !download.request(cx) {

@@ -8,14 +8,14 @@ use std::collections::BTreeSet;
 
 use worldkeep_log::Position;
 
-use super::survey::Survey;
+use super::extent_poll::ExtentPoll;
 use crate::VoterId;
 use crate::context::Context;
 use crate::roster::Roster;
 use crate::wire::{Manifest, Offer};
 
 pub(super) struct PastSearch {
-    pub survey: Survey,
+    pub extent_poll: ExtentPoll,
     /// How far the edge has handed on its history. That holds when a later image has broken off too.
     delivered: u64,
     /// Where the edge's log ends, if it has a state that the log can go on from.
@@ -24,14 +24,14 @@ pub(super) struct PastSearch {
     heard: BTreeSet<VoterId>,
     /// Those that have the next entry. Each is asked for it once, since its disk may hang.
     tried: BTreeSet<VoterId>,
-    /// The survey's round in which the last of them was.
+    /// The poll's round in which the last of them was.
     tried_in: Option<u32>,
 }
 
 impl PastSearch {
     pub fn new(cx: &mut Context, known: Position, end: Option<u64>) -> Self {
         Self {
-            survey: Survey::new(cx, known),
+            extent_poll: ExtentPoll::new(cx, known),
             delivered: known.index,
             end,
             heard: BTreeSet::new(),
@@ -52,20 +52,21 @@ impl PastSearch {
         let is_next =
             self.end.is_some_and(has_next) && !self.awaits_entry(cx) && self.tried.insert(voter);
         if is_next {
-            self.tried_in = Some(self.survey.rounds());
+            self.tried_in = Some(self.extent_poll.rounds());
         }
         is_next
     }
 
     fn awaits_entry(&self, cx: &Context) -> bool {
-        (self.tried_in).is_some_and(|round| self.survey.rounds() <= round + rounds_of_waiting(cx))
+        (self.tried_in)
+            .is_some_and(|round| self.extent_poll.rounds() <= round + rounds_of_waiting(cx))
     }
 
     /// The checkpoint that skips least, once all voters have answered or have had the time to.
     pub fn advance(&mut self, cx: &mut Context, roster: &Roster) -> Option<(VoterId, Manifest)> {
-        self.survey.ask(cx, roster);
-        let (rounds, voters) = (self.survey.rounds(), roster.seat_count());
-        let has_heard_all = self.survey.checkpoints().count() == voters
+        self.extent_poll.ask(cx, roster);
+        let (rounds, voters) = (self.extent_poll.rounds(), roster.seat_count());
+        let has_heard_all = self.extent_poll.checkpoints().count() == voters
             && (self.end.is_none() || self.heard.len() >= voters);
         // One more round gives a further voter that has the log its turn.
         let is_over = match self.tried_in {
@@ -77,8 +78,8 @@ impl PastSearch {
         // Then their disks may have been put back, which the image shows to the caller.
         let are_all_behind = self.end.is_none()
             && has_heard_all
-            && !self.survey.checkpoints().any(|it| is_ahead(&it));
-        (self.survey.checkpoints())
+            && !self.extent_poll.checkpoints().any(|it| is_ahead(&it));
+        (self.extent_poll.checkpoints())
             .filter(|it| is_over && (is_ahead(it) || are_all_behind))
             // A voter that has twice failed to send its checkpoint gives way.
             .min_by_key(|(voter, manifest)| (cx.setbacks.count(*voter) / 2, manifest.position.0))

@@ -3,14 +3,14 @@
 use super::Edge;
 use crate::apply_progress::send_progress;
 use crate::context::Context;
-use crate::inputs::{Bundle, Due};
-use crate::parts;
-use crate::trace::Station;
+use crate::input_parts;
+use crate::inputs::{Bundle, DueInputs};
+use crate::trace::NodeProgress;
 use crate::wire::Report;
 
 impl Edge {
-    pub fn station(&self) -> Station {
-        Station {
+    pub fn node_progress(&self) -> NodeProgress {
+        NodeProgress {
             id: self.id.into(),
             logged: self.log.end().index,
             durable: self.log.end().index,
@@ -50,7 +50,7 @@ impl Edge {
         let source = self.upstream.source(main).expect("it is the main one");
         let arrived_by_main = source.arrived();
         let (interval, room) = (source.call_interval(), source.uplink.room(cx));
-        let Due {
+        let DueInputs {
             mut bundles,
             mut parts,
         } = self.inputs.take_due(cx, main, interval, room);
@@ -91,7 +91,7 @@ impl Edge {
             if is_main {
                 for part in parts.drain(..) {
                     source.uplink.count(part.1.len());
-                    parts::send(cx, main, part);
+                    input_parts::send(cx, main, part);
                     source.report(cx, report, released_bytes, no_calls);
                     has_reported = true;
                 }

@@ -4,8 +4,8 @@
 //! than its fanout then points the surplus at the edges that it keeps, and goes on feeding them
 //! until they have moved. That rule alone builds the tree and repairs it.
 
-mod flight;
 mod second_copy;
+mod send_window;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -15,12 +15,12 @@ use bytes::Bytes;
 use worldkeep_schema::Moment;
 
 use crate::context::Context;
-use crate::log::{Log, Read, weight};
+use crate::log::{LogRead, ReplicaLog, weight};
 use crate::pace::Pace;
 use crate::wire::{self, Beacon, Message, Payload, Report, WirePosition};
 use crate::{EdgeId, Lane};
-use flight::Flight;
 pub(crate) use second_copy::SecondCopy;
+use send_window::SendWindow;
 
 /// Edges whose round trips are in one band of this width count as equally near.
 const BAND: Duration = Duration::from_millis(10);
@@ -43,7 +43,7 @@ pub(crate) struct Feed {
 struct Child {
     /// The last index sent.
     sent: u64,
-    flight: Flight,
+    send_window: SendWindow,
     second_copy: SecondCopy,
     /// Its last turn was cut short by the disk or its window, so it goes on without waiting for a
     /// round: the pace is there to save small messages, and these are full.
@@ -59,7 +59,7 @@ struct Child {
 }
 
 /// An encoded message, shared by all the children that stand at the same index.
-struct Parcel {
+struct SharedMessage {
     after: u64,
     last: u64,
     weight: usize,
@@ -117,7 +117,7 @@ impl Feed {
     ) {
         let child = self.children.entry(edge).or_insert_with(|| Child {
             sent: after,
-            flight: Flight::default(),
+            send_window: SendWindow::default(),
             second_copy: SecondCopy::default(),
             promoted_at: None,
             is_behind: false,
@@ -142,7 +142,7 @@ impl Feed {
             };
             child.heard_at = cx.now;
             let round_trip = cx.peers.round_trip(edge).unwrap_or_default();
-            if let Some(took) = child.flight.reported(cx, &report, round_trip) {
+            if let Some(took) = child.send_window.reported(cx, &report, round_trip) {
                 let held = Duration::from_micros(report.held_micros.into());
                 let queue = took.saturating_sub(round_trip + held);
                 if queue >= self.queue.0 || !cx.is_recent(Some(self.queue.1), cx.tuning.patience())
@@ -170,7 +170,7 @@ impl Feed {
     pub fn advance(
         &mut self,
         cx: &mut Context,
-        log: &Log,
+        log: &ReplicaLog,
         durable: u64,
         beacon: &Beacon,
         fanout: usize,
@@ -222,10 +222,10 @@ impl Feed {
             self.rounds.take_turn(cx.now, self.round);
             self.fed = durable;
         }
-        let mut parcel = None;
+        let mut shared = None;
         self.children.retain(|edge, child| {
             let is_its_turn = is_round || (child.is_behind && child.wants_entries(cx, durable));
-            !is_its_turn || child.feed(cx, *edge, log, durable, beacon, &mut parcel)
+            !is_its_turn || child.feed(cx, *edge, log, durable, beacon, &mut shared)
         });
     }
 
@@ -292,7 +292,7 @@ impl Child {
     }
 
     fn wants_entries(&self, cx: &Context, durable: u64) -> bool {
-        self.sent < durable && self.takes_entries(cx) && self.flight.has_room(cx)
+        self.sent < durable && self.takes_entries(cx) && self.send_window.has_room(cx)
     }
 
     fn wants_beacon(&self, cx: &Context) -> bool {
@@ -304,17 +304,17 @@ impl Child {
         &mut self,
         cx: &mut Context,
         edge: EdgeId,
-        log: &Log,
+        log: &ReplicaLog,
         durable: u64,
         beacon: &Beacon,
-        shared: &mut Option<Parcel>,
+        shared: &mut Option<SharedMessage>,
     ) -> bool {
         while self.wants_entries(cx, durable) {
             let after = self.sent;
-            let parcel = match shared {
-                Some(parcel) if parcel.after == after => parcel,
-                _ => match log.read(after + 1, durable, self.flight.message_bytes(cx)) {
-                    Read::Entries(entries) => shared.insert(Parcel {
+            let next = match shared {
+                Some(next) if next.after == after => next,
+                _ => match log.read(after + 1, durable, self.send_window.message_bytes(cx)) {
+                    LogRead::Entries(entries) => shared.insert(SharedMessage {
                         after,
                         last: after + entries.len() as u64,
                         weight: entries.iter().map(weight).sum(),
@@ -330,16 +330,16 @@ impl Child {
                             Payload::Entries(&entries),
                         ),
                     }),
-                    Read::Later => break,
-                    Read::Pruned => {
+                    LogRead::Later => break,
+                    LogRead::Pruned => {
                         cx.send(edge, Message::TooOld);
                         return false;
                     }
                 },
             };
-            cx.send_encoded(edge.into(), Lane::Bulk, parcel.message.clone());
-            self.sent = parcel.last;
-            self.flight.sent(cx.now, parcel.last, parcel.weight);
+            cx.send_encoded(edge.into(), Lane::Bulk, next.message.clone());
+            self.sent = next.last;
+            self.send_window.sent(cx.now, next.last, next.weight);
             self.told_at = Some(cx.now);
         }
         self.is_behind = self.sent < durable && self.takes_entries(cx);

@@ -12,7 +12,7 @@ use worldkeep_log::{Checkpoint, Job, Position};
 use worldkeep_schema::Moment;
 
 use super::remembered_commits::RememberedCommits;
-use super::store::{Label, Lineage, Store, to_stored};
+use super::store::{CheckpointLabel, Lineage, Store, to_stored};
 use crate::apply_gate::ApplyGate;
 use crate::context::Context;
 use crate::download::Download;
@@ -54,7 +54,7 @@ pub(super) struct Checkpoints {
 
 struct Writing {
     position: Position,
-    source: Source,
+    source: CheckpointSource,
     is_own: bool,
     /// The sizes of the chunks that the disk has not written yet.
     unwritten: VecDeque<usize>,
@@ -67,7 +67,7 @@ struct Writing {
     next_chunk_at: Moment,
 }
 
-enum Source {
+enum CheckpointSource {
     Image {
         image: ImageId,
         pulling: bool,
@@ -133,14 +133,15 @@ impl Checkpoints {
     /// Whether committed state has been sent every chunk of this checkpoint.
     pub fn has_loaded(&self, position: Position) -> bool {
         self.writing.as_ref().is_some_and(|it| {
-            let is_finishing = it.position == position && matches!(it.source, Source::Finishing);
+            let is_finishing =
+                it.position == position && matches!(it.source, CheckpointSource::Finishing);
             is_finishing && it.is_being_loaded && it.bytes > 0
         })
     }
 
     pub fn download(&self) -> Option<&Download> {
         match &self.writing.as_ref()?.source {
-            Source::Peer(download) => Some(download),
+            CheckpointSource::Peer(download) => Some(download),
             _ => None,
         }
     }
@@ -151,19 +152,19 @@ impl Checkpoints {
         position: Position,
         lineage: &Lineage,
         remembered_commits: &RememberedCommits,
-        source: Source,
+        source: CheckpointSource,
     ) {
         self.abandon(cx);
         cx.disk(Job::BeginCheckpoint {
             position,
-            metadata: to_stored(&Label {
+            metadata: to_stored(&CheckpointLabel {
                 lineage: lineage.clone(),
                 remembered_commits: remembered_commits.up_to(position),
             }),
         });
-        let is_own = matches!(source, Source::Image { .. });
+        let is_own = matches!(source, CheckpointSource::Image { .. });
         let is_being_loaded = self.newest.is_none()
-            && matches!(&source, Source::Peer(download) if download.exceeds_window(cx));
+            && matches!(&source, CheckpointSource::Peer(download) if download.exceeds_window(cx));
         if !is_own {
             cx.disk(Job::RushCheckpoint);
         }
@@ -181,7 +182,7 @@ impl Checkpoints {
 
     fn abandon(&mut self, cx: &mut Context) {
         if let Some(writing) = self.writing.take() {
-            if let Source::Image { image, .. } = writing.source {
+            if let CheckpointSource::Image { image, .. } = writing.source {
                 cx.emit(Effect::DropImage(image));
             }
             cx.disk(Job::AbandonCheckpoint);
@@ -189,15 +190,17 @@ impl Checkpoints {
     }
 
     pub fn found(&mut self, cx: &mut Context, lineage: &Lineage, image: Vec<Bytes>) {
-        let source = Source::Founder(image.into());
+        let source = CheckpointSource::Founder(image.into());
         self.begin(cx, FOUNDING, lineage, &RememberedCommits::default(), source);
     }
 
     /// Not while a checkpoint is being finished, or fetched with some prospect.
     pub fn would_receive(&self, cx: &Context, from: VoterId) -> bool {
         let busy = self.writing.as_ref().is_some_and(|w| match &w.source {
-            Source::Peer(download) => download.source() == from || !download.is_worth_leaving(cx),
-            Source::Finishing => true,
+            CheckpointSource::Peer(download) => {
+                download.source() == from || !download.is_worth_leaving(cx)
+            }
+            CheckpointSource::Finishing => true,
             _ => !w.is_own,
         });
         !busy && cx.now >= self.not_before
@@ -222,7 +225,7 @@ impl Checkpoints {
                 manifest.position.0,
                 lineage,
                 &remembered_commits.preceded_by(store.remembered_commits()),
-                Source::Peer(download),
+                CheckpointSource::Peer(download),
             );
         }
         Ok(())
@@ -236,7 +239,7 @@ impl Checkpoints {
         data: Option<Bytes>,
     ) {
         if let Some(Writing {
-            source: Source::Peer(download),
+            source: CheckpointSource::Peer(download),
             ..
         }) = &mut self.writing
         {
@@ -246,13 +249,13 @@ impl Checkpoints {
 
     pub fn image_chunk(&mut self, cx: &mut Context, from: ImageId, chunk: Option<Bytes>) {
         if let Some(writing) = &mut self.writing
-            && let Source::Image { image, pulling } = &mut writing.source
+            && let CheckpointSource::Image { image, pulling } = &mut writing.source
             && *image == from
         {
             *pulling = false;
             match chunk {
                 Some(chunk) => writing.write(cx, chunk),
-                None => writing.source = Source::Exhausted,
+                None => writing.source = CheckpointSource::Exhausted,
             }
         }
     }
@@ -302,7 +305,7 @@ impl Checkpoints {
         self.previous =
             (self.newest.clone()).filter(|old| !was_damaged && old.position < checkpoint.position);
         self.writing.take_if(|w| {
-            w.position == checkpoint.position && matches!(w.source, Source::Finishing)
+            w.position == checkpoint.position && matches!(w.source, CheckpointSource::Finishing)
         });
         (self.writing.iter_mut()).for_each(|writing| writing.is_being_loaded = false);
         self.newest
@@ -323,7 +326,7 @@ impl Checkpoints {
             self.freed_bytes = 0;
             self.last_span_bytes = (gate.boundary_bytes()).saturating_sub(self.taken_at_bytes);
             self.taken_at_bytes = gate.boundary_bytes();
-            let source = Source::Image {
+            let source = CheckpointSource::Image {
                 image,
                 pulling: false,
             };
@@ -422,16 +425,20 @@ impl Writing {
             self.write(cx, chunk);
         }
         match &mut self.source {
-            Source::Peer(_) if store.log.covers(self.position) => return false,
-            Source::Peer(download) if download.is_complete() => self.source = Source::Exhausted,
-            Source::Peer(download) => return download.request(cx),
-            Source::Founder(chunks) if chunks.is_empty() => self.source = Source::Exhausted,
+            CheckpointSource::Peer(_) if store.log.covers(self.position) => return false,
+            CheckpointSource::Peer(download) if download.is_complete() => {
+                self.source = CheckpointSource::Exhausted
+            }
+            CheckpointSource::Peer(download) => return download.request(cx),
+            CheckpointSource::Founder(chunks) if chunks.is_empty() => {
+                self.source = CheckpointSource::Exhausted
+            }
             _ => {}
         }
         // A standby releases entries before it has synced them, and its log must not end earlier.
         let log_reaches = !self.is_own || store.synced_index() >= self.position.index;
-        if matches!(self.source, Source::Exhausted) && log_reaches {
-            self.source = Source::Finishing;
+        if matches!(self.source, CheckpointSource::Exhausted) && log_reaches {
+            self.source = CheckpointSource::Finishing;
             cx.disk(Job::FinishCheckpoint);
         }
         true
@@ -439,15 +446,15 @@ impl Writing {
 
     fn next_chunk(&mut self, cx: &mut Context) -> Option<Bytes> {
         match &mut self.source {
-            Source::Image { image, pulling } => {
+            CheckpointSource::Image { image, pulling } => {
                 if !std::mem::replace(pulling, true) {
                     cx.emit(Effect::PullImage(*image));
                 }
                 None
             }
-            Source::Peer(download) => download.next_chunk(cx),
-            Source::Founder(chunks) => chunks.pop_front(),
-            Source::Exhausted | Source::Finishing => None,
+            CheckpointSource::Peer(download) => download.next_chunk(cx),
+            CheckpointSource::Founder(chunks) => chunks.pop_front(),
+            CheckpointSource::Exhausted | CheckpointSource::Finishing => None,
         }
     }
 }

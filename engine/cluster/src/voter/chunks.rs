@@ -146,7 +146,7 @@ impl Uploads {
                 manifest,
                 chunk,
             });
-            cx.owed.asked_for_peer(cx.now, token);
+            cx.awaited_jobs.asked_for_peer(cx.now, token);
             cx.disk(Job::ReadChunk {
                 token,
                 position: manifest.position.0,

@@ -12,12 +12,12 @@ use worldkeep_schema::Moment;
 use super::commit_times::CommitTimes;
 use super::early_commit::EarlyCommit;
 use super::election::ElectionTimer;
-use super::outbox::Outbox;
+use super::outbox::RaftOutbox;
 use super::primary::Primary;
 use super::raft_core::RaftCore;
 use super::seat_change::is_barred;
 use super::store::Store;
-use super::translate::Outgoing;
+use super::translate::OutgoingRaft;
 use crate::Role;
 use crate::context::Context;
 use crate::roster::Seat;
@@ -29,7 +29,7 @@ pub(super) struct Consensus {
     /// Votes must echo it, which tells them from those given to an earlier run of this voter.
     nonce: u64,
     timer: ElectionTimer,
-    outbox: Outbox,
+    outbox: RaftOutbox,
     early_commit: EarlyCommit,
     health: Health,
     primary: Option<Primary>,
@@ -62,7 +62,7 @@ impl Consensus {
             raft_core: RaftCore::new(cx, store, seat, commit),
             nonce: cx.rng.u64(..),
             timer: ElectionTimer::new(cx, seat),
-            outbox: Outbox::default(),
+            outbox: RaftOutbox::default(),
             early_commit: EarlyCommit::new(cx),
             health: Health::default(),
             primary: None,
@@ -294,7 +294,7 @@ impl Consensus {
         cx: &mut Context,
         store: &mut Store,
         asked_term: u64,
-        outgoing: &Outgoing,
+        outgoing: &OutgoingRaft,
     ) {
         let Raft::Vote {
             pre_vote, granted, ..
@@ -403,7 +403,7 @@ impl Consensus {
         let (term, leading) = (primary.term, primary.is_leading());
         let mut tell = |cx: &mut Context, to, message| {
             self.outbox
-                .post(cx, store, Outgoing::plain(to, term, message))
+                .post(cx, store, OutgoingRaft::plain(to, term, message))
         };
         let is_heartbeat_due = primary.is_heartbeat_due(cx);
         self.disks_full = store.disk_low || primary.standbys_are_full(cx);
@@ -454,7 +454,7 @@ impl Consensus {
         });
     }
 
-    fn post(&mut self, cx: &mut Context, store: &Store, mut outgoing: Outgoing) {
+    fn post(&mut self, cx: &mut Context, store: &Store, mut outgoing: OutgoingRaft) {
         match &mut outgoing.message {
             Raft::Alive { health, challenge } => {
                 (*health, *challenge) = (self.health, self.early_commit.challenge(outgoing.to))

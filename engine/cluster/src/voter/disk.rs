@@ -4,14 +4,14 @@ use worldkeep_log::{Checkpoint, Done, Job, Position};
 
 use super::chunks::Loader;
 use super::consensus::Consensus;
-use super::store::Label;
+use super::store::CheckpointLabel;
 use super::{Phase, Voter};
 use crate::context::Context;
 use crate::{Effect, Fatal};
 
 impl Voter {
     pub(super) fn disk_answered(&mut self, cx: &mut Context, done: Done) {
-        cx.owed.answered(cx.now, &done);
+        cx.awaited_jobs.answered(cx.now, &done);
         match done {
             Done::Synced { token } => {
                 self.store.synced(cx, token);
@@ -59,10 +59,10 @@ impl Voter {
 
     fn checkpoint_saved(&mut self, cx: &mut Context, checkpoint: Checkpoint) {
         let position = checkpoint.position;
-        let Label {
+        let CheckpointLabel {
             lineage,
             remembered_commits,
-        } = Label::read(&checkpoint.metadata).expect("this voter wrote it");
+        } = CheckpointLabel::read(&checkpoint.metadata).expect("this voter wrote it");
         if cx.world.is_some_and(|world| world != lineage.world) {
             return cx.stop(Fatal::Inconsistent(
                 "two voters were told to found a world; empty their directories".into(),

@@ -7,13 +7,13 @@ use super::consensus::Contact;
 use super::{Phase, Voter};
 use crate::apply_progress::{Tally, send_progress};
 use crate::context::Context;
-use crate::inputs::Due;
+use crate::inputs::DueInputs;
 use crate::pace::INTERVAL_MIN;
 use crate::roster::{Roster, Seat};
-use crate::trace::Station;
+use crate::trace::NodeProgress;
 use crate::uplink::{Uplink, send_receipt};
 use crate::wire::{Beacon, Calls, Extent, Label, Message, Offer, Payload, Received, WirePosition};
-use crate::{EdgeId, Peer, VoterId, parts};
+use crate::{EdgeId, Peer, VoterId, input_parts};
 
 impl Voter {
     pub(super) fn pass_inputs(&mut self, cx: &mut Context) {
@@ -43,8 +43,8 @@ impl Voter {
         }
     }
 
-    pub fn station(&self, cx: &Context) -> Station {
-        Station {
+    pub fn node_progress(&self, cx: &Context) -> NodeProgress {
+        NodeProgress {
             id: self.store.id().into(),
             logged: self.store.log.end().index,
             durable: self.durable(),
@@ -57,7 +57,7 @@ impl Voter {
 
     fn send_to_primary(&mut self, cx: &mut Context, primary: Peer) {
         let room = self.uplink.room(cx);
-        let Due { bundles, parts } = self.inputs.take_due(cx, primary, INTERVAL_MIN, room);
+        let DueInputs { bundles, parts } = self.inputs.take_due(cx, primary, INTERVAL_MIN, room);
         let is_sending = !(bundles.is_empty() && parts.is_empty());
         for bundle in bundles {
             self.uplink.count(bundle.bytes());
@@ -66,7 +66,7 @@ impl Voter {
         }
         for part in parts {
             self.uplink.count(part.1.len());
-            parts::send(cx, primary, part);
+            input_parts::send(cx, primary, part);
         }
         // If its answer is lost, that of the next regular ping serves as well.
         if is_sending && self.uplink.ask(cx).is_some() {

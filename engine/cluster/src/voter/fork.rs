@@ -157,13 +157,13 @@ fn lacks_shared_entry(best: &DiskSummary, others: &[&DiskSummary]) -> bool {
 mod tests {
     use super::super::remembered_commits::RememberedCommits;
     use super::*;
-    use crate::log::Log;
+    use crate::log::ReplicaLog;
 
     /// A voter that has just restarted, with entries of these terms, all but `open` of them committed.
     fn disk_summary(id: u32, terms: &[u64], open: usize) -> DiskSummary {
         let entries = terms.iter().zip(1..);
         let entries = Vec::from_iter(entries.map(|(&term, index)| Position { term, index }));
-        let log = Log::of(Position::default(), &entries);
+        let log = ReplicaLog::of(Position::default(), &entries);
         DiskSummary {
             voter: VoterId(id),
             term: log.end().term,

@@ -4,18 +4,18 @@ use std::collections::VecDeque;
 
 use super::seat_change::is_barred;
 use super::store::{Store, Ticket};
-use super::translate::Outgoing;
+use super::translate::OutgoingRaft;
 use crate::batch::ROSTER;
 use crate::context::Context;
 use crate::wire::{Message, Payload, Raft, Round};
 
 #[derive(Default)]
-pub(super) struct Outbox {
-    held: VecDeque<(Ticket, Outgoing)>,
+pub(super) struct RaftOutbox {
+    held: VecDeque<(Ticket, OutgoingRaft)>,
 }
 
-impl Outbox {
-    pub fn post(&mut self, cx: &mut Context, store: &Store, outgoing: Outgoing) {
+impl RaftOutbox {
+    pub fn post(&mut self, cx: &mut Context, store: &Store, outgoing: OutgoingRaft) {
         if !is_promise(&outgoing.message) && !has_unsynced_roster(store, &outgoing) {
             return send(cx, store, outgoing);
         }
@@ -58,12 +58,12 @@ fn is_promise(message: &Raft) -> bool {
 
 /// A roster commits only on the two voters that stay. If this disk failed to sync one that the other
 /// had been sent, the two standbys could not go on.
-fn has_unsynced_roster(store: &Store, outgoing: &Outgoing) -> bool {
+fn has_unsynced_roster(store: &Store, outgoing: &OutgoingRaft) -> bool {
     (outgoing.entries.iter())
         .any(|it| it.kind == ROSTER && it.position.index > store.synced_index())
 }
 
-fn supersedes(later: &Outgoing, earlier: &Outgoing) -> bool {
+fn supersedes(later: &OutgoingRaft, earlier: &OutgoingRaft) -> bool {
     match (&later.message, &earlier.message) {
         (Raft::Appended { index: new }, Raft::Appended { index: old }) => {
             (later.to, later.term) == (earlier.to, earlier.term) && new >= old
@@ -72,8 +72,8 @@ fn supersedes(later: &Outgoing, earlier: &Outgoing) -> bool {
     }
 }
 
-fn send(cx: &mut Context, store: &Store, outgoing: Outgoing) {
-    let Outgoing {
+fn send(cx: &mut Context, store: &Store, outgoing: OutgoingRaft) {
+    let OutgoingRaft {
         to,
         term,
         message,

@@ -14,7 +14,7 @@ use super::raft_core::RaftCore;
 use super::resends::Resends;
 use super::seat_change::SeatChange;
 use super::store::Store;
-use crate::batch::Packer;
+use crate::batch::EntryPacker;
 use crate::context::Context;
 use crate::pace::{INTERVAL_MIN, Pace};
 use crate::roster::Seat;
@@ -28,7 +28,7 @@ pub(super) struct Primary {
     first_index: u64,
     elected_at: Moment,
     duty: Duty,
-    packer: Packer,
+    packer: EntryPacker,
     appends: Pace,
     pub seat_change: SeatChange,
     /// The index and size of each entry that is not durable yet.
@@ -103,7 +103,7 @@ impl Primary {
             first_index: store.log.end().index,
             elected_at: cx.now,
             duty: Duty::Waiting,
-            packer: Packer::default(),
+            packer: EntryPacker::default(),
             appends: Pace::default(),
             seat_change: SeatChange::None,
             in_flight: VecDeque::new(),
@@ -179,7 +179,7 @@ impl Primary {
         if self.is_leading() {
             cx.emit(Effect::Follow);
         }
-        self.packer = Packer::default();
+        self.packer = EntryPacker::default();
         self.seat_change = SeatChange::None;
     }
 

@@ -11,10 +11,10 @@ use worldkeep_log::{Entry, Position};
 
 use super::store::Store;
 use super::translate::{
-    Outgoing, from_raft_entry, from_raft_message, raft_id, to_raft_entry, to_raft_message,
+    OutgoingRaft, from_raft_entry, from_raft_message, raft_id, to_raft_entry, to_raft_message,
 };
 use crate::context::Context;
-use crate::log::{Log, Read};
+use crate::log::{LogRead, ReplicaLog};
 use crate::roster::Seat;
 use crate::term::draw_term_after;
 use crate::wire::Raft;
@@ -24,7 +24,7 @@ const LEASE_TICKS: usize = 2;
 
 pub(super) struct RaftCore {
     /// Its storage is the store's log during a call, and an empty one otherwise.
-    raft: raft::Raft<Log>,
+    raft: raft::Raft<ReplicaLog>,
 }
 
 impl RaftCore {
@@ -78,7 +78,7 @@ impl RaftCore {
         &mut self,
         cx: &mut Context,
         store: &mut Store,
-        action: impl FnOnce(&mut raft::Raft<Log>),
+        action: impl FnOnce(&mut raft::Raft<ReplicaLog>),
     ) {
         std::mem::swap(self.raft.mut_store(), &mut store.log);
         // Before an election the library would read all unapplied entries, for changes of members.
@@ -176,7 +176,7 @@ impl RaftCore {
     }
 
     /// Moves the commit index up to a position that is known to be committed, if the log holds it.
-    pub fn learn_commit(&mut self, log: &Log, commit: Position) {
+    pub fn learn_commit(&mut self, log: &ReplicaLog, commit: Position) {
         if self.role() != StateRole::Leader && log.holds(commit) {
             self.raft.raft_log.committed = self.commit().max(commit.index);
         }
@@ -237,7 +237,7 @@ impl RaftCore {
     }
 
     /// `nonce` goes into requests for votes and into votes.
-    pub fn take_outgoing(&mut self, nonce: u64) -> Vec<Outgoing> {
+    pub fn take_outgoing(&mut self, nonce: u64) -> Vec<OutgoingRaft> {
         self.raft
             .msgs
             .drain(..)
@@ -246,7 +246,7 @@ impl RaftCore {
     }
 }
 
-impl raft::Storage for Log {
+impl raft::Storage for ReplicaLog {
     fn initial_state(&self) -> raft::Result<RaftState> {
         let conf_state = ConfState {
             voters: Seat::all().map(raft_id).collect(),
@@ -267,9 +267,9 @@ impl raft::Storage for Log {
             high - 1,
             max_size.into().map_or(usize::MAX, |bytes| bytes as usize),
         ) {
-            Read::Entries(entries) => Ok(entries.into_iter().map(to_raft_entry).collect()),
-            Read::Later => Err(StorageError::LogTemporarilyUnavailable.into()),
-            Read::Pruned => Err(StorageError::Compacted.into()),
+            LogRead::Entries(entries) => Ok(entries.into_iter().map(to_raft_entry).collect()),
+            LogRead::Later => Err(StorageError::LogTemporarilyUnavailable.into()),
+            LogRead::Pruned => Err(StorageError::Compacted.into()),
         }
     }
 

@@ -10,7 +10,7 @@ use worldkeep_log::Position;
 use worldkeep_schema::Codec;
 
 use super::checkpoints::FOUNDING;
-use crate::log::Log;
+use crate::log::ReplicaLog;
 use crate::wire::WirePosition;
 
 /// Two for each of 32 terms, and the latest.
@@ -30,7 +30,7 @@ impl RememberedCommits {
     }
 
     /// Takes note that `log` is committed up to this index. Returns whether that was news.
-    pub fn extend(&mut self, log: &Log, committed: u64) -> bool {
+    pub fn extend(&mut self, log: &ReplicaLog, committed: u64) -> bool {
         let known = self.last();
         let Some(latest) = log.position(committed).filter(|it| *it > known) else {
             return false;
@@ -140,7 +140,7 @@ impl RememberedCommits {
 
     /// Entries that damage has taken may yet be given up by an operator.
     /// Returns their positions, which still [show](committed_in) what is committed.
-    pub fn forget_lost(&mut self, log: &Log) -> Vec<Position> {
+    pub fn forget_lost(&mut self, log: &ReplicaLog) -> Vec<Position> {
         let lost = Vec::from_iter(self.positions().filter(|it| !log.covers(*it)));
         self.0.retain(|place| log.covers(place.0));
         self.extend(log, committed_in(log, &lost));
@@ -161,7 +161,7 @@ impl RememberedCommits {
     }
 
     /// These, and the like for the rest of `log` whether committed or not, and its end.
-    pub fn outline(mut self, log: &Log) -> RememberedCommits {
+    pub fn outline(mut self, log: &ReplicaLog) -> RememberedCommits {
         self.extend(log, log.end().index);
         self.0.push(WirePosition(log.end()));
         self
@@ -175,7 +175,7 @@ impl RememberedCommits {
 
 /// The index up to which `log` is committed if these positions are, whether or not it reaches them.
 /// One primary wrote all entries of a term, so those before a commit of their term are committed too.
-pub(super) fn committed_in(log: &Log, commits: &[Position]) -> u64 {
+pub(super) fn committed_in(log: &ReplicaLog, commits: &[Position]) -> u64 {
     let held = |commit: &Position| {
         (log.last_possible_match(*commit)).filter(|held| held.term == commit.term)
     };
@@ -199,7 +199,7 @@ mod tests {
     #[test]
     fn a_lost_commit_proves_only_entries_of_its_own_term() {
         let at = |term, index| Position { term, index };
-        let log = Log::of(at(1, 1), &[at(3, 2), at(3, 3), at(5, 4), at(5, 5)]);
+        let log = ReplicaLog::of(at(1, 1), &[at(3, 2), at(3, 3), at(5, 4), at(5, 5)]);
         for (commit, index) in [(at(5, 9), 5), (at(3, 9), 3), (at(4, 9), 0), (at(6, 9), 0)] {
             assert_eq!(committed_in(&log, &[commit]), index);
         }
@@ -210,7 +210,7 @@ mod tests {
         let at = |term, index| Position { term, index };
         let entries = Vec::from_iter((1..300).map(|index| at(2 * (index / 3 + 1), index)));
         let mut all = RememberedCommits::default();
-        all.extend(&Log::of(Position::default(), &entries), 299);
+        all.extend(&ReplicaLog::of(Position::default(), &entries), 299);
         assert_eq!(all.recent().preceded_by(&all.up_to(entries[280])), all);
         for commit in (1..210).flat_map(|term| (1..310).map(move |index| at(term, index))) {
             let few = all.recent_and_around(&[commit]);
@@ -234,7 +234,7 @@ mod tests {
                 .map(|(term, index)| at(term, index)),
         );
         for commits in [&[8][..], &[1, 2, 3, 4, 5, 6, 7, 8], &[5, 8]] {
-            let mut log = Log::of(Position::default(), &entries);
+            let mut log = ReplicaLog::of(Position::default(), &entries);
             let mut remembered_commits = RememberedCommits::default();
             for committed in commits {
                 remembered_commits.extend(&log, *committed);

@@ -91,7 +91,7 @@ impl Voter {
             let is_resting = cx.now < repairs.next_scrub;
             let scrub_bytes = if is_resting { 0 } else { SCRUB_BYTES };
             if !is_resting {
-                cx.owed.asked_for_scrub(cx.now);
+                cx.awaited_jobs.asked_for_scrub(cx.now);
             }
             cx.disk(Job::Inspect { scrub_bytes });
             // A new primary has cut the log short, and a quiet world's may never get that far again.

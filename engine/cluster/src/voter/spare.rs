@@ -23,7 +23,7 @@ use crate::{Member, VoterId};
 
 #[derive(Default)]
 pub(super) struct Spare {
-    source: Option<Source>,
+    source: Option<CopySource>,
     contact: Option<Contact>,
     /// The last term whose primary lacked a commit of this disk's, unless another has had them since.
     foreign_term: Option<u64>,
@@ -31,7 +31,7 @@ pub(super) struct Spare {
 }
 
 /// The primary that is being copied.
-struct Source {
+struct CopySource {
     term: u64,
     copier: Copier,
     /// Drawn anew after each answer, so that an old one does not pass for a working primary.
@@ -52,7 +52,7 @@ impl Spare {
 
     fn hear_primary(&mut self, cx: &mut Context, store: &Store, primary: VoterId, term: u64) {
         if self.source.as_ref().is_none_or(|it| it.term < term) && self.foreign_term != Some(term) {
-            self.source = Some(Source {
+            self.source = Some(CopySource {
                 term,
                 copier: Copier::new(cx, store, primary),
                 nonce: cx.rng.u64(..),
@@ -72,7 +72,7 @@ impl Spare {
         if is_current {
             store.miss_nothing_after(cx, Position::default());
         }
-        let Some(Source { copier, nonce, .. }) = &mut self.source else {
+        let Some(CopySource { copier, nonce, .. }) = &mut self.source else {
             return;
         };
         if !copier.has_room(cx, store, checkpoints) {
@@ -101,7 +101,7 @@ impl Spare {
         copied: Copied,
         payload: &Bytes,
     ) -> Result<(), DecodeError> {
-        let Some(Source { copier, nonce, .. }) = &mut self.source else {
+        let Some(CopySource { copier, nonce, .. }) = &mut self.source else {
             return Ok(());
         };
         if copied.nonce != *nonce || !copier.expects(store, checkpoints, &copied) {

@@ -17,7 +17,7 @@ use super::sync_gap::SyncGap;
 use crate::batch::ROSTER;
 use crate::context::Context;
 use crate::incarnation::Incarnations;
-use crate::log::Log;
+use crate::log::ReplicaLog;
 use crate::roster::{Roster, Seat, Tenure};
 use crate::term::FOUNDED_TERM;
 use crate::wire::WirePosition;
@@ -105,12 +105,12 @@ pub(super) struct Lineage {
 
 /// What a checkpoint says of itself.
 #[derive(Codec)]
-pub(super) struct Label {
+pub(super) struct CheckpointLabel {
     pub lineage: Lineage,
     pub remembered_commits: RememberedCommits,
 }
 
-impl Label {
+impl CheckpointLabel {
     pub fn read(stored: &[u8]) -> Result<Self, ConfigError> {
         if stored.first() != Some(&1) {
             return from_stored(stored);
@@ -134,7 +134,7 @@ struct Sync {
 }
 
 pub(super) struct Store {
-    pub log: Log,
+    pub log: ReplicaLog,
     pub disk_low: bool,
     /// The disk is damaged, and the checkpoint that would have repaired it has failed.
     pub is_beyond_repair: bool,
@@ -192,7 +192,13 @@ pub fn world_of_log(metadata: &[u8]) -> Option<String> {
 
 /// For [`Checks`](worldkeep_log::Checks).
 pub fn world_of_checkpoint(metadata: &[u8]) -> Option<String> {
-    Some(Label::read(metadata).ok()?.lineage.world.to_string())
+    Some(
+        CheckpointLabel::read(metadata)
+            .ok()?
+            .lineage
+            .world
+            .to_string(),
+    )
 }
 
 /// Refuses a log's metadata that the voter `id` could not start from.
@@ -214,7 +220,7 @@ impl Store {
         cx.world = metadata.lineage.as_ref().map(|lineage| lineage.world);
         cx.incarnations = Some(metadata.incarnations);
         let mut store = Self {
-            log: Log::of(disk.base, &disk.entries),
+            log: ReplicaLog::of(disk.base, &disk.entries),
             remembered_commits,
             remembering_due: None,
             lost_commits: Vec::new(),
@@ -242,7 +248,7 @@ impl Store {
         store.lost_commits = store.remembered_commits.forget_lost(&store.log);
         // After damage, or a crash just behind a checkpoint, the metadata can be the older.
         if let Some(checkpoint) = &disk.checkpoint {
-            let label = Label::read(&checkpoint.metadata)?;
+            let label = CheckpointLabel::read(&checkpoint.metadata)?;
             store.adopt_remembered_commits(checkpoint.position, label.remembered_commits.clone());
             let mut earlier = label.remembered_commits;
             earlier.extend(&store.log, store.committed().index);
@@ -539,7 +545,7 @@ impl Store {
     /// Drops the whole log in favour of a saved checkpoint.
     pub fn restart_at(&mut self, cx: &mut Context, checkpoint: Position) {
         self.adopt_term(cx, checkpoint.term);
-        self.log = Log::starting_after(checkpoint);
+        self.log = ReplicaLog::starting_after(checkpoint);
         self.unsync_after(checkpoint.index);
         self.synced_index = checkpoint.index;
         self.change(cx, Job::EndAt(checkpoint));
@@ -656,7 +662,7 @@ impl Store {
 
     /// How long the disk has owed an answer. A read counts, since no sync need follow it.
     pub fn waited(&self, cx: &Context) -> Duration {
-        cx.owed.longest(cx.now, false)
+        cx.awaited_jobs.longest(cx.now, false)
     }
 
     pub fn is_stalled(&self, cx: &Context) -> bool {
@@ -665,8 +671,8 @@ impl Store {
 
     /// Whether the read of a chunk for a peer hangs. Commits do not need that lane of the disk.
     pub fn are_uploads_stalled(&self, cx: &Context) -> bool {
-        let usual = SYNCS_BEFORE_CHUNK_MAX * self.last_sync_took + 2 * cx.owed.reads_took();
+        let usual = SYNCS_BEFORE_CHUNK_MAX * self.last_sync_took + 2 * cx.awaited_jobs.reads_took();
         let allowed = cx.tuning.disk_stall_max + usual;
-        cx.owed.longest(cx.now, true) > allowed
+        cx.awaited_jobs.longest(cx.now, true) > allowed
     }
 }

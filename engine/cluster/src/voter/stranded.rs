@@ -7,18 +7,18 @@
 use worldkeep_log::{Entry, Job, Piece, Position};
 
 use crate::context::Context;
-use crate::log::Log;
+use crate::log::ReplicaLog;
 
 #[derive(Default)]
 pub(super) struct Stranded {
-    pieces: Vec<Log>,
+    pieces: Vec<ReplicaLog>,
     /// The token of the read under way, its piece, and the position that its entries follow.
     reading: Option<(u64, usize, Position)>,
 }
 
 impl Stranded {
     pub fn new(pieces: &[Piece]) -> Self {
-        let as_log = |piece: &Piece| Log::of(piece.base, &piece.entries);
+        let as_log = |piece: &Piece| ReplicaLog::of(piece.base, &piece.entries);
         Self {
             pieces: pieces.iter().map(as_log).collect(),
             reading: None,
@@ -26,13 +26,13 @@ impl Stranded {
     }
 
     /// Reads on in a piece that would take `log` further. Returns whether there is one.
-    pub fn advance(&mut self, cx: &mut Context, log: &Log, committed: u64) -> bool {
+    pub fn advance(&mut self, cx: &mut Context, log: &ReplicaLog, committed: u64) -> bool {
         if self.reading.is_some() {
             return true;
         }
         // Once it is back, a piece is part of the log, and a better log may replace it for good.
         self.pieces.retain(|piece| !log.holds(piece.end()));
-        let link = |(number, piece): (usize, &Log)| {
+        let link = |(number, piece): (usize, &ReplicaLog)| {
             let shared = piece.last_shared(log)?;
             (piece.end() > log.end() && shared.index >= committed).then_some((number, shared))
         };
@@ -52,7 +52,12 @@ impl Stranded {
     }
 
     /// Returns the entries to append, if the read was this one's.
-    pub fn fetched(&mut self, log: &Log, token: u64, entries: &[Entry]) -> Option<Vec<Entry>> {
+    pub fn fetched(
+        &mut self,
+        log: &ReplicaLog,
+        token: u64,
+        entries: &[Entry],
+    ) -> Option<Vec<Entry>> {
         let (_, piece, after) = self.reading.take_if(|(asked, ..)| *asked == token)?;
         if entries.is_empty() {
             // That entry has been damaged since the start. The rest may follow once a peer supplies it.

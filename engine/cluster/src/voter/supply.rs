@@ -8,7 +8,7 @@ use super::checkpoints::Checkpoints;
 use super::store::Store;
 use crate::VoterId;
 use crate::context::Context;
-use crate::log::{Read, weight};
+use crate::log::{LogRead, weight};
 use crate::wire::{Copied, Message, Payload, Supply, Wanted, WirePosition};
 
 /// One request, which is answered with up to a window of entries, in several messages.
@@ -69,9 +69,9 @@ impl CopyRequest {
                 _ => {
                     let bytes_max = self.bytes_left.min(2 * cx.tuning.entry_bytes_max);
                     match log.read(after.index + 1, end.index, bytes_max) {
-                        Read::Entries(found) => entries = found,
-                        Read::Later => return false,
-                        Read::Pruned => {}
+                        LogRead::Entries(found) => entries = found,
+                        LogRead::Later => return false,
+                        LogRead::Pruned => {}
                     }
                     Supply::Entries
                 }

@@ -9,14 +9,14 @@ use crate::roster::Seat;
 use crate::wire::{Raft, Round, WirePosition};
 
 /// A message for the voter in another seat.
-pub(super) struct Outgoing {
+pub(super) struct OutgoingRaft {
     pub to: Seat,
     pub term: u64,
     pub message: Raft,
     pub entries: Vec<Entry>,
 }
 
-impl Outgoing {
+impl OutgoingRaft {
     pub fn plain(to: Seat, term: u64, message: Raft) -> Self {
         Self {
             to,
@@ -140,7 +140,7 @@ pub(super) fn to_raft_message(message: &Raft, entries: Vec<Entry>) -> Option<era
     })
 }
 
-pub(super) fn from_raft_message(raft: eraftpb::Message, nonce: u64) -> Option<Outgoing> {
+pub(super) fn from_raft_message(raft: eraftpb::Message, nonce: u64) -> Option<OutgoingRaft> {
     use MessageType::*;
     let place = |index| {
         WirePosition(if raft.log_term == 0 {
@@ -189,7 +189,7 @@ pub(super) fn from_raft_message(raft: eraftpb::Message, nonce: u64) -> Option<Ou
         other => unreachable!("nothing makes the library send {other:?}"),
     };
     let entries = raft.entries.iter().map(from_raft_entry).collect();
-    Some(Outgoing {
+    Some(OutgoingRaft {
         to: seat_of(raft.to)?,
         term: raft.term,
         message,

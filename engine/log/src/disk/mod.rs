@@ -4,9 +4,9 @@
 //! directory sync has done the same for names; a rename is atomic; and a power cut may keep any
 //! part of an unsynced write, but changes no byte that the write did not.
 
+mod damage;
 mod memory;
 mod real;
-mod rot;
 
 use std::io;
 

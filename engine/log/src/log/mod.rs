@@ -9,10 +9,10 @@ mod read;
 use std::collections::{VecDeque, vec_deque};
 
 use crate::disk::{Directory, File};
-use crate::index::Index;
+use crate::index::EntryIndex;
 use crate::job::{BackgroundChore, Chore, LogChore};
 use crate::record::Record;
-use crate::scrub::{Extent, Extents};
+use crate::scrub::{Extents, SegmentExtent};
 use crate::segment::{self, GROUP_HEADER_BYTES, Located};
 use crate::synced_end::SyncedEnd;
 use crate::{Config, Disk, Done, Entry, Error, Job, Output, Position, Upkeep};
@@ -43,8 +43,8 @@ pub struct Log<D: Disk> {
 
 /// What the files hold.
 pub(crate) struct Content {
-    pub index: Index,
-    pub stranded: Vec<Index>,
+    pub index: EntryIndex,
+    pub stranded: Vec<EntryIndex>,
     pub metadata: Option<Vec<u8>>,
     pub committed: Option<Position>,
     pub lost_through: Position,
@@ -230,7 +230,7 @@ impl<D: Disk> Log<D> {
         let wanted = starts
             .zip(sizes.chain([self.active.used_bytes]))
             .filter(|(start, _)| start.number > self.unwanted)
-            .map(|(start, used_bytes)| Extent {
+            .map(|(start, used_bytes)| SegmentExtent {
                 number: start.number,
                 used_bytes,
             });
@@ -324,7 +324,7 @@ impl<D: Disk> Log<D> {
     pub(crate) fn settle(
         &mut self,
         found_damage: bool,
-        noted: Option<Extent>,
+        noted: Option<SegmentExtent>,
     ) -> Result<(), Error> {
         if found_damage {
             self.unwanted = self.active.number - 1;
@@ -341,7 +341,7 @@ impl<D: Disk> Log<D> {
     }
 
     fn note_synced_end(&self) -> Result<(), Error> {
-        self.synced_end.write(Extent {
+        self.synced_end.write(SegmentExtent {
             number: self.active.number,
             used_bytes: self.active.used_bytes,
         })
@@ -372,7 +372,7 @@ impl<D: Disk> Log<D> {
             let begins_segment = self.active.used_bytes == 0;
             self.sync_group()?;
             if let Some(start) = self.content.segments.back().filter(|_| begins_segment) {
-                output.tell_background(BackgroundChore::Seal(Extent {
+                output.tell_background(BackgroundChore::Seal(SegmentExtent {
                     number: start.number - 1,
                     used_bytes: start.previous_bytes,
                 }));

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 
 use super::Log;
-use crate::index::{Index, Slot};
+use crate::index::{EntryIndex, Slot};
 use crate::record::Record;
 use crate::{Disk, Entry, Error, Output, Position, segment};
 
@@ -42,7 +42,7 @@ impl<D: Disk> Log<D> {
     /// Entries that lie side by side in one segment are fetched with a single read.
     fn read_piece(
         &self,
-        piece: &Index,
+        piece: &EntryIndex,
         indexes: RangeInclusive<u64>,
         bytes_max: usize,
     ) -> Result<Found, Error> {

@@ -1,7 +1,7 @@
 //! Gives calls their ids, and works out what becomes of their arguments. A call keeps its id while
 //! requests, outcomes and timers that were made for the old one still mean the same.
 
-use super::names::{Name, Scope};
+use super::names::{Name, NameScope};
 use super::recode::{Recode, Source, between};
 use super::timers::{self, Successor};
 use super::{Plan, clients};
@@ -30,14 +30,14 @@ pub(super) fn plan(
     );
     let new_calls = module.schema.calls.iter();
     let new_names = Vec::from_iter(new_calls.map(|it| call_name(it, hints_of(it))));
-    let matches = (plan.match_names(world, Scope::Calls, &old_names, &new_names))
+    let matches = (plan.match_names(world, NameScope::Calls, &old_names, &new_names))
         .map_err(|problem| format!("the call {problem}"))?;
 
     let mut successors = BTreeMap::new();
     for (position, (new, found)) in module.schema.calls.iter().zip(matches).enumerate() {
         let (name, hints) = (&new.name, hints_of(new));
         let (scope, new_names) = (
-            Scope::Parameters(name),
+            NameScope::Parameters(name),
             parameter_names(&new.parameters, hints),
         );
         plan.schema.calls[position].was = hints.was.clone();

@@ -5,7 +5,7 @@
 //! signatures under which their requests may be on their way.
 
 use super::Plan;
-use super::remembered::Fact;
+use super::earlier_publishes::Fact;
 use std::collections::{BTreeMap, BTreeSet};
 use worldkeep_schema::{
     Access, CallDef, CallId, Crossing, Field, KeyRecodes, Recode, TableDef, TableKind, Type,

@@ -6,7 +6,7 @@
 //! where it may be new code under an old name.
 
 use super::Plan;
-use super::remembered::Fact;
+use super::earlier_publishes::Fact;
 use crate::Description;
 use worldkeep_module::abi::Conversion;
 use worldkeep_schema::{Codec, Field, Schema, TableDef, TableId, Type};

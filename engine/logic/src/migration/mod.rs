@@ -11,11 +11,11 @@ mod calls;
 mod chained_jobs;
 mod clients;
 mod conversions;
+mod earlier_publishes;
 mod memory;
 mod names;
 mod preparation;
 mod recode;
-mod remembered;
 mod report;
 mod tables;
 mod timers;
@@ -28,7 +28,7 @@ pub use report::MigrationStep;
 pub use tables::former_columns;
 
 use crate::{Context, Description, Entry, Failure, Hook, Logic, limits};
-use remembered::Fact;
+use earlier_publishes::Fact;
 use std::collections::{BTreeMap, BTreeSet};
 use tables::Rewrite;
 use worldkeep_schema::{Codec, Schema, TableId};
@@ -213,7 +213,7 @@ impl Plan {
             // A dropped table may have had this id.
             transaction.remove_counter(&table.0.to_le_bytes())?;
         }
-        remembered::remember(&self.to_remember, transaction)?;
+        earlier_publishes::remember(&self.to_remember, transaction)?;
         conversions::keep_first_named_table(self.first_named_table, transaction)?;
         transaction.raise_counter(PUBLISHED_AT, published_at)?;
         timers::apply(&self.timers, transaction)?;

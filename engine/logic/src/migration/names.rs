@@ -5,7 +5,7 @@
 //! followed, or the publish is refused. Nor is it followed a second time unasked, as by a rollback.
 
 use super::Plan;
-use super::remembered::Fact;
+use super::earlier_publishes::Fact;
 use std::collections::BTreeMap;
 use worldkeep_schema::TableId;
 use worldkeep_state::World;
@@ -18,20 +18,20 @@ pub(super) struct Name<'a> {
 
 /// Whose names these are.
 #[derive(Clone, Copy)]
-pub(super) enum Scope<'a> {
+pub(super) enum NameScope<'a> {
     Tables,
     Columns(TableId, &'a str),
     Calls,
     Parameters(&'a str),
 }
 
-impl Scope<'_> {
+impl NameScope<'_> {
     fn rename(self, name: &Name<'_>) -> Option<Fact> {
         let scope = match self {
-            Scope::Tables => "tables".into(),
-            Scope::Columns(table, _) => format!("columns of {table}"),
-            Scope::Calls => "calls".into(),
-            Scope::Parameters(call) => format!("parameters of {call}"),
+            NameScope::Tables => "tables".into(),
+            NameScope::Columns(table, _) => format!("columns of {table}"),
+            NameScope::Calls => "calls".into(),
+            NameScope::Parameters(call) => format!("parameters of {call}"),
         };
         let text = format!("{scope} {} {}", name.was?, name.current);
         Some(Fact::new("renamed ", text.as_bytes()))
@@ -39,8 +39,10 @@ impl Scope<'_> {
 
     fn qualify(self, name: &str) -> String {
         match self {
-            Scope::Tables | Scope::Calls => name.into(),
-            Scope::Columns(_, owner) | Scope::Parameters(owner) => format!("{owner}.{name}"),
+            NameScope::Tables | NameScope::Calls => name.into(),
+            NameScope::Columns(_, owner) | NameScope::Parameters(owner) => {
+                format!("{owner}.{name}")
+            }
         }
     }
 }
@@ -50,7 +52,7 @@ impl Plan {
     pub(super) fn match_names(
         &mut self,
         world: &World,
-        scope: Scope<'_>,
+        scope: NameScope<'_>,
         old: &[Name<'_>],
         new: &[Name<'_>],
     ) -> Result<Vec<Option<usize>>, String> {
@@ -77,7 +79,7 @@ impl Plan {
         Ok(matches)
     }
 
-    pub(super) fn remember_renames(&mut self, scope: Scope<'_>, names: &[Name<'_>]) {
+    pub(super) fn remember_renames(&mut self, scope: NameScope<'_>, names: &[Name<'_>]) {
         (self.to_remember).extend(names.iter().filter_map(|name| scope.rename(name)));
     }
 }

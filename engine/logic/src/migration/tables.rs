@@ -1,6 +1,6 @@
 //! Matches new tables with old ones, and works out what becomes of their rows.
 
-use super::names::{Name, Scope, match_names};
+use super::names::{Name, NameScope, match_names};
 use super::recode::{self, Recode, Source};
 use super::{Plan, conversions, visibility};
 use crate::{Description, Logic};
@@ -18,7 +18,7 @@ pub(super) fn plan(
     let old_tables = &world.schema().tables;
     let old_names = table_names(running, old_tables);
     let new_names = table_names(module, &module.schema.tables);
-    let matches = (plan.match_names(world, Scope::Tables, &old_names, &new_names))
+    let matches = (plan.match_names(world, NameScope::Tables, &old_names, &new_names))
         .map_err(|problem| format!("the table {problem}"))?;
     let rows_of = |table: &TableDef| world.table(table.id).map_or(0, |table| table.len());
 
@@ -30,7 +30,7 @@ pub(super) fn plan(
         plan.schema.tables[position].id = match old {
             Some(old) => {
                 let rows = rows_of(old);
-                let change = Change {
+                let change = TableChange {
                     old,
                     new,
                     rows,
@@ -49,7 +49,10 @@ pub(super) fn plan(
                 plan.note(format!("add table `{}`{}", new.name, not_from(unknown)));
                 let id = new_id(world, plan)?;
                 plan.added_tables.push(id);
-                plan.remember_renames(Scope::Columns(id, &new.name), &column_names(module, new));
+                plan.remember_renames(
+                    NameScope::Columns(id, &new.name),
+                    &column_names(module, new),
+                );
                 id
             }
         };
@@ -139,7 +142,7 @@ fn not_from(was: Option<&str>) -> String {
 }
 
 /// A table that is on both sides.
-struct Change<'a> {
+struct TableChange<'a> {
     old: &'a TableDef,
     new: &'a TableDef,
     rows: usize,
@@ -147,10 +150,10 @@ struct Change<'a> {
     module: &'a Description,
 }
 
-impl Change<'_> {
+impl TableChange<'_> {
     /// Returns the position that each new column had.
     fn plan(&self, world: &World, plan: &mut Plan) -> Result<Vec<Option<usize>>, String> {
-        let Change { old, new, rows, .. } = *self;
+        let TableChange { old, new, rows, .. } = *self;
         let name = &new.name;
         if old.name != new.name {
             plan.note(format!("rename table `{}` to `{name}`", old.name));
@@ -206,7 +209,7 @@ impl Change<'_> {
         let new = column_names(self.module, self.new);
         (plan.match_names(
             world,
-            Scope::Columns(self.old.id, &self.new.name),
+            NameScope::Columns(self.old.id, &self.new.name),
             &old,
             &new,
         ))

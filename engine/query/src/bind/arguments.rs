@@ -4,7 +4,7 @@ use super::SELECTIONS_MAX;
 use crate::error::{Result, invalid, too_large};
 use crate::parse::VIEWER;
 use crate::scalar::present_type;
-use crate::tree::{Kind, Parameter};
+use crate::tree::{Parameter, ValueKind};
 use crate::{Plan, Scalar};
 use smallvec::SmallVec;
 use std::collections::BTreeSet;
@@ -88,7 +88,7 @@ fn argument(parameter: &Parameter, by_name: &[(&str, &Value)]) -> Result<Argumen
         (None, _) => return Err(invalid(format!("`:{name}` has no value"))),
         _ => return Err(invalid(format!("`:{name}` has two values"))),
     };
-    if matches!(kind, Kind::Typed(ty) if is_given_by_position(value, ty)) {
+    if matches!(kind, ValueKind::Typed(ty) if is_given_by_position(value, ty)) {
         return Err(invalid(format!(
             "`:{name}` is given by position, which a publish can change; give its fields or its variant by name, as `Query::bind_typed` and `Value::with_names` do"
         )));
@@ -132,24 +132,26 @@ fn is_given_by_position(value: &Value, ty: &Type) -> bool {
 }
 
 /// Whether these are the elements of one value, and not values of their own.
-fn is_one_list(items: &[Value], kind: &Kind) -> bool {
+fn is_one_list(items: &[Value], kind: &ValueKind) -> bool {
     let is_value = |item| !matches!(scalar_of(item, kind), None | Some(Scalar::Null));
-    matches!(kind, Kind::Typed(ty) if matches!(ty, Type::List(_)) || ty.as_array().is_some())
+    matches!(kind, ValueKind::Typed(ty) if matches!(ty, Type::List(_)) || ty.as_array().is_some())
         && !items.iter().all(is_value)
 }
 
 /// Strings also stand for identities, in hexadecimal, and for enum variants without a payload.
-pub(crate) fn scalar_of(value: &Value, kind: &Kind) -> Option<Scalar> {
+pub(crate) fn scalar_of(value: &Value, kind: &ValueKind) -> Option<Scalar> {
     match (value, kind) {
         (Value::Option(None), _) => Some(Scalar::Null),
-        (_, Kind::Any) => Some(Scalar::Integer(0)),
-        (Value::Option(Some(value)), Kind::Number) => scalar_of(value, kind),
-        (Value::Float(float), Kind::Number) => Some(Scalar::Float(*float)),
-        (Value::Timestamp(time), Kind::Number) => Some(Scalar::Integer(time.0.into())),
-        (Value::Duration(time), Kind::Number) => Some(Scalar::Integer(time.as_micros() as i128)),
-        (value, Kind::Number) => value.as_integer().map(Scalar::Integer),
-        (Value::Option(Some(value)), Kind::Typed(ty)) => typed(value, ty),
-        (value, Kind::Typed(ty)) => typed(value, ty),
+        (_, ValueKind::Any) => Some(Scalar::Integer(0)),
+        (Value::Option(Some(value)), ValueKind::Number) => scalar_of(value, kind),
+        (Value::Float(float), ValueKind::Number) => Some(Scalar::Float(*float)),
+        (Value::Timestamp(time), ValueKind::Number) => Some(Scalar::Integer(time.0.into())),
+        (Value::Duration(time), ValueKind::Number) => {
+            Some(Scalar::Integer(time.as_micros() as i128))
+        }
+        (value, ValueKind::Number) => value.as_integer().map(Scalar::Integer),
+        (Value::Option(Some(value)), ValueKind::Typed(ty)) => typed(value, ty),
+        (value, ValueKind::Typed(ty)) => typed(value, ty),
     }
 }
 

@@ -3,7 +3,7 @@
 use crate::field_path::FieldPath;
 use crate::pattern::Pattern;
 use crate::scalar::{integer_limits, is_float, present_type};
-use crate::{Comparison, Filter, Key, Path, Scalar, Table, Test};
+use crate::{Comparison, Filter, IndexPath, Key, Scalar, Table, Test};
 use smallvec::{SmallVec, smallvec};
 use std::collections::BTreeSet;
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
@@ -446,7 +446,7 @@ impl Domains<'_> {
         }
     }
 
-    fn is_worth_listing(&self, path: &Path, listed: ColumnMask) -> bool {
+    fn is_worth_listing(&self, path: &IndexPath, listed: ColumnMask) -> bool {
         let (mut cells, mut windows): (i128, SmallVec<[usize; 4]>) = (1, SmallVec::new());
         for column in path.columns.iter().map(|&column| usize::from(column)) {
             let Some((_, domain)) = self.columns.iter().find(|(at, _)| *at == column) else {
@@ -469,7 +469,7 @@ impl Domains<'_> {
             // An empty list must not hide how wide the windows beside it are.
             cells = cells.saturating_mul(width.max(1));
         }
-        let ranges_over = |other: &Path, column: usize| {
+        let ranges_over = |other: &IndexPath, column: usize| {
             let next = other.columns.get(other.known_prefix(listed));
             other.ordered && next.is_some_and(|&next| usize::from(next) == column)
         };

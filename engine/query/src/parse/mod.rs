@@ -15,7 +15,7 @@ pub(crate) use term::VIEWER;
 pub(crate) use tokens::check_comments;
 
 use crate::error::{Result, invalid, too_large, unsupported};
-use crate::tree::{Body, Kind, Parameter, Predicate, Statement, Subquery, Term};
+use crate::tree::{Body, Parameter, Predicate, Statement, Subquery, Term, ValueKind};
 use crate::{Catalog, Table};
 use scope::{Author, Scope, Source};
 use sqlparser::ast::{self, Expr, JoinConstraint, JoinOperator, SelectItem};
@@ -136,7 +136,7 @@ pub(crate) fn value(
 ) -> Result<(Term, Vec<Parameter>, BTreeSet<String>)> {
     let value = tokens::parse(text, |parser| parser.parse_expr())?;
     let mut resolver = Resolver::new(catalog);
-    let term = resolver.term(&value, &Kind::of(ty), &scope_of(table, Author::Admin))?;
+    let term = resolver.term(&value, &ValueKind::of(ty), &scope_of(table, Author::Admin))?;
     Ok((term, resolver.parameters, resolver.quoted_names))
 }
 
@@ -275,7 +275,7 @@ impl<'c> Resolver<'c> {
                 limit: Some(limit),
                 offset: None,
                 limit_by,
-            }) if limit_by.is_empty() => self.term(limit, &Kind::Number, scope)?,
+            }) if limit_by.is_empty() => self.term(limit, &ValueKind::Number, scope)?,
             Some(_) => return Err(unsupported("LIMIT takes one number")),
         };
         match limit.sources() {

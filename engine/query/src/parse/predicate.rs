@@ -4,7 +4,7 @@ use super::term::{literal_of, unnested};
 use super::{Resolver, Scope};
 use crate::error::{Result, invalid, too_large, unsupported};
 use crate::pattern::Pattern;
-use crate::tree::{Atom, Condition, Kind, Predicate, Set, Term};
+use crate::tree::{Atom, Condition, Predicate, Set, Term, ValueKind};
 use crate::{Comparison, Scalar};
 use sqlparser::ast::{self, BinaryOperator, Expr, InTarget, SelectItem, UnaryOperator};
 use worldkeep_schema::Type;
@@ -113,7 +113,7 @@ impl<'c> Resolver<'c> {
             ),
             Expr::IsNull(subject) | Expr::IsNotNull(subject) => {
                 let negated = negate != matches!(expression, Expr::IsNotNull(_));
-                let kind = scope.kind([&**subject])?.unwrap_or(Kind::Any);
+                let kind = scope.kind([&**subject])?.unwrap_or(ValueKind::Any);
                 let subject = self.term(subject, &kind, scope)?;
                 Ok(atom(subject, Condition::Null { negated }))
             }
@@ -138,7 +138,7 @@ impl<'c> Resolver<'c> {
                 Ok(atom(one(), Condition::In { set, negated: true }))
             }
             flag => {
-                let flag = self.term(flag, &Kind::Typed(Type::Bool), scope)?;
+                let flag = self.term(flag, &ValueKind::Typed(Type::Bool), scope)?;
                 let wanted = Term::constant(Scalar::Integer((!negate).into()));
                 Ok(atom(flag, Condition::Compare(Comparison::Equal, wanted)))
             }
@@ -168,7 +168,7 @@ impl<'c> Resolver<'c> {
                 )));
             }
         }
-        let kind = scope.kind([left, right])?.unwrap_or(Kind::Number);
+        let kind = scope.kind([left, right])?.unwrap_or(ValueKind::Number);
         let (left, right) = (
             self.term(left, &kind, scope)?,
             self.term(right, &kind, scope)?,
@@ -227,7 +227,7 @@ impl<'c> Resolver<'c> {
             }
             _ => return Err(invalid("ESCAPE takes one character in quotes")),
         };
-        let text = Kind::Typed(Type::String);
+        let text = ValueKind::Typed(Type::String);
         let parts = chain(unnested(pattern), &BinaryOperator::StringConcat).into_iter();
         let parts: Vec<Term> = parts
             .map(|it| self.term(it, &text, scope))
@@ -266,7 +266,8 @@ impl<'c> Resolver<'c> {
                 items.iter().map(equals).collect::<Result<_>>()?,
             ));
         }
-        let kind = (scope.kind(std::iter::once(subject).chain(items))?).unwrap_or(Kind::Number);
+        let kind =
+            (scope.kind(std::iter::once(subject).chain(items))?).unwrap_or(ValueKind::Number);
         let subject = self.term(subject, &kind, scope)?;
         let comparison = if negated {
             Comparison::NotEqual
@@ -294,7 +295,7 @@ impl<'c> Resolver<'c> {
         negated: bool,
         scope: &Scope<'c>,
     ) -> Result<Predicate> {
-        let mut kind = Kind::Number;
+        let mut kind = ValueKind::Number;
         let subquery = self.subquery(query, scope.author, |resolver, items, inner| {
             let [item] = items else {
                 return Err(invalid("a subquery after IN must return one column"));
@@ -302,7 +303,7 @@ impl<'c> Resolver<'c> {
             let SelectItem::UnnamedExpr(output) = item else {
                 return Err(unsupported("a subquery after IN must name its column"));
             };
-            kind = inner.kind([output])?.unwrap_or(Kind::Number);
+            kind = inner.kind([output])?.unwrap_or(ValueKind::Number);
             resolver.term(output, &kind, inner)
         })?;
         let set = Set::Subquery(subquery);

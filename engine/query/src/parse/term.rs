@@ -5,7 +5,7 @@ use crate::Scalar;
 use crate::bind::scalar_of;
 use crate::error::{Result, invalid, too_large, unsupported};
 use crate::scalar::{Operator, is_float};
-use crate::tree::{Kind, Overflow, Parameter, Term};
+use crate::tree::{Overflow, Parameter, Term, ValueKind};
 use sqlparser::ast::{self, BinaryOperator, Expr, UnaryOperator};
 use std::sync::Arc;
 use worldkeep_schema::{Type, Value};
@@ -68,15 +68,15 @@ impl Scope<'_> {
     pub(super) fn kind<'e>(
         &self,
         expressions: impl IntoIterator<Item = &'e Expr>,
-    ) -> Result<Option<Kind>> {
+    ) -> Result<Option<ValueKind>> {
         let mut suggested = None;
         for expression in expressions.into_iter().map(unnested) {
             if let Some((_, ty)) = self.named(expression)? {
-                return Ok(Some(Kind::of(&ty)));
+                return Ok(Some(ValueKind::of(&ty)));
             }
             let ty = match literal_of(expression) {
                 Some(ast::Value::Placeholder(name)) if name == VIEWER => {
-                    return Ok(Some(Kind::Typed(Type::Identity)));
+                    return Ok(Some(ValueKind::Typed(Type::Identity)));
                 }
                 Some(ast::Value::Placeholder(_) | ast::Value::Null) => continue,
                 Some(ast::Value::Boolean(_)) => Type::Bool,
@@ -84,7 +84,7 @@ impl Scope<'_> {
                 Some(ast::Value::HexStringLiteral(_)) => Type::Bytes,
                 _ => Type::I64,
             };
-            suggested.get_or_insert(Kind::of(&ty));
+            suggested.get_or_insert(ValueKind::of(&ty));
         }
         Ok(suggested)
     }
@@ -94,13 +94,13 @@ impl<'c> Resolver<'c> {
     pub(super) fn term(
         &mut self,
         expression: &Expr,
-        kind: &Kind,
+        kind: &ValueKind,
         scope: &Scope<'c>,
     ) -> Result<Term> {
         let expression = unnested(expression);
         if let Some((named, ty)) = scope.named(expression)? {
-            let found = Kind::of(&ty);
-            if matches!(&found, Kind::Typed(ty) if ty.contains(&is_float)) {
+            let found = ValueKind::of(&ty);
+            if matches!(&found, ValueKind::Typed(ty) if ty.contains(&is_float)) {
                 return Err(unsupported(format!(
                     "`{expression}` has floats inside it, so it cannot be tested; test its fields"
                 )));
@@ -115,7 +115,7 @@ impl<'c> Resolver<'c> {
             Expr::Value(literal) => match &literal.value {
                 ast::Value::Placeholder(name) => self.parameter(name, kind, false, scope),
                 ast::Value::Number(digits, _) => match kind {
-                    Kind::Number => number_of(digits).map(Term::constant),
+                    ValueKind::Number => number_of(digits).map(Term::constant),
                     _ => Err(invalid(format!("`{digits}` is not of type {kind}"))),
                 },
                 literal => (scalar_of(&value_of(literal)?, kind).map(Term::constant))
@@ -138,12 +138,12 @@ impl<'c> Resolver<'c> {
     pub(super) fn list_item(
         &mut self,
         item: &Expr,
-        kind: &Kind,
+        kind: &ValueKind,
         is_alone: bool,
         scope: &Scope<'c>,
     ) -> Result<Term> {
         // An empty list could be one value of a column of lists, or none. Beside others it is one.
-        let spreads = is_alone || !matches!(kind, Kind::Typed(Type::List(_)));
+        let spreads = is_alone || !matches!(kind, ValueKind::Typed(Type::List(_)));
         match literal_of(item) {
             Some(ast::Value::Placeholder(name)) => self.parameter(name, kind, spreads, scope),
             _ => self.term(item, kind, scope),
@@ -154,19 +154,19 @@ impl<'c> Resolver<'c> {
     fn arithmetic(
         &mut self,
         (left, operator, right): (Option<&Expr>, Operator, &Expr),
-        kind: &Kind,
+        kind: &ValueKind,
         scope: &Scope<'c>,
     ) -> Result<Term> {
-        expect(kind, &Kind::Number, &"arithmetic")?;
+        expect(kind, &ValueKind::Number, &"arithmetic")?;
         self.depth += 1;
         if self.depth > ARITHMETIC_DEPTH_MAX {
             return Err(too_large("the arithmetic is nested too deeply"));
         }
         let left = match left {
-            Some(left) => self.term(left, &Kind::Number, scope)?,
+            Some(left) => self.term(left, &ValueKind::Number, scope)?,
             None => Term::constant(Scalar::Integer(0)),
         };
-        let right = self.term(right, &Kind::Number, scope)?;
+        let right = self.term(right, &ValueKind::Number, scope)?;
         self.depth -= 1;
         let overflow = match scope.author {
             Author::Rule => Overflow::Null,
@@ -178,9 +178,15 @@ impl<'c> Resolver<'c> {
         ))
     }
 
-    fn parameter(&mut self, name: &str, kind: &Kind, spreads: bool, scope: &Scope) -> Result<Term> {
+    fn parameter(
+        &mut self,
+        name: &str,
+        kind: &ValueKind,
+        spreads: bool,
+        scope: &Scope,
+    ) -> Result<Term> {
         if name == VIEWER {
-            expect(kind, &Kind::Typed(Type::Identity), &":viewer")?;
+            expect(kind, &ValueKind::Typed(Type::Identity), &":viewer")?;
             return Ok(Term::Viewer);
         }
         if scope.author == Author::Rule {
@@ -200,7 +206,7 @@ impl<'c> Resolver<'c> {
     }
 }
 
-fn expect(wanted: &Kind, found: &Kind, what: &dyn std::fmt::Display) -> Result<()> {
+fn expect(wanted: &ValueKind, found: &ValueKind, what: &dyn std::fmt::Display) -> Result<()> {
     match wanted == found {
         true => Ok(()),
         false => Err(invalid(format!(

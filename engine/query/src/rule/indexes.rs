@@ -2,7 +2,7 @@
 
 use super::parts::{is_viewers, keys_of};
 use super::{Parts, Rule};
-use crate::{Catalog, Flag, Path, Table};
+use crate::{Catalog, Flag, IndexPath, Table};
 use std::sync::Arc;
 use worldkeep_schema::{ColumnMask, TableId};
 
@@ -32,7 +32,7 @@ impl WantedIndex {
         }
     }
 
-    pub fn is_served_by(&self, path: &Path) -> bool {
+    pub fn is_served_by(&self, path: &IndexPath) -> bool {
         let count = self.leading.count();
         path.flag == self.flag
             && !(self.must_hash && path.ordered)
@@ -135,7 +135,7 @@ impl Rule {
 
     /// A unique hash index gives one row, which is tested. And the viewer's own rows are few enough
     /// to do without an index that is there for another branch's keys.
-    fn is_worth_copying(&self, parts: &Parts, path: &Path) -> bool {
+    fn is_worth_copying(&self, parts: &Parts, path: &IndexPath) -> bool {
         let is_for = |other: &Parts| other.guard.gate.keys.includes(path.mask);
         let is_of_other_branch = parts.has_own_keys && self.parts.iter().any(is_for);
         !(path.unique && !path.ordered
@@ -144,7 +144,7 @@ impl Rule {
     }
 
     /// Whether a search could be narrowed by more of the index than the branch's keys.
-    fn may_steer(&self, parts: &Parts, path: &Path) -> bool {
+    fn may_steer(&self, parts: &Parts, path: &IndexPath) -> bool {
         let (open, leading) = (parts.guard.steering_columns(), parts.guard.leading);
         !leading.includes(ColumnMask::of(&path.columns[..path.known_prefix(open)]))
     }

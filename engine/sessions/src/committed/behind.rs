@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 use worldkeep_protocol::{Block, ops};
 use worldkeep_schema::{Moment, Offset, Outcome};
-use worldkeep_views::{ConnectionId, Transaction};
+use worldkeep_views::{ConnectionId, MissedTransaction};
 
 /// A client that has not caught up in this time gets a snapshot.
 pub(super) const CATCHING_UP_MAX: Duration = Duration::from_secs(5);
@@ -30,7 +30,7 @@ pub(super) struct Behind {
     pub outcomes: VecDeque<(Offset, u64, Outcome)>,
     pub deadline: Moment,
     pub is_queued: bool,
-    /// What its jobs have taken since it last caught up. A snapshot does not make it a newcomer in the lines.
+    /// What its jobs have taken since it last caught up. A snapshot does not make it a newcomer in the queues.
     pub used: Duration,
 }
 
@@ -60,8 +60,12 @@ impl Behind {
         delta_batch.tell(self.connection, ToConnection::Block { block, ops });
     }
 
-    pub fn send_transaction(&mut self, delta_batch: &mut DeltaBatch, transaction: Transaction) {
-        let Transaction {
+    pub fn send_transaction(
+        &mut self,
+        delta_batch: &mut DeltaBatch,
+        transaction: MissedTransaction,
+    ) {
+        let MissedTransaction {
             offset,
             time,
             tag,
@@ -201,7 +205,7 @@ impl CommittedState {
         if views.give_up(connection, self.now < login.doubted_until) {
             login.doubted_until = self.now + REPEATED_WITHIN;
         }
-        // One that waits in line for its snapshot then collects its events, while the history has them.
+        // One that waits in a queue for its snapshot then collects its events, while the history has them.
         self.queue_catching_up(connection);
     }
 }

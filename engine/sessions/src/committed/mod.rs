@@ -5,8 +5,8 @@ mod behind;
 mod caches;
 mod delta_batches;
 mod history;
+mod job_queues;
 mod late_hellos;
-mod lines;
 mod logins;
 mod movers;
 mod players;
@@ -23,8 +23,8 @@ use crate::{Config, ViewsConfig};
 use behind::Behind;
 use bytes::Bytes;
 use delta_batches::DeltaBatches;
+use job_queues::JobQueues;
 use late_hellos::RecentLogins;
-use lines::Lines;
 use logins::Logins;
 use players::{LOGINS_AT_ONCE, LOGINS_PER_SECOND, Players};
 use schemas::Schemas;
@@ -55,7 +55,7 @@ pub struct CommittedState {
     recent_logins: RecentLogins,
     /// With their snapshots and queries, which take turns with live traffic.
     players: Players,
-    lines: Lines,
+    queues: JobQueues,
     behind: BTreeMap<ConnectionId, Behind>,
     check_behind_at: Moment,
     /// Those of them that have nothing to do until there is a commit after this offset.
@@ -121,7 +121,7 @@ impl CommittedState {
             loaded: None,
             serving: false,
             players: Players::new(views_config.paced),
-            lines: Lines::default(),
+            queues: JobQueues::default(),
             behind: BTreeMap::new(),
             check_behind_at: Moment(0),
             trailing: BTreeSet::new(),
@@ -262,7 +262,7 @@ impl CommittedState {
             return Some(now + BACKLOG_RECHECK);
         }
         let has_work =
-            self.filing_turns > 0 || self.players.waiting() > 0 || !self.lines.is_empty();
+            self.filing_turns > 0 || self.players.waiting() > 0 || !self.queues.is_empty();
         let work_at = [has_work.then_some(now), check_at, self.retries.next_due()];
         let work_at = work_at.into_iter().flatten().map(|due| due.max(now));
         resend_at.into_iter().chain(work_at).min()
@@ -347,7 +347,7 @@ impl CommittedState {
             return;
         };
         self.players.leave(connection, &login);
-        self.lines.remove(connection, login.principal);
+        self.queues.remove(connection, login.principal);
         self.retries.forget(connection);
         if let Some(loaded) = &mut self.loaded {
             let delta_batch = &mut self.delta_batches.open;

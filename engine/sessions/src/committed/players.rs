@@ -21,18 +21,18 @@ const LOGIN_SPACING: Duration = Duration::from_millis(1000 / LOGINS_PER_SECOND a
 /// Each one multiplies what the player's subscriptions cost the session threads.
 pub(super) const WATCHING_MAX: u32 = 16;
 
-pub(super) type Key = (Identity, bool);
+pub(super) type PlayerKey = (Identity, bool);
 /// Turns go in this order: by when each counts as asked for, and then by when it really was.
-type Due = (Moment, u64);
+type TurnOrder = (Moment, u64);
 
 pub(super) struct Players {
     paced: bool,
     /// Those with connections or debts.
-    players: BTreeMap<Key, Player>,
+    players: BTreeMap<PlayerKey, Player>,
     /// Those without connections or debts are forgotten once there are so many.
     sweep_at: usize,
     /// Those with tasks.
-    agenda: BTreeMap<Due, Key>,
+    agenda: BTreeMap<TurnOrder, PlayerKey>,
     scheduled: u64,
 }
 
@@ -43,7 +43,7 @@ struct Player {
     queue: VecDeque<(ConnectionId, Task)>,
     share: Allowance,
     logins: Allowance,
-    due: Option<Due>,
+    due: Option<TurnOrder>,
 }
 
 impl Default for Player {
@@ -61,7 +61,7 @@ impl Default for Player {
     }
 }
 
-pub(super) fn key(principal: Principal) -> Key {
+pub(super) fn key(principal: Principal) -> PlayerKey {
     (principal.identity, principal.admin)
 }
 

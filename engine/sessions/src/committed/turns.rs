@@ -1,10 +1,10 @@
 //! Runs the work that clients ask for, a short turn at a time between live traffic.
 //!
 //! Each task gets a first try, for which [players take turns](super::players). One that needs more
-//! goes on in slices, in a [line](super::lines). The thread never idles while there is work.
+//! goes on in slices, in a [queue](super::job_queues). The thread never idles while there is work.
 
 use super::CommittedState;
-use super::lines::{Job, Kind};
+use super::job_queues::{Job, JobKind};
 use crate::messages::{Greeting, Read};
 use std::time::Duration;
 use worldkeep_protocol::QueryId;
@@ -33,12 +33,12 @@ impl CommittedState {
         {
             self.try_first(connection, task);
         }
-        for line in self.lines.for_next_turn() {
-            let end = self.stopwatch() + self.lines.part_for(line, self.config.read_turn);
+        for queue in self.queues.for_next_turn() {
+            let end = self.stopwatch() + self.queues.part_for(queue, self.config.read_turn);
             while self.has_room(end)
-                && let Some(job) = self.lines.take_next(line)
+                && let Some(job) = self.queues.take_next(queue)
             {
-                self.go_on_with(job, line);
+                self.go_on_with(job, queue);
             }
         }
     }
@@ -66,15 +66,15 @@ impl CommittedState {
         let end = start + FIRST_TRY * u32::from(self.players.has_share(self.now, principal));
         let next = loop {
             let next = self.work_a_slice(connection, &mut task, false);
-            if next.is_none_or(|kind| kind == Kind::Rows) || !self.has_room(end) {
+            if next.is_none_or(|kind| kind == JobKind::Rows) || !self.has_room(end) {
                 break next;
             }
         };
         (self.players).charge(self.now, principal, self.stopwatch() - start);
-        next.inspect(|&kind| self.line_up(connection, kind, task));
+        next.inspect(|&kind| self.enqueue(connection, kind, task));
     }
 
-    fn go_on_with(&mut self, mut job: Job, line: usize) {
+    fn go_on_with(&mut self, mut job: Job, queue: usize) {
         let (
             Job {
                 connection, kind, ..
@@ -85,32 +85,32 @@ impl CommittedState {
         let (latest, reached) = (self.offset(), self.views().offset_of(connection));
         let lag = |reached: Option<Offset>| reached.map(|it| latest.0 - it.0);
         job.lag = job.lag.or(lag(reached));
-        let next = self.work_a_slice(connection, &mut job.task, kind == Kind::Rows);
+        let next = self.work_a_slice(connection, &mut job.task, kind == JobKind::Rows);
         let time = self.stopwatch() - start;
         job.used += time;
-        if let (Kind::CatchUp, Some(behind)) = (kind, self.behind.get_mut(&connection)) {
+        if let (JobKind::CatchUp, Some(behind)) = (kind, self.behind.get_mut(&connection)) {
             behind.used += time;
         }
         self.players.spend(self.now, job.principal, time);
         // A read keeps its place while it catches up to the offset at which it will begin.
         let stays =
-            next == Some(kind) || kind == Kind::Rows && self.views().awaits_rows(connection);
+            next == Some(kind) || kind == JobKind::Rows && self.views().awaits_rows(connection);
         if !stays {
-            self.lines.end(&job);
-            next.inspect(|&kind| self.line_up(connection, kind, job.task));
+            self.queues.end(&job);
+            next.inspect(|&kind| self.enqueue(connection, kind, job.task));
             return;
         }
         // Catching up may never end, but just after a commit it loses little by waiting.
         // Those that gain on the commits go on, so that in a storm the first are done soon.
         let now_reached = self.views().offset_of(connection);
-        let may_wait = kind == Kind::CatchUp && now_reached != reached;
-        if may_wait && (lag(now_reached) >= job.lag || self.lines.holds_up_shorter(&job)) {
-            self.lines.end(&job);
-            self.lines.add(Job { lag: None, ..job });
+        let may_wait = kind == JobKind::CatchUp && now_reached != reached;
+        if may_wait && (lag(now_reached) >= job.lag || self.queues.holds_up_shorter(&job)) {
+            self.queues.end(&job);
+            self.queues.add(Job { lag: None, ..job });
         } else {
-            self.lines.put_back(job, line);
+            self.queues.put_back(job, queue);
         }
-        if self.rest_if_waiting(connection, kind) && kind == Kind::Rows {
+        if self.rest_if_waiting(connection, kind) && kind == JobKind::Rows {
             self.queue_catching_up(connection);
         }
     }
@@ -121,10 +121,10 @@ impl CommittedState {
         connection: ConnectionId,
         task: &mut Task,
         may_read: bool,
-    ) -> Option<Kind> {
+    ) -> Option<JobKind> {
         self.task_time += TIME_PER_TASK;
         if let Task::Read(Read::Query { ticket, query }) = task {
-            return (!self.answer(connection, *ticket, query)).then_some(Kind::Answer);
+            return (!self.answer(connection, *ticket, query)).then_some(JobKind::Answer);
         }
         let concerns_cache = match std::mem::replace(task, Task::Advance) {
             Task::Welcome(greeting, before) => self.greet(connection, greeting, before),
@@ -140,19 +140,19 @@ impl CommittedState {
             Task::Advance | Task::Read(Read::Query { .. }) => true,
         };
         match concerns_cache.then(|| self.advance(connection, may_read))? {
-            Need::CatchingUp => Some(Kind::CatchUp),
-            Need::Reading => Some(Kind::Rows),
+            Need::CatchingUp => Some(JobKind::CatchUp),
+            Need::Reading => Some(JobKind::Rows),
             Need::Nothing | Need::NextCommit => None,
         }
     }
 
-    fn line_up(&mut self, connection: ConnectionId, kind: Kind, task: Task) {
+    fn enqueue(&mut self, connection: ConnectionId, kind: JobKind, task: Task) {
         let principal = self.principal_of(connection);
         let used = match (kind, self.behind.get(&connection)) {
-            (Kind::CatchUp, Some(behind)) => behind.used,
+            (JobKind::CatchUp, Some(behind)) => behind.used,
             _ => Duration::ZERO,
         };
-        self.lines.add(Job {
+        self.queues.add(Job {
             connection,
             principal,
             kind,
@@ -164,13 +164,13 @@ impl CommittedState {
     }
 
     /// Returns whether the job has to wait.
-    fn rest_if_waiting(&mut self, connection: ConnectionId, kind: Kind) -> bool {
-        let waits = !self.lines.is_under_way(connection, kind);
+    fn rest_if_waiting(&mut self, connection: ConnectionId, kind: JobKind) -> bool {
+        let waits = !self.queues.is_under_way(connection, kind);
         match kind {
             _ if !waits => {}
-            Kind::Answer => self.views().rest_answer(connection),
-            Kind::Rows => self.views().rest(connection, Need::Reading),
-            Kind::CatchUp => self.views().rest(connection, Need::CatchingUp),
+            JobKind::Answer => self.views().rest_answer(connection),
+            JobKind::Rows => self.views().rest(connection, Need::Reading),
+            JobKind::CatchUp => self.views().rest(connection, Need::CatchingUp),
         }
         waits
     }

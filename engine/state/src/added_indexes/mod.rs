@@ -9,7 +9,7 @@ mod hints;
 pub use hints::HintLog;
 
 use crate::{Applied, Change, Published, World};
-use worldkeep_query::{Catalog, Flag, Hint, Path};
+use worldkeep_query::{Catalog, Flag, Hint, IndexPath};
 use worldkeep_schema::{ColumnMask, Offset, TableId, Timestamp};
 use worldkeep_store::{SlotId, Store, Table};
 
@@ -127,7 +127,7 @@ impl AddedIndexes {
             let hints = || table.flags().flat_map(|flag| &flag.hints);
             (kept.hints)
                 .retain(|log| hints().any(|it| *it == log.hint) && is_unaltered(log.hint.far));
-            let old_position = |path: &Path| {
+            let old_position = |path: &IndexPath| {
                 let mut hints = path.flag.iter().flat_map(|flag| &flag.hints);
                 let old = old_paths.iter().find(|it| it.is_like(path))?;
                 old.index
@@ -276,7 +276,11 @@ impl Kept {
     }
 
     /// `None` if the row is hidden, but lingers.
-    fn picks(&self, (table, path): (&worldkeep_query::Table, &Path), row: &[u8]) -> Option<bool> {
+    fn picks(
+        &self,
+        (table, path): (&worldkeep_query::Table, &IndexPath),
+        row: &[u8],
+    ) -> Option<bool> {
         let Some(flag) = &path.flag else {
             return Some(true);
         };

@@ -1,12 +1,12 @@
 //! One table: its rows, its primary key and its secondary indexes.
 
-mod added;
-mod fills;
+mod added_columns;
+mod added_indexes;
 mod lengths;
 mod loading;
 mod redefinition;
 
-pub use fills::{AddedColumns, Fill};
+pub use added_columns::{AddedColumns, Fill};
 pub use loading::LoadError;
 pub use redefinition::IndexProgress;
 
@@ -14,10 +14,10 @@ use crate::groups::{Passage, Refilings};
 use crate::index::{Index, Indexed};
 use crate::paged::PAGE_LENGTH;
 use crate::small_bytes::SmallBytes;
-use crate::spare::Spare;
+use crate::spare_index::SpareIndex;
 use crate::{CacheLine, CaptureId, KeyHash, Rows, Slab, SlotId, SlotIndex};
-use added::Added;
-use fills::Fills;
+use added_columns::Fills;
+use added_indexes::AddedIndex;
 use lengths::Lengths;
 use std::ops::Bound;
 use worldkeep_schema::{
@@ -37,8 +37,8 @@ pub struct Table {
     rows: Slab<SmallBytes>,
     by_key: SlotIndex,
     indexes: Vec<Index>,
-    spares: Vec<Spare>,
-    added: Vec<Added>,
+    spares: Vec<SpareIndex>,
+    added: Vec<AddedIndex>,
     added_bytes_per_row: usize,
     /// Each preceded by its length.
     written_keys: Option<Vec<u8>>,
@@ -116,7 +116,7 @@ impl Table {
     /// The part of that which is secondary indexes.
     pub fn index_bytes(&self) -> usize {
         let indexes = (self.indexes.iter()).map(|index| index.size_bytes(self.len()));
-        (indexes.chain(self.spares.iter().map(Spare::size_bytes))).sum()
+        (indexes.chain(self.spares.iter().map(SpareIndex::size_bytes))).sum()
     }
 
     /// The most that inserting this row adds to [`Table::index_bytes`].
@@ -403,7 +403,7 @@ impl Table {
     fn shorten(&mut self) {
         let last = self.rows.last_occupied();
         if let Some(from) = last {
-            self.update_indexes(from, ColumnMask::ALL, Index::begin_move, Spare::remove);
+            self.update_indexes(from, ColumnMask::ALL, Index::begin_move, SpareIndex::remove);
             self.begin_added_move(from);
         }
         if let Some((from, to)) = last.zip(self.rows.shorten()) {
@@ -412,7 +412,7 @@ impl Table {
             let end_move = |index: &mut Index, table: Indexed<'_>, to, key: &mut Vec<u8>| {
                 index.end_move(table, (from, to), key);
             };
-            self.update_indexes(to, ColumnMask::ALL, end_move, Spare::insert);
+            self.update_indexes(to, ColumnMask::ALL, end_move, SpareIndex::insert);
             self.end_added_move(from, to);
         }
         let slot_count = self.rows.slot_count();
@@ -454,12 +454,12 @@ impl Table {
     /// Puts the row in `slot` into the indexes on the `changed` columns.
     #[inline]
     fn file(&mut self, slot: SlotId, changed: ColumnMask) {
-        self.update_indexes(slot, changed, Index::insert, Spare::insert);
+        self.update_indexes(slot, changed, Index::insert, SpareIndex::insert);
     }
 
     #[inline]
     fn unfile(&mut self, slot: SlotId, changed: ColumnMask) {
-        self.update_indexes(slot, changed, Index::remove, Spare::remove);
+        self.update_indexes(slot, changed, Index::remove, SpareIndex::remove);
     }
 
     #[inline]
@@ -468,7 +468,7 @@ impl Table {
         slot: SlotId,
         changed: ColumnMask,
         update: impl Fn(&mut Index, Indexed<'_>, SlotId, &mut Vec<u8>),
-        update_spare: fn(&mut Spare, Indexed<'_>, SlotId, &mut Vec<u8>),
+        update_spare: fn(&mut SpareIndex, Indexed<'_>, SlotId, &mut Vec<u8>),
     ) {
         let table = Indexed {
             layout: &self.layout,

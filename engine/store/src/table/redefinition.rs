@@ -2,7 +2,7 @@
 
 use super::{Table, columns_of};
 use crate::index::{Index, Indexed};
-use crate::spare::Spare;
+use crate::spare_index::SpareIndex;
 use std::mem;
 use worldkeep_schema::{IndexDef, IndexKind, Reader, TableDef, TableId};
 
@@ -39,7 +39,7 @@ impl Table {
     /// Does one of the `steps_left` that build a spare index, which [`Table::redefine`] will use.
     pub fn build_index(&mut self, def: &IndexDef, steps_left: u32) {
         if self.index_progress(def).is_none() {
-            self.spares.push(Spare::new(def.clone()));
+            self.spares.push(SpareIndex::new(def.clone()));
         }
         let table = Indexed {
             layout: &self.layout,
@@ -79,7 +79,11 @@ impl Table {
     /// anything else.
     pub fn redefine(&mut self, def: TableDef) -> Option<String> {
         let (rows, mut violated) = (self.len(), None);
-        (self.spares).extend(self.indexes.drain(..).map(|index| Spare::of(index, rows)));
+        (self.spares).extend(
+            self.indexes
+                .drain(..)
+                .map(|index| SpareIndex::of(index, rows)),
+        );
         if def.columns != self.def.columns {
             self.set_added_indexes([]);
         }
@@ -141,7 +145,7 @@ impl Table {
     /// Drops the spare indexes, and stops noting keys.
     pub fn end_preparations(&mut self) {
         self.written_keys = None;
-        let size_bytes = self.spares.iter().map(Spare::size_bytes).sum();
+        let size_bytes = self.spares.iter().map(SpareIndex::size_bytes).sum();
         free(mem::take(&mut self.spares), size_bytes);
     }
 

@@ -8,13 +8,13 @@ use crate::{ConnectionId, Deltas, Fanout, Limits};
 use std::collections::VecDeque;
 use worldkeep_protocol::QueryError;
 use worldkeep_schema::Offset;
-use worldkeep_search::Recall;
+use worldkeep_search::DeferredSearches;
 
 /// What the one connection of such a subscriber set is called.
 pub(super) const CONNECTION: ConnectionId = ConnectionId { group: 0, slot: 0 };
 
 /// A subscriber set of one.
-pub(super) struct Bound {
+pub(super) struct BoundSet {
     pub subscriber_set: SubscriberSet,
     fanout: Fanout,
     deltas: Deltas,
@@ -25,11 +25,11 @@ pub(super) struct Binding {
     pub subscriber: Subscriber,
     /// The first is under way, and stays there if it fails.
     pub unbound: VecDeque<SubscribedQuery>,
-    recall: Recall,
+    deferred: DeferredSearches,
 }
 
-impl Bound {
-    pub fn new(limits: &Limits) -> Bound {
+impl BoundSet {
+    pub fn new(limits: &Limits) -> BoundSet {
         let limits = Limits {
             commit_work_max: limits.step_work(),
             searches_work_max: limits.brief_work,
@@ -39,7 +39,7 @@ impl Bound {
             paced: false,
             ..*limits
         };
-        Bound {
+        BoundSet {
             subscriber_set: SubscriberSet::new(limits),
             fanout: Fanout::new(CONNECTION.group),
             deltas: Deltas::default(),
@@ -69,7 +69,7 @@ impl Binding {
         Binding {
             subscriber,
             unbound: unbound.iter().cloned().collect(),
-            recall: Recall::default(),
+            deferred: DeferredSearches::default(),
         }
     }
 
@@ -79,7 +79,7 @@ impl Binding {
 
     /// Takes the query that is under way.
     pub fn take_first(&mut self) -> Option<SubscribedQuery> {
-        self.recall = Recall::default();
+        self.deferred = DeferredSearches::default();
         self.unbound.pop_front()
     }
 
@@ -92,14 +92,14 @@ impl Binding {
         let (world_at, principal) = (slice.latest.at(offset), self.subscriber.principal);
         let query = &self.unbound[0];
         let bound = self
-            .recall
+            .deferred
             .step(world_at, slice.limits.step_work(), |world_at| {
                 let mut subscription = query.plan(world_at, slice.plans, principal)?;
                 subscription
                     .bind(world_at, topics, principal.identity)
                     .map(|()| subscription)
             });
-        check_followed(self.recall.bytes()).map_err(|error| blame(query.id, error))?;
+        check_followed(self.deferred.bytes()).map_err(|error| blame(query.id, error))?;
         if let Some(subscription) = bound {
             world_at.budget.spend(self.subscriber.subscriptions.len());
             self.subscriber

@@ -6,7 +6,7 @@
 use super::Slice;
 use crate::deltas::{Sides, TopicId};
 use crate::encoder::Encoder;
-use crate::gathered::Gathered;
+use crate::gathered_rows::GatheredRows;
 use crate::limits::{KEPT_BYTES_MAX, at_most};
 use crate::subscriber_set::{
     Overlaps, Subscriber, SubscriberSet, Subscription, TopicIds, for_each_row,
@@ -37,7 +37,7 @@ pub(super) struct Comparison {
     /// Its search, if that is too long for a step, and how many more rows it may give.
     search: Option<(SharedSearch, usize)>,
     /// By their shapes and keys, with the connection's columns.
-    rows: [Gathered; 2],
+    rows: [GatheredRows; 2],
     /// Of the second view, toward the limit on a client's rows.
     counted_rows: usize,
     bytes_by_query: BTreeMap<QueryId, usize>,
@@ -222,7 +222,7 @@ impl Comparison {
     }
 
     fn check_size(&self, slice: &Slice) -> Result<(), QueryError> {
-        let [before, after] = self.rows.each_ref().map(Gathered::bytes);
+        let [before, after] = self.rows.each_ref().map(GatheredRows::bytes);
         let sure_bytes = usize::from(!self.unread.is_empty()) * after.saturating_sub(before);
         at_most(
             sure_bytes.max(self.ops.len()),
@@ -336,7 +336,7 @@ impl Comparison {
 
     /// Writes the operation, if any, for the first key that is left. Returns whether there was a key.
     fn write_row(&mut self, latest: WorldAt) -> bool {
-        let [old, new] = match self.rows.each_ref().map(Gathered::first) {
+        let [old, new] = match self.rows.each_ref().map(GatheredRows::first) {
             [Some(old), Some(new)] => match old.0.cmp(new.0) {
                 Ordering::Less => [Some(old), None],
                 Ordering::Equal => [Some(old), Some(new)],

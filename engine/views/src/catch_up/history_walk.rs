@@ -2,7 +2,7 @@
 //! shape of query. It visits only the commits that touch that connection's topics, which it looks for in
 //! one block of the history at a time.
 
-use super::binding::Bound;
+use super::binding::BoundSet;
 use crate::Limits;
 use crate::deltas::TopicId;
 use crate::topics::{Subject, Topic, Topics};
@@ -14,7 +14,7 @@ use worldkeep_search::{WorldAt, work};
 /// Following one small commit takes about as long as reading this many rows.
 const COMMIT_WORK: usize = 12;
 /// Taking one of a commit's changes out of the history. Trying it is counted by the live code.
-const RECALLED_CHANGE_WORK: usize = 2;
+const PAST_CHANGE_WORK: usize = 2;
 
 pub(super) struct HistoryWalk {
     /// Where the block ends, or ended when it was begun.
@@ -47,7 +47,7 @@ impl HistoryWalk {
     pub fn step(
         &mut self,
         reached: WorldAt,
-        bound: &mut Bound,
+        bound: &mut BoundSet,
         terms: (&Limits, &[TableId]),
     ) -> Walked {
         let topics = &bound.subscriber_set.topics;
@@ -71,14 +71,14 @@ impl HistoryWalk {
     fn commit(
         &mut self,
         after: WorldAt,
-        bound: &mut Bound,
+        bound: &mut BoundSet,
         (limits, tables): (&Limits, &[TableId]),
     ) -> Walked {
         let most = limits.brief_work;
         let changes =
             (after.history).changes_to(after.offset, (after.catalog, tables), after.budget);
-        let changes = Vec::from_iter(changes.take(most / RECALLED_CHANGE_WORK + 1));
-        after.budget.spend(changes.len() * RECALLED_CHANGE_WORK);
+        let changes = Vec::from_iter(changes.take(most / PAST_CHANGE_WORK + 1));
+        after.budget.spend(changes.len() * PAST_CHANGE_WORK);
         if has_too_many_tries(&bound.subscriber_set.topics, changes.len(), most) {
             return Walked::TooLong(after.offset);
         }
@@ -155,7 +155,7 @@ fn matters(
 /// The live code has no limit on trying the rows that a commit wrote.
 fn has_too_many_tries(topics: &Topics, rows: usize, most: usize) -> bool {
     let is_too_many =
-        |tries: usize| rows * (RECALLED_CHANGE_WORK + topics.group_count() + tries) > most;
+        |tries: usize| rows * (PAST_CHANGE_WORK + topics.group_count() + tries) > most;
     let is_tried = |&id: &TopicId| {
         let search = topics.group_of(id).form.search.as_ref();
         search.is_none_or(|search| !search.exact)

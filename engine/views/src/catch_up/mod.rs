@@ -14,9 +14,9 @@ use crate::limits::outlasted_history;
 use crate::plans::Plans;
 use crate::subscriber_set::{SubscribedQuery, Subscriber, SubscriberSet};
 use crate::{CacheRows, ConnectionId, Deltas, Limits};
-use binding::{Binding, Bound, CONNECTION};
+use binding::{Binding, BoundSet, CONNECTION};
 use history_walk::{HistoryWalk, Walked};
-use read::Read;
+use read::ViewRead;
 use std::collections::{BTreeMap, BTreeSet};
 use worldkeep_protocol::{QueryError, QueryId};
 use worldkeep_schema::{Offset, Principal, TableId, Timestamp};
@@ -32,7 +32,7 @@ pub(crate) struct Slice<'a> {
 
 /// What one commit does to a connection's cache.
 #[derive(Debug, Eq, PartialEq)]
-pub struct Transaction {
+pub struct MissedTransaction {
     pub offset: Offset,
     pub time: Timestamp,
     pub tag: Vec<u8>,
@@ -40,7 +40,7 @@ pub struct Transaction {
 }
 
 pub(crate) enum Found {
-    Transaction(Transaction),
+    Transaction(MissedTransaction),
     /// The end of a snapshot or a change of queries.
     Rows(CacheRows),
 }
@@ -60,14 +60,14 @@ pub(crate) struct CatchUp {
     work_by_query: BTreeMap<QueryId, usize>,
     lapses: Option<Lapses>,
     /// `None` while it rests.
-    progress: Option<Box<(Bound, Stage)>>,
+    progress: Option<Box<(BoundSet, Stage)>>,
 }
 
 enum Stage {
     Binding(Binding),
     HistoryWalk(HistoryWalk),
-    ReadingCommit(Read),
-    ReadingRequest(Read),
+    ReadingCommit(ViewRead),
+    ReadingRequest(ViewRead),
 }
 
 impl Slice<'_> {
@@ -113,7 +113,7 @@ impl CatchUp {
     ) -> CatchUp {
         let (subscriber, offset) = (live.subscriber(connection), slice.latest.offset);
         let mut catch_up = CatchUp::new(connection, subscriber.principal, offset);
-        let mut bound = Bound::new(slice.limits);
+        let mut bound = BoundSet::new(slice.limits);
         bound.change(|own, deltas| {
             own.adopt(
                 slice.latest,
@@ -171,8 +171,8 @@ impl CatchUp {
     pub fn begin_snapshot(&mut self, slice: &Slice) {
         self.offset = slice.latest.offset;
         self.tables.clear();
-        let read = Read::of_request(self.offset, self.new_binding());
-        let bound = Bound::new(slice.limits);
+        let read = ViewRead::of_request(self.offset, self.new_binding());
+        let bound = BoundSet::new(slice.limits);
         self.progress = Some(Box::new((bound, Stage::ReadingRequest(read))));
     }
 
@@ -184,7 +184,7 @@ impl CatchUp {
     ) -> Result<(), QueryError> {
         let (bound, stage) = &mut **self.progress.as_mut().expect("it is bound");
         let binding = Binding::new(bound.subscriber().before_adding(drop, set)?, set);
-        *stage = Stage::ReadingRequest(Read::of_request(self.offset, binding));
+        *stage = Stage::ReadingRequest(ViewRead::of_request(self.offset, binding));
         Ok(())
     }
 
@@ -246,7 +246,7 @@ impl CatchUp {
         let mut found = None;
         while found.is_none() && !self.has_reached(slice.latest.offset) && !slice.is_over() {
             let mut progress = self.progress.take().unwrap_or_else(|| {
-                let bound = Bound::new(slice.limits);
+                let bound = BoundSet::new(slice.limits);
                 Box::new((bound, Stage::Binding(self.new_binding())))
             });
             let stepped = self.step(slice, &mut progress);
@@ -260,7 +260,7 @@ impl CatchUp {
     fn step(
         &mut self,
         slice: &mut Slice,
-        (bound, stage): &mut (Bound, Stage),
+        (bound, stage): &mut (BoundSet, Stage),
     ) -> Result<Option<Found>, QueryError> {
         let (latest, mut ops) = (slice.latest, Vec::new());
         latest.budget.spend(1);
@@ -272,7 +272,7 @@ impl CatchUp {
                 bound.install(binding.subscriber.clone());
                 self.tables = tables_of(bound.subscriber());
                 *stage = match self.long_commit == Some(self.offset.next()) {
-                    true => Stage::ReadingCommit(Read::of_commit(self.offset.next(), bound)),
+                    true => Stage::ReadingCommit(ViewRead::of_commit(self.offset.next(), bound)),
                     false => Stage::HistoryWalk(HistoryWalk::new(self.offset)),
                 };
             }
@@ -282,11 +282,11 @@ impl CatchUp {
                     Walked::UpTo(offset, found) => (self.offset, ops) = (offset, found),
                     Walked::TooLong(offset) => {
                         self.offset = Offset(offset.0 - 1);
-                        *stage = Stage::ReadingCommit(Read::of_commit(offset, bound));
+                        *stage = Stage::ReadingCommit(ViewRead::of_commit(offset, bound));
                     }
                     Walked::Failed(offset) => {
                         (self.offset, self.long_commit) = (Offset(offset.0 - 1), Some(offset));
-                        *bound = Bound::new(slice.limits);
+                        *bound = BoundSet::new(slice.limits);
                         *stage = Stage::Binding(self.new_binding());
                     }
                 }
@@ -319,7 +319,7 @@ impl CatchUp {
         Ok((!ops.is_empty()).then(|| {
             let offset = self.offset;
             let tag = latest.history.commit(offset, latest.catalog).0.to_vec();
-            Found::Transaction(Transaction {
+            Found::Transaction(MissedTransaction {
                 offset,
                 time: latest.history.time_of(offset),
                 tag,

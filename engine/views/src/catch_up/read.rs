@@ -4,7 +4,7 @@
 //! comes from the same queries at the offset before.
 
 use super::Slice;
-use super::binding::{Binding, Bound};
+use super::binding::{Binding, BoundSet};
 use super::comparison::Comparison;
 use super::history_walk::for_each_commit;
 use crate::deltas::TopicId;
@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 use worldkeep_protocol::{QueryError, QueryId};
 use worldkeep_schema::Offset;
 
-pub(super) struct Read {
+pub(super) struct ViewRead {
     /// Of the two views.
     offsets: [Offset; 2],
     /// The topics of the first that are yet to be tried against the commit, and those that it touches.
@@ -25,9 +25,9 @@ pub(super) struct Read {
     comparison: Option<Box<Comparison>>,
 }
 
-impl Read {
-    pub fn of_request(offset: Offset, binding: Binding) -> Read {
-        Read {
+impl ViewRead {
+    pub fn of_request(offset: Offset, binding: Binding) -> ViewRead {
+        ViewRead {
             offsets: [offset; 2],
             untried: TopicIds::new(),
             touched: BTreeSet::new(),
@@ -36,11 +36,11 @@ impl Read {
         }
     }
 
-    pub fn of_commit(offset: Offset, before: &Bound) -> Read {
-        Read {
+    pub fn of_commit(offset: Offset, before: &BoundSet) -> ViewRead {
+        ViewRead {
             offsets: [Offset(offset.0 - 1), offset],
             untried: before.subscriber().topics(),
-            ..Read::of_request(offset, Binding::new(before.subscriber().clone(), &[]))
+            ..ViewRead::of_request(offset, Binding::new(before.subscriber().clone(), &[]))
         }
     }
 
@@ -54,7 +54,7 @@ impl Read {
     pub fn step(
         &mut self,
         slice: &mut Slice,
-        bound: &mut Bound,
+        bound: &mut BoundSet,
     ) -> Result<Option<Vec<u8>>, QueryError> {
         let (id, before) = (self.present_query(), slice.latest.budget.spent());
         let found = self.take_step(slice, bound);
@@ -73,7 +73,7 @@ impl Read {
     fn take_step(
         &mut self,
         slice: &mut Slice,
-        bound: &mut Bound,
+        bound: &mut BoundSet,
     ) -> Result<Option<Vec<u8>>, QueryError> {
         let ([before, after], subscriber_set) = (self.offsets, &mut bound.subscriber_set);
         if let Some(id) = self.untried.pop() {

@@ -1,15 +1,15 @@
 //! One transaction: binds again the connections whose anchors it changed, and writes the operations.
 
-use super::apart::Apart;
 use super::counts::write_counts;
 use super::matching::{Matched, Matching, report};
-use super::routing::{Hit, Router, merge};
+use super::permission_changes::Apart;
+use super::routing::{Hit, RowRouter, merge};
 use super::subscription::distinct;
 use super::view_move::ViewMove;
 use super::{Subscriber, SubscriberId, SubscriberSet, TopicIds};
-use crate::cause::Cause;
 use crate::deltas::{DeltaStep, Sides, Span, TopicId};
 use crate::topics::{Role, Topics};
+use crate::work_cause::WorkCause;
 use crate::{Deltas, Eviction};
 use smallvec::SmallVec;
 use worldkeep_query::Catalog;
@@ -26,9 +26,9 @@ const MOVE_WORK_PER_WRITTEN_ROW: usize = 2048;
 const MOVE_WORK_MAX: usize = 25_000;
 
 type AnchorIds = SmallVec<[TopicId; 4]>;
-type ViewMoves = Vec<(SubscriberId, ViewMove, Movers)>;
+type ViewMoves = Vec<(SubscriberId, ViewMove, ReboundQueries)>;
 /// The positions of a subscriber's queries that were bound again.
-pub(super) type Movers = SmallVec<[usize; 8]>;
+pub(super) type ReboundQueries = SmallVec<[usize; 8]>;
 /// Subscribers, each with an anchor of its own that changed.
 type Disturbed = SmallVec<[(SubscriberId, TopicId); 4]>;
 
@@ -52,7 +52,7 @@ impl SubscriberSet {
         changes: impl Iterator<Item = Change<'a>> + Clone,
         deltas: &mut Deltas,
     ) {
-        let mut router = Router::new(after, &self.limits);
+        let mut router = RowRouter::new(after, &self.limits);
         for change in changes.clone() {
             change
                 .new
@@ -140,7 +140,7 @@ impl SubscriberSet {
         Budget::new(self.limits.commit_work_max.min(MOVE_WORK_MAX))
     }
 
-    fn count_move(&mut self, id: SubscriberId, movers: &Movers, work: usize) {
+    fn count_move(&mut self, id: SubscriberId, movers: &ReboundQueries, work: usize) {
         let subscriber = &mut self.subscribers[SlotId(id)];
         for &position in movers {
             subscriber.subscriptions[position].move_work += work / movers.len();
@@ -155,7 +155,7 @@ impl SubscriberSet {
     #[inline]
     fn disturbed_anchors<'a>(
         &mut self,
-        router: &mut Router<'a, '_>,
+        router: &mut RowRouter<'a, '_>,
         changes: impl Iterator<Item = Change<'a>> + Clone,
     ) -> Disturbed {
         let mut anchors = AnchorIds::new();
@@ -179,7 +179,7 @@ impl SubscriberSet {
     #[inline]
     fn add_hit_anchors<'a>(
         &mut self,
-        router: &mut Router<'a, '_>,
+        router: &mut RowRouter<'a, '_>,
         (changes, can_close): (impl Iterator<Item = Change<'a>>, bool),
         anchors: &mut AnchorIds,
     ) -> bool {
@@ -250,7 +250,7 @@ impl SubscriberSet {
         after: WorldAt,
         anchors: &[(SubscriberId, TopicId)],
         deltas: &mut Deltas,
-    ) -> Option<(SubscriberId, ViewMove, Movers)> {
+    ) -> Option<(SubscriberId, ViewMove, ReboundQueries)> {
         let (id, budget) = (anchors[0].0, self.move_budget());
         self.topics.prefetch_subject(anchors[0].1);
         for subscription in &self.subscribers[SlotId(id)].subscriptions {
@@ -271,7 +271,7 @@ impl SubscriberSet {
         let old = subscriber.topics();
         // They arrive while the queries are bound.
         old.iter().for_each(|&topic| self.topics.prefetch(topic));
-        let (mut movers, mut bound) = (Movers::new(), Ok(()));
+        let (mut movers, mut bound) = (ReboundQueries::new(), Ok(()));
         for (position, subscription) in subscriber.subscriptions.iter_mut().enumerate() {
             let is_disturbed = |&topic: &TopicId| anchors.binary_search(&(id, topic)).is_ok();
             if subscription.topics.iter().any(is_disturbed) && bound.is_ok() {
@@ -330,14 +330,14 @@ impl SubscriberSet {
     #[cold]
     fn evict_broken(
         &mut self,
-        (causes, overgrown): (SmallVec<[Cause; 1]>, bool),
+        (causes, overgrown): (SmallVec<[WorkCause; 1]>, bool),
         view_moves: &ViewMoves,
         deltas: &mut Deltas,
     ) {
         let is_incomplete = |id: &TopicId| {
             let topic = &self.topics[*id];
             let mut is_incomplete = causes
-                .binary_search(&Cause::TopicGroup(topic.group))
+                .binary_search(&WorkCause::TopicGroup(topic.group))
                 .is_ok();
             (self.topics)
                 .for_each_cause(*id, |it| is_incomplete |= causes.binary_search(&it).is_ok());

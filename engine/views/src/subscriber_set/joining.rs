@@ -3,8 +3,8 @@
 //! They are read only if a value has gained its first partner for some topic, or lost its last.
 
 use super::matching::Matching;
-use crate::cause::Cause;
 use crate::topics::{Fit, TopicGroup, TopicGroupId, Topics};
+use crate::work_cause::WorkCause;
 use foldhash::fast::FixedState;
 use hashbrown::{HashMap, HashSet};
 use std::cell::RefCell;
@@ -20,7 +20,7 @@ pub(super) struct Joins {
     /// The work of each search for rows, and whether they could all be routed.
     searches: HashMap<Vec<Selection>, (usize, bool), FixedState>,
     /// The causes that have counted each, by its hash.
-    counted: HashSet<(Cause, u64), FixedState>,
+    counted: HashSet<(WorkCause, u64), FixedState>,
     steady: RefCell<Steady>,
 }
 
@@ -170,7 +170,7 @@ impl<'a> Matching<'a, '_, '_> {
         topics: &Topics,
         (group, position): (&TopicGroup, usize),
         partner: &Partner,
-    ) -> Vec<Cause> {
+    ) -> Vec<WorkCause> {
         let (router, mut causes) = (&self.router, Vec::new());
         let mut try_filter = |filter: &Filter, cause| {
             // Only the columns that other topics test may have led here.
@@ -189,7 +189,7 @@ impl<'a> Matching<'a, '_, '_> {
                 Fit::No => router.count_try(None, work::SEARCH),
                 _ => try_filter(
                     &topics[topic].selection().semi_joins[position].filter,
-                    Cause::Topic(topic),
+                    WorkCause::Topic(topic),
                 ),
             });
         } else {

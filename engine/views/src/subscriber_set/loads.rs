@@ -4,7 +4,7 @@
 //! for a while. It loses nothing by that, so the counts need only be rough. They are of work rather
 //! than of a clock's time, which would cost more to read than most tries do.
 
-use crate::cause::Cause;
+use crate::work_cause::WorkCause;
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
@@ -35,7 +35,7 @@ pub(crate) struct Loads {
     /// The world's, so that a node which is catching up judges as a live one does.
     time: Moment,
     written_rows: u64,
-    shared: HashMap<Cause, Shared, FixedState>,
+    shared: HashMap<WorkCause, Shared, FixedState>,
     common_full_at: Moment,
     /// When each player's [`SHARE`] is full again.
     full_at: ByPlayer<Moment>,
@@ -73,12 +73,12 @@ impl Loads {
         player.is_some_and(|it| self.heavy_until.get(&it) > Some(&self.time))
     }
 
-    pub fn hold(&mut self, cause: Cause, player: Identity) {
+    pub fn hold(&mut self, cause: WorkCause, player: Identity) {
         let holders = &mut self.shared.entry(cause).or_default().holders;
         *holders.entry(player).or_default() += 1;
     }
 
-    pub fn release(&mut self, cause: Cause, player: Identity) {
+    pub fn release(&mut self, cause: WorkCause, player: Identity) {
         let Entry::Occupied(mut shared) = self.shared.entry(cause) else {
             unreachable!("it was held");
         };
@@ -91,7 +91,7 @@ impl Loads {
 
     /// Counts work for all who hold `cause`.
     #[inline]
-    pub fn add_shared(&mut self, cause: Cause, work: usize) {
+    pub fn add_shared(&mut self, cause: WorkCause, work: usize) {
         let Some(shared) = self.shared.get_mut(&cause) else {
             return;
         };
@@ -133,14 +133,14 @@ impl Loads {
     }
 
     /// The causes that no player holds but heavy ones, each with how many times they do.
-    pub fn causes_of_heavy(&self) -> impl Iterator<Item = (Cause, u32)> {
+    pub fn causes_of_heavy(&self) -> impl Iterator<Item = (WorkCause, u32)> {
         let all = self.shared.iter();
         let theirs = all.filter(|(_, it)| it.holders.keys().all(|&it| self.is_heavy(Some(it))));
         theirs.map(|(&cause, it)| (cause, it.holders.values().sum()))
     }
 
     /// Since it was first held.
-    pub fn work_for(&self, cause: Cause) -> usize {
+    pub fn work_for(&self, cause: WorkCause) -> usize {
         self.shared.get(&cause).map_or(0, |it| it.work)
     }
 }

@@ -6,11 +6,11 @@
 use super::counts::ChangedCounts;
 use super::joining::Joins;
 use super::loads::Loads;
-use super::routing::{Hit, LONG_SEARCHES_MAX, Router, merge};
+use super::routing::{Hit, LONG_SEARCHES_MAX, RowRouter, merge};
 use crate::Limits;
-use crate::cause::Cause;
 use crate::deltas::{Sides, TopicId};
 use crate::topics::{Boundary, BoundaryMove, Role, Topics};
+use crate::work_cause::WorkCause;
 use foldhash::fast::FixedState;
 use hashbrown::HashSet;
 use smallvec::SmallVec;
@@ -25,7 +25,7 @@ pub(super) const SEMI_JOIN_WORK_PER_ROW: usize = 64;
 const UNCOUNTED_WORK_PER_ROW: usize = 256;
 
 pub(super) struct Matching<'a, 'b, 'r> {
-    pub router: &'r mut Router<'a, 'b>,
+    pub router: &'r mut RowRouter<'a, 'b>,
     /// Those that some topic has. A row that was not written is its own old and new value.
     pub rows: SmallVec<[Change<'a>; 4]>,
     /// Sorted by row, with one at most for each row and topic.
@@ -52,7 +52,7 @@ pub(super) struct Matched<'a> {
 impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
     /// `hits` is an empty buffer.
     #[inline]
-    pub fn new(router: &'r mut Router<'a, 'b>, loads: &'r mut Loads, hits: Vec<Hit>) -> Self {
+    pub fn new(router: &'r mut RowRouter<'a, 'b>, loads: &'r mut Loads, hits: Vec<Hit>) -> Self {
         Matching {
             router,
             rows: SmallVec::new(),
@@ -245,7 +245,7 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
             .map(|&hit| self.within(topics, hit, None).growth())
             .sum();
         let (after, spec) = (self.router.after, &topics[id].ranking()?.spec);
-        let (table, limit, cause) = (spec.table, spec.limit, Cause::Topic(id));
+        let (table, limit, cause) = (spec.table, spec.limit, WorkCause::Topic(id));
         self.router
             .count_try(Some(cause), hits.len() * work::RANKED_ROW);
         if topics[id].born == after.offset {
@@ -290,7 +290,7 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
 /// Hands over the router's readings. The rest of the commit does nothing for the topics that only
 /// heavy players hold.
 #[inline]
-pub(super) fn report(router: &mut Router, loads: &mut Loads, topics: &mut Topics) {
+pub(super) fn report(router: &mut RowRouter, loads: &mut Loads, topics: &mut Topics) {
     let verdicts = loads.verdicts;
     while let Some((cause, work)) = router.readings.get_mut().pop() {
         loads.add_shared(cause, work);
@@ -303,7 +303,7 @@ pub(super) fn report(router: &mut Router, loads: &mut Loads, topics: &mut Topics
 #[cold]
 fn unlist_those_of_heavy(loads: &Loads, topics: &mut Topics) {
     for (cause, holds) in loads.causes_of_heavy() {
-        if let Cause::Topic(topic) = cause
+        if let WorkCause::Topic(topic) = cause
             && topics[topic].holders == holds
         {
             topics.unlist(topic);

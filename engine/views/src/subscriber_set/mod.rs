@@ -1,6 +1,5 @@
 //! Connections that commits keep up to date together, and the topics that they hold.
 
-mod apart;
 mod commit;
 mod counts;
 mod joining;
@@ -9,6 +8,7 @@ mod loads;
 mod matching;
 mod overlaps;
 mod oversized;
+mod permission_changes;
 mod routing;
 mod sliding;
 mod subscriber;

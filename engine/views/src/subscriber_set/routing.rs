@@ -2,9 +2,9 @@
 
 use super::matching::SEMI_JOIN_WORK_PER_ROW;
 use crate::Limits;
-use crate::cause::Cause;
 use crate::deltas::{Sides, TopicId};
 use crate::topics::{Fit, TopicGroupId, Topics};
+use crate::work_cause::WorkCause;
 use foldhash::fast::FixedState;
 use hashbrown::{HashMap, HashSet};
 use smallvec::SmallVec;
@@ -31,7 +31,7 @@ pub(super) struct Hit {
 type KnownSemiJoins<'t> = HashMap<&'t SemiJoin, bool, FixedState>;
 
 /// For one transaction.
-pub(super) struct Router<'a, 'b> {
+pub(super) struct RowRouter<'a, 'b> {
     /// The world after the transaction. Each search replaces its budget.
     pub after: WorldAt<'a, 'b>,
     pub search_work_max: usize,
@@ -39,9 +39,9 @@ pub(super) struct Router<'a, 'b> {
     /// What is left for searches that are not short. A short one never fails.
     long_work_left: Cell<usize>,
     /// For the loads to take.
-    pub readings: RefCell<SmallVec<[(Cause, usize); 4]>>,
+    pub readings: RefCell<SmallVec<[(WorkCause, usize); 4]>>,
     /// Too much had to be read to keep the topics with these causes exact.
-    pub broken: RefCell<SmallVec<[Cause; 1]>>,
+    pub broken: RefCell<SmallVec<[WorkCause; 1]>>,
     /// Of searches, and of all else.
     pub searched: Cell<usize>,
     pub tried: Cell<usize>,
@@ -49,10 +49,10 @@ pub(super) struct Router<'a, 'b> {
     pub uncounted_until: usize,
 }
 
-impl<'a, 'b> Router<'a, 'b> {
+impl<'a, 'b> RowRouter<'a, 'b> {
     #[inline]
     pub fn new(after: WorldAt<'a, 'b>, limits: &Limits) -> Self {
-        Router {
+        RowRouter {
             after,
             search_work_max: limits.commit_work_max,
             searches_work_max: limits.searches_work_max,
@@ -119,7 +119,7 @@ impl<'a, 'b> Router<'a, 'b> {
         }
         let mut known = KnownSemiJoins::default();
         let mut check = |topic: TopicId, fit: Fit| {
-            let cause = (!search.exact).then_some(Cause::Topic(topic));
+            let cause = (!search.exact).then_some(WorkCause::Topic(topic));
             let has_row = match fit {
                 Fit::No => return self.count_try(cause, work::SEARCH),
                 Fit::Maybe if search.boxed => topics[topic].selection().filter.matches(table, row),
@@ -143,7 +143,7 @@ impl<'a, 'b> Router<'a, 'b> {
                 Fit::Maybe if !tried.insert(topic) => check(topic, Fit::No),
                 _ => check(topic, fit),
             };
-            self.search_for(Cause::TopicGroup(id), world_at, |world_at| {
+            self.search_for(WorkCause::TopicGroup(id), world_at, |world_at| {
                 for partners in group.permitted_partners(joined, far) {
                     world_at.for_each(&partners, |partner| {
                         if self.passes_gate(world_at, (id, &semi_join.gate), (far, partner)) {
@@ -173,7 +173,7 @@ impl<'a, 'b> Router<'a, 'b> {
         };
         gate.passes_tests(row.0, row.1)
             && (gate.hints().is_empty()
-                || self.search_for(Cause::TopicGroup(group), at, passes_hints) == Some(true))
+                || self.search_for(WorkCause::TopicGroup(group), at, passes_hints) == Some(true))
     }
 
     #[inline]
@@ -189,7 +189,8 @@ impl<'a, 'b> Router<'a, 'b> {
         (table, row): (&Table, &[u8]),
         known: &mut KnownSemiJoins<'t>,
     ) -> bool {
-        let (Selection { filter, semi_joins }, cause) = (topics[id].selection(), Cause::Topic(id));
+        let (Selection { filter, semi_joins }, cause) =
+            (topics[id].selection(), WorkCause::Topic(id));
         let holds = |semi_join| {
             self.search_for(cause, world_at, |at| {
                 at.semi_join_holds(semi_join, (table, row))
@@ -235,7 +236,7 @@ impl<'a, 'b> Router<'a, 'b> {
     /// Runs a search for the topics with one cause. `None` if it was too long, which breaks them.
     pub fn search_for<T>(
         &self,
-        cause: Cause,
+        cause: WorkCause,
         world_at: WorldAt<'a, '_>,
         search: impl FnOnce(WorldAt<'a, '_>) -> T,
     ) -> Option<T> {
@@ -284,14 +285,14 @@ impl<'a, 'b> Router<'a, 'b> {
 
     /// For work that has been counted already.
     #[inline]
-    pub fn put_down_to(&self, cause: Cause, work: usize) {
+    pub fn put_down_to(&self, cause: WorkCause, work: usize) {
         if self.work() >= self.uncounted_until {
             self.readings.borrow_mut().push((cause, work));
         }
     }
 
     #[inline]
-    pub fn count_try(&self, cause: Option<Cause>, work: usize) {
+    pub fn count_try(&self, cause: Option<WorkCause>, work: usize) {
         self.tried.set(self.tried.get() + work);
         cause.inspect(|&cause| self.put_down_to(cause, work));
     }
@@ -300,7 +301,10 @@ impl<'a, 'b> Router<'a, 'b> {
     #[inline]
     pub fn count_look_up(&self, topics: &Topics, group: TopicGroupId, table: TableId) {
         let is_crowded = topics.interest(table).is_crowded();
-        self.count_try(is_crowded.then_some(Cause::TopicGroup(group)), work::SEARCH);
+        self.count_try(
+            is_crowded.then_some(WorkCause::TopicGroup(group)),
+            work::SEARCH,
+        );
     }
 }
 

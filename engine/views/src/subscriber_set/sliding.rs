@@ -3,7 +3,7 @@
 //! Binding them again would make and compare all the connection's topics. This touches only the cells that
 //! come and go. They are as many and of the same groups, so the connection's limits and loads stay as they are.
 
-use super::commit::Movers;
+use super::commit::ReboundQueries;
 use super::view_move::ViewMove;
 use super::{SubscriberId, SubscriberSet, TopicIds};
 use crate::Deltas;
@@ -32,7 +32,7 @@ impl SubscriberSet {
         after: WorldAt,
         (id, anchor): (SubscriberId, TopicId),
         deltas: &mut Deltas,
-    ) -> Option<(ViewMove, Movers)> {
+    ) -> Option<(ViewMove, ReboundQueries)> {
         let windows = self.find_cells(after, (id, anchor))?;
         (self.cells.iter()).for_each(|it| self.topics.foresee(it.role, &it.selection));
         let subscriber = &mut self.subscribers[SlotId(id)];

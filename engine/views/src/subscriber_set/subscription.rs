@@ -3,7 +3,7 @@
 use super::TopicIds;
 use crate::anchors::WorstCase;
 use crate::deltas::TopicId;
-use crate::encoder::Output;
+use crate::encoder::CacheOutput;
 use crate::plans::{Plans, Prepared};
 use crate::topics::{RankingSpec, Role, Topics, sole_code};
 use hashbrown::HashSet;
@@ -135,7 +135,7 @@ impl Subscription {
     pub fn role(&self) -> Role {
         match self.prepared.plan.count() {
             Some(_) => Role::Count(self.shape_id()),
-            None => Role::Rows(Output {
+            None => Role::Rows(CacheOutput {
                 shape: self.shape_id(),
                 columns: self.columns(),
             }),

@@ -1,7 +1,7 @@
 //! The rows that enter and leave when a connection's topics change.
 
-use super::apart::RowsApart;
 use super::overlaps::Overlaps;
+use super::permission_changes::RowsApart;
 use super::{TopicIds, lacking};
 use crate::deltas::TopicId;
 use crate::topics::{ENCODED_BYTES_MAX, RankingReader, Subject, Topics};

@@ -1,7 +1,7 @@
 //! What the topics of one group have in common.
 
 use super::index::{Filing, short_code};
-use crate::encoder::{Encoder, Output};
+use crate::encoder::{CacheOutput, Encoder};
 use worldkeep_query::{Gate, Hint, Selection, SemiJoin, SemiJoinKind, SemiJoinTurn, Table};
 use worldkeep_schema::{ColumnMask, TableId};
 
@@ -9,7 +9,7 @@ use worldkeep_schema::{ColumnMask, TableId};
 #[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
 pub(crate) enum Role {
     /// Connections get these columns of its rows.
-    Rows(Output),
+    Rows(CacheOutput),
     /// Connections get the number of its rows, in this shape.
     Count(TableId),
     /// Connections are bound again when these columns of its rows change.
@@ -23,7 +23,7 @@ impl Role {
     #[inline]
     pub fn shape(self) -> Option<TableId> {
         match self {
-            Role::Rows(Output { shape, .. }) | Role::Count(shape) => Some(shape),
+            Role::Rows(CacheOutput { shape, .. }) | Role::Count(shape) => Some(shape),
             _ => None,
         }
     }

@@ -6,9 +6,9 @@ use super::TopicGroupId;
 use super::form::{Form, Join, Role, Search};
 use super::index::{Fit, TopicIndex, short_code_of_row};
 use super::permits::Permits;
-use crate::cause::Cause;
 use crate::deltas::{Sides, TopicId};
 use crate::encoder::Encoder;
+use crate::work_cause::WorkCause;
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
@@ -55,7 +55,7 @@ struct Joins {
 type FixedMap<K, V> = HashMap<K, V, FixedState>;
 /// How many topics have each.
 type Counts<K> = FixedMap<K, isize>;
-type SemiJoinFilters = Counts<(Filter, Cause)>;
+type SemiJoinFilters = Counts<(Filter, WorkCause)>;
 
 /// Changes the value of `key`, and drops it unless `change` returns true.
 fn update<K: Eq + Hash, V: Default>(
@@ -264,7 +264,7 @@ impl TopicGroup {
             .enumerate();
         for (at, filter) in filters.filter(|(at, _)| search.driver != Some(*at)) {
             let columns = filter.equal & filter.safe_columns();
-            let counted = (filter.clone(), Cause::of_semi_join(id, at, filter));
+            let counted = (filter.clone(), WorkCause::of_semi_join(id, at, filter));
             update(&mut joins.semi_join_filters[at], columns, |keyed| {
                 update(keyed, filter.key_in(columns, &tables[1 + at]), |it| {
                     count(it, counted, step)
@@ -278,7 +278,7 @@ impl TopicGroup {
         &self,
         position: usize,
         (table, row): (&Table, &[u8]),
-    ) -> impl Iterator<Item = &(Filter, Cause)> {
+    ) -> impl Iterator<Item = &(Filter, WorkCause)> {
         let by_columns = self.joins.semi_join_filters[position].iter();
         let keyed =
             by_columns.filter_map(move |(&columns, keyed)| keyed.get(&table.key_of(row, columns)));

@@ -4,7 +4,7 @@
 //! A topic is filed only by its [safe columns](Filter::safe_columns), so that which topics a hidden
 //! row finds does not depend on what their players have guessed.
 
-use super::boxes::{Boxes, DIMENSIONS_MAX, Extent, Point, Stabbed};
+use super::r_tree::{Boxes, DIMENSIONS_MAX, Extent, Point, Stabbed};
 use crate::FlatMap;
 use crate::deltas::TopicId;
 use foldhash::quality::RandomState;

@@ -3,13 +3,13 @@
 //! A topic lives from [`Topics::selection`] or [`Topics::ranking`] until a [`Topics::sweep`] finds
 //! it unheld. So work that fails half way leaves nothing behind, and ids stay valid between sweeps.
 
-mod boxes;
 mod encoded;
 mod form;
 mod group;
 mod index;
 mod kept_order;
 mod permits;
+mod r_tree;
 mod ranking;
 
 pub(crate) use encoded::ENCODED_BYTES_MAX;
@@ -21,8 +21,8 @@ pub(crate) use ranking::{
 };
 
 use crate::Limits;
-use crate::cause::Cause;
 use crate::deltas::TopicId;
+use crate::work_cause::WorkCause;
 use encoded::{Encoded, Freshness};
 use form::Form;
 use hashbrown::{DefaultHashBuilder, HashMap};
@@ -415,19 +415,19 @@ impl Topics {
 
     /// Visits all that commits work for on a topic's behalf.
     #[inline]
-    pub fn for_each_cause(&self, id: TopicId, mut visit: impl FnMut(Cause)) {
+    pub fn for_each_cause(&self, id: TopicId, mut visit: impl FnMut(WorkCause)) {
         let topic = &self[id];
         let Some(search) = &self[topic.group].form.search else {
-            return visit(Cause::Topic(id));
+            return visit(WorkCause::Topic(id));
         };
-        visit(Cause::TopicGroup(topic.group));
+        visit(WorkCause::TopicGroup(topic.group));
         if search.exact {
             return;
         }
-        visit(Cause::Topic(id));
+        visit(WorkCause::Topic(id));
         for (position, semi_join) in topic.selection().semi_joins.iter().enumerate() {
             if search.driver != Some(position) {
-                visit(Cause::of_semi_join(
+                visit(WorkCause::of_semi_join(
                     topic.group,
                     position,
                     &semi_join.filter,

@@ -5,8 +5,8 @@
 //! permit would cost as much as there are connections. So each small permit lists the joined values of
 //! its rows, and a join looks only under those that list its value, and under the large ones.
 
-use super::boxes::{Boxes, DIMENSIONS_MAX, Extent, Point, Stabbed};
 use super::index::{FAR, safe_ranges};
+use super::r_tree::{Boxes, DIMENSIONS_MAX, Extent, Point, Stabbed};
 use crate::deltas::TopicId;
 use foldhash::quality::FixedState;
 use hashbrown::HashMap;

@@ -1,9 +1,9 @@
 //! One-off queries. They have nothing to do with a connection's cache, and go on while that is behind.
 
 use super::Views;
-use crate::answer::Answer;
 use crate::limits::UNSLICED_WORK_MAX;
-use crate::{ConnectionId, explain, once, timer_tables};
+use crate::sliced_answer::SlicedAnswer;
+use crate::{ConnectionId, brief_answer, explain, timer_tables};
 use worldkeep_protocol::{Query, QueryError, Rows};
 use worldkeep_schema::Principal;
 use worldkeep_search::{Budget, UNLIMITED};
@@ -60,7 +60,7 @@ impl Views {
             .get(latest.catalog, (&query.text, principal.admin), budget)?;
         if !prepared.plan.has_rules() {
             let brief = Budget::new(self.limits.brief_work);
-            let rows = once::answer(
+            let rows = brief_answer::answer(
                 latest.spending(&brief),
                 (&prepared.plan, query),
                 principal.identity,
@@ -70,8 +70,10 @@ impl Views {
                 return rows.map(Some);
             }
         }
-        self.answers
-            .insert(connection, Answer::new(prepared, principal, latest.offset));
+        self.answers.insert(
+            connection,
+            SlicedAnswer::new(prepared, principal, latest.offset),
+        );
         self.answer_within(world, (connection, principal), query, budget)
     }
 }

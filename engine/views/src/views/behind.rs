@@ -1,7 +1,7 @@
 //! A connection that commits do not keep up to date, and what its cache must get before it goes on.
 
 use super::missed_events::MissedEvents;
-use crate::catch_up::{CatchUp, Transaction};
+use crate::catch_up::{CatchUp, MissedTransaction};
 use crate::subscriber_set::blame;
 use worldkeep_protocol::{QueryError, QueryId};
 use worldkeep_query::too_large;
@@ -34,7 +34,7 @@ pub(super) enum Cache {
 
 pub(super) struct Resume {
     pub from: Offset,
-    pub transactions: Vec<Transaction>,
+    pub transactions: Vec<MissedTransaction>,
     pub bytes: usize,
 }
 

@@ -2,7 +2,7 @@
 
 use super::Views;
 use crate::limits::UNSLICED_WORK_MAX;
-use crate::{once, timer_tables};
+use crate::{brief_answer, timer_tables};
 use worldkeep_protocol::{Edit, Query, QueryError};
 use worldkeep_query::{EditStatement, contain_panic};
 use worldkeep_schema::{Offset, Principal};
@@ -15,7 +15,7 @@ impl Views {
     pub fn edit_of(world: &World, admin: Principal, statement: &Query) -> Result<Edit, QueryError> {
         let catalog = &worldkeep_query::Catalog::new(world.schema());
         let world_at = WorldAt {
-            recall: None,
+            deferred: None,
             lapses: None,
             catalog,
             world,
@@ -27,7 +27,7 @@ impl Views {
             true => timer_tables::answer(world_at, query, admin),
             false => {
                 let plan = catalog.plan(&query.text, admin.admin)?;
-                once::answer(world_at, (&plan, query), admin.identity)
+                brief_answer::answer(world_at, (&plan, query), admin.identity)
             }
         };
         let statement = contain_panic(|| EditStatement::parse(catalog, statement))?;

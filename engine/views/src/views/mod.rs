@@ -11,9 +11,9 @@ mod turn;
 pub use requests::{Arrival, CacheRows, Has, Need, Update};
 
 use crate::alterations::Alterations;
-use crate::answer::Answer;
 use crate::catch_up::CatchUp;
 use crate::plans::Plans;
+use crate::sliced_answer::SlicedAnswer;
 use crate::subscriber_set::SubscriberSet;
 use crate::{ConnectionId, DeltaSteps, Deltas, Limits};
 use behind::{AWAY_EVENTS_WORK_MAX, Behind, Cache, EVENTS_WORK_MAX};
@@ -39,7 +39,7 @@ pub struct Views {
     arrivals: arrivals::Arrivals,
     evicted: Vec<(ConnectionId, Eviction)>,
     changes: HashMap<ConnectionId, VecDeque<requests::Change>>,
-    answers: HashMap<ConnectionId, Answer>,
+    answers: HashMap<ConnectionId, SlicedAnswer>,
     /// Outside commits.
     work: usize,
 }
@@ -87,7 +87,7 @@ impl Past {
             history: &self.history,
             offset: world.offset(),
             budget,
-            recall: None,
+            deferred: None,
             lapses: None,
         }
     }

@@ -7,7 +7,7 @@ use super::Views;
 use super::arrivals::Awaited;
 use super::behind::{AWAY_EVENTS_WORK_MAX, Behind, Cache, EVENTS_WORK_MAX, Resume};
 use super::turn::Turn;
-use crate::catch_up::{CatchUp, Slice, Transaction};
+use crate::catch_up::{CatchUp, MissedTransaction, Slice};
 use crate::subscriber_set::{SubscribedQuery, check_ids};
 use crate::{ConnectionId, DeltaSteps, Deltas};
 use worldkeep_protocol::{Query, QueryChange, QueryError, QueryId, TableShape};
@@ -55,7 +55,7 @@ pub enum Need {
 pub enum Update {
     /// Its cache goes on from the offset that it came with.
     Resumed(Vec<TableShape>),
-    Transaction(Transaction),
+    Transaction(MissedTransaction),
     Snapshot {
         rows: CacheRows,
         /// An error for each query that it newly leaves out.

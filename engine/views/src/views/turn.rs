@@ -6,7 +6,7 @@
 
 use super::behind::{AWAY_EVENTS_WORK_MAX, Behind, Cache, EVENTS_WORK_MAX};
 use super::requests::{CacheRows, Change, Need, Update};
-use crate::catch_up::{CatchUp, Found, Slice, Transaction};
+use crate::catch_up::{CatchUp, Found, MissedTransaction, Slice};
 use crate::subscriber_set::{SubscribedQuery, Subscriber, SubscriberSet, blame};
 use crate::{ConnectionId, Deltas};
 use std::collections::VecDeque;
@@ -225,7 +225,7 @@ impl Turn<'_> {
         self.allow(Need::Reading)
     }
 
-    fn pass_on(&mut self, behind: &mut Behind, transaction: Transaction) {
+    fn pass_on(&mut self, behind: &mut Behind, transaction: MissedTransaction) {
         let (Cache::Resuming(resume), limits) = (&mut behind.cache, self.slice.limits) else {
             return self.updates.push(Update::Transaction(transaction));
         };

@@ -46,7 +46,7 @@ pub struct Stage {
 }
 
 pub struct Resumed {
-    pub transactions: Vec<worldkeep_views::Transaction>,
+    pub transactions: Vec<worldkeep_views::MissedTransaction>,
 }
 
 pub struct Writes<'a, 'w>(pub &'a mut Transaction<'w>);

@@ -5,7 +5,7 @@ use crate::stage::{ADMIN, Stage, identity};
 use crate::tables::{game, numbers, schema, table};
 use worldkeep_protocol::{Query, QueryChange, QueryId};
 use worldkeep_schema::{Field, Timestamp, Type, Value};
-use worldkeep_views::Transaction;
+use worldkeep_views::MissedTransaction;
 
 pub fn around(table: &str, me: u32) -> Query {
     let text = format!(
@@ -271,7 +271,7 @@ fn a_resume_replays_with_the_permissions_of_each_offset() {
     let told = resumed
         .transactions
         .iter()
-        .map(|Transaction { offset, ops, .. }| {
+        .map(|MissedTransaction { offset, ops, .. }| {
             cache.apply(ops);
             format!("{}: {}", offset.0 - since.0, cache.told.join(", "))
         });

@@ -14,7 +14,7 @@ use arguments::KeyArguments;
 use arrayvec::ArrayVec;
 use trails::Trails;
 use worldkeep_schema::Reader;
-use worldkeep_state::{CacheLine, CallInput, Hints, Prefetcher, Transaction, World};
+use worldkeep_state::{CacheLine, CallInput, PlaceHints, Prefetcher, Transaction, World};
 
 #[derive(Default)]
 pub(crate) struct Foresight {
@@ -53,7 +53,7 @@ impl Foresight {
     }
 
     #[inline]
-    pub(crate) fn hints(&self, call: &CallInput<'_>) -> Hints {
+    pub(crate) fn hints(&self, call: &CallInput<'_>) -> PlaceHints {
         self.trails.get(call.stream).copied().unwrap_or_default()
     }
 
@@ -71,7 +71,7 @@ impl Foresight {
     fn look(&mut self, coming: Coming<'_>, world: &World) {
         (self.inputs_ahead, self.will_run) = (0, coming.will_run);
         let mut prefetcher = Prefetcher::new(world);
-        let mut trails = ArrayVec::<&Hints, { Prefetcher::GROUP }>::new();
+        let mut trails = ArrayVec::<&PlaceHints, { Prefetcher::GROUP }>::new();
         'scan: for mut piece in coming.pieces().map(Reader::new) {
             while !piece.is_empty() {
                 let Ok(Some(call)) = CallInput::read(&mut piece) else {

@@ -2,7 +2,7 @@
 //! ones, such as the player's own.
 
 use worldkeep_schema::{StreamId, TableId};
-use worldkeep_state::{Found, Hints, RowPlace};
+use worldkeep_state::{PlaceHints, RowFinder, RowPlace};
 
 const PAGE_TRAILS: usize = 1 << 11;
 /// 32 MiB in all. With more streams in use than fit, some overwrite each other's.
@@ -10,7 +10,7 @@ const PAGES: usize = 1 << 9;
 
 #[derive(Clone, Copy, Default)]
 #[repr(align(32))]
-struct Trail(Hints);
+struct Trail(PlaceHints);
 
 /// By the low bits of the stream's id. Pages are made as they are needed, so nothing is copied.
 pub(super) struct Trails(Box<[Option<Box<[Trail; PAGE_TRAILS]>>; PAGES]>);
@@ -34,7 +34,7 @@ fn new_page() -> Box<[Trail; PAGE_TRAILS]> {
 
 impl Trails {
     #[inline]
-    pub(super) fn get(&self, stream: StreamId) -> Option<&Hints> {
+    pub(super) fn get(&self, stream: StreamId) -> Option<&PlaceHints> {
         let (page, position) = place_of(stream);
         Some(&self.0[page].as_ref()?[position].0)
     }
@@ -45,7 +45,7 @@ impl Trails {
     pub(super) fn note(
         &mut self,
         stream: StreamId,
-        found: &Found,
+        found: &RowFinder,
         is_named: impl Fn(TableId) -> bool,
     ) {
         let reads = found.unhinted_reads().iter().map(|&(place, _)| place);
@@ -63,7 +63,7 @@ impl Trails {
         let (page, position) = place_of(stream);
         let Trail(hints) = &mut self.0[page].get_or_insert_with(new_page)[position];
         let mut count = 0;
-        *hints = Hints::default();
+        *hints = PlaceHints::default();
         for place in places {
             if count < hints.len() && !hints.contains(&place) {
                 hints[count] = place;

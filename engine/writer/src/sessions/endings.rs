@@ -7,7 +7,7 @@ use crate::shares::Kind;
 use std::time::Duration;
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Identity, StreamId, Timestamp};
-use worldkeep_state::{Attachment, Cause, Ending, Session, Status};
+use worldkeep_state::{Attachment, Cause, Session, SessionEnding, Status};
 
 /// Why a session was ended, for a client that was between connections, or leaving its node for another.
 /// Otherwise the client would start it anew by itself, and the game would take that for a new sign-in.
@@ -76,11 +76,11 @@ impl Writer {
     #[cold]
     fn end_sessions(
         &mut self,
-        Ending {
+        SessionEnding {
             player,
             only,
             reason,
-        }: Ending,
+        }: SessionEnding,
     ) {
         let streams = self.world().streams_of(player, StreamId(0));
         let sessions = streams.map(|stream| *stream.session());

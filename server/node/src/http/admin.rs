@@ -12,7 +12,7 @@ use worldkeep_schema::{Codec, Outcome, Refusal};
 
 use super::calls::refusal_error;
 use super::error::{Answer, Json};
-use super::extract::{Admin, Empty, JsonBody, Observer, Options, Segment};
+use super::extract::{Admin, Empty, JsonBody, Observer, Options, PathSegment};
 use super::requests::unknown_until_cancelled;
 use super::{Gateway, HttpError, Shared};
 use crate::clock;
@@ -82,7 +82,7 @@ pub(super) async fn try_publish(
 pub(super) async fn publish_after(
     gateway: Shared,
     admin: Admin,
-    Segment(last): Segment,
+    PathSegment(last): PathSegment,
     options: Options<PublishOptions>,
     body: Body,
 ) -> Answer {

@@ -13,8 +13,8 @@ use worldkeep_schema::{CallDef, Codec, Outcome, Reader, Refusal, RequestId, Sche
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::error::{Answer, Json};
-use super::extract::{Caller, Empty, JsonBody, Options, Segment};
-use super::requests::{Request, as_outcome, parse_request_id, unknown};
+use super::extract::{Caller, Empty, JsonBody, Options, PathSegment};
+use super::requests::{RequestKind, as_outcome, parse_request_id, unknown};
 use super::session::{PATIENCE, Session};
 use super::{HttpError, Shared};
 
@@ -62,7 +62,7 @@ pub(super) async fn open_stream(
 
 pub(super) async fn call(
     State(gateway): Shared,
-    Segment(name): Segment,
+    PathSegment(name): PathSegment,
     caller: Caller,
     JsonBody(body): JsonBody<CallBody>,
 ) -> Answer {
@@ -83,7 +83,7 @@ pub(super) async fn call(
 /// Makes sure that a request never runs, unless it already has. The answer says which.
 pub(super) async fn cancel(
     State(gateway): Shared,
-    Segment(id): Segment,
+    PathSegment(id): PathSegment,
     caller: Caller,
     Options(decode): Options<DecodeAs>,
     _: JsonBody<Empty>,
@@ -94,7 +94,7 @@ pub(super) async fn cancel(
 
 pub(super) async fn look_up(
     State(gateway): Shared,
-    Segment(id): Segment,
+    PathSegment(id): PathSegment,
     caller: Caller,
     Options(decode): Options<DecodeAs>,
     _: JsonBody<Empty>,
@@ -152,7 +152,7 @@ impl Asked<'_> {
     }
 }
 
-impl Request for Asked<'_> {
+impl RequestKind for Asked<'_> {
     async fn make(&self, session: &mut Session) -> Result<Answer, HttpError> {
         let (id, schema) = (session.next_request(), Arc::clone(&session.schema));
         let action = match self.action(&schema) {

@@ -19,7 +19,9 @@ use super::calls::refusal_error;
 use super::error::{Answer, Json};
 use super::extract::{Admin, JsonBody, Options, read_body};
 use super::queries::bind;
-use super::requests::{Request, as_outcome, parse_request_id, unknown, unknown_until_cancelled};
+use super::requests::{
+    RequestKind, as_outcome, parse_request_id, unknown, unknown_until_cancelled,
+};
 use super::session::{PATIENCE, Session};
 use super::{Gateway, HttpError, Shared};
 use crate::threads::visit;
@@ -117,7 +119,7 @@ impl Statement<'_> {
     }
 }
 
-impl Request for Statement<'_> {
+impl RequestKind for Statement<'_> {
     async fn make(&self, session: &mut Session) -> Result<Answer, HttpError> {
         let Gateway {
             freshness, node, ..
@@ -253,7 +255,7 @@ impl Batch {
     }
 }
 
-impl Request for Batch {
+impl RequestKind for Batch {
     async fn make(&self, session: &mut Session) -> Result<Answer, HttpError> {
         let id = session.next_request();
         let outcome = send(

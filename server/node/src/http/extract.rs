@@ -213,9 +213,9 @@ fn uri_as_sent(uri: &Uri, headers: &HeaderMap) -> Result<Uri, HttpError> {
 }
 
 /// The one part of a path that varies.
-pub(super) struct Segment(pub String);
+pub(super) struct PathSegment(pub String);
 
-impl<S: Send + Sync> FromRequestParts<S> for Segment {
+impl<S: Send + Sync> FromRequestParts<S> for PathSegment {
     type Rejection = HttpError;
 
     async fn from_request_parts(request: &mut Parts, state: &S) -> Result<Self, HttpError> {

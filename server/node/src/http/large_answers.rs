@@ -27,8 +27,8 @@ struct Taken {
 }
 
 impl LargeAnswers {
-    pub fn begin(&self, caller: Principal) -> Arc<Answer> {
-        Arc::new(Answer {
+    pub fn begin(&self, caller: Principal) -> Arc<LargeAnswer> {
+        Arc::new(LargeAnswer {
             answers: self.clone(),
             caller,
             bytes: AtomicUsize::new(0),
@@ -40,13 +40,13 @@ impl LargeAnswers {
     }
 }
 
-pub(super) struct Answer {
+pub(super) struct LargeAnswer {
     answers: LargeAnswers,
     caller: Principal,
     bytes: AtomicUsize,
 }
 
-impl Answer {
+impl LargeAnswer {
     pub fn reserve(self: &Arc<Self>, bytes: usize) -> Result<Room, CloseReason> {
         let Principal { identity, admin } = self.caller;
         let mut taken = self.answers.taken();
@@ -75,7 +75,7 @@ impl Answer {
 }
 
 /// Gives its bytes back when it is dropped.
-pub(super) struct Room(Arc<Answer>, usize);
+pub(super) struct Room(Arc<LargeAnswer>, usize);
 
 impl Drop for Room {
     fn drop(&mut self) {
@@ -97,7 +97,7 @@ impl Drop for Room {
 pub(super) struct Text {
     bytes: Vec<u8>,
     room: Option<Room>,
-    answer: Arc<Answer>,
+    answer: Arc<LargeAnswer>,
 }
 
 impl Text {

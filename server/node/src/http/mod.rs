@@ -6,6 +6,7 @@
 
 mod admin;
 mod body_room;
+mod borrowed_session;
 mod calls;
 mod closing;
 mod console;
@@ -17,7 +18,6 @@ mod founding;
 mod freshness;
 mod health;
 mod large_answers;
-mod lease;
 mod metrics;
 mod pool;
 mod proxies;
@@ -60,7 +60,7 @@ use error::HttpError;
 use freshness::Freshness;
 use health::Probe;
 use large_answers::LargeAnswers;
-use pool::Pool;
+use pool::SessionPool;
 use unread_body::DrainOnDrop;
 use uploads::Uploads;
 
@@ -74,7 +74,7 @@ const HEADERS_BYTES_MAX: usize = 64 << 10;
 /// What every handler can reach.
 struct Gateway {
     node: Arc<Node>,
-    pool: Pool,
+    pool: SessionPool,
     probe: Probe,
     freshness: Freshness,
     large_answers: LargeAnswers,
@@ -87,7 +87,7 @@ type Shared = axum::extract::State<Arc<Gateway>>;
 
 pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener, check_successor: SuccessorCheck) {
     let gateway = Arc::new(Gateway {
-        pool: Pool::new(&node),
+        pool: SessionPool::new(&node),
         probe: Probe::default(),
         freshness: Freshness::default(),
         large_answers: LargeAnswers::default(),

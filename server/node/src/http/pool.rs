@@ -13,8 +13,8 @@ use worldkeep_schema::{Identity, StreamId};
 use worldkeep_state::{Input, is_early_stream};
 
 use super::HttpError;
+use super::borrowed_session::{BorrowedSession, WayBack};
 use super::extract::Caller;
-use super::lease::{Lease, WayBack};
 use super::session::Session;
 use crate::node::Node;
 use crate::threads::visit;
@@ -29,9 +29,9 @@ const SWEEP_PERIOD: Duration = Duration::from_secs(5);
 
 /// A session is only ever reused for the same identity and rights. The stream is set if the caller
 /// numbers its requests, and then serves no request without an ID.
-type Key = (Identity, bool, Option<StreamId>);
+type SessionKey = (Identity, bool, Option<StreamId>);
 
-pub(super) struct Pool {
+pub(super) struct SessionPool {
     node: Arc<Node>,
     idle: Arc<Mutex<Idle>>,
     spares: Spares,
@@ -39,21 +39,21 @@ pub(super) struct Pool {
 
 /// Streams that have no session and whose IDs no caller knows, with when each session ended.
 #[derive(Clone, Default)]
-struct Spares(Arc<Mutex<BTreeMap<(Key, StreamId), Instant>>>);
+struct Spares(Arc<Mutex<BTreeMap<(SessionKey, StreamId), Instant>>>);
 
 impl Spares {
-    fn all(&self) -> MutexGuard<'_, BTreeMap<(Key, StreamId), Instant>> {
+    fn all(&self) -> MutexGuard<'_, BTreeMap<(SessionKey, StreamId), Instant>> {
         self.0.lock().expect("a panic ends the process")
     }
 
-    fn put(&self, key: Key, stream: StreamId) {
+    fn put(&self, key: SessionKey, stream: StreamId) {
         let mut all = self.all();
         if all.len() < SPARE_STREAMS_MAX {
             all.insert((key, stream), Instant::now());
         }
     }
 
-    fn take(&self, key: Key) -> Option<StreamId> {
+    fn take(&self, key: SessionKey) -> Option<StreamId> {
         let (mut all, of_key) = (self.all(), (key, StreamId(0))..=(key, StreamId(u64::MAX)));
         let ((_, stream), _) = all.extract_if(of_key, |_, _| true).next()?;
         Some(stream)
@@ -63,15 +63,15 @@ impl Spares {
 #[derive(Default)]
 struct Idle {
     /// Numbered in the order in which they fell idle.
-    sessions: BTreeMap<u64, (Key, Session, Instant)>,
-    numbers: BTreeSet<(Key, u64)>,
+    sessions: BTreeMap<u64, (SessionKey, Session, Instant)>,
+    numbers: BTreeSet<(SessionKey, u64)>,
     last_number: u64,
 }
 
 impl Idle {
     /// In a full pool it takes the place of the one that has been idle longest, so that a crowd of
     /// visitors cannot keep a busy caller out.
-    fn insert(&mut self, key: Key, session: Session) {
+    fn insert(&mut self, key: SessionKey, session: Session) {
         self.last_number += 1;
         let number = self.last_number;
         self.sessions.insert(number, (key, session, Instant::now()));
@@ -90,7 +90,7 @@ impl Idle {
     }
 }
 
-impl Pool {
+impl SessionPool {
     pub fn new(node: &Arc<Node>) -> Self {
         Self {
             node: Arc::clone(node),
@@ -104,7 +104,7 @@ impl Pool {
         &self,
         caller: &Caller,
         stream: Option<StreamId>,
-    ) -> Result<Lease, HttpError> {
+    ) -> Result<BorrowedSession, HttpError> {
         self.take_if(caller, stream, |_| true).await
     }
 
@@ -113,7 +113,7 @@ impl Pool {
         &self,
         caller: &Caller,
         stream: Option<StreamId>,
-    ) -> Result<Lease, HttpError> {
+    ) -> Result<BorrowedSession, HttpError> {
         (self.take_if(caller, stream, |idle| idle.token == caller.token)).await
     }
 
@@ -123,7 +123,7 @@ impl Pool {
         caller: &Caller,
         stream: Option<StreamId>,
         fits: impl Fn(&Session) -> bool,
-    ) -> Result<Lease, HttpError> {
+    ) -> Result<BorrowedSession, HttpError> {
         let key = key(caller, stream);
         let mut idle = std::iter::from_fn(|| self.take_idle(key))
             // A draining node is about to close it, perhaps with a request under way.
@@ -131,9 +131,11 @@ impl Pool {
                 (session.catch_up() && !self.node.is_draining()).then_some(session)
             });
         match idle {
-            Some(session) if caller.principal.admin && fits(&session) => {
-                Ok(Lease::new(session, self.way_back(caller, key), false))
-            }
+            Some(session) if caller.principal.admin && fits(&session) => Ok(BorrowedSession::new(
+                session,
+                self.way_back(caller, key),
+                false,
+            )),
             // Only opening a session runs the connect hook, which may have banned its player since.
             Some(ref mut session) => {
                 session.if_unused = None;
@@ -155,10 +157,10 @@ impl Pool {
     async fn open(
         &self,
         caller: &Caller,
-        key: Key,
+        key: SessionKey,
         stream: Option<StreamId>,
         is_unused: bool,
-    ) -> Result<Lease, HttpError> {
+    ) -> Result<BorrowedSession, HttpError> {
         let (node, token) = (Arc::clone(&self.node), caller.token.clone());
         let spares = key.2.is_none().then(|| self.spares.clone());
         let unused = spares.clone().filter(|_| is_unused);
@@ -173,19 +175,23 @@ impl Pool {
             }
             let mut session = opened?;
             session.if_unused = spares.map(|spares| Box::new(move |it| spares.put(key, it)) as _);
-            Ok(Lease::new(session, way_back, true))
+            Ok(BorrowedSession::new(session, way_back, true))
         });
         opening.await.expect("a panic ends the process")
     }
 
     /// Takes a stream that the caller numbers over afresh, through the primary.
-    pub async fn reopen(&self, caller: &Caller, stream: StreamId) -> Result<Lease, HttpError> {
+    pub async fn reopen(
+        &self,
+        caller: &Caller,
+        stream: StreamId,
+    ) -> Result<BorrowedSession, HttpError> {
         let stream = Some(stream);
         self.open(caller, key(caller, stream), stream, false).await
     }
 
     /// A stream that the caller numbers needs none, since the next request names it.
-    fn way_back(&self, caller: &Caller, key: Key) -> Option<WayBack> {
+    fn way_back(&self, caller: &Caller, key: SessionKey) -> Option<WayBack> {
         let idle = Arc::clone(&self.idle);
         key.2.is_none().then(|| WayBack {
             node: Arc::clone(&self.node),
@@ -195,7 +201,7 @@ impl Pool {
     }
 
     /// A session for a request whose caller gave no ID, and will be told one.
-    pub async fn take_unique(&self, caller: &Caller) -> Result<Lease, HttpError> {
+    pub async fn take_unique(&self, caller: &Caller) -> Result<BorrowedSession, HttpError> {
         match self.take_for_call(caller, None).await? {
             mut session if is_early_stream(session.stream) => {
                 session.stay_out();
@@ -207,7 +213,7 @@ impl Pool {
 
     /// A new stream whose ID a world that is founded in this one's place will not issue. HTTP names
     /// no world, so the caller could not tell the two apart.
-    pub async fn open_unique(&self, caller: &Caller) -> Result<Lease, HttpError> {
+    pub async fn open_unique(&self, caller: &Caller) -> Result<BorrowedSession, HttpError> {
         let mut tries_left = 2;
         loop {
             let is_early = visit(&self.node.router.committed, |committed| {
@@ -227,7 +233,7 @@ impl Pool {
     }
 
     /// Only for a session with nothing under way.
-    pub fn put(&self, caller: &Caller, stream: Option<StreamId>, mut session: Lease) {
+    pub fn put(&self, caller: &Caller, stream: Option<StreamId>, mut session: BorrowedSession) {
         if stream.is_some() {
             // The caller knows its IDs.
             session.stay_out();
@@ -248,7 +254,7 @@ impl Pool {
         }
     }
 
-    fn take_idle(&self, key: Key) -> Option<Session> {
+    fn take_idle(&self, key: SessionKey) -> Option<Session> {
         let mut idle = self.idle();
         let &(_, latest) = idle.numbers.range((key, 0)..=(key, u64::MAX)).next_back()?;
         idle.remove(latest)
@@ -263,6 +269,6 @@ fn lock(idle: &Mutex<Idle>) -> MutexGuard<'_, Idle> {
     idle.lock().expect("a panic ends the process")
 }
 
-fn key(caller: &Caller, stream: Option<StreamId>) -> Key {
+fn key(caller: &Caller, stream: Option<StreamId>) -> SessionKey {
     (caller.principal.identity, caller.principal.admin, stream)
 }

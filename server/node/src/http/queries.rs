@@ -14,11 +14,11 @@ use worldkeep_schema::{
     Access, Codec, Field, Reader, Schema, TableKind, Type, Value, Visibility, limits,
 };
 
+use super::borrowed_session::BorrowedSession;
 use super::error::Json;
 use super::extract::{Caller, Empty, JSON_BYTES_MAX, JsonBody, Options, ReadAccess};
 use super::freshness::READ_AGE_MAX;
 use super::large_answers::Text;
-use super::lease::Lease;
 use super::{Gateway, HttpError, Shared, scans};
 
 /// Larger results are turned into JSON off the threads that answer handshakes.
@@ -143,7 +143,7 @@ async fn read_plain(
     gateway: &Gateway,
     caller: &Caller,
     (query, summary): (&Query, Option<&Summary>),
-    mut session: Lease,
+    mut session: BorrowedSession,
 ) -> Result<Result<Found, HttpError>, HttpError> {
     let count_query = |schema: &Schema| summary?.count_query(schema);
     let for_schema = |schema: &Schema| {
@@ -171,7 +171,7 @@ async fn session_to_read(
     gateway: &Gateway,
     caller: &Caller,
     age: Duration,
-) -> Result<Lease, HttpError> {
+) -> Result<BorrowedSession, HttpError> {
     let session = gateway.pool.take(caller, None).await?;
     if !session.is_fresh {
         gateway.freshness.wait(&gateway.node, age).await?;

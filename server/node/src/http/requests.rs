@@ -11,9 +11,9 @@ use worldkeep_schema::limits::REQUESTS_IN_FLIGHT_MAX;
 use worldkeep_schema::{Outcome, Refusal, RequestId, Schema};
 use worldkeep_state::{Stream, is_early_stream};
 
+use super::borrowed_session::BorrowedSession;
 use super::error::{Answer, Json};
 use super::extract::Caller;
-use super::lease::Lease;
 use super::session::Session;
 use super::{Gateway, HttpError};
 use crate::node::Node;
@@ -23,7 +23,7 @@ use crate::threads::visit;
 const LOOK_UP_PATIENCE: Duration = Duration::from_secs(2);
 
 /// One kind of request.
-pub(super) trait Request {
+pub(super) trait RequestKind {
     /// Makes it under the session's next ID. After the outer error the session is of no further
     /// use. The inner one is the request's.
     async fn make(&self, session: &mut Session) -> Result<Answer, HttpError>;
@@ -50,7 +50,7 @@ impl Gateway {
         &self,
         caller: &Caller,
         id: Option<RequestId>,
-        request: &impl Request,
+        request: &impl RequestKind,
     ) -> Answer {
         let stream = id.map(|id| id.stream);
         let mut session = match id {
@@ -84,7 +84,7 @@ impl Gateway {
 
     /// A session that was kept open may not know yet of a commit that another node has confirmed, so
     /// it denies nothing before this. Returns whether it may have learned more.
-    async fn freshen(&self, session: &mut Lease) -> Result<bool, HttpError> {
+    async fn freshen(&self, session: &mut BorrowedSession) -> Result<bool, HttpError> {
         if !session.is_fresh {
             self.freshness.wait(&self.node, Duration::ZERO).await?;
             session.refresh_schema().await?;
@@ -96,8 +96,8 @@ impl Gateway {
         &self,
         caller: &Caller,
         id: RequestId,
-        request: &impl Request,
-    ) -> Result<Lease, HttpError> {
+        request: &impl RequestKind,
+    ) -> Result<BorrowedSession, HttpError> {
         let session = self.pool.take_for_call(caller, Some(id.stream)).await?;
         // Another node may have served the stream since, and this one not have heard yet. So the
         // caller is told that the ID is unused only after asking the primary.
@@ -115,7 +115,7 @@ impl Gateway {
         &self,
         caller: &Caller,
         id: RequestId,
-        request: &impl Request,
+        request: &impl RequestKind,
         error: HttpError,
     ) -> Answer {
         let is_gone = error.body["code"] == "stream_gone";
@@ -144,7 +144,7 @@ impl Gateway {
         &self,
         caller: &Caller,
         id: RequestId,
-        request: &impl Request,
+        request: &impl RequestKind,
     ) -> Answer {
         let mut session = self.pool.take(caller, None).await?;
         let mut found = session.look_up(id).await?;
@@ -157,12 +157,12 @@ impl Gateway {
     }
 }
 
-/// The errors are as those of [`Request::make`].
+/// The errors are as those of [`RequestKind::make`].
 async fn attempt(
     node: &Node,
     session: &mut Session,
     id: RequestId,
-    request: &impl Request,
+    request: &impl RequestKind,
 ) -> Result<Answer, HttpError> {
     if id.sequence < session.next_sequence {
         let found = session.look_up(id).await?;
@@ -191,7 +191,7 @@ async fn answer_skip(
     node: &Node,
     session: &mut Session,
     id: RequestId,
-    request: &impl Request,
+    request: &impl RequestKind,
 ) -> Result<Answer, HttpError> {
     let out_of_order = |message| HttpError::new(StatusCode::CONFLICT, "out_of_order", message);
     // The session has just been opened through the primary, so this node is in the present history.
@@ -230,7 +230,7 @@ fn ended(id: RequestId) -> Json {
 
 /// The answer for an ID that an earlier request may have used.
 pub(super) fn judge(
-    request: &impl Request,
+    request: &impl RequestKind,
     id: RequestId,
     (found, origin): (Found, Origin),
     schema: &Schema,

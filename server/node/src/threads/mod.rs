@@ -1,6 +1,6 @@
 //! One thread for each part of the engine, and the mail between them.
 
-mod outgoing;
+mod mail_helper;
 pub(crate) mod replica;
 mod router;
 pub(crate) mod sessions;
@@ -20,7 +20,7 @@ use worldkeep_schema::Clock;
 
 use crate::clock;
 use crate::process::{self, Priority};
-use outgoing::{Outgoing, Usage};
+use mail_helper::{MailHelper, Usage};
 pub(crate) use router::{MailSender, Router, VoterAddresses};
 
 /// What the thread of part `P` receives.
@@ -103,8 +103,8 @@ fn spawn_with_helper<P: Part + 'static>(
 ) -> io::Result<()> {
     let mut mail_sender = MailSender::new(router);
     let deliver = move |mail_out: &mut MailOut| mail_sender.deliver(mail_out, None);
-    let outgoing = Outgoing::new(format!("{name}-mail"), Priority::High, deliver)?;
-    let send = move |mail_out: &mut MailOut, is_busy| outgoing.send(mail_out, is_busy);
+    let helper = MailHelper::new(format!("{name}-mail"), Priority::High, deliver)?;
+    let send = move |mail_out: &mut MailOut, is_busy| helper.send(mail_out, is_busy);
     spawn_resting(name, Priority::High, part, address, send, turn_min)
 }
 

@@ -47,14 +47,14 @@ impl Queued {
     }
 }
 
-enum Order {
+enum TunnelOrder {
     Send(Queued),
     Confirm,
     ProveAddress,
     Close,
 }
 
-type Address = Arc<Mailbox<(TunnelId, Order)>>;
+type Address = Arc<Mailbox<(TunnelId, TunnelOrder)>>;
 
 /// How one session thread reaches the tunnel threads.
 pub(crate) struct Tunnels {
@@ -105,7 +105,7 @@ impl Tunnels {
     pub fn send(&self, to: Tunnel, datagram: &[u8]) {
         let (thread, queue) = &self.threads[to.thread];
         if let Some(queued) = Queued::new(datagram, queue) {
-            thread.send((to.id, Order::Send(queued)));
+            thread.send((to.id, TunnelOrder::Send(queued)));
         }
     }
 
@@ -116,7 +116,7 @@ impl Tunnels {
             other.thread != tunnel.thread || !other.id.is_same_tunnel(tunnel.id)
         });
         let kept = kept.get_or_insert_with(|| {
-            thread.send((tunnel.id, Order::Confirm));
+            thread.send((tunnel.id, TunnelOrder::Confirm));
             KeptTunnel {
                 tunnel,
                 proved: None,
@@ -124,14 +124,14 @@ impl Tunnels {
             }
         });
         if is_proved && kept.proved.replace(tunnel) != Some(tunnel) {
-            thread.send((tunnel.id, Order::ProveAddress));
+            thread.send((tunnel.id, TunnelOrder::ProveAddress));
         }
     }
 }
 
 impl Drop for KeptTunnel {
     fn drop(&mut self) {
-        self.thread.send((self.tunnel.id, Order::Close));
+        self.thread.send((self.tunnel.id, TunnelOrder::Close));
     }
 }
 
@@ -162,10 +162,12 @@ impl Thread {
                 for (id, order) in orders.drain(..) {
                     let now = Instant::now();
                     match order {
-                        Order::Send(queued) => server.send(now, id, &queued.datagram, &mut self),
-                        Order::Confirm => server.confirm(now, id, &mut self),
-                        Order::ProveAddress => server.prove_address(now, id, &mut self),
-                        Order::Close => server.close(now, id, &mut self),
+                        TunnelOrder::Send(queued) => {
+                            server.send(now, id, &queued.datagram, &mut self)
+                        }
+                        TunnelOrder::Confirm => server.confirm(now, id, &mut self),
+                        TunnelOrder::ProveAddress => server.prove_address(now, id, &mut self),
+                        TunnelOrder::Close => server.close(now, id, &mut self),
                     }
                 }
             }

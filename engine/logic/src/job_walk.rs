@@ -8,7 +8,7 @@ use worldkeep_module::abi::{Edge, Range, Subject};
 use worldkeep_state::{JobCursor, Table};
 
 #[derive(Default, PartialEq)]
-pub(crate) enum Walk {
+pub(crate) enum JobWalk {
     #[default]
     Idle,
     /// A step has read no row yet. See [`JobCursor::is_ahead`].
@@ -21,13 +21,13 @@ pub(crate) enum Walk {
     },
 }
 
-impl Walk {
-    pub fn at(index: Subject, table: &Table, row: &[u8]) -> Walk {
+impl JobWalk {
+    pub fn at(index: Subject, table: &Table, row: &[u8]) -> JobWalk {
         let (position, mut values) = (index.index as usize, Vec::new());
         let columns = &table.def().indexes[position].columns;
         table.layout().write_columns(row, columns, &mut values);
         let place = JobCursor::values_of(table, position, row);
-        Walk::At {
+        JobWalk::At {
             index,
             values,
             place,
@@ -41,8 +41,8 @@ impl Walk {
         let asks_for_next =
             range.limit == 1 && !range.descending && lower.exclusive && upper.values.is_empty();
         let (values, exclusive) = match self {
-            Walk::Begun { is_ahead } => (lower.values.clone(), lower.exclusive && !is_ahead),
-            Walk::At { index, .. } if *index == subject && asks_for_next => {
+            JobWalk::Begun { is_ahead } => (lower.values.clone(), lower.exclusive && !is_ahead),
+            JobWalk::At { index, .. } if *index == subject && asks_for_next => {
                 (self.whole_place(&lower.values)?, true)
             }
             _ => return None,
@@ -53,7 +53,7 @@ impl Walk {
     /// The place of the step's last row, if these are its indexed values.
     pub fn whole_place(&self, indexed: &[u8]) -> Option<Vec<u8>> {
         match self {
-            Walk::At { values, place, .. } if values == indexed => Some(place.clone()),
+            JobWalk::At { values, place, .. } if values == indexed => Some(place.clone()),
             _ => None,
         }
     }

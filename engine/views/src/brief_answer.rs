@@ -1,4 +1,5 @@
-//! Answers at once a one-off query in which no rule has a say. Any other, and any that is not brief, is an [`Answer`](crate::answer::Answer).
+//! Answers at once a one-off query in which no rule has a say. Any other, and any that is not brief, is a
+//! [`SlicedAnswer`](crate::sliced_answer::SlicedAnswer).
 
 use crate::anchors::OneOffAnchors;
 use crate::encoder::Encoder;
@@ -10,7 +11,7 @@ use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 use worldkeep_schema::{Codec, Identity};
 use worldkeep_search::{Start, WorldAt, work};
 
-/// It is void if the budget runs out, or if its recall has yet to count.
+/// It is void if the budget runs out, or if its count was deferred.
 pub(crate) fn count(world_at: WorldAt, plan: &Plan, bound: &Bound) -> Rows {
     let table = world_at.catalog.table(plan.table());
     Rows {

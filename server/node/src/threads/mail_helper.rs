@@ -22,7 +22,7 @@ const HELPER_STACK_BYTES: usize = 256 << 10;
 const USAGE_PERIOD: Duration = Duration::from_millis(10);
 
 /// One thread's mail, which is delivered in order.
-pub(super) struct Outgoing<M, Deliver> {
+pub(super) struct MailHelper<M, Deliver> {
     shared: Arc<Shared<M, Deliver>>,
     call_helper: SyncSender<()>,
 }
@@ -39,7 +39,7 @@ struct Tray<M> {
     is_watched: bool,
 }
 
-impl<M: Send + 'static, Deliver: FnMut(&mut Vec<M>) + Send + 'static> Outgoing<M, Deliver> {
+impl<M: Send + 'static, Deliver: FnMut(&mut Vec<M>) + Send + 'static> MailHelper<M, Deliver> {
     /// `deliver` must take all that it is given.
     pub fn new(name: String, priority: Priority, deliver: Deliver) -> io::Result<Self> {
         let shared = Arc::new(Shared {
@@ -53,7 +53,7 @@ impl<M: Send + 'static, Deliver: FnMut(&mut Vec<M>) + Send + 'static> Outgoing<M
         process::spawn_with_stack(name, priority, HELPER_STACK_BYTES, move || {
             calls.iter().for_each(|()| helpers.watch())
         })?;
-        Ok(Outgoing {
+        Ok(MailHelper {
             shared,
             call_helper,
         })
@@ -131,15 +131,15 @@ mod tests {
             let by = std::thread::current().id();
             mail.drain(..).for_each(|it| sender.send((it, by)).unwrap());
         };
-        let outgoing = Outgoing::new("helper".into(), Priority::Normal, deliver).unwrap();
+        let helper = MailHelper::new("helper".into(), Priority::Normal, deliver).unwrap();
         for number in 0..20_000 {
-            outgoing.send(&mut vec![number], number % 7 != 0);
+            helper.send(&mut vec![number], number % 7 != 0);
         }
         assert!(received.iter().map(|it| it.0).take(20_000).eq(0..20_000));
 
         for periods in 0..2 * EMPTY_PERIODS_MAX {
             std::thread::sleep(HELPER_PERIOD * periods);
-            outgoing.send(&mut vec![periods], true);
+            helper.send(&mut vec![periods], true);
             let (number, by) = received.recv().unwrap();
             assert!(number == periods && by != std::thread::current().id());
         }

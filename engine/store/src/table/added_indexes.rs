@@ -11,14 +11,14 @@ use worldkeep_schema::limits::FIRST_ADDED_INDEX;
 use worldkeep_schema::{ColumnMask, IndexDef};
 
 #[derive(Clone, Debug)]
-pub(super) struct Added {
+pub(super) struct AddedIndex {
     pub(super) index: Index,
     /// One bit for each slot.
     picked: Vec<u64>,
     is_complete: bool,
 }
 
-impl Added {
+impl AddedIndex {
     fn has(&self, SlotId(slot): SlotId) -> bool {
         (self.picked.get(slot as usize / 64)).is_some_and(|bits| bits >> (slot % 64) & 1 == 1)
     }
@@ -41,7 +41,7 @@ impl Table {
         for (def, kept) in wanted {
             self.added.push(match kept {
                 Some(position) => old[position - FIRST_ADDED_INDEX].take().expect("kept once"),
-                None => Added {
+                None => AddedIndex {
                     index: Index::new(def),
                     picked: Vec::new(),
                     is_complete: false,
@@ -93,7 +93,7 @@ impl Table {
             word.store(word.load(Relaxed) | bit, Relaxed);
             None::<(usize, ())>
         });
-        let mut added = Added {
+        let mut added = AddedIndex {
             index: Index::new(self.index(index).def.clone()),
             picked: picked.into_iter().map(AtomicU64::into_inner).collect(),
             is_complete: true,

@@ -38,7 +38,7 @@ const HALF_TIME: Duration = Duration::from_millis(10);
 
 /// Positions are counts of the bytes that the writer has written in its term.
 #[derive(Default)]
-pub(crate) struct Window {
+pub(crate) struct WriteWindow {
     /// The index that the nodes have applied. There is no limit until a driver reports one.
     applied_index: Option<u64>,
     written: u64,
@@ -112,7 +112,7 @@ struct Slice {
     is_alone: bool,
 }
 
-impl Window {
+impl WriteWindow {
     pub(crate) fn wrote(&mut self, now: Moment, bytes: usize) {
         if now >= self.half.0 {
             self.half = (now + HALF_TIME, self.written);

@@ -13,7 +13,7 @@ use crate::wire::{Message, Part, Payload};
 use crate::{MESSAGE_BYTES_MAX, Peer};
 
 #[derive(Default)]
-pub(crate) struct Outgoing {
+pub(crate) struct OutgoingParts {
     wholes: VecDeque<Whole>,
     /// Those that had begun when they were dropped. One goes on only if its session repeats it.
     interrupted: Vec<Whole>,
@@ -28,7 +28,7 @@ struct Whole {
 }
 
 #[derive(Default)]
-pub(crate) struct Incoming {
+pub(crate) struct IncomingParts {
     /// By sender and name.
     unfinished: BTreeMap<(Peer, u64), Unfinished>,
 }
@@ -39,7 +39,7 @@ struct Unfinished {
     grew_at: Moment,
 }
 
-impl Outgoing {
+impl OutgoingParts {
     pub fn is_empty(&self) -> bool {
         self.wholes.is_empty()
     }
@@ -96,7 +96,7 @@ pub(crate) fn send(cx: &mut Context, to: Peer, (part, data): (Part, Bytes)) {
     cx.send_with(to, Message::Part(part), Payload::Joined(&[data]));
 }
 
-impl Incoming {
+impl IncomingParts {
     /// Returns the whole, if this completes it.
     pub fn add(&mut self, cx: &mut Context, from: Peer, part: Part, data: &[u8]) -> Option<Bytes> {
         let name = part.name;
@@ -132,7 +132,7 @@ mod tests {
     #[test]
     fn an_interrupted_whole_goes_on_only_when_it_is_repeated() {
         let mut cx = Context::new(&Config::new(0, Vec::new()));
-        let (mut outgoing, mut incoming) = (Outgoing::default(), Incoming::default());
+        let (mut outgoing, mut incoming) = (OutgoingParts::default(), IncomingParts::default());
         let whole = Bytes::from_static(b"abcdefg");
         outgoing.push(&mut cx, whole.clone());
         let (first, data) = outgoing.take(&cx, PEER, 3).unwrap();
@@ -151,7 +151,7 @@ mod tests {
     fn parts_that_are_lost_or_repeated_never_make_another_whole() {
         let mut cx = Context::new(&Config::new(0, Vec::new()));
         let wholes = [b"abcde", b"vwxyz"].map(|whole| Bytes::from_static(whole));
-        let mut outgoing = Outgoing::default();
+        let mut outgoing = OutgoingParts::default();
         for at in [0, 1, 0] {
             outgoing.push(&mut cx, wholes[at].clone());
         }
@@ -163,7 +163,7 @@ mod tests {
             (&[0, 2, 3, 4, 5], &wholes[1..]),
             (&[0, 4, 5], &[]),
         ] {
-            let mut incoming = Incoming::default();
+            let mut incoming = IncomingParts::default();
             let add = |at: &usize| incoming.add(&mut cx, PEER, parts[*at].0, &parts[*at].1);
             assert_eq!(Vec::from_iter(order.iter().filter_map(add)), expected);
         }

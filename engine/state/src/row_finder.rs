@@ -1,7 +1,7 @@
 //! Finds a transaction's rows by key. It first tries the slots in which they are likely to be,
 //! which spares hashing the key and a cache miss in the index. A wrong hint changes nothing.
 
-use crate::cursor::Cursor;
+use crate::slot_cursor::ScanCursor;
 use worldkeep_schema::TableId;
 use worldkeep_store::{KeyHash, SlotId, Table};
 
@@ -27,11 +27,11 @@ impl Default for RowPlace {
 }
 
 /// Rows that a transaction is likely to read, most likely first.
-pub type Hints = [RowPlace; 4];
+pub type PlaceHints = [RowPlace; 4];
 
 #[derive(Debug, Default)]
-pub struct Found {
-    hints: Hints,
+pub struct RowFinder {
+    hints: PlaceHints,
     /// A bit for each hint that a read has used.
     hints_used: u8,
     /// How many more searches go straight to the index.
@@ -41,7 +41,7 @@ pub struct Found {
     cursors: [Cursor; CURSORS],
 }
 
-impl Found {
+impl RowFinder {
     /// The first few rows that were read and had no hint.
     #[inline]
     pub fn unhinted_reads(&self) -> &[(RowPlace, KeyHash)] {
@@ -59,7 +59,7 @@ impl Found {
     /// Whoever gives hints has fetched the first rows and their lines of the index. A right guess
     /// would spare those nothing, and a wrong one waits for a row that is not wanted.
     #[inline]
-    pub(crate) fn hint(&mut self, hints: Hints) {
+    pub(crate) fn hint(&mut self, hints: PlaceHints) {
         (self.hints, self.plain_searches) = (hints, READS_NOTED_MAX as u8);
     }
 

@@ -15,7 +15,7 @@ const BLOCK_BITS_MIN: u32 = 6;
 const NEW_KEYS_FETCHED: u64 = 16;
 
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Cursor {
+pub(crate) struct SlotCursor {
     /// Of the row that was found last.
     pub(crate) slot: SlotId,
     /// That the next row lies just behind it.
@@ -50,7 +50,7 @@ impl Trust {
     }
 }
 
-impl Cursor {
+impl SlotCursor {
     #[inline(always)]
     pub(crate) fn move_to<'a>(
         &mut self,

@@ -9,7 +9,7 @@ use worldkeep_schema::IndexDef;
 const CLASHES_MAX: usize = 1024;
 
 #[derive(Clone, Debug)]
-pub(crate) struct Spare {
+pub(crate) struct SpareIndex {
     pub(crate) index: Index,
     /// It has the rows in the slots below this, which is `u32::MAX` once it has been built.
     end: u32,
@@ -20,18 +20,18 @@ pub(crate) struct Spare {
     is_dropped: bool,
 }
 
-impl Spare {
+impl SpareIndex {
     pub(crate) fn new(def: IndexDef) -> Self {
-        Spare {
+        SpareIndex {
             end: 0,
             is_dropped: false,
-            ..Spare::of(Index::new(def), 0)
+            ..SpareIndex::of(Index::new(def), 0)
         }
     }
 
     /// For an index that has all the table's rows, none of which clash.
     pub(crate) fn of(index: Index, rows: usize) -> Self {
-        Spare {
+        SpareIndex {
             index,
             end: u32::MAX,
             rows,
@@ -75,7 +75,7 @@ impl Spare {
             self.index.insert(table, slot, key);
             // If the table goes back, it is built anew, once the rows differ again.
             if self.is_dropped && self.clashes > CLASHES_MAX {
-                *self = Spare::new(self.index.def.clone());
+                *self = SpareIndex::new(self.index.def.clone());
             }
         }
     }

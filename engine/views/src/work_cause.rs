@@ -7,7 +7,7 @@ use std::hash::BuildHasher;
 use worldkeep_query::Filter;
 
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
-pub(crate) enum Cause {
+pub(crate) enum WorkCause {
     /// Trying a row against a topic, or moving a ranking's boundary.
     Topic(TopicId),
     /// Looking for a row's topics in a group, and for its partners if the topics are indexed by those.
@@ -16,8 +16,8 @@ pub(crate) enum Cause {
     SemiJoin(u64),
 }
 
-impl Cause {
-    pub fn of_semi_join(group: TopicGroupId, position: usize, filter: &Filter) -> Cause {
-        Cause::SemiJoin(FixedState::default().hash_one((group, position, filter)))
+impl WorkCause {
+    pub fn of_semi_join(group: TopicGroupId, position: usize, filter: &Filter) -> WorkCause {
+        WorkCause::SemiJoin(FixedState::default().hash_one((group, position, filter)))
     }
 }

@@ -10,7 +10,7 @@ use crate::throughput::Throughput;
 use crate::wire::Report;
 
 #[derive(Default)]
-pub(super) struct Flight {
+pub(super) struct SendWindow {
     /// Messages that have not arrived, and those that have but are not released yet.
     on_link: Messages,
     at_edge: Messages,
@@ -44,7 +44,7 @@ impl Messages {
     }
 }
 
-impl Flight {
+impl SendWindow {
     pub fn sent(&mut self, at: Moment, last: u64, bytes: usize) {
         self.on_link.push(Sent { last, bytes, at });
     }
@@ -108,16 +108,16 @@ mod tests {
     fn what_an_edge_has_dropped_does_not_fill_its_window() {
         let cx = Context::new(&Config::new(0, Vec::new()));
         for (end, has_room) in [(9, false), (4, true)] {
-            let mut flight = Flight::default();
-            flight.sent(cx.now, 9, cx.tuning.window_bytes);
+            let mut send_window = SendWindow::default();
+            send_window.sent(cx.now, 9, cx.tuning.window_bytes);
             let report = Report {
                 arrived: 9,
                 end,
                 released: 4,
                 ..Report::default()
             };
-            flight.reported(&cx, &report, Duration::ZERO);
-            assert_eq!(flight.has_room(&cx), has_room);
+            send_window.reported(&cx, &report, Duration::ZERO);
+            assert_eq!(send_window.has_room(&cx), has_room);
         }
     }
 }

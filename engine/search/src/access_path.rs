@@ -5,9 +5,9 @@
 //! unique key is the exception: its one row is looked up, and counts as missing if it is hidden.
 
 use crate::WorldAt;
-use crate::stored::{KeyRange, Stored, step_prefix, write_sort_key};
+use crate::stored_rows::{KeyRange, Stored, step_prefix, write_sort_key};
 use std::ops::Bound::{self, Excluded, Included};
-use worldkeep_query::{Filter, Guard, HashKey, Path, Scalar, SemiJoin, Table, Test};
+use worldkeep_query::{Filter, Guard, HashKey, IndexPath, Scalar, SemiJoin, Table, Test};
 use worldkeep_schema::ColumnMask;
 use worldkeep_state::Table as StoredTable;
 
@@ -31,9 +31,9 @@ pub(crate) struct Sought<'a, 'f> {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct Route<'a> {
+pub(crate) struct AccessPath<'a> {
     /// `None` is the whole table.
-    pub path: Option<&'a Path>,
+    pub path: Option<&'a IndexPath>,
     /// The columns on which all the filter's conditions may narrow it. On others only the rule's do.
     pub steered: ColumnMask,
     pub merit: Merit,
@@ -130,7 +130,7 @@ impl<'a> Sought<'a, '_> {
     }
 
     #[inline]
-    fn through(&self, path: &'a Path) -> Option<Route<'a>> {
+    fn through(&self, path: &'a IndexPath) -> Option<AccessPath<'a>> {
         let is_flagged = path.flag.is_some();
         let has_flag = path.flag == self.filter.gate().flag;
         if is_flagged && !(has_flag && self.may_use_flag)
@@ -169,7 +169,7 @@ impl<'a> Sought<'a, '_> {
             is_flagged,
         };
         let is_useful = known_columns > 0 || path.ordered || path.columns.is_empty();
-        is_useful.then_some(Route {
+        is_useful.then_some(AccessPath {
             path: Some(path),
             steered,
             merit,
@@ -178,7 +178,7 @@ impl<'a> Sought<'a, '_> {
 
     /// The column by which an index sorts the rows that agree in its `known` first ones. Ties go by the key.
     #[inline]
-    fn sorted_by(&self, path: &Path, known: usize) -> Option<u16> {
+    fn sorted_by(&self, path: &IndexPath, known: usize) -> Option<u16> {
         let ties = self.table.definition().key.iter().filter(|_| !path.unique);
         path.columns
             .iter()
@@ -188,12 +188,12 @@ impl<'a> Sought<'a, '_> {
             .filter(|_| path.ordered)
     }
 
-    /// Those that narrow `route`, each with its column. All but the last have one value, as a float's equality does.
-    fn ranges(&self, route: Route) -> impl Iterator<Item = (u16, [&Bound<Scalar>; 2])> {
+    /// Those that narrow `access`, each with its column. All but the last have one value, as a float's equality does.
+    fn ranges(&self, access: AccessPath) -> impl Iterator<Item = (u16, [&Bound<Scalar>; 2])> {
         let mut goes_on = true;
-        (route.merit.known_columns..).map_while(move |known| {
-    let column = self.sorted_by(route.path.filter(|_| goes_on)?, known)?;
-    let (ends, ty) = (self.range_on(column, route.steered)?, self.table.column_type(column.into()));
+        (access.merit.known_columns..).map_while(move |known| {
+    let column = self.sorted_by(access.path.filter(|_| goes_on)?, known)?;
+    let (ends, ty) = (self.range_on(column, access.steered)?, self.table.column_type(column.into()));
     goes_on = matches!(ends, [Included(low), Included(high)] if low == high && low.is_exact_bound(ty));
     Some((column, ends))
     })
@@ -207,15 +207,15 @@ impl<'a> Sought<'a, '_> {
 
     /// Through each index that can be read, however little it narrows.
     #[inline]
-    pub fn routes(&self) -> impl Iterator<Item = Route<'a>> {
+    pub fn accesses(&self) -> impl Iterator<Item = AccessPath<'a>> {
         (self.table.all_paths().iter()).filter_map(|path| self.through(path))
     }
 
     /// The one that narrows by the most columns.
     #[inline]
-    pub fn best(&self) -> Route<'a> {
+    pub fn best(&self) -> AccessPath<'a> {
         let guard = self.filter.guard.as_deref();
-        let whole = Route {
+        let whole = AccessPath {
             path: None,
             steered: ColumnMask(0),
             merit: Merit {
@@ -225,18 +225,18 @@ impl<'a> Sought<'a, '_> {
                 ..Merit::default()
             },
         };
-        let better = self.routes().filter(|route| route.merit > whole.merit);
-        better.max_by_key(|route| route.merit).unwrap_or(whole)
+        let better = self.accesses().filter(|access| access.merit > whole.merit);
+        better.max_by_key(|access| access.merit).unwrap_or(whole)
     }
 
     /// The best, or a hash index with fewer rows under the filter's key.
     #[inline]
-    pub fn narrowest(&self) -> Route<'a> {
+    pub fn narrowest(&self) -> AccessPath<'a> {
         let best = self.best();
         if best.merit.unique || self.has_whole_key(best) && !best.merit.ranged {
             return best;
         }
-        let count = |route: &Route| match route.path.filter(|path| !path.ordered) {
+        let count = |access: &AccessPath| match access.path.filter(|path| !path.ordered) {
             Some(path) => {
                 self.stored
                     .lookup(path.index.expect("not unique"), &self.key(path))
@@ -245,32 +245,32 @@ impl<'a> Sought<'a, '_> {
             }
             None => FEW_ROWS,
         };
-        let is_rival = |route: &Route| {
-            route.path.is_some_and(|path| !path.ordered)
-                && route.merit.is_led_by_rule == best.merit.is_led_by_rule
+        let is_rival = |access: &AccessPath| {
+            access.path.is_some_and(|path| !path.ordered)
+                && access.merit.is_led_by_rule == best.merit.is_led_by_rule
         };
-        let rival = self.routes().filter(is_rival).min_by_key(count);
+        let rival = self.accesses().filter(is_rival).min_by_key(count);
         rival.filter(|it| count(it) < count(&best)).unwrap_or(best)
     }
 
-    /// Whether every row that `route` meets has the filter's key.
+    /// Whether every row that `access` meets has the filter's key.
     #[inline]
-    pub fn has_whole_key(&self, route: Route) -> bool {
-        route.merit.known_columns == self.equal.count()
+    pub fn has_whole_key(&self, access: AccessPath) -> bool {
+        access.merit.known_columns == self.equal.count()
     }
 
-    /// Whether the filter has no test that `route` has not applied.
-    pub fn has_all_tests(&self, route: Route) -> bool {
-        let flag = route.path.and_then(|it| it.flag.as_deref());
+    /// Whether the filter has no test that `access` has not applied.
+    pub fn has_all_tests(&self, access: AccessPath) -> bool {
+        let flag = access.path.and_then(|it| it.flag.as_deref());
         self.filter.tests.iter().all(|test| {
             test.range()
-                .is_some_and(|range| self.ranges(route).any(|it| usize::from(it.0) == range.0))
+                .is_some_and(|range| self.ranges(access).any(|it| usize::from(it.0) == range.0))
                 || flag.is_some_and(|flag| flag.tests.contains(test))
         })
     }
 
-    /// Whether every row that `route` meets passes the filter, whose rule has no remainder.
-    pub fn is_exact(&self, route: Route) -> bool {
+    /// Whether every row that `access` meets passes the filter, whose rule has no remainder.
+    pub fn is_exact(&self, access: AccessPath) -> bool {
         let has_exact_ends = |(column, low, high)| {
             [low, high]
                 .into_iter()
@@ -293,20 +293,20 @@ impl<'a> Sought<'a, '_> {
                     value.is_null() || key.iter().any(|&it| it != last)
                 })
         };
-        !route.merit.unique
-            && route.merit.is_led_by_rule
-            && (route.path.is_none() || route.steered == ColumnMask::ALL)
-            && self.has_whole_key(route)
-            && self.has_all_tests(route)
+        !access.merit.unique
+            && access.merit.is_led_by_rule
+            && (access.path.is_none() || access.steered == ColumnMask::ALL)
+            && self.has_whole_key(access)
+            && self.has_all_tests(access)
             && self
                 .filter
                 .ranges()
                 .all(|it| has_exact_ends(it) && can_step(it))
     }
 
-    /// How many rows `route` meets. It reads none.
-    pub fn count(&self, route: Route) -> usize {
-        match self.open(route) {
+    /// How many rows `access` meets. It reads none.
+    pub fn count(&self, access: AccessPath) -> usize {
+        match self.open(access) {
             Stored::Ranged(rows, _) => rows.count(),
             Stored::All(_) => self.stored.len(),
             hashed => hashed.least_count(),
@@ -314,20 +314,20 @@ impl<'a> Sought<'a, '_> {
     }
 
     #[inline]
-    pub fn key(&self, hashed: &Path) -> HashKey {
+    pub fn key(&self, hashed: &IndexPath) -> HashKey {
         hashed.key_of(self.table, self.filter.equal, &self.filter.key)
     }
 
-    pub fn range(&self, route: Route) -> KeyRange {
-        let (table, path) = (self.table, route.path.expect("an ordered index"));
-        let known = &path.columns[..route.merit.known_columns];
+    pub fn range(&self, access: AccessPath) -> KeyRange {
+        let (table, path) = (self.table, access.path.expect("an ordered index"));
+        let known = &path.columns[..access.merit.known_columns];
         let mut low = Vec::new();
         for &column in known {
             let value = self.filter.value_of(table, column.into());
             write_sort_key(table, column, value.expect("a known column"), &mut low);
         }
         let mut high = low.clone();
-        for (column, [from, to]) in self.ranges(route) {
+        for (column, [from, to]) in self.ranges(access) {
             let ty = table.column_type(column.into());
             for (bound, key, inward) in [(from, &mut low, 1), (to, &mut high, -1)] {
                 if let Included(value) | Excluded(value) = bound {
@@ -342,19 +342,19 @@ impl<'a> Sought<'a, '_> {
     }
 
     #[inline]
-    pub fn open(&self, route: Route) -> Stored<'a> {
-        let Some(path) = route.path else {
+    pub fn open(&self, access: AccessPath) -> Stored<'a> {
+        let Some(path) = access.path else {
             return Stored::All(Box::new(self.stored.rows()));
         };
         match path.index {
             None => Stored::One(self.stored.get(&self.key(path))),
-            Some(index) if path.ordered => self.range(route).rows(self.stored, index).into(),
+            Some(index) if path.ordered => self.range(access).rows(self.stored, index).into(),
             Some(index) => self.stored.lookup(index, &self.key(path)).into(),
         }
     }
 }
 
-impl Route<'_> {
+impl AccessPath<'_> {
     pub fn is_flagged(&self) -> bool {
         self.merit.is_flagged
     }

@@ -10,7 +10,7 @@ pub const ENDINGS_MAX: usize = 256;
 const REASON_BYTES_MAX: usize = 256;
 
 #[derive(Debug)]
-pub struct Ending {
+pub struct SessionEnding {
     pub player: Identity,
     /// `None` for all of them.
     pub only: Option<StreamId>,
@@ -51,7 +51,7 @@ impl Transaction<'_> {
             return Err(TransactionError::TooManyEndings);
         }
         let reason = reason[..reason.floor_char_boundary(REASON_BYTES_MAX)].into();
-        pending.endings.push(Ending {
+        pending.endings.push(SessionEnding {
             player,
             only,
             reason,
@@ -67,7 +67,7 @@ impl World {
         !self.pending.committed_endings.is_empty()
     }
 
-    pub fn take_endings(&mut self) -> Vec<Ending> {
+    pub fn take_endings(&mut self) -> Vec<SessionEnding> {
         std::mem::take(&mut self.pending.committed_endings)
     }
 }

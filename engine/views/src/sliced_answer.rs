@@ -2,18 +2,20 @@
 
 use crate::anchors::{OneOffAnchors, check_followed};
 use crate::encoder::Encoder;
-use crate::gathered::Gathered;
+use crate::gathered_rows::GatheredRows;
 use crate::limits::{KEPT_BYTES_MAX, at_most, outlasted_history};
 use crate::plans::Prepared;
-use crate::{Limits, once};
+use crate::{Limits, brief_answer};
 use std::sync::Arc;
 use worldkeep_protocol::{Query, QueryError, Rows};
 use worldkeep_query::{Bound, Order, Plan, Table};
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 use worldkeep_schema::{Offset, Principal};
-use worldkeep_search::{Lapses, Recall, Recollection, Search, WorldAt, primary_key, work};
+use worldkeep_search::{
+    DeferredSearches, Lapses, Search, SlicedSearch, WorldAt, primary_key, work,
+};
 
-pub(crate) struct Answer {
+pub(crate) struct SlicedAnswer {
     pub offset: Offset,
     prepared: Arc<Prepared>,
     principal: Principal,
@@ -23,24 +25,24 @@ pub(crate) struct Answer {
 }
 
 enum Stage {
-    Binding(Box<Recall>),
+    Binding(Box<DeferredSearches>),
     Reading(Box<Reading>),
     /// The rows that are left, and the answer so far.
-    Joining(Gathered, Box<Rows>),
+    Joining(GatheredRows, Box<Rows>),
 }
 
 struct Reading {
-    search: Recollection,
+    search: SlicedSearch,
     encoder: Encoder,
     order: Option<Order>,
     limit: usize,
-    gathered: Gathered,
+    gathered: GatheredRows,
 }
 
-impl Answer {
-    pub fn new(prepared: Arc<Prepared>, principal: Principal, offset: Offset) -> Answer {
+impl SlicedAnswer {
+    pub fn new(prepared: Arc<Prepared>, principal: Principal, offset: Offset) -> SlicedAnswer {
         let stage = Stage::Binding(Box::default());
-        Answer {
+        SlicedAnswer {
             offset,
             prepared,
             principal,
@@ -82,14 +84,20 @@ impl Answer {
         let (plan, catalog) = (&self.prepared.plan, world_at.catalog);
         let table = catalog.table(plan.table());
         match &mut self.stage {
-            Stage::Binding(recall) => {
-                let bound = recall.step(world_at, limits.step_work(), |world_at| {
+            Stage::Binding(deferred) => {
+                let bound = deferred.step(world_at, limits.step_work(), |world_at| {
                     let anchors = &mut OneOffAnchors::new(world_at);
                     let bound =
                         plan.bind(catalog, &query.parameters, self.principal.identity, anchors);
-                    bound.map(|it| (plan.count().map(|_| once::count(world_at, plan, &it)), it))
+                    bound.map(|it| {
+                        (
+                            plan.count()
+                                .map(|_| brief_answer::count(world_at, plan, &it)),
+                            it,
+                        )
+                    })
                 });
-                check_followed(recall.bytes())?;
+                check_followed(deferred.bytes())?;
                 match bound.transpose()? {
                     Some((Some(count), _)) => return Ok(Some(count)),
                     Some((None, bound)) => {
@@ -137,11 +145,11 @@ impl Reading {
         let order = (plan.order().cloned()).or(by_key.filter(|_| plan.hides_rows()));
         let (selections, first) = (bound.selections, order.clone().zip(limit));
         Reading {
-            search: Recollection::new(Search { selections, first }),
+            search: SlicedSearch::new(Search { selections, first }),
             encoder: Encoder::new(table, plan.columns()),
             order,
             limit: limit.unwrap_or(usize::MAX),
-            gathered: Gathered::default(),
+            gathered: GatheredRows::default(),
         }
     }
 

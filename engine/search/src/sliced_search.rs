@@ -6,8 +6,8 @@
 
 use crate::budget::work;
 use crate::pass::Pass;
-use crate::sieve::Sieve;
-use crate::written::Written;
+use crate::row_test::RowTest;
+use crate::written_rows::WrittenRows;
 use crate::{Search, WorldAt};
 use std::collections::BTreeSet;
 use worldkeep_query::{Key, Order, Selection, Table};
@@ -19,14 +19,14 @@ const ROWS_PER_STEP: usize = 32;
 const BYTES_PER_KEPT_ROW: usize = 64;
 
 /// A row after its sort key. A search for all rows has none.
-pub type Recalled = (Vec<u8>, Box<[u8]>);
+pub type DeferredSearch = (Vec<u8>, Box<[u8]>);
 
-pub struct Recollection {
+pub struct SlicedSearch {
     pub search: Search,
     /// How many of its selections have been begun.
     begun: usize,
     reading: Option<Reading>,
-    pub rows: BTreeSet<Recalled>,
+    pub rows: BTreeSet<DeferredSearch>,
     pub bytes: usize,
 }
 
@@ -35,7 +35,7 @@ pub(crate) struct Reading {
     pass: Pass,
     /// The history has been read up to here.
     known_until: Offset,
-    written: Written,
+    written: WrittenRows,
     /// Rows that pass its filter, and whose semi-joins are yet to be tried.
     untried: Vec<Box<[u8]>>,
     /// How many of its filters had lapsed when its routes were chosen.
@@ -46,13 +46,13 @@ pub fn primary_key(table: &Table, row: &[u8]) -> Key {
     table.key_of(row, table.key_columns())
 }
 
-pub fn kept_bytes((sort_key, row): &Recalled) -> usize {
+pub fn kept_bytes((sort_key, row): &DeferredSearch) -> usize {
     BYTES_PER_KEPT_ROW + sort_key.len() + row.len()
 }
 
-impl Recollection {
-    pub fn new(search: Search) -> Recollection {
-        Recollection {
+impl SlicedSearch {
+    pub fn new(search: Search) -> SlicedSearch {
+        SlicedSearch {
             search,
             begun: 0,
             reading: None,
@@ -62,7 +62,7 @@ impl Recollection {
     }
 
     /// Those found since this was last called. A row can come twice, or after it has enough of the first.
-    pub fn take_rows(&mut self) -> BTreeSet<Recalled> {
+    pub fn take_rows(&mut self) -> BTreeSet<DeferredSearch> {
         self.bytes = 0;
         std::mem::take(&mut self.rows)
     }
@@ -83,11 +83,11 @@ impl Recollection {
             Some((order, limit)) => (Some(order), *limit),
             None => (None, usize::MAX),
         };
-        let recalled = |row: &[u8]| {
+        let deferred_search = |row: &[u8]| {
             let sort_key = order.map(|order| order.sort_key(table, row));
             (sort_key.unwrap_or_default(), Box::from(row))
         };
-        let mut keep = |row: Recalled| {
+        let mut keep = |row: DeferredSearch| {
             if self.rows.len() == limit && self.rows.last().is_some_and(|last| *last < row) {
                 world_at.budget.spend(work::SORTED_ROW);
                 return;
@@ -99,7 +99,9 @@ impl Recollection {
                 self.bytes -= self.rows.pop_last().as_ref().map_or(0, kept_bytes);
             }
         };
-        if reading.step(world_at, (selection, rows_max), |row| keep(recalled(row))) {
+        if reading.step(world_at, (selection, rows_max), |row| {
+            keep(deferred_search(row))
+        }) {
             self.reading = None;
         }
         false
@@ -118,13 +120,13 @@ impl Reading {
         Reading {
             pass: Pass::new(world_at, selection, first),
             known_until: world_at.offset,
-            written: Written::default(),
+            written: WrittenRows::default(),
             untried: Vec::new(),
             lapses: count_lapses(world_at, selection),
         }
     }
 
-    /// As [`Recollection::step`]. It may visit a row twice.
+    /// As [`SlicedSearch::step`]. It may visit a row twice.
     pub fn step(
         &mut self,
         world_at: WorldAt,
@@ -162,14 +164,14 @@ impl Reading {
 
     fn selects(&mut self, world_at: WorldAt, selection: &Selection, row: &[u8]) -> bool {
         let sought = world_at.seek_without_semi_joins(&selection.filter);
-        let mut sieve = Sieve::new(
+        let mut row_test = RowTest::new(
             world_at,
             (&sought, None),
             (&selection.filter, &selection.semi_joins),
         );
-        sieve.known = std::mem::take(&mut self.pass.known);
-        let passes = sieve.passes(row, false);
-        self.pass.known = sieve.known;
+        row_test.known = std::mem::take(&mut self.pass.known);
+        let passes = row_test.passes(row, false);
+        self.pass.known = row_test.known;
         passes
     }
 

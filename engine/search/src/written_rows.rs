@@ -7,9 +7,9 @@ use worldkeep_schema::Offset;
 
 /// The primary keys of those that a cursor could meet.
 #[derive(Default)]
-pub(crate) struct Written(HashSet<Key>);
+pub(crate) struct WrittenRows(HashSet<Key>);
 
-impl Written {
+impl WrittenRows {
     /// Takes the next commits, and visits the rows that they are the first to write, as they were.
     /// `semi_joins` are those of the filter's selection, of which it tries only the rule's.
     pub fn add<'a>(

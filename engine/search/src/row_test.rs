@@ -3,11 +3,11 @@
 //! So a hidden row that a search has to meet costs the same whatever the player has guessed.
 
 use crate::WorldAt;
+use crate::access_path::{AccessPath, Sought};
 use crate::partners::Known;
-use crate::route::{Route, Sought};
 use worldkeep_query::{Filter, Selection, SemiJoin, SemiJoinTurn, Table};
 
-pub(crate) struct Sieve<'a, 'f> {
+pub(crate) struct RowTest<'a, 'f> {
     world_at: WorldAt<'a, 'f>,
     table: &'a Table,
     filter: &'f Filter,
@@ -22,15 +22,15 @@ pub(crate) struct Sieve<'a, 'f> {
     pub known: Known,
 }
 
-impl<'a, 'f> Sieve<'a, 'f> {
+impl<'a, 'f> RowTest<'a, 'f> {
     #[inline]
     pub fn new(
         world_at: WorldAt<'a, 'f>,
-        (sought, route): (&Sought<'a, 'f>, Option<Route>),
+        (sought, access): (&Sought<'a, 'f>, Option<AccessPath>),
         (tested, semi_joins): (&'f Filter, &'f [SemiJoin]),
     ) -> Self {
         let guard = sought.filter.guard.as_deref();
-        Sieve {
+        RowTest {
             world_at,
             table: sought.table,
             filter: sought.filter,
@@ -38,7 +38,7 @@ impl<'a, 'f> Sieve<'a, 'f> {
             semi_joins,
             has_passed_semi_joins: sought.has_passed_semi_joins,
             has_rule_tests: guard.is_some_and(|it| !it.is_only_keys()),
-            is_by_unique_key: route.is_some_and(|it| it.merit.unique),
+            is_by_unique_key: access.is_some_and(|it| it.merit.unique),
             known: Known::default(),
         }
     }

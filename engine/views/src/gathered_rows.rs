@@ -10,7 +10,7 @@ const LEAF_ENTRIES_MAX: usize = 128;
 const LEAF_BYTES_MAX: usize = 8 << 10;
 
 #[derive(Default)]
-pub(crate) struct Gathered {
+pub(crate) struct GatheredRows {
     /// Each has the keys from its own up to the next one's. None is empty.
     leaves: BTreeMap<Box<[u8]>, Leaf>,
     len: usize,
@@ -85,7 +85,7 @@ impl Strings {
     }
 }
 
-impl Gathered {
+impl GatheredRows {
     pub fn len(&self) -> usize {
         self.len
     }
@@ -174,11 +174,11 @@ mod tests {
 
     #[test]
     fn every_copy_of_a_long_key_is_counted() {
-        let held = |it: &Gathered| -> usize {
+        let held = |it: &GatheredRows| -> usize {
             let leaves = it.leaves.iter();
             (leaves.map(|(first, leaf)| first.len() + leaf.keys.bytes.len())).sum()
         };
-        let mut gathered = Gathered::default();
+        let mut gathered = GatheredRows::default();
         for byte in 0..100 {
             gathered.insert(&[byte; 16_384], &[]);
             assert_eq!(gathered.key_bytes(), held(&gathered));
@@ -192,7 +192,7 @@ mod tests {
     #[test]
     fn it_holds_what_a_map_does() {
         let mut rng = fastrand::Rng::with_seed(0);
-        let (mut gathered, mut map) = (Gathered::default(), BTreeMap::new());
+        let (mut gathered, mut map) = (GatheredRows::default(), BTreeMap::new());
         for turn in 0..45_000 {
             let key = rng.u32(..3000).to_string().into_bytes();
             if turn / 15_000 % 2 == 0 && rng.u8(..10) > 0 {

@@ -7,7 +7,7 @@ use worldkeep_schema::Moment;
 
 /// A job, by its token.
 #[derive(Clone, Copy, Eq, PartialEq)]
-enum Awaited {
+enum AwaitedJob {
     Sync(u64),
     Read(u64),
     Chunk(u64),
@@ -16,25 +16,25 @@ enum Awaited {
 }
 
 #[derive(Default)]
-pub(crate) struct Owed {
-    jobs: Vec<(Awaited, Moment)>,
+pub(crate) struct AwaitedJobs {
+    jobs: Vec<(AwaitedJob, Moment)>,
     scrub_asked_at: Option<Moment>,
     reads_took: Duration,
 }
 
-impl Owed {
+impl AwaitedJobs {
     pub fn asked(&mut self, now: Moment, job: &Job) {
         let awaited = match *job {
-            Job::Sync { token } => Awaited::Sync(token),
-            Job::Read { token, .. } => Awaited::Read(token),
-            Job::ReadChunk { token, .. } => Awaited::Chunk(token),
+            Job::Sync { token } => AwaitedJob::Sync(token),
+            Job::Read { token, .. } => AwaitedJob::Read(token),
+            Job::ReadChunk { token, .. } => AwaitedJob::Chunk(token),
             _ => unreachable!("no other job is waited for"),
         };
         self.jobs.push((awaited, now));
     }
 
     pub fn asked_for_peer(&mut self, now: Moment, token: u64) {
-        self.jobs.push((Awaited::Upload(token), now));
+        self.jobs.push((AwaitedJob::Upload(token), now));
     }
 
     pub fn asked_for_scrub(&mut self, now: Moment) {
@@ -57,12 +57,15 @@ impl Owed {
         }
         self.jobs
             .retain_mut(|(awaited, since)| match (*awaited, done) {
-                (Awaited::Sync(asked), Done::Synced { token }) => {
+                (AwaitedJob::Sync(asked), Done::Synced { token }) => {
                     *since = now;
                     asked > *token
                 }
-                (Awaited::Read(asked), Done::Read { token, .. }) => asked != *token,
-                (Awaited::Chunk(asked) | Awaited::Upload(asked), Done::Chunk { token, .. }) => {
+                (AwaitedJob::Read(asked), Done::Read { token, .. }) => asked != *token,
+                (
+                    AwaitedJob::Chunk(asked) | AwaitedJob::Upload(asked),
+                    Done::Chunk { token, .. },
+                ) => {
                     *since = now;
                     asked != *token
                 }
@@ -73,7 +76,7 @@ impl Owed {
     /// The longest wait, of those for peers or of the others.
     pub fn longest(&self, now: Moment, for_peers: bool) -> Duration {
         let waits = (self.jobs.iter())
-            .filter(|(awaited, _)| matches!(awaited, Awaited::Upload(_)) == for_peers)
+            .filter(|(awaited, _)| matches!(awaited, AwaitedJob::Upload(_)) == for_peers)
             .map(|(_, since)| now.since(*since));
         waits.max().unwrap_or_default()
     }

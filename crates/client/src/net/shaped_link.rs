@@ -25,13 +25,13 @@ pub struct Conditions {
 
 /// Both directions of one connection.
 #[derive(Default)]
-pub(crate) struct Link {
+pub(crate) struct ShapedLink {
     pub conditions: Conditions,
     pub inbound: Lane,
     pub outbound: Lane,
 }
 
-impl Link {
+impl ShapedLink {
     pub fn next_arrival(&self, reading: bool) -> Option<Instant> {
         if self.conditions.black_hole {
             return None;

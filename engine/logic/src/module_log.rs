@@ -16,7 +16,7 @@ pub struct LogLine {
 }
 
 #[derive(Default)]
-pub(crate) struct Log {
+pub(crate) struct ModuleLog {
     pub lines: Vec<LogLine>,
     /// Of the running entry, whose name is looked up only if there are any.
     pending: Vec<(Level, String, String)>,
@@ -25,7 +25,7 @@ pub(crate) struct Log {
     rations: Rations,
 }
 
-impl Log {
+impl ModuleLog {
     pub fn write(&mut self, level: Level, text: &[u8]) {
         if self.pending.len() < LOG_LINES_MAX {
             self.pending.push((level, line_text(text), String::new()));

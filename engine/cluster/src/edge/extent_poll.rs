@@ -12,12 +12,12 @@ use crate::context::Context;
 use crate::roster::{Roster, Seat};
 use crate::wire::{Extent, Manifest, Message};
 
-pub(super) struct Survey {
-    /// Tells answers that were given after the survey began from earlier ones.
+pub(super) struct ExtentPoll {
+    /// Tells answers that were given after the poll began from earlier ones.
     nonce: u64,
-    /// What the edge itself knew to be durable when the survey began.
+    /// What the edge itself knew to be durable when the poll began.
     known: Position,
-    /// What an earlier survey found for the same purpose.
+    /// What an earlier poll found for the same purpose.
     earlier_bound: Option<Position>,
     next_ask: Moment,
     /// How often it has asked since the first answer.
@@ -28,7 +28,7 @@ pub(super) struct Survey {
     is_outdated: bool,
 }
 
-impl Survey {
+impl ExtentPoll {
     pub fn new(cx: &mut Context, known: Position) -> Self {
         Self {
             nonce: cx.rng.u64(..),
@@ -71,7 +71,7 @@ impl Survey {
         self.is_outdated
     }
 
-    /// A position at or after every entry that was durable when the survey began.
+    /// A position at or after every entry that was durable when the poll began.
     ///
     /// Such an entry is on a `majority` of voters, so one of as many that answer has it. The position itself
     /// may never commit, but then an entry of a later term does.

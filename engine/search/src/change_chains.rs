@@ -3,8 +3,8 @@
 //! As in an index, a row that a rule hides is not filed under anything that a player could guess.
 
 use crate::WorldAt;
-use crate::history::Images;
-use crate::route::Sought;
+use crate::access_path::Sought;
+use crate::history::RowVersions;
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use smallvec::{SmallVec, smallvec};
@@ -46,7 +46,7 @@ impl<'a> WorldAt<'a, '_> {
         self,
         (filter, semi_joins): (&Filter, &[SemiJoin]),
         (after, until): (Offset, Offset),
-        visit: impl FnMut(Offset, Images<'a>),
+        visit: impl FnMut(Offset, RowVersions<'a>),
     ) {
         // A semi-join that hides all its rows now may show them later.
         let sought = self
@@ -68,7 +68,7 @@ impl<'a> WorldAt<'a, '_> {
         let mut columns = filter.equal & sought.steering(filter.equal, ColumnMask(0));
         if columns != filter.equal {
             columns |= sought
-                .routes()
+                .accesses()
                 .filter(|it| it.merit.unique)
                 .take(1)
                 .map(|it| it.known())
@@ -115,12 +115,12 @@ impl ChainKey<'_> {
     }
 
     /// Whether a change in the commit at `offset` is filed under it.
-    pub fn has(&self, offset: Offset, images: Images) -> bool {
+    pub fn has(&self, offset: Offset, images: RowVersions) -> bool {
         (self.hashes_of(offset, images).iter().flatten())
             .any(|it| self.hashes.binary_search(it).is_ok())
     }
 
-    fn hashes_of(&self, offset: Offset, [old, new]: Images) -> [Option<u32>; 2] {
+    fn hashes_of(&self, offset: Offset, [old, new]: RowVersions) -> [Option<u32>; 2] {
         [(old, Offset(offset.0 - 1)), (new, offset)].map(|(row, at)| self.hash_of(row?, at))
     }
 
@@ -159,7 +159,7 @@ impl Chains {
             && self.uses_hints != key.logs.is_empty()
     }
 
-    pub fn add(&mut self, key: &ChainKey, (entry, offset): (u32, Offset), images: Images) {
+    pub fn add(&mut self, key: &ChainKey, (entry, offset): (u32, Offset), images: RowVersions) {
         let [old, new] = key.hashes_of(offset, images);
         for hash in old.into_iter().chain(new.filter(|_| new != old)) {
             let next = self.heads.insert(hash, self.semi_joins.len() as u32);

@@ -3,7 +3,7 @@
 //! A commit leaves a crowd behind at one offset, and their replays all need the same searches there.
 
 use crate::budget::{SHORT_WORK_MAX, work};
-use crate::{Recalled, Recollection, Search, WorldAt, kept_bytes};
+use crate::{DeferredSearch, Search, SlicedSearch, WorldAt, kept_bytes};
 use hashbrown::HashMap;
 use std::collections::{BTreeSet, VecDeque};
 use worldkeep_schema::Offset;
@@ -15,9 +15,9 @@ const BYTES_EACH_MAX: usize = 512 << 10;
 const SAVING_MIN: usize = 4;
 
 #[derive(Default)]
-pub struct Findings {
+pub struct SearchCache {
     /// With the bytes that they take.
-    rows: HashMap<(Offset, Search), (BTreeSet<Recalled>, usize)>,
+    rows: HashMap<(Offset, Search), (BTreeSet<DeferredSearch>, usize)>,
     oldest_first: VecDeque<(Offset, Search)>,
     bytes: usize,
     /// How many have ever been added.
@@ -26,7 +26,7 @@ pub struct Findings {
 
 /// A search that ends as soon as another has found its rows.
 pub struct SharedSearch {
-    own: Recollection,
+    own: SlicedSearch,
     is_done: bool,
     /// Whether rows were taken before its end, so that it has none to share.
     is_partial: bool,
@@ -38,7 +38,7 @@ pub struct SharedSearch {
 impl SharedSearch {
     pub fn new(search: Search) -> SharedSearch {
         SharedSearch {
-            own: Recollection::new(search),
+            own: SlicedSearch::new(search),
             is_done: false,
             is_partial: false,
             seen: 0,
@@ -64,20 +64,20 @@ impl SharedSearch {
         &self.own.search
     }
 
-    /// As [`Recollection::step`].
+    /// As [`SlicedSearch::step`].
     pub fn step(&mut self, world_at: WorldAt, rows_max: usize) -> bool {
         self.is_done = self.is_done || self.look_or_search(world_at, rows_max);
         self.is_done
     }
 
     fn look_or_search(&mut self, world_at: WorldAt, rows_max: usize) -> bool {
-        let (findings, own) = (&world_at.history.findings, &mut self.own);
-        let copying = |it: &Recollection| {
+        let (search_cache, own) = (&world_at.history.search_cache, &mut self.own);
+        let copying = |it: &SlicedSearch| {
             it.rows.len() * work::REMEMBERED_ROW + it.bytes / work::BYTES_PER_ROW
         };
-        let count = findings.borrow().count;
+        let count = search_cache.borrow().count;
         if std::mem::replace(&mut self.seen, count) != count
-            && let Some(found) = findings
+            && let Some(found) = search_cache
                 .borrow()
                 .rows
                 .get(&(world_at.offset, own.search.clone()))
@@ -91,14 +91,14 @@ impl SharedSearch {
         self.work += world_at.budget.spent() - before;
         if is_done && !self.is_partial && self.work > SHORT_WORK_MAX + SAVING_MIN * copying(own) {
             let key = (world_at.offset, own.search.clone());
-            findings.borrow_mut().add(key, &own.rows, own.bytes);
+            search_cache.borrow_mut().add(key, &own.rows, own.bytes);
         }
         is_done
     }
 }
 
-impl Findings {
-    fn add(&mut self, key: (Offset, Search), rows: &BTreeSet<Recalled>, bytes: usize) {
+impl SearchCache {
+    fn add(&mut self, key: (Offset, Search), rows: &BTreeSet<DeferredSearch>, bytes: usize) {
         if bytes > BYTES_EACH_MAX || self.rows.contains_key(&key) {
             return;
         }

@@ -4,14 +4,14 @@
 //! attempt is given its rows.
 
 use crate::counting::Counting;
-use crate::sifting::{PackedRows, Sifting};
+use crate::narrowing::{Narrowing, PackedRows};
 use crate::{Budget, SharedSearch, WorldAt};
 use hashbrown::HashMap;
 use std::cell::{Cell, RefCell};
 use worldkeep_query::{AnchorRows, Order, Selection};
 use worldkeep_schema::ColumnMask;
 
-const ROWS_SIFTED_PER_STEP: usize = 32;
+const ROWS_NARROWED_PER_STEP: usize = 32;
 
 /// All the rows that any of the selections has, or the first so many.
 #[derive(Clone, Eq, Hash, PartialEq)]
@@ -28,13 +28,13 @@ enum Wanted {
 }
 
 enum UnderWay {
-    Rows(SharedSearch, Option<ColumnMask>, Sifting),
+    Rows(SharedSearch, Option<ColumnMask>, Narrowing),
     Count(Counting),
 }
 
 /// The long searches of one piece of work, all at one offset.
 #[derive(Default)]
-pub struct Recall {
+pub struct DeferredSearches {
     /// A count is one row, which is that number.
     found: HashMap<Wanted, PackedRows>,
     under_way: Option<Box<(Wanted, UnderWay)>>,
@@ -44,7 +44,7 @@ pub struct Recall {
     wanted: RefCell<Option<Wanted>>,
 }
 
-impl Recall {
+impl DeferredSearches {
     /// Of the rows that the present search holds.
     pub fn bytes(&self) -> usize {
         self.under_way.as_ref().map_or(0, |it| match &it.1 {
@@ -63,8 +63,11 @@ impl Recall {
     ) -> Option<T> {
         let Some((wanted, under_way)) = self.under_way.as_deref_mut() else {
             self.left.set(work);
-            let recall = Some(&*self);
-            let result = attempt(WorldAt { recall, ..world_at });
+            let deferred = Some(&*self);
+            let result = attempt(WorldAt {
+                deferred,
+                ..world_at
+            });
             self.under_way = self
                 .wanted
                 .take()
@@ -83,7 +86,7 @@ impl UnderWay {
     fn new(wanted: Wanted) -> UnderWay {
         match wanted {
             Wanted::Rows(search, used) => {
-                UnderWay::Rows(SharedSearch::new(search), used, Sifting::default())
+                UnderWay::Rows(SharedSearch::new(search), used, Narrowing::default())
             }
             Wanted::Count(search) => UnderWay::Count(Counting::new(search)),
         }
@@ -91,10 +94,10 @@ impl UnderWay {
 
     fn step(&mut self, world_at: WorldAt, work: usize) -> Option<PackedRows> {
         match self {
-            UnderWay::Rows(search, used, sifting) => {
+            UnderWay::Rows(search, used, narrowing) => {
                 let is_done = search.step(world_at, work)
-                    && (0..ROWS_SIFTED_PER_STEP).any(|_| sifting.step(world_at, search, *used));
-                is_done.then(|| std::mem::take(&mut sifting.rows))
+                    && (0..ROWS_NARROWED_PER_STEP).any(|_| narrowing.step(world_at, search, *used));
+                is_done.then(|| std::mem::take(&mut narrowing.rows))
             }
             UnderWay::Count(counting) => counting.step(world_at, work).map(|count| {
                 let mut rows = PackedRows::default();
@@ -106,15 +109,15 @@ impl UnderWay {
 }
 
 impl<'a> WorldAt<'a, '_> {
-    /// Runs `read`, for which the rows of `search` suffice. It is given them if a [`Recall`] has
-    /// found them. `None` if it was too long, so that the recall has to.
+    /// Runs `read`, for which the rows of `search` suffice. It is given them if [`DeferredSearches`] has
+    /// found them. `None` if it was too long, so that it must be deferred.
     #[inline]
     pub fn search<T>(
         self,
         search: impl Fn() -> Search,
         read: impl FnOnce(WorldAt<'a, '_>, Option<&[&'a [u8]]>) -> T,
     ) -> Option<T> {
-        self.recall_or_read(|| Wanted::Rows(search(), None), read)
+        self.read_or_defer(|| Wanted::Rows(search(), None), read)
     }
 
     /// How many rows any of `selections` has. `None` as for [`WorldAt::search`].
@@ -125,42 +128,42 @@ impl<'a> WorldAt<'a, '_> {
                 first: None,
             })
         };
-        self.recall_or_read(search, |world_at, found| match found {
+        self.read_or_defer(search, |world_at, found| match found {
             Some(rows) => usize::from_le_bytes(rows[0].try_into().expect("a count")),
             None => world_at.count_at_once(selections),
         })
     }
 
     #[inline]
-    fn recall_or_read<T>(
+    fn read_or_defer<T>(
         self,
         search: impl Fn() -> Wanted,
         read: impl FnOnce(WorldAt<'a, '_>, Option<&[&'a [u8]]>) -> T,
     ) -> Option<T> {
-        let Some(recall) = self.recall else {
+        let Some(deferred) = self.deferred else {
             return Some(read(self, None));
         };
-        if recall.wanted.borrow().is_some() {
+        if deferred.wanted.borrow().is_some() {
             return None;
         }
-        if !recall.found.is_empty()
-            && let Some(rows) = recall.found.get(&search())
+        if !deferred.found.is_empty()
+            && let Some(rows) = deferred.found.get(&search())
         {
             let rows = Vec::from_iter(rows.iter());
             self.budget.spend(rows.len());
             return Some(read(self, Some(&rows)));
         }
-        let apart = Budget::new(recall.left.get());
+        let apart = Budget::new(deferred.left.get());
         let result = read(self.spending(&apart), None);
         self.budget.spend(apart.spent());
-        recall.left.set(apart.left());
+        deferred.left.set(apart.left());
         if apart.is_exhausted() {
-            recall.wanted.replace(Some(search()));
+            deferred.wanted.replace(Some(search()));
         }
         (!apart.is_exhausted()).then_some(result)
     }
 
-    /// The rows that a binding follows. A [`Recall`] gives only one for each set of `used` values, and
+    /// The rows that a binding follows. A deferred search gives only one for each set of `used` values, and
     /// none while it has yet to find them.
     #[inline]
     pub fn followed_rows(self, selections: &[Selection], used: ColumnMask) -> AnchorRows<'a> {
@@ -168,7 +171,7 @@ impl<'a> WorldAt<'a, '_> {
             selections: selections.to_vec(),
             first: None,
         };
-        let rows = self.recall_or_read(
+        let rows = self.read_or_defer(
             || Wanted::Rows(search(), Some(used)),
             |world_at, found| {
                 found.map_or_else(|| world_at.rows_of(selections), AnchorRows::from_slice)

@@ -11,7 +11,7 @@ use worldkeep_schema::Timestamp;
 use worldkeep_state::{Tick, World};
 
 #[derive(Default)]
-pub(crate) struct Rests {
+pub(crate) struct TimerRests {
     /// When each rest ends.
     ends: BTreeMap<Tick, Timestamp>,
     /// The same, in the order in which they end.
@@ -23,7 +23,7 @@ pub(crate) struct Rests {
     pub(crate) owed_to_others: Duration,
 }
 
-impl Rests {
+impl TimerRests {
     /// It shortens no rest that has begun.
     pub(crate) fn begin(&mut self, tick: Tick, end: Timestamp) {
         let end = self.ends.get(&tick).map_or(end, |&begun| begun.max(end));

@@ -19,7 +19,7 @@ use worldkeep_state::Input;
 const OUTAGE_MIN: Duration = SLEEP_MAX.saturating_mul(2);
 
 #[derive(Default)]
-pub(crate) enum Backlog {
+pub(crate) enum TimerBacklog {
     /// Timers could not fire until now.
     #[default]
     Uncounted,
@@ -59,7 +59,7 @@ impl Writer {
     pub(crate) fn fire_backlog(&mut self) -> bool {
         if !self.can_fire_timers() {
             // Callers should hear that nothing runs. Hooks ask `timers_wait` for themselves.
-            self.end_backlog(Backlog::Uncounted);
+            self.end_backlog(TimerBacklog::Uncounted);
             return false;
         }
         let checked_at = std::mem::replace(&mut self.lead.timers_checked_at, self.ledger.time);
@@ -70,15 +70,15 @@ impl Writer {
             false => Outage::WaitForLog,
         });
         match &mut self.lead.backlog {
-            Backlog::Cleared if outage.is_none() => return false,
-            Backlog::Cleared | Backlog::Uncounted => {
+            TimerBacklog::Cleared if outage.is_none() => return false,
+            TimerBacklog::Cleared | TimerBacklog::Uncounted => {
                 self.lead.round = Round::at(&self.ledger.world, &self.lead.rests, self.ledger.time);
                 if outage == Some(Outage::WaitForLog) {
                     self.leave_large_ticks_out_of_round();
                 }
             }
             // Beginning anew at once would get nowhere if counting took as long as an outage.
-            Backlog::Firing(firing) => {
+            TimerBacklog::Firing(firing) => {
                 firing.outage = firing.outage.max(outage);
                 // All calls wait for these records anyway, so holding them back spares nobody.
                 self.lead.window.is_widened |= outage == Some(Outage::WaitForLog);
@@ -89,7 +89,7 @@ impl Writer {
                 break;
             };
             let (call, id) = (timer.call, timer.id);
-            if let Backlog::Firing(firing) = &mut self.lead.backlog
+            if let TimerBacklog::Firing(firing) = &mut self.lead.backlog
                 && let Some(progress) = &mut firing.progress
             {
                 progress.fired.push(timer.id);
@@ -107,7 +107,7 @@ impl Writer {
             self.add_timers_of_later_outage();
         }
         match self.lead.round.is_over() {
-            true => self.end_backlog(Backlog::Cleared),
+            true => self.end_backlog(TimerBacklog::Cleared),
             false => self.hold_inputs(),
         }
         self.end_turn();
@@ -115,7 +115,7 @@ impl Writer {
     }
 
     fn add_timers_of_later_outage(&mut self) {
-        let Backlog::Firing(firing) = &mut self.lead.backlog else {
+        let TimerBacklog::Firing(firing) = &mut self.lead.backlog else {
             return;
         };
         let Some(outage) = firing.outage.take() else {
@@ -148,16 +148,16 @@ impl Writer {
 
     /// Whether a timer is due that has not had its chance to fire.
     pub(crate) fn timers_wait(&self) -> bool {
-        !matches!(self.lead.backlog, Backlog::Cleared)
+        !matches!(self.lead.backlog, TimerBacklog::Cleared)
             && (self.world().next_timer_due()).is_some_and(|due| due <= self.ledger.time)
     }
 
     pub(crate) fn is_firing_backlog(&self) -> bool {
-        matches!(self.lead.backlog, Backlog::Firing(_))
+        matches!(self.lead.backlog, TimerBacklog::Firing(_))
     }
 
-    fn end_backlog(&mut self, next: Backlog) {
-        if let Backlog::Firing(firing) = std::mem::replace(&mut self.lead.backlog, next) {
+    fn end_backlog(&mut self, next: TimerBacklog) {
+        if let TimerBacklog::Firing(firing) = std::mem::replace(&mut self.lead.backlog, next) {
             self.allow_for_backlog(firing.held_since);
             // One of them may have been a client's return, with little of its grace period left.
             if firing.has_dropped_inputs {
@@ -176,7 +176,7 @@ impl Writer {
 
     fn hold_inputs(&mut self) {
         let mut firing = match std::mem::take(&mut self.lead.backlog) {
-            Backlog::Firing(firing) => firing,
+            TimerBacklog::Firing(firing) => firing,
             _ => Firing {
                 held_since: self.ledger.time,
                 ..Firing::default()
@@ -202,7 +202,7 @@ impl Writer {
                 }
             }
         }
-        self.lead.backlog = Backlog::Firing(firing);
+        self.lead.backlog = TimerBacklog::Firing(firing);
     }
 
     fn may_overtake_backlog(&self, input: &Input) -> bool {

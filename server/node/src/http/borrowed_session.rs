@@ -10,7 +10,7 @@ use super::HttpError;
 use super::session::{Session, Wait};
 use crate::node::Node;
 
-pub(super) struct Lease {
+pub(super) struct BorrowedSession {
     session: Option<Session>,
     way_back: Option<WayBack>,
     /// It was opened for this request. That is a commit, so this node has all from before the request.
@@ -23,7 +23,7 @@ pub(super) struct WayBack {
     pub put: Box<dyn FnOnce(Session) + Send + Sync>,
 }
 
-impl Lease {
+impl BorrowedSession {
     pub fn new(session: Session, way_back: Option<WayBack>, is_fresh: bool) -> Self {
         Self {
             session: Some(session),
@@ -43,7 +43,7 @@ impl Lease {
     }
 }
 
-impl Deref for Lease {
+impl Deref for BorrowedSession {
     type Target = Session;
 
     fn deref(&self) -> &Session {
@@ -51,13 +51,13 @@ impl Deref for Lease {
     }
 }
 
-impl DerefMut for Lease {
+impl DerefMut for BorrowedSession {
     fn deref_mut(&mut self) -> &mut Session {
         self.session.as_mut().expect("it is taken only at the end")
     }
 }
 
-impl Drop for Lease {
+impl Drop for BorrowedSession {
     fn drop(&mut self) {
         let Some((session, way_back)) = self.session.take().zip(self.way_back.take()) else {
             return;

@@ -14,7 +14,7 @@ pub(crate) struct PackedRows {
 }
 
 #[derive(Default)]
-pub(crate) struct Sifting {
+pub(crate) struct Narrowing {
     by_values: BTreeMap<Key, Box<[u8]>>,
     pub rows: PackedRows,
 }
@@ -31,7 +31,7 @@ impl PackedRows {
     }
 }
 
-impl Sifting {
+impl Narrowing {
     /// Moves one row on, and returns whether none was left. With `used` columns it keeps one row for
     /// each set of their values, in the order of those, and stops once they are too many to follow.
     pub fn step(
