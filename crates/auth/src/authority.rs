@@ -9,7 +9,7 @@ use std::path::Path;
 
 use worldkeep_system::{OwnerOnly, sync_directory};
 
-use crate::keys::AUTHORITY_KEY_FILE;
+use crate::key_files::{AUTHORITY_KEY_FILE, pem_blocks};
 use crate::tls::{self, PeerTls};
 use crate::{AUTHORITY_CERTIFICATE_FILE, KeyError, WorldKeys};
 
@@ -22,18 +22,6 @@ pub enum AuthorityStep {
     Switch,
     /// Drops the old one.
     Finish,
-}
-
-/// Each with whatever text came before it.
-pub(crate) fn pem_blocks(text: &str) -> Vec<&str> {
-    let (mut blocks, mut start, mut end) = (Vec::new(), 0, 0);
-    for line in text.split_inclusive('\n') {
-        end += line.len();
-        if line.contains("-----END") {
-            blocks.push(text[std::mem::replace(&mut start, end)..end].trim());
-        }
-    }
-    blocks
 }
 
 impl AuthorityStep {

@@ -5,7 +5,7 @@ use jsonwebtoken::{DecodingKey, Header};
 use serde_json::Value;
 
 use crate::crypto::PUBLIC_KEY_ALGORITHMS;
-use crate::verifier::{TokenError, check, rules};
+use crate::token_check::{TokenError, check, rules};
 
 /// Each key with its name, which it may lack or share with a key of another type.
 #[derive(Default)]

@@ -1,23 +1,19 @@
 //! The directory of keys that is made when a world is founded.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::io::Write;
+use std::path::Path;
 
 use ring::hmac;
 use ring::rand::SystemRandom;
 use worldkeep_system::{OwnerOnly, sync_directory};
 
-use crate::authority::pem_blocks;
+use crate::key_files::{
+    ADMIN_KEY_FILE, AUTHORITY_CERTIFICATE_FILE, AUTHORITY_KEY_FILE, KeyError, PLAYER_KEY_FILE,
+    pem_blocks, read_secret, read_text,
+};
 use crate::player_keys::PlayerKeys;
 use crate::tls;
-
-/// The one public file: clients trust it when a node has no certificate of its own.
-pub const AUTHORITY_CERTIFICATE_FILE: &str = "ca.pem";
-pub(crate) const PLAYER_KEY_FILE: &str = "player.key";
-pub(crate) const ADMIN_KEY_FILE: &str = "admin.key";
-pub(crate) const AUTHORITY_KEY_FILE: &str = "ca.key";
-const SECRET_CHARACTERS_MIN: usize = 32;
 
 /// All that a node needs to prove that it belongs to a world, and to check tokens.
 #[derive(Clone)]
@@ -26,28 +22,6 @@ pub struct WorldKeys {
     pub(crate) admin_secret: String,
     pub(crate) authority_key: String,
     pub(crate) authority_certificate: String,
-}
-
-/// Why a key could not be made or used.
-#[derive(Debug, thiserror::Error)]
-pub enum KeyError {
-    #[error("{}: {cause}", path.display())]
-    Io { path: PathBuf, cause: io::Error },
-    #[error("{}: {problem}", path.display())]
-    Malformed { path: PathBuf, problem: String },
-    #[error("cannot issue a certificate: {0}")]
-    Certificate(#[from] rcgen::Error),
-    #[error("cannot set up TLS: {0}")]
-    Tls(#[from] rustls::Error),
-}
-
-impl KeyError {
-    pub(crate) fn malformed(path: impl Into<PathBuf>, problem: impl ToString) -> Self {
-        Self::Malformed {
-            path: path.into(),
-            problem: problem.to_string(),
-        }
-    }
 }
 
 /// Bytes from the operating system's secure generator.
@@ -124,27 +98,4 @@ impl WorldKeys {
         let keys = pem_blocks(&self.authority_key).into_iter();
         keys.map(|key| hmac::Key::new(hmac::HMAC_SHA256, key.as_bytes()))
     }
-}
-
-pub(crate) fn read_text(path: &Path) -> Result<String, KeyError> {
-    let text = fs::read_to_string(path).map_err(|cause| KeyError::Io {
-        path: path.to_owned(),
-        cause,
-    })?;
-    Ok(text
-        .trim_start_matches('\u{feff}')
-        .trim()
-        .replace("\r\n", "\n"))
-}
-
-pub(crate) fn read_secret(directory: &Path, name: impl AsRef<Path>) -> Result<String, KeyError> {
-    let path = directory.join(name);
-    let secret = read_text(&path)?;
-    if secret.len() < SECRET_CHARACTERS_MIN {
-        return Err(KeyError::malformed(
-            path,
-            format!("a key needs {SECRET_CHARACTERS_MIN} characters or more"),
-        ));
-    }
-    Ok(secret)
 }

@@ -19,18 +19,22 @@
 mod authority;
 mod clock;
 mod crypto;
+mod key_files;
 mod key_set;
 mod keys;
 mod oidc;
 mod player_keys;
 pub mod tls;
 mod token;
+mod token_check;
 mod verifier;
 
 pub use authority::AuthorityStep;
 pub use clock::TokenClock;
-pub use keys::{AUTHORITY_CERTIFICATE_FILE, KeyError, WorldKeys, random_bytes};
+pub use key_files::{AUTHORITY_CERTIFICATE_FILE, KeyError};
+pub use keys::{WorldKeys, random_bytes};
 pub use token::{
     Scope, Service, Signer, admin_identity, claims_of, guest_subject, identity_of, player_identity,
 };
-pub use verifier::{Holder, TokenError, Verifier};
+pub use token_check::TokenError;
+pub use verifier::{Holder, Verifier};

@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use worldkeep_config::{Oidc, is_trustworthy_url};
 
 use crate::key_set::KeySet;
-use crate::verifier::TokenError;
+use crate::token_check::TokenError;
 
 const REFRESH_EVERY: Duration = Duration::from_secs(600);
 const FETCH_GAP_MIN: Duration = Duration::from_secs(2);

@@ -3,12 +3,11 @@
 //! Nodes take up a new key one at a time, as they restart. So besides the old keys that the operator
 //! lists, a node accepts the key that it would start with now, which others may be signing with.
 
+use crate::key_files::{KeyError, PLAYER_KEY_FILE, read_secret};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
-
-use crate::keys::{KeyError, PLAYER_KEY_FILE, read_secret};
 
 const OLD_PLAYER_PREFIX: &str = "old-player";
 const OLD_GUEST_PREFIX: &str = "old-guest";

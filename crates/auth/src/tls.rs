@@ -24,8 +24,7 @@ use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use worldkeep_config::Clients;
 
-use crate::authority::pem_blocks;
-use crate::keys::{AUTHORITY_KEY_FILE, read_text};
+use crate::key_files::{AUTHORITY_KEY_FILE, pem_blocks, read_text};
 use crate::{AUTHORITY_CERTIFICATE_FILE, KeyError, WorldKeys};
 
 const PEER_NAME: &str = "peer.worldkeep.invalid";

@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use worldkeep_schema::Identity;
 
-use crate::keys::{ADMIN_KEY_FILE, KeyError, PLAYER_KEY_FILE, WorldKeys, read_secret};
+use crate::key_files::{ADMIN_KEY_FILE, KeyError, PLAYER_KEY_FILE, read_secret};
+use crate::keys::WorldKeys;
 use crate::{TokenClock, crypto};
 
 pub(crate) const AUDIENCE: &str = "worldkeep";

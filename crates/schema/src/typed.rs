@@ -8,7 +8,7 @@ use std::time::Duration;
 /// A type that can be a column, an argument or a result.
 #[diagnostic::on_unimplemented(
     message = "`{Self}` cannot be stored or sent",
-    note = "for a struct or enum of your own, add #[derive(Codec, Typed)]"
+    note = "for a struct or enum of your own, add #[data], or in a client #[derive(Codec, Typed)]"
 )]
 pub trait Typed {
     /// Whether an index sorts the values as a derived `Ord` does. An index goes by the places of an

@@ -5,19 +5,23 @@
 //! reached every cache, time stands still until the test moves it, and a test gives the same
 //! result on every run.
 
+mod bare_connection;
 mod node;
+mod options;
 mod player;
 mod requests;
 mod stage;
+mod tokens;
 #[cfg(feature = "wasm")]
 mod wasm;
 mod world;
 
+pub use bare_connection::BareConnection;
+pub use options::Options;
 pub use player::{CallError, SentCall, TestPlayer};
 pub use requests::TestRequest;
 #[doc(hidden)]
-pub use stage::BareConnection;
-pub use world::{Options, TestWorld};
+pub use world::TestWorld;
 pub use worldkeep_client::protocol::TableRows;
 pub use worldkeep_client::{Predicted, Query, QueryError, QueryId};
 pub use worldkeep_logic::{Level, LogLine};

@@ -4,14 +4,13 @@
 //! sessions' creeps on with each turn, so a leap of a month times no connection out.
 
 use crate::Options;
+use crate::tokens::Names;
 use std::sync::Arc;
 use std::time::Duration;
-use worldkeep_client::CloseReason;
 use worldkeep_logic::{CompileError, Compiler, LogLine, Logic, NativeCompiler};
-use worldkeep_schema::{Clock, Codec, Identity, Moment, Principal, Timestamp, WorldId};
+use worldkeep_schema::{Clock, Codec, Moment, Timestamp, WorldId};
 use worldkeep_sessions::{
-    Authenticator, CommittedOutput, CommittedState, Config, ConnectionGroup, Grant, GroupOutput,
-    SignedIn, Sockets, ViewsConfig,
+    CommittedOutput, CommittedState, Config, ConnectionGroup, GroupOutput, Sockets, ViewsConfig,
 };
 use worldkeep_state::{Input, World};
 use worldkeep_writer::{Attempt, AttemptResult, Effect, Writer, WriterConfig};
@@ -19,8 +18,6 @@ use worldkeep_writer::{Attempt, AttemptResult, Effect, Writer, WriterConfig};
 const BOOT: u64 = 1;
 const TERM: u64 = 1;
 const TURN: Duration = Duration::from_millis(1);
-pub(crate) const ADMIN_TOKEN: &str = "admin";
-const SERVICE: &str = "service ";
 
 pub(crate) struct Node {
     writer: Writer,
@@ -178,52 +175,5 @@ impl Node {
         };
         let alive = Input::Alive { node_boot: BOOT };
         self.writer.inputs(self.game, alive.to_bytes().into());
-    }
-}
-
-/// A zero parts its name and each half of a claim.
-pub(crate) fn player_token(name: &str, claims: &[(&str, &str)]) -> String {
-    let claims = claims
-        .iter()
-        .map(|(name, text)| format!("\0{name}\0{text}"));
-    format!("player {name}{}", String::from_iter(claims))
-}
-
-/// Zeros part its name and its two lists.
-pub(crate) fn service_token(name: &str, calls: &[&str], tables: &[&str]) -> String {
-    format!("{SERVICE}{name}\0{}\0{}", calls.join(","), tables.join(","))
-}
-
-pub(crate) fn is_of_player(token: &str) -> bool {
-    token != ADMIN_TOKEN && !token.starts_with(SERVICE)
-}
-
-pub(crate) fn identity_of(token: &str) -> Identity {
-    Identity(xxhash_rust::xxh3::xxh3_128(token.as_bytes()).to_le_bytes())
-}
-
-/// Believes every token.
-struct Names;
-
-impl Authenticator for Names {
-    fn sign_in(&self, token: &str, _: Timestamp) -> Result<SignedIn, CloseReason> {
-        let mut parts = token.split('\0');
-        let principal = Principal {
-            identity: identity_of(parts.next().unwrap_or_default()),
-            admin: !is_of_player(token),
-        };
-        let mut list =
-            || Vec::from_iter(parts.next().unwrap_or_default().split(',').map(Into::into));
-        let grant = token.starts_with(SERVICE).then(|| Grant {
-            calls: list(),
-            tables: list(),
-        });
-        Ok(SignedIn {
-            principal,
-            new_token: None,
-            grant: grant.map(Arc::new),
-            claims: std::iter::from_fn(|| Some((parts.next()?.into(), parts.next()?.into())))
-                .collect(),
-        })
     }
 }

@@ -1,7 +1,7 @@
 //! One session, with the cache that a real client would have.
 
-use crate::node::identity_of;
 use crate::stage::Seat;
+use crate::tokens::identity_of;
 use crate::{Predicted, Query, QueryError, QueryId, Refusal, TestWorld};
 use std::cell::RefMut;
 use std::marker::PhantomData;

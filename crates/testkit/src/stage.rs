@@ -1,7 +1,8 @@
 //! The node, its clients, and the wires between them.
 
-use crate::node::{Node, is_of_player};
-use crate::{Options, TestWorld};
+use crate::Options;
+use crate::node::Node;
+use crate::tokens::is_of_player;
 use std::collections::BTreeMap;
 use worldkeep_client::{
     Client, Config, DynamicRow, Effect, Event, Finished, QueryError, QueryRows, Status, Ticket,
@@ -16,7 +17,7 @@ pub(crate) struct Stage {
     pub node: Node,
     pub seats: Vec<Seat>,
     /// Of the connections that have no seat.
-    bare: Wires,
+    pub bare: Wires,
 }
 
 pub(crate) struct Seat {
@@ -40,7 +41,7 @@ pub(crate) struct Inbox {
 
 /// What the node did to each connection in one turn. `None` closes it.
 #[derive(Default)]
-struct Wires(BTreeMap<ConnectionSlot, Vec<Option<Vec<u8>>>>);
+pub(crate) struct Wires(pub BTreeMap<ConnectionSlot, Vec<Option<Vec<u8>>>>);
 
 impl Sockets for Wires {
     fn send(&mut self, connection: ConnectionSlot, frame: &[u8]) -> Sent {
@@ -122,60 +123,6 @@ impl Stage {
         }
         seat.receive(self.node.network, None);
         seat.is_cut_off = true;
-    }
-}
-
-/// A connection to the node with no client, for tests of other SDKs.
-pub struct BareConnection<'a>(&'a TestWorld, ConnectionSlot);
-
-impl TestWorld {
-    #[doc(hidden)]
-    pub fn bare_connection(&self) -> BareConnection<'_> {
-        let stage = &mut *self.stage.borrow_mut();
-        let connection = stage.node.group.connected(stage.node.network);
-        stage.bare.0.insert(connection, Vec::new());
-        BareConnection(self, connection)
-    }
-}
-
-impl BareConnection<'_> {
-    pub fn send(&self, message: &[u8]) {
-        let stage = &mut *self.0.stage.borrow_mut();
-        let (now, wall) = (stage.node.network, stage.node.game.wall);
-        if self.is_open(stage) {
-            stage
-                .node
-                .group
-                .received(Clock { now, wall }, self.1, message);
-            stage.settle();
-        }
-    }
-
-    /// The next frame, or `Some(None)` from when the node has closed the connection.
-    pub fn receive(&self) -> Option<Option<Vec<u8>>> {
-        let mut stage = self.0.stage.borrow_mut();
-        let waiting = stage.bare.0.get_mut(&self.1)?;
-        Some(
-            waiting
-                .first()?
-                .is_some()
-                .then(|| waiting.remove(0))
-                .flatten(),
-        )
-    }
-
-    fn is_open(&self, stage: &Stage) -> bool {
-        stage.bare.0[&self.1].last() != Some(&None)
-    }
-}
-
-impl Drop for BareConnection<'_> {
-    fn drop(&mut self) {
-        let stage = &mut *self.0.stage.borrow_mut();
-        if self.is_open(stage) {
-            stage.node.group.disconnected(self.1);
-        }
-        stage.bare.0.remove(&self.1);
     }
 }
 

@@ -1,7 +1,8 @@
 //! The world as a test sees it: all of its rows, its clock and its module.
 
-use crate::node::{ADMIN_TOKEN, player_token, service_token};
+use crate::options::Options;
 use crate::stage::Stage;
+use crate::tokens::{ADMIN_TOKEN, player_token, service_token};
 use crate::{LogLine, Refusal, TestPlayer};
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
@@ -12,23 +13,6 @@ use worldkeep_schema::{Codec, Outcome, Row, Timestamp};
 use worldkeep_state::{Status, World};
 
 const ADMIN_SEAT: usize = 0;
-
-#[derive(Clone, Copy, Debug)]
-pub struct Options {
-    /// All of the module's randomness follows from this.
-    pub seed: u64,
-    /// The first `cx.now()`. By default the start of 2030, UTC.
-    pub start: Timestamp,
-}
-
-impl Default for Options {
-    fn default() -> Self {
-        Options {
-            seed: 0,
-            start: Timestamp(1_893_456_000_000_000),
-        }
-    }
-}
 
 /// A world of its own, in memory.
 pub struct TestWorld {

@@ -11,8 +11,8 @@ use bytes::Bytes;
 
 use crate::checkpoint::{self, Saved, Unfinished, Unverified};
 use crate::disk::{BULK_SYNC_BYTES, Directory};
-use crate::job::{BackgroundChore, Chore, LogChore};
-use crate::scrub::{Extents, Files, Scrub, SegmentExtent, Target};
+use crate::job::{BackgroundChore, Chore, LogChore, SegmentExtent};
+use crate::scrub::{Extents, Files, Scrub, Target};
 use crate::segment::Unprepared;
 use crate::{Checks, Config, Disk, Done, Error, Job, Output, Position, Upkeep, segment};
 

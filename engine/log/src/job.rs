@@ -5,8 +5,6 @@
 
 use bytes::Bytes;
 
-use crate::scrub::SegmentExtent;
-
 /// A place in the log. Positions compare by term, then index, as Raft compares log ends.
 ///
 /// The default, (0, 0), is the end of an empty log. The first entry has index 1.
@@ -331,4 +329,11 @@ impl Output {
         self.jobs
             .push(Job::Upkeep(Upkeep(Chore::ForBackground(chore))));
     }
+}
+
+/// A segment, and how much of it is synced.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct SegmentExtent {
+    pub number: u64,
+    pub used_bytes: u64,
 }

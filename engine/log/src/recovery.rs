@@ -11,9 +11,9 @@ use crate::checkpoint::{self, Saved};
 use crate::checks::Worlds;
 use crate::disk::Directory;
 use crate::index::EntryIndex;
+use crate::job::SegmentExtent;
 use crate::log::{Active, Content};
 use crate::scan::SegmentScan;
-use crate::scrub::SegmentExtent;
 use crate::{
     Background, Checkpoint, Checks, Config, Disk, Error, Log, Piece, Position, Recovered, Storage,
 };

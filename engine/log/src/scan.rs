@@ -10,9 +10,9 @@ use crate::checks::Worlds;
 use crate::disk::Directory;
 use crate::error::damaged_at;
 use crate::index::{EntryIndex, Slot};
+use crate::job::SegmentExtent;
 use crate::log::SegmentStart;
 use crate::record::Record;
-use crate::scrub::SegmentExtent;
 use crate::segment::{self, GROUP_HEADER_BYTES, Located, Scanner};
 use crate::{Config, Disk, Error, Position};
 

@@ -6,14 +6,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use crate::checkpoint::{self, Saved};
 use crate::disk::{BULK_SYNC_BYTES, Directory};
+use crate::job::SegmentExtent;
 use crate::{Disk, Error, Position, segment};
-
-/// A segment, and how much of it is synced.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct SegmentExtent {
-    pub number: u64,
-    pub used_bytes: u64,
-}
 
 /// The segments that are worth checking, which the log lane keeps up to date. The scrub need not
 /// ask for them, so it never takes a turn from a sync.

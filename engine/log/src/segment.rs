@@ -7,8 +7,8 @@
 use std::ops::Range;
 
 use crate::disk::{Directory, File, numbered_name};
+use crate::job::SegmentExtent;
 use crate::record::Record;
-use crate::scrub::SegmentExtent;
 use crate::{Disk, Error};
 
 pub(crate) const PREFIX: &str = "log-";

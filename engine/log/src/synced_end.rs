@@ -7,7 +7,7 @@
 use bytes::{Buf, BufMut};
 
 use crate::disk::{Directory, File};
-use crate::scrub::SegmentExtent;
+use crate::job::SegmentExtent;
 use crate::{Disk, Error};
 
 pub(crate) const NAME: &str = "synced";

@@ -4,6 +4,7 @@ mod scans;
 
 use crate::chained_step::{ShortenedStep, with_whole_place};
 use crate::derivations::{Derivations, DerivedKind};
+use crate::fault::Fault;
 use crate::former_calls::FormerCall;
 use crate::job_walk::JobWalk;
 use crate::limits::Limits;
@@ -14,50 +15,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use worldkeep_module::abi::{Conflict, Edge, Op, Range, Schedule, StepEnd, Subject};
 use worldkeep_schema::short::append;
-use worldkeep_schema::{
-    CallId, Codec, DecodeError, Identity, Reader, Schema, TableId, write_bytes,
-};
+use worldkeep_schema::{CallId, Codec, Identity, Reader, Schema, TableId, write_bytes};
 use worldkeep_state::{JobCursor, Transaction, TransactionError};
-
-/// What ends an entry, other than a reply.
-#[derive(Clone, Debug, thiserror::Error)]
-pub(crate) enum Fault {
-    #[error("{0}")]
-    Panic(String),
-    #[error("{0}")]
-    Other(String),
-    // A native module's memory is the process's own.
-    #[cfg_attr(not(feature = "wasm"), expect(dead_code))]
-    #[error("the node has no memory left for the module: {0}")]
-    Host(String),
-    #[error("the call needs derived data or claims first")]
-    Restart,
-}
-
-impl Fault {
-    /// A panic's message may quote rows that the caller cannot see, so players get only its place.
-    pub fn told_to(self, admin: bool) -> String {
-        match self {
-            Fault::Panic(text) if !admin => text.split(": ").next().unwrap_or_default().into(),
-            Fault::Panic(text) | Fault::Other(text) => text,
-            Fault::Host(_) | Fault::Restart => self.to_string(),
-        }
-    }
-}
-
-impl From<TransactionError> for Fault {
-    #[cold]
-    fn from(error: TransactionError) -> Self {
-        Fault::Other(error.to_string())
-    }
-}
-
-impl From<DecodeError> for Fault {
-    #[cold]
-    fn from(error: DecodeError) -> Self {
-        Fault::Other(format!("the module made a malformed request: {error}"))
-    }
-}
 
 /// Between the module's positions and the world's ids.
 #[derive(Default)]

@@ -5,7 +5,7 @@
 //! is served here, and gets one row. The module takes a short scan for the end of its pass, so the
 //! timer for the next step is set here too.
 
-use crate::bridge::Fault;
+use crate::fault::Fault;
 use crate::job_walk::JobWalk;
 use std::time::Duration;
 use worldkeep_schema::{Access, CallDef, CallId, Codec, Field, Reader, Timestamp, Type};

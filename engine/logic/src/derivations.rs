@@ -5,7 +5,7 @@
 //! starts again. If the data is stale even then, the call has itself changed a source, and builds the
 //! data on its own time.
 
-use crate::bridge::Fault;
+use crate::fault::Fault;
 use worldkeep_schema::TableId;
 use worldkeep_state::{Table, World};
 

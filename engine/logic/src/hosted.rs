@@ -1,10 +1,11 @@
 //! All of [`Logic`] that the two hosts share: ids, limits, the log and the checking of replies.
 
-use crate::bridge::{Binding, Bridge, Fault};
+use crate::bridge::{Binding, Bridge};
 use crate::chained_step::is_chained;
 use crate::derivations::{Derivations, DerivedKind};
+use crate::fault::Fault;
 use crate::limits::{self, Limits, ModuleLimits};
-use crate::module_log::ReplicaLog;
+use crate::module_log::ModuleLog;
 use crate::{CompileError, Context, Description, Entry, Failure, Hook, LogLine, Logic};
 use std::time::Duration;
 use worldkeep_module::abi::{self, REPLY_ERROR, REPLY_OK, REPLY_TAGGED, Subject};
@@ -42,12 +43,12 @@ pub(crate) struct Hosted<R> {
     last_deadline: Duration,
     is_apart: bool,
     derivations: Derivations,
-    log: Log,
+    log: ModuleLog,
     input: Vec<u8>,
 }
 
 pub(crate) fn load(mut runtime: impl Runtime) -> Result<Box<dyn Logic>, CompileError> {
-    let (binding, mut log) = (Binding::default(), Log::default());
+    let (binding, mut log) = (Binding::default(), ModuleLog::default());
     let mut derivations = Derivations::default();
     let mut bridge = Bridge::new(
         None,

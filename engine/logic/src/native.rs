@@ -2,7 +2,8 @@
 
 mod stack;
 
-use crate::bridge::{Bridge, Fault};
+use crate::bridge::Bridge;
+use crate::fault::Fault;
 use crate::hosted::{self, Runtime};
 use crate::module_log::line_text;
 use crate::{CompileError, Compiler, Logic};

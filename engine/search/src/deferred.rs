@@ -5,20 +5,14 @@
 
 use crate::counting::Counting;
 use crate::narrowing::{Narrowing, PackedRows};
+use crate::search::Search;
 use crate::{Budget, SharedSearch, WorldAt};
 use hashbrown::HashMap;
 use std::cell::{Cell, RefCell};
-use worldkeep_query::{AnchorRows, Order, Selection};
+use worldkeep_query::{AnchorRows, Selection};
 use worldkeep_schema::ColumnMask;
 
 const ROWS_NARROWED_PER_STEP: usize = 32;
-
-/// All the rows that any of the selections has, or the first so many.
-#[derive(Clone, Eq, Hash, PartialEq)]
-pub struct Search {
-    pub selections: Vec<Selection>,
-    pub first: Option<(Order, usize)>,
-}
 
 #[derive(Clone, Eq, Hash, PartialEq)]
 enum Wanted {

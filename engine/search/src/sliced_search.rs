@@ -10,7 +10,7 @@ use crate::row_test::RowTest;
 use crate::written_rows::WrittenRows;
 use crate::{Search, WorldAt};
 use std::collections::BTreeSet;
-use worldkeep_query::{Key, Order, Selection, Table};
+use worldkeep_query::{Order, Selection};
 use worldkeep_schema::Offset;
 
 /// How many stored rows one step tries, unless each may pass many partners.
@@ -40,10 +40,6 @@ pub(crate) struct Reading {
     untried: Vec<Box<[u8]>>,
     /// How many of its filters had lapsed when its routes were chosen.
     lapses: usize,
-}
-
-pub fn primary_key(table: &Table, row: &[u8]) -> Key {
-    table.key_of(row, table.key_columns())
 }
 
 pub fn kept_bytes((sort_key, row): &DeferredSearch) -> usize {

@@ -1,6 +1,6 @@
 //! The rows of one filter that have been written since the offset of a read in slices.
 
-use crate::{WorldAt, primary_key};
+use crate::WorldAt;
 use hashbrown::HashSet;
 use worldkeep_query::{Filter, Key, SemiJoin, Table};
 use worldkeep_schema::Offset;
@@ -38,4 +38,8 @@ impl WrittenRows {
     pub fn has(&self, table: &Table, row: &[u8]) -> bool {
         !self.0.is_empty() && self.0.contains(&primary_key(table, row))
     }
+}
+
+pub fn primary_key(table: &Table, row: &[u8]) -> Key {
+    table.key_of(row, table.key_columns())
 }

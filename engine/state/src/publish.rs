@@ -6,6 +6,7 @@
 //! rows of a large table come ahead of it, as a [draft](crate::drafts).
 
 use crate::drafts::draft_of;
+use crate::module::Module;
 use crate::record::mismatch;
 use crate::transaction::{check_row, load_row};
 use crate::undo::RareUndoOp;
@@ -23,7 +24,7 @@ use worldkeep_schema::{
     write_bytes,
 };
 use worldkeep_store::{AddedColumns, Fill, Table};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// How much of a module or a migration one record or one chunk of an image carries.
 pub const PIECE_BYTES_MAX: usize = 256 << 10;
@@ -33,30 +34,6 @@ pub const PIECE_BYTES_MAX: usize = 256 << 10;
 /// Their indexes come on top.
 pub fn memory_to_write(rows: usize, row_bytes: usize) -> usize {
     rows * 256 + row_bytes * 8
-}
-
-#[derive(Clone, Debug, Eq, PartialEq)]
-pub struct Module {
-    digest: [u8; 16],
-    bytes: Bytes,
-}
-
-impl Module {
-    pub fn new(bytes: Bytes) -> Self {
-        Module {
-            digest: xxh3_128(&bytes).to_le_bytes(),
-            bytes,
-        }
-    }
-
-    /// Tells modules apart. It is not a cryptographic hash.
-    pub fn digest(&self) -> [u8; 16] {
-        self.digest
-    }
-
-    pub fn bytes(&self) -> &Bytes {
-        &self.bytes
-    }
 }
 
 #[derive(Clone, Debug, Default)]

@@ -1,7 +1,7 @@
 //! Finds a transaction's rows by key. It first tries the slots in which they are likely to be,
 //! which spares hashing the key and a cache miss in the index. A wrong hint changes nothing.
 
-use crate::slot_cursor::ScanCursor;
+use crate::slot_cursor::SlotCursor;
 use worldkeep_schema::TableId;
 use worldkeep_store::{KeyHash, SlotId, Table};
 
@@ -38,7 +38,7 @@ pub struct RowFinder {
     plain_searches: u8,
     reads: Vec<(RowPlace, KeyHash)>,
     /// They outlive the transaction, since a sweep may go on in the next.
-    cursors: [Cursor; CURSORS],
+    cursors: [SlotCursor; CURSORS],
 }
 
 impl RowFinder {

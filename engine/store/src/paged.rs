@@ -1,6 +1,6 @@
 //! A vector that grows a page at a time, so that growing copies nothing.
 
-use crate::{SlotId, parallel};
+use crate::parallel;
 use std::ops::{Index, IndexMut};
 
 pub(crate) const PAGE_LENGTH: usize = 1 << 14;
@@ -147,4 +147,13 @@ impl<T> IndexMut<SlotId> for Paged<T> {
     fn index_mut(&mut self, slot: SlotId) -> &mut T {
         &mut self.pages[slot.0 as usize / PAGE_LENGTH][slot.0 as usize % PAGE_LENGTH]
     }
+}
+
+/// A place in a [`Slab`]. It is reused once its item is removed.
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub struct SlotId(pub u32);
+
+impl SlotId {
+    /// No slab has it.
+    pub const NONE: SlotId = SlotId(u32::MAX);
 }

@@ -2,7 +2,7 @@
 //! the slab's owner moves it, to give memory back.
 
 use crate::capture::{Capture, CaptureId, Captured};
-use crate::paged::PAGE_LENGTH;
+use crate::paged::{PAGE_LENGTH, SlotId};
 use crate::slots::{Revision, Slots};
 use crate::{CacheLine, parallel};
 use std::ops::{Index, IndexMut};
@@ -12,15 +12,6 @@ use std::sync::Arc;
 const RUNS_MAX: usize = 128;
 /// A slab is sparse once it has this many vacant slots, and one more for every four items.
 const VACANT_SLOTS_MIN: usize = 1024;
-
-/// A place in a [`Slab`]. It is reused once its item is removed.
-#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
-pub struct SlotId(pub u32);
-
-impl SlotId {
-    /// No slab has it.
-    pub const NONE: SlotId = SlotId(u32::MAX);
-}
 
 /// Items in slots. A capture reads them as they were when it began, while they go on changing.
 ///

@@ -10,9 +10,9 @@ use std::collections::{VecDeque, vec_deque};
 
 use crate::disk::{Directory, File};
 use crate::index::EntryIndex;
-use crate::job::{BackgroundChore, Chore, LogChore};
+use crate::job::{BackgroundChore, Chore, LogChore, SegmentExtent};
 use crate::record::Record;
-use crate::scrub::{Extents, SegmentExtent};
+use crate::scrub::Extents;
 use crate::segment::{self, GROUP_HEADER_BYTES, Located};
 use crate::synced_end::SyncedEnd;
 use crate::{Config, Disk, Done, Entry, Error, Job, Output, Position, Upkeep};

@@ -1,6 +1,6 @@
 //! Reads rows, counts and ranks through a table's indexes.
 
-use super::Fault;
+use crate::fault::Fault;
 use std::ops::Bound;
 use worldkeep_module::abi::{Edge, Range};
 use worldkeep_schema::short::append;

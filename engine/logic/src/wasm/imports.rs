@@ -2,7 +2,8 @@
 
 use super::journal::{self, Journal};
 use super::meter::Meter;
-use crate::bridge::{Bridge, Fault};
+use crate::bridge::Bridge;
+use crate::fault::Fault;
 use std::ptr::NonNull;
 use wasmtime::{Caller, Engine, Linker, Memory};
 use worldkeep_module::abi::{Op, Subject, names};

@@ -8,7 +8,7 @@
 //! meets one tick after another. So no one gap between ticks can use up a deadline.
 
 use super::ticker::{Demand, Ticker};
-use crate::bridge::Fault;
+use crate::fault::Fault;
 use crate::limits::{Limits, PAST_DEADLINE};
 use std::time::Duration;
 use wasmtime::{ResourceLimiter, UpdateDeadline};

@@ -11,7 +11,8 @@ mod meter;
 mod rewrite;
 mod ticker;
 
-use crate::bridge::{Bridge, Fault};
+use crate::bridge::Bridge;
+use crate::fault::Fault;
 use crate::hosted::{self, Runtime};
 use crate::limits::{self, Limits};
 use crate::{CompileError, Compiler, Logic};

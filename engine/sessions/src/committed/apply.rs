@@ -2,7 +2,7 @@
 
 use super::history::proved_offset;
 use super::logins::Stage;
-use super::turns::Task;
+use super::players::Task;
 use super::{CommittedState, overtaken};
 use crate::messages::{BatchEntry, Greeting, ToConnection};
 use worldkeep_protocol::CloseReason;

@@ -4,7 +4,7 @@
 //! each transaction as that is found. An outcome waits for the transactions before it.
 
 use super::CommittedState;
-use super::turns::Task;
+use super::players::Task;
 use crate::messages::{DeltaBatch, Greeting, ToConnection};
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -3,8 +3,7 @@
 //! A node works on only a few such jobs at a time, since each holds what it has gathered and must end
 //! before the history does. A player has one in the queues for reads and one in those for catching up.
 
-use super::players::{PlayerKey, key};
-use super::turns::Task;
+use super::players::{PlayerKey, Task, key};
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;

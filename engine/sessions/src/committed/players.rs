@@ -4,11 +4,11 @@
 //! but is never kept waiting while the thread has nothing else to do.
 
 use super::logins::Login;
-use super::turns::Task;
-use crate::messages::{CallWindow, Greeting};
+use crate::messages::{CallWindow, Greeting, Read};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
-use worldkeep_schema::{Allowance, Identity, Moment, Principal};
+use worldkeep_protocol::QueryId;
+use worldkeep_schema::{Allowance, Identity, Moment, Offset, Principal};
 use worldkeep_views::{ConnectionId, TIME_SHARE};
 
 const SHARE: Allowance = Allowance::new(Duration::from_millis(25), TIME_SHARE);
@@ -189,4 +189,13 @@ impl Players {
     fn player(&mut self, principal: Principal) -> &mut Player {
         (self.players.get_mut(&key(principal))).expect("a player outlives its connections")
     }
+}
+
+pub(super) enum Task {
+    /// With the last offset before its login.
+    Welcome(Box<Greeting>, Offset),
+    Read(Read),
+    Restore(QueryId),
+    /// Whatever its cache needs.
+    Advance,
 }

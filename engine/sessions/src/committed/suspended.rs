@@ -1,8 +1,8 @@
 //! Tries again the subscribed queries that a snapshot left out, until each can be served.
 
 use super::CommittedState;
+use super::players::Task;
 use super::reads::item;
-use super::turns::Task;
 use crate::messages::{DeltaBatch, ToConnection};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

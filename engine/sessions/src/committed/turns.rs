@@ -5,9 +5,9 @@
 
 use super::CommittedState;
 use super::job_queues::{Job, JobKind};
-use crate::messages::{Greeting, Read};
+use super::players::Task;
+use crate::messages::Read;
 use std::time::Duration;
-use worldkeep_protocol::QueryId;
 use worldkeep_schema::{Offset, Principal};
 use worldkeep_views::{ConnectionId, Need, time_of};
 
@@ -15,15 +15,6 @@ use worldkeep_views::{ConnectionId, Need, time_of};
 const TIME_PER_TASK: Duration = Duration::from_micros(3);
 /// It is enough for an ordinary resume. A player who is over its share gets one slice.
 const FIRST_TRY: Duration = Duration::from_millis(1);
-
-pub(super) enum Task {
-    /// With the last offset before its login.
-    Welcome(Box<Greeting>, Offset),
-    Read(Read),
-    Restore(QueryId),
-    /// Whatever its cache needs.
-    Advance,
-}
 
 impl CommittedState {
     pub(super) fn work_one_turn(&mut self) {

@@ -13,12 +13,12 @@ mod read;
 use crate::limits::outlasted_history;
 use crate::plans::Plans;
 use crate::subscriber_set::{SubscribedQuery, Subscriber, SubscriberSet};
-use crate::{CacheRows, ConnectionId, Deltas, Limits};
+use crate::{ConnectionId, Deltas, Limits};
 use binding::{Binding, BoundSet, CONNECTION};
 use history_walk::{HistoryWalk, Walked};
 use read::ViewRead;
 use std::collections::{BTreeMap, BTreeSet};
-use worldkeep_protocol::{QueryError, QueryId};
+use worldkeep_protocol::{QueryError, QueryId, TableShape};
 use worldkeep_schema::{Offset, Principal, TableId, Timestamp};
 use worldkeep_search::{Lapses, WorldAt};
 
@@ -350,4 +350,14 @@ fn tables_of(subscriber: &Subscriber) -> Vec<TableId> {
     tables.sort_unstable();
     tables.dedup();
     tables
+}
+
+/// The operations that give a cache its queries' rows at an offset.
+#[derive(Debug)]
+pub struct CacheRows {
+    pub offset: Offset,
+    pub time: Timestamp,
+    pub ops: Vec<u8>,
+    /// Of all the connection's tables. `ops` assume that any other, or any in another shape, is dropped.
+    pub shapes: Vec<TableShape>,
 }

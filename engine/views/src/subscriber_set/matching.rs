@@ -6,7 +6,7 @@
 use super::counts::ChangedCounts;
 use super::joining::Joins;
 use super::loads::Loads;
-use super::routing::{Hit, LONG_SEARCHES_MAX, RowRouter, merge};
+use super::routing::{Hit, LONG_SEARCHES_MAX, RowRouter, SEMI_JOIN_WORK_PER_ROW, merge};
 use crate::Limits;
 use crate::deltas::{Sides, TopicId};
 use crate::topics::{Boundary, BoundaryMove, Role, Topics};
@@ -19,8 +19,6 @@ use worldkeep_schema::{ColumnMask, TableId};
 use worldkeep_search::work;
 use worldkeep_state::Change;
 
-/// What a commit may always spend on a row that a semi-join or a ranking has it route.
-pub(super) const SEMI_JOIN_WORK_PER_ROW: usize = 64;
 /// So much of routing a row that was not written is put down to nobody, since another player may have asked for it.
 const UNCOUNTED_WORK_PER_ROW: usize = 256;
 

@@ -6,6 +6,7 @@ mod joining;
 mod keyed;
 mod loads;
 mod matching;
+mod operations;
 mod overlaps;
 mod oversized;
 mod permission_changes;
@@ -25,7 +26,7 @@ use crate::alterations::{Alterations, Effect};
 use crate::deltas::TopicId;
 use crate::limits::at_most;
 use crate::topics::Topics;
-use crate::{ConnectionId, Deltas, Eviction, Limits};
+use crate::{ConnectionId, Deltas, Limits};
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
 use loads::Loads;
@@ -315,4 +316,15 @@ fn lacking(these: &[TopicId], mut those: &[TopicId]) -> impl Iterator<Item = Top
         }
         those.first() != Some(topic)
     })
+}
+
+/// Why a commit has left a connection behind.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Eviction {
+    /// Its view would have taken too long, or its queries must only be planned again. It will get
+    /// the transaction later.
+    TooLong,
+    /// It will get a snapshot, as it will for the next.
+    SchemaChanged,
+    TooLarge,
 }

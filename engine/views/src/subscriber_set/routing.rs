@@ -1,6 +1,5 @@
 //! Finds the topics of one group that have a row, and notes for whom that work is done.
 
-use super::matching::SEMI_JOIN_WORK_PER_ROW;
 use crate::Limits;
 use crate::deltas::{Sides, TopicId};
 use crate::topics::{Fit, TopicGroupId, Topics};
@@ -13,6 +12,9 @@ use worldkeep_query::{Filter, Gate, Selection, SemiJoin, SemiJoinTurn, Table};
 use worldkeep_schema::{Offset, TableId};
 use worldkeep_search::{Budget, SHORT_WORK_MAX, WorldAt, work};
 use worldkeep_state::Change;
+
+/// What a commit may always spend on a row that a semi-join or a ranking has it route.
+pub(super) const SEMI_JOIN_WORK_PER_ROW: usize = 64;
 
 /// The long searches of one commit may together take this many times what one may.
 pub(super) const LONG_SEARCHES_MAX: usize = 4;

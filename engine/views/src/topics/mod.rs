@@ -11,14 +11,13 @@ mod kept_order;
 mod permits;
 mod r_tree;
 mod ranking;
+mod ranking_topics;
 
 pub(crate) use encoded::ENCODED_BYTES_MAX;
 pub(crate) use form::{Role, sole_code};
 pub(crate) use group::TopicGroup;
 pub(crate) use index::Fit;
-pub(crate) use ranking::{
-    Boundary, BoundaryMove, Ranking, RankingReader, RankingSpec, RankingState,
-};
+pub(crate) use ranking::{Boundary, BoundaryMove, Ranking, RankingReader, RankingSpec};
 
 use crate::Limits;
 use crate::deltas::TopicId;
@@ -31,7 +30,7 @@ use std::hash::{BuildHasher, Hash};
 use std::ops::{Index, IndexMut};
 use worldkeep_query::{Catalog, Selection};
 use worldkeep_schema::{Offset, TableId};
-use worldkeep_search::{Search, WorldAt, work};
+use worldkeep_search::{WorldAt, work};
 use worldkeep_store::{Slab, SlotId, SlotIndex};
 
 #[derive(Default)]
@@ -210,47 +209,6 @@ impl Topics {
         self.group_of(topic).form.role
     }
 
-    pub fn inputs<'t>(&'t self, spec: &'t RankingSpec) -> impl Iterator<Item = &'t Selection> {
-        spec.inputs.iter().map(|&input| self[input].selection())
-    }
-
-    /// Lends `read` what a ranking is read from.
-    pub fn with_ranking_reader<'a, T>(
-        &self,
-        world_at: WorldAt<'a, '_>,
-        spec: &RankingSpec,
-        read: impl FnOnce(&RankingReader<'a, '_, '_>) -> T,
-    ) -> T {
-        read(&RankingReader {
-            world_at,
-            spec,
-            inputs: &SmallVec::<[_; 4]>::from_iter(self.inputs(spec)),
-            room: self.ordered_room,
-            found: None,
-        })
-    }
-
-    /// Lends `change` where a ranking stands.
-    pub fn with_ranking_state<'a, T>(
-        &mut self,
-        (world_at, id): (WorldAt<'a, '_>, TopicId),
-        change: impl FnOnce(&mut RankingState, &RankingReader<'a, '_, '_>) -> T,
-    ) -> T {
-        let mut state = self.replace_ranking_state(id, RankingState::default());
-        let spec = &self[id].ranking().expect("a ranking").spec;
-        let result = self.with_ranking_reader(world_at, spec, |reader| change(&mut state, reader));
-        self.replace_ranking_state(id, state);
-        result
-    }
-
-    fn replace_ranking_state(&mut self, id: TopicId, state: RankingState) -> RankingState {
-        let Subject::Ranking(ranking) = &mut self.topics[id.slot()].subject else {
-            unreachable!("only a ranking stands anywhere")
-        };
-        self.ordered_room = self.ordered_room + ranking.state.capacity() - state.capacity();
-        std::mem::replace(&mut ranking.state, state)
-    }
-
     /// A hint that this topic is about to be held, released or counted.
     #[inline]
     pub fn prefetch(&self, topic: TopicId) {
@@ -310,47 +268,6 @@ impl Topics {
         ids.filter(move |&id| self[id].holders == 0 || self[id].born == offset)
     }
 
-    pub fn known_ranking(&self, role: Role, spec: &RankingSpec) -> Option<TopicId> {
-        let same = |subject: &Subject| matches!(subject, Subject::Ranking(r) if r.spec == *spec);
-        self.find(self.hash(role, spec), role, same)
-    }
-
-    /// The search whose rows suffice to open a ranking.
-    pub fn search_for(&self, spec: &RankingSpec) -> Search {
-        let count = spec.limit + RankingSpec::SPARE_ROWS_MAX;
-        Search {
-            selections: self.inputs(spec).cloned().collect(),
-            first: Some((spec.order.clone(), count)),
-        }
-    }
-
-    /// Opens one that is not [known](Topics::known_ranking). `None` if the budget runs out.
-    pub fn ranking<'a>(
-        &mut self,
-        world_at: WorldAt<'a, '_>,
-        (role, spec): (Role, RankingSpec),
-        found: Option<&[&'a [u8]]>,
-    ) -> Option<TopicId> {
-        let open = |reader: &RankingReader<'a, '_, '_>| {
-            RankingState::open(&RankingReader { found, ..*reader })
-        };
-        let (state, row_count) = self.with_ranking_reader(world_at, &spec, open);
-        let ranking = Ranking { spec, state };
-        let is_whole = !world_at.budget.is_exhausted();
-        is_whole.then(|| self.add_ranking(world_at, role, ranking, row_count as u32))
-    }
-
-    /// The same for a count.
-    pub fn count(&mut self, world_at: WorldAt, role: Role, spec: RankingSpec) -> Option<TopicId> {
-        let count = world_at.count(&Vec::from_iter(self.inputs(&spec).cloned()))?;
-        let ranking = Ranking {
-            spec,
-            state: RankingState::default(),
-        };
-        (!world_at.budget.is_exhausted())
-            .then(|| self.add_ranking(world_at, role, ranking, count as u32))
-    }
-
     /// The same topic here as `id` is among `others`, which stand at the same offset.
     pub fn copy(&mut self, world_at: WorldAt, others: &Topics, id: TopicId) -> TopicId {
         let (topic, role) = (&others[id], others.role(id));
@@ -366,31 +283,6 @@ impl Topics {
             let row_count = topic.row_count.expect("a ranking is counted");
             self.add_ranking(world_at, role, Ranking { spec, state }, row_count)
         })
-    }
-
-    fn add_ranking(
-        &mut self,
-        world_at: WorldAt,
-        role: Role,
-        Ranking { spec, state }: Ranking,
-        row_count: u32,
-    ) -> TopicId {
-        self.ordered_room -= state.capacity();
-        let form = Form {
-            table: spec.table,
-            role,
-            search: None,
-        };
-        let inputs = spec.inputs.clone();
-        let subject = Subject::Ranking(Box::new(Ranking { spec, state }));
-        let group = self.group_for(world_at.catalog, form);
-        let topic = self.add(world_at, group, subject);
-        match role.is_count() {
-            true => self.set_count(topic, row_count),
-            false => self.set_row_count(topic, row_count),
-        }
-        (inputs.iter()).for_each(|&input| self[input].dependents.push(topic.0));
-        topic
     }
 
     /// A subscriber holds a topic once at most.

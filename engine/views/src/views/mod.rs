@@ -8,13 +8,13 @@ mod missed_events;
 mod requests;
 mod turn;
 
-pub use requests::{Arrival, CacheRows, Has, Need, Update};
+pub use requests::{Arrival, Has, Need, Update};
 
 use crate::alterations::Alterations;
 use crate::catch_up::CatchUp;
 use crate::plans::Plans;
 use crate::sliced_answer::SlicedAnswer;
-use crate::subscriber_set::SubscriberSet;
+use crate::subscriber_set::{Eviction, SubscriberSet};
 use crate::{ConnectionId, DeltaSteps, Deltas, Limits};
 use behind::{AWAY_EVENTS_WORK_MAX, Behind, Cache, EVENTS_WORK_MAX};
 use foldhash::fast::FixedState;
@@ -52,17 +52,6 @@ struct Past {
     schema_since: Offset,
     /// The last publish that wrote too much to send. The history has only its events.
     oversized: Option<Offset>,
-}
-
-/// Why a commit has left a connection behind.
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub enum Eviction {
-    /// Its view would have taken too long, or its queries must only be planned again. It will get
-    /// the transaction later.
-    TooLong,
-    /// It will get a snapshot, as it will for the next.
-    SchemaChanged,
-    TooLarge,
 }
 
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]

@@ -7,11 +7,11 @@ use super::Views;
 use super::arrivals::Awaited;
 use super::behind::{AWAY_EVENTS_WORK_MAX, Behind, Cache, EVENTS_WORK_MAX, Resume};
 use super::turn::Turn;
-use crate::catch_up::{CatchUp, MissedTransaction, Slice};
+use crate::catch_up::{CacheRows, CatchUp, MissedTransaction, Slice};
 use crate::subscriber_set::{SubscribedQuery, check_ids};
 use crate::{ConnectionId, DeltaSteps, Deltas};
 use worldkeep_protocol::{Query, QueryChange, QueryError, QueryId, TableShape};
-use worldkeep_schema::{Offset, Principal, Timestamp};
+use worldkeep_schema::{Offset, Principal};
 use worldkeep_search::{Budget, UNLIMITED};
 use worldkeep_state::World;
 
@@ -70,16 +70,6 @@ pub enum Update {
     /// The answers to [`Views::restore`]. A failure has the work that it took.
     Restored(QueryId, CacheRows),
     NotRestored(QueryId, usize),
-}
-
-/// The operations that give a cache its queries' rows at an offset.
-#[derive(Debug)]
-pub struct CacheRows {
-    pub offset: Offset,
-    pub time: Timestamp,
-    pub ops: Vec<u8>,
-    /// Of all the connection's tables. `ops` assume that any other, or any in another shape, is dropped.
-    pub shapes: Vec<TableShape>,
 }
 
 pub(super) struct Change {

@@ -5,8 +5,8 @@
 //! It then goes forward to the latest offset, and the live subscriber set adopts it.
 
 use super::behind::{AWAY_EVENTS_WORK_MAX, Behind, Cache, EVENTS_WORK_MAX};
-use super::requests::{CacheRows, Change, Need, Update};
-use crate::catch_up::{CatchUp, Found, MissedTransaction, Slice};
+use super::requests::{Change, Need, Update};
+use crate::catch_up::{CacheRows, CatchUp, Found, MissedTransaction, Slice};
 use crate::subscriber_set::{SubscribedQuery, Subscriber, SubscriberSet, blame};
 use crate::{ConnectionId, Deltas};
 use std::collections::VecDeque;

@@ -1,0 +1,190 @@
+//! Writes one transaction's operations: shared ones, and its own for each connection whose view moved.
+
+use super::commit::ViewMoves;
+use super::counts::write_counts;
+use super::matching::Matched;
+use super::permission_changes::Apart;
+use super::routing::{Hit, merge};
+use super::subscription::distinct;
+use super::view_move::ViewMove;
+use super::{Subscriber, SubscriberSet};
+use crate::deltas::{DeltaStep, Sides, Span, TopicId};
+use crate::{Deltas, Eviction};
+use smallvec::SmallVec;
+use worldkeep_query::Catalog;
+use worldkeep_schema::TableId;
+use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
+use worldkeep_search::{Lapses, WorldAt, work};
+use worldkeep_state::Change;
+use worldkeep_store::SlotId;
+
+/// The rows that the old topics had and that the new ones have.
+fn own_hits(view_move: &ViewMove, subscriber: &Subscriber, by_topic: &[Hit]) -> Vec<Hit> {
+    let hits_on = |topic: TopicId| {
+        let from = &by_topic[by_topic.partition_point(|hit| hit.topic < topic)..];
+        from.iter().take_while(move |hit| hit.topic == topic)
+    };
+    let mut own = Vec::new();
+    for (topics, side) in [
+        (&view_move.old, Sides::BEFORE),
+        (&view_move.new, Sides::AFTER),
+    ] {
+        for &topic in topics {
+            let on_side = hits_on(topic).filter(|hit| hit.sides | side == hit.sides);
+            own.extend(on_side.map(|hit| Hit {
+                sides: side,
+                ..*hit
+            }));
+        }
+    }
+    for subscription in subscriber
+        .subscriptions
+        .iter()
+        .filter(|_| !view_move.has_all)
+    {
+        for &topic in &subscription.topics {
+            own.extend(hits_on(topic).filter(|_| !view_move.new.contains(&topic)));
+        }
+    }
+    own
+}
+
+impl SubscriberSet {
+    /// A connection whose topics change gets its own operations, since the shared ones would be wrong.
+    pub(super) fn write_view_moves(
+        &mut self,
+        (after, matching, apart): (WorldAt, &Matched, Option<&Apart>),
+        (view_moves, until): (&ViewMoves, usize),
+        deltas: &mut Deltas,
+    ) {
+        let mut by_topic = SmallVec::<[Hit; 8]>::from_slice(&matching.hits);
+        by_topic.sort_unstable_by_key(|hit| hit.topic);
+        let touched = matching
+            .rows
+            .iter()
+            .filter_map(|row| Some((row.table, row.new?)));
+        let touched: SmallVec<[(TableId, &[u8]); 4]> = distinct(touched.collect());
+        for &(id, ref view_move, ref movers) in view_moves {
+            let subscriber = &self.subscribers[SlotId(id)];
+            let (connection, principal) = (subscriber.connection, subscriber.principal);
+            if !self.has_time_for(id, until, deltas) {
+                continue;
+            }
+            let budget = self.move_budget();
+            if deltas.ops.len() > self.limits.deltas_bytes_max {
+                self.evict(id, Eviction::TooLong, deltas);
+                continue;
+            }
+            let start = deltas.ops.len();
+            let (lapses, mut hits) = (
+                Lapses::new(principal.identity),
+                own_hits(view_move, &self.subscribers[SlotId(id)], &by_topic),
+            );
+            let own = after
+                .spending(&budget)
+                .minding(after.lapses.unwrap_or(&lapses));
+            let rows = apart.map(|it| it.read((own, &self.topics), view_move, &mut hits));
+            merge(&mut hits, 0);
+            self.write_touched(after.catalog, &matching.rows, &mut hits, &mut deltas.ops);
+            let mut counts =
+                |held| write_counts(&self.topics, held, &matching.counts, &mut deltas.ops);
+            if view_move.has_all {
+                counts([&view_move.old, &view_move.new]);
+            } else if !matching.counts.is_empty() {
+                (self.subscribers[SlotId(id)].subscriptions.iter())
+                    .for_each(|it| counts([&it.topics; 2]));
+            }
+            let is_begun = view_move.write_moved_rows(
+                own,
+                &mut self.topics,
+                (&touched, rows.as_ref().filter(|it| !it.by_topic.is_empty())),
+                (&mut deltas.ops, SNAPSHOT_BYTES_MAX),
+            );
+            let bytes = deltas.ops.len() - start;
+            self.work += budget.spent();
+            self.tried += bytes / work::BYTES_PER_ROW;
+            self.count_move(id, movers, budget.spent() + bytes / work::BYTES_PER_ROW);
+            if !is_begun {
+                deltas.ops.truncate(start);
+                self.evict(id, Eviction::TooLong, deltas);
+            } else if budget.is_exhausted()
+                || self
+                    .check_size(&self.subscribers[SlotId(id)], bytes)
+                    .is_err()
+            {
+                deltas.ops.truncate(start);
+                self.evict(id, Eviction::after(&budget), deltas);
+            } else {
+                let ops = Span::since(start, &deltas.ops);
+                deltas.steps.push(DeltaStep::Own { connection, ops });
+            }
+        }
+    }
+
+    fn write_touched(
+        &self,
+        catalog: &Catalog,
+        rows: &[Change],
+        hits: &mut [Hit],
+        out: &mut Vec<u8>,
+    ) {
+        let place = |hit: &Hit| (hit.row, self.topics[hit.group].form.role.shape());
+        hits.sort_unstable_by_key(place);
+        for hits in hits.chunk_by(|left, right| place(left) == place(right)) {
+            let change = &rows[hits[0].row as usize];
+            let sides = hits
+                .iter()
+                .fold(Sides::NEITHER, |sides, hit| sides | hit.sides);
+            let encoder = self.topics[hits[0].group].encoder();
+            encoder.write_change(catalog.table(change.table), change, sides, out);
+        }
+    }
+
+    /// Encodes one row once for each shape and choice of columns. A connection has only one choice for a shape.
+    #[inline]
+    pub(super) fn write_shared(
+        &self,
+        catalog: &Catalog,
+        change: &Change,
+        hits: &mut [Hit],
+        deltas: &mut Deltas,
+    ) {
+        let table = catalog.table(change.table);
+        let encoder = |hit: &Hit| self.topics[hit.group].encoder();
+        if hits.len() > 1 {
+            hits.sort_unstable_by_key(|hit| {
+                let output = encoder(hit).output();
+                (output.shape, output.columns.0, hit.topic)
+            });
+        }
+        for hits in hits.chunk_by(|left, right| encoder(left).output() == encoder(right).output()) {
+            let mut encode = |sides| {
+                let (encoder, ops) = (encoder(&hits[0]), &mut deltas.ops);
+                Span::extending(ops, |out| encoder.write_change(table, change, sides, out))
+            };
+            if let [Hit { topic, sides, .. }] = *hits {
+                let op = encode(sides);
+                deltas
+                    .steps
+                    .extend((!op.is_empty()).then_some(DeltaStep::Row { topic, op }));
+                continue;
+            }
+            let all = hits
+                .iter()
+                .fold(Sides::NEITHER, |sides, hit| sides | hit.sides);
+            let occurs = |sides| sides == all || hits.iter().any(|hit| hit.sides == sides);
+            let ops = Sides::SOME.map(|sides| {
+                if occurs(sides) {
+                    encode(sides)
+                } else {
+                    Span::default()
+                }
+            });
+            if ops.iter().any(|op| !op.is_empty()) {
+                let sides = hits.iter().map(|hit| (hit.topic, hit.sides));
+                let topics = Span::extending(&mut deltas.sides, |out| out.extend(sides));
+                deltas.steps.push(DeltaStep::Netted { topics, ops });
+            }
+        }
+    }
+}
