@@ -54,6 +54,7 @@ impl RunClock {
 pub struct FollowingClock {
     own: RunClock,
     skew_micros: AtomicI64,
+    stops_at_micros: AtomicI64,
 }
 
 impl FollowingClock {
@@ -61,11 +62,21 @@ impl FollowingClock {
         Self {
             own: RunClock::start(),
             skew_micros: AtomicI64::new(0),
+            stops_at_micros: AtomicI64::new(i64::MAX),
         }
     }
 
     pub fn now(&self) -> Timestamp {
-        Timestamp(self.own.now().0 + self.skew_micros.load(Ordering::Relaxed))
+        Timestamp(self.own.now().0 + self.skew_micros.load(Ordering::Relaxed)).min(self.stops_at())
+    }
+
+    pub fn stops_at(&self) -> Timestamp {
+        Timestamp(self.stops_at_micros.load(Ordering::Relaxed))
+    }
+
+    /// It will read no later than this, until it is given another such time.
+    pub fn stop_at(&self, time: Timestamp) {
+        self.stops_at_micros.store(time.0, Ordering::Relaxed);
     }
 
     pub fn sleep_until(&self, time: Timestamp) {

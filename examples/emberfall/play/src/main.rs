@@ -283,6 +283,7 @@ impl Common {
             players: self.players,
             seed: self.seed,
             trace_one_in: 100,
+            stepwise: false,
             loss: None,
         };
         let mut name = "the default workload".to_owned();

@@ -26,6 +26,10 @@ pub struct Script {
     /// Every this-many-th player keeps a trace of each delivery.
     pub trace_one_in: u32,
     pub loss: Option<Loss>,
+    /// Stops the bots' clock five times a second, until the cluster has answered all that they did. What
+    /// the run counts then does not depend on the machine's speed, and its latencies mean nothing.
+    /// It is for tests, and for one worker.
+    pub stepwise: bool,
 }
 
 /// Nodes that someone else will take down together during the run.

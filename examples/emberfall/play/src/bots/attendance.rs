@@ -53,6 +53,10 @@ impl Attendance {
             self.in_transit.push(bot);
             self.wanted += 1;
         }
+        self.is_reached()
+    }
+
+    pub fn is_reached(&self) -> bool {
         self.in_transit.is_empty()
     }
 

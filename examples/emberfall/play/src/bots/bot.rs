@@ -106,6 +106,12 @@ impl Bot {
         !self.shaped && self.trouble.is_none()
     }
 
+    /// Whether it reads its socket, and lacks an outcome or a connection.
+    pub fn awaits_cluster(&self) -> bool {
+        let reads = self.client.is_some() && !matches!(self.trouble, Some(Trouble::Stalled { .. }));
+        reads && !(self.following && self.calls.is_empty())
+    }
+
     /// A client with an empty cache and all of this player's queries.
     pub fn new_client(&self, briefing: &Briefing) -> Result<Client> {
         let token = briefing

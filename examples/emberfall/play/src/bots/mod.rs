@@ -112,6 +112,7 @@ struct Briefing {
     signer: Signer,
     trace_one_in: u32,
     loss: Option<wire::Loss>,
+    stepwise: bool,
     /// For each phase, the players who are slow in it and those who teleport.
     slow: Vec<Vec<u32>>,
     flash: Vec<Vec<u32>>,
@@ -226,6 +227,7 @@ impl<'a> Worker<'a> {
             signer: Signer::for_players(&options.keys)?,
             trace_one_in: script.trace_one_in,
             loss: script.loss,
+            stepwise: script.stepwise,
             slow: phases
                 .clone()
                 .map(|phase| plan.slow_clients(phase))
@@ -241,6 +243,10 @@ impl<'a> Worker<'a> {
         let threads = (options.threads.map_or(cores, NonZero::get) as u32)
             .min(players)
             .max(1);
+        ensure!(
+            !script.stepwise || workers * threads == 1,
+            "a stepwise run takes one thread of bots"
+        );
         let (news_sender, news) = mpsc::channel();
         let start = |thread| {
             let cpu = (options.cpus.as_ref()).map(|cpus| cpus.part(thread as usize, 1));

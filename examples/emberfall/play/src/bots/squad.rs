@@ -29,6 +29,8 @@ const LOGIN_PATIENCE: Duration = Duration::from_secs(120);
 /// After the last phase, the squad listens until it has heard nothing of the run for this long.
 const QUIET: Duration = Duration::from_secs(1);
 const DRAIN_PATIENCE: Duration = Duration::from_secs(30);
+/// Of a stepwise run's clock.
+const STEP: Duration = Duration::from_millis(200);
 
 pub struct Squad<'a> {
     briefing: &'a Briefing,
@@ -276,11 +278,19 @@ impl<'a> Squad<'a> {
         while let Some(bot) = self.roster.next_to_reconnect() {
             self.troubles.rewire(bot, &mut self.roster);
         }
-        if self.now() >= self.next_chores {
+        let is_stopped = self.now() >= clock.stops_at();
+        if self.now() >= self.next_chores || is_stopped {
             self.do_chores()?;
         }
         // A dropped client looks live until it is next served, and the chores would believe that.
         self.troubles.drop_senders(&mut self.roster);
+        if is_stopped
+            && until.is_none_or(|next_task| next_task > self.now())
+            && self.attendance.is_reached()
+            && !self.roster.bots.iter().any(Bot::awaits_cluster)
+        {
+            clock.stop_at(self.now() + STEP);
+        }
         Ok(())
     }
 
@@ -307,6 +317,11 @@ impl<'a> Squad<'a> {
                     self.roster.scorer.timeline =
                         Some(Timeline::new(&self.briefing.plan.workload, start));
                     self.next_progress = start + PROGRESS_PERIOD;
+                    if self.briefing.stepwise {
+                        self.briefing.clock.stop_at(start);
+                        self.roster.scorer.now = self.briefing.clock.now();
+                        self.next_chores = self.now();
+                    }
                     if let Some(loss) = &self.briefing.loss {
                         let urls = &self.briefing.config.nodes;
                         let nodes =

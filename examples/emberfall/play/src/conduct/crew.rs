@@ -237,6 +237,7 @@ fn a_spare_worker_takes_the_place_of_one_that_is_lost_during_the_logins() {
         players: None,
         seed: None,
         trace_one_in: 1,
+        stepwise: false,
         loss: None,
     };
     // Whichever is given the share first fails.

@@ -162,8 +162,8 @@ pub fn play(
     );
 
     let timeline = Timeline::new(&plan.workload, clock.now() + LEAD_IN);
-    crew.start(timeline.start());
     steward.start_timers(&plan, &timeline, primary_skew)?;
+    crew.start(timeline.start());
     drop(steward);
 
     let abandoned = &AtomicBool::new(false);
@@ -200,6 +200,9 @@ pub fn play(
     if let Some((nodes, fault)) = lost {
         nodes.iter().rev().for_each(|node| drop(apis.remove(*node)));
         faults.push(fault);
+    }
+    if script.stepwise {
+        monitor::wait_for_logouts(&apis[0], &plan)?;
     }
     let agreement = monitor::wait_for_agreement(&apis);
     let nodes = roles.into_iter().zip(usage).collect();

@@ -3,6 +3,7 @@
 use crate::audit::Position;
 use crate::clock::RunClock;
 use crate::machine::CpuUse;
+use crate::plan::Plan;
 use crate::time_spent::TimeSpent;
 use crate::timeline::Timeline;
 use anyhow::ensure;
@@ -13,6 +14,7 @@ use worldkeep_schema::Offset;
 
 const SAMPLE_PERIOD: Duration = Duration::from_secs(1);
 const AGREEMENT_PATIENCE: Duration = Duration::from_secs(60);
+const RECHECK_PERIOD: Duration = Duration::from_millis(50);
 
 /// What one node used in one phase.
 #[derive(Clone, Debug, Default)]
@@ -93,6 +95,25 @@ pub fn wait_until_all_serve(nodes: &[Api], patience: Duration) -> anyhow::Result
     fleet.ask_all(wait_for).into_iter().collect()
 }
 
+/// A client hears nothing of its own disconnect hook, so only the world shows that it has run.
+pub fn wait_for_logouts(node: &Api, plan: &Plan) -> anyhow::Result<()> {
+    let (_, share) = plan.workload.online(plan.workload.phases.len() - 1);
+    let online = plan.players.iter().filter(|it| it.presence < share).count();
+    let avatars = || {
+        let answer = node.query("SELECT * FROM avatar", serde_json::json!({}));
+        Some(answer.ok()?["rows"].as_array()?.len())
+    };
+    let began = Instant::now();
+    while avatars().is_none_or(|count| count > online) {
+        ensure!(
+            began.elapsed() < AGREEMENT_PATIENCE,
+            "players who have logged out are still in the world"
+        );
+        std::thread::sleep(RECHECK_PERIOD);
+    }
+    Ok(())
+}
+
 /// Waits until all nodes hold the same world, and returns where it is. Otherwise the
 /// error has what each said last.
 pub fn wait_for_agreement(nodes: &[Api]) -> Result<Position, String> {
@@ -129,6 +150,6 @@ pub fn wait_for_agreement(nodes: &[Api]) -> Result<Position, String> {
                 .map(|state| state.unwrap_or_else(|problem| problem));
             return Err(states.collect::<Vec<_>>().join("; "));
         }
-        std::thread::sleep(Duration::from_millis(50));
+        std::thread::sleep(RECHECK_PERIOD);
     }
 }

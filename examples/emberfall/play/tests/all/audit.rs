@@ -1,24 +1,32 @@
 //! One real run must pass the audit, and each falsified copy of it must fail for the right reason.
 
-use emberfall::Report;
 use emberfall::audit::{Audit, Change, Commit, Entry, Subject, Violation};
 use emberfall::conduct::Played;
 use emberfall::evidence::{Deliveries, Evidence, Span, Table};
 use emberfall::local::Layout;
+use emberfall::{Report, Script};
 use std::sync::LazyLock;
+use std::time::SystemTime;
+use worldkeep_schema::Timestamp;
 
 struct Recorded {
     played: Played,
     history: Vec<Entry>,
     report: Report,
+    ended_at: Timestamp,
 }
 
-static RUN: LazyLock<Recorded> = LazyLock::new(|| {
+static RUN: LazyLock<Recorded> = LazyLock::new(|| record(false));
+/// A starved machine can pass a whole phase of [`RUN`] without a login or a healthy player. This one waits.
+static STEPWISE_RUN: LazyLock<Recorded> = LazyLock::new(|| record(true));
+
+fn record(stepwise: bool) -> Recorded {
     let layout = Layout {
         edges: Some(1),
         ..Layout::default()
     };
-    let (run, _directory) = crate::play(include_str!("every-key.toml"), None, layout);
+    let script = crate::script(include_str!("every-key.toml"), None);
+    let (run, _directory) = crate::play(Script { stepwise, ..script }, layout);
     let mut history = Vec::new();
     run.played
         .read_history(|entry| history.push(entry))
@@ -28,8 +36,9 @@ static RUN: LazyLock<Recorded> = LazyLock::new(|| {
         played: run.played,
         history,
         report,
+        ended_at: SystemTime::now().into(),
     }
-});
+}
 
 fn violations_after(falsify: impl FnOnce(&mut Evidence, &mut Vec<Entry>)) -> Vec<Violation> {
     let Played {
@@ -110,12 +119,21 @@ fn a_run_with_every_key_is_clean() {
 }
 
 #[test]
+fn links_and_slow_readers_show_in_the_latencies() {
+    let [half, _, troubles, ..] = &RUN.report.phases[..] else {
+        panic!()
+    };
+    assert!(half.unhealthy_latency_ms["own"].p50 >= 120.0);
+    assert!(troubles.unhealthy_latency_ms["nearby"].max >= 900.0);
+}
+
+#[test]
 fn every_key_has_its_effect() {
-    let [half, logins, troubles, _raid, all_dropped, _logouts] = &RUN.report.phases[..] else {
+    let [half, logins, troubles, _raid, all_dropped, _logouts] = &STEPWISE_RUN.report.phases[..]
+    else {
         panic!()
     };
     assert!(half.counts.calls_due < all_dropped.counts.calls_due && half.counts.calls_failing > 0);
-    assert!(half.unhealthy_latency_ms["own"].p50 >= 120.0);
     assert!(
         logins.counts.snapshots > 0
             && troubles.counts.resumes > 0
@@ -123,7 +141,7 @@ fn every_key_has_its_effect() {
     );
     assert!(troubles.unhealthy_latency_ms["nearby"].max >= 900.0);
 
-    let mut history = RUN.history.clone();
+    let mut history = STEPWISE_RUN.history.clone();
     let rows = |commit: &Commit, table| {
         commit
             .changes
@@ -340,29 +358,47 @@ fn a_short_record_fails_the_run_without_blaming_the_world() {
 }
 
 #[test]
-fn each_phase_reports_its_commits_outcomes_and_calm_players() {
-    // On a starved machine, a phase can pass without a commit or a healthy player.
+fn each_phase_counts_just_its_own_commits_and_outcomes() {
     let mut history = RUN.history.clone();
     for (index, phase) in RUN.report.phases.iter().enumerate() {
         let (start, end) = RUN.played.timeline.span(index);
         let made = commits(&mut history).filter(|it| (start..end).contains(&it.made_at));
         let counts = &phase.counts;
         assert_eq!(counts.commits_made, made.count() as u64, "{phase}");
-        assert!(counts.calls_committed > 0, "{phase}");
         let results = phase.latency_ms["own"].count;
         let fewest = results.saturating_sub(counts.calls_refused + counts.healthy_disconnects);
         assert!(
             (fewest..=results).contains(&phase.outcome_ms.count),
             "{phase}"
         );
+    }
+}
+
+#[test]
+fn each_phase_reports_its_commits_outcomes_and_calm_players() {
+    let (played, mut history) = (&STEPWISE_RUN.played, STEPWISE_RUN.history.clone());
+    // The primary's clock did not stop with the bots', so each call is dated by theirs.
+    let clock_error = played.primary_skew.error + played.machines[0].skew.error;
+    for commit in commits(&mut history) {
+        if let Some(due) = commit.stamp.map(|stamp| stamp.due(played.timeline.start())) {
+            let possible = due - clock_error..STEPWISE_RUN.ended_at + clock_error;
+            assert!(possible.contains(&commit.made_at), "{}", commit.offset);
+            commit.made_at = due;
+        }
+    }
+    let mut audit = Audit::new(&played.plan, &played.timeline, &played.results.evidence);
+    history.iter().for_each(|entry| audit.replay(entry));
+    let report = Report::new(played, &audit.finish(played.end().offset), false);
+    for phase in &report.phases {
+        assert!(
+            phase.counts.commits_made > 0 && phase.outcome_ms.count > 0,
+            "{phase}"
+        );
+        assert!(phase.counts.calls_committed > 0, "{phase}");
         assert_eq!(phase.p99_by_second.len(), phase.seconds.ceil() as usize);
     }
-    let phases = || RUN.report.phases.iter();
-    assert!(
-        phases().any(|it| it.counts.commits_made > 0) && phases().any(|it| it.outcome_ms.count > 0)
-    );
     // Aligned due times may round into the phases on either side of the raid.
-    let [half, logins, _, raid, _, logouts] = &RUN.report.phases[..] else {
+    let [half, logins, _, raid, _, logouts] = &report.phases[..] else {
         panic!()
     };
     assert_eq!(

@@ -9,7 +9,7 @@ fn play_through(schedule: Schedule, seconds: u32, edges: usize) -> Report {
         edges: Some(edges),
         ..Layout::default()
     };
-    let (run, _directory) = crate::play(&crate::steady(seconds), Some(200), layout);
+    let (run, _directory) = crate::play(crate::script(&crate::steady(seconds), Some(200)), layout);
     let report = Report::new(&run.played, &run.played.audit().unwrap(), true);
     assert_eq!(report.audit.violations, 0, "{report}");
     assert!(run.played.results.evidence.unsettled.is_empty(), "{report}");
@@ -48,7 +48,7 @@ fn a_rolling_restart_moves_the_players_and_the_audit_stays_clean() {
         faults: Some(Schedule::RollingRestart),
         ..Layout::default()
     };
-    let (run, _directory) = crate::play(&crate::steady(15), Some(200), layout);
+    let (run, _directory) = crate::play(crate::script(&crate::steady(15), Some(200)), layout);
     let report = Report::new(&run.played, &run.played.audit().unwrap(), false);
     assert_eq!(report.audit.violations, 0, "{report}");
     assert!(report.phases[0].counts.moves > 0, "{report}");

@@ -19,8 +19,20 @@ fn steady(seconds: u32) -> String {
     STEADY.replace("seconds = 30", &format!("seconds = {seconds}"))
 }
 
-/// Plays with every client traced. The directory must outlive the run.
-fn play(text: &str, players: Option<u32>, layout: Layout) -> (LocalRun, TempDir) {
+/// With every client traced.
+fn script(text: &str, players: Option<u32>) -> Script {
+    Script {
+        text: text.into(),
+        players,
+        seed: None,
+        trace_one_in: 1,
+        loss: None,
+        stepwise: false,
+    }
+}
+
+/// The directory must outlive the run.
+fn play(script: Script, layout: Layout) -> (LocalRun, TempDir) {
     let directory = tempfile::tempdir().unwrap();
     let layout = Layout {
         worldkeep: worldkeep_admin::workspace_binary().into(),
@@ -28,15 +40,8 @@ fn play(text: &str, players: Option<u32>, layout: Layout) -> (LocalRun, TempDir)
         module: MODULE.clone(),
         directory: directory.path().into(),
         node_threads: Some(2),
-        bot_threads: Some(2),
+        bot_threads: Some(if script.stepwise { 1 } else { 2 }),
         ..layout
-    };
-    let script = Script {
-        text: text.into(),
-        players,
-        seed: None,
-        trace_one_in: 1,
-        loss: None,
     };
     (local::play(&layout, &script).unwrap(), directory)
 }
