@@ -59,3 +59,8 @@ which leaves 157. Huge pages stay on otherwise, since [commits are quicker with 
 In five pairs of runs, calls a second in WebAssembly were 1.00, 0.82, 0.92, 1.54 and 1.05 times those before. That is noise, and
 the pairs also differ by other changes to the writer. In the quietest pair the figures were 697,000 and 700,000. A sixth run of
 the new code ended in refusals for overload, while the machine starved it.
+
+## What threads and modules take
+
+Threads took 110 MiB of a limit on data, and 22 more for each session thread. Of a limit on addresses they took 1,774 and 150.
+Compiling a module of 23 MiB took about 600 MiB. Voters of 1 GiB took a module of 24 MiB into an empty world, and one of 8 MiB into a full one.

@@ -28,3 +28,5 @@ checks types with a C compiler that does nothing. For Wine, the standard library
 
 The conformance suite found one fault under Wine. Windows must read a socket until it would block, so after a slow handler the client took the
 node's latest heartbeat, dated it at the start of the turn, and then gave the node up as silent. Linux had [the same fault](bugs/a-slow-handler-counts-as-the-nodes-silence.md).
+
+Under Wine, the MinGW build ran `new`, `generate`, `publish`, a cluster and backups. `dev` built and watched a crate without dependencies.
