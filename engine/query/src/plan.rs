@@ -3,21 +3,23 @@
 //! - The *target* is the table whose rows are returned.
 //! - An *anchor* is read when the query is bound, and its values become constants. The query is
 //!   bound again when they change. This suits the few rows that a view follows.
-//! - A *link* is joined to the target by indexed equality and stays in the selection, so that all
+//! - A *semi-join* is joined to the target by indexed equality and stays in the selection, so that all
 //!   who watch it share the work. This suits joins of many rows to many.
 //!
-//! A subquery after `IN` becomes a link too, unless it yields only a few values or the viewer's own.
+//! A subquery after `IN` becomes a semi-join too, unless it yields only a few values or the viewer's own.
 //!
 //! Visibility rules are planned apart, and binding narrows each step by its table's rule. So a step
 //! yields only rows that the viewer may see, and nothing that the player wrote follows from any other.
 
+mod planner;
+
 use crate::conjunction::{ATOMS_MAX, multiply_out, size};
-use crate::error::{Result, unsupported};
-use crate::field_path::FieldPath;
+use crate::error::Result;
 use crate::rule::Rule;
 use crate::scalar::{is_float, present_type};
 use crate::tree::{Atom, Body, Condition, Parameter, Set, Statement, Term};
-use crate::{Catalog, Comparison, Order, Table, Test};
+use crate::{Catalog, Order, Test};
+use planner::Planner;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use worldkeep_schema::{ColumnMask, TableId, Type};
@@ -57,7 +59,7 @@ pub(crate) enum Reader {
 pub(crate) struct Subquery {
     pub branches: Vec<Branch>,
     pub output: Term,
-    /// The table and the column of its output, if that can be the far side of a link. The last
+    /// The table and the column of its output, if that can be the far side of a semi-join. The last
     /// anchor of each branch then holds the partners.
     pub partners: Option<(TableId, usize)>,
 }
@@ -69,14 +71,14 @@ pub(crate) struct Branch {
     pub checks: Vec<Atom>,
     pub anchors: Vec<Anchor>,
     /// A subquery has none: all its tables are anchors.
-    pub target: Option<Step>,
+    pub target: Option<PlanStep>,
     /// The target's.
-    pub links: Vec<LinkStep>,
+    pub semi_joins: Vec<SemiJoinStep>,
 }
 
 /// The conditions on one table, given the anchors before it.
 #[derive(Debug)]
-pub(crate) struct Step {
+pub(crate) struct PlanStep {
     pub table: TableId,
     /// Sorted by column.
     pub conditions: Vec<(usize, Condition)>,
@@ -86,7 +88,7 @@ pub(crate) struct Step {
 #[derive(Debug)]
 pub(crate) struct Anchor {
     pub source: usize,
-    pub step: Step,
+    pub step: PlanStep,
     /// Whether its rows are picked by a unique key, or by `:viewer`.
     pub is_narrow: bool,
     /// Conditions that no filter can hold, tried on each row.
@@ -96,9 +98,9 @@ pub(crate) struct Anchor {
 }
 
 #[derive(Debug)]
-pub(crate) struct LinkStep {
+pub(crate) struct SemiJoinStep {
     pub on: Box<[(usize, usize)]>,
-    pub step: Step,
+    pub step: PlanStep,
 }
 
 impl Plan {
@@ -169,7 +171,7 @@ impl Plan {
             quoted_names: statement.quoted_names,
         };
         plan.hides_rows = plan.branches.iter().any(|branch| {
-            let mut tables = plan.linked_tables(catalog, branch).chain([table]);
+            let mut tables = plan.joined_tables(catalog, branch).chain([table]);
             tables.any(|table| plan.rule(table).is_some())
         });
         Ok(plan)
@@ -191,9 +193,9 @@ impl Plan {
         rule_of(&self.rules, table)
     }
 
-    /// The subquery of a condition on `column` of `near`, if a link can stand for it. Also whether
+    /// The subquery of a condition on `column` of `near`, if a semi-join can stand for it. Also whether
     /// the condition is negated.
-    pub(crate) fn as_link(
+    pub(crate) fn as_semi_join(
         &self,
         catalog: &Catalog,
         (near, column): (TableId, usize),
@@ -202,7 +204,7 @@ impl Plan {
         let (subquery, negated) = self.as_search(catalog, condition)?;
         let near = catalog.table(near);
         let ty = near.column_type(column);
-        // A rule's link is shared by all, so it is worth a pass over the table when it changes.
+        // A rule's semi-join is shared by all, so it is worth a pass over the table when it changes.
         let finds_rows = near.holds_events() || near.is_indexed_by(ColumnMask(1 << column));
         let is_exact = !is_float(present_type(ty));
         (is_exact && (finds_rows || self.reader == Reader::Rule)).then_some((subquery, negated))
@@ -227,18 +229,22 @@ impl Plan {
             .then_some((subquery, negated))
     }
 
-    /// The tables that a branch's target is linked to, by joins or by subqueries.
-    pub(crate) fn linked_tables(
+    /// The tables that a branch's target is joined to, by joins or by subqueries.
+    pub(crate) fn joined_tables(
         &self,
         catalog: &Catalog,
         branch: &Branch,
     ) -> impl Iterator<Item = TableId> {
         let conditions = branch.target.iter().flat_map(|step| &step.conditions);
         let subqueries = conditions.filter_map(|(column, condition)| {
-            let (subquery, _) = self.as_link(catalog, (self.table, *column), condition)?;
+            let (subquery, _) = self.as_semi_join(catalog, (self.table, *column), condition)?;
             Some(self.subqueries[subquery].partners?.0)
         });
-        (branch.links.iter().map(|link| link.step.table)).chain(subqueries)
+        (branch
+            .semi_joins
+            .iter()
+            .map(|semi_join| semi_join.step.table))
+        .chain(subqueries)
     }
 
     /// The table whose rows are returned.
@@ -301,11 +307,11 @@ fn partners_of(
             // The views index a rule's list by themselves.
             && (reader == Reader::Rule || table.finds_by(column.position, last.step.fixed()))
     };
-    let is_link = lasts.iter().all(can_be_partners)
+    let is_semi_join = lasts.iter().all(can_be_partners)
         && !lasts.iter().all(|last| last.is_narrow)
         && !is_float(present_type(table.column_type(column.position)))
         && rule_of(rules, table.id()).is_none_or(|rule| !rule.has_joins);
-    is_link.then_some((table.id(), column.position))
+    is_semi_join.then_some((table.id(), column.position))
 }
 
 impl Subquery {
@@ -321,7 +327,7 @@ impl Subquery {
     }
 }
 
-impl Step {
+impl PlanStep {
     /// The columns that must equal a constant, or one of several.
     pub fn fixed(&self) -> ColumnMask {
         let fixing = self.conditions.iter().filter(|(_, c)| c.is_fixing());
@@ -336,25 +342,13 @@ impl Step {
     }
 }
 
-/// Plans one branch, using up its atoms.
-struct Planner<'a> {
-    tables: &'a [&'a Table],
-    rules: &'a [(TableId, Arc<Rule>)],
-    atoms: Vec<&'a Atom>,
-    target: Option<usize>,
-    /// The sources of this branch that have no part yet, one bit each.
-    undecided: u32,
-    /// The anchors so far.
-    known: u32,
-}
-
 impl Branch {
     /// Tells each anchor which of its columns are needed.
     fn note_uses(&mut self, output: Option<&Term>) {
         let anchors = self.anchors.iter();
         let steps = (anchors.clone().map(|anchor| &anchor.step))
             .chain(&self.target)
-            .chain(self.links.iter().map(|link| &link.step));
+            .chain(self.semi_joins.iter().map(|semi_join| &semi_join.step));
         let operands = (steps.flat_map(|step| &step.conditions)).filter_map(|(_, c)| c.operand());
         let checked = (anchors.flat_map(|anchor| &anchor.checks)).flat_map(Atom::terms);
         let mut used = Vec::new();
@@ -364,213 +358,6 @@ impl Branch {
         for anchor in &mut self.anchors {
             let own = used.iter().filter(|column| column.source == anchor.source);
             anchor.used = ColumnMask(own.fold(0, |mask, column| mask | 1 << column.position));
-        }
-    }
-}
-
-impl<'a> Planner<'a> {
-    fn branch(mut self, output: Option<&Term>) -> Result<Branch> {
-        let checks = self.take_atoms(0).into_iter().cloned().collect();
-        let mut anchors = Vec::new();
-        while let Some(source) = self.next_anchor() {
-            anchors.push(self.anchor(source));
-        }
-        let links = self.target.map_or(Ok(Vec::new()), |t| self.links(t))?;
-        let target = self.target.map(|t| self.filter_step(t)).transpose()?;
-        assert!(self.atoms.is_empty(), "every condition has its place");
-        let mut branch = Branch {
-            checks,
-            anchors,
-            target,
-            links,
-        };
-        branch.note_uses(output);
-        Ok(branch)
-    }
-
-    fn anchor(&mut self, source: usize) -> Anchor {
-        let is_narrow = self.is_identified(source) || !self.viewers(source).is_empty();
-        let (step, checks) = self.step(source);
-        self.known |= 1 << source;
-        self.undecided &= !(1 << source);
-        Anchor {
-            source,
-            step,
-            is_narrow,
-            checks,
-            used: ColumnMask(0),
-        }
-    }
-
-    /// Links to `near` the sources that did not become anchors.
-    fn links(&mut self, near: usize) -> Result<Vec<LinkStep>> {
-        let mut links = Vec::new();
-        for source in self.undecided() {
-            let on = (self.link_columns(near, source)).expect("all others are anchors");
-            let both = 1 << source | 1 << near;
-            self.atoms.retain(|atom| atom.sources() != both);
-            self.undecided &= !(1 << source);
-            let step = self.filter_step(source)?;
-            links.push(LinkStep { on, step });
-        }
-        Ok(links)
-    }
-
-    fn undecided(&self) -> Vec<usize> {
-        let is_open = |source: &usize| self.undecided >> source & 1 == 1;
-        (0..self.tables.len()).filter(is_open).collect()
-    }
-
-    /// A table with one matching row at most, or only the viewer's own; else the most searchable of
-    /// those that cannot be links of the target.
-    fn next_anchor(&self) -> Option<usize> {
-        let (sources, near) = (self.undecided(), self.target);
-        let few = |&&source: &&usize| {
-            let table = self.tables[source];
-            self.is_identified(source) || table.is_indexed_by(self.viewers(source))
-        };
-        sources.iter().find(few).copied().or_else(|| {
-            let is_unlinked = |&&s: &&usize| near.and_then(|n| self.link_columns(n, s)).is_none();
-            let unlinked = sources.iter().filter(is_unlinked);
-            unlinked.copied().min_by_key(|&source| {
-                let fixed = self.fixed(source);
-                (!self.tables[source].is_indexed_by(fixed), fixed.is_empty())
-            })
-        })
-    }
-
-    /// The columns of `source` that must equal values known so far.
-    fn fixed(&self, source: usize) -> ColumnMask {
-        let conditions = self.atoms.iter().filter_map(|atom| atom.about(source));
-        let fixing = conditions.filter(|(_, condition)| match condition {
-            Condition::Compare(Comparison::Equal, term) => term.sources() & !self.known == 0,
-            Condition::In { negated, .. } => !negated,
-            _ => false,
-        });
-        let by_rule = self.rule(source).map_or(0, |rule| rule.fixed().0);
-        ColumnMask(fixing.fold(by_rule, |mask, (column, _)| mask | 1 << column))
-    }
-
-    /// Whether one row of `source` at most has the values known so far.
-    fn is_identified(&self, source: usize) -> bool {
-        let nulls = self.rule(source).map_or(0, |rule| rule.nulls().0);
-        self.tables[source].is_identified_by(ColumnMask(self.fixed(source).0 & !nulls))
-    }
-
-    fn rule(&self, source: usize) -> Option<&Rule> {
-        rule_of(self.rules, self.tables[source].id())
-    }
-
-    /// The columns of `source` that must equal `:viewer`.
-    fn viewers(&self, source: usize) -> ColumnMask {
-        let conditions = self.atoms.iter().filter_map(|atom| atom.about(source));
-        let own =
-            conditions.filter(|(_, c)| *c == Condition::Compare(Comparison::Equal, Term::Viewer));
-        let by_rule = self.rule(source).map_or(0, |rule| rule.viewers.0);
-        ColumnMask(own.fold(by_rule, |mask, (column, _)| mask | 1 << column))
-    }
-
-    /// How `source` joins `target`, if it can be its link.
-    fn link_columns(&self, target: usize, source: usize) -> Option<Box<[(usize, usize)]>> {
-        // A link has no links of its own.
-        if self.rule(source).is_some_and(|rule| rule.has_joins) {
-            return None;
-        }
-        let (near, far) = (self.tables[target], self.tables[source]);
-        let exact = |table: &Table, column| !is_float(present_type(table.column_type(column)));
-        let mut on = Vec::new();
-        let (mut near_columns, mut far_columns) = (ColumnMask(0), ColumnMask(0));
-        for atom in self.atoms.iter().filter(|a| a.sources() >> source & 1 == 1) {
-            match atom.about(source)? {
-                (_, condition) if self.is_filter(source, &condition) => {}
-                (column, Condition::Compare(Comparison::Equal, Term::Column(other)))
-                    if other.source == target
-                        && exact(far, column)
-                        && exact(near, other.position)
-                        && !far_columns.contains(column)
-                        && !near_columns.contains(other.position) =>
-                {
-                    on.push((other.position, column));
-                    near_columns.0 |= 1 << other.position;
-                    far_columns.0 |= 1 << column;
-                }
-                _ => return None,
-            }
-        }
-        on.sort_unstable();
-        let finds_targets = near.holds_events() || near.is_indexed_by(near_columns);
-        (finds_targets && far.is_indexed_by(far_columns)).then(|| on.into())
-    }
-
-    /// Whether a filter on `source` can hold `condition` on one of its columns.
-    fn is_filter(&self, source: usize, condition: &Condition) -> bool {
-        condition.operand().is_none_or(|term| {
-            term.sources() & !self.known == 0 || term.column_in(source).is_some()
-        })
-    }
-
-    /// Takes the atoms that mention only anchors and `sources`.
-    fn take_atoms(&mut self, sources: u32) -> Vec<&'a Atom> {
-        let ready = |atom: &mut &Atom| atom.sources() & !(self.known | sources) == 0;
-        self.atoms.extract_if(.., ready).collect()
-    }
-
-    /// The filter on `source`, and the conditions on it that a filter cannot hold.
-    fn step(&mut self, source: usize) -> (Step, Vec<Atom>) {
-        let (mut conditions, mut tests, mut checks) = (Vec::new(), Vec::new(), Vec::new());
-        for atom in self.take_atoms(1 << source) {
-            match atom.about(source) {
-                Some((left, Condition::Compare(comparison, Term::Column(right))))
-                    if right.source == source =>
-                {
-                    tests.push(Test::Columns {
-                        left,
-                        comparison,
-                        right: right.position,
-                    });
-                }
-                _ if let Some(test) = self.test_of_fields(source, atom) => tests.push(test),
-                Some(about) if self.is_filter(source, &about.1) => conditions.push(about),
-                _ => checks.push(atom.clone()),
-            }
-        }
-        conditions.sort_by_key(|(column, _)| *column);
-        let step = Step {
-            table: self.tables[source].id(),
-            conditions,
-            tests,
-        };
-        (step, checks)
-    }
-
-    fn test_of_fields(&self, source: usize, atom: &Atom) -> Option<Test> {
-        let Condition::Compare(comparison, right) = &atom.condition else {
-            return None;
-        };
-        let side = |term: &Term| {
-            let column = term.column_in(source)?;
-            Some(match term {
-                Term::Field(_, path) => (column, path.clone()),
-                _ => (
-                    column,
-                    FieldPath::new(self.tables[source].column_type(column)).into(),
-                ),
-            })
-        };
-        Some(Test::Fields {
-            sides: [side(&atom.subject)?, side(right)?],
-            comparison: *comparison,
-        })
-    }
-
-    fn filter_step(&mut self, source: usize) -> Result<Step> {
-        match self.step(source) {
-            (step, checks) if checks.is_empty() => Ok(step),
-            _ => Err(unsupported(format!(
-                "a column of `{}` must stand alone on its side of a comparison: \
-                 write `x < :a - 1`, not `x + 1 < :a`",
-                self.tables[source].name()
-            ))),
         }
     }
 }

@@ -1,17 +1,17 @@
-//! The rows of one filter at a snapshot's offset, all in one go.
+//! The rows of one filter at one offset, all in one go.
 
+use crate::access_path::{AccessPath, Sought};
 use crate::budget::{Budget, work};
 use crate::partners::Known;
-use crate::route::{Route, Sought};
-use crate::sieve::Sieve;
-use crate::stored::Stored;
-use crate::{Snapshot, primary_key};
+use crate::row_test::RowTest;
+use crate::stored_rows::Stored;
+use crate::{WorldAt, primary_key};
 use std::collections::BTreeMap;
-use worldkeep_query::{Filter, Link};
+use worldkeep_query::{Filter, SemiJoin};
 use worldkeep_schema::ColumnMask;
 
 pub(crate) struct Scan<'a, 'f> {
-    sieve: Sieve<'a, 'f>,
+    row_test: RowTest<'a, 'f>,
     stored: Stored<'a>,
     /// Whether every stored row that it meets has the filter's key.
     has_key: bool,
@@ -23,44 +23,44 @@ pub(crate) struct Scan<'a, 'f> {
 }
 
 impl<'a: 'f, 'f> Scan<'a, 'f> {
-    /// `stored` are the rows of `route`. They must also pass the tests of a filter, and some links.
+    /// `stored` are the rows of `access`. They must also pass the tests of a filter, and some semi-joins.
     #[inline]
     pub fn new(
-        snapshot: Snapshot<'a, 'f>,
-        (sought, route, stored): (&Sought<'a, 'f>, Route, Stored<'a>),
-        also: (&'f Filter, &'f [Link]),
+        world_at: WorldAt<'a, 'f>,
+        (sought, access, stored): (&Sought<'a, 'f>, AccessPath, Stored<'a>),
+        also: (&'f Filter, &'f [SemiJoin]),
         known: Known,
     ) -> Self {
-        snapshot.budget.spend(work::LOOKUP);
+        world_at.budget.spend(work::LOOKUP);
         let mut scan = Scan {
-            sieve: Sieve::new(snapshot, (sought, Some(route)), also),
+            row_test: RowTest::new(world_at, (sought, Some(access)), also),
             stored,
-            has_key: sought.has_whole_key(route),
+            has_key: sought.has_whole_key(access),
             rewritten: BTreeMap::new(),
             restored: Vec::new(),
-            budget: snapshot.budget,
+            budget: world_at.budget,
         };
-        scan.sieve.known = known;
-        if snapshot.offset < snapshot.world.offset() && !sought.table.holds_events() {
-            scan.rewind(snapshot, sought);
+        scan.row_test.known = known;
+        if world_at.offset < world_at.world.offset() && !sought.table.holds_events() {
+            scan.rewind(world_at, sought);
         }
-        if route.is_flagged() {
-            scan.add_unfiled(snapshot, sought);
+        if access.is_flagged() {
+            scan.add_unfiled(world_at, sought);
         }
         scan
     }
 
-    /// For the next scan with the same links.
+    /// For the next scan with the same semi-joins.
     pub fn into_known(self) -> Known {
-        self.sieve.known
+        self.row_test.known
     }
 
     /// A row's bytes include its key, so the oldest change that mentions them says it all.
-    fn rewind(&mut self, snapshot: Snapshot<'a, '_>, sought: &Sought<'a, 'f>) {
+    fn rewind(&mut self, world_at: WorldAt<'a, '_>, sought: &Sought<'a, 'f>) {
         let (history, offset, latest) =
-            (snapshot.history, snapshot.offset, snapshot.world.offset());
-        let (filter, key) = (sought.filter, snapshot.chain_key(sought));
-        let is_it = |row: &[u8]| key.is_key_of(row) && snapshot.permits(filter, row);
+            (world_at.history, world_at.offset, world_at.world.offset());
+        let (filter, key) = (sought.filter, world_at.chain_key(sought));
+        let is_it = |row: &[u8]| key.is_key_of(row) && world_at.permits(filter, row);
         // A view that follows one row would otherwise pass all its later changes at each of them.
         if offset.next() < latest
             && filter.equal.includes(sought.table.key_columns())
@@ -68,7 +68,7 @@ impl<'a: 'f, 'f> Scan<'a, 'f> {
         {
             self.stored = Stored::One(None);
             self.restored
-                .extend(self.sieve.passes(row, false).then_some(row));
+                .extend(self.row_test.passes(row, false).then_some(row));
             return;
         }
         history.changes_between((offset, latest), &key, self.budget, |_, [old, new]| {
@@ -86,26 +86,26 @@ impl<'a: 'f, 'f> Scan<'a, 'f> {
             self.restored
                 .sort_by_cached_key(|row| primary_key(sought.table, row));
         }
-        self.restored.retain(|row| self.sieve.passes(row, false));
+        self.restored.retain(|row| self.row_test.passes(row, false));
     }
 
-    fn add_unfiled(&mut self, snapshot: Snapshot<'a, '_>, sought: &Sought<'a, 'f>) {
-        let unfiled = snapshot.unfiled_rows(sought.filter);
+    fn add_unfiled(&mut self, world_at: WorldAt<'a, '_>, sought: &Sought<'a, 'f>) {
+        let unfiled = world_at.unfiled_rows(sought.filter);
         // It would run out anyway, so it need not hold up the thread first.
         if unfiled.iter().map(Stored::least_count).sum::<usize>() > self.budget.left() {
             self.budget.spend(self.budget.left() + 1);
         }
-        let is_by_unique_key = self.sieve.is_by_unique_key;
+        let is_by_unique_key = self.row_test.is_by_unique_key;
         for rows in unfiled {
-            self.sieve.is_by_unique_key = matches!(rows, Stored::One(_));
+            self.row_test.is_by_unique_key = matches!(rows, Stored::One(_));
             for row in rows.take_while(|_| !self.budget.is_exhausted()) {
-                if !self.rewritten.contains_key(row) && self.sieve.passes(row, false) {
+                if !self.rewritten.contains_key(row) && self.row_test.passes(row, false) {
                     self.rewritten.insert(row, true);
                     self.restored.push(row);
                 }
             }
         }
-        self.sieve.is_by_unique_key = is_by_unique_key;
+        self.row_test.is_by_unique_key = is_by_unique_key;
     }
 }
 
@@ -122,7 +122,7 @@ impl<'a> Iterator for Scan<'a, '_> {
             if self.rewritten.contains_key(row) {
                 continue;
             }
-            if self.sieve.passes(row, self.has_key) {
+            if self.row_test.passes(row, self.has_key) {
                 return Some(row);
             }
         }

@@ -6,9 +6,10 @@
 //! rows of a large table come ahead of it, as a [draft](crate::drafts).
 
 use crate::drafts::draft_of;
+use crate::module::Module;
 use crate::record::mismatch;
 use crate::transaction::{check_row, load_row};
-use crate::undo::RareStep;
+use crate::undo::RareUndoOp;
 use crate::{
     Applied, Cause, Published, RecordError, RuleIndexes, Transaction, Undo, World, memory_of_fills,
     memory_of_indexes, room_after,
@@ -23,7 +24,7 @@ use worldkeep_schema::{
     write_bytes,
 };
 use worldkeep_store::{AddedColumns, Fill, Table};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// How much of a module or a migration one record or one chunk of an image carries.
 pub const PIECE_BYTES_MAX: usize = 256 << 10;
@@ -33,30 +34,6 @@ pub const PIECE_BYTES_MAX: usize = 256 << 10;
 /// Their indexes come on top.
 pub fn memory_to_write(rows: usize, row_bytes: usize) -> usize {
     rows * 256 + row_bytes * 8
-}
-
-#[derive(Clone, Debug, Eq, PartialEq)]
-pub struct Module {
-    digest: [u8; 16],
-    bytes: Bytes,
-}
-
-impl Module {
-    pub fn new(bytes: Bytes) -> Self {
-        Module {
-            digest: xxh3_128(&bytes).to_le_bytes(),
-            bytes,
-        }
-    }
-
-    /// Tells modules apart. It is not a cryptographic hash.
-    pub fn digest(&self) -> [u8; 16] {
-        self.digest
-    }
-
-    pub fn bytes(&self) -> &Bytes {
-        &self.bytes
-    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -252,7 +229,7 @@ impl World {
         &mut self,
         cause: &Cause<'_>,
         for_undo: bool,
-    ) -> Result<RareStep, RecordError> {
+    ) -> Result<RareUndoOp, RecordError> {
         let drafts = match cause {
             Cause::Piece(_) => Vec::new(),
             _ => self.end_preparations(for_undo),
@@ -267,7 +244,7 @@ impl World {
             }
             _ => self.staged = Staged::default(),
         }
-        Ok(RareStep::Modules(Box::new(before)))
+        Ok(RareUndoOp::Modules(Box::new(before)))
     }
 
     /// [`World::define_tables`] must follow.
@@ -335,7 +312,7 @@ impl World {
             .iter()
             .for_each(|&id| self.move_table(draft_of(id), id));
         if let Some(undo) = undo {
-            undo.push_rare(RareStep::Migrated(Box::new(Replaced {
+            undo.push_rare(RareUndoOp::Migrated(Box::new(Replaced {
                 catalog,
                 tables,
                 drafted,

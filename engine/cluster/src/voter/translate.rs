@@ -6,17 +6,17 @@ use worldkeep_log::{Entry, Position};
 
 use crate::batch::TERM_START;
 use crate::roster::Seat;
-use crate::wire::{Place, Raft, Round};
+use crate::wire::{Raft, Round, WirePosition};
 
 /// A message for the voter in another seat.
-pub(super) struct Outgoing {
+pub(super) struct OutgoingRaft {
     pub to: Seat,
     pub term: u64,
     pub message: Raft,
     pub entries: Vec<Entry>,
 }
 
-impl Outgoing {
+impl OutgoingRaft {
     pub fn plain(to: Seat, term: u64, message: Raft) -> Self {
         Self {
             to,
@@ -72,7 +72,7 @@ pub(super) fn to_raft_message(message: &Raft, entries: Vec<Entry>) -> Option<era
         msg_type,
         ..Default::default()
     };
-    let at = |msg_type, Place(place)| eraftpb::Message {
+    let at = |msg_type, WirePosition(place)| eraftpb::Message {
         log_term: place.term,
         index: place.index,
         ..plain(msg_type)
@@ -140,10 +140,10 @@ pub(super) fn to_raft_message(message: &Raft, entries: Vec<Entry>) -> Option<era
     })
 }
 
-pub(super) fn from_raft_message(raft: eraftpb::Message, nonce: u64) -> Option<Outgoing> {
+pub(super) fn from_raft_message(raft: eraftpb::Message, nonce: u64) -> Option<OutgoingRaft> {
     use MessageType::*;
     let place = |index| {
-        Place(if raft.log_term == 0 {
+        WirePosition(if raft.log_term == 0 {
             Position::default()
         } else {
             Position {
@@ -189,7 +189,7 @@ pub(super) fn from_raft_message(raft: eraftpb::Message, nonce: u64) -> Option<Ou
         other => unreachable!("nothing makes the library send {other:?}"),
     };
     let entries = raft.entries.iter().map(from_raft_entry).collect();
-    Some(Outgoing {
+    Some(OutgoingRaft {
         to: seat_of(raft.to)?,
         term: raft.term,
         message,
