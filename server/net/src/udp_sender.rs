@@ -1,42 +1,62 @@
 //! Sends a thread's datagrams, many in one system call.
+//!
+//! That call is two thirds of a frame's cost, and any thread can make it. So a thread that is further
+//! behind than another offers it batches, and the slowest no longer decides how long frames wait.
+//! See journal/shared-sending.md.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use socket2::Socket;
+use worldkeep_schema::Moment;
+
+const BATCH: usize = 48;
+/// A smaller batch is not worth another thread's wait for its memory.
+const OFFERED_MIN: usize = 16;
+/// Two threads whose oldest frames differ by less are equally far behind.
+const EVEN_WITHIN: Duration = Duration::from_micros(1500);
+/// About the time that another thread takes for a batch.
+const RECHECK: Duration = Duration::from_micros(500);
 
 /// A socket of its own, which no poll watches: the kernel would otherwise tell the poll of the
 /// room that each datagram frees as it leaves.
 pub struct UdpSender {
     socket: Socket,
     batch: Batch,
-    spare: Batch,
     offers: Offers,
     thread: usize,
-    /// Whether this thread leaves its batches for others.
     is_offering: bool,
+    /// The batches that it has offered, until they are known to have left.
+    offered: Vec<Arc<Batch>>,
+    /// What might overtake one of those. A client would take that for loss.
+    put_off: Batch,
 }
 
 #[derive(Default)]
 struct Batch {
     bytes: Vec<u8>,
     datagrams: Vec<(Range<usize>, SocketAddr)>,
+    /// Of each datagram's address.
+    hashes: Vec<u16>,
 }
 
-/// One for each thread that sends from an address.
+/// What the threads that send from one address have in common.
 #[derive(Clone)]
 pub struct Offers(Arc<[Offer]>);
 
 #[derive(Default)]
 #[repr(align(128))]
 struct Offer {
-    batch: Mutex<Batch>,
-    is_made: AtomicBool,
-    /// Since when its thread's oldest frame has waited.
-    oldest_micros: AtomicU64,
+    batch: Mutex<Option<Arc<Batch>>>,
+    /// Spares the others that lock.
+    has_batch: AtomicBool,
+    /// The moment since which its thread's oldest frame has waited.
+    oldest: AtomicU64,
 }
 
 impl Offers {
@@ -45,7 +65,17 @@ impl Offers {
     }
 }
 
-const BATCH: usize = 64;
+impl Offer {
+    fn replace(&self, batch: Option<Arc<Batch>>) -> Option<Arc<Batch>> {
+        let mut place = self.batch.lock().expect("a panic ends the process");
+        self.has_batch.store(batch.is_some(), Relaxed);
+        std::mem::replace(&mut place, batch)
+    }
+
+    fn oldest(&self) -> Moment {
+        Moment(self.oldest.load(Relaxed))
+    }
+}
 
 impl UdpSender {
     /// Call it after [`listen_for_datagrams`](crate::listen_for_datagrams) on the same address.
@@ -60,72 +90,100 @@ impl UdpSender {
         }
         Ok(UdpSender {
             socket,
-            batch: Batch::default(), spare: Batch::default(), offers, thread, is_offering: false,
+            batch: Batch::default(),
+            offers,
+            thread,
+            is_offering: false,
+            offered: Vec::new(),
+            put_off: Batch::default(),
         })
     }
 
-    /// The datagram leaves at the next [`UdpSender::flush`] at the latest, or is lost.
+    /// Datagrams to one address leave in order, or are lost. Call [`UdpSender::flush`] after the last.
     #[inline]
     pub fn send(&mut self, datagram: &[u8], to: SocketAddr) {
-        let Batch { bytes, datagrams } = &mut self.batch;
-        datagrams.push((bytes.len()..bytes.len() + datagram.len(), to));
-        bytes.extend_from_slice(datagram);
-        if datagrams.len() >= if self.is_offering { 48 } else { BATCH } {
+        let hash = hash_of(to);
+        if self.offered.iter().any(|it| it.hashes.contains(&hash)) {
+            return self.put_off.push(datagram, to);
+        }
+        self.batch.push(datagram, to);
+        if self.batch.datagrams.len() == BATCH {
             self.flush();
         }
     }
 
+    /// Call [`UdpSender::share`] after this and before the thread sleeps.
     pub fn flush(&mut self) {
-        if self.is_offering && self.batch.datagrams.len() >= 16 {
-            let offer = &self.offers.0[self.thread];
-            let mut offered = offer.batch.lock().unwrap();
-            std::mem::swap(&mut *offered, &mut self.batch);
-            offer.is_made.store(true, Relaxed);
-        }
-        self.batch.send(&self.socket);
-    }
-
-    /// Once a turn. Sends a batch for a thread that is further behind.
-    pub fn share(&mut self, oldest: u64, is_behind: bool, margin: u64, has_helper: bool) {
-        let offers = &self.offers.0;
-        offers[self.thread].oldest_micros.store(oldest, Relaxed);
-        let newest = offers.iter().map(|it| it.oldest_micros.load(Relaxed)).max();
-        self.is_offering = is_behind && (has_helper || margin > 0 && newest > Some(oldest + margin));
-        if !self.is_offering {
-            self.take_offer(self.thread);
-        }
-        if margin > 0 {
-            self.help(oldest.saturating_sub(margin));
+        if self.is_offering && self.batch.datagrams.len() >= OFFERED_MIN {
+            let next = Batch::with_room(self.batch.bytes.capacity());
+            let batch = Arc::new(std::mem::replace(&mut self.batch, next));
+            self.offered.push(Arc::clone(&batch));
+            let untaken = self.offers.0[self.thread].replace(Some(batch));
+            untaken.inspect(|it| it.send(&self.socket));
+        } else {
+            self.batch.send(&self.socket);
+            self.batch.clear();
         }
     }
 
-    pub fn help(&mut self, before: u64) -> bool {
-        let made = self.offers.0.iter().zip(0..).filter(|it| it.0.is_made.load(Relaxed));
-        let oldest = made.map(|(offer, thread)| (offer.oldest_micros.load(Relaxed), thread)).min();
-        oldest.filter(|it| it.0 < before).map(|it| self.take_offer(it.1)).is_some()
-    }
-
-    fn take_offer(&mut self, thread: usize) {
-        let offer = &self.offers.0[thread];
-        if offer.is_made.load(Relaxed) {
-            let mut offered = offer.batch.lock().unwrap();
-            std::mem::swap(&mut *offered, &mut self.spare);
-            offer.is_made.store(false, Relaxed);
-            drop(offered);
-            self.spare.send(&self.socket);
+    /// Takes how long the thread's oldest frame has waited, and sends a batch for any that is further
+    /// behind. Returns when to call it again, which a thread that `has_work` must do without sleeping.
+    pub fn share(&mut self, now: Moment, hold: Duration, has_work: bool) -> Option<Moment> {
+        let oldest = Moment(now.0.saturating_sub(hold.as_micros() as u64));
+        let (all, own) = (&self.offers.0, &self.offers.0[self.thread]);
+        own.oldest.store(oldest.0, Relaxed);
+        self.is_offering = worldkeep_schema::knobs::knob('s') == 0 && has_work && all.iter().any(|it| oldest + EVEN_WITHIN < it.oldest());
+        if !self.is_offering && own.has_batch.load(Relaxed) {
+            own.replace(None).inspect(|it| it.send(&self.socket));
         }
+        let is_behind = |it: &&Offer| it.has_batch.load(Relaxed) && it.oldest() + EVEN_WITHIN < oldest;
+        let furthest = all.iter().filter(is_behind).min_by_key(|it| it.oldest());
+        let taken = furthest.and_then(|it| it.replace(None));
+        let has_helped = taken.inspect(|it| it.send(&self.socket)).is_some();
+
+        self.offered.retain_mut(|it| Arc::get_mut(it).is_none());
+        let Batch { bytes, datagrams, .. } = std::mem::take(&mut self.put_off);
+        (datagrams.into_iter()).for_each(|(range, to)| self.send(&bytes[range], to));
+        self.flush();
+        let recheck = (!self.put_off.datagrams.is_empty()).then(|| now + RECHECK);
+        has_helped.then_some(now).or(recheck)
     }
 }
 
+#[inline]
+fn hash_of(address: SocketAddr) -> u16 {
+    let host = match address.ip() {
+        IpAddr::V4(host) => host.to_bits() as u16,
+        IpAddr::V6(host) => host.to_bits() as u16,
+    };
+    host.swap_bytes() ^ address.port()
+}
+
 impl Batch {
-    fn send(&mut self, socket: &Socket) {
-        self.send_waiting(socket);
+    fn with_room(bytes: usize) -> Self {
+        Batch {
+            bytes: Vec::with_capacity(bytes),
+            datagrams: Vec::with_capacity(BATCH),
+            hashes: Vec::with_capacity(BATCH),
+        }
+    }
+
+    #[inline]
+    fn push(&mut self, datagram: &[u8], to: SocketAddr) {
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(datagram);
+        self.datagrams.push((start..self.bytes.len(), to));
+        self.hashes.push(hash_of(to));
+    }
+
+    fn clear(&mut self) {
         self.bytes.clear();
         self.datagrams.clear();
+        self.hashes.clear();
     }
 
     #[cfg(target_os = "linux")]
-    fn send_waiting(&self, socket: &Socket) {
+    fn send(&self, socket: &Socket) {
         use rustix::net::addr::SocketAddrArg;
         use rustix::net::{MMsgHdr, SendAncillaryBuffer, SendFlags, sendmmsg};
 
@@ -145,7 +203,7 @@ impl Batch {
     }
 
     #[cfg(not(target_os = "linux"))]
-    fn send_waiting(&self, socket: &Socket) {
+    fn send(&self, socket: &Socket) {
         for (range, to) in &self.datagrams {
             _ = socket.send_to(&self.bytes[range.clone()], &(*to).into());
         }

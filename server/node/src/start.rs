@@ -377,7 +377,6 @@ fn spawn_parts(
     let tunnels = Tunnels::spawn(udp.split_off(udp.len() / 2), &router)?;
     let mut xdp = xdp.into_iter();
     let offers = worldkeep_net::Offers::new(udp.len());
-    let udp_address = udp.first().map(|it| it.local_addr().unwrap());
     let mut ports = udp.into_iter().zip(tunnels).map(|(socket, tunnels)| Ports {
         socket,
         tunnels,
@@ -391,17 +390,6 @@ fn spawn_parts(
         .enumerate()
     {
         threads::sessions::spawn(number, group, poll, ports.next(), &router)?;
-    }
-    for number in 0..2 {
-        let Some(address) = udp_address else { break };
-        let mut sender = worldkeep_net::UdpSender::open(address, offers.clone(), 0)?;
-        process::spawn("sessions-help", Priority::Low, move || loop {
-            if worldkeep_schema::knobs::knob('h') <= number {
-                std::thread::sleep(std::time::Duration::from_millis(50));
-            } else if !sender.help(u64::MAX) {
-                std::thread::sleep(std::time::Duration::from_micros(200));
-            }
-        })?;
     }
     threads::replica::spawn(parts.replica, replica_poll, links, token_clock, &router)?;
     Ok(router)

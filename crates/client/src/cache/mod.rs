@@ -87,10 +87,11 @@ impl Cache {
         self.tables.iter().map(|entry| entry.store.len()).sum()
     }
 
-    /// Step 0 names the list of tables, 1 the tables that change often, and 2 their rows.
+    /// Step 0 names the list of tables, 1 the tables that change often, and 2 where their rows are
+    /// looked up. A packed frame tells which rows it needs, so only a plain one calls for `all_rows`.
     #[cfg(feature = "net")]
     #[inline]
-    pub(crate) fn prefetch(&mut self, step: usize, burst: &mut worldkeep_schema::Burst) {
+    pub(crate) fn prefetch(&mut self, step: usize, all_rows: bool, burst: &mut worldkeep_schema::Burst) {
         if step == 0 {
             return burst.add_whole(&self.tables[..]);
         }
@@ -99,7 +100,7 @@ impl Cache {
                 burst.add_whole(&*entry.store);
             } else {
                 entry.heat -= 1;
-                if worldkeep_schema::knobs::knob('c') == 0 { entry.store.prefetch_rows(burst); }
+                if all_rows || worldkeep_schema::knobs::knob('c') != 2 { entry.store.prefetch_rows(all_rows || worldkeep_schema::knobs::knob('c') == 1, burst); }
             }
         }
     }

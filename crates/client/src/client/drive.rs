@@ -74,6 +74,8 @@ pub(super) struct Session {
     pub bytes_received: u64,
     /// Whether the next frame is the rest of one that a budget cut short.
     pub awaits_rest: bool,
+    /// Of its frames. It only decides what memory is fetched ahead.
+    pub last_was_packed: bool,
     /// When the calls that a limit of 0 holds are refused.
     pub refusal_due: Option<Moment>,
     wish: Option<Wish>,
@@ -116,6 +118,7 @@ impl Session {
             is_left_unwelcomed: false,
             bytes_received: 0,
             awaits_rest: false,
+            last_was_packed: false,
             refusal_due: None,
             wish: None,
             reopens: false,

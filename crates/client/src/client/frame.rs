@@ -101,14 +101,15 @@ impl Client {
         // A handler may serve another client, or the thread may be ending.
         let mut room = ROOM.try_with(Cell::take).unwrap_or_default();
         let rest = match self.rest.unpacker.unpack(&frame, &mut room) {
-            Ok(frame) => {
+            Ok(plain) => {
+                self.session.last_was_packed = !std::ptr::eq(plain, &*frame);
                 let starts = self.rest.unpacker.take_operation_starts();
                 let turn = TURN.replace(TURN.get().wrapping_add(1));
                 if turn.wrapping_sub(std::mem::replace(&mut self.rest.turn, turn)) > WARM_TURNS_MAX
                 {
-                    self.cache.look_ahead(frame, starts);
+                    self.cache.look_ahead(plain, starts);
                 }
-                self.receive_plain(now, frame, changes, handler, is_late)
+                self.receive_plain(now, plain, changes, handler, is_late)
             }
             Err(error) => {
                 self.lose(now, broken(error.to_string()), handler);

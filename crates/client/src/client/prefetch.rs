@@ -13,9 +13,9 @@ impl Client {
             burst.add_whole(&self.rest.parts);
             burst.add_whole(&self.rest.unpacker);
             burst.add_whole(&self.rest.turn);
-        } else if step == 1 && worldkeep_schema::knobs::knob('p') < 9000 {
+        } else if step == 1 && self.session.last_was_packed {
             self.rest.unpacker.prefetch(burst);
         }
-        self.cache.prefetch(step, burst);
+        self.cache.prefetch(step, !self.session.last_was_packed, burst);
     }
 }

@@ -8,7 +8,6 @@ mod pool;
 mod shaped_link;
 mod slot;
 mod socket;
-mod timers;
 mod tls;
 mod traffic;
 mod websocket;

@@ -7,7 +7,6 @@ use super::endpoint::{Endpoint, Resolver};
 use super::moving::NEXT_TOKEN;
 use super::slot::{Setup, Shared, Slot};
 use super::socket::UDP_TOKEN;
-use super::timers::Timers;
 use super::{Conditions, SocketOptions, Traffic};
 use crate::{Changes, Client, Error, Event};
 use mio::{Events, Poll, Token};
@@ -17,6 +16,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 use worldkeep_protocol::CLIENT_SILENCE_MAX;
 use worldkeep_schema::{Burst, CacheLine, Moment, Timestamp};
+use worldkeep_transport::Timers;
 
 const INPUT_BYTES: usize = 64 << 10;
 /// Few enough that `poll` returns within about a millisecond under load.
@@ -371,14 +371,14 @@ impl Pool {
     /// The kernel's work pushes a client out of the cache between two of its frames. Each step
     /// needs the last one's memory, so a client takes one for each that is served before it.
     #[inline]
-    fn prefetch_after(&mut self, position: usize, burst: &mut Burst) {
-        let at = |ahead: usize| self.queue.get(position + ahead).copied();
-        if let Some(at) = at(Client::PREFETCH_STEPS + 1) {
+    fn prefetch_up_to(&mut self, furthest: usize, burst: &mut Burst) {
+        let at = |nearer: usize| self.queue.get(furthest.checked_sub(nearer)?).copied();
+        if let Some(at) = at(0) {
             burst.add_whole(&self.slots[at]);
             self.timers.prefetch(at, burst);
         }
         for step in 0..Client::PREFETCH_STEPS {
-            if let Some(at) = at(Client::PREFETCH_STEPS - step)
+            if let Some(at) = at(1 + step)
                 && let Some(slot) = &mut self.slots[at]
             {
                 slot.prefetch(step, burst);
@@ -389,8 +389,12 @@ impl Pool {
 
     fn serve_queue(&mut self, handler: &mut impl FnMut(ClientId, &mut Client, Event<'_>)) {
         let (round, mut burst) = (self.queue.len(), Burst::default());
+        let ahead = Client::PREFETCH_STEPS + 1;
+        if worldkeep_schema::knobs::knob('o') == 0 {
+        (0..ahead).for_each(|furthest| self.prefetch_up_to(furthest, &mut burst));
+        }
         for position in 0..round {
-            self.prefetch_after(position, &mut burst);
+            self.prefetch_up_to(position + ahead, &mut burst);
             let at = self.queue[position];
             self.serve(at, handler);
             if let Some(panic) = (self.slots[at].as_mut()).and_then(|slot| slot.client.take_panic())

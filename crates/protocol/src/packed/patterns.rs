@@ -170,7 +170,7 @@ impl Patterns {
 
     #[inline]
     pub fn prefetch(&self, burst: &mut Burst) {
-        burst.add_whole(&self.0[..self.0.len().min(PREFETCHED_WORDS)]);
+        burst.add_whole(&self.0[..self.0.len().min(PREFETCHED_WORDS + worldkeep_schema::knobs::knob('x') as usize)]);
     }
 }
 

@@ -24,6 +24,7 @@ pub use moves::{DIRECTIONS_PERIOD, Destination, Directions, Occupancy};
 pub use pacer::LinkReport;
 pub use shared::SharedFrame;
 pub use trace::{TraceStep, TracedCall};
+pub use write::PREFETCH_STEPS;
 
 use crate::Config;
 use crate::event_tables::EventTables;
@@ -49,6 +50,7 @@ use worldkeep_protocol::{
 };
 use worldkeep_schema::{Clock, Moment, Offset, Principal, Timestamp};
 use worldkeep_state::MemoryLimit;
+use worldkeep_store::Burst;
 use worldkeep_views::{ConnectionId, Fanout};
 
 /// Small and dense, so that it can index a vector. It is valid from [`ConnectionGroup::connected`] until
@@ -67,8 +69,9 @@ pub trait Sockets {
         self.send(connection, &frame.into_bytes())
     }
 
-    /// A hint that these connections, which may have ended, are among the next to be sent to.
-    fn prefetch(&self, _connections: &[ConnectionSlot]) {}
+    /// Names memory that a frame for this connection, which may have ended, will touch. Each of the
+    /// [`PREFETCH_STEPS`] may read what those before it named.
+    fn prefetch(&self, _step: usize, _connection: ConnectionSlot, _burst: &mut Burst) {}
 
     /// Ends a connection once all that `send` took is written, or that has taken too long.
     fn close(&mut self, connection: ConnectionSlot);

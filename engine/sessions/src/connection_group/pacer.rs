@@ -22,7 +22,6 @@ use worldkeep_schema::Moment;
 const BURST: Duration = Duration::from_millis(4);
 /// The least sleep while waiting for budget, so that frames leave in groups.
 const TICK: Duration = Duration::from_millis(1);
-const UPCOMING_MAX: usize = 32;
 
 /// One frame in this many is a held one if any is due, so that snapshots cannot starve live traffic.
 const HELD_TURN: u8 = 8;
@@ -31,9 +30,6 @@ pub(super) struct Pacer {
     held: VecDeque<Held>,
     urgent: VecDeque<Entry>,
     urgent_in_a_row: u8,
-    /// How many of the first frames of each kind [`Pacer::take_upcoming`] has named.
-    named_held: usize,
-    named_urgent: usize,
     hold_max: Duration,
     unseen: Unseen,
     /// For a frame that begins now.
@@ -88,8 +84,6 @@ impl Pacer {
             held: VecDeque::new(),
             urgent: VecDeque::new(),
             urgent_in_a_row: 0,
-            named_held: 0,
-            named_urgent: 0,
             hold_max: config.hold_max,
             unseen: Unseen::default(),
             unseen_hold: HOLD_MIN,
@@ -138,10 +132,9 @@ impl Pacer {
         loop {
             let is_held_turn = self.urgent.is_empty() || self.urgent_in_a_row + 1 >= HELD_TURN;
             let entry = if is_held_turn && self.held_due().is_some_and(|due| due <= now) {
-                (self.named_held, self.urgent_in_a_row) = (self.named_held.saturating_sub(1), 0);
+                self.urgent_in_a_row = 0;
                 self.held.pop_front()?.entry
             } else if let Some(entry) = self.urgent.pop_front() {
-                self.named_urgent = self.named_urgent.saturating_sub(1);
                 self.urgent_in_a_row = HELD_TURN.min(self.urgent_in_a_row + 1);
                 entry
             } else {
@@ -157,25 +150,13 @@ impl Pacer {
         }
     }
 
-    /// The slots of the next frames to leave. It names none of a kind while some that it named still wait.
-    pub fn take_upcoming(&mut self, now: Moment) -> impl Iterator<Item = u32> {
-        let mut counts = [0; 2];
-        if self.named_urgent == 0 {
-            counts[0] = self.urgent.len().min(UPCOMING_MAX);
-            self.named_urgent = counts[0];
-        }
-        if self.named_held == 0 && self.held_due().is_some_and(|due| due <= now) {
-            counts[1] = self.held.len().min(UPCOMING_MAX);
-            self.named_held = counts[1];
-        }
-        let held = self.held.range(..counts[1]).map(|held| &held.entry);
-        (self.urgent.range(..counts[0]).chain(held)).map(|entry| entry.slot)
-    }
-
-    /// Whether [`Pacer::take_upcoming`] may have any.
+    /// The slot of the frame that is likely to leave after so many others.
     #[inline]
-    pub fn has_unnamed(&self) -> bool {
-        self.named_held == 0 || self.named_urgent == 0 && !self.urgent.is_empty()
+    pub fn upcoming(&self, others: usize) -> Option<u32> {
+        match others.checked_sub(self.urgent.len()) {
+            Some(others) => Some(self.held.get(others)?.entry.slot),
+            None => Some(self.urgent[others].slot),
+        }
     }
 
     pub fn network_hold(&self) -> Duration { self.congestion.hold() }
@@ -198,6 +179,11 @@ impl Pacer {
     /// False while frames wait for the thread, the network or the operator's limit.
     pub fn has_room(&self, now: Moment) -> bool {
         self.hold(now) <= UNSEEN + 2 * TICK && self.congestion.hold() < HOLD_MIN
+    }
+
+    /// Whether frames wait for the thread for longer than a player can fail to see.
+    pub fn is_thread_behind(&self, now: Moment) -> bool {
+        self.processor_hold(now) > UNSEEN && self.held_due().is_some_and(|due| due <= now)
     }
 
     pub fn is_network_full(&self, now: Moment) -> bool {

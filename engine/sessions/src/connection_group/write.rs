@@ -18,6 +18,8 @@ const JOINED_BYTES_MAX: usize = 8 << 10;
 const SHORT_PART_BYTES: usize = 4 << 10;
 /// Of a longer frame, the processor fetches the rest by itself.
 const PREFETCHED_BYTES_MAX: usize = 512;
+/// See [`Sockets::prefetch`].
+pub const PREFETCH_STEPS: usize = 4;
 
 impl ConnectionGroup {
     /// Writes frames that are due. Call [`ConnectionGroup::poll`] afterwards: there may be more.
@@ -25,16 +27,9 @@ impl ConnectionGroup {
         self.tend_backlog(now);
         self.pacer.begin_turn(now);
         let queued = self.pacer.queued() + self.long_writes.len();
-        (self.packing_time).begin_turn(queued, self.pacer.is_network_full(now));
-        for _ in 0..match worldkeep_schema::knobs::knob('f') { 0 => FRAMES_PER_FLUSH, it => it as usize } {
-            if self.pacer.has_unnamed() {
-                self.prefetch_upcoming(now, sockets);
-            }
-            let Some(slot) = self.pacer.next(now, &mut self.frames) else {
-                break;
-            };
-            self.write_short_frame(now, slot, sockets);
-        }
+        let (is_behind, is_full) = (self.pacer.is_thread_behind(now), self.is_network_full(now));
+        self.packing_time.begin_turn(queued, is_behind, is_full);
+        self.write_short_frames(now, sockets);
         self.write_long_frames(now, sockets);
         self.close_some_thinned();
         for slot in std::mem::take(&mut self.closing) {
@@ -85,27 +80,59 @@ impl ConnectionGroup {
         }
     }
 
-    /// The kernel's work on each frame pushes the others out of the cache, and waiting for many
-    /// at once takes little longer than for one.
-    fn prefetch_upcoming(&mut self, now: Moment, sockets: &impl Sockets) {
-        let upcoming: Vec<_> = self.pacer.take_upcoming(now).map(ConnectionSlot).collect();
-        if upcoming.is_empty() {
+    /// The kernel's work pushes a connection out of the cache between two of its frames. Each step of
+    /// fetching it needs the last one's memory, so it takes one for each frame that leaves before it.
+    fn write_short_frames(&mut self, now: Moment, sockets: &mut impl Sockets) {
+        if self.pacer.due(now) != Some(now) {
             return;
         }
-        let slots = upcoming.iter().map(|connection| connection.0 as usize);
-        let mut burst = Burst::default();
-        for slot in slots.clone() {
-            burst.add_whole(&self.frames[slot]);
-            burst.add_whole(&self.connections[slot]);
+        let burst = &mut Burst::default();
+        let (batch, gap) = (worldkeep_schema::knobs::knob('b') as usize, 1 + worldkeep_schema::knobs::knob('g') as usize);
+        if batch == 0 {
+        for step in 0..PREFETCH_STEPS {
+            for others in 0..(PREFETCH_STEPS - step) * gap {
+                self.prefetch_upcoming(step, others, sockets, burst);
+            }
+            burst.fetch();
         }
-        burst.fetch();
-        for slot in slots {
-            self.connections[slot].packing.prefetch(&mut burst);
-            let bytes = self.frames[slot].bytes();
+        }
+        for at in 0..FRAMES_PER_FLUSH + worldkeep_schema::knobs::knob('f') as usize {
+            if batch == 0 && at % gap == 0 {
+                for step in 0..PREFETCH_STEPS {
+                    for more in 0..gap {
+                    self.prefetch_upcoming(step, (PREFETCH_STEPS - step) * gap + more, sockets, burst);
+                    }
+                }
+                burst.fetch();
+            } else if batch > 0 && at % batch == 0 {
+                for step in 0..PREFETCH_STEPS {
+                    (0..batch + 2).for_each(|others| self.prefetch_upcoming(step, others, sockets, burst));
+                    burst.fetch();
+                }
+            }
+            let Some(slot) = self.pacer.next(now, &mut self.frames) else {
+                break;
+            };
+            self.write_short_frame(now, slot, sockets);
+        }
+    }
+
+    /// For the frame that leaves after so many others.
+    #[inline(always)]
+    fn prefetch_upcoming(&self, step: usize, others: usize, sockets: &impl Sockets, burst: &mut Burst) {
+        let Some(slot) = self.pacer.upcoming(others) else {
+            return;
+        };
+        let (frame, connection) = (&self.frames[slot as usize], &self.connections[slot as usize]);
+        if step == 0 {
+            burst.add_whole(frame);
+            burst.add_whole(connection);
+        } else if step == 2 {
+            connection.packing.prefetch(&self.packing_time, burst);
+            let bytes = frame.bytes();
             burst.add_whole(&bytes[..bytes.len().min(PREFETCHED_BYTES_MAX)]);
         }
-        burst.fetch();
-        sockets.prefetch(&upcoming);
+        sockets.prefetch(step, ConnectionSlot(slot), burst);
     }
 
     /// A hint that these connections, which may have ended, are about to be heard from or answered.

@@ -40,7 +40,7 @@ impl Slack {
     /// What all connection groups can spare.
     pub fn common(&self) -> Duration {
         let each = self.0.iter().map(|micros| micros.load(Ordering::Relaxed));
-        Duration::from_micros((each.min().unwrap_or(0) * match worldkeep_schema::knobs::knob('w') { 0 => 100, it => it } / 100).into())
+        Duration::from_micros(each.min().unwrap_or(0).max(worldkeep_schema::knobs::knob('w')).into())
     }
 }
 

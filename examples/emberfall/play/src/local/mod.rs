@@ -113,7 +113,7 @@ fn divide_cpus(layout: &Layout, players: usize) -> Result<Option<(Cpus, Cpus)>> 
         return Ok(None);
     };
     // The disk's interrupts tend to go to the first or the last, and are the servers' to pay for.
-    let bots = all.part(1, cores * 7 / 16);
+    let bots = all.part(1, cores * 7 / 16 - std::env::var("FEWER").map_or(0, |it| it.len()));
     Ok(Some((bots.others()?, bots)))
 }
 

@@ -16,7 +16,7 @@ use worldkeep_net::{Scratch, Wire, websocket};
 use worldkeep_parts::{ConnectionSlot, Sent, Sockets};
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Clock, Moment};
-use worldkeep_sessions::{ConnectionGroup, SharedFrame};
+use worldkeep_sessions::{ConnectionGroup, PREFETCH_STEPS, SharedFrame};
 use worldkeep_store::{Burst, CacheLine};
 use worldkeep_transport::datagram::{DATAGRAM_BYTES_MAX, Path, write_address};
 
@@ -44,8 +44,10 @@ pub(super) struct Clients {
     /// When frames are being written.
     pub now: Moment,
     registry: Registry,
-    pub datagrams: Option<Datagrams>,
+    datagrams: Option<Datagrams>,
     sockets: Slab<Socket>,
+    /// Only a hint. Asking the slab for a socket would wait for its memory.
+    sockets_address: usize,
     /// Indexed by connection.
     ends: Vec<End>,
     in_process: HashMap<u64, (ConnectionSlot, UnboundedSender<Vec<u8>>)>,
@@ -90,6 +92,7 @@ impl Clients {
             registry,
             datagrams,
             sockets: Slab::new(),
+            sockets_address: 0,
             ends: Vec::new(),
             in_process: HashMap::new(),
             unread: Vec::new(),
@@ -171,6 +174,8 @@ impl Clients {
             _ticket: ticket,
             seat: Some(seat),
         });
+        let address = std::ptr::from_ref(&self.sockets[key]).addr();
+        self.sockets_address = address - key * size_of::<Socket>();
         self.unread.push(key);
     }
 
@@ -245,16 +250,29 @@ impl Clients {
     /// The kernel's work pushes a client out of the cache between two of its packets. Each step
     /// here needs the last one's memory, so each is taken for all the sockets before the next.
     fn prefetch_sockets(&self, keys: impl Iterator<Item = usize> + Clone) {
-        let sockets = keys.filter_map(|key| self.sockets.get(key));
-        let paths = (sockets.clone()).filter_map(|socket| socket.inbound.as_ref()?.path.as_deref());
-        let mut burst = Burst::default();
-        sockets.for_each(|socket| burst.add_whole(socket));
-        burst.fetch();
-        paths.clone().for_each(|client| burst.add_whole(client));
-        burst.fetch();
-        let lines = paths.flat_map(|client| client.path.memory_apart());
-        lines.for_each(|address| burst.add(CacheLine::at(address)));
-        burst.fetch();
+        let burst = &mut Burst::default();
+        for step in 1..PREFETCH_STEPS {
+            (keys.clone()).for_each(|key| self.prefetch_socket(step, key, burst));
+            burst.fetch();
+        }
+    }
+
+    /// Step 0 is to find the key.
+    #[inline(always)]
+    fn prefetch_socket(&self, step: usize, key: usize, burst: &mut Burst) {
+        let client = || self.sockets.get(key)?.inbound.as_ref()?.path.as_deref();
+        match step {
+            1 => {
+                let start = self.sockets_address + key * size_of::<Socket>();
+                burst.add_span(CacheLine::at(start), size_of::<Socket>());
+            }
+            2 => client().into_iter().for_each(|it| burst.add_whole(it)),
+            _ => {
+                let lines = client().map_or([0; _], |it| it.path.memory_apart());
+                lines.into_iter().for_each(|it| burst.add(CacheLine::at(it)));
+                (self.datagrams.iter()).for_each(|it| it.timers.prefetch(key, burst));
+            }
+        }
     }
 
     #[inline]
@@ -283,7 +301,8 @@ impl Clients {
         datagrams.has_room = group.has_room(now);
         datagrams.is_busy = !group.hold(now).is_zero();
         datagrams.is_network_full = group.is_network_full(now);
-        for keys in datagrams.timers.take_due(now).chunks(PATHS_AT_ONCE) {
+        let due = Vec::from_iter(std::iter::from_fn(|| datagrams.timers.take_due(now)));
+        for keys in due.chunks(PATHS_AT_ONCE) {
             self.prefetch_sockets(keys.iter().copied());
             for &key in keys {
                 if self.sockets.contains(key)
@@ -295,6 +314,11 @@ impl Clients {
         }
         self.flush_datagrams();
         self.datagrams.as_ref()?.timers.next()
+    }
+
+    /// See [`UdpSender::share`](worldkeep_net::UdpSender::share). Returns when to call it again.
+    pub fn share_sending(&mut self, now: Moment, hold: Duration, has_work: bool) -> Option<Moment> {
+        self.datagrams.as_mut()?.sender.share(now, hold, has_work)
     }
 
     pub fn flush_datagrams(&mut self) {
@@ -487,12 +511,14 @@ impl Sockets for Clients {
         self.after_sending(key, sent)
     }
 
-    fn prefetch(&self, connections: &[ConnectionSlot]) {
-        let key = |connection: &ConnectionSlot| match self.ends[connection.0 as usize] {
-            End::Socket(key) => Some(key),
-            End::InProcess(_) => None,
-        };
-        self.prefetch_sockets(connections.iter().filter_map(key));
+    #[inline(always)]
+    fn prefetch(&self, step: usize, connection: ConnectionSlot, burst: &mut Burst) {
+        let end = &self.ends[connection.0 as usize];
+        if step == 0 {
+            burst.add(CacheLine::of(end));
+        } else if let End::Socket(key) = *end {
+            self.prefetch_socket(step, key, burst);
+        }
     }
 
     fn close(&mut self, connection: ConnectionSlot) {

@@ -9,16 +9,18 @@ use bytes::Buf;
 use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
 use worldkeep_auth::random_bytes;
-use worldkeep_net::{Scratch, UdpSender, Wire, XdpSender, websocket};
+use worldkeep_net::{Offers, Scratch, UdpSender, Wire, XdpSender, websocket};
 use worldkeep_schema::{Codec, Moment};
+use worldkeep_transport::Timers;
 use worldkeep_transport::datagram::{Carriers, DATAGRAM_BYTES_MAX, KEYS_MARK, Keys, Path, PathId};
 
-use super::timers::Timers;
 use crate::threads::tunnels::{KeptTunnel, Tunnel, Tunnels};
 
 pub(super) const TOKEN: Token = Token(usize::MAX - 1);
 /// A datagram's first byte names its thread. Higher values are QUIC's.
 pub(crate) const THREADS_MAX: usize = 64;
+/// Paths' times are rounded up to this, so that one wake-up serves many.
+const TICK_MICROS: u64 = 2000;
 
 /// How a client has said that it will send its datagrams.
 #[derive(Clone, Copy)]
@@ -47,7 +49,7 @@ pub(crate) struct DatagramCounts {
 pub(crate) struct Ports {
     pub socket: UdpSocket,
     pub tunnels: Tunnels,
-    pub offers: worldkeep_net::Offers,
+    pub offers: Offers,
     /// Sends in the socket's place, to the clients that it is known to reach.
     pub xdp: Option<XdpSender>,
 }
@@ -97,7 +99,7 @@ impl Datagrams {
             has_room: true,
             is_busy: false,
             is_network_full: false,
-            timers: Timers::new(),
+            timers: Timers::default(),
             outgoing: Vec::new(),
             message: Vec::new(),
             frame: Vec::new(),
@@ -200,7 +202,8 @@ impl Datagrams {
             self.counts.clients.fetch_add(1, Ordering::Relaxed);
             client.counted_in = Some(Arc::clone(&self.counts));
         }
-        self.timers.set(now, key, wake);
+        let tick = |wake: Moment| Moment(wake.0.max(now.0 + 1).next_multiple_of(TICK_MICROS));
+        self.timers.set(key, wake.map(tick));
         result
     }
 }

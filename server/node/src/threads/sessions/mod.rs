@@ -6,7 +6,6 @@ mod clients;
 mod datagrams;
 mod reading;
 mod survey;
-mod timers;
 
 use std::io;
 use std::sync::Arc;
@@ -109,12 +108,11 @@ pub(crate) fn spawn(
                 use std::io::Write;
                 probed_at = clock.wall.0 / 10_000;
                 let status = part.sessions.status(clock.now);
-                _ = writeln!(probe, "{probed_at} {} {} {} {}", status.hold.as_micros(), part.sessions.network_hold().as_micros(), status.connections, status.frames);
+                _ = writeln!(probe, "{probed_at} {} {} {} {}", status.hold.as_micros(), part.sessions.network_hold().as_micros(), status.frame_bytes, status.frames);
             }
-            if let Some(datagrams) = &mut clients.datagrams {
-                let is_behind = wake.is_some_and(|it| it <= clock.now) && hold > Duration::from_millis(12);
-                datagrams.sender.share(clock.now.0 - hold.as_micros() as u64, is_behind, 500 * u64::from(worldkeep_schema::knobs::knob('s')), worldkeep_schema::knobs::knob('h') > 0);
-            }
+            let has_work = wake.is_some_and(|wake| wake <= clock.now);
+            let sharing = clients.share_sending(clock.now, hold, has_work);
+            let wake = wake.into_iter().chain(sharing).min();
             let slack = router.slack.report(number, hold);
             let next_read = read_at + slack::between_reads(hold);
             let timeout = wake.map(clock::until);

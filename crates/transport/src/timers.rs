@@ -1,7 +1,7 @@
-//! When each client of a pool needs its next turn.
+//! When each of a thread's connections needs its next turn.
 //!
-//! Every frame moves its client's time later, which is a single store. A group of clients is looked
-//! through only when the earliest time that any of them had has come.
+//! Nearly every packet moves its connection's time later, which is a single store. A group of
+//! connections is looked through only when the earliest time that any of them had has come.
 
 use worldkeep_schema::{Burst, Moment};
 
@@ -9,7 +9,7 @@ const NEVER: Moment = Moment(u64::MAX);
 const GROUP_SLOTS: usize = 64;
 
 #[derive(Default)]
-pub(super) struct Timers {
+pub struct Timers {
     groups: Vec<[Moment; GROUP_SLOTS]>,
     /// For each group. None of its times is earlier.
     earliest: Vec<Moment>,
