@@ -1,0 +1,7 @@
+# Five times the peak, and a thousand machines
+
+## The first question
+
+`capacity.toml` needs about 400 cores for its bots alone, so one machine cannot play it. Its last two tries refused 5 to 78% of the calls, and neither had a profile.
+With default files, three voters and 59 edges of 8 cores: which part gives way first? The suspects are the writer, an edge's committed thread, and a standby's link, which
+carries the whole log 30 times. The same machines then play with a smaller `peers.edges_max`, which tells the last from the others.
