@@ -5,3 +5,8 @@
 `capacity.toml` needs about 400 cores for its bots alone, so one machine cannot play it. Its last two tries refused 5 to 78% of the calls, and neither had a profile.
 With default files, three voters and 59 edges of 8 cores: which part gives way first? The suspects are the writer, an edge's committed thread, and a standby's link, which
 carries the whole log 30 times. The same machines then play with a smaller `peers.edges_max`, which tells the last from the others.
+
+## The second question
+
+Those runs spent 23 to 33 ms of each call on links whose least round trip is 2 ms, and such links had been given BBR. On one machine links have no delay to speak of.
+So, at the peak and an MTU of 1,500, with 12 edges of 8 cores: how much of that time is BBR's, how much the frames' queue in the edges' networks, and how much the number of messages between nodes?
