@@ -45,6 +45,8 @@ pub(crate) struct TcpFigures {
     pub least_round_trip: Duration,
     pub sent_packets: u32,
     pub repeated_packets: u32,
+    /// Those of them that were only late, and so arrived twice.
+    pub needless_repeats: u32,
     /// Taken by the kernel, and not sent yet.
     pub waiting_bytes: u32,
 }
@@ -169,6 +171,7 @@ impl Wire {
             least_round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
             sent_packets: info.tcpi_data_segs_out,
             repeated_packets: info.tcpi_total_retrans,
+            needless_repeats: info.tcpi_dsack_dups,
             waiting_bytes: info.tcpi_notsent_bytes,
         })
     }

@@ -2,6 +2,7 @@
 //!
 //! Only BBR can carry a feed over a long link that loses anything. But it spreads a burst out at the
 //! link's usual rate, and on a short link that delays a game's tick by more than the link itself.
+//! It also sizes its window by the least round trip, so it throttles a short link whose ends are busy.
 
 use std::time::{Duration, Instant};
 
@@ -15,7 +16,7 @@ const BBR_RESTART_PERIOD: Duration = Duration::from_secs(5);
 pub(super) struct Congestion {
     next_choice: Instant,
     /// As of the last choice.
-    repeated_packets: u32,
+    lost_packets: u32,
     is_bbr: bool,
 }
 
@@ -23,7 +24,7 @@ impl Congestion {
     pub fn new(now: Instant) -> Self {
         Self {
             next_choice: now,
-            repeated_packets: 0,
+            lost_packets: 0,
             is_bbr: false,
         }
     }
@@ -34,10 +35,14 @@ impl Congestion {
 
     /// The algorithms to set, in this order. Every process may use Reno.
     pub fn choose(&mut self, now: Instant, tcp: TcpFigures) -> &'static [&'static str] {
-        let has_lost = tcp.repeated_packets != self.repeated_packets;
-        self.repeated_packets = tcp.repeated_packets;
-        self.is_bbr =
-            tcp.round_trip >= LONG_MIN || has_lost && (self.is_bbr || tcp.waiting_bytes > 0);
+        let lost = tcp.repeated_packets.wrapping_sub(tcp.needless_repeats);
+        let newly_lost = lost.wrapping_sub(std::mem::replace(&mut self.lost_packets, lost));
+        let (has_lost, is_slow) = (newly_lost.cast_signed() > 0, tcp.round_trip >= LONG_MIN);
+        self.is_bbr = tcp.least_round_trip >= LONG_MIN
+            || match self.is_bbr {
+                true => has_lost || is_slow,
+                false => has_lost && (is_slow || tcp.waiting_bytes > 0),
+            };
         self.next_choice = now + CHECK_PERIOD;
         if !self.is_bbr {
             return &["reno"];
@@ -67,8 +72,29 @@ mod tests {
     fn bbr_is_left_to_measure_a_link_that_has_grown_longer() {
         let now = Instant::now();
         let mut congestion = Congestion::new(now);
-        assert_eq!(congestion.choose(now, link(12, 1)), ["bbr"]);
-        assert_eq!(congestion.choose(now, link(12, 11)), ["reno", "bbr"]);
+        let after_a_loss = |least_millis| TcpFigures {
+            repeated_packets: 1,
+            ..link(12, least_millis)
+        };
+        assert_eq!(congestion.choose(now, after_a_loss(1)), ["bbr"]);
+        assert_eq!(congestion.choose(now, after_a_loss(1)), ["bbr"]);
+        assert_eq!(congestion.choose(now, after_a_loss(11)), ["reno", "bbr"]);
+    }
+
+    #[test]
+    fn a_short_link_with_busy_ends_is_not_taken_for_a_long_or_lossy_one() {
+        let now = Instant::now();
+        let mut congestion = Congestion::new(now);
+        for repeats in 0..3 {
+            let tcp = TcpFigures {
+                repeated_packets: repeats,
+                needless_repeats: repeats,
+                waiting_bytes: 9_000,
+                ..link(20, 2)
+            };
+            assert_eq!(congestion.choose(now, tcp), ["reno"]);
+        }
+        assert_eq!(Congestion::new(now).choose(now, link(20, 19))[1], "bbr");
     }
 
     #[test]
