@@ -73,9 +73,8 @@ pub enum ToReplica {
     CommittedReached(Watermark),
     /// From the connection group of this number.
     Occupancy(u16, Occupancy),
-    /// From the driver, about once a second: how much of the node's room for clients is in use, from
-    /// 0 to 1. Without it, every node is taken to have room.
-    Fullness(f32),
+    /// From the driver, about once a second. Without it, every node is taken to have room.
+    Load(crate::NodeLoad),
 }
 
 pub enum ToWriter {

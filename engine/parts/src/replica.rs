@@ -170,7 +170,7 @@ impl Part for ReplicaPart {
             ToReplica::Event(event) => return self.replica.handle(clock.now, event),
             ToReplica::WriterChecksum(..) => {}
             ToReplica::Occupancy(group, occupancy) => self.spread.set_occupancy(group, occupancy),
-            ToReplica::Fullness(fullness) => self.spread.fullness = fullness,
+            ToReplica::Load(load) => self.spread.load = load,
             ToReplica::WriterReached(watermark) => self.writer_reached = Some(watermark),
             ToReplica::CommittedReached(watermark) => self.committed_reached = Some(watermark),
         }

@@ -100,7 +100,7 @@ impl Node {
         let mut stop_signal = crate::stop_signals::listen()?;
         tokio::spawn(Arc::clone(&self).keep_reporting());
         tokio::spawn(Arc::clone(&self).keep_history());
-        tokio::spawn(Arc::clone(&self).keep_fullness_known());
+        tokio::spawn(Arc::clone(&self).keep_load_known());
         tokio::spawn(Arc::clone(&self).finish_starting());
         tokio::spawn(Arc::clone(&self).keep_watch());
         tokio::spawn(Arc::clone(&self).keep_memory_limit_known());

@@ -1,5 +1,6 @@
 //! What the primary knows of the nodes' players, and when and how fast it has them move.
 
+use super::lateness::{self, Lateness};
 use super::{Advice, PERIOD, Report, shares};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -42,6 +43,7 @@ pub(super) struct Entry {
     /// The highest of the last half minute or so, since a lull is no reason to move.
     pub recent_fullness: f32,
     pub share: u32,
+    pub lateness: Lateness,
     node: Option<Peer>,
     heard_at: Moment,
     /// For how many periods its region has been out of balance.
@@ -69,6 +71,11 @@ impl Entry {
     /// A draining node goes at its own pace.
     fn excess(&self) -> u32 {
         self.report.players.saturating_sub(self.share) * u32::from(self.report.is_open)
+    }
+
+    /// A late node's players wait neither for logins to end nor for a drain.
+    fn leavers(&self) -> u32 {
+        self.excess() * u32::from(self.is_spreading() || self.lateness.is_lasting())
     }
 
     fn pace(&self) -> u32 {
@@ -119,7 +126,7 @@ impl Directory {
         let last = std::mem::replace(&mut entry.report, report);
         let report = &entry.report;
         (entry.node, entry.heard_at, entry.is_primary) = (Some(node), now, node == primary);
-        entry.recent_fullness = report.fullness.max(0.97 * entry.recent_fullness);
+        entry.recent_fullness = report.load.fullness.max(0.97 * entry.recent_fullness);
         entry.has_new_arrivals = report.arrivals > last.arrivals;
         if entry.has_new_arrivals || !report.is_open {
             (entry.offers, entry.periods_waited) = (0.0, 0);
@@ -129,7 +136,7 @@ impl Directory {
 
     /// Lets the other nodes take more players at once, and has none of them send any.
     pub fn advise_for_drain(&mut self, now: Moment) -> Vec<(Peer, Advice)> {
-        self.advise(now, |_| {})
+        self.advise(now, shares::divide)
     }
 
     pub fn advise_for_period(&mut self, now: Moment) -> Vec<(Peer, Advice)> {
@@ -141,6 +148,8 @@ impl Directory {
         let tolerance = |share: u32| ignored.max((TOLERANCE * share as f32) as u32);
         let is_steady = (self.totals.iter()).all(|it| it.abs_diff(total) <= tolerance(total));
         self.advise(now, |region| {
+            lateness::judge(region);
+            shares::divide(region);
             let periods = region.iter().map(|it| it.uneven_periods).max().unwrap_or(0);
             let strictness = if periods < PERIODS_TO_SETTLE { 1 } else { 4 };
             let is_off =
@@ -155,13 +164,11 @@ impl Directory {
             region.iter_mut().for_each(|it| it.uneven_periods = periods);
             let offers_max = OFFERS_MIN + OFFERS_PER_NODE * region.len() as f32;
             wait_for_arrivals(region, offers_max);
-            if periods >= PERIODS_TO_SETTLE {
-                send_players(region, offers_max);
-            }
+            send_players(region, offers_max);
         })
     }
 
-    /// `plan` gets each region with its shares.
+    /// `plan` gets each region, and sets its shares.
     fn advise(&mut self, now: Moment, plan: impl Fn(&mut [&mut Entry])) -> Vec<(Peer, Advice)> {
         // Until then, some nodes may not have reported to this primary.
         if (self.lead).is_none_or(|(_, since)| now.since(since) < 3 * PERIOD / 2) {
@@ -176,7 +183,6 @@ impl Directory {
             }
         }
         for mut region in regions {
-            shares::divide(&mut region);
             plan(&mut region);
             let near = destinations(region.iter().map(|it| &**it));
             for entry in region {
@@ -207,12 +213,15 @@ fn wait_for_arrivals(region: &mut [&mut Entry], offers_max: f32) {
 /// Each node with too many sends its part of what the others can take in a period.
 fn send_players(region: &mut [&mut Entry], offers_max: f32) {
     let wanted: u64 = (region.iter().map(|it| u64::from(it.wants(offers_max)))).sum();
-    let mut excess: u64 = region.iter().map(|it| u64::from(it.excess())).sum();
+    let mut excess: u64 = region.iter().map(|it| u64::from(it.leavers())).sum();
     let mut sent = 0;
-    for entry in region.iter_mut().filter(|it| it.excess() > 0) {
-        let own = u64::from(entry.excess());
+    for entry in region.iter_mut().filter(|it| it.leavers() > 0) {
+        let own = u64::from(entry.leavers());
         let part = ((wanted - sent) * own).div_ceil(excess).min(own) as u32;
-        entry.advice.send = part.min(entry.pace());
+        entry.advice.send = match entry.lateness.is_lasting() {
+            true => part,
+            false => part.min(entry.pace()),
+        };
         (sent, excess) = (sent + u64::from(entry.advice.send), excess - own);
     }
     for entry in region.iter_mut().filter(|it| !it.has_new_arrivals) {

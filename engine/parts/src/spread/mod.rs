@@ -5,6 +5,7 @@
 //! while it has fewer. It judges that by its own count, so late advice cannot make it overshoot.
 
 mod directory;
+mod lateness;
 mod shares;
 #[cfg(test)]
 mod tests;
@@ -32,9 +33,16 @@ struct Report {
     players: u32,
     /// Of players from other nodes, since its start.
     arrivals: u64,
-    /// As in [`ToReplica::Fullness`](crate::ToReplica::Fullness).
-    fullness: f32,
+    load: NodeLoad,
     round_trips: Vec<(VoterId, Duration)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Codec)]
+pub struct NodeLoad {
+    /// How much of the node's room for clients is in use, from 0 to 1.
+    pub fullness: f32,
+    /// The mean time from hearing of a commit until its frames have left.
+    pub delay: Duration,
 }
 
 #[derive(Clone, Debug, Default, Codec)]
@@ -46,7 +54,7 @@ struct Advice {
 }
 
 pub(crate) struct Spread {
-    pub fullness: f32,
+    pub load: NodeLoad,
     names: Vec<String>,
     /// One for each connection group.
     occupancy: Vec<Occupancy>,
@@ -58,7 +66,7 @@ pub(crate) struct Spread {
 impl Spread {
     pub fn new(config: &Config) -> Self {
         Spread {
-            fullness: 0.0,
+            load: NodeLoad::default(),
             names: config.client_names.clone(),
             occupancy: vec![Occupancy::default(); config.connection_groups.into()],
             report_due: Moment(0),
@@ -104,7 +112,7 @@ impl Spread {
             threads: self.occupancy.len() as u32,
             players: self.players(),
             arrivals: self.occupancy.iter().map(|it| it.arrivals).sum(),
-            fullness: self.fullness,
+            load: self.load,
             round_trips: round_trips.filter_map(to_voter).collect(),
         };
         if status.role == Role::Primary {

@@ -1,8 +1,8 @@
 //! How many of a region's players each of its nodes should have.
 //!
 //! Shares go by session threads, which stand still, and not by measured load, which would move
-//! players whenever it wavered. Measurements decide only the two exceptions, each with a wide band in
-//! which nothing happens: the primary, and a node that is much fuller than the others.
+//! players whenever it wavered. Measurements decide only the exceptions, each with a wide band in which
+//! nothing happens: the primary, a node that is much fuller than the others, and a [late](super::lateness) one.
 
 use super::directory::Entry;
 
@@ -14,22 +14,89 @@ const RELIEVED: f32 = 0.6;
 /// A node gets no more players than would bring it to this, or to so many times the mean.
 const FULL: f32 = 0.8;
 const TIMES_THE_MEAN_MAX: f32 = 1.5;
+/// Even full nodes take this many times their even share to relieve a late one. Their frames then grow.
+const TIMES_THE_SHARE_MAX: f32 = 1.15;
+
+/// How many threads a player fills.
+#[derive(Clone, Copy)]
+struct PlayerCost {
+    now: f32,
+    recent: f32,
+}
+
+impl PlayerCost {
+    /// A late node's fullness says too little.
+    fn on(nodes: &[&mut Entry]) -> PlayerCost {
+        let weight = |it: &Entry| f32::from(it.lateness.limit.is_none() && !is_left_alone(it));
+        let players = sum(nodes, |it| weight(it) * it.report.players as f32).max(1.0);
+        let cost = |fullness: fn(&Entry) -> f32| {
+            sum(nodes, |it| weight(it) * threads(it) * fullness(it)) / players
+        };
+        PlayerCost {
+            now: cost(|it| it.report.load.fullness),
+            recent: cost(|it| it.recent_fullness),
+        }
+    }
+}
+
+/// What a node has that players do not reach is its own affair, until it drains or is late.
+fn is_left_alone(entry: &Entry) -> bool {
+    entry.report.is_open && !entry.is_reached() && entry.lateness.limit.is_none()
+}
 
 pub(super) fn divide(region: &mut [&mut Entry]) {
-    // What a node has that players do not reach is its own affair, until it drains.
-    let counts = |it: &Entry| it.is_reached() || !it.report.is_open;
-    let sum = |part: &dyn Fn(&Entry) -> f32| -> f32 {
-        let counted = region.iter().filter(|it| counts(it));
-        counted.map(|it| part(it)).sum()
-    };
-    let threads = |it: &Entry| it.report.threads.max(1) as f32;
-    let mut players = sum(&|it| it.report.players as f32);
-    let mut open_threads = sum(&|it| threads(it) * f32::from(it.report.is_open));
-    let work = sum(&|it| threads(it) * it.report.fullness);
-    let recent_work = sum(&|it| threads(it) * it.recent_fullness);
+    let cost = PlayerCost::on(region);
+    let (mut players, mut limited, mut others) = (0.0, Vec::new(), Vec::new());
+    for entry in region {
+        if is_left_alone(entry) {
+            entry.share = entry.report.players;
+            continue;
+        }
+        entry.share = 0;
+        players += entry.report.players as f32;
+        match (entry.report.is_open, entry.lateness.limit) {
+            (false, _) => {}
+            (true, Some(_)) => limited.push(&mut **entry),
+            (true, None) => others.push(&mut **entry),
+        }
+    }
+    players -= divide_among_limited(players, cost, &mut limited, &others);
+    divide_evenly(players, cost, &mut others);
+}
+
+fn threads(entry: &Entry) -> f32 {
+    entry.report.threads.max(1) as f32
+}
+
+fn sum(hosts: &[&mut Entry], part: impl Fn(&Entry) -> f32) -> f32 {
+    hosts.iter().map(|it| part(it)).sum()
+}
+
+/// They get their limits, and those for whom the others have no room. Returns how many that makes.
+fn divide_among_limited(
+    players: f32,
+    cost: PlayerCost,
+    limited: &mut [&mut Entry],
+    others: &[&mut Entry],
+) -> f32 {
+    let other_threads = sum(others, threads);
+    let even = players / (other_threads + sum(limited, threads));
+    let most = FULL / cost.now;
+    let room = (most.max(TIMES_THE_SHARE_MAX * even).min(players) - even) * other_threads;
+    let relief = |it: &Entry| (even * threads(it) - it.lateness.limit.unwrap_or(0) as f32).max(0.0);
+    let granted = (room / sum(limited, relief).max(1.0)).min(1.0);
+    for entry in limited.iter_mut() {
+        entry.share = (even * threads(entry) - granted * relief(entry)).round() as u32;
+    }
+    sum(limited, |it| it.share as f32)
+}
+
+fn divide_evenly(mut players: f32, cost: PlayerCost, hosts: &mut [&mut Entry]) {
+    let mut open_threads = sum(hosts, threads);
+    let (work, recent_work) = (players * cost.now, players * cost.recent);
     let fullness_max = FULL.max(TIMES_THE_MEAN_MAX * work / open_threads);
     let ceiling = move |it: &Entry| {
-        let (own, fullness) = (it.report.players as f32, it.report.fullness);
+        let (own, fullness) = (it.report.players as f32, it.report.load.fullness);
         let mut most = f32::INFINITY;
         if fullness > ROOMY && own > 0.0 {
             most = own * fullness_max / fullness;
@@ -43,13 +110,7 @@ pub(super) fn divide(region: &mut [&mut Entry]) {
         }
         most
     };
-    let mut hosts = Vec::new();
-    for entry in region {
-        entry.share = entry.report.players * u32::from(!counts(entry));
-        if entry.report.is_open && counts(entry) {
-            hosts.push((ceiling(entry), entry));
-        }
-    }
+    let mut hosts = Vec::from_iter(hosts.iter_mut().map(|it| (ceiling(it), it)));
     // Those with the lowest ceilings go first, and what they leave is shared by the rest.
     hosts.sort_by(|a, b| (a.0 / threads(a.1)).total_cmp(&(b.0 / threads(b.1))));
     for (ceiling, entry) in hosts {

@@ -9,6 +9,10 @@ struct Node {
     is_unlisted: bool,
     /// How many players fill one of its threads.
     players_per_thread: f32,
+    /// With more players it falls behind the log, by a second a period at twice as many.
+    keeps_up_with: f32,
+    /// In seconds.
+    backlog: f32,
 }
 
 struct Model {
@@ -41,6 +45,8 @@ impl Model {
             },
             is_unlisted: false,
             players_per_thread: 5000.0,
+            keeps_up_with: 1e6,
+            backlog: 0.0,
         };
         let mut directory = Directory::new(16);
         directory.lead(Moment(0), peer(0));
@@ -64,18 +70,16 @@ impl Model {
 
     fn run_period(&mut self, period: u32) {
         self.now = self.now + PERIOD;
-        for (
-            at,
-            Node {
-                report,
-                players_per_thread,
-                ..
-            },
-        ) in self.nodes.iter_mut().enumerate()
-        {
+        for (at, node) in self.nodes.iter_mut().enumerate() {
             let noise = 1.0 + 0.15 * (period as f32 * 1.7 + at as f32).sin();
-            let room = report.threads as f32 * *players_per_thread;
-            report.fullness = (noise * report.players as f32 / room).min(1.0);
+            let players = node.report.players as f32;
+            let room = node.report.threads as f32 * node.players_per_thread;
+            let growth = ((players + 1.0) / node.keeps_up_with - 1.0).min(1.0);
+            node.backlog = (node.backlog + growth).max(0.0);
+            node.report.load = NodeLoad {
+                fullness: (noise * players / room).min(1.0),
+                delay: Duration::from_secs_f32(node.backlog + 0.01 * noise),
+            };
         }
         let reports = self.nodes.iter().map(|it| it.report.clone()).collect();
         for (at, report) in (0..).zip(std::mem::replace(&mut self.last_reports, reports)) {
@@ -189,6 +193,56 @@ fn a_slow_node_gets_fewer() {
     let players = model.run(200);
     assert!((800..1400).contains(&players[4]), "{players:?}");
     model.assert_at_rest();
+}
+
+#[test]
+fn a_node_that_stays_behind_gives_players_to_all_others_until_it_keeps_up() {
+    let mut model = Model::new(&[0, 2000, 2000, 2000, 2000, 2000, 2000, 2000, 2000]);
+    model.run(10);
+    model.nodes[8].keeps_up_with = 1800.0;
+    let players = model.run(12);
+    assert_eq!(model.nodes[8].backlog, 0.0, "{players:?}");
+    let players = model.run(50);
+    let (least, most) = (players[1..8].iter().min(), players[1..8].iter().max());
+    assert!(most.unwrap() - least.unwrap() < 100, "{players:?}");
+    assert!(model.moves <= 2000 && model.moves_in_a_period_max <= 800);
+
+    // It is tried again ever more rarely, and filled once it is well.
+    model.run(3600);
+    assert!(model.moves < 7 * 4000, "{}", model.moves);
+    model.nodes[8].keeps_up_with = 1e6;
+    assert!(model.run(2000)[8] > 1900);
+    model.assert_at_rest();
+}
+
+#[test]
+fn a_node_that_is_behind_even_without_players_stays_empty_though_the_others_are_busy() {
+    let mut model = Model::new(&[9500; 12]);
+    model.nodes[11].keeps_up_with = 0.5;
+    assert_eq!(model.run(20)[11], 0);
+    model.assert_at_rest();
+}
+
+#[test]
+fn a_late_node_keeps_those_for_whom_there_is_no_room() {
+    let mut model = Model::new(&[9500; 3]);
+    model.nodes[2].keeps_up_with = 1000.0;
+    let players = model.run(100);
+    assert!((6500..6800).contains(&players[2]), "{players:?}");
+    model.assert_at_rest();
+}
+
+#[test]
+fn a_passing_stall_and_a_world_that_is_too_busy_move_nobody() {
+    let mut model = Model::new(&[0, 2000, 2000, 2000, 2000]);
+    for stall in [0.3, 1.0, 2.0, 3.0] {
+        (model.nodes[4].keeps_up_with, model.nodes[4].backlog) = (6000.0, stall);
+        model.run(10);
+    }
+    (model.nodes.iter_mut().zip([1500, 1600, 1700, 1750, 1500]))
+        .for_each(|(node, players)| node.keeps_up_with = players as f32);
+    model.run(60);
+    assert_eq!(model.asks, 0);
 }
 
 #[test]

@@ -1,0 +1,78 @@
+//! Finds the nodes that keep their players waiting, and limits how many they have.
+//!
+//! Fullness does not show such a node: one that gets little CPU time uses little, and each applies the
+//! whole log however few its players are. Nor does anything tell how many it could serve in time. So it
+//! gives up a part of them in each period until it keeps up, and later gets another chance.
+
+use super::directory::Entry;
+use std::time::Duration;
+
+/// A node is late if its delay is over this, and over so many times that of the region's middle node.
+const LATE: Duration = Duration::from_millis(40);
+const TIMES_THE_MIDDLE: u32 = 3;
+/// A stall shows in two periods at most. After it the delay shrinks, by this part of itself or more.
+const PERIODS_TO_CONFIRM: u32 = 3;
+const SHRINKING: f32 = 0.25;
+/// The part of its players that a late node gives up in a period, but no fewer than the second.
+const GIVEN_UP: f32 = 0.3;
+const GIVEN_UP_MIN: u32 = 16;
+/// For so many periods a limit outlasts the lateness, and twice as long each further time.
+const LIMIT_PERIODS: u32 = 60;
+const LIMIT_DOUBLINGS_MAX: u32 = 5;
+
+#[derive(Default)]
+pub(super) struct Lateness {
+    /// How many players the node should have at most.
+    pub limit: Option<u32>,
+    last_delay: Duration,
+    periods_late: u32,
+    periods_on_time: u32,
+    /// How often a limit has run out of late.
+    doublings: u32,
+}
+
+impl Lateness {
+    pub fn is_lasting(&self) -> bool {
+        self.periods_late >= PERIODS_TO_CONFIRM
+    }
+
+    fn advance(&mut self, delay: Duration, delay_max: Duration, players: u32) {
+        let last = std::mem::replace(&mut self.last_delay, delay);
+        if delay <= delay_max {
+            self.periods_late = 0;
+        } else if delay != last && delay > last.mul_f32(1.0 - SHRINKING) {
+            // The very same delay is an old measurement.
+            self.periods_late += 1;
+            if self.is_lasting() {
+                let given_up = GIVEN_UP_MIN.max((GIVEN_UP * players as f32) as u32);
+                let limit = self.limit.unwrap_or(players).min(players);
+                (self.limit, self.periods_on_time) = (Some(limit.saturating_sub(given_up)), 0);
+                return;
+            }
+        }
+        self.periods_on_time = self.periods_on_time.saturating_add(1);
+        if self.periods_on_time > LIMIT_PERIODS << self.doublings && self.limit.take().is_some() {
+            self.doublings = LIMIT_DOUBLINGS_MAX.min(self.doublings + 1);
+        } else if self.periods_on_time > LIMIT_PERIODS << (LIMIT_DOUBLINGS_MAX + 1) {
+            self.doublings = 0;
+        }
+    }
+}
+
+/// Once a period. If most nodes are late, the world is too busy, and moves would only add to that.
+pub(super) fn judge(region: &mut [&mut Entry]) {
+    let reports = region.iter().map(|it| &it.report);
+    let hosts = reports.filter(|it| it.is_open && it.players > 0);
+    let mut delays = Vec::from_iter(hosts.map(|it| it.load.delay));
+    delays.sort_unstable();
+    let middle = delays.get(delays.len().saturating_sub(1) / 2);
+    let delay_max = middle.map_or(LATE, |&it| LATE.max(TIMES_THE_MIDDLE * it));
+    for entry in region {
+        let report = &entry.report;
+        match report.is_open {
+            true => (entry.lateness).advance(report.load.delay, delay_max, report.players),
+            // It may come back on a better machine.
+            false => entry.lateness = Lateness::default(),
+        }
+    }
+}
