@@ -3,61 +3,20 @@
 mod scans;
 
 use crate::chained_step::{ShortenedStep, with_whole_place};
-use crate::derivations::{Derivations, Kind};
+use crate::derivations::{Derivations, DerivedKind};
+use crate::fault::Fault;
 use crate::former_calls::FormerCall;
+use crate::job_walk::JobWalk;
 use crate::limits::Limits;
-use crate::log::{Log, line_text};
-use crate::walk::Walk;
+use crate::module_log::{ModuleLog, line_text};
 use crate::{Level, TimerId, outgoing};
 use scans::{index_of, next_row, rank, rows_between, scan, write_rows};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use worldkeep_module::abi::{Conflict, Edge, Op, Range, Schedule, StepEnd, Subject};
 use worldkeep_schema::short::append;
-use worldkeep_schema::{
-    CallId, Codec, DecodeError, Identity, Reader, Schema, TableId, write_bytes,
-};
+use worldkeep_schema::{CallId, Codec, Identity, Reader, Schema, TableId, write_bytes};
 use worldkeep_state::{JobCursor, Transaction, TransactionError};
-
-/// What ends an entry, other than a reply.
-#[derive(Clone, Debug, thiserror::Error)]
-pub(crate) enum Fault {
-    #[error("{0}")]
-    Panic(String),
-    #[error("{0}")]
-    Other(String),
-    // A native module's memory is the process's own.
-    #[cfg_attr(not(feature = "wasm"), expect(dead_code))]
-    #[error("the node has no memory left for the module: {0}")]
-    Host(String),
-    #[error("the call needs derived data or claims first")]
-    Restart,
-}
-
-impl Fault {
-    /// A panic's message may quote rows that the caller cannot see, so players get only its place.
-    pub fn told_to(self, admin: bool) -> String {
-        match self {
-            Fault::Panic(text) if !admin => text.split(": ").next().unwrap_or_default().into(),
-            Fault::Panic(text) | Fault::Other(text) => text,
-            Fault::Host(_) | Fault::Restart => self.to_string(),
-        }
-    }
-}
-
-impl From<TransactionError> for Fault {
-    #[cold]
-    fn from(error: TransactionError) -> Self {
-        Fault::Other(error.to_string())
-    }
-}
-
-impl From<DecodeError> for Fault {
-    #[cold]
-    fn from(error: DecodeError) -> Self {
-        Fault::Other(format!("the module made a malformed request: {error}"))
-    }
-}
 
 /// Between the module's positions and the world's ids.
 #[derive(Default)]
@@ -109,7 +68,7 @@ pub(crate) struct Bridge<'a, 'w> {
     /// Descriptions and conversions have none.
     transaction: Option<&'a mut Transaction<'w>>,
     binding: &'a Binding,
-    pub log: &'a mut Log,
+    pub log: &'a mut ModuleLog,
     derivations: &'a mut Derivations,
     pub limits: &'a Limits,
     pub first_scan: Option<Subject>,
@@ -117,9 +76,9 @@ pub(crate) struct Bridge<'a, 'w> {
     /// Whether the entry is a [chained step](crate::chained_step).
     pub is_chained_step: bool,
     pub shortened_step: Option<ShortenedStep>,
-    walk: Walk,
+    walk: JobWalk,
     /// Where a chained step stands. It scans only once, so any later scan is the game's own.
-    chained_walk: Walk,
+    chained_walk: JobWalk,
 }
 
 impl<'a, 'w> Bridge<'a, 'w> {
@@ -127,7 +86,7 @@ impl<'a, 'w> Bridge<'a, 'w> {
     pub fn new(
         transaction: Option<&'a mut Transaction<'w>>,
         binding: &'a Binding,
-        log: &'a mut Log,
+        log: &'a mut ModuleLog,
         derivations: &'a mut Derivations,
         limits: &'a Limits,
     ) -> Self {
@@ -141,8 +100,8 @@ impl<'a, 'w> Bridge<'a, 'w> {
             is_hook: false,
             is_chained_step: false,
             shortened_step: None,
-            walk: Walk::default(),
-            chained_walk: Walk::default(),
+            walk: JobWalk::default(),
+            chained_walk: JobWalk::default(),
         }
     }
 
@@ -220,14 +179,14 @@ impl<'a, 'w> Bridge<'a, 'w> {
                 )
             }
             Op::NextRow => {
-                let exclusive = std::mem::take(&mut self.walk) != Walk::Begun { is_ahead: true };
+                let exclusive = std::mem::take(&mut self.walk) != JobWalk::Begun { is_ahead: true };
                 let place = Option::from_bytes(input)?.map(|values| Edge { values, exclusive });
                 next_row(tx.table(id()?)?, index, &place.unwrap_or_default(), output)
             }
             Op::Scan => {
                 let (table, mut range) = (tx.table(id()?)?, Range::from_bytes(input)?);
                 if self.is_chained_step && self.first_scan.is_none() && range.limit > 0 {
-                    self.walk = Walk::Begun { is_ahead: false };
+                    self.walk = JobWalk::Begun { is_ahead: false };
                 }
                 self.first_scan.get_or_insert(subject);
                 let Some(lower) = self.walk.start_of_scan(subject, &range) else {
@@ -242,7 +201,7 @@ impl<'a, 'w> Bridge<'a, 'w> {
                     output,
                 )?;
                 if count > 0 {
-                    self.walk = Walk::at(subject, table, output);
+                    self.walk = JobWalk::at(subject, table, output);
                     if rows_wanted > 1 {
                         let step = ShortenedStep::new(rows_wanted, table, index, output);
                         self.shortened_step = Some(step);
@@ -296,7 +255,7 @@ impl<'a, 'w> Bridge<'a, 'w> {
                 let run = tx.world().run(TimerId::from_bytes(input)?.0);
                 let run = run.ok_or_else(|| Fault::Other("a job has no pass under way".into()))?;
                 let is_ahead = run.place.as_ref().is_some_and(JobCursor::is_ahead);
-                self.walk = Walk::Begun { is_ahead };
+                self.walk = JobWalk::Begun { is_ahead };
                 answer(run.place.map(|place| place.values), output)
             }
             Op::EndStep => end_step(tx, (id()?, index), &self.walk, input),
@@ -340,7 +299,7 @@ impl<'a, 'w> Bridge<'a, 'w> {
                 let (position, name) = (subject.table, line_text(input));
                 answer(
                     self.derivations
-                        .ask_to_build(Kind { position, name }, tx.world())?,
+                        .ask_to_build(DerivedKind { position, name }, tx.world())?,
                     output,
                 )
             }
@@ -388,7 +347,7 @@ fn written(result: Result<(), TransactionError>, output: &mut Vec<u8>) -> Result
 fn schedule(
     tx: &mut Transaction<'_>,
     binding: &Binding,
-    chained_walk: &Walk,
+    chained_walk: &JobWalk,
     input: &[u8],
 ) -> Result<TimerId, Fault> {
     let mut input = Reader::new(input);
@@ -406,7 +365,7 @@ fn schedule(
 fn end_step(
     tx: &mut Transaction<'_>,
     (id, index): (TableId, usize),
-    walk: &Walk,
+    walk: &JobWalk,
     input: &[u8],
 ) -> Result<u32, Fault> {
     let StepEnd { pass, rows, place } = StepEnd::from_bytes(input)?;

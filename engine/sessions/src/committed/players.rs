@@ -4,11 +4,11 @@
 //! but is never kept waiting while the thread has nothing else to do.
 
 use super::logins::Login;
-use super::turns::Task;
-use crate::messages::{CallWindow, Greeting};
+use crate::messages::{CallWindow, Greeting, Read};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
-use worldkeep_schema::{Allowance, Identity, Moment, Principal};
+use worldkeep_protocol::QueryId;
+use worldkeep_schema::{Allowance, Identity, Moment, Offset, Principal};
 use worldkeep_views::{ConnectionId, TIME_SHARE};
 
 const SHARE: Allowance = Allowance::new(Duration::from_millis(25), TIME_SHARE);
@@ -21,18 +21,18 @@ const LOGIN_SPACING: Duration = Duration::from_millis(1000 / LOGINS_PER_SECOND a
 /// Each one multiplies what the player's subscriptions cost the session threads.
 pub(super) const WATCHING_MAX: u32 = 16;
 
-pub(super) type Key = (Identity, bool);
+pub(super) type PlayerKey = (Identity, bool);
 /// Turns go in this order: by when each counts as asked for, and then by when it really was.
-type Due = (Moment, u64);
+type TurnOrder = (Moment, u64);
 
 pub(super) struct Players {
     paced: bool,
     /// Those with connections or debts.
-    players: BTreeMap<Key, Player>,
+    players: BTreeMap<PlayerKey, Player>,
     /// Those without connections or debts are forgotten once there are so many.
     sweep_at: usize,
     /// Those with tasks.
-    agenda: BTreeMap<Due, Key>,
+    agenda: BTreeMap<TurnOrder, PlayerKey>,
     scheduled: u64,
 }
 
@@ -43,7 +43,7 @@ struct Player {
     queue: VecDeque<(ConnectionId, Task)>,
     share: Allowance,
     logins: Allowance,
-    due: Option<Due>,
+    due: Option<TurnOrder>,
 }
 
 impl Default for Player {
@@ -61,7 +61,7 @@ impl Default for Player {
     }
 }
 
-pub(super) fn key(principal: Principal) -> Key {
+pub(super) fn key(principal: Principal) -> PlayerKey {
     (principal.identity, principal.admin)
 }
 
@@ -189,4 +189,13 @@ impl Players {
     fn player(&mut self, principal: Principal) -> &mut Player {
         (self.players.get_mut(&key(principal))).expect("a player outlives its connections")
     }
+}
+
+pub(super) enum Task {
+    /// With the last offset before its login.
+    Welcome(Box<Greeting>, Offset),
+    Read(Read),
+    Restore(QueryId),
+    /// Whatever its cache needs.
+    Advance,
 }
