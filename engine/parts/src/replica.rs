@@ -6,6 +6,7 @@ use crate::{
     Config, LinkOp, Mail, MailOut, Part, ToCommitted, ToConnectionGroup, ToReplica, ToWriter,
     TraceNote,
 };
+use std::time::Duration;
 use worldkeep_cluster::{Effect, Event, Peer, Replica, Restore, Status, TimeBounds, Watermark};
 use worldkeep_schema::Codec;
 use worldkeep_schema::{Clock, Moment};
@@ -54,6 +55,16 @@ impl ReplicaPart {
     /// As [`Replica::has_primary`].
     pub fn has_primary(&self) -> bool {
         self.replica.has_primary()
+    }
+
+    /// How long this node's players can wait for a commit at no cost to them.
+    pub fn set_slack(&mut self, slack: Duration) {
+        self.spread.slack = slack;
+    }
+
+    /// On the primary, the slack that half of all players have at least. Otherwise zero.
+    pub fn players_slack(&self) -> Duration {
+        self.spread.players_slack
     }
 
     pub(crate) fn has_writer(&self) -> bool {

@@ -134,6 +134,19 @@ impl Directory {
         last.is_open && !report.is_open && report.players > 0
     }
 
+    /// That of the middle player's node.
+    pub fn players_slack(&self) -> Duration {
+        let reports = self.nodes.values().map(|it| &it.report);
+        let mut hosts = Vec::from_iter(reports.filter(|it| it.players > 0));
+        hosts.sort_by_key(|it| it.slack);
+        let (total, mut passed) = (hosts.iter().map(|it| it.players).sum::<u32>(), 0);
+        let middle = hosts.iter().find(|it| {
+            passed += it.players;
+            passed >= total.div_ceil(2)
+        });
+        middle.map_or(Duration::ZERO, |it| it.slack)
+    }
+
     /// Lets the other nodes take more players at once, and has none of them send any.
     pub fn advise_for_drain(&mut self, now: Moment) -> Vec<(Peer, Advice)> {
         self.advise(now, shares::divide)

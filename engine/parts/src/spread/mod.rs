@@ -34,6 +34,7 @@ struct Report {
     /// Of players from other nodes, since its start.
     arrivals: u64,
     load: NodeLoad,
+    slack: Duration,
     round_trips: Vec<(VoterId, Duration)>,
 }
 
@@ -55,6 +56,8 @@ struct Advice {
 
 pub(crate) struct Spread {
     pub load: NodeLoad,
+    pub slack: Duration,
+    pub players_slack: Duration,
     names: Vec<String>,
     /// One for each connection group.
     occupancy: Vec<Occupancy>,
@@ -67,6 +70,8 @@ impl Spread {
     pub fn new(config: &Config) -> Self {
         Spread {
             load: NodeLoad::default(),
+            slack: Duration::ZERO,
+            players_slack: Duration::ZERO,
             names: config.client_names.clone(),
             occupancy: vec![Occupancy::default(); config.connection_groups.into()],
             report_due: Moment(0),
@@ -113,15 +118,18 @@ impl Spread {
             players: self.players(),
             arrivals: self.occupancy.iter().map(|it| it.arrivals).sum(),
             load: self.load,
+            slack: self.slack,
             round_trips: round_trips.filter_map(to_voter).collect(),
         };
         if status.role == Role::Primary {
             self.directory.lead(now, status.id);
             self.directory.note(now, status.id, report);
             let advice = self.directory.advise_for_period(now);
+            self.players_slack = self.directory.players_slack();
             return self.hand_out(advice, replica, mail_out);
         }
         self.directory.clear();
+        self.players_slack = Duration::ZERO;
         if let Some(primary) = status.primary.map(Peer::from).filter(|it| *it != status.id) {
             replica.send_note(primary, Note::Report(report).to_bytes().into());
         }

@@ -246,6 +246,18 @@ fn a_passing_stall_and_a_world_that_is_too_busy_move_nobody() {
 }
 
 #[test]
+fn the_slack_is_that_of_the_middle_player() {
+    for (players, middle_ms) in [([0, 0, 0], 0), ([0, 9, 5], 2), ([5, 4, 10], 3)] {
+        let mut model = Model::new(&players);
+        for (ms, node) in (1..).zip(&mut model.nodes) {
+            node.report.slack = Duration::from_millis(ms);
+        }
+        model.run(2);
+        assert_eq!(model.directory.players_slack().as_millis(), middle_ms);
+    }
+}
+
+#[test]
 fn nobody_moves_while_a_crowd_logs_in() {
     let mut model = Model::new(&[500, 0, 0]);
     for _ in 0..15 {
