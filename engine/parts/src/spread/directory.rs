@@ -17,6 +17,8 @@ const TOLERANCE: f32 = 0.1;
 const PERIODS_TO_SETTLE: usize = 3;
 /// To or from one session thread in a period. Each costs a TLS handshake and a resume.
 const MOVES_PER_THREAD: u32 = 50;
+/// The same to a node that relieves a late one.
+const URGENT_MOVES_PER_THREAD: u32 = 150;
 /// A node that gets none of so many players, and so many more for each node of its region, is not
 /// among the clients' addresses. Behind a balancer, each finds it only by chance.
 const OFFERS_MIN: f32 = 16.0;
@@ -225,7 +227,13 @@ fn wait_for_arrivals(region: &mut [&mut Entry], offers_max: f32) {
 
 /// Each node with too many sends its part of what the others can take in a period.
 fn send_players(region: &mut [&mut Entry], offers_max: f32) {
-    let wanted: u64 = (region.iter().map(|it| u64::from(it.wants(offers_max)))).sum();
+    let is_urgent = (region.iter()).any(|it| it.lateness.is_lasting() && it.excess() > 0);
+    // There is no time to find out whether a node can be reached, so its players must show that.
+    let wants = |it: &Entry| match is_urgent && it.report.players > 0 {
+        true => it.room().min(URGENT_MOVES_PER_THREAD * it.report.threads),
+        false => it.wants(offers_max),
+    };
+    let wanted: u64 = region.iter().map(|it| u64::from(wants(it))).sum();
     let mut excess: u64 = region.iter().map(|it| u64::from(it.leavers())).sum();
     let mut sent = 0;
     for entry in region.iter_mut().filter(|it| it.leavers() > 0) {
@@ -238,7 +246,7 @@ fn send_players(region: &mut [&mut Entry], offers_max: f32) {
         (sent, excess) = (sent + u64::from(entry.advice.send), excess - own);
     }
     for entry in region.iter_mut().filter(|it| !it.has_new_arrivals) {
-        entry.offers += entry.wants(offers_max) as f32 * (sent as f32 / wanted.max(1) as f32);
+        entry.offers += wants(entry) as f32 * (sent as f32 / wanted.max(1) as f32);
     }
 }
 

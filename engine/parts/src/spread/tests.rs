@@ -205,7 +205,7 @@ fn a_node_that_stays_behind_gives_players_to_all_others_until_it_keeps_up() {
     let players = model.run(50);
     let (least, most) = (players[1..8].iter().min(), players[1..8].iter().max());
     assert!(most.unwrap() - least.unwrap() < 100, "{players:?}");
-    assert!(model.moves <= 2000 && model.moves_in_a_period_max <= 800);
+    assert!(model.moves <= 2000 && model.moves_in_a_period_max <= 1100);
 
     // It is tried again ever more rarely, and filled once it is well.
     model.run(3600);
