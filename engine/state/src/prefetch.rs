@@ -52,6 +52,16 @@ impl<'w> Prefetcher<'w> {
     /// The first pass: the lines that name the slots.
     #[inline]
     pub fn fetch_places(&self) {
+        if worldkeep_schema::knob(2) {
+            let mut b = worldkeep_store::Burst::default();
+            for &id in &self.streams {
+                b.add(self.world.streams.likely_slot_line(id));
+            }
+            for &(table, hash) in &self.keys {
+                b.add(table.index_line(hash));
+            }
+            return b.fetch();
+        }
         for &id in &self.streams {
             self.world.streams.likely_slot_line(id).prefetch();
         }
@@ -64,6 +74,23 @@ impl<'w> Prefetcher<'w> {
     #[inline]
     pub fn fetch_slots(&mut self, mut visit: impl FnMut(SlotId)) {
         let streams = &self.world.streams;
+        if worldkeep_schema::knob(2) {
+            let mut b = worldkeep_store::Burst::default();
+            for &id in &self.streams {
+                let line = streams.slab.line(streams.likely_slot(id));
+                b.add(line);
+                b.add(line.next());
+            }
+            for &(table, hash) in &self.keys {
+                let slot = table.likely_slot(hash).unwrap_or(SlotId::NONE);
+                b.add(table.row_line(slot));
+                if table.has_long_rows() {
+                    _ = self.long_rows.try_push((table, slot));
+                }
+                visit(slot);
+            }
+            return b.fetch();
+        }
         for &id in &self.streams {
             let line = streams.slab.line(streams.likely_slot(id));
             line.prefetch();
@@ -86,6 +113,20 @@ impl<'w> Prefetcher<'w> {
     #[inline]
     pub fn fetch_contents(&self, mut visit: impl FnMut(&Stream)) {
         let streams = &self.world.streams;
+        if worldkeep_schema::knob(2) {
+            let mut b = worldkeep_store::Burst::default();
+            for &id in &self.streams {
+                if let Some(stream) = streams.slab.get(streams.likely_slot(id)) {
+                    b.add(stream.outcomes_line());
+                    visit(stream);
+                }
+            }
+            b.fetch();
+            for &(table, slot) in &self.long_rows {
+                table.prefetch_long_row(slot);
+            }
+            return;
+        }
         for &id in &self.streams {
             if let Some(stream) = streams.slab.get(streams.likely_slot(id)) {
                 stream.outcomes_line().prefetch();

@@ -1,10 +1,11 @@
 //! Reads a group of calls ahead in the queue, and fetches what they are likely to touch.
 //!
 //! Which rows a call reads is up to the game, so the writer guesses: those that the same stream's
-//! latest calls read, and those that the call's arguments name. A wrong guess costs a few
-//! nanoseconds and changes nothing.
+//! latest calls read, or at first those that its owner leads to, and those that the call's arguments
+//! name. A wrong guess costs a few nanoseconds and changes nothing.
 
 mod arguments;
+mod callers;
 mod trails;
 
 use crate::intake::Intake;
@@ -12,14 +13,16 @@ use crate::lines::Lines;
 use crate::turns::Payer;
 use arguments::KeyArguments;
 use arrayvec::ArrayVec;
+use callers::CallersRows;
 use trails::Trails;
 use worldkeep_schema::Reader;
-use worldkeep_state::{CacheLine, CallInput, PlaceHints, Prefetcher, Transaction, World};
+use worldkeep_state::{CacheLine, CallInput, PlaceHints, Prefetcher, RowPlace, Transaction, World};
 
 #[derive(Default)]
 pub(crate) struct Foresight {
     trails: Trails,
     key_arguments: KeyArguments,
+    callers_rows: CallersRows,
     /// How many inputs have been scanned and not run.
     inputs_ahead: usize,
     /// What they were scanned for.
@@ -60,6 +63,7 @@ impl Foresight {
     /// Takes a call that has just succeeded.
     #[inline]
     pub(crate) fn learn(&mut self, call: &CallInput<'_>, transaction: &Transaction<'_>) {
+        self.callers_rows.learn(call.stream, transaction);
         let habit = self.key_arguments.learn(call, transaction);
         (self.trails).note(call.stream, transaction.found(), |table| {
             habit.names_rows_of(table)
@@ -71,7 +75,7 @@ impl Foresight {
     fn look(&mut self, coming: Coming<'_>, world: &World) {
         (self.inputs_ahead, self.will_run) = (0, coming.will_run);
         let mut prefetcher = Prefetcher::new(world);
-        let mut trails = ArrayVec::<&PlaceHints, { Prefetcher::GROUP }>::new();
+        let mut trails = ArrayVec::<_, { Prefetcher::GROUP }>::new();
         'scan: for mut piece in coming.pieces().map(Reader::new) {
             while !piece.is_empty() {
                 let Ok(Some(call)) = CallInput::read(&mut piece) else {
@@ -80,10 +84,9 @@ impl Foresight {
                 self.inputs_ahead += 1;
                 prefetcher.want_stream(call.stream);
                 if coming.will_run {
-                    if let Some(trail) = self.trails.get(call.stream) {
-                        CacheLine::of(trail).prefetch();
-                        trails.push(trail);
-                    }
+                    let trail = self.trails.get(call.stream);
+                    trail.inspect(|&trail| CacheLine::of(trail).prefetch());
+                    trails.push((call.stream, trail));
                     (self.key_arguments).want_rows(world, &call, &mut prefetcher);
                 }
                 if prefetcher.is_full() {
@@ -92,19 +95,36 @@ impl Foresight {
             }
         }
         prefetcher.fetch_places();
-        for trail in &trails {
-            for place in *trail {
+        let mut without_trail = ArrayVec::<_, { Prefetcher::GROUP }>::new();
+        let (mut b, k) = (
+            worldkeep_schema::Burst::default(),
+            worldkeep_schema::knob(2),
+        );
+        for (stream, trail) in trails {
+            let Some(trail) = trail.filter(|it| it[0] != RowPlace::default()) else {
+                without_trail.push(stream);
+                continue;
+            };
+            for place in trail {
                 let Some(table) = world.store().table(place.table) else {
                     break;
                 };
-                prefetcher.fetch_row(table, place.slot);
+                if k && !table.has_long_rows() {
+                    b.add(table.row_line(place.slot))
+                } else {
+                    prefetcher.fetch_row(table, place.slot);
+                }
             }
         }
+        b.fetch();
         prefetcher.fetch_slots(|_| {});
         prefetcher.fetch_contents(|stream| {
             if let Some(lines) = coming.accounts {
                 lines.prefetch_account(Payer::Player(stream.owner()));
             }
         });
+        if without_trail.len() > 1 && worldkeep_schema::knob(1) {
+            self.callers_rows.fetch(world, &without_trail);
+        }
     }
 }
