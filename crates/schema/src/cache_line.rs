@@ -98,19 +98,6 @@ impl Burst {
     #[inline(never)]
     pub fn fetch(&mut self) {
         let count = std::mem::take(&mut self.count);
-        #[cfg(target_arch = "x86_64")]
-        {
-            use std::arch::x86_64::*;
-            if crate::knob(3) {
-                return self.lines[..count]
-                    .iter()
-                    .filter(|l| l.0 > 64)
-                    .for_each(|l| unsafe { _mm_prefetch::<_MM_HINT_NTA>(l.0 as _) });
-            }
-            if crate::knob(4) {
-                return self.lines[..count].iter().filter(|l| l.0 > 64).for_each(|l| unsafe { std::arch::asm!("prefetchw [{}]", in(reg) l.0, options(nostack, readonly, preserves_flags)) });
-            }
-        }
         self.lines[..count].iter().for_each(|line| line.prefetch());
     }
 }

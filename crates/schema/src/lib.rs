@@ -57,8 +57,3 @@ pub use validate::SchemaError;
 pub use value::{TypeMismatch, Value};
 pub use versions::{Crossing, KeyRecodes, Matches, counterpart};
 pub use worldkeep_macros::{Codec, Row, Typed};
-pub static KNOB: std::sync::atomic::AtomicU32 = std::sync::atomic::AtomicU32::new(0);
-#[inline(always)]
-pub fn knob(n: u32) -> bool {
-    KNOB.load(std::sync::atomic::Ordering::Relaxed) >> n & 1 == 1
-}

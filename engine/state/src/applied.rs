@@ -58,10 +58,6 @@ pub(crate) struct StoredChange {
 
 impl Applied {
     #[inline]
-    pub fn coming(&self) -> &[(TableId, worldkeep_store::SlotId)] {
-        &self.lookahead.coming
-    }
-    #[inline]
     pub fn tag(&self) -> &[u8] {
         &self.bytes[self.tag.clone()]
     }
@@ -114,7 +110,6 @@ impl Applied {
         (self.offset, self.call, self.receipt, self.tag) = (None, None, None, 0..0);
         (self.term, self.changes_runs) = (None, false);
         self.changes.clear();
-        self.lookahead.coming.clear();
         self.events.clear();
         self.bytes.clear();
     }

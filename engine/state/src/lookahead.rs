@@ -17,7 +17,6 @@ pub(crate) struct Lookahead {
     /// For each insert, update and delete that has been scanned and not applied. The next is last.
     slots: Vec<SlotId>,
     row: Vec<u8>,
-    pub(crate) coming: Vec<(TableId, SlotId)>,
     key: Vec<u8>,
 }
 
@@ -46,7 +45,6 @@ impl Lookahead {
             world,
             prefetcher: Prefetcher::new(world),
             records: 0,
-            tables: Default::default(),
             refiled: Group::new(),
             key: &mut self.key,
         };
@@ -56,7 +54,6 @@ impl Lookahead {
             prefetcher,
             refiled,
             key,
-            tables,
             ..
         } = &mut scan;
         prefetcher.fetch_places();
@@ -89,10 +86,6 @@ impl Lookahead {
             table.foresee(slot, row, changed, key, &mut refilings);
         }
         refilings.fetch();
-        if worldkeep_schema::knob(7) {
-            self.coming
-                .extend(tables.iter().copied().zip(self.slots.iter().copied()));
-        }
         self.slots.reverse();
     }
 }
@@ -101,7 +94,6 @@ struct Scan<'a> {
     world: &'a World,
     prefetcher: Prefetcher<'a>,
     records: usize,
-    tables: arrayvec::ArrayVec<TableId, 128>,
     /// The changes that concern a secondary index, by their position among the prefetcher's keys.
     refiled: Group<(&'a Table, usize, Refiled<'a>)>,
     key: &'a mut Vec<u8>,
@@ -186,7 +178,6 @@ impl<'a> Scan<'a> {
                 .push((table, self.prefetcher.key_count(), change));
         }
         self.prefetcher.want_key(table, key);
-        _ = self.tables.try_push(id);
         Some(())
     }
 }

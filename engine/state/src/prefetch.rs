@@ -7,7 +7,7 @@
 use crate::{Stream, World};
 use arrayvec::ArrayVec;
 use worldkeep_schema::StreamId;
-use worldkeep_store::{KeyHash, SlotId, Table};
+use worldkeep_store::{Burst, KeyHash, SlotId, Table};
 
 pub struct Prefetcher<'w> {
     world: &'w World,
@@ -15,6 +15,7 @@ pub struct Prefetcher<'w> {
     keys: Group<(&'w Table, KeyHash)>,
     /// The rows that may lie outside their slots.
     long_rows: Group<(&'w Table, SlotId)>,
+    burst: Burst,
 }
 
 /// A group's last call may want more than is left of it. What does not fit even so is not fetched.
@@ -31,6 +32,7 @@ impl<'w> Prefetcher<'w> {
             streams: Group::new(),
             keys: Group::new(),
             long_rows: Group::new(),
+            burst: Burst::default(),
         }
     }
 
@@ -51,88 +53,54 @@ impl<'w> Prefetcher<'w> {
 
     /// The first pass: the lines that name the slots.
     #[inline]
-    pub fn fetch_places(&self) {
-        if worldkeep_schema::knob(2) {
-            let mut b = worldkeep_store::Burst::default();
-            for &id in &self.streams {
-                b.add(self.world.streams.likely_slot_line(id));
-            }
-            for &(table, hash) in &self.keys {
-                b.add(table.index_line(hash));
-            }
-            return b.fetch();
-        }
+    pub fn fetch_places(&mut self) {
         for &id in &self.streams {
-            self.world.streams.likely_slot_line(id).prefetch();
+            self.burst.add(self.world.streams.likely_slot_line(id));
         }
         for &(table, hash) in &self.keys {
-            table.index_line(hash).prefetch();
+            self.burst.add(table.index_line(hash));
         }
+        self.burst.fetch();
     }
 
     /// The second pass: the slots. It shows where each key's row most likely is.
     #[inline]
     pub fn fetch_slots(&mut self, mut visit: impl FnMut(SlotId)) {
         let streams = &self.world.streams;
-        if worldkeep_schema::knob(2) {
-            let mut b = worldkeep_store::Burst::default();
-            for &id in &self.streams {
-                let line = streams.slab.line(streams.likely_slot(id));
-                b.add(line);
-                b.add(line.next());
-            }
-            for &(table, hash) in &self.keys {
-                let slot = table.likely_slot(hash).unwrap_or(SlotId::NONE);
-                b.add(table.row_line(slot));
-                if table.has_long_rows() {
-                    _ = self.long_rows.try_push((table, slot));
-                }
-                visit(slot);
-            }
-            return b.fetch();
-        }
         for &id in &self.streams {
             let line = streams.slab.line(streams.likely_slot(id));
-            line.prefetch();
-            line.next().prefetch();
+            self.burst.add(line);
+            self.burst.add(line.next());
         }
-        for &(table, hash) in &self.keys {
+        for position in 0..self.keys.len() {
+            let (table, hash) = self.keys[position];
             let slot = table.likely_slot(hash).unwrap_or(SlotId::NONE);
-            fetch_row(table, slot, &mut self.long_rows);
+            self.fetch_row(table, slot);
             visit(slot);
         }
+        self.burst.fetch();
     }
 
-    /// Adds to the second pass a row whose slot is known.
-    #[inline]
+    /// Adds a row whose slot is known to the second pass, which must follow.
+    #[inline(always)]
     pub fn fetch_row(&mut self, table: &'w Table, slot: SlotId) {
-        fetch_row(table, slot, &mut self.long_rows);
+        self.burst.add(table.row_line(slot));
+        if table.has_long_rows() {
+            _ = self.long_rows.try_push((table, slot));
+        }
     }
 
     /// The third pass: what the slots point to.
     #[inline]
-    pub fn fetch_contents(&self, mut visit: impl FnMut(&Stream)) {
+    pub fn fetch_contents(&mut self, mut visit: impl FnMut(&Stream)) {
         let streams = &self.world.streams;
-        if worldkeep_schema::knob(2) {
-            let mut b = worldkeep_store::Burst::default();
-            for &id in &self.streams {
-                if let Some(stream) = streams.slab.get(streams.likely_slot(id)) {
-                    b.add(stream.outcomes_line());
-                    visit(stream);
-                }
-            }
-            b.fetch();
-            for &(table, slot) in &self.long_rows {
-                table.prefetch_long_row(slot);
-            }
-            return;
-        }
         for &id in &self.streams {
             if let Some(stream) = streams.slab.get(streams.likely_slot(id)) {
-                stream.outcomes_line().prefetch();
+                self.burst.add(stream.outcomes_line());
                 visit(stream);
             }
         }
+        self.burst.fetch();
         for &(table, slot) in &self.long_rows {
             table.prefetch_long_row(slot);
         }
@@ -141,13 +109,5 @@ impl<'w> Prefetcher<'w> {
     #[inline]
     pub(crate) fn key_count(&self) -> usize {
         self.keys.len()
-    }
-}
-
-#[inline(always)]
-fn fetch_row<'w>(table: &'w Table, slot: SlotId, long_rows: &mut Group<(&'w Table, SlotId)>) {
-    table.row_line(slot).prefetch();
-    if table.has_long_rows() {
-        _ = long_rows.try_push((table, slot));
     }
 }

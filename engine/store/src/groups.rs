@@ -71,15 +71,13 @@ fn fetch<'a>(passages: impl Iterator<Item = (&'a Groups, Passage)> + Clone) {
 
 #[inline]
 fn fetch_at<'a, const DEPTH: u8>(passages: impl Iterator<Item = (&'a Groups, Passage)>) {
-    let (mut b, k) = (crate::Burst::default(), worldkeep_schema::knob(5));
     for (groups, passage) in passages {
         let line = match passage {
             Passage::Into(hash) => groups.line_into(hash, DEPTH),
             Passage::OutOf(slot) => groups.line_out_of(slot, DEPTH),
         };
-        line.inspect(|line| if k { b.add(*line) } else { line.prefetch() });
+        line.inspect(|line| line.prefetch());
     }
-    b.fetch();
 }
 
 impl Groups {

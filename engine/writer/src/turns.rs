@@ -106,7 +106,6 @@ pub(crate) struct Turns {
     bytes_counted: u64,
     /// The start of the next [`PIECE`].
     uncharged: Duration,
-    skip: u64,
 }
 
 impl Turns {
@@ -454,12 +453,6 @@ impl Writer {
                 return work;
             }
             turns.uncharged -= PIECE;
-            if worldkeep_schema::knob(6) {
-                turns.skip += 1;
-                if turns.skip % 4 != 0 {
-                    return work;
-                }
-            }
             PIECE
         } else {
             work.cost.min(CHARGE_WITH_ROOM_MAX)

@@ -21,25 +21,6 @@ pub(super) struct LookUp {
 }
 
 impl SubscriberSet {
-    #[inline(never)]
-    pub fn foresee(&self, world: &World, catalog: &Catalog, applied: &Applied) {
-        let mut codes = smallvec::SmallVec::<[_; 128]>::new();
-        for &(id, slot) in applied.coming() {
-            let Some(table) = catalog.get(id) else {
-                continue;
-            };
-            let Some(row) = world.table(id).and_then(|it| it.row_if_any(slot)) else {
-                continue;
-            };
-            for &group in &self.topics.interest(id).selecting {
-                codes.extend(self.topics[group].code_of(table, row).map(|it| (group, it)));
-            }
-        }
-        for &(group, code) in &codes {
-            self.topics[group].prefetch(code);
-        }
-    }
-
     /// Returns whether `changes` are such a commit, as far as that shows before [`SubscriberSet::end_keyed`].
     #[inline]
     pub fn begin_keyed<'a>(

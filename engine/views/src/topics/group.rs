@@ -305,10 +305,6 @@ impl TopicGroup {
     }
 
     #[inline]
-    pub fn code_of(&self, table: &Table, row: &[u8]) -> Option<u64> {
-        short_code_of_row((table, row), self.key_columns?)
-    }
-    #[inline]
     pub fn topic_with(&self, sole_code: u64) -> Option<TopicId> {
         self.index.only(sole_code)
     }

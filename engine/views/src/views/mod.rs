@@ -127,9 +127,6 @@ impl Views {
     fn write_commit(&mut self, world: &World, applied: &Applied, deltas: &mut Deltas) {
         let (subscriber_set, changes) = (&mut self.subscriber_set, applied.changes_and_events());
         let rows = changes.len();
-        if !applied.coming().is_empty() {
-            subscriber_set.foresee(world, &self.past.catalog, applied);
-        }
         let has_connections = subscriber_set.len() > 0;
         subscriber_set
             .loads

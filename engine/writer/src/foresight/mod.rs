@@ -96,10 +96,6 @@ impl Foresight {
         }
         prefetcher.fetch_places();
         let mut without_trail = ArrayVec::<_, { Prefetcher::GROUP }>::new();
-        let (mut b, k) = (
-            worldkeep_schema::Burst::default(),
-            worldkeep_schema::knob(2),
-        );
         for (stream, trail) in trails {
             let Some(trail) = trail.filter(|it| it[0] != RowPlace::default()) else {
                 without_trail.push(stream);
@@ -109,21 +105,16 @@ impl Foresight {
                 let Some(table) = world.store().table(place.table) else {
                     break;
                 };
-                if k && !table.has_long_rows() {
-                    b.add(table.row_line(place.slot))
-                } else {
-                    prefetcher.fetch_row(table, place.slot);
-                }
+                prefetcher.fetch_row(table, place.slot);
             }
         }
-        b.fetch();
         prefetcher.fetch_slots(|_| {});
         prefetcher.fetch_contents(|stream| {
             if let Some(lines) = coming.accounts {
                 lines.prefetch_account(Payer::Player(stream.owner()));
             }
         });
-        if without_trail.len() > 1 && worldkeep_schema::knob(1) {
+        if without_trail.len() > 1 {
             self.callers_rows.fetch(world, &without_trail);
         }
     }

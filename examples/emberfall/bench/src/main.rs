@@ -138,57 +138,6 @@ fn time_calls(plan: &Plan, options: &Options) -> Result<()> {
         let new_stage = || Ok(Stage::new(start.clone(), compiler.compile(&module)?));
         return (0..options.runs).try_for_each(|_| queued::run(&new_stage, &script));
     }
-    if let Ok(ab) = std::env::var("AB") {
-        let sets: Vec<u32> = ab
-            .split(',')
-            .map(|s| s.bytes().map(|b| 1 << (b - b'0')).sum())
-            .collect();
-        let mut x = 1u64;
-        let mut go = |name: &str, count: usize, work: &mut dyn FnMut(usize) -> usize| {
-            let mut all = vec![[Vec::new(), Vec::new()]; sets.len()];
-            for i in 0..count {
-                x = x.wrapping_mul(6364136223846793005).wrapping_add(1);
-                let k = (x >> 33) as usize % sets.len();
-                worldkeep_schema::KNOB.store(sets[k], std::sync::atomic::Ordering::Relaxed);
-                let (n, t) = timed(|| work(i));
-                all[k][usize::from(i > count / 6)].push(t.as_nanos() as f64 / n as f64);
-            }
-            for part in 0..2 {
-                let m: Vec<f64> = all
-                    .iter_mut()
-                    .map(|it| {
-                        let v = &mut it[part];
-                        v.sort_by(f64::total_cmp);
-                        let v = &v[v.len() / 10..v.len() * 8 / 10];
-                        v.iter().sum::<f64>() / v.len() as f64
-                    })
-                    .collect();
-                println!(
-                    "{name} {part} {:.0}: {}",
-                    m[0],
-                    ab.split(',')
-                        .zip(&m)
-                        .map(|(s, v)| format!("{s}={:.1} ", 100.0 * v / m[0]))
-                        .collect::<String>()
-                );
-            }
-        };
-        for _ in 0..options.runs {
-            let mut stage = Stage::new(start.clone(), compiler.compile(&module)?);
-            go("writer", script.rounds.len(), &mut |i| {
-                stage.play(&script.rounds[i]).unwrap();
-                300
-            });
-            drop(stage);
-            let mut edge = Edge::new(start.clone(), plan, options.clients)?;
-            let log: Vec<Bytes> = log.chunks(2).map(|it| it.concat().into()).collect();
-            go("edge", log.len(), &mut |i| {
-                edge.time(&log[i..=i]).unwrap();
-                log[i].len().div_ceil(33)
-            });
-        }
-        return Ok(());
-    }
     let mut runs = [
         "writer/native",
         "writer/wasm",
