@@ -24,3 +24,15 @@ A node that already has a world now discards the body; before, it read all of it
 **Cost.** One more pass over the rows in the command, and one on the voter if the restore is not held. Still two copies: a backup in which a second image follows the first is read with both in memory.
 
 **Test.** `a_held_restore_takes_one_copy_in_the_command_and_no_more_than_the_world_on_a_voter` in `crates/cli/tests/all/backups.rs` gave that table. Its figures before are of a release build, and those after of a test build.
+
+## In 0.2.0
+
+After the restore was made quicker, that test failed about one time in five: the voter peaked at 745 MB, where 721 are allowed. I suspected the image that the voter now keeps, but a held restore
+keeps none. The voter's memory, read every 5 ms, showed two peaks, which the larger buffers had only raised.
+
+| Peak | Cause | Mend | MB before | MB after |
+| --- | --- | --- | --- | --- |
+| While the held image is made | Each chunk grew by doubling, so 300 KB of rows took 480. With huge pages, all of that is resident. | Each is copied to its size. | 620 to 631 | 506 to 516 |
+| While the world is loaded | The check ran on a pooled thread, which then idled with memory that the allocator kept for it. | It has a thread that ends. | 574 to 668 | 569 to 589 |
+
+Each range is of three runs. The two mends were measured only together, so the second cause is an inference.

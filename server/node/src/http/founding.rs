@@ -84,7 +84,9 @@ pub(super) async fn found(
 /// Without `held` it only takes the body, so that the caller gets to read its refusal.
 async fn read_image(mut body: Body, held: Option<bool>) -> Result<Vec<Bytes>, HttpError> {
     let (sender, mut parts) = mpsc::channel(PARTS_AHEAD);
-    let loading = tokio::task::spawn_blocking(move || match held {
+    // The allocator keeps a thread's memory for that thread, so one that idles in a pool would keep
+    // the image's from the two copies of the world that are loaded next.
+    let loader = std::thread::spawn(move || match held {
         Some(held) => checked_image(std::iter::from_fn(|| parts.blocking_recv()), held),
         None => Ok(Vec::new()),
     });
@@ -93,7 +95,8 @@ async fn read_image(mut body: Body, held: Option<bool>) -> Result<Vec<Bytes>, Ht
         _ = sender.send(part).await;
     }
     drop(sender);
-    loading.await.expect("a panic ends the process")
+    let joined = tokio::task::spawn_blocking(|| loader.join().ok()).await;
+    joined.ok().flatten().expect("a panic ends the process")
 }
 
 impl From<ImageError> for HttpError {
@@ -136,7 +139,9 @@ fn checked_image(parts: impl Iterator<Item = Bytes>, held: bool) -> Result<Vec<B
     if held {
         world.hold();
     }
-    Ok((kept.filter(|_| !is_empty)).unwrap_or_else(|| world.image().collect()))
+    // A chunk that has grown row by row has up to twice the room that it needs.
+    let made = || Vec::from_iter(world.image().map(|chunk| Bytes::copy_from_slice(&chunk)));
+    Ok(kept.filter(|_| !is_empty).unwrap_or_else(made))
 }
 
 /// Answers once the opening has committed. A world that is open stays so.
