@@ -64,7 +64,7 @@ impl SecondCopy {
             self.awaited = Some((durable, cx.now + allowed));
         }
         // An edge may keep its report for a while, so silence takes longer to count.
-        let silence = 2 * cx.tuning.report_interval;
+        let silence = cx.tuning.report_interval * 3 / 2;
         if (self.awaited).is_some_and(|(_, due)| reported_at >= due || cx.is_due(due + silence)) {
             let long_part = round_trip(cx).saturating_sub(LATE_MIN);
             self.needed_until = cx.now + QUEUE_MIN + NEEDED_ROUND_TRIPS * long_part;
