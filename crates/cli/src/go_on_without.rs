@@ -9,7 +9,6 @@ use worldkeep_admin::{Api, Status};
 
 use crate::outcome::{self, SEE_STATUS};
 use crate::target::Target;
-use crate::terminal::progress;
 
 /// The command gives up once what the voters wait for has not changed for this long.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -58,14 +57,6 @@ impl GoOnWithout {
                 return Err(outcome::in_doubt(problem));
             }
             outcome::of(answer, SEE_STATUS)?;
-        }
-        let mut seats = statuses.iter().flatten().flat_map(|status| &status.voters);
-        if let Some(stand_in) = seats.find(|voter| voter.is_out && voter.id != id) {
-            progress(&format!(
-                "warning: voter {0} was out, and voter {id} does not know that it is back. Until voter {id} \
-                 rejoins, one lost disk while voter {0} is away can lose commits.",
-                stand_in.id
-            ));
         }
         wait_until_serving(&pair)?;
         outcome::show_done(format_args!(

@@ -62,6 +62,9 @@ pub struct Tuning {
     pub disk_stall_max: Duration,
     /// A voter that has answered neither of the others for this long is out until it does.
     pub silence_max: Duration,
+    /// While a voter is out, one that is back with an old or empty disk within this time needs no
+    /// operator. A voter that is out stands in for another only after as long a silence.
+    pub vouch_time: Duration,
     /// How long another node's links can take to dial an address again, once it answers. Only the
     /// owner of the links knows, so the default is none. A voter founds no world before that is over.
     pub redial_max: Duration,
@@ -101,6 +104,7 @@ impl Default for Tuning {
             lag_max: Duration::from_secs(30),
             disk_stall_max: Duration::from_secs(2),
             silence_max: Duration::from_secs(30),
+            vouch_time: Duration::from_secs(10),
             redial_max: Duration::ZERO,
             entry_bytes_max: MIB / 4,
             tail_bytes: 16 * MIB,

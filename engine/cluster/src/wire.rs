@@ -284,6 +284,9 @@ pub(crate) struct View {
     /// The sender's, and the last that it has had from the receiver.
     pub challenge: u64,
     pub echo: u64,
+    /// The sender's monotonic clock, and the last reading that it has had from the receiver.
+    pub clock_micros: u64,
+    pub echoed_clock_micros: u64,
 }
 
 /// What a running voter has measured of itself.

@@ -12,13 +12,15 @@
 //!
 //! So while one of the pair has the third `Out`, the other refuses it, or has yet to pass the restart
 //! rule and will learn to refuse it there. Each step that rests on the partner's word needs word that
-//! was sent after this voter's own last step, and only what is synced is ever told.
+//! was sent after this voter's own last step, and only what is synced is ever told. The one exception
+//! is a [stand-in](super::stand_in).
 
 use std::time::Duration;
 
 use worldkeep_schema::{Codec, Moment};
 
 use super::consensus::Consensus;
+use super::loss::Holding;
 use super::store::Store;
 use super::{Phase, Voter};
 use crate::context::Context;
@@ -33,6 +35,13 @@ pub(crate) enum Standing {
     Leaving,
     Out,
     Returning,
+}
+
+impl Standing {
+    /// A voter can take over `Returning` at a restart, even after the third has stood in.
+    fn is_agreed(self) -> bool {
+        matches!(self, Standing::Leaving | Standing::Out)
+    }
 }
 
 /// One voter's standing for each seat.
@@ -62,6 +71,8 @@ pub(crate) struct Testimony {
     pub standings: Standings,
     /// It has passed the restart rule, so its disk is not an old one.
     pub is_checked: bool,
+    /// The voter that it has out cannot have [stood in](super::stand_in) for it.
+    pub vouches: bool,
 }
 
 impl Testimony {
@@ -69,10 +80,25 @@ impl Testimony {
     ///
     /// One of the two disks may be old, and have the third out though it has returned since. So it
     /// takes a partner that has been checked, or both disks. A configuration that has moved on shows
-    /// both disks to be old.
-    pub(super) fn excuses(self, third: Seat, store: &Store, is_partner_configured: bool) -> bool {
-        let do_both_say_so = store.standings().of(third) == Standing::Out && is_partner_configured;
-        self.standings.of(third) == Standing::Out && (self.is_checked || do_both_say_so)
+    /// both disks to be old. The third must also be known not to have stood in for the partner.
+    pub(super) fn excuses(
+        self,
+        third: Seat,
+        store: &Store,
+        partner: &Holding,
+        is_partner_configured: bool,
+    ) -> bool {
+        let absent = store.roster().and_then(|roster| roster.voter(third));
+        let has_consent = absent.is_some() && absent == store.goes_on_without;
+        // Both of a pair sync every commit, and a stand-in leaves entries past the partner's log.
+        let (end, lost_through) = (store.log.end(), store.lost_through());
+        let is_current = end.max(lost_through) >= partner.committed && lost_through <= partner.end;
+        let own = store.standings().of(third);
+        let is_trusted = match self.is_checked {
+            true => self.vouches || has_consent || is_current && own.is_agreed(),
+            false => (is_current || has_consent) && own == Standing::Out && is_partner_configured,
+        };
+        self.standings.of(third) == Standing::Out && is_trusted
     }
 
     /// The standing that a voter takes for `third` when it has checked its log against all.
@@ -99,6 +125,8 @@ pub(super) struct Absence {
     challenge: u64,
     /// What the partner last said, and when.
     heard: Option<(View, Moment)>,
+    /// By the machine's own clock, in which a pause counts in full.
+    vouches_until: Moment,
     next_message: Moment,
     /// On the primary: its term, and where its log ended when both were known to refuse the third.
     level: Option<(u64, u64)>,
@@ -133,6 +161,9 @@ impl Absence {
             .is_none_or(|(last, _)| last.challenge != view.challenge)
         {
             self.next_message = cx.now;
+        }
+        if view.standing.is_agreed() && view.echo == self.challenge && view.echo != 0 {
+            self.vouches_until = Moment(view.echoed_clock_micros) + cx.tuning.vouch_time;
         }
         self.heard = Some((view, cx.now));
     }
@@ -193,13 +224,13 @@ impl Voter {
         self.voter_that_is_out().or(self.store.goes_on_without)
     }
 
-    /// On an operator's word, without which the `partner` could not be let in while `gone` is away.
-    pub(super) fn do_without(&mut self, cx: &mut Context, gone: VoterId, partner: Seat) {
-        tracing::warn!("an operator has told this voter to go on without {gone}");
-        self.store.goes_on_without = Some(gone);
-        if self.store.refuses(partner) {
-            self.store.set_standing(cx, partner, Standing::In);
-            self.absences[partner.0] = Absence::default();
+    pub(super) fn testimony(&self, cx: &Context) -> Testimony {
+        let standings = self.store.standings();
+        let mut out = Seat::all().filter(|seat| standings.of(*seat) == Standing::Out);
+        Testimony {
+            standings,
+            is_checked: self.phase.consensus().is_some(),
+            vouches: out.any(|seat| cx.clock().now < self.absences[seat.0].vouches_until),
         }
     }
 
@@ -269,8 +300,7 @@ impl Voter {
     fn track_absence(&mut self, cx: &mut Context, third: Seat, partner: Seat) {
         let voter_in = |seat| self.store.roster().and_then(|roster| roster.voter(seat));
         let (absent, Some(partner_id)) = (voter_in(third), voter_in(partner)) else {
-            // The partner was removed, and can never restart on this voter's word.
-            return self.store.set_standing(cx, third, Standing::In);
+            return;
         };
         let Phase::Running(consensus) = &self.phase else {
             return;
@@ -352,6 +382,8 @@ impl Voter {
                 term: self.store.term(),
                 challenge: absence.challenge,
                 echo: absence.heard.map_or(0, |(view, _)| view.challenge),
+                clock_micros: cx.clock().now.0,
+                echoed_clock_micros: absence.heard.map_or(0, |(view, _)| view.clock_micros),
             };
             cx.send(partner_id, Message::View(view));
         }

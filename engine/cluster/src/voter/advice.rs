@@ -16,8 +16,8 @@ pub(super) struct Report {
     lost_through: Position,
     /// It has passed the restart rule.
     pub is_checked: bool,
-    /// It exchanges no Raft message with this voter.
-    is_refusing: bool,
+    /// The voters with which it exchanges no Raft message.
+    refused: Vec<VoterId>,
 }
 
 impl Voter {
@@ -33,7 +33,7 @@ impl Voter {
                 false => answer.lost_through.0,
             },
             is_checked: answer.testimony.is_checked,
-            is_refusing: refused.contains(&self.store.id()),
+            refused,
         };
         self.reports.insert(from, report);
     }
@@ -59,7 +59,9 @@ impl Voter {
             || members.len() < VOTERS
             || (members.iter()).any(|id| self.store.incarnations().of(*id).is_none())
             || self.partners(cx).any(|(id, report)| {
-                !report.is_checked || report.is_refusing || refused.contains(&id)
+                !report.is_checked
+                    || report.refused.contains(&self.store.id())
+                    || refused.contains(&id)
             });
         let mut silent = members;
         silent.retain(|id| *id != self.store.id() && self.is_silent(cx, *id));
@@ -85,7 +87,21 @@ impl Voter {
         let is_new = known.is_first_run(self.store.id(), known.include(cx.boot));
         let is_needed_for_roster =
             (self.store.coming_roster()).is_some_and(|it| it.seat(silent).is_some());
+        let is_out_here =
+            self.phase.consensus().is_some() && self.voter_that_is_out() == Some(silent);
+        let command = format!("`worldkeep go-on-without {} --accept-risk`", silent.0);
         match self.partners(cx).next() {
+            // The voter that runs has every commit of the pair.
+            Some((_, theirs))
+                if match theirs.is_checked {
+                    true => self.phase.consensus().is_none() && theirs.refused.contains(&silent),
+                    false => is_out_here,
+                } =>
+            {
+                format!(
+                    "start it, or if no operator has let it stand in since it was put out, run {command}"
+                )
+            }
             Some((partner, theirs))
                 if lost_through > end
                     && theirs.is_checked
@@ -104,9 +120,7 @@ impl Voter {
                 "start it, or if it is gone for good, remove it".into()
             }
             _ => format!(
-                "start it, or if neither other voter has an old copy of its disk, run \
-                 `worldkeep go-on-without {} --accept-risk` or remove it",
-                silent.0
+                "start it, or if neither other voter has an old copy of its disk, run {command} or remove it"
             ),
         }
     }

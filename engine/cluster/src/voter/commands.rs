@@ -222,8 +222,9 @@ impl Voter {
     }
 
     fn go_on_without(&mut self, cx: &mut Context, gone: VoterId) -> Result<Awaited, CommandError> {
-        let (roster, partner) = self.plan_removal(cx, gone)?;
-        self.do_without(cx, gone, roster.seat(partner).expect("the partner stays"));
+        self.plan_removal(cx, gone)?;
+        tracing::warn!("an operator has told this voter to go on without {gone}");
+        self.store.goes_on_without = Some(gone);
         Ok(Awaited::Synced(self.store.ticket()))
     }
 

@@ -273,7 +273,9 @@ impl Voter {
         }
     }
 
-    /// A rollback leaves three whole disks. With fewer, any edge may hold the only copy of a commit.
+    /// An operator rolls a world back by putting back all three disks of a time when it had stopped.
+    /// Those are whole, and have every commit of their last term. Any others have lost commits by
+    /// accident, for all that a voter knows, and the edge may hold the only copy.
     fn heed_unproved_edge(&mut self, cx: &Context) {
         // One that is out may yet answer during the restart rule.
         let is_unheard = |out| self.phase.consensus().is_some() && !self.reports.contains_key(&out);
@@ -289,6 +291,14 @@ impl Voter {
             Some((_, commits)) if is_serving => hearsay.note_if_erased(&self.store, &commits),
             Some((_, commits)) => hearsay.hear(&self.store, commits),
             None => {}
+        }
+        let end = self.store.log.end();
+        if let Some((world, commits)) = &hearsay.unproved
+            && cx.world == Some(*world)
+            && let Some(last) = commits.positions().filter(|it| it.term == end.term).last()
+            && last > end
+        {
+            hearsay.hear(&self.store, commits.up_to(last));
         }
     }
 

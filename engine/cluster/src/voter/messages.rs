@@ -7,7 +7,7 @@ use super::other_history::would_erase_commits;
 use super::recovery::successors;
 use super::store::{Ban, Lineage};
 use super::supply::CopyRequest;
-use super::{Phase, Testimony, Voter};
+use super::{Phase, Voter};
 use crate::context::Context;
 use crate::roster::Roster;
 use crate::wire::{self, Answer, Message, Place, Raft, Received};
@@ -324,10 +324,7 @@ impl Voter {
                     lost_through: Place(self.store.lost_through()),
                     committed: Place(self.store.committed()),
                     outline: self.store.outline_for(commits),
-                    testimony: Testimony {
-                        standings: self.store.standings(),
-                        is_checked: self.phase.consensus().is_some(),
-                    },
+                    testimony: self.testimony(cx),
                     word: self.hearsay.to_tell(&self.store),
                 }),
             );

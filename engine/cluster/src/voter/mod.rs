@@ -35,6 +35,7 @@ mod resends;
 mod seat_change;
 mod shortcut;
 mod spare;
+mod stand_in;
 mod store;
 mod stranded;
 mod supply;
@@ -380,6 +381,7 @@ impl Voter {
             return;
         }
         self.advance_command(cx);
+        self.admit_stand_in(cx);
         self.advance_claims(cx);
         if let Phase::Spare(spare) = &mut self.phase {
             let is_current = self.release.is_serving() && !self.release.is_lagging(cx);
@@ -409,6 +411,7 @@ impl Voter {
         if !self.is_claiming()
             && !self.listens_for_spare(cx)
             && !self.listens_for_edges()
+            && self.coming_stand_in(cx).is_none()
             && let Phase::Recovering(recovery) = &mut self.phase
             && recovery.advance(
                 cx,
@@ -560,6 +563,7 @@ impl Voter {
             serving: self.release.is_serving(),
             waiting_for: match (self.checkpoints.download(), &self.phase) {
                 (Some(download), _) if !self.release.is_serving() => Some(download.describe()),
+                _ if let Some(words) = self.stand_in_awaits(cx) => Some(words),
                 _ if self.listens_for_edges() => {
                     Some("word from any edge or backup that is ahead of its disk".into())
                 }

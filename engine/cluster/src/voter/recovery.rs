@@ -279,7 +279,10 @@ impl Recovery {
                 || own.end.max(theirs.end).index == 0
                 || Loss::find(&pair).is_some()
                 || matches!(Fork::find(&pair), Some(Fork::Undecided { .. }));
-            let is_enough = answer.testimony.excuses(third, store, is_configured) && !is_in_doubt;
+            let is_enough = answer
+                .testimony
+                .excuses(third, store, theirs, is_configured)
+                && !is_in_doubt;
             // Both disks may be old ones, from a time when the third was out. Only the third can tell.
             let absent = roster.voter(third);
             let patience = cx.tuning.patience();

@@ -2,7 +2,8 @@
 //!
 //! The model has no clocks: a voter may be put out at any moment, so it covers the clean stop. A log
 //! is one bit, which says whether it has every commit, and a step between two machines is atomic.
-//! One disk may become old or empty, and the spare's may be emptied at any time besides.
+//! One disk may become old or empty, and the spare's may be emptied at any time besides. The one
+//! period that matters, for which a voter vouches for its partner, ends just before a stand-in begins.
 
 use foldhash::HashSet;
 
@@ -21,8 +22,27 @@ enum Flaw {
     /// A machine gets a seat before its disk says that it has lost its last one.
     SpareHasOldRoster,
     ConsentOutlivesRun,
-    /// A disk may be lost after an operator has let in a voter that was out.
-    AbsentDiskCountsAsSound,
+    /// A voter that was out stands in while the absent one still vouches for its partner.
+    StandInDoesNotWait,
+    /// A running partner's word is enough for a disk that has nobody out.
+    PartnerAlwaysVouches,
+    /// A disk that has the third voter out is trusted, though it lacks a commit of its partner's.
+    ShortLogIsTrusted,
+    /// A refusal that a voter has only taken over at a restart shows that nobody has stood in.
+    AnyRefusalCounts,
+    /// No rule can help here. The disk goes back to a copy from between the pair's last commit and
+    /// the stand-in, so the pair have the very disks that a power cut would have left.
+    CopyLeavesNoTrace,
+}
+
+/// All of it together has too many states for each run of the tests.
+#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
+enum Scope {
+    /// A stand-in takes the place of the lost disk.
+    Spare,
+    /// No seat changes.
+    StandIns,
+    All,
 }
 
 #[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq)]
@@ -39,6 +59,8 @@ use Standing::*;
 struct Disk {
     roster: u8,
     is_whole: bool,
+    /// It has a voter out, and lacks a commit that the other of the pair knows of.
+    is_behind_partner: bool,
     standings: [Standing; 3],
 }
 
@@ -49,10 +71,13 @@ struct Machine {
     runs: bool,
     /// Its disk has become old or empty, and it has not caught up.
     is_suspect: bool,
+    /// It has not heard its partner for too long to vouch for it.
+    has_lost_touch: bool,
 }
 
 #[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
 struct World {
+    scope: Scope,
     machines: [Machine; MACHINES],
     /// The machine in each seat, and the roster that first gave it that seat.
     rosters: [[(u8, u8); 3]; ROSTERS],
@@ -63,12 +88,13 @@ struct World {
 }
 
 impl World {
-    fn founded() -> Self {
+    fn founded(scope: Scope) -> Self {
         let mut machines = [Machine::default(); MACHINES];
         for voter in &mut machines[..3] {
             (voter.disk.is_whole, voter.runs) = (true, true);
         }
         Self {
+            scope,
             machines,
             rosters: [[(0, 0), (1, 0), (2, 0)]; ROSTERS],
             newest: 0,
@@ -108,10 +134,13 @@ impl World {
         for (number, machine) in self.machines.iter_mut().enumerate() {
             machine.disk.is_whole = pair.contains(&number);
         }
-    }
-
-    fn count_lost_disk(&mut self) {
-        (self.copy, self.has_lost_a_disk) = (None, true);
+        if let Some((owner, mut copy)) = self.copy.filter(|_| self.scope != Scope::Spare) {
+            let is_of_pair = |it| (self.seat(it, it)).is_some_and(|it| copy.standings[it] == In);
+            copy.is_behind_partner |= copy.standings.contains(&Out)
+                && pair.contains(&owner.into())
+                && pair.into_iter().all(is_of_pair);
+            self.copy = Some((owner, copy));
+        }
     }
 
     fn learn(&mut self, machine: usize, roster: u8, flaw: Option<Flaw>) {
@@ -131,6 +160,7 @@ impl World {
         let (own, roster) = (self.seat(machine, machine).unwrap(), self.roster(machine));
         let mut disk = Disk {
             standings: [In; 3],
+            is_behind_partner: false,
             ..self.disk(machine)
         };
         for &partner in answered {
@@ -146,6 +176,7 @@ impl World {
             disk,
             runs: true,
             is_suspect: false,
+            has_lost_touch: self.machines[machine].has_lost_touch && out.is_some(),
         };
     }
 }
@@ -182,10 +213,11 @@ impl Steps {
             self.add(!world.has_lost_a_disk, |it| {
                 it.machines[one] = Machine {
                     disk,
-                    runs: false,
                     is_suspect: true,
+                    runs: false,
+                    ..it.machines[one]
                 };
-                it.count_lost_disk();
+                (it.copy, it.has_lost_a_disk) = (None, true);
             });
         }
         let newest = world.rosters[usize::from(world.newest)];
@@ -214,28 +246,50 @@ impl Steps {
         };
         let third = 3 - seat - partner;
         let (ours, word) = (own.disk.standings[third], theirs.disk.standings[third]);
-        // The voter that is done without may have the partner out, so its disk is then an old one.
         let (gone, is_refused) = (
             world.roster(one)[third].0,
             own.disk.standings[partner] != In,
         );
-        self.add(is_refused && !world.has_lost_a_disk, |it| {
+        // The operator vouches only for sound disks, and only for the runs that have them.
+        let has_consent =
+            !own.is_suspect && !theirs.is_suspect || flaw == Some(Flaw::ConsentOutlivesRun);
+        // A stand-in. The voter that is done without may go on having the partner out.
+        let is_lost_disk = world.scope == Scope::Spare;
+        self.add(is_refused && is_lost_disk && !world.has_lost_a_disk, |it| {
             it.machines[one].disk.standings[partner] = In;
-            if flaw != Some(Flaw::AbsentDiskCountsAsSound) {
-                it.count_lost_disk();
-            }
+            (it.copy, it.has_lost_a_disk) = (None, true);
+        });
+        self.add(is_refused && !is_lost_disk && has_consent, |it| {
+            it.machines[one].disk.standings[partner] = In;
+            let gone = &mut it.machines[usize::from(gone)];
+            gone.has_lost_touch |=
+                gone.disk.standings[partner] == Out && flaw != Some(Flaw::StandInDoesNotWait);
+            it.copy.take_if(|(owner, copy)| {
+                let is_untraceable = copy.standings[partner] == Out && !copy.is_behind_partner;
+                usize::from(*owner) == one
+                    && is_untraceable
+                    && flaw != Some(Flaw::CopyLeavesNoTrace)
+            });
+        });
+        let has_agreed = |it| {
+            matches!(it, Leaving | Out) || it == Returning && flaw == Some(Flaw::AnyRefusalCounts)
+        };
+        let is_in_touch = own.runs && theirs.runs && ours == Out && has_agreed(word);
+        self.add(is_in_touch || !own.disk.standings.contains(&Out), |it| {
+            it.machines[one].has_lost_touch = false;
         });
         // A machine that is down allows no step that a running one does not, so a restart is one step.
         let absent = world.disk(gone.into());
         self.add(absent.roster == own.disk.roster, |it| {
             it.recover(one, &[partner, third], None);
         });
-        self.add(word == Out && (theirs.runs || ours == Out), |it| {
+        let is_vouched_for =
+            theirs.runs && (!theirs.has_lost_touch || flaw == Some(Flaw::PartnerAlwaysVouches));
+        let is_trusted = (ours == Out || theirs.runs && has_agreed(ours))
+            && (!own.disk.is_behind_partner || flaw == Some(Flaw::ShortLogIsTrusted));
+        self.add(word == Out && (is_vouched_for || is_trusted), |it| {
             it.recover(one, &[partner], Some(third));
         });
-        // The operator vouches only for sound disks, and only for the runs that have them.
-        let has_consent =
-            !own.is_suspect && !theirs.is_suspect || flaw == Some(Flaw::ConsentOutlivesRun);
         self.add(has_consent && !is_refused, |it| {
             it.recover(one, &[partner], None)
         });
@@ -259,7 +313,8 @@ impl Steps {
             .unwrap();
         let is_ready =
             world.disk(spare).roster == own.disk.roster || flaw == Some(Flaw::SpareHasOldRoster);
-        let is_due = is_ready && are_linked && usize::from(world.newest) + 1 < ROSTERS;
+        let has_room = world.scope != Scope::StandIns && usize::from(world.newest) + 1 < ROSTERS;
+        let is_due = is_ready && are_linked && has_room;
         // The founders are alike, so the first to be replaced is the third.
         self.add(is_due && (third == 2 || world.newest > 0), |it| {
             it.commit([one, other]);
@@ -274,9 +329,9 @@ impl Steps {
 }
 
 /// Returns how many states there are, or the shortest way to a lost commit.
-fn explore(flaw: Option<Flaw>) -> Result<usize, String> {
-    let mut reached = vec![(World::founded(), None)];
-    let mut seen = HashSet::from_iter([World::founded()]);
+fn explore(scope: Scope, flaw: Option<Flaw>) -> Result<usize, String> {
+    let mut reached = vec![(World::founded(scope), None)];
+    let mut seen = HashSet::from_iter([World::founded(scope)]);
     for at in 0.. {
         let Some(&(from, _)) = reached.get(at) else {
             break;
@@ -300,10 +355,21 @@ fn explore(flaw: Option<Flaw>) -> Result<usize, String> {
     Ok(reached.len())
 }
 
+fn assert_no_loss(scope: Scope) {
+    let states = explore(scope, None).unwrap_or_else(|way| panic!("a commit is lost:{way}"));
+    println!("{states} states");
+}
+
 #[test]
 fn no_order_of_events_loses_a_commit() {
-    let states = explore(None).unwrap_or_else(|way| panic!("a commit is lost:{way}"));
-    println!("{states} states");
+    assert_no_loss(Scope::Spare);
+    assert_no_loss(Scope::StandIns);
+}
+
+#[test]
+#[ignore = "23 million states take minutes and several GB"]
+fn no_order_of_stand_ins_and_changes_of_seat_loses_a_commit() {
+    assert_no_loss(Scope::All);
 }
 
 #[test]
@@ -314,8 +380,16 @@ fn each_rule_is_needed() {
         Flaw::SpareSkipsRestartRule,
         Flaw::SpareHasOldRoster,
         Flaw::ConsentOutlivesRun,
-        Flaw::AbsentDiskCountsAsSound,
     ] {
-        assert!(explore(Some(flaw)).is_err(), "{flaw:?}");
+        assert!(explore(Scope::Spare, Some(flaw)).is_err(), "{flaw:?}");
+    }
+    for flaw in [
+        Flaw::StandInDoesNotWait,
+        Flaw::PartnerAlwaysVouches,
+        Flaw::ShortLogIsTrusted,
+        Flaw::AnyRefusalCounts,
+        Flaw::CopyLeavesNoTrace,
+    ] {
+        assert!(explore(Scope::StandIns, Some(flaw)).is_err(), "{flaw:?}");
     }
 }

@@ -56,6 +56,37 @@ fn an_edge_stops_rather_than_join_two_histories() {
     }
 }
 
+/// As when disks lose synced writes in a power cut, or two go back beside a voter that had stopped.
+#[test]
+fn voters_whose_disks_end_before_an_edges_commit_of_their_last_term_wait_for_consent() {
+    for seed in 0..12 {
+        let mut cluster = Cluster::new(seed, Tuning::default(), 1);
+        if seed % 2 == 1 {
+            cluster.kill(cluster.roles()[1]);
+            cluster.round_trip(FIRST_EDGE);
+        }
+        let disks = VOTERS.map(|voter| cluster.machine(voter).disk.copy());
+        let referee = cluster.referee.clone();
+        cluster.round_trip(FIRST_EDGE);
+        if seed % 4 == 2 {
+            pass_terms(&mut cluster, 2);
+        }
+        for (voter, disk) in VOTERS.into_iter().zip(disks) {
+            cluster.cut_power(voter);
+            cluster.machine(voter).disk = disk;
+        }
+        cluster.run(ms(100 * seed + 10));
+        cluster.referee = referee;
+        VOTERS.into_iter().for_each(|voter| cluster.start(voter));
+        assert_nobody_serves(&mut cluster);
+
+        cluster.machine(FIRST_EDGE).may_stop = true;
+        let accepted = VOTERS.map(|voter| cluster.command(voter, Command::AcceptLoss));
+        assert!(accepted.contains(&Ok(())), "seed {seed}");
+        cluster.round_trip(1);
+    }
+}
+
 /// The edge is paused just after a call has gone straight to the primary.
 #[test]
 fn an_edges_call_in_the_erased_history_does_not_run_in_the_new_one() {
@@ -329,6 +360,16 @@ fn a_disk_of_the_erased_history_is_kept_out_while_there_is_no_primary() {
         cluster.machine(3).disk = erased;
         cluster.machine(3).may_stop = true;
         cluster.start(3);
+        // A voter that never stopped may serve the current history until it hears from that disk.
+        cluster.run_until(ms(5), "word from voter 3", |cluster| {
+            assert!(
+                !restarted
+                    .iter()
+                    .chain(&[3])
+                    .any(|it| cluster.is_serving(*it))
+            );
+            !cluster.is_serving(1) && !cluster.is_serving(2)
+        });
         assert_nobody_serves(&mut cluster);
         assert_does_not_win(&cluster, restarted);
         if restarts_all {

@@ -1,6 +1,6 @@
 //! Two voters go on soon after the third has gone: after a clean stop, or on an operator's word.
 
-use worldkeep_cluster::{Command, CommandError, Fatal, Tuning, VoterId};
+use worldkeep_cluster::{Command, CommandError, Tuning, VoterId};
 use worldkeep_log::MemoryDisk;
 
 use crate::absence::{assert_waits, pair_and_third, restart_from};
@@ -166,53 +166,78 @@ fn an_edge_that_shows_the_operator_wrong_holds_the_two_up() {
     assert_eq!(cluster.leader(), None);
 }
 
-/// The voter that was gone still has the stand-in out, and so vouches for the old disk.
+type Fault = fn(&mut Cluster, Name);
+
+/// The voter that was gone still has the stand-in out, and only the lost disk knew better.
 #[test]
-fn an_old_disk_after_a_stand_in_loses_nothing_or_the_stand_in_says_so() {
-    type Fault = fn(&mut Cluster, Name);
-    let absences: [Option<Fault>; 3] = [None, Some(Cluster::isolate), Some(Cluster::cut_power)];
-    for (seed, absence) in (0..9).zip(absences.into_iter().cycle()) {
-        let (mut cluster, [stays, gone, stand_in]) = pair_and_third(seed);
+fn a_disk_that_is_lost_after_a_stand_in_waits_for_the_stand_in() {
+    let pause: Fault = |cluster, voter| cluster.pause(voter, cluster.now + ms(600_000));
+    let absences = [Cluster::isolate, Cluster::cut_power, pause];
+    for seed in 0..24 {
+        let (mut cluster, [mut stays, mut gone, stand_in]) = pair_and_third(seed);
+        if seed / 12 == 1 {
+            (stays, gone) = (gone, stays);
+        }
+        let disk = match seed / 6 % 2 {
+            0 => cluster.machine(stays).disk.copy(),
+            _ => MemoryDisk::default(),
+        };
+        cluster.round_trip(stays);
         cluster.run(ms(500));
-        let (old, records) = (
-            cluster.machine(stays).disk.copy(),
-            cluster.referee.records(),
-        );
-        cluster.cut_power(gone);
-        cluster.run(ms(1_500));
         cluster.network.cuts.clear();
+        absences[seed as usize % 3](&mut cluster, gone);
         follow_advice(&mut cluster, [stays, stand_in], gone);
         cluster.round_trip(stays);
-        cluster.run(ms(500));
-        let end = cluster.status(stand_in).log_end;
-        let hash = |cluster: &mut Cluster| cluster.process(stand_in).app.committed.unwrap().hash;
-        let state = hash(&mut cluster);
 
-        if let Some(send_away) = absence {
-            send_away(&mut cluster, stand_in);
-            cluster.referee.accept_loss_after(records);
-        }
-        restart_from(&mut cluster, stays, old);
-        cluster.start(gone);
-        cluster.round_trip(stays);
-        if absence.is_none() {
-            cluster.settle();
-            continue;
-        }
         cluster.network.cuts.clear();
-        cluster.machine(stand_in).may_stop = true;
+        absences[seed as usize / 3 % 2](&mut cluster, stand_in);
+        restart_from(&mut cluster, stays, disk);
+        cluster.pause(gone, cluster.now);
+        if !cluster.is_up(gone) {
+            cluster.start(gone);
+        }
+        assert_waits(&mut cluster, stays);
+        cluster.network.cuts.clear();
         if !cluster.is_up(stand_in) {
             cluster.start(stand_in);
         }
-        cluster.run(ms(8_000));
-        if cluster.is_up(stand_in) {
-            assert!(cluster.status(stays).erased.is_some());
-            assert!(!cluster.is_serving(stand_in));
-            // One that never stopped may have been elected, which adds an entry.
-            assert!(cluster.status(stand_in).log_end == end || hash(&mut cluster) == state);
-        } else {
-            let fatal = &cluster.machine(stand_in).fatal;
-            assert_eq!(*fatal, Some(Fatal::DiskOfOtherHistory));
-        }
+        cluster.settle();
     }
+}
+
+/// The disk is lost at the stand-in's first commit, and the absent voter is back at once.
+#[test]
+fn no_voter_stands_in_while_the_absent_one_would_vouch_for_an_empty_disk() {
+    for (seed, command) in (0..).zip([Command::GoOnWithout, Command::Remove]) {
+        let (mut cluster, [stays, gone, stand_in]) = pair_and_third(seed);
+        cluster.network.cuts.clear();
+        cluster.isolate(gone);
+        cluster.run(ms(2_100));
+        for voter in [stays, stand_in] {
+            cluster.command(voter, command(VoterId(gone))).unwrap();
+        }
+        assert!(waits_for(&cluster, stays).contains("stands in"));
+        cluster.round_trip(stays);
+        cluster.network.cuts.clear();
+        cluster.isolate(stand_in);
+        restart_from(&mut cluster, stays, MemoryDisk::default());
+        assert_waits(&mut cluster, stays);
+    }
+}
+
+#[test]
+fn one_of_a_pair_that_was_away_for_long_needs_an_operator_only_if_its_disk_is_lost() {
+    let (mut cluster, [primary, standby, out]) = pair_and_third(7);
+    cluster.cut_power(primary);
+    cluster.run(ms(15_000));
+    cluster.start(primary);
+    assert!(cluster.round_trip(primary) < ms(1_500));
+
+    cluster.cut_power(standby);
+    cluster.run(ms(15_000));
+    restart_from(&mut cluster, standby, MemoryDisk::default());
+    follow_advice(&mut cluster, [primary, standby], out);
+    cluster.round_trip(standby);
+    cluster.network.cuts.clear();
+    cluster.settle();
 }
