@@ -2,6 +2,7 @@
 //!
 //! Each transaction's tag says what caused it, which lets the model repeat it.
 
+use worldkeep_module::http::Request;
 use worldkeep_module::prelude::*;
 use worldkeep_schema::Codec;
 
@@ -87,7 +88,12 @@ pub enum Step {
     StartTicking,
     /// Starts a job that pays every account one coin.
     Sweep,
-    /// Touches a row, a counter, a timer and an event, and then fails.
+    /// Makes an HTTP request, whose answer pays one coin. No two have the same number, and none has 0.
+    Order {
+        order: u64,
+        retry_seconds: u64,
+    },
+    /// Touches a row, a counter, a timer, an event and an HTTP request, and then fails.
     Spoil {
         panics: bool,
     },
@@ -111,6 +117,10 @@ pub(crate) enum Tag {
     },
     SweepEnded {
         pass: u64,
+    },
+    Delivered {
+        order: u64,
+        status: Option<u16>,
     },
     Connected {
         player: u8,
@@ -213,6 +223,10 @@ macro_rules! edition {
                         cx.at(cx.now(), &Sweep { pass, began: cx.now(), $($extra: RANK)? });
                         return Ok(pass);
                     }
+                    Step::Order { order, retry_seconds } => {
+                        let request = Request::post("https://shop.example").body(order.to_bytes());
+                        cx.fetch(request.retry_for(Duration::from_secs(retry_seconds)), &Deliver { order })?;
+                    }
                     Step::Spoil { panics } => spoil(cx, panics)?,
                 }
                 Ok(0)
@@ -237,6 +251,7 @@ macro_rules! edition {
                 take_step(cx, Step::Light { delay_millis: 0 })?;
                 take_step(cx, Step::Douse)?;
                 take_step(cx, Step::Shout { text: "spoilt".into() })?;
+                take_step(cx, Step::Order { order: 0, retry_seconds: 0 })?;
                 assert!(!panics, "spoilt");
                 reject!("spoilt")
             }
@@ -255,6 +270,14 @@ macro_rules! edition {
                 let due = cx.timer().ok_or("not a timer")?.due;
                 cx.set_tag(Tag::Ticked { due }.to_bytes());
                 assert!(!tick_fails(due), "a bad tick");
+                credit(cx, 0, 1)
+            }
+
+            #[call(timer)]
+            fn deliver(cx: &Context, order: u64) -> Result<()> {
+                let response = cx.response().ok();
+                assert!(response.as_ref().is_none_or(|it| it.body == order.to_bytes()));
+                cx.set_tag(Tag::Delivered { order, status: response.map(|it| it.status) }.to_bytes());
                 credit(cx, 0, 1)
             }
 
@@ -303,7 +326,7 @@ macro_rules! edition {
 
             module! {
                 tables: [Account, Owner, Item, Fuse, Shout],
-                calls: [Play, Burn, Tick, Sweep, EndSweep],
+                calls: [Play, Burn, Tick, Sweep, EndSweep, Deliver],
                 init: found,
                 migrate: celebrate,
                 connect: arrive,

@@ -169,6 +169,11 @@ impl Simulation {
             "passes have not ended: {:?}",
             model.sweeps
         );
+        let unanswered = model.orders.iter().find(|(_, is_answered)| !**is_answered);
+        wait_until!(
+            unanswered.is_none(),
+            "an order has no answer: {unanswered:?}"
+        );
         for identity in 1..IDENTITIES {
             let is_here = self
                 .present_players()

@@ -23,6 +23,8 @@ pub(crate) struct Scenario {
     pub faults_from_start: bool,
     /// Whether voters stay away until they are out, for which a short silence is then enough.
     pub has_absences: bool,
+    /// Whether the run ends with a voter that was out standing in for another.
+    pub has_stand_in: bool,
     pub action_gap_max: Duration,
     pub turn_delay_max: Duration,
     pub network_delay_max: Duration,
@@ -52,6 +54,7 @@ impl Scenario {
             fault_length_max: millis(agenda.pick(&[300, 1_500, 5_000])),
             faults_from_start: agenda.one_in(6),
             has_absences: agenda.one_in(5),
+            has_stand_in: false,
             action_gap_max: millis(agenda.pick(&[100, 200, 400, 1_500])),
             turn_delay_max: Duration::from_micros(agenda.pick(&[20, 300, 3_000])),
             network_delay_max: Duration::from_micros(agenda.pick(&[200, 2_000, 15_000])),
@@ -70,6 +73,16 @@ impl Scenario {
             scenario.add_absences();
         }
         scenario
+    }
+
+    pub fn add_stand_in(&mut self) {
+        self.has_stand_in = true;
+        self.node.cluster.tuning.vouch_time = millis(6_000);
+        if !self.has_absences {
+            self.add_absences();
+        }
+        // Without any fault in the list, an election would count as a failure.
+        self.faults.push(Fault::Kill);
     }
 
     pub fn add_absences(&mut self) {

@@ -8,7 +8,10 @@ use worldkeep_schema::{Moment, Offset};
 
 use crate::agenda::{Agenda, Event, millis};
 use crate::check::{Oracle, Verdict, broken, check};
-use crate::faults::{FIRST_SPARE, FIRST_SPARE_SEED, FaultEvent, Faults, Operator};
+use crate::faults::{
+    FIRST_ONE_VOTER_SEED, FIRST_SPARE, FIRST_SPARE_SEED, FIRST_STAND_IN_SEED, FaultEvent, Faults,
+    Operator,
+};
 use crate::machines::{Connection, Machine, MachineEvent, Network, VOTER_MACHINES};
 use crate::players::{Player, PlayerEvent};
 use crate::scenario::Scenario;
@@ -75,8 +78,11 @@ impl Simulation {
         if has_spare {
             scenario.add_spare();
         }
+        if (FIRST_STAND_IN_SEED..FIRST_SPARE_SEED).contains(&seed) {
+            scenario.add_stand_in();
+        }
         agenda.trace(format_args!("{scenario:?}, {surge:?}"));
-        Simulation {
+        let mut simulation = Simulation {
             surge,
             phase: Phase::Founding,
             phase_start: agenda.now,
@@ -98,7 +104,11 @@ impl Simulation {
             had_return_to_await: false,
             agenda,
             scenario,
+        };
+        if (FIRST_ONE_VOTER_SEED..FIRST_STAND_IN_SEED).contains(&seed) {
+            simulation.keep_one_voter();
         }
+        simulation
     }
 
     pub fn run(&mut self) -> Verdict {
@@ -188,6 +198,11 @@ impl Simulation {
                     }
                     return Ok(true);
                 }
+                Ok(()) if self.oracle.syncs.has_one_voter => return Ok(true),
+                Ok(()) if self.scenario.has_stand_in => {
+                    self.enter(Phase::Squall, PATIENCE);
+                    self.begin_stand_in();
+                }
                 Ok(()) if self.scenario.has_absences => {
                     self.enter(Phase::Squall, millis(6_000));
                     self.lose_voter_for_good();
@@ -223,6 +238,10 @@ impl Simulation {
             );
         }
         Ok(())
+    }
+
+    pub fn end_phase(&mut self) {
+        self.phase_end = self.agenda.now;
     }
 
     fn enter(&mut self, phase: Phase, length: Duration) {

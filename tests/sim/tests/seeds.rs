@@ -3,10 +3,15 @@
 use std::ops::Range;
 use std::process::Command;
 
-use worldkeep_sim::{FIRST_SPARE_SEED, FIRST_SURGE_SEED, Tally, run_seed, run_seeds};
+use worldkeep_sim::{
+    FIRST_ONE_VOTER_SEED, FIRST_SPARE_SEED, FIRST_STAND_IN_SEED, FIRST_SURGE_SEED, Tally, run_seed,
+    run_seeds,
+};
 
 /// If one of these stops happening, the seeds pass for the wrong reason.
 const MUST_HAPPEN: &[&str] = &[
+    "HTTP answers taken",
+    "HTTP requests sent again",
     "checkpoints saved",
     "checkpoints without room",
     "checksums taken",
@@ -63,6 +68,21 @@ fn the_fixed_seeds_with_a_spare_keep_every_promise() {
         "voters told to go on without one",
     ];
     assert_kept(FIRST_SPARE_SEED..FIRST_SPARE_SEED + 150, must_happen);
+}
+
+#[test]
+fn the_fixed_seeds_with_one_voter_keep_every_promise() {
+    let must_happen = ["HTTP requests sent again", "torn tails trimmed"];
+    assert_kept(
+        FIRST_ONE_VOTER_SEED..FIRST_ONE_VOTER_SEED + 100,
+        must_happen,
+    );
+}
+
+#[test]
+fn the_fixed_seeds_with_a_stand_in_keep_every_promise() {
+    let must_happen = ["disks lost after a stand-in"];
+    assert_kept(FIRST_STAND_IN_SEED..FIRST_STAND_IN_SEED + 40, must_happen);
 }
 
 fn assert_kept(seeds: Range<u64>, must_happen: impl IntoIterator<Item = &'static str>) {

@@ -7,6 +7,7 @@
 mod leases;
 pub(crate) mod model;
 mod oracle;
+mod shop;
 mod syncs;
 mod time;
 mod watch;
@@ -14,6 +15,7 @@ mod witness;
 
 pub(crate) use leases::Leases;
 pub(crate) use oracle::{Ask, Asks, Oracle};
+pub(crate) use shop::Shop;
 pub(crate) use syncs::{Syncs, Unsynced};
 pub(crate) use time::TimeCheck;
 pub(crate) use watch::Watch;

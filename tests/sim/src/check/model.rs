@@ -109,6 +109,8 @@ pub(crate) struct Model {
     /// How many accounts each unfinished pass has paid.
     pub sweeps: BTreeMap<u64, u32>,
     sweeps_made: u64,
+    /// Each order that a call has made, and whether it has had its answer.
+    pub orders: BTreeMap<u64, bool>,
     /// When the last tick was due, or ticking began.
     pub last_tick: Option<Timestamp>,
     /// The events of the transaction under way.
@@ -173,6 +175,7 @@ impl Model {
                 return Some(self.fuses_made);
             }
             Step::Douse => return self.fuses.pop_first().map(|_| 1),
+            Step::Order { order, .. } => _ = self.orders.insert(order, false),
             Step::StartTicking if self.last_tick.is_none() => self.last_tick = Some(now),
             Step::Sweep if self.sweeps_made < SWEEPS_MAX => {
                 self.sweeps_made += 1;
@@ -242,6 +245,15 @@ impl Model {
                     Once,
                     paid == Some(ACCOUNTS),
                     "pass {pass} ended after paying {paid:?}"
+                );
+                self.gold[0] += 1;
+            }
+            Tag::Delivered { order, .. } => {
+                let was_answered = self.orders.insert(order, true);
+                check!(
+                    Once,
+                    was_answered == Some(false),
+                    "order {order} got an answer, though it had one or was never made"
                 );
                 self.gold[0] += 1;
             }

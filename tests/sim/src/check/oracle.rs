@@ -14,7 +14,7 @@ use worldkeep_schema::{
 use worldkeep_state::{Applied, Receipt, World};
 
 use super::model::{Ending, Model, Row};
-use super::{Leases, Syncs, Verdict, broken, check};
+use super::{Leases, Shop, Syncs, Verdict, broken, check};
 use crate::Tally;
 use crate::game::{Edition, Step, Tag};
 
@@ -61,6 +61,7 @@ fn follow(world: &mut World, batch: &DurableBatch) -> Verdict<u64> {
 pub(crate) struct Oracle {
     pub syncs: Syncs,
     pub leases: Leases,
+    pub shop: Shop,
     pub model: Model,
     /// Only decodes the records; the model says what they should have been.
     pub replica: World,
@@ -85,6 +86,7 @@ impl Oracle {
         Oracle {
             syncs: Syncs::default(),
             leases: Leases::default(),
+            shop: Shop::default(),
             model: Model::default(),
             replica: World::new(),
             world_id: None,
@@ -110,7 +112,7 @@ impl Oracle {
     ) {
         let old = std::mem::replace(self, Oracle::new());
         (self.syncs, self.leases, self.asks) = (old.syncs, old.leases, old.asks);
-        (self.primaries, self.leaders) = (old.primaries, old.leaders);
+        (self.primaries, self.leaders, self.shop) = (old.primaries, old.leaders, old.shop);
         let (world_id, mut erased) = (old.world_id.expect("a world"), BTreeMap::new());
         for (batch, checksum) in old.batches.into_values() {
             if is_kept(batch.position()) {
@@ -119,6 +121,7 @@ impl Oracle {
                 erased.insert(batch.position(), checksum);
             }
         }
+        self.shop.roll_back(&self.model);
         self.erased = Some(erased);
         self.erased_end = Some(ErasedEnd {
             world: old.replica,
@@ -130,6 +133,12 @@ impl Oracle {
 
     pub fn has_rolled_back(&self) -> bool {
         self.erased.is_some()
+    }
+
+    /// Whether a rollback has erased a commit of the term in which the disks end.
+    pub fn has_cut_a_term_short(&self) -> bool {
+        let kept = self.erased_end.as_ref().map(|end| end.kept.term);
+        (self.erased.iter().flatten()).any(|(batch, _)| Some(batch.term) == kept)
     }
 
     fn erased_checksum(&self, batch: Position) -> Option<u64> {
@@ -293,6 +302,10 @@ impl Oracle {
             _ if applied.offset.is_some() => match Tag::from_bytes(applied.tag()) {
                 Ok(tag) => {
                     tally.add("timers and hooks");
+                    if let Tag::Delivered { order, status } = tag {
+                        tally.add("HTTP answers taken");
+                        self.shop.check_answer(order, status)?;
+                    }
                     self.model.happen(tag, self.replica.time())?;
                 }
                 Err(_) => broken!(

@@ -11,6 +11,7 @@ use super::{Verdict, check};
 
 #[derive(Default)]
 pub(crate) struct Syncs {
+    pub has_one_voter: bool,
     /// One bit for each machine that has ever synced the entry.
     machines: BTreeMap<Position, u32>,
     /// The first to append an entry of a term is that term's primary.
@@ -70,7 +71,7 @@ impl Syncs {
         );
         check!(
             Durable,
-            machines.count_ones() >= 2,
+            machines.count_ones() >= 2 || self.has_one_voter,
             "{position:?} was released before a standby had synced it"
         );
         Ok(())

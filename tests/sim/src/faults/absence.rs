@@ -10,7 +10,7 @@ use crate::simulation::Simulation;
 
 impl Simulation {
     /// The voters that serve, and have `absent` out.
-    fn pair_without(&self, absent: usize) -> Vec<usize> {
+    pub(super) fn pair_without(&self, absent: usize) -> Vec<usize> {
         let has_out = |voter: &usize| {
             self.status(*voter).is_some_and(|status| {
                 let mut listed = status.voters.iter();

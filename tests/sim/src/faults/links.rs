@@ -13,6 +13,14 @@ impl Simulation {
         (0..self.machines.len()).for_each(|other| self.cut_both_ways(machine, other, until));
     }
 
+    /// Isolates a machine so that nothing arrives late either.
+    pub(super) fn drop_all_messages(&mut self, machine: usize, until: Moment) {
+        for other in 0..self.machines.len() {
+            self.network.cut(machine, other, until, false);
+            self.network.cut(other, machine, until, false);
+        }
+    }
+
     pub(super) fn cut_both_ways(&mut self, one: usize, other: usize, until: Moment) {
         let holds_messages = self.agenda.one_in(2);
         self.network.cut(one, other, until, holds_messages);

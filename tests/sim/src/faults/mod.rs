@@ -8,10 +8,12 @@ mod ambush;
 mod disks;
 mod erased_disk;
 mod links;
+mod one_voter;
 mod operator;
 mod outage;
 mod rollback;
 mod spare;
+mod stand_in;
 mod twins;
 
 use std::time::Duration;
@@ -19,9 +21,11 @@ use std::time::Duration;
 use worldkeep_cluster::{Command, Role};
 use worldkeep_schema::Moment;
 
+pub use one_voter::FIRST_ONE_VOTER_SEED;
 pub(crate) use operator::Operator;
 pub(crate) use spare::FIRST_SPARE;
 pub use spare::FIRST_SPARE_SEED;
+pub use stand_in::FIRST_STAND_IN_SEED;
 
 use crate::agenda::{Event, millis};
 use crate::machines::{Death, MachineEvent, Ration, Thread};
@@ -108,6 +112,7 @@ pub(crate) enum FaultEvent {
     Gust,
     /// The next restart of a voter while this one is gone for good.
     RestartWithout(usize),
+    StandIn(stand_in::StandIn),
     Operate,
     CopyDisk,
     /// The second half of [`Fault::Amnesia`].
@@ -188,6 +193,7 @@ impl Simulation {
             FaultEvent::RestartWithout(gone) if self.phase == Phase::Squall => {
                 self.restart_without(gone)
             }
+            FaultEvent::StandIn(it) if self.phase == Phase::Squall => self.advance_stand_in(it),
             FaultEvent::Forget { primary, standby } if storms => self.forget(primary, standby),
             FaultEvent::Strike { fault, machine } if storms => {
                 let length = self.agenda.span(millis(300));
@@ -204,6 +210,7 @@ impl Simulation {
             FaultEvent::Next
             | FaultEvent::Gust
             | FaultEvent::RestartWithout(_)
+            | FaultEvent::StandIn(_)
             | FaultEvent::Forget { .. }
             | FaultEvent::Strike { .. }
             | FaultEvent::RollBack(_)

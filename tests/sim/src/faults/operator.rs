@@ -141,7 +141,8 @@ impl Simulation {
         }
     }
 
-    /// Two voters that start without the third heed an edge of the erased history. No other wait gets consent.
+    /// Voters heed an edge of the erased history if two start without the third, or if their disks end
+    /// before its last commit of their last term. No other wait gets consent.
     fn consent_to_rollback(&mut self) {
         for voter in self.operator.voters {
             let Some(status) = self.status(voter) else {
@@ -155,7 +156,9 @@ impl Simulation {
             {
                 waits[voter] += LOOK_PERIOD;
             }
-            if words.contains("knows of entries") && waits.iter().any(|it| *it >= PAIR_WAIT_MIN) {
+            let has_cause =
+                waits.iter().any(|it| *it >= PAIR_WAIT_MIN) || self.oracle.has_cut_a_term_short();
+            if words.contains("knows of entries") && has_cause {
                 self.command(voter, Command::AcceptLoss);
             }
         }

@@ -2,6 +2,7 @@
 
 mod datagrams;
 mod deadlines;
+mod http;
 mod network;
 mod process;
 mod ration;
@@ -15,9 +16,10 @@ use bytes::Bytes;
 use worldkeep_cluster::{Member, Peer, VoterId};
 use worldkeep_log::{MemoryDisk, Storage};
 use worldkeep_logic::NativeCompiler;
-use worldkeep_parts::{Authenticator, Parts, SignedIn};
+use worldkeep_parts::{Authenticator, Parts, SignedIn, ToWriter};
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Principal, Timestamp};
+use worldkeep_writer::{AttemptId, AttemptResult};
 
 pub(crate) use network::{Distance, Network, Weather};
 pub(crate) use process::{Process, Thread};
@@ -51,6 +53,10 @@ pub(crate) enum MachineEvent {
     LinkLost {
         boot: u64,
         peer: Peer,
+    },
+    AttemptEnded {
+        boot: u64,
+        ending: Box<(AttemptId, AttemptResult)>,
     },
     Socket {
         connection: usize,
@@ -165,7 +171,14 @@ impl Simulation {
             MachineEvent::Socket { connection, event } => {
                 self.socket_event(machine, connection, event)
             }
-            MachineEvent::Stop { .. } | MachineEvent::LinkLost { .. } => {}
+            MachineEvent::AttemptEnded { boot, ending } if self.boot(machine) == Some(boot) => self
+                .post_to(
+                    machine,
+                    worldkeep_parts::Mail::Writer(ToWriter::AttemptEnded(ending)),
+                ),
+            MachineEvent::Stop { .. }
+            | MachineEvent::LinkLost { .. }
+            | MachineEvent::AttemptEnded { .. } => {}
         }
         Ok(())
     }

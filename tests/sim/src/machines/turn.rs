@@ -122,7 +122,7 @@ impl Simulation {
         match mail {
             Mail::Link(link) => self.use_link(machine, link),
             Mail::Fatal(message) => self.exit(machine, &message)?,
-            Mail::Attempt(_) => unreachable!("no simulated game makes an HTTP request"),
+            Mail::Attempt(attempt) => self.attempt(machine, *attempt)?,
             Mail::Reply { token, result } => self.replied(token, result),
             Mail::ModuleLog(_) | Mail::Trace(_) => {}
             mail => self.post_to(machine, mail),

@@ -245,6 +245,10 @@ fn draw_step(agenda: &mut Agenda, ticks: bool) -> Step {
         },
         17 if ticks => Step::StartTicking,
         18 => Step::Sweep,
+        19 => Step::Order {
+            order: agenda.random.u64(1..),
+            retry_seconds: agenda.pick(&[0, 2, 3_600]),
+        },
         _ => Step::Pay {
             to: account,
             amount: agenda.random.u64(..80),

@@ -1,0 +1,53 @@
+//! The web service that the game orders from, and what it has seen.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::model::Model;
+use super::{Verdict, check};
+
+#[derive(Default)]
+pub(crate) struct Shop {
+    /// By order: the idempotency key, and how many attempts have come.
+    attempts: BTreeMap<u64, (String, u32)>,
+    orders_by_key: BTreeMap<String, u64>,
+    /// Each order with the status that an attempt of it ended in, or none for an error.
+    endings: BTreeSet<(u64, Option<u16>)>,
+}
+
+impl Shop {
+    /// Returns how many attempts the order has had.
+    pub fn receive(&mut self, order: u64, key: &str, model: &Model) -> Verdict<u32> {
+        check!(
+            Durable,
+            model.orders.contains_key(&order),
+            "order {order} was sent, but its call is not durable"
+        );
+        let (first_key, count) = self.attempts.entry(order).or_insert((key.into(), 0));
+        let first_order = *self.orders_by_key.entry(key.into()).or_insert(order);
+        check!(
+            Once,
+            first_key == key && first_order == order,
+            "order {order} had the key {first_key}, and now has that of order {first_order}: {key}"
+        );
+        *count += 1;
+        Ok(*count)
+    }
+
+    pub fn end_attempt(&mut self, order: u64, status: Option<u16>) {
+        self.endings.insert((order, status));
+    }
+
+    pub fn check_answer(&self, order: u64, status: Option<u16>) -> Verdict {
+        check!(
+            Atomic,
+            self.endings.contains(&(order, status)),
+            "order {order} got the answer {status:?}, in which no attempt of it ended"
+        );
+        Ok(())
+    }
+
+    /// A call that was erased may run again, and then makes a new request.
+    pub fn roll_back(&mut self, kept: &Model) {
+        (self.attempts).retain(|order, _| kept.orders.contains_key(order));
+    }
+}
