@@ -1,13 +1,14 @@
 //! The node, its clients, and the wires between them.
 
-use crate::node::{Node, is_of_player};
-use crate::{Options, TestWorld};
+use crate::Options;
+use crate::node::Node;
+use crate::tokens::is_of_player;
 use std::collections::BTreeMap;
 use worldkeep_client::{
     Client, Config, DynamicRow, Effect, Event, Finished, QueryError, QueryRows, Status, Ticket,
 };
 use worldkeep_schema::{Clock, Moment};
-use worldkeep_sessions::{ConnectionId, Sent, Sockets};
+use worldkeep_sessions::{ConnectionSlot, Sent, Sockets};
 
 /// Far more than any exchange takes, or a job over millions of rows.
 const TURNS_MAX: usize = 1_000_000;
@@ -16,7 +17,7 @@ pub(crate) struct Stage {
     pub node: Node,
     pub seats: Vec<Seat>,
     /// Of the connections that have no seat.
-    bare: Wires,
+    pub bare: Wires,
 }
 
 pub(crate) struct Seat {
@@ -26,7 +27,7 @@ pub(crate) struct Seat {
     pub is_cut_off: bool,
     /// While set, it hears the world but sends nothing.
     pub is_stalled: bool,
-    connection: Option<ConnectionId>,
+    connection: Option<ConnectionSlot>,
 }
 
 /// What a client was told, until the test takes it.
@@ -40,10 +41,10 @@ pub(crate) struct Inbox {
 
 /// What the node did to each connection in one turn. `None` closes it.
 #[derive(Default)]
-struct Wires(BTreeMap<ConnectionId, Vec<Option<Vec<u8>>>>);
+pub(crate) struct Wires(pub BTreeMap<ConnectionSlot, Vec<Option<Vec<u8>>>>);
 
 impl Sockets for Wires {
-    fn send(&mut self, connection: ConnectionId, frame: &[u8]) -> Sent {
+    fn send(&mut self, connection: ConnectionSlot, frame: &[u8]) -> Sent {
         self.0
             .entry(connection)
             .or_default()
@@ -51,7 +52,7 @@ impl Sockets for Wires {
         Sent::Done
     }
 
-    fn close(&mut self, connection: ConnectionId) {
+    fn close(&mut self, connection: ConnectionSlot) {
         self.0.entry(connection).or_default().push(None);
     }
 }
@@ -118,64 +119,10 @@ impl Stage {
     pub fn cut_off(&mut self, seat: usize) {
         let seat = &mut self.seats[seat];
         if let Some(connection) = seat.connection {
-            self.node.shard.disconnected(connection);
+            self.node.group.disconnected(connection);
         }
         seat.receive(self.node.network, None);
         seat.is_cut_off = true;
-    }
-}
-
-/// A connection to the node with no client, for tests of other SDKs.
-pub struct BareConnection<'a>(&'a TestWorld, ConnectionId);
-
-impl TestWorld {
-    #[doc(hidden)]
-    pub fn bare_connection(&self) -> BareConnection<'_> {
-        let stage = &mut *self.stage.borrow_mut();
-        let connection = stage.node.shard.connected(stage.node.network);
-        stage.bare.0.insert(connection, Vec::new());
-        BareConnection(self, connection)
-    }
-}
-
-impl BareConnection<'_> {
-    pub fn send(&self, message: &[u8]) {
-        let stage = &mut *self.0.stage.borrow_mut();
-        let (now, wall) = (stage.node.network, stage.node.game.wall);
-        if self.is_open(stage) {
-            stage
-                .node
-                .shard
-                .received(Clock { now, wall }, self.1, message);
-            stage.settle();
-        }
-    }
-
-    /// The next frame, or `Some(None)` from when the node has closed the connection.
-    pub fn receive(&self) -> Option<Option<Vec<u8>>> {
-        let mut stage = self.0.stage.borrow_mut();
-        let waiting = stage.bare.0.get_mut(&self.1)?;
-        Some(
-            waiting
-                .first()?
-                .is_some()
-                .then(|| waiting.remove(0))
-                .flatten(),
-        )
-    }
-
-    fn is_open(&self, stage: &Stage) -> bool {
-        stage.bare.0[&self.1].last() != Some(&None)
-    }
-}
-
-impl Drop for BareConnection<'_> {
-    fn drop(&mut self) {
-        let stage = &mut *self.0.stage.borrow_mut();
-        if self.is_open(stage) {
-            stage.node.shard.disconnected(self.1);
-        }
-        stage.bare.0.remove(&self.1);
     }
 }
 
@@ -196,7 +143,7 @@ impl Seat {
             busy = true;
             match (effect, self.connection) {
                 (Effect::Connect { .. }, _) => {
-                    self.connection = Some(node.shard.connected(now));
+                    self.connection = Some(node.group.connected(now));
                     self.client.connected(now);
                 }
                 (Effect::Send(message), Some(connection)) => {
@@ -204,10 +151,10 @@ impl Seat {
                         now,
                         wall: node.game.wall,
                     };
-                    node.shard.received(clock, connection, &message);
+                    node.group.received(clock, connection, &message);
                 }
                 (Effect::Disconnect, Some(connection)) => {
-                    node.shard.disconnected(connection);
+                    node.group.disconnected(connection);
                     self.connection = None;
                 }
                 (Effect::Send(_) | Effect::Disconnect, None) => {}

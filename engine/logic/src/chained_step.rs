@@ -5,11 +5,11 @@
 //! is served here, and gets one row. The module takes a short scan for the end of its pass, so the
 //! timer for the next step is set here too.
 
-use crate::bridge::Fault;
-use crate::walk::Walk;
+use crate::fault::Fault;
+use crate::job_walk::JobWalk;
 use std::time::Duration;
 use worldkeep_schema::{Access, CallDef, CallId, Codec, Field, Reader, Timestamp, Type};
-use worldkeep_state::{Place, Table, Transaction, World};
+use worldkeep_state::{JobCursor, Table, Transaction, World};
 
 /// What such a module waits after all the rows of a step.
 const PAUSE: Duration = Duration::from_millis(1);
@@ -35,14 +35,14 @@ fn split_arguments<'a>(call: &CallDef, arguments: &'a [u8]) -> Result<(&'a [u8],
 }
 
 /// A job whose steps have one row sets the next timer itself. If these are that timer's arguments,
-/// this returns them with the [whole place](Walk::whole_place).
+/// this returns them with the [whole place](JobWalk::whole_place).
 pub(crate) fn with_whole_place(
     world: &World,
     call: CallId,
     arguments: &[u8],
-    walk: &Walk,
+    walk: &JobWalk,
 ) -> Option<Vec<u8>> {
-    if *walk == Walk::Idle {
+    if *walk == JobWalk::Idle {
         return None;
     }
     let (own, place) =
@@ -61,7 +61,7 @@ pub(crate) struct ShortenedStep {
 impl ShortenedStep {
     #[cold]
     pub(crate) fn new(rows_wanted: u32, table: &Table, index: usize, row: &[u8]) -> Self {
-        let place = Place::values_of(table, index, row);
+        let place = JobCursor::values_of(table, index, row);
         ShortenedStep { rows_wanted, place }
     }
 

@@ -4,27 +4,27 @@
 //! ordered index gives that by its keys. A table and a hash index move rows only to lower positions,
 //! so they are read from the last to the first.
 
-use crate::Snapshot;
+use crate::WorldAt;
+use crate::access_path::{AccessPath, Sought};
 use crate::budget::work;
-use crate::hints::Progress;
+use crate::hints::HintProgress;
 use crate::ordered::Ties;
 use crate::partners::Known;
-use crate::route::{Route, Sought};
-use crate::sieve::Sieve;
-use crate::stored::KeyRange;
-use crate::written::Written;
+use crate::row_test::RowTest;
+use crate::stored_rows::KeyRange;
+use crate::written_rows::WrittenRows;
 use std::ops::Bound::{Excluded, Included};
-use worldkeep_query::{Filter, HashKey, Link, Order, Table};
+use worldkeep_query::{Filter, HashKey, Order, SemiJoin, Table};
 use worldkeep_store::SlotId;
 
 /// It holds only until the schema changes.
-pub(crate) struct Cursor {
+pub(crate) struct ScanCursor {
     filter: Filter,
-    has_passed_links: bool,
+    has_passed_semi_joins: bool,
     /// The last is read first.
     rests: Vec<Rest>,
     /// Set while it reads an index that may lose rows to a hint.
-    refiled: Option<Progress>,
+    refiled: Option<HintProgress>,
 }
 
 /// Rows that are yet to be met.
@@ -48,32 +48,32 @@ enum Rest {
     },
 }
 
-impl Cursor {
-    /// `links` are those of the filter's selection. With `first`, it meets the first rows in that
+impl ScanCursor {
+    /// `semi_joins` are those of the filter's selection. With `first`, it meets the first rows in that
     /// order early if an index allows it. It then also returns which rows may come in any order.
     pub fn new(
-        snapshot: Snapshot,
-        (filter, links): (Filter, &[Link]),
+        world_at: WorldAt,
+        (filter, semi_joins): (Filter, &[SemiJoin]),
         first: Option<(&Order, usize)>,
-    ) -> (Cursor, Option<Ties>) {
-        snapshot.budget.spend(work::LOOKUP);
-        let (mut rests, mut refiled, mut ties, mut has_passed_links) =
+    ) -> (ScanCursor, Option<Ties>) {
+        world_at.budget.spend(work::LOOKUP);
+        let (mut rests, mut refiled, mut ties, mut has_passed_semi_joins) =
             (Vec::new(), None, None, false);
-        if let Some(sought) = snapshot.seek(&filter, links) {
-            let walk = first.and_then(|first| snapshot.best_walk(&sought, first));
-            let (route, descending) = (walk.as_ref()).map_or_else(
+        if let Some(sought) = world_at.seek(&filter, semi_joins) {
+            let walk = first.and_then(|first| world_at.best_walk(&sought, first));
+            let (access, descending) = (walk.as_ref()).map_or_else(
                 || (sought.narrowest(), false),
-                |it| (it.route, it.descending),
+                |it| (it.access, it.descending),
             );
-            rests.push(Rest::of(&sought, route, descending));
-            refiled = route
+            rests.push(Rest::of(&sought, access, descending));
+            refiled = access
                 .is_flagged()
-                .then(|| snapshot.refiling_progress(&filter));
-            (ties, has_passed_links) = (walk.map(|it| it.ties), sought.has_passed_links);
+                .then(|| world_at.refiling_progress(&filter));
+            (ties, has_passed_semi_joins) = (walk.map(|it| it.ties), sought.has_passed_semi_joins);
         }
-        let cursor = Cursor {
+        let cursor = ScanCursor {
             filter,
-            has_passed_links,
+            has_passed_semi_joins,
             rests,
             refiled,
         };
@@ -97,63 +97,63 @@ impl Cursor {
     /// Appends those that pass of about the next `count` rows, and were not `written`.
     pub fn read<'a>(
         &mut self,
-        snapshot: Snapshot<'a, '_>,
-        (links, known, written): (&[Link], &mut Known, &Written),
+        world_at: WorldAt<'a, '_>,
+        (semi_joins, known, written): (&[SemiJoin], &mut Known, &WrittenRows),
         (count, out): (usize, &mut Vec<&'a [u8]>),
     ) {
         let Some(rest) = self.rests.last_mut() else {
-            return self.turn_to_unfiled(snapshot, links);
+            return self.turn_to_unfiled(world_at, semi_joins);
         };
         if let Rest::Unique = rest {
             self.rests.clear();
-            let table = snapshot.catalog.table(self.filter.table);
-            snapshot.for_each_linked((&self.filter, links), known, |row| {
+            let table = world_at.catalog.table(self.filter.table);
+            world_at.for_each_joined((&self.filter, semi_joins), known, |row| {
                 out.extend((!written.has(table, row)).then_some(row));
                 true
             });
             return;
         }
-        let (mut sought, mut met) = (snapshot.seek_without_links(&self.filter), Vec::new());
-        sought.has_passed_links = self.has_passed_links;
+        let (mut sought, mut met) = (world_at.seek_without_semi_joins(&self.filter), Vec::new());
+        sought.has_passed_semi_joins = self.has_passed_semi_joins;
         let is_by_unique_key = matches!(rest, Rest::Group { index: None, .. });
         if rest.read((sought.table, sought.stored), count, &mut met) {
             self.rests.pop();
         }
-        let mut sieve = Sieve::new(snapshot, (&sought, None), (&self.filter, links));
-        (sieve.known, sieve.is_by_unique_key) = (std::mem::take(known), is_by_unique_key);
+        let mut row_test = RowTest::new(world_at, (&sought, None), (&self.filter, semi_joins));
+        (row_test.known, row_test.is_by_unique_key) = (std::mem::take(known), is_by_unique_key);
         for row in met {
             match written.has(sought.table, row) {
-                true => _ = snapshot.budget.spend(usize::from(!is_by_unique_key)),
-                false => out.extend(sieve.passes(row, false).then_some(row)),
+                true => _ = world_at.budget.spend(usize::from(!is_by_unique_key)),
+                false => out.extend(row_test.passes(row, false).then_some(row)),
             }
         }
-        *known = sieve.known;
+        *known = row_test.known;
     }
 
-    fn turn_to_unfiled(&mut self, snapshot: Snapshot, links: &[Link]) {
+    fn turn_to_unfiled(&mut self, world_at: WorldAt, semi_joins: &[SemiJoin]) {
         let Some(progress) = self.refiled.take() else {
             return;
         };
-        match snapshot.unfiled(&self.filter, &progress) {
+        match world_at.unfiled(&self.filter, &progress) {
             Some(places) => (self.rests).extend(
                 places
                     .into_iter()
                     .map(|(index, key)| Rest::group(index, key)),
             ),
-            None => *self = Cursor::new(snapshot, (self.filter.clone(), links), None).0,
+            None => *self = ScanCursor::new(world_at, (self.filter.clone(), semi_joins), None).0,
         }
     }
 }
 
 impl Rest {
-    fn of(sought: &Sought, route: Route, descending: bool) -> Rest {
-        match route.path {
-            _ if route.merit.unique => Rest::Unique,
+    fn of(sought: &Sought, access: AccessPath, descending: bool) -> Rest {
+        match access.path {
+            _ if access.merit.unique => Rest::Unique,
             None => Rest::SlotsBelow(sought.stored.slot_count()),
             Some(path) if path.ordered => Rest::Range {
                 index: path.index.expect("an ordered index"),
                 columns: [&path.columns[..], &sought.table.definition().key].concat(),
-                range: sought.range(route),
+                range: sought.range(access),
                 descending,
                 past: None,
             },

@@ -1,16 +1,16 @@
 //! What an edge sends to its sources: calls, acknowledgements and progress.
 
 use super::Edge;
+use crate::apply_progress::send_progress;
 use crate::context::Context;
-use crate::inputs::{Bundle, Due};
-use crate::parts;
-use crate::trace::Station;
-use crate::uptake::send_progress;
+use crate::input_parts;
+use crate::inputs::{Bundle, DueInputs};
+use crate::trace::NodeProgress;
 use crate::wire::Report;
 
 impl Edge {
-    pub fn station(&self) -> Station {
-        Station {
+    pub fn node_progress(&self) -> NodeProgress {
+        NodeProgress {
             id: self.id.into(),
             logged: self.log.end().index,
             durable: self.log.end().index,
@@ -40,17 +40,17 @@ impl Edge {
             self.inputs.discard();
             self.direct.discard_repeats();
         }
-        let (Some(main), Some(released)) = (self.upstream.main(), self.release.released()) else {
+        let (Some(main), Some(released)) = (self.upstream.main(), self.gate.released()) else {
             self.reporter.take();
             return self.inputs.discard();
         };
         let end = self.log.end().index;
         (self.reporter).fed_at(cx.peers.arriving_at(main).unwrap_or_default());
-        self.reporter.advance(cx, &self.release, end);
+        self.reporter.advance(cx, &self.gate, end);
         let source = self.upstream.source(main).expect("it is the main one");
         let arrived_by_main = source.arrived();
         let (interval, room) = (source.call_interval(), source.uplink.room(cx));
-        let Due {
+        let DueInputs {
             mut bundles,
             mut parts,
         } = self.inputs.take_due(cx, main, interval, room);
@@ -58,7 +58,7 @@ impl Edge {
             end,
             arrived_by_main,
             released,
-            serving: self.release.is_serving(),
+            serving: self.gate.is_serving(),
             descendants: self.feed.descendants(),
             current,
             wants_copy: self.reporter.has_clients() || self.feed.children() > 0,
@@ -75,7 +75,7 @@ impl Edge {
         let repeats = self.direct.take_repeats(cx, is_packet_leaving);
         is_packet_leaving |= !repeats.is_empty();
         let progress = self.reporter.take_due(cx, is_packet_leaving);
-        let (released_bytes, no_calls) = (self.release.emitted_bytes(), &Bundle::default());
+        let (released_bytes, no_calls) = (self.gate.emitted_bytes(), &Bundle::default());
         for source in self.upstream.sources() {
             let is_main = source.peer == main;
             let report = Report { is_main, ..report };
@@ -91,7 +91,7 @@ impl Edge {
             if is_main {
                 for part in parts.drain(..) {
                     source.uplink.count(part.1.len());
-                    parts::send(cx, main, part);
+                    input_parts::send(cx, main, part);
                     source.report(cx, report, released_bytes, no_calls);
                     has_reported = true;
                 }

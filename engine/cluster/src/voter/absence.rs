@@ -2,7 +2,7 @@
 //!
 //! The restart rule needs both other voters, since either may hold the only other copy of a commit.
 //! That ends once two voters, the **pair**, exchange no Raft message with the third, and each holds
-//! every commit. The pair take the third through four standings, which each keeps on its disk:
+//! every commit. The pair take the third through four stages of participation, which each keeps on its disk:
 //!
 //! - `In`: it takes part.
 //! - `Leaving`: it is refused. Both have to find it silent first, for a time that has no bearing on safety.
@@ -25,11 +25,11 @@ use super::store::Store;
 use super::{Phase, Voter};
 use crate::context::Context;
 use crate::roster::{Roster, Seat};
-use crate::wire::{Message, Raft, View};
+use crate::wire::{AbsenceVote, Message, Raft};
 use crate::{VOTERS, VoterId};
 
 #[derive(Clone, Copy, Debug, Default, Codec, Eq, PartialEq)]
-pub(crate) enum Standing {
+pub(crate) enum Participation {
     #[default]
     In,
     Leaving,
@@ -37,45 +37,45 @@ pub(crate) enum Standing {
     Returning,
 }
 
-impl Standing {
+impl Participation {
     /// A voter can take over `Returning` at a restart, even after the third has stood in.
     fn is_agreed(self) -> bool {
-        matches!(self, Standing::Leaving | Standing::Out)
+        matches!(self, Participation::Leaving | Participation::Out)
     }
 }
 
-/// One voter's standing for each seat.
+/// One voter's participation for each seat.
 #[derive(Clone, Copy, Debug, Default, Codec, Eq, PartialEq)]
-pub(crate) struct Standings((Standing, Standing, Standing));
+pub(crate) struct Participations((Participation, Participation, Participation));
 
-impl Standings {
-    pub fn of(self, seat: Seat) -> Standing {
+impl Participations {
+    pub fn of(self, seat: Seat) -> Participation {
         <[_; VOTERS]>::from(self.0)[seat.0]
     }
 
-    pub fn with(self, seat: Seat, standing: Standing) -> Self {
+    pub fn with(self, seat: Seat, participation: Participation) -> Self {
         let mut all = <[_; VOTERS]>::from(self.0);
-        all[seat.0] = standing;
+        all[seat.0] = participation;
         Self(all.into())
     }
 
     pub fn refused(self, roster: Option<&Roster>) -> Vec<VoterId> {
-        let seats = Seat::all().filter(|seat| self.of(*seat) != Standing::In);
+        let seats = Seat::all().filter(|seat| self.of(*seat) != Participation::In);
         seats.filter_map(|seat| roster?.voter(seat)).collect()
     }
 }
 
 /// What a voter says of the others to one that has restarted.
 #[derive(Clone, Copy, Debug, Codec)]
-pub(crate) struct Testimony {
-    pub standings: Standings,
+pub(crate) struct AbsenceReport {
+    pub participations: Participations,
     /// It has passed the restart rule, so its disk is not an old one.
     pub is_checked: bool,
     /// The voter that it has out cannot have [stood in](super::stand_in) for it.
     pub vouches: bool,
 }
 
-impl Testimony {
+impl AbsenceReport {
     /// Whether the restart rule can do without `third`, given that `partner` says this.
     ///
     /// One of the two disks may be old, and have the third out though it has returned since. So it
@@ -93,19 +93,23 @@ impl Testimony {
         // Both of a pair sync every commit, and a stand-in leaves entries past the partner's log.
         let (end, lost_through) = (store.log.end(), store.lost_through());
         let is_current = end.max(lost_through) >= partner.committed && lost_through <= partner.end;
-        let own = store.standings().of(third);
+        let own = store.participations().of(third);
         let is_trusted = match self.is_checked {
             true => self.vouches || has_consent || is_current && own.is_agreed(),
-            false => (is_current || has_consent) && own == Standing::Out && is_partner_configured,
+            false => {
+                (is_current || has_consent) && own == Participation::Out && is_partner_configured
+            }
         };
-        self.standings.of(third) == Standing::Out && is_trusted
+        self.participations.of(third) == Participation::Out && is_trusted
     }
 
-    /// The standing that a voter takes for `third` when it has checked its log against all.
-    pub fn inherited(self, third: Seat) -> Standing {
-        match self.standings.of(third) {
-            Standing::In => Standing::In,
-            Standing::Leaving | Standing::Out | Standing::Returning => Standing::Returning,
+    /// The participation that a voter takes for `third` when it has checked its log against all.
+    pub fn inherited(self, third: Seat) -> Participation {
+        match self.participations.of(third) {
+            Participation::In => Participation::In,
+            Participation::Leaving | Participation::Out | Participation::Returning => {
+                Participation::Returning
+            }
         }
     }
 }
@@ -124,7 +128,7 @@ pub(super) struct Absence {
     /// Drawn anew with each step. Zero until the watch begins.
     challenge: u64,
     /// What the partner last said, and when.
-    heard: Option<(View, Moment)>,
+    heard: Option<(AbsenceVote, Moment)>,
     /// By the machine's own clock, in which a pause counts in full.
     vouches_until: Moment,
     next_message: Moment,
@@ -155,31 +159,32 @@ impl Absence {
         self.answered_at = Some(cx.now);
     }
 
-    pub fn hear(&mut self, cx: &Context, view: View) {
+    pub fn hear(&mut self, cx: &Context, vote: AbsenceVote) {
         if self
             .heard
-            .is_none_or(|(last, _)| last.challenge != view.challenge)
+            .is_none_or(|(last, _)| last.challenge != vote.challenge)
         {
             self.next_message = cx.now;
         }
-        if view.standing.is_agreed() && view.echo == self.challenge && view.echo != 0 {
-            self.vouches_until = Moment(view.echoed_clock_micros) + cx.tuning.vouch_time;
+        if vote.participation.is_agreed() && vote.echo == self.challenge && vote.echo != 0 {
+            self.vouches_until = Moment(vote.echoed_clock_micros) + cx.tuning.vouch_time;
         }
-        self.heard = Some((view, cx.now));
+        self.heard = Some((vote, cx.now));
     }
 
-    fn recent_view(&self, cx: &Context) -> Option<View> {
-        let (view, at) = self.heard?;
-        cx.is_recent(Some(at), cx.tuning.patience()).then_some(view)
+    fn recent_vote(&self, cx: &Context) -> Option<AbsenceVote> {
+        let (vote, at) = self.heard?;
+        cx.is_recent(Some(at), cx.tuning.patience()).then_some(vote)
     }
 
     fn is_partner_unsettled(&self, cx: &Context) -> bool {
-        (self.recent_view(cx)).is_some_and(|it| it.standing != Standing::In || it.finds_silent)
+        (self.recent_vote(cx))
+            .is_some_and(|it| it.participation != Participation::In || it.finds_silent)
     }
 
     /// The partner's word, if it was given since this voter's last step.
-    fn word(&self, cx: &Context) -> Option<View> {
-        (self.recent_view(cx)).filter(|view| view.echo == self.challenge)
+    fn word(&self, cx: &Context) -> Option<AbsenceVote> {
+        (self.recent_vote(cx)).filter(|vote| vote.echo == self.challenge)
     }
 
     /// Whether this voter is the primary, and both have synced all that the third could have helped
@@ -204,11 +209,11 @@ struct Lead {
 
 impl Lead {
     fn of(consensus: &Consensus, store: &Store, partner: Seat) -> Option<Self> {
-        let library = consensus.library();
+        let raft_core = consensus.raft_core();
         Some(Self {
             term: consensus.primary()?.term,
             end: store.log.end().index,
-            on_both: library.commit().min(library.matched(partner)),
+            on_both: raft_core.commit().min(raft_core.matched(partner)),
         })
     }
 }
@@ -216,7 +221,8 @@ impl Lead {
 impl Voter {
     /// The voter that this one's restart rule could do without, for one that is about to claim its seat.
     pub(super) fn voter_that_is_out(&self) -> Option<VoterId> {
-        let seat = Seat::all().find(|seat| self.store.standings().of(*seat) == Standing::Out)?;
+        let seat =
+            Seat::all().find(|seat| self.store.participations().of(*seat) == Participation::Out)?;
         self.store.roster()?.voter(seat)
     }
 
@@ -224,11 +230,11 @@ impl Voter {
         self.voter_that_is_out().or(self.store.goes_on_without)
     }
 
-    pub(super) fn testimony(&self, cx: &Context) -> Testimony {
-        let standings = self.store.standings();
-        let mut out = Seat::all().filter(|seat| standings.of(*seat) == Standing::Out);
-        Testimony {
-            standings,
+    pub(super) fn testimony(&self, cx: &Context) -> AbsenceReport {
+        let participations = self.store.participations();
+        let mut out = Seat::all().filter(|seat| participations.of(*seat) == Participation::Out);
+        AbsenceReport {
+            participations,
             is_checked: self.phase.consensus().is_some(),
             vouches: out.any(|seat| cx.clock().now < self.absences[seat.0].vouches_until),
         }
@@ -238,14 +244,16 @@ impl Voter {
     pub(super) fn is_settled(&self, cx: &Context, seat: Seat, since: Moment) -> bool {
         let absence = &self.absences[seat.0];
         let report = absence.voter.and_then(|voter| self.reports.get(&voter));
-        match self.store.standings().of(seat) {
-            Standing::In => {
+        match self.store.participations().of(seat) {
+            Participation::In => {
                 absence.answered_at > Some(since)
                     && report.is_some_and(|it| it.is_checked)
                     && !absence.is_partner_unsettled(cx)
             }
-            Standing::Out => (absence.word(cx)).is_some_and(|it| it.standing == Standing::Out),
-            Standing::Leaving | Standing::Returning => false,
+            Participation::Out => {
+                (absence.word(cx)).is_some_and(|it| it.participation == Participation::Out)
+            }
+            Participation::Leaving | Participation::Returning => false,
         }
     }
 
@@ -261,8 +269,8 @@ impl Voter {
         let is_answer = match message {
             Message::Answer(_) => true,
             Message::Raft { message, .. } => matches!(message, Raft::Appended { .. }),
-            Message::View(view) => (self.absences.iter())
-                .any(|absence| absence.challenge != 0 && absence.challenge == view.echo),
+            Message::AbsenceVote(vote) => (self.absences.iter())
+                .any(|absence| absence.challenge != 0 && absence.challenge == vote.echo),
             _ => false,
         };
         let absence = &mut self.absences[from.0];
@@ -281,7 +289,7 @@ impl Voter {
         let limit = (cx.tuning.silence_max / 2).max(cx.tuning.contact_timeout);
         if now.since(self.in_touch_at) >= limit && !self.store.is_sole_voter() {
             self.in_touch_at = now;
-            self.release.stop_serving(cx);
+            self.gate.stop_serving(cx);
             if let Phase::Running(consensus) = &mut self.phase {
                 consensus.lose_touch(cx, &mut self.store);
             }
@@ -289,7 +297,7 @@ impl Voter {
     }
 
     pub(super) fn track_absences(&mut self, cx: &mut Context) {
-        if self.release.is_serving() && self.store.goes_on_without == self.voter_that_is_out() {
+        if self.gate.is_serving() && self.store.goes_on_without == self.voter_that_is_out() {
             self.store.goes_on_without = None;
         }
         if let Some(own) = self.phase.consensus().map(Consensus::seat) {
@@ -305,9 +313,9 @@ impl Voter {
         let Phase::Running(consensus) = &self.phase else {
             return;
         };
-        let (absence, standing) = (
+        let (absence, participation) = (
             &mut self.absences[third.0],
-            self.store.standings().of(third),
+            self.store.participations().of(third),
         );
         if absence.challenge == 0 || absence.voter != absent {
             *absence = Absence::new(cx, absent);
@@ -318,7 +326,7 @@ impl Voter {
                 .goes_on_without
                 .is_some_and(|it| absent == Some(it));
         let mut silence_max = cx.tuning.silence_max;
-        if is_urgent || absence.recent_view(cx).is_some_and(|it| it.is_urgent) {
+        if is_urgent || absence.recent_vote(cx).is_some_and(|it| it.is_urgent) {
             silence_max = silence_max.min(cx.tuning.patience());
         }
         // Two that exchange no Raft message can never be a pair, and would only cut the third off.
@@ -327,43 +335,47 @@ impl Voter {
             && !self.store.refuses(partner);
         let is_back = cx.is_recent(absence.returned_at, cx.tuning.patience());
         let word = absence.word(cx);
-        let next = match (standing, word.map(|word| word.standing), word) {
-            (Standing::In, Some(Standing::In | Standing::Leaving), Some(word))
+        let next = match (participation, word.map(|word| word.participation), word) {
+            (Participation::In, Some(Participation::In | Participation::Leaving), Some(word))
                 if is_silent && word.finds_silent =>
             {
-                Standing::Leaving
+                Participation::Leaving
             }
             // It cannot get in without the partner, whose restart would only come to need it.
-            (Standing::Leaving | Standing::Out, Some(_), _) if is_back => Standing::Returning,
-            (Standing::Leaving | Standing::Out, Some(Standing::Returning), _) => {
-                Standing::Returning
+            (Participation::Leaving | Participation::Out, Some(_), _) if is_back => {
+                Participation::Returning
             }
-            (Standing::Out, Some(Standing::In), _) => Standing::Returning,
-            (Standing::Leaving, Some(Standing::In), Some(word)) if !word.finds_silent => {
-                Standing::Returning
+            (Participation::Leaving | Participation::Out, Some(Participation::Returning), _) => {
+                Participation::Returning
             }
-            (Standing::Leaving, Some(Standing::Out), _) => Standing::Out,
-            (Standing::Leaving, Some(Standing::Leaving), Some(word))
+            (Participation::Out, Some(Participation::In), _) => Participation::Returning,
+            (Participation::Leaving, Some(Participation::In), Some(word)) if !word.finds_silent => {
+                Participation::Returning
+            }
+            (Participation::Leaving, Some(Participation::Out), _) => Participation::Out,
+            (Participation::Leaving, Some(Participation::Leaving), Some(word))
                 if absence.is_level(Lead::of(consensus, &self.store, partner), word.term) =>
             {
-                Standing::Out
+                Participation::Out
             }
-            (Standing::Returning, Some(Standing::In), _) => Standing::In,
+            (Participation::Returning, Some(Participation::In), _) => Participation::In,
             // The primary goes last, so the third serves only once both have let it in.
-            (Standing::Returning, Some(Standing::Returning), _)
+            (Participation::Returning, Some(Participation::Returning), _)
                 if consensus.primary().is_none() =>
             {
-                Standing::In
+                Participation::In
             }
-            _ => standing,
+            _ => participation,
         };
-        if next != standing {
+        if next != participation {
             match (next, absent) {
-                (Standing::Out, Some(voter)) => tracing::warn!("{voter} is out until it answers"),
-                (Standing::In, Some(voter)) => tracing::info!("{voter} takes part again"),
+                (Participation::Out, Some(voter)) => {
+                    tracing::warn!("{voter} is out until it answers")
+                }
+                (Participation::In, Some(voter)) => tracing::info!("{voter} takes part again"),
                 _ => {}
             }
-            self.store.set_standing(cx, third, next);
+            self.store.set_participation(cx, third, next);
             (absence.challenge, absence.level) = (cx.rng.u64(1..), None);
             (absence.returned_at, absence.next_message) = (None, cx.now);
         }
@@ -371,21 +383,21 @@ impl Voter {
         // Word of a silence counts for a while, so its end is told for as long.
         absence.missed_at = is_silent.then_some(cx.now).or(absence.missed_at);
         let was_missed = cx.is_recent(absence.missed_at, cx.tuning.patience());
-        if (next != Standing::In || was_missed || is_asked)
+        if (next != Participation::In || was_missed || is_asked)
             && self.store.is_lineage_synced()
             && cx.tick(&mut absence.next_message, cx.tuning.election_timeout)
         {
-            let view = View {
-                standing: next,
+            let vote = AbsenceVote {
+                participation: next,
                 finds_silent: is_silent,
                 is_urgent,
                 term: self.store.term(),
                 challenge: absence.challenge,
-                echo: absence.heard.map_or(0, |(view, _)| view.challenge),
+                echo: absence.heard.map_or(0, |(vote, _)| vote.challenge),
                 clock_micros: cx.clock().now.0,
-                echoed_clock_micros: absence.heard.map_or(0, |(view, _)| view.clock_micros),
+                echoed_clock_micros: absence.heard.map_or(0, |(vote, _)| vote.clock_micros),
             };
-            cx.send(partner_id, Message::View(view));
+            cx.send(partner_id, Message::AbsenceVote(vote));
         }
     }
 }

@@ -9,7 +9,7 @@
 use worldkeep_schema::Moment;
 
 use super::Voter;
-use super::absence::{Absence, Standing};
+use super::absence::{Absence, Participation};
 use crate::context::Context;
 use crate::roster::Seat;
 
@@ -33,7 +33,7 @@ impl Voter {
         if let Some((seat, from)) = self.coming_stand_in(cx)
             && cx.is_due(from)
         {
-            self.store.set_standing(cx, seat, Standing::In);
+            self.store.set_participation(cx, seat, Participation::In);
             self.absences[seat.0] = Absence::default();
         }
     }

@@ -61,7 +61,7 @@ struct Disk {
     is_whole: bool,
     /// It has a voter out, and lacks a commit that the other of the pair knows of.
     is_behind_partner: bool,
-    standings: [Standing; 3],
+    participations: [Standing; 3],
 }
 
 #[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq)]
@@ -123,7 +123,7 @@ impl World {
 
     fn accepts(&self, machine: usize, other: usize) -> bool {
         let is_in = |seat: usize| {
-            self.disk(machine).standings[seat] == In
+            self.disk(machine).participations[seat] == In
                 && Some(self.roster(machine)[seat]) == self.tenure(other)
         };
         self.machines[machine].runs && self.seat(machine, other).is_some_and(is_in)
@@ -135,8 +135,9 @@ impl World {
             machine.disk.is_whole = pair.contains(&number);
         }
         if let Some((owner, mut copy)) = self.copy.filter(|_| self.scope != Scope::Spare) {
-            let is_of_pair = |it| (self.seat(it, it)).is_some_and(|it| copy.standings[it] == In);
-            copy.is_behind_partner |= copy.standings.contains(&Out)
+            let is_of_pair =
+                |it| (self.seat(it, it)).is_some_and(|it| copy.participations[it] == In);
+            copy.is_behind_partner |= copy.participations.contains(&Out)
                 && pair.contains(&owner.into())
                 && pair.into_iter().all(is_of_pair);
             self.copy = Some((owner, copy));
@@ -150,7 +151,7 @@ impl World {
         let own = &mut self.machines[machine];
         if before != after {
             own.runs = after.is_some() && flaw == Some(Flaw::SpareSkipsRestartRule);
-            own.disk.standings = [In; 3];
+            own.disk.participations = [In; 3];
         }
         own.is_suspect &= after.is_some() || roster < self.newest;
     }
@@ -159,14 +160,14 @@ impl World {
     fn recover(&mut self, machine: usize, answered: &[usize], out: Option<usize>) {
         let (own, roster) = (self.seat(machine, machine).unwrap(), self.roster(machine));
         let mut disk = Disk {
-            standings: [In; 3],
+            participations: [In; 3],
             is_behind_partner: false,
             ..self.disk(machine)
         };
         for &partner in answered {
             let (theirs, third) = (self.disk(roster[partner].0.into()), 3 - own - partner);
             disk.is_whole |= theirs.is_whole;
-            disk.standings[third] = match theirs.standings[third] {
+            disk.participations[third] = match theirs.participations[third] {
                 _ if out == Some(third) => Out,
                 In => In,
                 _ => Returning,
@@ -198,7 +199,7 @@ impl Steps {
         let (world, name) = (self.from, one as u8);
         let disk = world.disk(one);
         // The first two machines are alike, so one stands for both.
-        let is_telling = disk.standings.iter().all(|it| matches!(it, In | Out));
+        let is_telling = disk.participations.iter().all(|it| matches!(it, In | Out));
         self.add(one != 1 && is_telling && !world.has_lost_a_disk, |it| {
             it.copy = Some((
                 name,
@@ -245,10 +246,13 @@ impl Steps {
             return;
         };
         let third = 3 - seat - partner;
-        let (ours, word) = (own.disk.standings[third], theirs.disk.standings[third]);
+        let (ours, word) = (
+            own.disk.participations[third],
+            theirs.disk.participations[third],
+        );
         let (gone, is_refused) = (
             world.roster(one)[third].0,
-            own.disk.standings[partner] != In,
+            own.disk.participations[partner] != In,
         );
         // The operator vouches only for sound disks, and only for the runs that have them.
         let has_consent =
@@ -256,16 +260,16 @@ impl Steps {
         // A stand-in. The voter that is done without may go on having the partner out.
         let is_lost_disk = world.scope == Scope::Spare;
         self.add(is_refused && is_lost_disk && !world.has_lost_a_disk, |it| {
-            it.machines[one].disk.standings[partner] = In;
+            it.machines[one].disk.participations[partner] = In;
             (it.copy, it.has_lost_a_disk) = (None, true);
         });
         self.add(is_refused && !is_lost_disk && has_consent, |it| {
-            it.machines[one].disk.standings[partner] = In;
+            it.machines[one].disk.participations[partner] = In;
             let gone = &mut it.machines[usize::from(gone)];
             gone.has_lost_touch |=
-                gone.disk.standings[partner] == Out && flaw != Some(Flaw::StandInDoesNotWait);
+                gone.disk.participations[partner] == Out && flaw != Some(Flaw::StandInDoesNotWait);
             it.copy.take_if(|(owner, copy)| {
-                let is_untraceable = copy.standings[partner] == Out && !copy.is_behind_partner;
+                let is_untraceable = copy.participations[partner] == Out && !copy.is_behind_partner;
                 usize::from(*owner) == one
                     && is_untraceable
                     && flaw != Some(Flaw::CopyLeavesNoTrace)
@@ -275,9 +279,12 @@ impl Steps {
             matches!(it, Leaving | Out) || it == Returning && flaw == Some(Flaw::AnyRefusalCounts)
         };
         let is_in_touch = own.runs && theirs.runs && ours == Out && has_agreed(word);
-        self.add(is_in_touch || !own.disk.standings.contains(&Out), |it| {
-            it.machines[one].has_lost_touch = false;
-        });
+        self.add(
+            is_in_touch || !own.disk.participations.contains(&Out),
+            |it| {
+                it.machines[one].has_lost_touch = false;
+            },
+        );
         // A machine that is down allows no step that a running one does not, so a restart is one step.
         let absent = world.disk(gone.into());
         self.add(absent.roster == own.disk.roster, |it| {
@@ -297,7 +304,7 @@ impl Steps {
             own.disk.is_whole && theirs.disk.is_whole || flaw == Some(Flaw::OutBeforeLevel);
         for next in [In, Leaving, Out, Returning] {
             let is_allowed = match (ours, next, word) {
-                (In, Leaving, In | Leaving) => own.disk.standings[partner] == In,
+                (In, Leaving, In | Leaving) => own.disk.participations[partner] == In,
                 (Leaving, Out, Leaving) => are_linked && is_level,
                 (Leaving, Out, In) => is_level && flaw == Some(Flaw::OutAlone),
                 (Leaving, Out, Out) | (Leaving | Out, Returning, _) => true,
@@ -305,7 +312,7 @@ impl Steps {
                 _ => false,
             };
             self.add(is_allowed && own.runs && theirs.runs, |it| {
-                it.machines[one].disk.standings[third] = next;
+                it.machines[one].disk.participations[third] = next;
             });
         }
         let spare = (0..MACHINES)

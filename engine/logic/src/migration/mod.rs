@@ -11,11 +11,11 @@ mod calls;
 mod chained_jobs;
 mod clients;
 mod conversions;
+mod earlier_publishes;
 mod memory;
 mod names;
 mod preparation;
 mod recode;
-mod remembered;
 mod report;
 mod tables;
 mod timers;
@@ -24,11 +24,11 @@ mod visibility;
 pub use chained_jobs::{describe_new, describe_running};
 pub use preparation::{Preparation, Records};
 pub use recode::Retype;
-pub use report::Step;
+pub use report::MigrationStep;
 pub use tables::former_columns;
 
 use crate::{Context, Description, Entry, Failure, Hook, Logic, limits};
-use remembered::Fact;
+use earlier_publishes::Fact;
 use std::collections::{BTreeMap, BTreeSet};
 use tables::Rewrite;
 use worldkeep_schema::{Codec, Schema, TableId};
@@ -53,7 +53,7 @@ pub fn last_publish(world: &World) -> Option<u64> {
 pub struct Plan {
     /// In the module's order.
     pub schema: Schema,
-    pub steps: Vec<Step>,
+    pub steps: Vec<MigrationStep>,
     rewrites: BTreeMap<TableId, Rewrite>,
     /// With the columns that keep their names. The tables that are in neither map keep their rows
     /// byte for byte, whatever else about them changes.
@@ -213,7 +213,7 @@ impl Plan {
             // A dropped table may have had this id.
             transaction.remove_counter(&table.0.to_le_bytes())?;
         }
-        remembered::remember(&self.to_remember, transaction)?;
+        earlier_publishes::remember(&self.to_remember, transaction)?;
         conversions::keep_first_named_table(self.first_named_table, transaction)?;
         transaction.raise_counter(PUBLISHED_AT, published_at)?;
         timers::apply(&self.timers, transaction)?;

@@ -37,7 +37,7 @@ pub(super) struct Caller {
 pub(super) struct Admin(pub Caller);
 
 /// A [`Caller`], or the holder of a reading token. A handler that takes one must only read.
-pub(super) struct Viewer(pub Caller);
+pub(super) struct ReadAccess(pub Caller);
 
 /// An administrator, or the holder of a reading token.
 pub(super) struct Observer;
@@ -63,7 +63,7 @@ macro_rules! takes {
 
 takes!(Caller, Full, admin: false, |caller| caller);
 takes!(Admin, Full, admin: true, Admin);
-takes!(Viewer, Read, admin: false, Viewer);
+takes!(ReadAccess, Read, admin: false, ReadAccess);
 takes!(Observer, Read, admin: true, |_| Observer);
 takes!(Scraper, Metrics, admin: true, |_| Scraper);
 
@@ -213,9 +213,9 @@ fn uri_as_sent(uri: &Uri, headers: &HeaderMap) -> Result<Uri, HttpError> {
 }
 
 /// The one part of a path that varies.
-pub(super) struct Segment(pub String);
+pub(super) struct PathSegment(pub String);
 
-impl<S: Send + Sync> FromRequestParts<S> for Segment {
+impl<S: Send + Sync> FromRequestParts<S> for PathSegment {
     type Rejection = HttpError;
 
     async fn from_request_parts(request: &mut Parts, state: &S) -> Result<Self, HttpError> {
