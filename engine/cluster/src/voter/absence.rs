@@ -20,7 +20,7 @@ use std::time::Duration;
 use worldkeep_schema::{Codec, Moment};
 
 use super::consensus::Consensus;
-use super::loss::Holding;
+use super::loss::DiskSummary;
 use super::store::Store;
 use super::{Phase, Voter};
 use crate::context::Context;
@@ -85,7 +85,7 @@ impl AbsenceReport {
         self,
         third: Seat,
         store: &Store,
-        partner: &Holding,
+        partner: &DiskSummary,
         is_partner_configured: bool,
     ) -> bool {
         let absent = store.roster().and_then(|roster| roster.voter(third));
@@ -230,7 +230,7 @@ impl Voter {
         self.voter_that_is_out().or(self.store.goes_on_without)
     }
 
-    pub(super) fn testimony(&self, cx: &Context) -> AbsenceReport {
+    pub(super) fn absence_report(&self, cx: &Context) -> AbsenceReport {
         let participations = self.store.participations();
         let mut out = Seat::all().filter(|seat| participations.of(*seat) == Participation::Out);
         AbsenceReport {
