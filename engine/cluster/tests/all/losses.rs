@@ -634,12 +634,14 @@ fn two_old_disks_that_cannot_reach_the_third_voter_heed_an_edge() {
 }
 
 #[test]
-fn three_disks_that_go_back_to_when_one_was_out_need_no_consent() {
+fn three_disks_that_go_back_to_a_stop_while_one_was_out_need_no_consent() {
     for seed in 0..6 {
         let mut cluster = Cluster::new(seed, tiny(), 1);
         put_third_out(&mut cluster);
         cluster.run(ms(500));
+        VOTERS.into_iter().for_each(|it| cluster.kill(it));
         let (old, referee) = (copies(&mut cluster, VOTERS), cluster.referee.clone());
+        VOTERS.into_iter().for_each(|it| cluster.start(it));
         cluster.network.cuts.clear();
         cluster.settle();
         cluster.referee = referee;

@@ -158,7 +158,7 @@ impl Simulation {
             }
             let has_cause =
                 waits.iter().any(|it| *it >= PAIR_WAIT_MIN) || self.oracle.has_cut_a_term_short();
-            if words.contains("knows of entries") && has_cause {
+            if words.contains("accept-loss") && has_cause {
                 self.command(voter, Command::AcceptLoss);
             }
         }

@@ -71,7 +71,9 @@ impl Simulation {
                 if words.contains(&format!("go-on-without {}", id.0)) && self.are_others_whole(gone)
                 {
                     let mut others = status.voters.iter().filter(|it| it.member.id != id);
-                    self.faults.has_rotted |= others.any(|it| it.is_refused);
+                    // Unlike those for a planned stand-in, a random copy of a disk may leave no trace.
+                    self.faults.has_rotted |=
+                        !self.scenario.has_stand_in && others.any(|it| it.is_refused);
                     self.agenda.tally.add("voters told to go on without one");
                     self.command(voter, Command::GoOnWithout(id));
                 }
