@@ -6,6 +6,7 @@ mod calls;
 mod connection;
 mod frames;
 mod harness;
+mod known_issues;
 mod later_nodes;
 mod movement;
 mod moves;

@@ -8,6 +8,7 @@ mod endings;
 mod events;
 mod game;
 mod history;
+mod known_issues;
 mod logins;
 mod long_reads;
 mod marks;

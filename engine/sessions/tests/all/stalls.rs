@@ -82,7 +82,7 @@ pub mod forum {
     module! { tables: [Post, Zone, Banned], calls: [Found, Ban, Spam, ToggleBan, AddZone] }
 }
 
-fn calling(rig: &Rig, name: &str, arguments: Vec<u8>) -> Action {
+pub fn calling(rig: &Rig, name: &str, arguments: Vec<u8>) -> Action {
     let call = rig.world().schema().call_named(name).unwrap().id;
     Action::Call { call, arguments }
 }
@@ -160,7 +160,7 @@ fn watchers_keep_up_with_four_changes_a_second_to_a_ban_of_200_000_rows() {
 }
 
 /// A player moves its slow view once, beside so many whose views move too often to keep up.
-fn milliseconds_to_outcome_beside(crowd: u32) -> u32 {
+pub fn milliseconds_to_outcome_beside(crowd: u32) -> u32 {
     let views = ViewsConfig {
         commit_work_max: 10,
         brief_work: 400,

@@ -5,6 +5,7 @@ mod edits;
 mod events;
 mod explain;
 mod hidden;
+mod known_issues;
 mod limits;
 mod lists;
 mod loads;

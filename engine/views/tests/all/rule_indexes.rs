@@ -12,11 +12,11 @@ use worldkeep_schema::{Codec, Reader, TableId, Type, Value};
 use worldkeep_state::{Fill, Migration};
 use worldkeep_views::Limits;
 
-const NOT_BANNED: &str = "author NOT IN (SELECT who FROM banned)";
-const NEAR: &str =
+pub const NOT_BANNED: &str = "author NOT IN (SELECT who FROM banned)";
+pub const NEAR: &str =
     "EXISTS (SELECT 1 FROM me WHERE me.who = :viewer AND unit.x BETWEEN me.x - 9 AND me.x + 9)";
 
-fn me() -> Table {
+pub fn me() -> Table {
     table("me", &[("who", Type::Identity), ("x", Type::U32)]).private()
 }
 

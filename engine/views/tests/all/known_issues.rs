@@ -1,0 +1,116 @@
+//! Reads that take far more work than they should, as docs/known-issues.md says. Beside the tests that
+//! are expected to fail, one of each kind leaves the trigger out and passes.
+
+use crate::row;
+use crate::rule_indexes::{NEAR, NOT_BANNED, me};
+use crate::stage::{Stage, identity};
+use crate::tables::{numbers, schema};
+use std::time::Duration;
+use worldkeep_protocol::Query;
+use worldkeep_views::Limits;
+
+const POSTS: u32 = 4000;
+
+/// Its reads take many slices, so that a commit can overtake them.
+fn forum(rule: &str, authors: u32) -> Stage {
+    let post = numbers("post", "id author zone").hashed("zone").rule(rule);
+    let limits = Limits {
+        brief_work: 400,
+        ..Limits::default()
+    };
+    let tables = [post, numbers("banned", "who").private(), me()];
+    let mut stage = Stage::limited(schema(tables), limits);
+    stage.put("me", row![identity(1), 0]);
+    stage.fill("post", POSTS, |n| row![n, n % authors, n / 10]);
+    stage
+}
+
+/// A few passes over the posts would do.
+fn assert_200_zones_are_read_in_few_passes(mut stage: Stage, overtake: impl FnOnce(&mut Stage)) {
+    let zones = Vec::from_iter((0..200).map(|n| n.to_string())).join(", ");
+    let query = Query::new(format!("SELECT * FROM post WHERE zone IN ({zones})"));
+    let mut overtake = Some(overtake);
+    let work = stage.work(|stage| {
+        let rows = stage.rows_while(1, &query, |stage| _ = overtake.take().map(|it| it(stage)));
+        assert_eq!(rows.unwrap().count, 2000);
+    });
+    assert!(overtake.is_none(), "it was read in one slice");
+    assert!(work < 20 * POSTS as usize, "a pass for each key: {work}");
+}
+
+#[test]
+fn a_long_list_of_keys_is_read_in_few_passes() {
+    assert_200_zones_are_read_in_few_passes(forum(NOT_BANNED, 8), |_| {});
+}
+
+#[test]
+#[should_panic(expected = "a pass for each key")]
+fn small_bans_do_not_slow_a_long_list_of_keys() {
+    assert_200_zones_are_read_in_few_passes(forum(NOT_BANNED, 8), |stage| {
+        stage.fill("banned", 8, |who| row![who]);
+    });
+}
+
+#[test]
+#[should_panic(expected = "a pass for each key")]
+fn a_large_ban_of_long_ago_does_not_slow_a_long_list_of_keys() {
+    assert_200_zones_are_read_in_few_passes(forum(NOT_BANNED, 1), |stage| {
+        stage.put("banned", row![0]);
+        stage.pass(Duration::from_secs(11));
+    });
+}
+
+fn assert_a_lifted_ban_is_soon_refiled(rule: &str, written_meanwhile: u32) {
+    let mut stage = forum(rule, 1);
+    stage.delays_filing = true;
+    stage.put("banned", row![0]);
+    stage.fill("post", written_meanwhile, |n| row![POSTS + n, 0, 1000]);
+    stage.commit(|writes| writes.delete("banned", 0));
+    let query = "SELECT * FROM post WHERE zone = 5";
+    let work = stage.work(|stage| assert_eq!(stage.ask(1, query).unwrap().len(), 10));
+    assert!(work < 1000, "a read passes all the banned rows: {work}");
+}
+
+#[test]
+fn a_large_ban_that_is_soon_lifted_does_not_slow_reads() {
+    assert_a_lifted_ban_is_soon_refiled(NOT_BANNED, 1);
+}
+
+#[test]
+#[should_panic(expected = "a read passes all the banned rows")]
+fn a_large_ban_with_hundreds_of_writes_does_not_slow_reads_once_it_is_lifted() {
+    assert_a_lifted_ban_is_soon_refiled(NOT_BANNED, 300);
+}
+
+#[test]
+#[should_panic(expected = "a read passes all the banned rows")]
+fn a_large_ban_under_a_viewers_permission_does_not_slow_reads_once_it_is_lifted() {
+    let rule = format!(":viewer IN (SELECT who FROM me) AND {NOT_BANNED}");
+    assert_a_lifted_ban_is_soon_refiled(&rule, 1);
+}
+
+fn assert_a_join_to_50_keys_takes_few_passes(rule: &str) {
+    let unit = numbers("unit", "id x zone").hashed("zone").rule(rule);
+    let zone = numbers("zone", "id kind").hashed("kind");
+    let mut stage = Stage::new(schema([unit, zone, me()]));
+    stage.put("me", row![identity(1), 0]);
+    stage.fill("zone", 1000, |n| row![n, n % 100]);
+    stage.fill("unit", 4000, |n| row![n, n / 60, n % 1000]);
+    let kinds = Vec::from_iter((0..50).map(|n| n.to_string())).join(", ");
+    let query = Query::new(format!(
+        "SELECT u.* FROM unit u JOIN zone z ON z.id = u.zone WHERE z.kind IN ({kinds})"
+    ));
+    let work = stage.work(|stage| assert_eq!(stage.ask(1, query).unwrap().len(), 300));
+    assert!(work < 20 * 4000, "a pass for each key: {work}");
+}
+
+#[test]
+fn a_join_to_listed_keys_takes_few_passes_by_a_revealed_column() {
+    assert_a_join_to_50_keys_takes_few_passes(&format!("{NEAR} REVEALING zone"));
+}
+
+#[test]
+#[should_panic(expected = "a pass for each key")]
+fn a_join_to_listed_keys_takes_few_passes_under_a_remainder() {
+    assert_a_join_to_50_keys_takes_few_passes(NEAR);
+}
