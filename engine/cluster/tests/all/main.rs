@@ -11,6 +11,7 @@ mod edges;
 mod faults;
 mod harness;
 mod joining;
+mod known_issues;
 mod links;
 mod losses;
 mod measurements;

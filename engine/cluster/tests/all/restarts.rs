@@ -257,7 +257,7 @@ fn late_word_of_a_sync_on_a_disk_that_was_lost_since_commits_nothing() {
 }
 
 /// Voters 4 and 5 have replaced 1 and 2. Those and voter 3 are down, with their disks from before that.
-fn with_old_disks(seed: u64) -> (Cluster, Referee) {
+pub fn with_old_disks(seed: u64) -> (Cluster, Referee) {
     let mut cluster = idle_cluster(seed);
     let old_disks = [1, 2, 3].map(|voter| cluster.machine(voter).disk.copy());
     let old_referee = cluster.referee.clone();

@@ -20,7 +20,7 @@ fn backtrace(rig: &mut Rig, call: impl Call) -> String {
     rig.logic.take_log().pop().unwrap().backtrace
 }
 
-fn with_section(module: &[u8], name: &str, content: &[u8]) -> Vec<u8> {
+pub fn with_section(module: &[u8], name: &str, content: &[u8]) -> Vec<u8> {
     let mut module = [module, &[0]].concat();
     write_bytes(
         &mut module,

@@ -2,6 +2,7 @@ mod backtraces;
 mod conversions;
 mod derived;
 mod hostile;
+mod known_issues;
 mod migrations;
 mod random_releases;
 mod renames;

@@ -236,3 +236,20 @@ fn a_network_with_far_too_little_room_is_answered_before_its_queue_takes_seconds
     let late = p99(log[10_000..].iter().map(|(_, queue)| *queue));
     assert!(longest < 1200.0 && late < 50.0, "{longest} {late}");
 }
+
+/// Expected to fail, as docs/known-issues.md says.
+#[test]
+#[should_panic(expected = "a long queue builds up first")]
+fn a_network_that_begins_to_fill_is_answered_at_once() {
+    let log = play(20_000.0, 13.0, |_| 2.0);
+    let longest = log.iter().map(|(_, queue)| *queue).fold(0.0, f64::max);
+    assert!(longest < 100.0, "a long queue builds up first: {longest}");
+}
+
+/// Expected to fail, as docs/known-issues.md says.
+#[test]
+#[should_panic(expected = "the queue takes seconds")]
+fn a_network_that_is_too_slow_for_the_longest_hold_keeps_a_short_queue() {
+    let (_, queue_ms) = *play(8_000.0, 13.0, |_| 2.0).last().unwrap();
+    assert!(queue_ms < 1000.0, "the queue takes seconds: {queue_ms}");
+}

@@ -1,0 +1,37 @@
+//! Losses of which no voter has evidence. Each test is expected to fail, as the README's known issues say.
+
+use worldkeep_cluster::Tuning;
+
+use crate::harness::{Cluster, ms};
+use crate::losses::{copies, restart_from};
+use crate::restarts::with_old_disks;
+
+/// The referee must be as old as the disks, or it would object first.
+fn assert_no_old_world_serves(mut cluster: Cluster) {
+    cluster.run(ms(5_000));
+    let is_served = (1..=3).any(|voter| cluster.is_serving(voter));
+    assert!(!is_served, "an old world serves");
+}
+
+#[test]
+#[should_panic(expected = "an old world serves")]
+fn three_old_disks_lose_no_commit_without_consent() {
+    let mut cluster = Cluster::new(0, Tuning::default(), 0);
+    let (old_disks, old_referee) = (copies(&mut cluster, [1, 2, 3]), cluster.referee.clone());
+    cluster.round_trip(1);
+    assert!(cluster.referee.records() > old_referee.records());
+    cluster.referee = old_referee;
+    restart_from(&mut cluster, old_disks);
+    assert_no_old_world_serves(cluster);
+}
+
+#[test]
+#[should_panic(expected = "an old world serves")]
+fn replaced_machines_that_no_successor_reaches_do_not_serve() {
+    let (mut cluster, old_referee) = with_old_disks(0);
+    [4, 5].into_iter().for_each(|voter| cluster.isolate(voter));
+    cluster.run(ms(1_000));
+    (cluster.voters, cluster.referee) = (vec![1, 2, 3], old_referee);
+    (1..=3).for_each(|voter| cluster.start(voter));
+    assert_no_old_world_serves(cluster);
+}
