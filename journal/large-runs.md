@@ -10,3 +10,8 @@ carries the whole log 30 times. The same machines then play with a smaller `peer
 
 Those runs spent 23 to 33 ms of each call on links whose least round trip is 2 ms, and such links had been given BBR. On one machine links have no delay to speak of.
 So, at the peak and an MTU of 1,500, with 12 edges of 8 cores: how much of that time is BBR's, how much the frames' queue in the edges' networks, and how much the number of messages between nodes?
+
+## The third question
+
+These machines' tunnels join the packets for one peer. With a thousand machines, an edge has dozens of peers and each gets few packets. Before that run is paid for: can an edge of 4 cores serve
+1,000 players on 24 or 48 machines of one core, and can such a machine keep time? Two edges answer that.
