@@ -100,11 +100,6 @@ impl Recode {
         test(self) || self.children().iter().any(|child| child.contains(test))
     }
 
-    /// Whether a value can fail with [`RecodeError::UnknownVariant`].
-    pub fn lacks_a_variant(&self) -> bool {
-        self.contains(&|it| matches!(it, Recode::Enum(all) if all.iter().any(|it| it.1.is_none())))
-    }
-
     /// Whether two values can become one.
     pub fn is_lossy(&self) -> bool {
         self.contains(&|it| match it {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use worldkeep_client::protocol::TableShape;
 use worldkeep_schema::{CallDef, Codec, Schema, TableDef};
 
-use crate::border::Fallible;
+use crate::ffi::Fallible;
 
 #[derive(Default)]
 pub struct Bindings {

@@ -7,8 +7,8 @@ use std::time::Duration;
 use worldkeep_client::{Client, Error, Publish, Ticket};
 use worldkeep_schema::{CallDef, Codec, RequestId, StreamId, Value};
 
-use crate::border::{Fallible, return_bytes, slice, text, wk_bytes};
 use crate::client::{ask, enter, tell, wk_client};
+use crate::ffi::{Fallible, return_bytes, slice, text, wk_bytes};
 
 /// Zero is the default of each field.
 #[repr(C)]

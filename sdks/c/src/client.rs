@@ -12,8 +12,8 @@ use worldkeep_client::{
 use worldkeep_schema::{Codec, Timestamp};
 
 use crate::bindings::Bindings;
-use crate::border::{Fallible, guarded, return_bytes, return_text, slice, text, wk_bytes};
 use crate::events::{Listener, wk_handler};
+use crate::ffi::{Fallible, guarded, return_bytes, return_text, slice, text, wk_bytes};
 use crate::rows::LastConverter;
 
 /// The pool has only this one.

@@ -4,8 +4,8 @@ use std::ffi::{c_char, c_void};
 
 use worldkeep_client::{Cause, CloseReason, DynamicRow, Event, QueryError, Reason, Update};
 
-use crate::border::{Text, wk_bytes};
 use crate::client::wk_client;
+use crate::ffi::{Text, wk_bytes};
 use crate::outcome::wk_outcome;
 use crate::rows::wk_row;
 use wk_event_kind::*;

@@ -7,10 +7,10 @@
 #![allow(unsafe_op_in_unsafe_fn)]
 
 mod bindings;
-mod border;
 mod calls;
 mod client;
 mod events;
+mod ffi;
 mod outcome;
 mod queries;
 mod rows;

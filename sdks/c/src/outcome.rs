@@ -6,8 +6,8 @@ use worldkeep_client::{Finished, Found};
 use worldkeep_schema::{Outcome, Reader, Refusal, Type, Value};
 
 use crate::bindings::Bindings;
-use crate::border::{Text, guarded, return_text, wk_bytes};
 use crate::calls::wk_request;
+use crate::ffi::{Text, guarded, return_text, wk_bytes};
 use wk_outcome_kind::*;
 
 #[repr(C)]

@@ -5,8 +5,8 @@ use std::ffi::c_char;
 use worldkeep_client::{Query, QueryChange, QueryId};
 use worldkeep_schema::Value;
 
-use crate::border::{Fallible, slice, text};
 use crate::client::{ask, wk_client};
+use crate::ffi::{Fallible, slice, text};
 
 #[repr(C)]
 pub struct wk_query {

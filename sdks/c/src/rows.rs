@@ -5,8 +5,8 @@ use std::ffi::{c_char, c_void};
 
 use worldkeep_client::{Cache, DynamicRow, QueryId, RowConverter};
 
-use crate::border::{Fallible, guarded, return_bytes, return_text, text, wk_bytes};
 use crate::client::{ask, enter, enter_and_hold, wk_client};
+use crate::ffi::{Fallible, guarded, return_bytes, return_text, text, wk_bytes};
 
 /// One from the cache lasts until the client is next polled or flushed, or the handler returns.
 pub struct wk_row {

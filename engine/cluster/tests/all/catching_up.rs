@@ -343,7 +343,7 @@ fn an_edge_that_is_slower_than_the_log_does_not_stop_its_pruning() {
     }
 }
 
-/// Expected to fail, as the README's known issues say. The sizes and the limit are the simulator's.
+/// Expected to fail, as docs/known-issues.md says. The sizes and the limit are the simulator's.
 /// The voter copies all of the log, and only then reads it back, one short read after another.
 #[test]
 #[should_panic(expected = "the node serves")]

@@ -48,7 +48,7 @@ fn long_calls_do_not_keep_a_narrow_feed_to_themselves() {
     }
 }
 
-/// Expected to fail, as the README's known issues say.
+/// Expected to fail, as docs/known-issues.md says.
 #[test]
 #[should_panic(expected = "calm players are refused")]
 fn calls_that_each_take_the_feed_over_half_a_second_spare_calm_players() {

@@ -1,4 +1,4 @@
-//! Surges that miss an aim. These tests are expected to fail, as the README's known issues say.
+//! Surges that miss an aim. These tests are expected to fail, as docs/known-issues.md says.
 
 use super::*;
 
