@@ -9,8 +9,9 @@ use std::path::Path;
 
 use worldkeep_system::{OwnerOnly, sync_directory};
 
+use crate::certificates::new_authority;
 use crate::key_files::{AUTHORITY_KEY_FILE, pem_blocks};
-use crate::tls::{self, PeerTls};
+use crate::tls::PeerTls;
 use crate::{AUTHORITY_CERTIFICATE_FILE, KeyError, WorldKeys};
 
 /// In this order. Every node must have been restarted with one step's files before the next.
@@ -43,7 +44,7 @@ impl AuthorityStep {
         // No key is ever without its certificate, so a step that breaks off can be taken again.
         match (self, &keys[..], has_switched) {
             (Self::Add, &[old], _) => {
-                let (key, certificate) = tls::new_authority()?;
+                let (key, certificate) = new_authority()?;
                 write(
                     AUTHORITY_CERTIFICATE_FILE,
                     &[&all.authority_certificate, &certificate],

@@ -8,12 +8,12 @@ use ring::hmac;
 use ring::rand::SystemRandom;
 use worldkeep_system::{OwnerOnly, sync_directory};
 
+use crate::certificates::new_authority;
 use crate::key_files::{
     ADMIN_KEY_FILE, AUTHORITY_CERTIFICATE_FILE, AUTHORITY_KEY_FILE, KeyError, PLAYER_KEY_FILE,
     pem_blocks, read_secret, read_text,
 };
 use crate::player_keys::PlayerKeys;
-use crate::tls;
 
 /// All that a node needs to prove that it belongs to a world, and to check tokens.
 #[derive(Clone)]
@@ -35,7 +35,7 @@ pub fn random_bytes<const N: usize>() -> [u8; N] {
 impl WorldKeys {
     /// Makes a new world's keys in `directory`, which must not exist.
     pub fn create(directory: &Path) -> Result<Self, KeyError> {
-        let (authority_key, authority_certificate) = tls::new_authority()?;
+        let (authority_key, authority_certificate) = new_authority()?;
         let files = [
             (PLAYER_KEY_FILE, hex::encode(random_bytes::<32>())),
             (ADMIN_KEY_FILE, hex::encode(random_bytes::<32>())),

@@ -17,6 +17,7 @@
 //! ```
 
 mod authority;
+mod certificates;
 mod clock;
 mod crypto;
 mod key_files;

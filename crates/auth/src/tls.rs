@@ -7,10 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use rcgen::{
-    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyPair, KeyUsagePurpose,
-};
+use rcgen::{CertificateParams, ExtendedKeyUsagePurpose, Issuer, KeyPair};
 use rustls::CertificateError::{Expired, ExpiredContext, NotValidYet, NotValidYetContext};
 use rustls::Error::InvalidCertificate;
 use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
@@ -24,12 +21,11 @@ use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use worldkeep_config::Clients;
 
+use crate::certificates::{Credentials, authority_params, common_name, new_key};
 use crate::key_files::{AUTHORITY_KEY_FILE, pem_blocks, read_text};
 use crate::{AUTHORITY_CERTIFICATE_FILE, KeyError, WorldKeys};
 
 const PEER_NAME: &str = "peer.worldkeep.invalid";
-
-type Credentials = (Vec<CertificateDer<'static>>, PrivateKeyDer<'static>);
 
 /// The cryptography that every TLS connection uses.
 #[allow(
@@ -206,7 +202,7 @@ struct ByName {
 }
 
 impl ByName {
-    fn new(
+    pub(crate) fn new(
         usual: Arc<CertifiedKey>,
         issued: Arc<CertifiedKey>,
         mut names: Vec<String>,
@@ -298,29 +294,6 @@ fn check_whole(file: impl Into<PathBuf>, pem: &str) -> Result<(), KeyError> {
     }
 }
 
-/// The key and the certificate of a new authority, as PEM.
-pub(crate) fn new_authority() -> Result<(String, String), KeyError> {
-    let key = new_key()?;
-    Ok((
-        key.serialize_pem(),
-        authority_params().self_signed(&key)?.pem(),
-    ))
-}
-
-/// Not the library's default, P-384, which `ring` has no fast code for: a login storm pays for one
-/// signature with each handshake.
-fn new_key() -> Result<KeyPair, rcgen::Error> {
-    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
-}
-
-fn authority_params() -> CertificateParams {
-    let mut params = CertificateParams::default();
-    params.distinguished_name = common_name("Worldkeep world authority");
-    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    params
-}
-
 /// Signs with the first of the keys.
 fn issue(
     authority_keys: &str,
@@ -341,15 +314,10 @@ fn issue(
     ))
 }
 
-fn common_name(name: &str) -> DistinguishedName {
-    let mut distinguished = DistinguishedName::new();
-    distinguished.push(DnType::CommonName, name);
-    distinguished
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::certificates::new_authority;
 
     #[test]
     fn a_name_may_have_a_final_dot() {

@@ -1,38 +1,18 @@
 //! An administrator's summary of a whole table, which keeps no row and so has no limit on them.
 
-use crate::error::{Result, unsupported};
+use crate::bind::NoRows;
+use crate::error::Result;
 use crate::summary::Fold;
-use crate::{
-    AnchorRows, AnchorSelections, Anchors, Catalog, Filter, HiddenSearch, Meter, Summary, Table,
-};
+use crate::{Catalog, Filter, Summary, Table};
 use std::sync::Arc;
 use worldkeep_protocol::Rows;
-use worldkeep_schema::{ColumnMask, Identity, Offset, Reader, Schema, TableId, Value};
+use worldkeep_schema::{Identity, Offset, Reader, Schema, TableId, Value};
 
 pub struct TableScan {
     table: Arc<Table>,
     /// A row must pass one. They are in sets that fix the same columns, each in the order of its keys.
     filters: Vec<Vec<Filter>>,
     fold: Fold,
-}
-
-/// For a condition that must follow from the parameters alone.
-struct NoRows;
-
-impl<'r> Anchors<'r> for NoRows {
-    fn read(&mut self, _: AnchorSelections, _: ColumnMask, _: Meter) -> Result<AnchorRows<'r>> {
-        Err(unsupported("the condition reads other rows"))
-    }
-
-    fn charge(&mut self, _: usize, _: Meter) {}
-
-    fn prepay(&mut self, _: &HiddenSearch) -> Result<()> {
-        Ok(())
-    }
-
-    fn pay(&mut self, _: usize) -> Result<()> {
-        Ok(())
-    }
 }
 
 impl TableScan {

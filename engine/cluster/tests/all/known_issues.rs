@@ -1,4 +1,4 @@
-//! Losses of which no voter has evidence. Each test is expected to fail, as the README's known issues say.
+//! Losses of which no voter has evidence. Each test is expected to fail, as docs/known-issues.md says.
 
 use worldkeep_cluster::Tuning;
 

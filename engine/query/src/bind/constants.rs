@@ -2,7 +2,7 @@
 
 use super::arguments::Arguments;
 use super::step::{Conditions, NEGATED_SEMI_JOINS_MAX};
-use super::{AnchorRows, AnchorSelections, Anchors, Binder, HiddenSearch, Meter};
+use super::{Binder, Meter, NoRows};
 use crate::error::Result;
 use crate::plan::{Branch, PlanStep, SemiJoinStep};
 use crate::tree::Condition;
@@ -12,29 +12,6 @@ use worldkeep_schema::{ColumnMask, Identity};
 pub(crate) struct Constants<'a> {
     pub catalog: &'a Catalog,
     pub plan: &'a Plan,
-}
-
-struct NoRows;
-
-impl Anchors<'static> for NoRows {
-    fn read(
-        &mut self,
-        _: AnchorSelections,
-        _: ColumnMask,
-        _: Meter,
-    ) -> Result<AnchorRows<'static>> {
-        unreachable!("a constant follows no row")
-    }
-
-    fn charge(&mut self, _: usize, _: Meter) {}
-
-    fn prepay(&mut self, _: &HiddenSearch) -> Result<()> {
-        Ok(())
-    }
-
-    fn pay(&mut self, _: usize) -> Result<()> {
-        Ok(())
-    }
 }
 
 fn is_constant(step: &PlanStep) -> bool {

@@ -12,7 +12,7 @@ pub(crate) use constants::Constants;
 pub use permits::HiddenSearch;
 pub use window::Window;
 
-use crate::error::{Result, invalid, too_large};
+use crate::error::{Result, invalid, too_large, unsupported};
 use crate::pattern::Pattern;
 use crate::plan::{Anchor, Branch};
 use crate::tree::{Atom, Condition, Overflow, Set, Term};
@@ -125,7 +125,6 @@ impl Plan {
         let mut window = None;
         let purpose = Purpose::Rows {
             is_hidden: self.hides_rows(),
-            is_sorted: limit.is_some() || self.order().is_some(),
         };
         binder.branches(&self.branches, 0, &mut |binder, branch| {
             let target = branch.target.as_ref().expect("not a subquery");
@@ -473,5 +472,24 @@ impl<'a, 'b, 'r> Binder<'a, 'b, 'r> {
                  a join of many rows needs an equality that both tables index",
             )),
         }
+    }
+}
+
+/// For a condition that must follow from its text and parameters alone.
+pub(crate) struct NoRows;
+
+impl<'r> Anchors<'r> for NoRows {
+    fn read(&mut self, _: AnchorSelections, _: ColumnMask, _: Meter) -> Result<AnchorRows<'r>> {
+        Err(unsupported("the condition reads other rows"))
+    }
+
+    fn charge(&mut self, _: usize, _: Meter) {}
+
+    fn prepay(&mut self, _: &HiddenSearch) -> Result<()> {
+        Ok(())
+    }
+
+    fn pay(&mut self, _: usize) -> Result<()> {
+        Ok(())
     }
 }

@@ -35,15 +35,10 @@ static NO_RULE: Shape = Shape {
 pub struct HiddenSearch<'s> {
     /// The step's own, without the rule. There is at least one.
     pub filters: &'s [Filter],
-    /// The columns that the rule fixes as well.
-    pub rule_columns: ColumnMask,
-    /// The most tests of any selection, those of its rule and its semi-joins included.
-    pub tests: usize,
     /// Each semi-join's table, and whether a row has one partner there at most.
     pub semi_joins: &'s [(TableId, bool)],
     /// How many of those, at the front, are the rule's.
     pub rule_semi_joins: usize,
-    pub is_sorted: bool,
     /// How many selections each filter counts as.
     pub copies: usize,
     /// The memory that each counts as.
@@ -285,15 +280,11 @@ impl<'a> Binder<'a, '_, '_> {
         let permitted = if is_within { 1 } else { opened.selections };
         let copies = own.partner_choices().saturating_mul(permitted);
         let spares = own.choices().map(|join| join.selected.spare);
-        let own_tests = filters.iter().map(|filter| filter.tests.len()).max();
-        let partner_tests: usize = own.joins.iter().map(|join| join.selected.tests).sum();
-        let tests = own_tests.unwrap_or(0) + partner_tests + shape.tests;
         let selected = Selected {
             most: filters.len().saturating_mul(copies),
             spare: spares.fold(permitted.min(FREE_PERMITS), usize::max),
             bytes: own.bytes(),
             is_hidden: true,
-            tests: tests + shape.semi_joins.len(),
             equal: ColumnMask(listed.0 & !own.domains.nulls().0),
         };
         if selected.count() > SELECTIONS_MAX {
@@ -304,7 +295,7 @@ impl<'a> Binder<'a, '_, '_> {
             .saturating_add(opened.permits * (own.domains.weight() + own.joins.len()))
             .saturating_add(opened.selections);
         (self.anchors).pay(copied.min(u32::MAX as usize) / COPIES_PER_STEP)?;
-        if let (Purpose::Rows { is_sorted, .. }, 1..) = (purpose, selected.most) {
+        if let (Purpose::Rows { .. }, 1..) = (purpose, selected.most) {
             let own_semi_joins = own.joins.iter().flat_map(|join| {
                 let known = (join.on.iter()).fold(join.selected.equal.0, |m, on| m | 1 << on.1);
                 let is_one = (self.catalog.table(join.table)).is_identified_by(ColumnMask(known));
@@ -320,11 +311,8 @@ impl<'a> Binder<'a, '_, '_> {
             );
             self.anchors.prepay(&HiddenSearch {
                 filters: &filters,
-                rule_columns: shape.equal,
-                tests,
                 semi_joins: &semi_joins,
                 rule_semi_joins: shape.semi_joins.len(),
-                is_sorted,
                 copies: copies.div_ceil(selected.spare),
                 bytes: selected.bytes,
             })?;

@@ -18,7 +18,6 @@ pub(super) enum Purpose {
     Rows {
         /// Whether they are read apart even if this step meets no rule, since another's do.
         is_hidden: bool,
-        is_sorted: bool,
     },
     /// They become the far side of a semi-join, which has no semi-joins of its own.
     Partners,
@@ -52,8 +51,7 @@ pub(super) struct Selected {
     pub bytes: usize,
     /// Whether a rule had a part in them.
     pub is_hidden: bool,
-    /// The most tests that any has, and the columns that all fix at other than NULL.
-    pub tests: usize,
+    /// The columns that all fix at other than NULL.
     pub equal: ColumnMask,
 }
 
@@ -70,7 +68,6 @@ impl Selected {
             spare: self.spare.max(other.spare),
             bytes: self.bytes.max(other.bytes),
             is_hidden: self.is_hidden || other.is_hidden,
-            tests: self.tests.max(other.tests),
             equal: ColumnMask(0),
         }
     }
@@ -166,10 +163,7 @@ impl<'a> Conditions<'a> {
 }
 
 impl Purpose {
-    pub const ANCHOR: Purpose = Purpose::Rows {
-        is_hidden: false,
-        is_sorted: false,
-    };
+    pub const ANCHOR: Purpose = Purpose::Rows { is_hidden: false };
 }
 
 impl<'a> Binder<'a, '_, '_> {
@@ -295,7 +289,6 @@ impl<'a> Binder<'a, '_, '_> {
         }
         conditions.multiply(&mut self.scratch, |found| {
             selected.most += 1;
-            selected.tests = selected.tests.max(found.filter.tests.len());
             selected.equal = found.filter.non_null(conditions.domains.table);
             give(found);
         });

@@ -157,7 +157,7 @@ impl Shape {
             if let Some((subquery, _)) =
                 plan.as_semi_join(catalog, (step.table, *column), condition)
             {
-                let (far, output) = plan.subqueries[subquery].partners.expect("a link");
+                let (far, output) = plan.subqueries[subquery].partners.expect("a semi-join");
                 shape.semi_joins.push(semi_join(far, 1 << output));
                 continue;
             }

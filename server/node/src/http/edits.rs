@@ -185,19 +185,12 @@ pub(super) async fn import(
     let id = (options.request_id.as_deref().map(parse_request_id)).transpose()?;
     let mut edit: Edit = read_encoded(body, Edit::BYTES_MAX).await?;
     edit.by = caller.subject.clone();
-    let (mark, dry_run) = (mark_of(&edit.to_bytes()), edit.dry_run);
-    let action = Action::Edit(Box::new(edit));
-    gateway
-        .settle(
-            &caller,
-            id,
-            &Batch {
-                action,
-                dry_run,
-                mark,
-            },
-        )
-        .await
+    let batch = Batch {
+        mark: mark_of(&edit.to_bytes()),
+        dry_run: edit.dry_run,
+        action: Action::Edit(Box::new(edit)),
+    };
+    gateway.settle(&caller, id, &batch).await
 }
 
 pub(super) async fn replace(
@@ -209,19 +202,12 @@ pub(super) async fn replace(
     let id = (options.request_id.as_deref().map(parse_request_id)).transpose()?;
     let mut tables: Replacement = read_encoded(body, Replacement::BYTES_MAX).await?;
     tables.by = caller.subject.clone();
-    let (mark, dry_run) = (mark_of(&tables.to_bytes()), tables.dry_run);
-    let action = Action::Replace(Box::new(tables));
-    gateway
-        .settle(
-            &caller,
-            id,
-            &Batch {
-                action,
-                dry_run,
-                mark,
-            },
-        )
-        .await
+    let batch = Batch {
+        mark: mark_of(&tables.to_bytes()),
+        dry_run: tables.dry_run,
+        action: Action::Replace(Box::new(tables)),
+    };
+    gateway.settle(&caller, id, &batch).await
 }
 
 async fn read_encoded<T: Codec>(body: Body, bytes_max: usize) -> Result<T, HttpError> {
