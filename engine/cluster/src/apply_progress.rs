@@ -23,7 +23,7 @@ const COMMON_SILENCE_MAX: Duration = Duration::from_millis(500);
 
 /// The progress of this node and of those below it, on its way up.
 #[derive(Default)]
-pub(crate) struct Reporter {
+pub(crate) struct ProgressReporter {
     /// Only while this node has clients. With it is when committed state is next due to renew it.
     lease: Option<(u64, Moment)>,
     is_busy: bool,
@@ -37,7 +37,7 @@ pub(crate) struct Reporter {
     moved_at: Moment,
 }
 
-impl Reporter {
+impl ProgressReporter {
     pub fn set_lease(&mut self, lease: Option<(u64, Moment)>) {
         self.lease = lease;
     }
@@ -118,7 +118,7 @@ pub(crate) fn send_progress(cx: &mut Context, to: Peer, mut all: Vec<Progress>) 
 
 /// The primary's view of all nodes with clients.
 #[derive(Default)]
-pub(crate) struct Tally {
+pub(crate) struct ProgressTally {
     /// The latest word of each, by its lease, and when it came.
     nodes: BTreeMap<u64, (Progress, Moment)>,
     /// The slowest node that is waited for, unless all of those keep up.
@@ -129,7 +129,7 @@ pub(crate) struct Tally {
     told: Option<ApplyProgress>,
 }
 
-impl Tally {
+impl ProgressTally {
     pub fn advance(&mut self, cx: &mut Context, news: Vec<Progress>, durable: u64) {
         if !news.is_empty() {
             self.next_count = cx.now;

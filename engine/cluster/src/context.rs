@@ -10,7 +10,7 @@ use worldkeep_schema::{Clock, Moment, WorldId};
 use crate::awaited_jobs::AwaitedJobs;
 use crate::incarnation::Incarnations;
 use crate::peers::Peers;
-use crate::transfer::Setbacks;
+use crate::transfer::SourceFailures;
 use crate::wire::{self, Message, Payload};
 use crate::{Config, Counters, Effect, Fatal, Lane, Peer, Tuning};
 
@@ -27,7 +27,7 @@ pub(crate) struct Context {
     pub unchecked_term: u64,
     pub counters: Counters,
     pub peers: Peers,
-    pub setbacks: Setbacks,
+    pub source_failures: SourceFailures,
     pub awaited_jobs: AwaitedJobs,
     pub rng: fastrand::Rng,
     /// The last reading of it.
@@ -50,7 +50,7 @@ impl Context {
             unchecked_term: 0,
             counters: Counters::default(),
             peers: Peers::default(),
-            setbacks: Setbacks::default(),
+            source_failures: SourceFailures::default(),
             awaited_jobs: AwaitedJobs::default(),
             rng: fastrand::Rng::with_seed(config.boot),
             wall_clock: Clock::default(),

@@ -11,7 +11,7 @@ use worldkeep_schema::Moment;
 
 use crate::context::Context;
 use crate::throughput::Throughput;
-use crate::transfer::{Setbacks, Transfer};
+use crate::transfer::{SourceFailures, Transfer};
 use crate::wire::{Manifest, Message};
 use crate::{Tuning, VoterId, peers};
 
@@ -109,7 +109,7 @@ impl Download {
         let chunk = self.arrived.remove(&self.delivered)?;
         self.delivered += 1;
         if self.is_complete() {
-            cx.setbacks = Setbacks::default();
+            cx.source_failures = SourceFailures::default();
         }
         Some(chunk)
     }
@@ -138,7 +138,7 @@ impl Download {
             .transfer
             .has_stalled(cx, self.read_time(), self.stake())
         {
-            cx.setbacks.note(cx.now, self.source());
+            cx.source_failures.note(cx.now, self.source());
             return false;
         }
         let first = if self.transfer.is_overdue(cx, self.read_time()) {

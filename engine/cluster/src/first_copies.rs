@@ -9,7 +9,7 @@ use bytes::Bytes;
 use worldkeep_schema::Moment;
 
 use crate::context::Context;
-use crate::wire::Label;
+use crate::wire::BundleLabel;
 use crate::{EdgeId, Effect};
 
 #[derive(Default)]
@@ -27,7 +27,7 @@ struct FromEdge {
 }
 
 impl FirstCopies {
-    pub fn take(&mut self, cx: &mut Context, label: Label, inputs: Bytes) {
+    pub fn take(&mut self, cx: &mut Context, label: BundleLabel, inputs: Bytes) {
         if !self.0.contains_key(&label.edge) {
             if label.is_copy {
                 return;
@@ -82,7 +82,7 @@ fn copies_that_follow_a_gap_count_as_soon_as_the_main_way_fills_it() {
         (8, false, &[8]),
     ];
     for (number, is_copy, expected) in steps {
-        let label = Label {
+        let label = BundleLabel {
             edge,
             number,
             is_copy,

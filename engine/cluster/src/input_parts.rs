@@ -9,7 +9,7 @@ use bytes::Bytes;
 use worldkeep_schema::Moment;
 
 use crate::context::Context;
-use crate::wire::{Message, Part, Payload};
+use crate::wire::{Message, InputPart, Payload};
 use crate::{MESSAGE_BYTES_MAX, Peer};
 
 #[derive(Default)]
@@ -63,12 +63,12 @@ impl OutgoingParts {
         self.interrupted.extend(begun);
     }
 
-    pub fn take(&mut self, cx: &Context, to: Peer, bytes_max: usize) -> Option<(Part, Bytes)> {
+    pub fn take(&mut self, cx: &Context, to: Peer, bytes_max: usize) -> Option<(InputPart, Bytes)> {
         let whole = self.wholes.front_mut()?;
         let sent = whole.sent.entry(to).or_default();
         let end = whole.bytes.len().min(*sent + bytes_max);
         let data = whole.bytes.slice(*sent..end);
-        let part = Part {
+        let part = InputPart {
             name: whole.name,
             offset: std::mem::replace(sent, end) as u64,
             is_last: end == whole.bytes.len(),
@@ -92,13 +92,13 @@ impl OutgoingParts {
     }
 }
 
-pub(crate) fn send(cx: &mut Context, to: Peer, (part, data): (Part, Bytes)) {
+pub(crate) fn send(cx: &mut Context, to: Peer, (part, data): (InputPart, Bytes)) {
     cx.send_with(to, Message::Part(part), Payload::Joined(&[data]));
 }
 
 impl IncomingParts {
     /// Returns the whole, if this completes it.
-    pub fn add(&mut self, cx: &mut Context, from: Peer, part: Part, data: &[u8]) -> Option<Bytes> {
+    pub fn add(&mut self, cx: &mut Context, from: Peer, part: InputPart, data: &[u8]) -> Option<Bytes> {
         let name = part.name;
         let unfinished = self.unfinished.entry((from, name)).or_default();
         let offset = unfinished.bytes.len() as u64;

@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::first_copies::FirstCopies;
 use crate::input_parts::{IncomingParts, OutgoingParts};
 use crate::pace::Pace;
-use crate::wire::{Label, Part};
+use crate::wire::{BundleLabel, InputPart};
 use crate::{Effect, Peer};
 
 const PART_BYTES_MIN: usize = 8 << 10;
@@ -41,7 +41,7 @@ pub(crate) struct Inputs {
 }
 
 struct Piece {
-    label: Option<Label>,
+    label: Option<BundleLabel>,
     inputs: Bytes,
     /// Never so of what another node has joined, which must keep its order.
     is_large: bool,
@@ -51,7 +51,7 @@ struct Piece {
 #[derive(Default)]
 pub(crate) struct DueInputs {
     pub bundles: Vec<Bundle>,
-    pub parts: Vec<(Part, Bytes)>,
+    pub parts: Vec<(InputPart, Bytes)>,
 }
 
 /// The payload of one message.
@@ -60,7 +60,7 @@ pub(crate) struct Bundle {
     pub number: u64,
     pub pieces: Vec<Bytes>,
     /// For each piece: its label and its length.
-    pub contents: Vec<(Option<Label>, u64)>,
+    pub contents: Vec<(Option<BundleLabel>, u64)>,
 }
 
 impl Bundle {
@@ -75,11 +75,11 @@ impl Inputs {
         self.add(None, inputs, is_large);
     }
 
-    pub fn push_joined(&mut self, label: Option<Label>, inputs: Bytes) {
+    pub fn push_joined(&mut self, label: Option<BundleLabel>, inputs: Bytes) {
         self.add(label, inputs, false);
     }
 
-    fn add(&mut self, label: Option<Label>, inputs: Bytes, is_large: bool) {
+    fn add(&mut self, label: Option<BundleLabel>, inputs: Bytes, is_large: bool) {
         if !inputs.is_empty() {
             self.waiting.push_back(Piece {
                 label,
@@ -89,13 +89,13 @@ impl Inputs {
         }
     }
 
-    pub fn push_from_edge(&mut self, label: Label, inputs: Bytes) {
+    pub fn push_from_edge(&mut self, label: BundleLabel, inputs: Bytes) {
         if !(label.is_copy && self.is_full) {
             self.push_joined(Some(label), inputs);
         }
     }
 
-    pub fn push_part(&mut self, cx: &mut Context, from: Peer, part: Part, data: &[u8]) {
+    pub fn push_part(&mut self, cx: &mut Context, from: Peer, part: InputPart, data: &[u8]) {
         if let Some(whole) = self.incoming.add(cx, from, part, data) {
             self.push(whole);
         }
@@ -110,7 +110,7 @@ impl Inputs {
         self.outgoing.expire(cx);
     }
 
-    pub fn push_from_standby(&mut self, contents: Vec<(Option<Label>, u64)>, mut payload: Bytes) {
+    pub fn push_from_standby(&mut self, contents: Vec<(Option<BundleLabel>, u64)>, mut payload: Bytes) {
         for (label, length) in contents {
             self.push_joined(
                 label,

@@ -23,7 +23,7 @@ pub(crate) struct Transfer {
 
 /// How often each voter was given up as a source since a transfer last ended well.
 #[derive(Default)]
-pub(crate) struct Setbacks {
+pub(crate) struct SourceFailures {
     counts: BTreeMap<VoterId, u32>,
     last_at: Option<Moment>,
 }
@@ -83,7 +83,7 @@ impl Transfer {
     /// A source that is still there is also given the time at `stake`, which a fresh start would cost.
     pub fn has_stalled(&self, cx: &Context, read: Duration, stake: Duration) -> bool {
         let usual = cx.tuning.patience() + 3 * self.answer_time(cx, read);
-        let doublings = cx.setbacks.count(self.source).min(DOUBLINGS_MAX);
+        let doublings = cx.source_failures.count(self.source).min(DOUBLINGS_MAX);
         let patience = match cx.is_recent(cx.peers.heard_at(self.source), usual) {
             true => usual * (1 << doublings) + stake.min(STAKE_MAX),
             false => usual,
@@ -92,7 +92,7 @@ impl Transfer {
     }
 }
 
-impl Setbacks {
+impl SourceFailures {
     pub fn note(&mut self, now: Moment, source: VoterId) {
         *self.counts.entry(source).or_default() += 1;
         self.last_at = Some(now);

@@ -19,7 +19,7 @@ use worldkeep_schema::{Codec, DecodeError, Reader, Timestamp, WorldId, write_byt
 use crate::incarnation::{Incarnation, Stamp};
 use crate::roster::Roster;
 use crate::trace::Trace;
-use crate::voter::{AbsenceReport, Participation, RememberedCommits, Word};
+use crate::voter::{AbsenceReport, Participation, RememberedCommits, CommitReport};
 use crate::{EdgeId, Lane, VoterId};
 
 /// Terms and indexes are refused from here on, so arithmetic on them cannot overflow.
@@ -36,7 +36,7 @@ pub(crate) enum Message {
         /// The last commit of each voter, as far as the sender knows. The answer's outline decides these.
         commits: Vec<WirePosition>,
     },
-    Answer(Answer),
+    Answer(RestartAnswer),
     /// Step 3 of the restart rule.
     Copy(Wanted),
     /// From a working primary to the spare.
@@ -58,7 +58,7 @@ pub(crate) enum Message {
         message: Raft,
     },
     /// Payload: inputs, from a standby to the primary, in parts of these labels and lengths.
-    Inputs(Vec<(Option<Label>, u64)>),
+    Inputs(Vec<(Option<BundleLabel>, u64)>),
     /// The sender is running, and has not reached the term in the receiver's stamp.
     UnknownTerm(u64),
     AskTime(TimeQuestion),
@@ -90,10 +90,10 @@ pub(crate) enum Message {
     /// source's durable log, so an edge can tell whether that is the log which it has followed.
     Feed {
         after: WirePosition,
-        beacon: Beacon,
+        source_status: SourceStatus,
     },
     /// Payload: inputs, from the edge and those below it.
-    Report(Report),
+    Report(EdgeReport),
     /// On its way to the primary, from an edge or a standby.
     Progress(Vec<Progress>),
     /// The source feeds too many edges, and names one of them that could feed this one.
@@ -108,7 +108,7 @@ pub(crate) enum Message {
     AskExtent {
         nonce: u64,
     },
-    Extent(Extent),
+    Extent(LogExtent),
 
     /// Measures a link of any kind.
     Ping(TimeQuestion),
@@ -130,7 +130,7 @@ pub(crate) enum Message {
 
     AskConsent {
         nonce: u64,
-        change: Change,
+        change: OrderedChange,
     },
     Consent {
         nonce: u64,
@@ -138,7 +138,7 @@ pub(crate) enum Message {
     },
 
     /// Payload: some of a large piece of inputs, on its way to the primary.
-    Part(Part),
+    Part(InputPart),
     /// Answers a part that came after a gap, which begins at `offset`.
     PartsMissing {
         name: u64,
@@ -155,7 +155,7 @@ pub(crate) enum Message {
 }
 
 #[derive(Clone, Copy, Debug, Codec)]
-pub(crate) struct Part {
+pub(crate) struct InputPart {
     /// The same for all parts of one piece.
     pub name: u64,
     pub offset: u64,
@@ -164,7 +164,7 @@ pub(crate) struct Part {
 
 /// What an operator has told the sender to do.
 #[derive(Clone, Copy, Debug, Codec)]
-pub(crate) enum Change {
+pub(crate) enum OrderedChange {
     Found,
     Remove(VoterId),
 }
@@ -245,7 +245,7 @@ pub(crate) enum Raft {
         challenge: u64,
     },
     Solicit {
-        round: Round,
+        round: VoteRound,
         nonce: u64,
         end: WirePosition,
     },
@@ -258,7 +258,7 @@ pub(crate) enum Raft {
 }
 
 #[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]
-pub(crate) enum Round {
+pub(crate) enum VoteRound {
     PreVote,
     Vote,
     /// A vote that the primary itself asked for, so its lease does not stand in the way.
@@ -323,7 +323,7 @@ pub(crate) struct TimeQuestion {
 }
 
 #[derive(Clone, Debug, Codec)]
-pub(crate) struct Answer {
+pub(crate) struct RestartAnswer {
     pub nonce: u64,
     pub roster: Option<Roster>,
     pub term: u64,
@@ -336,7 +336,7 @@ pub(crate) struct Answer {
     /// Of its recent terms, and of those around the commits in the query.
     pub outline: RememberedCommits,
     pub absence_report: AbsenceReport,
-    pub word: Word,
+    pub word: CommitReport,
 }
 
 /// Asks for the entries that follow `after`.
@@ -383,7 +383,7 @@ pub(crate) struct Offer {
     pub roster: Roster,
     /// The voter is in touch with a working primary, and not far behind it.
     pub current: bool,
-    pub beacon: Beacon,
+    pub source_status: SourceStatus,
     /// For how many edges it is the main source.
     pub children: u32,
     /// It can feed an edge that has the log up to here.
@@ -397,7 +397,7 @@ pub(crate) struct Offer {
 
 /// Only a voter that has passed the restart rule gives it.
 #[derive(Clone, Copy, Debug, Codec)]
-pub(crate) struct Extent {
+pub(crate) struct LogExtent {
     pub nonce: u64,
     /// The oldest that its log goes on from.
     pub oldest_checkpoint: Manifest,
@@ -407,7 +407,7 @@ pub(crate) struct Extent {
 
 /// What a source knows of the way up to the primary.
 #[derive(Clone, Debug, Default, Codec, Eq, PartialEq)]
-pub(crate) struct Beacon {
+pub(crate) struct SourceStatus {
     /// Changes whenever inputs may have been lost on the way. `None` while there is no way.
     pub route: Option<u64>,
     pub lagging: bool,
@@ -434,7 +434,7 @@ pub(crate) struct Beacon {
     pub path: Vec<EdgeId>,
 }
 
-impl Beacon {
+impl SourceStatus {
     pub fn is_sound(&self) -> bool {
         self.route.is_some() && !self.lagging
     }
@@ -446,7 +446,7 @@ impl Beacon {
 
 /// Names a bundle of inputs that an edge may have sent by two ways.
 #[derive(Clone, Copy, Debug, Codec)]
-pub(crate) struct Label {
+pub(crate) struct BundleLabel {
     pub edge: EdgeId,
     pub number: u64,
     /// It did not come by the edge's main source.
@@ -463,7 +463,7 @@ pub(crate) struct Calls {
 }
 
 #[derive(Clone, Copy, Debug, Default, Codec)]
-pub(crate) struct Report {
+pub(crate) struct EdgeReport {
     /// Whether the receiver is the edge's main source, and if not, whether it should send entries.
     pub is_main: bool,
     pub wants_copy: bool,
@@ -552,9 +552,9 @@ impl Message {
                 message: Raft::Rejected { index, .. },
             } => *term.max(index),
             Message::Raft { term, .. }
-            | Message::Answer(Answer { term, .. })
+            | Message::Answer(RestartAnswer { term, .. })
             | Message::Copied(Copied { term, .. }) => *term,
-            Message::Follow { after: index, .. } | Message::Report(Report { end: index, .. }) => {
+            Message::Follow { after: index, .. } | Message::Report(EdgeReport { end: index, .. }) => {
                 *index
             }
             _ => 0,

@@ -1,6 +1,6 @@
 //! Asks the voters themselves how far their logs reach, for a backup.
 //!
-//! A feed's beacons wait behind its entries, so on a slow link they tell of a time long past.
+//! A feed's source statuses wait behind its entries, so on a slow link they tell of a time long past.
 
 use std::collections::BTreeMap;
 
@@ -10,7 +10,7 @@ use worldkeep_schema::Moment;
 use crate::VoterId;
 use crate::context::Context;
 use crate::roster::{Roster, Seat};
-use crate::wire::{Extent, Manifest, Message};
+use crate::wire::{LogExtent, Manifest, Message};
 
 pub(super) struct ExtentPoll {
     /// Tells answers that were given after the poll began from earlier ones.
@@ -23,7 +23,7 @@ pub(super) struct ExtentPoll {
     /// How often it has asked since the first answer.
     rounds: u32,
     /// Each voter's first.
-    answers: BTreeMap<VoterId, Extent>,
+    answers: BTreeMap<VoterId, LogExtent>,
     /// A voter's log has since ended before its first answer, as after a rollback.
     is_outdated: bool,
 }
@@ -60,7 +60,7 @@ impl ExtentPoll {
         }
     }
 
-    pub fn answered(&mut self, voter: VoterId, extent: Extent) {
+    pub fn answered(&mut self, voter: VoterId, extent: LogExtent) {
         if extent.nonce == self.nonce {
             let first = self.answers.entry(voter).or_insert(extent);
             self.is_outdated |= extent.end.0 < first.end.0;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use worldkeep_schema::Moment;
 
 use crate::context::Context;
-use crate::wire::Beacon;
+use crate::wire::SourceStatus;
 
 const SHUNNED_MIN: Duration = Duration::from_secs(4);
 const SHUNNED_MAX: Duration = Duration::from_secs(128);
@@ -27,13 +27,13 @@ pub(super) struct Tips {
 }
 
 impl Tips {
-    /// Returns whether the beacon is late.
-    pub fn hear(&mut self, cx: &Context, beacon: &Beacon) -> bool {
+    /// Returns whether the source status is late.
+    pub fn hear(&mut self, cx: &Context, source_status: &SourceStatus) -> bool {
         let is_stale = |it: &mut (Tip, Moment)| cx.now.since(it.1) > cx.tuning.heartbeat;
         while let Some((tip, _)) = self.fresh.pop_front_if(is_stale) {
             self.stale = tip;
         }
-        let tip = (beacon.term, beacon.tip);
+        let tip = (source_status.term, source_status.tip);
         if tip > self.fresh.back().map_or(self.stale, |newest| newest.0) {
             self.fresh.push_back((tip, cx.now));
         }
@@ -44,7 +44,7 @@ impl Tips {
 /// Of one source.
 #[derive(Default)]
 pub(super) struct Lateness {
-    /// For how much longer its beacons have lately been late than on time.
+    /// For how much longer its source statuses have lately been late than on time.
     late_for: Duration,
     /// How much of that the edge bears. It is random, so that edges leave one by one, and the rest
     /// stay once the two sources are equally loaded.

@@ -17,7 +17,7 @@ use worldkeep_log::Position;
 use worldkeep_schema::{DecodeError, Moment, WorldId};
 
 use crate::apply_gate::ApplyGate;
-use crate::apply_progress::Reporter;
+use crate::apply_progress::ProgressReporter;
 use crate::context::Context;
 use crate::download::Download;
 use crate::feed::Feed;
@@ -27,7 +27,7 @@ use crate::roster::{Contacts, Roster};
 use crate::uplink::send_receipt;
 use crate::voter::RememberedCommits;
 use crate::voter::{Clocks, Timekeepers};
-use crate::wire::{self, Beacon, Manifest, Message, Offer, Received};
+use crate::wire::{self, SourceStatus, Manifest, Message, Offer, Received};
 use crate::{
     CommandError, Config, EdgeId, Effect, Event, Fatal, Peer, Role, Status, VoterId, VoterStatus,
 };
@@ -59,7 +59,7 @@ pub(crate) struct Edge {
     gate: ApplyGate,
     feed: Feed,
     inputs: Inputs,
-    reporter: Reporter,
+    reporter: ProgressReporter,
     clocks: Clocks,
     /// The term in which a commit index was last heard.
     sighted_term: u64,
@@ -93,7 +93,7 @@ impl Edge {
             gate: ApplyGate::default(),
             feed: Feed::default(),
             inputs: Inputs::default(),
-            reporter: Reporter::default(),
+            reporter: ProgressReporter::default(),
             clocks: Clocks::default(),
             sighted_term: 0,
         }
@@ -211,8 +211,8 @@ impl Edge {
             (Peer::Voter(_), Message::RememberedCommits(_, remembered_commits)) => {
                 self.earlier = Some(remembered_commits)
             }
-            (_, Message::Feed { after, beacon }) => {
-                self.fed(cx, from, after.0, beacon, &payload)?
+            (_, Message::Feed { after, source_status }) => {
+                self.fed(cx, from, after.0, source_status, &payload)?
             }
             (_, Message::Redirect { to, address }) => {
                 self.upstream.redirected(cx, from, to, address)
@@ -283,7 +283,7 @@ impl Edge {
             self.clocks.go_by(Timekeepers::SoleVoter);
         }
         self.roster = Some(roster);
-        self.gate.accompanied(cx, offer.beacon.alone_millis);
+        self.gate.accompanied(cx, offer.source_status.alone_millis);
         let has_state = self.gate.released().is_some();
         let end = self.log.end().index;
         (self.upstream).note_commit(cx, voter, offer.committed.0, &self.remembered_commits);
@@ -315,7 +315,7 @@ impl Edge {
             }
         };
         if let Some(manifest) = offer.checkpoint
-            && !cx.setbacks.holds_back(cx, voter)
+            && !cx.source_failures.holds_back(cx, voter)
             && (!has_state || self.upstream.has_searched(cx, search))
         {
             self.begin_download(cx, voter, manifest);
@@ -366,7 +366,7 @@ impl Edge {
         cx: &mut Context,
         from: Peer,
         after: Position,
-        beacon: Beacon,
+        source_status: SourceStatus,
         payload: &Bytes,
     ) -> Result<(), DecodeError> {
         let entries = wire::decode_entries(payload, after, u64::MAX)?;
@@ -384,7 +384,7 @@ impl Edge {
             Match::TooOldToTell => return Ok(()),
             Match::Differs if self.upstream.source(from).is_none() => return Ok(()),
             // Only a voter that is in touch with the primary has the last word.
-            Match::Differs if matches!(from, Peer::Voter(_)) && beacon.route.is_some() => {
+            Match::Differs if matches!(from, Peer::Voter(_)) && source_status.route.is_some() => {
                 cx.stop(Fatal::HistoryChanged);
                 return Ok(());
             }
@@ -393,11 +393,11 @@ impl Edge {
                 return Ok(());
             }
         }
-        let (tip, alone_millis) = (beacon.route.map(|_| beacon.tip), beacon.alone_millis);
-        let term = beacon.term;
+        let (tip, alone_millis) = (source_status.route.map(|_| source_status.tip), source_status.alone_millis);
+        let term = source_status.term;
         let last = after.index + entries.len() as u64;
         let bytes = entries.iter().map(weight).sum();
-        if !self.upstream.accept(cx, from, beacon, last, bytes) {
+        if !self.upstream.accept(cx, from, source_status, last, bytes) {
             return Ok(());
         }
         self.gate.accompanied(cx, alone_millis);
@@ -444,13 +444,13 @@ impl Edge {
         {
             self.gate.accompanied(cx, 0);
         }
-        let mut beacon = self.upstream.beacon_for_children(cx);
-        beacon.alone_millis = self.gate.alone_millis(cx);
-        beacon.route = beacon.route.map(|_| self.inputs.stamp());
-        beacon.is_uplink_full = self.watch_uplink(cx);
-        beacon.lagging |= self.gate.is_lagging(cx);
+        let mut source_status = self.upstream.source_status_for_children(cx);
+        source_status.alone_millis = self.gate.alone_millis(cx);
+        source_status.route = source_status.route.map(|_| self.inputs.stamp());
+        source_status.is_uplink_full = self.watch_uplink(cx);
+        source_status.lagging |= self.gate.is_lagging(cx);
         self.feed
-            .advance(cx, &self.log, end, &beacon, cx.tuning.fanout);
+            .advance(cx, &self.log, end, &source_status, cx.tuning.fanout);
         self.gate.advance(cx, &self.log, end);
         // Less often than a voter, since hundreds of edges ask the same three.
         let voters = self.contacts.members().iter();
@@ -461,7 +461,7 @@ impl Edge {
         }
         self.advance_past_search(cx);
         self.advance_catching_up(cx);
-        self.report(cx, beacon.route.is_some() && !beacon.lagging);
+        self.report(cx, source_status.route.is_some() && !source_status.lagging);
     }
 
     fn advance_catching_up(&mut self, cx: &mut Context) {
@@ -520,14 +520,14 @@ impl Edge {
     }
 
     pub fn status(&self, cx: &Context) -> Status {
-        let beacon = self.upstream.beacon_for_children(cx);
+        let source_status = self.upstream.source_status_for_children(cx);
         let voters = self.contacts.members().iter().cloned();
         Status {
             id: self.id.into(),
             role: Role::Edge,
             world: cx.world,
-            term: beacon.term,
-            primary: beacon.route.and(beacon.primary),
+            term: source_status.term,
+            primary: source_status.route.and(source_status.primary),
             serving: self.gate.is_serving(),
             waiting_for: match (&self.bootstrap, self.gate.released()) {
                 (Some(bootstrap), _) => Some(bootstrap.download.describe()),
@@ -536,12 +536,12 @@ impl Edge {
             },
             erased: None,
             log_end: self.log.end(),
-            durable: beacon.tip.max(self.log.end().index),
+            durable: source_status.tip.max(self.log.end().index),
             released: self.gate.released().unwrap_or(0),
             lag: self.gate.lag(cx),
             checkpoint: None,
             disk_low: false,
-            disks_full: beacon.disks_full,
+            disks_full: source_status.disks_full,
             has_one_voter: self.majority() == 1,
             sync_gap: std::time::Duration::ZERO,
             commit_time: None,

@@ -6,7 +6,7 @@ use crate::context::Context;
 use crate::input_parts;
 use crate::inputs::{Bundle, DueInputs};
 use crate::trace::NodeProgress;
-use crate::wire::Report;
+use crate::wire::EdgeReport;
 
 impl Edge {
     pub fn node_progress(&self) -> NodeProgress {
@@ -26,7 +26,7 @@ impl Edge {
         let main = (self.upstream.main()).and_then(|main| self.upstream.source(main));
         let is_full = main.is_some_and(|main| {
             let held = self.inputs.held_for(cx.now);
-            let is_full_above = (main.beacon.as_ref()).is_some_and(|beacon| beacon.is_uplink_full);
+            let is_full_above = (main.source_status.as_ref()).is_some_and(|source_status| source_status.is_uplink_full);
             main.uplink.is_full(cx, main.peer, held) || (is_full_above && main.works(cx))
         });
         self.inputs.set_full(cx, is_full);
@@ -54,7 +54,7 @@ impl Edge {
             mut bundles,
             mut parts,
         } = self.inputs.take_due(cx, main, interval, room);
-        let report = Report {
+        let report = EdgeReport {
             end,
             arrived_by_main,
             released,
@@ -62,7 +62,7 @@ impl Edge {
             descendants: self.feed.descendants(),
             current,
             wants_copy: self.reporter.has_clients() || self.feed.children() > 0,
-            ..Report::default()
+            ..EdgeReport::default()
         };
         (self.direct).set_primary(self.upstream.primary_beyond_sources());
         self.direct.ask_if_full(cx);
@@ -78,9 +78,9 @@ impl Edge {
         let (released_bytes, no_calls) = (self.gate.emitted_bytes(), &Bundle::default());
         for source in self.upstream.sources() {
             let is_main = source.peer == main;
-            let report = Report { is_main, ..report };
+            let report = EdgeReport { is_main, ..report };
             // The second source too must first show that it has this edge's history.
-            let takes_calls = is_main || (report.wants_copy && source.beacon.is_some());
+            let takes_calls = is_main || (report.wants_copy && source.source_status.is_some());
             let mut has_reported = false;
             for bundle in repeats.iter().filter(|_| is_main).chain(&bundles) {
                 if is_main || (takes_calls && source.uplink.takes_copy(cx, bundle)) {

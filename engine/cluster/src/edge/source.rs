@@ -10,7 +10,7 @@ use crate::context::Context;
 use crate::inputs::Bundle;
 use crate::pace::INTERVAL_MIN;
 use crate::uplink::Uplink;
-use crate::wire::{Beacon, Message, Payload, Report};
+use crate::wire::{SourceStatus, Message, Payload, EdgeReport};
 
 /// Ways to the primary that differ by less than this count as equally long.
 pub(super) const DISTANCE_MARGIN: Duration = Duration::from_millis(4);
@@ -21,7 +21,7 @@ const CALL_INTERVAL_MAX: Duration = Duration::from_millis(4);
 pub(super) struct Source {
     pub peer: Peer,
     /// `None` until it has fed this edge.
-    pub beacon: Option<Beacon>,
+    pub source_status: Option<SourceStatus>,
     /// How many edges have it as their main source, from its answer to the latest search.
     pub children: Option<u32>,
     pub uplink: Uplink,
@@ -60,7 +60,7 @@ impl Source {
     pub fn new(cx: &Context, peer: Peer) -> Self {
         Self {
             peer,
-            beacon: None,
+            source_status: None,
             children: None,
             uplink: Uplink::default(),
             lateness: Lateness::default(),
@@ -81,11 +81,11 @@ impl Source {
     }
 
     pub fn is_last_resort(&self) -> bool {
-        (self.beacon.as_ref()).is_some_and(|beacon| beacon.is_last_resort)
+        (self.source_status.as_ref()).is_some_and(|source_status| source_status.is_last_resort)
     }
 
     pub fn distance(&self, cx: &Context) -> Duration {
-        let onward = self.beacon.as_ref().map(Beacon::distance);
+        let onward = self.source_status.as_ref().map(SourceStatus::distance);
         distance(
             cx,
             self.peer,
@@ -96,16 +96,16 @@ impl Source {
 
     /// The round trip to the primary by this source.
     pub fn round_trip_to_primary(&self, cx: &Context) -> Duration {
-        let onward = self.beacon.as_ref().map(Beacon::distance);
+        let onward = self.source_status.as_ref().map(SourceStatus::distance);
         cx.peers.round_trip(self.peer).unwrap_or_default() + onward.unwrap_or_default()
     }
 
-    pub fn fed(&mut self, cx: &Context, beacon: Beacon, last: u64, bytes: usize) {
+    pub fn fed(&mut self, cx: &Context, source_status: SourceStatus, last: u64, bytes: usize) {
         self.heard_at = Some(cx.now);
-        if beacon.is_sound() {
+        if source_status.is_sound() {
             self.sound_at = cx.now;
         }
-        self.beacon = Some(beacon);
+        self.source_status = Some(source_status);
         self.arrived = last;
         if bytes > 0 {
             self.arrived_at = cx.now;
@@ -115,7 +115,7 @@ impl Source {
 
     /// The time between two messages of calls. The primary gets those of both standbys' edges.
     pub fn call_interval(&self) -> Duration {
-        let round = self.beacon.as_ref().map_or(0, |beacon| beacon.round_micros);
+        let round = self.source_status.as_ref().map_or(0, |source_status| source_status.round_micros);
         (2 * Duration::from_micros(round.into())).clamp(INTERVAL_MIN, CALL_INTERVAL_MAX)
     }
 
@@ -138,7 +138,7 @@ impl Source {
     }
 
     fn queue(&self) -> Duration {
-        let millis = self.beacon.as_ref().map_or(0, |beacon| beacon.queue_millis);
+        let millis = self.source_status.as_ref().map_or(0, |source_status| source_status.queue_millis);
         Duration::from_millis(millis.into())
     }
 
@@ -189,14 +189,14 @@ impl Source {
         // A relay in trouble mends its own way up. Leaving at once would send whole branches to
         // the voters in every failover.
         let grace = cx.tuning.patience() * u32::from(!self.is_voter());
-        self.beacon
+        self.source_status
             .as_ref()
-            .is_some_and(|beacon| !beacon.is_sound())
+            .is_some_and(|source_status| !source_status.is_sound())
             && cx.now.since(self.sound_at) >= grace
     }
 
     pub fn is_troubled(&self, cx: &Context) -> bool {
-        match self.beacon {
+        match self.source_status {
             None => !self.is_alive(cx),
             Some(_) => {
                 self.has_lost_its_way(cx) || !cx.is_recent(self.heard_at(cx), self.silence_max(cx))
@@ -205,7 +205,7 @@ impl Source {
     }
 
     pub fn works(&self, cx: &Context) -> bool {
-        self.beacon.is_some() && !self.is_troubled(cx)
+        self.source_status.is_some() && !self.is_troubled(cx)
     }
 
     pub fn report_at_once(&mut self) {
@@ -224,11 +224,11 @@ impl Source {
     pub fn report(
         &mut self,
         cx: &mut Context,
-        report: Report,
+        report: EdgeReport,
         released_bytes: u64,
         bundle: &Bundle,
     ) {
-        let report = Report {
+        let report = EdgeReport {
             arrived: self.arrived,
             calls: self.uplink.take(cx, bundle),
             held_micros: (cx.now.since(self.arrived_at).as_micros().try_into()).unwrap_or(u32::MAX),

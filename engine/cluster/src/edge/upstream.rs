@@ -16,7 +16,7 @@ use super::source::{DISTANCE_MARGIN, Source, distance};
 use crate::context::Context;
 use crate::roster::Contacts;
 use crate::voter::RememberedCommits;
-use crate::wire::{Beacon, Message, Offer};
+use crate::wire::{SourceStatus, Message, Offer};
 use crate::{EdgeId, Effect, Peer, VoterId};
 
 /// An edge this far down starts again from a voter.
@@ -28,8 +28,8 @@ pub(super) struct Upstream {
     main: Option<Source>,
     second: Option<Source>,
     tips: Tips,
-    /// The last beacon from a main source.
-    beacon: Beacon,
+    /// The last source status from a main source.
+    source_status: SourceStatus,
     /// The main source and its route when sessions were last told to send again.
     announced: Option<(Peer, u64)>,
     /// The edge that the main source pointed at, which has not fed this one yet.
@@ -59,7 +59,7 @@ impl Upstream {
             main: None,
             second: None,
             tips: Tips::default(),
-            beacon: Beacon::default(),
+            source_status: SourceStatus::default(),
             announced: None,
             invitation: None,
             searching_since: None,
@@ -81,7 +81,7 @@ impl Upstream {
     /// Below a relay there is none: a relay joins calls with its own, so a copy could not be told.
     pub fn primary_beyond_sources(&self) -> Option<Peer> {
         let main = self.main.as_ref().filter(|main| main.is_voter())?;
-        let primary = Peer::from(main.beacon.as_ref()?.primary?);
+        let primary = Peer::from(main.source_status.as_ref()?.primary?);
         (main.peer != primary && self.second() != Some(primary)).then_some(primary)
     }
 
@@ -94,17 +94,17 @@ impl Upstream {
         self.sources().find(|source| source.peer == peer)
     }
 
-    pub fn beacon_for_children(&self, cx: &Context) -> Beacon {
-        let mut beacon = self.beacon.clone();
-        match (self.main.as_ref()).filter(|main| main.beacon.is_some() && main.is_alive(cx)) {
+    pub fn source_status_for_children(&self, cx: &Context) -> SourceStatus {
+        let mut source_status = self.source_status.clone();
+        match (self.main.as_ref()).filter(|main| main.source_status.is_some() && main.is_alive(cx)) {
             Some(main) => {
-                beacon.distance_micros = main.round_trip_to_primary(cx).as_micros() as u32
+                source_status.distance_micros = main.round_trip_to_primary(cx).as_micros() as u32
             }
-            None => beacon.route = None,
+            None => source_status.route = None,
         }
-        beacon.is_last_resort = false;
-        beacon.path.push(self.id);
-        beacon
+        source_status.is_last_resort = false;
+        source_status.path.push(self.id);
+        source_status
     }
 
     fn is_searching(&self, cx: &Context) -> bool {
@@ -125,9 +125,9 @@ impl Upstream {
     }
 
     pub fn would_take(&mut self, cx: &Context, voter: VoterId, offer: &Offer) -> bool {
-        let (peer, beacon) = (Peer::from(voter), &offer.beacon);
-        let is_last_resort = beacon.is_last_resort;
-        let offered = distance(cx, peer, beacon.distance(), is_last_resort);
+        let (peer, source_status) = (Peer::from(voter), &offer.source_status);
+        let is_last_resort = source_status.is_last_resort;
+        let offered = distance(cx, peer, source_status.distance(), is_last_resort);
         if let Some(source) = self.source(peer) {
             source.children = Some(offer.children);
         }
@@ -142,10 +142,10 @@ impl Upstream {
                 return false;
             }
             // A new primary is ready before its standbys are, so they get one more round.
-            let primary = beacon
+            let primary = source_status
                 .primary
                 .map(|primary| distance(cx, primary.into(), Duration::ZERO, true));
-            let is_measured = beacon
+            let is_measured = source_status
                 .primary
                 .and_then(|primary| cx.peers.round_trip(primary))
                 .is_some();
@@ -195,7 +195,7 @@ impl Upstream {
             // It may be only its relay that is cut off, and then its clients can stay.
             _ if alone > cx.tuning.alone_max / 2 => Some(cx.tuning.election_timeout),
             // An edge that misses a replacement may soon know no voter that is left.
-            _ if self.beacon.roster_version > roster_version => Some(cx.tuning.heartbeat),
+            _ if self.source_status.roster_version > roster_version => Some(cx.tuning.heartbeat),
             Some(main) if main.is_voter() => Some(self.review_after),
             _ => None,
         };
@@ -244,8 +244,8 @@ impl Upstream {
                 source.children = None;
                 source.report_at_once();
             }
-            self.beacon = (self.main.as_ref())
-                .and_then(|main| main.beacon.clone())
+            self.source_status = (self.main.as_ref())
+                .and_then(|main| main.source_status.clone())
                 .expect("it works");
         }
         let main = self.main.as_ref().filter(|main| main.works(cx));
@@ -341,19 +341,19 @@ impl Upstream {
         &mut self,
         cx: &mut Context,
         from: Peer,
-        beacon: Beacon,
+        source_status: SourceStatus,
         last: u64,
         bytes: usize,
     ) -> bool {
-        if beacon.path.contains(&self.id) || beacon.path.len() >= DEPTH_MAX {
+        if source_status.path.contains(&self.id) || source_status.path.len() >= DEPTH_MAX {
             self.abandon(cx, from);
             return false;
         }
-        if self.is_invited_by(from) && beacon.is_sound() {
-            self.consider_relay(cx, from, &beacon);
+        if self.is_invited_by(from) && source_status.is_sound() {
+            self.consider_relay(cx, from, &source_status);
         }
         if self.main() == Some(from) {
-            self.beacon = beacon.clone();
+            self.source_status = source_status.clone();
         }
         // Only a second source that already sends a copy is known to have room for this edge.
         let is_excused = self.main() == Some(from)
@@ -362,15 +362,15 @@ impl Upstream {
         let Some(source) = sources.find(|source| source.peer == from) else {
             return false;
         };
-        let is_late = self.tips.hear(cx, &beacon) && !is_excused;
+        let is_late = self.tips.hear(cx, &source_status) && !is_excused;
         source.lateness.note(cx, is_late);
-        source.fed(cx, beacon, last, bytes);
+        source.fed(cx, source_status, last, bytes);
         true
     }
 
     /// Moves to the relay once its link is measured, unless that would be a detour. Then the
     /// invitation runs out, and the main source names another.
-    fn consider_relay(&mut self, cx: &mut Context, relay: Peer, beacon: &Beacon) {
+    fn consider_relay(&mut self, cx: &mut Context, relay: Peer, source_status: &SourceStatus) {
         let Some(hop) = cx.peers.round_trip(relay) else {
             return;
         };
@@ -378,7 +378,7 @@ impl Upstream {
             .main
             .as_ref()
             .map(|main| main.round_trip_to_primary(cx));
-        if present.is_none_or(|present| hop + beacon.distance() <= nearly(present)) {
+        if present.is_none_or(|present| hop + source_status.distance() <= nearly(present)) {
             self.invitation = None;
             self.leave(cx);
             self.main = Some(Source::new(cx, relay));
@@ -388,7 +388,7 @@ impl Upstream {
     /// Whether there is a new way to the primary.
     pub fn take_route_change(&mut self, cx: &Context) -> bool {
         let main = self.main.as_ref().filter(|main| main.is_alive(cx));
-        let route = main.and_then(|main| Some((main.peer, main.beacon.as_ref()?.route?)));
+        let route = main.and_then(|main| Some((main.peer, main.source_status.as_ref()?.route?)));
         route.is_some() && std::mem::replace(&mut self.announced, route) != route
     }
 

@@ -17,7 +17,7 @@ use worldkeep_schema::Moment;
 use crate::context::Context;
 use crate::log::{LogRead, ReplicaLog, weight};
 use crate::pace::Pace;
-use crate::wire::{self, Beacon, Message, Payload, Report, WirePosition};
+use crate::wire::{self, SourceStatus, Message, Payload, EdgeReport, WirePosition};
 use crate::{EdgeId, Lane};
 pub(crate) use second_copy::SecondCopy;
 use send_window::SendWindow;
@@ -48,7 +48,7 @@ struct Child {
     /// Its last turn was cut short by the disk or its window, so it goes on without waiting for a
     /// round: the pace is there to save small messages, and these are full.
     is_behind: bool,
-    report: Report,
+    report: EdgeReport,
     relay_address: Option<String>,
     joined_at: Moment,
     heard_at: Moment,
@@ -121,7 +121,7 @@ impl Feed {
             second_copy: SecondCopy::default(),
             promoted_at: None,
             is_behind: false,
-            report: Report::default(),
+            report: EdgeReport::default(),
             relay_address,
             joined_at: cx.now,
             heard_at: cx.now,
@@ -133,7 +133,7 @@ impl Feed {
         (child.heard_at, child.told_at, child.redirected_at) = (cx.now, None, None);
     }
 
-    pub fn report(&mut self, cx: &mut Context, edge: EdgeId, report: Report) {
+    pub fn report(&mut self, cx: &mut Context, edge: EdgeId, report: EdgeReport) {
         if let Some(child) = self.children.get_mut(&edge) {
             child.sent = match report.has_gap {
                 true => report.end,
@@ -172,19 +172,19 @@ impl Feed {
         cx: &mut Context,
         log: &ReplicaLog,
         durable: u64,
-        beacon: &Beacon,
+        source_status: &SourceStatus,
         fanout: usize,
     ) {
         if self.children.is_empty() {
             return;
         }
-        let beacon = &Beacon {
+        let source_status = &SourceStatus {
             queue_millis: self.queue(cx).as_millis() as u16,
             round_micros: self.round.as_micros() as u32,
-            ..beacon.clone()
+            ..source_status.clone()
         };
-        if (beacon.route, beacon.lagging) != self.told {
-            self.told = (beacon.route, beacon.lagging);
+        if (source_status.route, source_status.lagging) != self.told {
+            self.told = (source_status.route, source_status.lagging);
             self.children
                 .values_mut()
                 .for_each(|child| child.told_at = None);
@@ -209,13 +209,13 @@ impl Feed {
                 (child.second_copy).watch_main(cx, *edge, arrived, durable, self.round);
             }
         }
-        // An edge takes a late beacon for a stall, so no beacon waits for the pace.
-        let owes_beacon = (self.children.values().map(|child| child.told_at).min())
+        // An edge takes a late source status for a stall, so no source status waits for the pace.
+        let owes_source_status = (self.children.values().map(|child| child.told_at).min())
             .flatten()
             .is_none_or(|oldest| cx.is_due(oldest + cx.tuning.heartbeat));
         let has_news = |child: &Child| !child.is_behind && child.wants_entries(cx, durable);
         let is_round =
-            owes_beacon || (self.children.values().any(has_news) && self.rounds.is_due(cx));
+            owes_source_status || (self.children.values().any(has_news) && self.rounds.is_due(cx));
         if is_round {
             let turns = self.children() + self.second_copies(cx);
             self.round = Duration::from_secs(turns as u64) / cx.tuning.feed_messages_per_second;
@@ -225,7 +225,7 @@ impl Feed {
         let mut shared = None;
         self.children.retain(|edge, child| {
             let is_its_turn = is_round || (child.is_behind && child.wants_entries(cx, durable));
-            !is_its_turn || child.feed(cx, *edge, log, durable, beacon, &mut shared)
+            !is_its_turn || child.feed(cx, *edge, log, durable, source_status, &mut shared)
         });
     }
 
@@ -295,7 +295,7 @@ impl Child {
         self.sent < durable && self.takes_entries(cx) && self.send_window.has_room(cx)
     }
 
-    fn wants_beacon(&self, cx: &Context) -> bool {
+    fn wants_source_status(&self, cx: &Context) -> bool {
         !cx.is_recent(self.told_at, cx.tuning.heartbeat)
     }
 
@@ -306,7 +306,7 @@ impl Child {
         edge: EdgeId,
         log: &ReplicaLog,
         durable: u64,
-        beacon: &Beacon,
+        source_status: &SourceStatus,
         shared: &mut Option<SharedMessage>,
     ) -> bool {
         while self.wants_entries(cx, durable) {
@@ -325,7 +325,7 @@ impl Child {
                                 after: WirePosition(
                                     log.position(after).expect("it precedes an entry"),
                                 ),
-                                beacon: beacon.clone(),
+                                source_status: source_status.clone(),
                             },
                             Payload::Entries(&entries),
                         ),
@@ -343,7 +343,7 @@ impl Child {
             self.told_at = Some(cx.now);
         }
         self.is_behind = self.sent < durable && self.takes_entries(cx);
-        if self.wants_beacon(cx) {
+        if self.wants_source_status(cx) {
             let Some(after) = log.position(self.sent.min(durable)) else {
                 cx.send(edge, Message::TooOld);
                 return false;
@@ -352,7 +352,7 @@ impl Child {
                 edge,
                 Message::Feed {
                     after: WirePosition(after),
-                    beacon: beacon.clone(),
+                    source_status: source_status.clone(),
                 },
             );
             self.told_at = Some(cx.now);

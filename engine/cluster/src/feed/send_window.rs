@@ -7,7 +7,7 @@ use worldkeep_schema::Moment;
 
 use crate::context::Context;
 use crate::throughput::Throughput;
-use crate::wire::Report;
+use crate::wire::EdgeReport;
 
 #[derive(Default)]
 pub(super) struct SendWindow {
@@ -57,7 +57,7 @@ impl SendWindow {
     pub fn reported(
         &mut self,
         cx: &Context,
-        report: &Report,
+        report: &EdgeReport,
         round_trip: Duration,
     ) -> Option<Duration> {
         let mut took = None;
@@ -110,11 +110,11 @@ mod tests {
         for (end, has_room) in [(9, false), (4, true)] {
             let mut send_window = SendWindow::default();
             send_window.sent(cx.now, 9, cx.tuning.window_bytes);
-            let report = Report {
+            let report = EdgeReport {
                 arrived: 9,
                 end,
                 released: 4,
-                ..Report::default()
+                ..EdgeReport::default()
             };
             send_window.reported(&cx, &report, Duration::ZERO);
             assert_eq!(send_window.has_room(&cx), has_room);

@@ -21,7 +21,7 @@ use worldkeep_schema::{Codec, Moment};
 
 use super::consensus::Consensus;
 use super::loss::DiskSummary;
-use super::store::Store;
+use super::store::VoterStore;
 use super::{Phase, Voter};
 use crate::context::Context;
 use crate::roster::{Roster, Seat};
@@ -84,7 +84,7 @@ impl AbsenceReport {
     pub(super) fn excuses(
         self,
         third: Seat,
-        store: &Store,
+        store: &VoterStore,
         partner: &DiskSummary,
         is_partner_configured: bool,
     ) -> bool {
@@ -208,7 +208,7 @@ struct Lead {
 }
 
 impl Lead {
-    fn of(consensus: &Consensus, store: &Store, partner: Seat) -> Option<Self> {
+    fn of(consensus: &Consensus, store: &VoterStore, partner: Seat) -> Option<Self> {
         let raft_core = consensus.raft_core();
         Some(Self {
             term: consensus.primary()?.term,

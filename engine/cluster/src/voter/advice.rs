@@ -6,11 +6,11 @@ use worldkeep_log::Position;
 
 use super::Voter;
 use crate::context::Context;
-use crate::wire::Answer;
+use crate::wire::RestartAnswer;
 use crate::{VOTERS, VoterId};
 
 /// What another voter last said of its disk.
-pub(super) struct Report {
+pub(super) struct DiskReport {
     end: Position,
     pub committed: Position,
     lost_through: Position,
@@ -21,14 +21,14 @@ pub(super) struct Report {
 }
 
 impl Voter {
-    pub(super) fn note_report(&mut self, from: VoterId, answer: &Answer, is_from_holder: bool) {
+    pub(super) fn note_report(&mut self, from: VoterId, answer: &RestartAnswer, is_from_holder: bool) {
         // A newcomer's empty disk looks like a lost one, but it has acknowledged nothing.
         let is_new = (self.store.incarnations()).is_first_run(from, is_from_holder);
         let refused = answer
             .absence_report
             .participations
             .refused(answer.roster.as_ref());
-        let report = Report {
+        let report = DiskReport {
             end: answer.end.0,
             committed: answer.committed.0,
             lost_through: match is_new {
@@ -42,7 +42,7 @@ impl Voter {
     }
 
     /// The other voters that are heard.
-    fn partners(&self, cx: &Context) -> impl Iterator<Item = (VoterId, &Report)> {
+    fn partners(&self, cx: &Context) -> impl Iterator<Item = (VoterId, &DiskReport)> {
         let others = self.contacts.members().iter().map(|member| member.id);
         let heard = others.filter(|id| !self.is_silent(cx, *id));
         heard.filter_map(|id| Some((id, self.reports.get(&id)?)))

@@ -12,7 +12,7 @@ use worldkeep_log::{Checkpoint, Job, Position};
 use worldkeep_schema::Moment;
 
 use super::remembered_commits::RememberedCommits;
-use super::store::{CheckpointLabel, Lineage, Store, to_stored};
+use super::store::{CheckpointLabel, Lineage, VoterStore, to_stored};
 use crate::apply_gate::ApplyGate;
 use crate::context::Context;
 use crate::download::Download;
@@ -210,7 +210,7 @@ impl Checkpoints {
     pub fn receive(
         &mut self,
         cx: &mut Context,
-        store: &Store,
+        store: &VoterStore,
         from: VoterId,
         manifest: Manifest,
         remembered_commits: &RememberedCommits,
@@ -314,7 +314,7 @@ impl Checkpoints {
     }
 
     /// Begins a checkpoint of the loaded state, unless one is under way or has just failed.
-    pub fn take_now(&mut self, cx: &mut Context, store: &Store, gate: &ApplyGate) {
+    pub fn take_now(&mut self, cx: &mut Context, store: &VoterStore, gate: &ApplyGate) {
         if let Some(writing) = &mut self.writing {
             writing.is_routine = false;
         }
@@ -345,7 +345,7 @@ impl Checkpoints {
     pub fn advance(
         &mut self,
         cx: &mut Context,
-        store: &Store,
+        store: &VoterStore,
         gate: &mut ApplyGate,
         in_demand: bool,
     ) {
@@ -407,7 +407,7 @@ impl Writing {
     fn advance(
         &mut self,
         cx: &mut Context,
-        store: &Store,
+        store: &VoterStore,
         gate: &mut ApplyGate,
         is_paced: bool,
     ) -> bool {

@@ -21,11 +21,11 @@ use super::store::Ban;
 use super::{Phase, Voter};
 use crate::context::Context;
 use crate::incarnation::{Incarnation, Stamp};
-use crate::wire::{Answer, Claim, Message};
+use crate::wire::{RestartAnswer, Claim, Message};
 use crate::{Fatal, VoterId};
 
 /// This run's claim to its own seat, and its part in the claims of others.
-pub(super) struct Claims {
+pub(super) struct SeatClaims {
     step: ClaimStage,
     next_ask: Moment,
     /// The run that last wrote this disk.
@@ -59,7 +59,7 @@ impl ClaimStage {
     }
 }
 
-impl Claims {
+impl SeatClaims {
     pub fn new(cx: &mut Context, predecessor: Option<Incarnation>) -> Self {
         Self {
             step: ClaimStage::first(cx),
@@ -191,7 +191,7 @@ impl Voter {
         }
     }
 
-    pub(super) fn compare_commits(&mut self, from: VoterId, answer: &Answer) {
+    pub(super) fn compare_commits(&mut self, from: VoterId, answer: &RestartAnswer) {
         let commits = answer.outline.up_to(answer.committed.0);
         let mut commits = commits.positions().chain([answer.committed.0]);
         let contradicts = commits.any(|theirs| self.store.is_contradicted_by(theirs));

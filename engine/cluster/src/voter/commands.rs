@@ -6,22 +6,22 @@ use worldkeep_schema::{Moment, WorldId};
 
 use super::consent::Poll;
 use super::seat_change::SeatChange;
-use super::store::{Lineage, Ticket};
+use super::store::{Lineage, SyncTicket};
 use super::{Phase, Voter};
 use crate::context::Context;
 use crate::roster::{Roster, Seat};
-use crate::wire::{Change, Objection};
+use crate::wire::{OrderedChange, Objection};
 use crate::{Command, CommandError, Effect, Member, VoterId};
 
 /// A command that has been accepted, and not answered yet.
-pub(super) struct Pending {
+pub(super) struct PendingCommand {
     token: u64,
     deadline: Moment,
     awaited: Awaited,
 }
 
 pub(super) enum Awaited {
-    Synced(Ticket),
+    Synced(SyncTicket),
     /// Word from both other voters that they hold no world, and then this voter's disk.
     NoWorld {
         world: WorldId,
@@ -64,7 +64,7 @@ impl Voter {
             Command::Found { world, image } => {
                 let voters = self.contacts.members().iter().map(|member| member.id);
                 let others = voters.filter(|id| *id != self.store.id()).collect();
-                let poll = Poll::new(cx, Change::Found, others);
+                let poll = Poll::new(cx, OrderedChange::Found, others);
                 Ok(Awaited::NoWorld { world, image, poll })
             }
             Command::HandOver { .. }
@@ -92,7 +92,7 @@ impl Voter {
     ) {
         match accepted {
             Ok(awaited) => {
-                self.pending = Some(Pending {
+                self.pending = Some(PendingCommand {
                     token,
                     deadline: cx.now + 5 * cx.tuning.patience(),
                     awaited,
@@ -232,7 +232,7 @@ impl Voter {
 
     fn ask_to_remove(&self, cx: &mut Context, gone: VoterId) -> Result<Awaited, CommandError> {
         let (_, witness) = self.plan_removal(cx, gone)?;
-        let poll = Poll::new(cx, Change::Remove(gone), vec![witness]);
+        let poll = Poll::new(cx, OrderedChange::Remove(gone), vec![witness]);
         Ok(Awaited::Silence { gone, poll })
     }
 
@@ -247,7 +247,7 @@ impl Voter {
         if let Some(poll) = self.poll().filter(|poll| !poll.undecided.is_empty()) {
             return poll.ask(cx);
         }
-        if let Some(Pending { token, .. }) = self.pending.take() {
+        if let Some(PendingCommand { token, .. }) = self.pending.take() {
             let accepted = self.remove(cx, gone);
             self.await_or_refuse(cx, token, accepted);
         }
@@ -320,7 +320,7 @@ impl Voter {
     pub(super) fn awaits_roster(&self) -> bool {
         matches!(
             self.pending,
-            Some(Pending {
+            Some(PendingCommand {
                 awaited: Awaited::Roster { .. },
                 ..
             })
@@ -328,7 +328,7 @@ impl Voter {
     }
 
     pub(super) fn roster_confirmed(&mut self, cx: &mut Context, by: VoterId, theirs: &Roster) {
-        if let Some(Pending {
+        if let Some(PendingCommand {
             awaited: Awaited::Roster { roster, witness },
             ..
         }) = &self.pending
@@ -341,7 +341,7 @@ impl Voter {
     }
 
     pub(super) fn founding_failed(&mut self, cx: &mut Context, reason: String) {
-        if let Some(Pending {
+        if let Some(PendingCommand {
             awaited: Awaited::Founding { .. },
             ..
         }) = self.pending
@@ -351,7 +351,7 @@ impl Voter {
     }
 
     fn reply(&mut self, cx: &mut Context, result: Result<(), CommandError>) {
-        if let Some(Pending { token, .. }) = self.pending.take() {
+        if let Some(PendingCommand { token, .. }) = self.pending.take() {
             cx.emit(Effect::Reply { token, result });
         }
     }

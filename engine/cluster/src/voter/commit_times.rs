@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use worldkeep_schema::Moment;
 
-use super::store::Store;
+use super::store::VoterStore;
 use crate::context::Context;
 use crate::roster::Seat;
 use crate::wire::{Checkup, Gain, Message, Payload};
@@ -72,7 +72,7 @@ impl VoterTimes {
     }
 }
 
-fn beyond_length(cx: &Context, store: &Store, seat: Seat, round_trip: Duration) -> Duration {
+fn beyond_length(cx: &Context, store: &VoterStore, seat: Seat, round_trip: Duration) -> Duration {
     let voter = store.roster().and_then(|roster| roster.voter(seat));
     let length = voter.and_then(|voter| cx.peers.round_trip(voter));
     round_trip.saturating_sub(length.unwrap_or_default())
@@ -96,7 +96,7 @@ impl CommitTimes {
         }
     }
 
-    pub fn hear_pong(&mut self, cx: &Context, store: &Store, from: Seat, sent_at: Moment) {
+    pub fn hear_pong(&mut self, cx: &Context, store: &VoterStore, from: Seat, sent_at: Moment) {
         let took = cx.now.since(sent_at);
         let link = &mut self.links[from.0];
         if let Some((_, allowed)) = link.test.take_if(|(test, _)| *test == sent_at) {
@@ -137,7 +137,7 @@ impl CommitTimes {
     pub fn advance(
         &mut self,
         cx: &mut Context,
-        store: &Store,
+        store: &VoterStore,
         load_bytes: u64,
         asks: Gain,
     ) -> bool {
@@ -188,7 +188,7 @@ impl CommitTimes {
         mean.max(total.saturating_sub(self.load_bytes[0]))
     }
 
-    fn measure(&mut self, cx: &Context, store: &Store, own: Seat) {
+    fn measure(&mut self, cx: &Context, store: &VoterStore, own: Seat) {
         let with_standby = |seat: Seat| {
             let link = &self.links[seat.0];
             let (checkup, round_trip) = link.checkup(cx).zip(link.round_trip(cx))?;
@@ -219,7 +219,7 @@ impl CommitTimes {
 
     /// Whether this disk has stalled for much longer than the one in `seat` takes to sync. A disk that
     /// is only as slow as the others has not failed: whoever took its place would do no better.
-    pub fn is_stalled_beside(&self, cx: &Context, store: &Store, seat: Seat) -> bool {
+    pub fn is_stalled_beside(&self, cx: &Context, store: &VoterStore, seat: Seat) -> bool {
         let link = &self.links[seat.0];
         link.checkup(cx).is_some_and(|checkup| {
             // A job may wait for two syncs, and equal disks vary by as much as a third one. A multiple

@@ -16,8 +16,8 @@ use super::outbox::RaftOutbox;
 use super::primary::Primary;
 use super::raft_core::RaftCore;
 use super::seat_change::is_barred;
-use super::store::Store;
-use super::translate::OutgoingRaft;
+use super::store::VoterStore;
+use super::raft_messages::OutgoingRaft;
 use crate::Role;
 use crate::context::Context;
 use crate::roster::Seat;
@@ -56,7 +56,7 @@ pub(super) struct Contact {
 }
 
 impl Consensus {
-    pub fn new(cx: &mut Context, store: &mut Store, seat: Seat, commit: u64) -> Self {
+    pub fn new(cx: &mut Context, store: &mut VoterStore, seat: Seat, commit: u64) -> Self {
         Self {
             seat,
             raft_core: RaftCore::new(cx, store, seat, commit),
@@ -112,7 +112,7 @@ impl Consensus {
     }
 
     /// How far this term's primary has committed, if that covers all earlier terms and it does not lead.
-    pub fn commit_of_waiting_primary(&self, store: &Store) -> Option<u64> {
+    pub fn commit_of_waiting_primary(&self, store: &VoterStore) -> Option<u64> {
         let commit = self.idle_commit.filter(|it| it.term == store.term())?;
         Some(commit.index)
     }
@@ -133,7 +133,7 @@ impl Consensus {
     }
 
     /// Takes a primary to be working only on word that is sent from now on.
-    pub fn lose_touch(&mut self, cx: &mut Context, store: &mut Store) {
+    pub fn lose_touch(&mut self, cx: &mut Context, store: &mut VoterStore) {
         (self.contact, self.has_fresh_heartbeat) = (None, false);
         (self.seat.others()).for_each(|seat| self.early_commit.renew_challenge(cx, seat));
         if self.primary.as_ref().is_some_and(Primary::is_leading) {
@@ -143,7 +143,7 @@ impl Consensus {
     }
 
     /// What was heard from this seat was said by a voter that has left it.
-    pub fn seat_changed(&mut self, cx: &Context, store: &Store, seat: Seat) {
+    pub fn seat_changed(&mut self, cx: &Context, store: &VoterStore, seat: Seat) {
         if let Some(primary) = &mut self.primary {
             *primary.standby(seat) = Default::default();
             // The newcomer is given as long as its predecessor was.
@@ -152,14 +152,14 @@ impl Consensus {
         }
     }
 
-    pub fn synced(&mut self, cx: &mut Context, store: &mut Store) {
+    pub fn synced(&mut self, cx: &mut Context, store: &mut VoterStore) {
         self.raft_core.note_synced(cx, store);
     }
 
     pub fn receive(
         &mut self,
         cx: &mut Context,
-        store: &mut Store,
+        store: &mut VoterStore,
         from: Seat,
         term: u64,
         message: &Raft,
@@ -201,7 +201,7 @@ impl Consensus {
     }
 
     /// The term before this one, if its primary handed over to this voter.
-    pub fn handed_over_term(&self, store: &Store) -> Option<u64> {
+    pub fn handed_over_term(&self, store: &VoterStore) -> Option<u64> {
         let is_last = |term: &u64| crate::term_count(*term) + 1 == crate::term_count(store.term());
         self.handed_over_in.filter(is_last)
     }
@@ -210,7 +210,7 @@ impl Consensus {
     fn admits(
         &self,
         cx: &mut Context,
-        store: &Store,
+        store: &VoterStore,
         term: u64,
         message: &Raft,
         entries: &[Entry],
@@ -229,7 +229,7 @@ impl Consensus {
     }
 
     /// Draws conclusions from a message of the current term.
-    fn note_message(&mut self, cx: &mut Context, store: &Store, from: Seat, message: &Raft) {
+    fn note_message(&mut self, cx: &mut Context, store: &VoterStore, from: Seat, message: &Raft) {
         if let Some(primary) = &mut self.primary {
             match message {
                 Raft::Alive { health, challenge } => {
@@ -292,7 +292,7 @@ impl Consensus {
     fn note_own_vote(
         &mut self,
         cx: &mut Context,
-        store: &mut Store,
+        store: &mut VoterStore,
         asked_term: u64,
         outgoing: &OutgoingRaft,
     ) {
@@ -320,7 +320,7 @@ impl Consensus {
     }
 
     /// Follows the library into and out of the primary's role.
-    fn note_role(&mut self, cx: &mut Context, store: &Store) {
+    fn note_role(&mut self, cx: &mut Context, store: &VoterStore) {
         let is_primary = self.raft_core.role() == StateRole::Leader;
         if let Some(mut deposed) = self
             .primary
@@ -348,7 +348,7 @@ impl Consensus {
     pub fn advance(
         &mut self,
         cx: &mut Context,
-        store: &mut Store,
+        store: &mut VoterStore,
         checkpoint: Option<Manifest>,
         times: &CommitTimes,
     ) {
@@ -392,7 +392,7 @@ impl Consensus {
     }
 
     /// The primary's messages that the library has no part in.
-    pub fn announce(&mut self, cx: &mut Context, store: &Store, checkpoint: Option<Manifest>) {
+    pub fn announce(&mut self, cx: &mut Context, store: &VoterStore, checkpoint: Option<Manifest>) {
         let Some(primary) = &mut self.primary else {
             return;
         };
@@ -454,7 +454,7 @@ impl Consensus {
         });
     }
 
-    fn post(&mut self, cx: &mut Context, store: &Store, mut outgoing: OutgoingRaft) {
+    fn post(&mut self, cx: &mut Context, store: &VoterStore, mut outgoing: OutgoingRaft) {
         match &mut outgoing.message {
             Raft::Alive { health, challenge } => {
                 (*health, *challenge) = (self.health, self.early_commit.challenge(outgoing.to))

@@ -8,19 +8,19 @@ use worldkeep_schema::Moment;
 use super::Voter;
 use crate::context::Context;
 use crate::roster::Roster;
-use crate::wire::{Change, Message, Objection};
+use crate::wire::{OrderedChange, Message, Objection};
 use crate::{CommandError, VoterId};
 
 /// One change, and the voters that have yet to agree to it.
 pub(super) struct Poll {
-    change: Change,
+    change: OrderedChange,
     nonce: u64,
     pub undecided: Vec<VoterId>,
     next_ask: Moment,
 }
 
 impl Poll {
-    pub fn new(cx: &mut Context, change: Change, voters: Vec<VoterId>) -> Self {
+    pub fn new(cx: &mut Context, change: OrderedChange, voters: Vec<VoterId>) -> Self {
         Self {
             change,
             nonce: cx.rng.u64(..),
@@ -45,7 +45,7 @@ impl Poll {
         objection: Option<Objection>,
     ) -> Result<(), CommandError> {
         if nonce == self.nonce {
-            if let (Change::Found, Some(Objection::Hears(voter))) = (self.change, objection) {
+            if let (OrderedChange::Found, Some(Objection::Hears(voter))) = (self.change, objection) {
                 return Err(CommandError::OtherWorldServes(voter));
             }
             objection.map_or(Ok(()), Err)?;
@@ -67,13 +67,13 @@ impl From<Objection> for CommandError {
 }
 
 impl Voter {
-    pub(super) fn give_consent(&self, cx: &mut Context, to: VoterId, nonce: u64, change: Change) {
+    pub(super) fn give_consent(&self, cx: &mut Context, to: VoterId, nonce: u64, change: OrderedChange) {
         let objection = match change {
-            Change::Found if cx.world.is_some() => Some(Objection::HasWorld),
-            Change::Found if self.is_founding() => Some(Objection::IsFounding),
-            Change::Found if !self.has_listened(cx) => return,
-            Change::Found => self.voter_of_live_world(cx).map(Objection::Hears),
-            Change::Remove(gone) => match self.objection_to_removal(cx, gone) {
+            OrderedChange::Found if cx.world.is_some() => Some(Objection::HasWorld),
+            OrderedChange::Found if self.is_founding() => Some(Objection::IsFounding),
+            OrderedChange::Found if !self.has_listened(cx) => return,
+            OrderedChange::Found => self.voter_of_live_world(cx).map(Objection::Hears),
+            OrderedChange::Remove(gone) => match self.objection_to_removal(cx, gone) {
                 // This run is too young to tell. The question will be repeated.
                 None if !self.is_silent(cx, gone) => return,
                 objection => objection,

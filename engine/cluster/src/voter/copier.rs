@@ -5,7 +5,7 @@ use std::time::Duration;
 use worldkeep_log::{Entry, Position};
 
 use super::checkpoints::Checkpoints;
-use super::store::Store;
+use super::store::VoterStore;
 use crate::VoterId;
 use crate::context::Context;
 use crate::transfer::Transfer;
@@ -14,7 +14,7 @@ use crate::wire::{Copied, Supply, Wanted, WirePosition};
 pub(super) struct Copier {
     transfer: Transfer,
     /// How often the source had been given up before.
-    setbacks: u32,
+    source_failures: u32,
     /// A position in this log that the source is thought to hold.
     after: Position,
     awaits_checkpoint: bool,
@@ -24,7 +24,7 @@ pub(super) struct Copier {
 }
 
 /// Whether the log that this is a part of lacks a commit of this disk's.
-pub(super) fn would_erase(store: &Store, supply: &Supply, entries: &[Entry]) -> bool {
+pub(super) fn would_erase(store: &VoterStore, supply: &Supply, entries: &[Entry]) -> bool {
     let contradicts = |theirs| store.is_contradicted_by(theirs);
     match supply {
         Supply::Checkpoint(_, remembered_commits) => {
@@ -35,10 +35,10 @@ pub(super) fn would_erase(store: &Store, supply: &Supply, entries: &[Entry]) -> 
 }
 
 impl Copier {
-    pub fn new(cx: &Context, store: &Store, source: VoterId) -> Self {
+    pub fn new(cx: &Context, store: &VoterStore, source: VoterId) -> Self {
         Self {
             transfer: Transfer::new(cx, source),
-            setbacks: cx.setbacks.count(source),
+            source_failures: cx.source_failures.count(source),
             after: store.log.end(),
             awaits_checkpoint: false,
             is_answered: true,
@@ -59,7 +59,7 @@ impl Copier {
     }
 
     /// Whether this disk can take more.
-    pub fn has_room(&mut self, cx: &Context, store: &Store, checkpoints: &Checkpoints) -> bool {
+    pub fn has_room(&mut self, cx: &Context, store: &VoterStore, checkpoints: &Checkpoints) -> bool {
         if checkpoints.is_receiving() || store.log.is_congested(&cx.tuning) {
             self.pause(cx);
             return false;
@@ -73,12 +73,12 @@ impl Copier {
     /// Whether the source's checkpoint or its log has stalled.
     pub fn gives_up(&self, cx: &mut Context) -> bool {
         let source = self.source();
-        if cx.setbacks.count(source) > self.setbacks {
+        if cx.source_failures.count(source) > self.source_failures {
             return true;
         }
         let has_stalled = (self.transfer).has_stalled(cx, Duration::ZERO, Duration::ZERO);
         if has_stalled {
-            cx.setbacks.note(cx.now, source);
+            cx.source_failures.note(cx.now, source);
         }
         has_stalled
     }
@@ -94,7 +94,7 @@ impl Copier {
         })
     }
 
-    pub fn expects(&self, store: &Store, checkpoints: &Checkpoints, copied: &Copied) -> bool {
+    pub fn expects(&self, store: &VoterStore, checkpoints: &Checkpoints, copied: &Copied) -> bool {
         copied.after.0 == self.after && !checkpoints.is_receiving() && store.log.holds(self.after)
     }
 
@@ -107,7 +107,7 @@ impl Copier {
     pub fn take(
         &mut self,
         cx: &mut Context,
-        store: &mut Store,
+        store: &mut VoterStore,
         checkpoints: &mut Checkpoints,
         supply: Supply,
         mut entries: Vec<Entry>,

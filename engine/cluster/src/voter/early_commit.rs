@@ -7,7 +7,7 @@
 
 use worldkeep_log::Position;
 
-use super::store::Store;
+use super::store::VoterStore;
 use crate::VOTERS;
 use crate::context::Context;
 use crate::roster::Seat;
@@ -44,7 +44,7 @@ impl EarlyCommit {
 
     /// The last entry that is synced on both. One of an earlier term could still be replaced, and
     /// once this voter is in a later term it may have voted for a log without it.
-    pub fn durable(&self, store: &Store) -> Option<Position> {
+    pub fn durable(&self, store: &VoterStore) -> Option<Position> {
         let Position { term, index } = self.primary_synced;
         let on_both = store.log.position(index.min(store.synced_index()))?;
         (term == store.term() && on_both.term == term).then_some(on_both)

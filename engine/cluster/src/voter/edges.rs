@@ -5,14 +5,14 @@ use worldkeep_schema::Moment;
 
 use super::consensus::Contact;
 use super::{Phase, Voter};
-use crate::apply_progress::{Tally, send_progress};
+use crate::apply_progress::{ProgressTally, send_progress};
 use crate::context::Context;
 use crate::inputs::DueInputs;
 use crate::pace::INTERVAL_MIN;
 use crate::roster::{Roster, Seat};
 use crate::trace::NodeProgress;
 use crate::uplink::{Uplink, send_receipt};
-use crate::wire::{Beacon, Calls, Extent, Label, Message, Offer, Payload, Received, WirePosition};
+use crate::wire::{SourceStatus, Calls, LogExtent, BundleLabel, Message, Offer, Payload, Received, WirePosition};
 use crate::{EdgeId, Peer, VoterId, input_parts};
 
 impl Voter {
@@ -33,7 +33,7 @@ impl Voter {
         };
         if !previous.is_some_and(unbroken) {
             self.inputs.route_changed(cx);
-            (self.tally, self.uplink) = (Tally::default(), Uplink::default());
+            (self.tally, self.uplink) = (ProgressTally::default(), Uplink::default());
         }
         if primary == id {
             self.tally.advance(cx, self.reporter.take(), durable);
@@ -107,7 +107,7 @@ impl Voter {
             || (self.route).is_none_or(|contact| cx.is_due(contact.at + cx.tuning.overdue()))
     }
 
-    fn beacon(&self, cx: &mut Context) -> Beacon {
+    fn source_status(&self, cx: &mut Context) -> SourceStatus {
         let (primary, durable) = (self.primary_id(cx), self.durable());
         let is_primary = primary == Some(self.store.id());
         // A primary that takes the place of a far standby passes for the near one's equal.
@@ -115,7 +115,7 @@ impl Voter {
             true => cx.peers.crowded_voter(),
             false => primary.and_then(|primary| cx.peers.round_trip(primary)),
         };
-        Beacon {
+        SourceStatus {
             route: primary.map(|_| self.inputs.stamp()),
             lagging: self.is_poor_source(cx),
             is_uplink_full: !is_primary && self.inputs.is_full(),
@@ -127,17 +127,17 @@ impl Voter {
             roster_version: self.store.roster().map_or(0, Roster::version),
             distance_micros: distance.unwrap_or_default().as_micros() as u32,
             alone_millis: self.gate.alone_millis(cx),
-            ..Beacon::default()
+            ..SourceStatus::default()
         }
     }
 
     pub(super) fn feed_edges(&mut self, cx: &mut Context) {
-        let (beacon, durable) = (self.beacon(cx), self.durable());
+        let (source_status, durable) = (self.source_status(cx), self.durable());
         self.feed.advance(
             cx,
             &self.store.log,
             durable,
-            &beacon,
+            &source_status,
             cx.tuning.voter_fanout,
         );
     }
@@ -194,7 +194,7 @@ impl Voter {
         send_receipt(cx, edge, calls);
         let number = calls.number;
         (self.inputs).push_from_edge(
-            Label {
+            BundleLabel {
                 edge,
                 number,
                 is_copy,
@@ -211,7 +211,7 @@ impl Voter {
             let end = WirePosition(self.store.log.end());
             cx.send(
                 edge,
-                Message::Extent(Extent {
+                Message::Extent(LogExtent {
                     nonce,
                     oldest_checkpoint,
                     end,
@@ -229,7 +229,7 @@ impl Voter {
             current: self.primary_id(cx).is_some()
                 && self.gate.is_serving()
                 && !self.is_poor_source(cx),
-            beacon: self.beacon(cx),
+            source_status: self.source_status(cx),
             children: self.feed.children() as u32,
             base: self.store.log.base().index,
             durable: WirePosition((self.store.log.position(self.durable())).unwrap_or_default()),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use worldkeep_schema::Moment;
 
-use super::store::Store;
+use super::store::VoterStore;
 use crate::VOTERS;
 use crate::context::Context;
 use crate::roster::Seat;
@@ -115,7 +115,7 @@ impl ElectionTimer {
     }
 
     /// A vote takes a sync on the other voter, so slow disks and lost rounds both earn more time.
-    pub fn stood(&mut self, cx: &mut Context, store: &Store) {
+    pub fn stood(&mut self, cx: &mut Context, store: &VoterStore) {
         cx.counters.elections += 1;
         self.attempts += 1;
         self.has_given_way = false;
@@ -130,7 +130,7 @@ impl ElectionTimer {
     ///
     /// A candidate that asks gives up the votes on their way. So it waits while the others sync, as
     /// they have for `vote_time` now.
-    pub fn is_due(&mut self, cx: &mut Context, store: &Store, vote_time: Duration) -> bool {
+    pub fn is_due(&mut self, cx: &mut Context, store: &VoterStore, vote_time: Duration) -> bool {
         if !store.is_vote_synced() {
             // The election that this vote belongs to has not begun for the others yet.
             let allowance =

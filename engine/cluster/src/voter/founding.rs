@@ -8,13 +8,13 @@ use worldkeep_log::Position;
 
 use super::checkpoints::FOUNDING;
 use super::loss::DiskSummary;
-use super::store::Store;
+use super::store::VoterStore;
 use crate::context::Context;
 
 /// Does this voter's part, if the world is still being founded. Returns whether it is.
 pub(super) fn take_part(
     cx: &mut Context,
-    store: &mut Store,
+    store: &mut VoterStore,
     disk_summaries: &[DiskSummary],
 ) -> bool {
     let is_whole = |it: &DiskSummary| it.lost_through <= FOUNDING;

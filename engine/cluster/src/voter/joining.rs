@@ -14,7 +14,7 @@ use super::Voter;
 use super::checkpoints::FOUNDING;
 use crate::VoterId;
 use crate::context::Context;
-use crate::wire::{Change, Message, Received};
+use crate::wire::{OrderedChange, Message, Received};
 
 /// What a voter has heard before it had a world.
 #[derive(Default)]
@@ -50,7 +50,7 @@ impl Voter {
             return false;
         }
         if let Message::AskConsent {
-            change: Change::Found,
+            change: OrderedChange::Found,
             ..
         } = message
         {

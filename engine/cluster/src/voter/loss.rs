@@ -9,9 +9,9 @@ use worldkeep_log::Position;
 
 use super::fork::Fork;
 use super::remembered_commits::RememberedCommits;
-use super::store::Store;
+use super::store::VoterStore;
 use crate::VoterId;
-use crate::wire::Answer;
+use crate::wire::RestartAnswer;
 
 /// What one voter says of its disk.
 #[derive(Clone)]
@@ -34,7 +34,7 @@ pub(super) struct DiskSummary {
 }
 
 impl DiskSummary {
-    pub fn own(store: &Store) -> Self {
+    pub fn own(store: &VoterStore) -> Self {
         Self {
             voter: store.id(),
             term: store.term(),
@@ -49,7 +49,7 @@ impl DiskSummary {
         }
     }
 
-    pub fn of(voter: VoterId, answer: &Answer, store: &Store) -> Self {
+    pub fn of(voter: VoterId, answer: &RestartAnswer, store: &VoterStore) -> Self {
         let outline = answer.outline.preceded_by(store.remembered_commits());
         Self {
             voter,

@@ -6,11 +6,11 @@ use worldkeep_schema::{DecodeError, Moment, WorldId};
 use super::other_history::would_erase_commits;
 use super::recovery::successors;
 use super::store::{Ban, Lineage};
-use super::supply::CopyRequest;
+use super::copy_requests::CopyRequest;
 use super::{Phase, Voter};
 use crate::context::Context;
 use crate::roster::Roster;
-use crate::wire::{self, Answer, Message, Raft, Received, WirePosition};
+use crate::wire::{self, RestartAnswer, Message, Raft, Received, WirePosition};
 use crate::{Fatal, Peer, VOTERS, VoterId};
 
 impl Voter {
@@ -57,7 +57,7 @@ impl Voter {
         if self.screen_history(cx, from, stamp, &message) {
             return Ok(());
         }
-        if let Message::Query { roster, .. } | Message::Answer(Answer { roster, .. }) = &message {
+        if let Message::Query { roster, .. } | Message::Answer(RestartAnswer { roster, .. }) = &message {
             self.hear_roster(cx, from, world, roster.as_ref());
         }
         if let Message::Query {
@@ -105,7 +105,7 @@ impl Voter {
             Message::EdgesLog(ref commits) => self.hear_of_unproved_edge(commits),
             Message::AskConsent { nonce, change } => self.give_consent(cx, from, nonce, change),
             Message::Consent { nonce, objection } => self.hear_consent(cx, from, nonce, objection),
-            Message::Answer(Answer {
+            Message::Answer(RestartAnswer {
                 roster: Some(ref theirs),
                 ..
             }) => {
@@ -169,7 +169,7 @@ impl Voter {
                     .inspect(|roster| self.roster_confirmed(cx, from, roster));
             }
             (
-                Message::Answer(Answer {
+                Message::Answer(RestartAnswer {
                     roster: Some(roster),
                     ..
                 }),
@@ -323,7 +323,7 @@ impl Voter {
                 .map_or(&[][..], Vec::as_slice);
             cx.send(
                 voter,
-                Message::Answer(Answer {
+                Message::Answer(RestartAnswer {
                     nonce,
                     roster,
                     term: self.store.term(),

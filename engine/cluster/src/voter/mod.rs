@@ -38,9 +38,9 @@ mod spare;
 mod stand_in;
 mod store;
 mod stranded;
-mod supply;
+mod copy_requests;
 mod sync_gap;
-mod translate;
+mod raft_messages;
 
 use std::collections::BTreeMap;
 
@@ -48,7 +48,7 @@ use worldkeep_log::{Position, Recovered};
 use worldkeep_schema::Moment;
 
 use crate::apply_gate::ApplyGate;
-use crate::apply_progress::{Reporter, Tally};
+use crate::apply_progress::{ProgressReporter, ProgressTally};
 use crate::context::Context;
 use crate::feed::Feed;
 use crate::inputs::Inputs;
@@ -62,11 +62,11 @@ use absence::Absence;
 pub(crate) use absence::{AbsenceReport, Participation};
 use checkpoints::Checkpoints;
 use chunks::{Loader, Uploads};
-use claim::Claims;
+use claim::SeatClaims;
 use clean_stop::CleanStop;
 pub use clocks::CLOCK_ERROR_MAX;
 pub(crate) use clocks::{Clocks, Timekeepers};
-use commands::Pending;
+use commands::PendingCommand;
 use commit_times::CommitTimes;
 use consensus::{Consensus, Contact};
 use placement::Placement;
@@ -75,15 +75,15 @@ use purge::Purges;
 use recovery::{Recovery, commits_to_compare};
 pub(crate) use remembered_commits::RememberedCommits;
 use repair::Repairs;
-pub(crate) use reported_commit::Word;
+pub(crate) use reported_commit::CommitReport;
 use spare::{Spare, is_spare};
-use store::{Lineage, Store};
+use store::{Lineage, VoterStore};
 pub use store::{check_owner, world_of_checkpoint, world_of_log};
-use supply::CopyRequest;
+use copy_requests::CopyRequest;
 
 pub(crate) struct Voter {
-    store: Store,
-    claims: Claims,
+    store: VoterStore,
+    claims: SeatClaims,
     phase: Phase,
     /// Whether the world was founded during this run.
     has_seen_no_world: bool,
@@ -96,8 +96,8 @@ pub(crate) struct Voter {
     feed: Feed,
     inputs: Inputs,
     uplink: Uplink,
-    reporter: Reporter,
-    tally: Tally,
+    reporter: ProgressReporter,
+    tally: ProgressTally,
     /// The contact that the route for inputs was last judged by.
     route: Option<Contact>,
     /// By the machine's own clock: when it last heard a working primary, or forgot what it had heard.
@@ -115,7 +115,7 @@ pub(crate) struct Voter {
     joining: joining::Joining,
     started_at: Moment,
     heard_at: BTreeMap<VoterId, Moment>,
-    reports: BTreeMap<VoterId, advice::Report>,
+    reports: BTreeMap<VoterId, advice::DiskReport>,
     /// The changes of seats that other voters have said are on their disks.
     confirmed_roster: Option<Roster>,
     next_query: Moment,
@@ -125,7 +125,7 @@ pub(crate) struct Voter {
     /// The commits that each has named in its last query.
     askers_commits: BTreeMap<VoterId, Vec<Position>>,
     remembered_commits_asked_at: Option<Moment>,
-    pending: Option<Pending>,
+    pending: Option<PendingCommand>,
     clean_stop: Option<CleanStop>,
     /// On the primary: the spare that last said it could take a seat, under which roster, and when.
     spare_ready_at: Option<(VoterId, u64, Moment)>,
@@ -140,7 +140,7 @@ enum Phase {
 }
 
 impl Phase {
-    fn first(cx: &mut Context, store: &Store, contacts: &Contacts) -> Self {
+    fn first(cx: &mut Context, store: &VoterStore, contacts: &Contacts) -> Self {
         match is_spare(store, contacts) {
             true => Phase::Spare(Box::default()),
             false => Phase::Recovering(Box::new(Recovery::new(cx, store))),
@@ -194,7 +194,7 @@ impl Voter {
         if config.listed().all(|member| member.id != id) {
             return Err(ConfigError::NotListed(id));
         }
-        let store = Store::open(cx, id, &disk)?;
+        let store = VoterStore::open(cx, id, &disk)?;
         let listed = config.voters.len();
         if let Some(founded) = (store.roster().map(Roster::seat_count)).filter(|it| *it != listed) {
             return Err(ConfigError::OtherVoterCount { founded, listed });
@@ -208,7 +208,7 @@ impl Voter {
             .map(|manifest| Loader::begin(cx, &mut gate, manifest));
         let contacts = Contacts::of_voter(config);
         let mut voter = Self {
-            claims: Claims::new(cx, store.incarnations().of(id)),
+            claims: SeatClaims::new(cx, store.incarnations().of(id)),
             phase: Phase::first(cx, &store, &contacts),
             has_seen_no_world: false,
             store,
@@ -221,8 +221,8 @@ impl Voter {
             feed: Feed::default(),
             inputs: Inputs::default(),
             uplink: Uplink::default(),
-            reporter: Reporter::default(),
-            tally: Tally::default(),
+            reporter: ProgressReporter::default(),
+            tally: ProgressTally::default(),
             route: None,
             in_touch_at: cx.clock().now,
             disk_full: false,

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use worldkeep_log::Entry;
 
-use super::store::{Ban, Store};
+use super::store::{Ban, VoterStore};
 use super::{Phase, Voter};
 use crate::context::Context;
 use crate::incarnation::Stamp;
@@ -22,7 +22,7 @@ pub(super) type Denials = BTreeMap<VoterId, u64>;
 /// Whether the primary that sent this lacks a commit of this voter's. That takes more lost disks than
 /// the promises allow for.
 pub(super) fn would_erase_commits(
-    store: &Store,
+    store: &VoterStore,
     term: u64,
     message: &Raft,
     entries: &[Entry],

@@ -3,19 +3,19 @@
 use std::collections::VecDeque;
 
 use super::seat_change::is_barred;
-use super::store::{Store, Ticket};
-use super::translate::OutgoingRaft;
+use super::store::{VoterStore, SyncTicket};
+use super::raft_messages::OutgoingRaft;
 use crate::batch::ROSTER;
 use crate::context::Context;
-use crate::wire::{Message, Payload, Raft, Round};
+use crate::wire::{Message, Payload, Raft, VoteRound};
 
 #[derive(Default)]
 pub(super) struct RaftOutbox {
-    held: VecDeque<(Ticket, OutgoingRaft)>,
+    held: VecDeque<(SyncTicket, OutgoingRaft)>,
 }
 
 impl RaftOutbox {
-    pub fn post(&mut self, cx: &mut Context, store: &Store, outgoing: OutgoingRaft) {
+    pub fn post(&mut self, cx: &mut Context, store: &VoterStore, outgoing: OutgoingRaft) {
         if !is_promise(&outgoing.message) && !has_unsynced_roster(store, &outgoing) {
             return send(cx, store, outgoing);
         }
@@ -27,7 +27,7 @@ impl RaftOutbox {
         self.held.push_back((ticket, outgoing));
     }
 
-    pub fn send_synced(&mut self, cx: &mut Context, store: &Store) {
+    pub fn send_synced(&mut self, cx: &mut Context, store: &VoterStore) {
         while let Some((_, outgoing)) = self
             .held
             .pop_front_if(|(ticket, _)| store.is_synced(*ticket))
@@ -48,7 +48,7 @@ impl RaftOutbox {
 fn is_promise(message: &Raft) -> bool {
     match *message {
         Raft::Appended { .. } => true,
-        Raft::Solicit { round, .. } => round != Round::PreVote,
+        Raft::Solicit { round, .. } => round != VoteRound::PreVote,
         Raft::Vote {
             pre_vote, granted, ..
         } => granted && !pre_vote,
@@ -58,7 +58,7 @@ fn is_promise(message: &Raft) -> bool {
 
 /// A roster commits only on the two voters that stay. If this disk failed to sync one that the other
 /// had been sent, the two standbys could not go on.
-fn has_unsynced_roster(store: &Store, outgoing: &OutgoingRaft) -> bool {
+fn has_unsynced_roster(store: &VoterStore, outgoing: &OutgoingRaft) -> bool {
     (outgoing.entries.iter())
         .any(|it| it.kind == ROSTER && it.position.index > store.synced_index())
 }
@@ -72,7 +72,7 @@ fn supersedes(later: &OutgoingRaft, earlier: &OutgoingRaft) -> bool {
     }
 }
 
-fn send(cx: &mut Context, store: &Store, outgoing: OutgoingRaft) {
+fn send(cx: &mut Context, store: &VoterStore, outgoing: OutgoingRaft) {
     let OutgoingRaft {
         to,
         term,

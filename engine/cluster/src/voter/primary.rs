@@ -13,7 +13,7 @@ use super::commit_times::CommitTimes;
 use super::raft_core::RaftCore;
 use super::resends::Resends;
 use super::seat_change::SeatChange;
-use super::store::Store;
+use super::store::VoterStore;
 use crate::batch::EntryPacker;
 use crate::context::Context;
 use crate::pace::{INTERVAL_MIN, Pace};
@@ -95,7 +95,7 @@ impl Standby {
 }
 
 impl Primary {
-    pub fn new(cx: &Context, store: &Store, seat: Seat) -> Self {
+    pub fn new(cx: &Context, store: &VoterStore, seat: Seat) -> Self {
         tracing::info!(term = crate::term_count(store.term()), "elected primary");
         Self {
             term: store.term(),
@@ -192,7 +192,7 @@ impl Primary {
     /// Proposals gather while a sync runs, and go when it ends. While a slow one runs, or a
     /// ration holds the next back, they also go in between. Otherwise they would wait once more at
     /// a standby, whose syncs keep their own time.
-    fn is_append_due(&self, cx: &mut Context, store: &Store) -> bool {
+    fn is_append_due(&self, cx: &mut Context, store: &VoterStore) -> bool {
         // On a disk that all but hangs, a sync that waited for another would look like a hang.
         let is_working = store.waited(cx).max(store.last_sync_took()) < cx.tuning.heartbeat;
         (store.is_all_synced() && store.is_sync_due(cx)) || (is_working && self.appends.is_due(cx))
@@ -201,7 +201,7 @@ impl Primary {
     pub fn append_proposals(
         &mut self,
         cx: &mut Context,
-        store: &mut Store,
+        store: &mut VoterStore,
         raft_core: &mut RaftCore,
     ) {
         while let Some((_, bytes)) = self
@@ -288,7 +288,7 @@ impl Primary {
     pub fn hand_over_if_unfit(
         &mut self,
         cx: &mut Context,
-        store: &Store,
+        store: &VoterStore,
         raft_core: &RaftCore,
         times: &CommitTimes,
     ) {
@@ -335,7 +335,7 @@ impl Primary {
     pub fn successor_to_call(
         &mut self,
         cx: &mut Context,
-        store: &Store,
+        store: &VoterStore,
         raft_core: &RaftCore,
     ) -> Option<Seat> {
         let Duty::HandingOver {

@@ -2,15 +2,15 @@
 //!
 //! The library decides votes, appends and commits. It is never ticked, so its one source of
 //! randomness goes unused; it is never given a proposal to forward, a snapshot or, once it runs, a change
-//! of members; and it keeps no entries, since each call ends by moving them to the [`Store`].
+//! of members; and it keeps no entries, since each call ends by moving them to the [`VoterStore`].
 
 use bytes::Bytes;
 use raft::eraftpb::{self, ConfState, HardState, MessageType, Snapshot};
 use raft::{GetEntriesContext, RaftState, StateRole, StorageError};
 use worldkeep_log::{Entry, Position};
 
-use super::store::Store;
-use super::translate::{
+use super::store::VoterStore;
+use super::raft_messages::{
     OutgoingRaft, from_raft_entry, from_raft_message, raft_id, to_raft_entry, to_raft_message,
 };
 use crate::context::Context;
@@ -28,7 +28,7 @@ pub(super) struct RaftCore {
 }
 
 impl RaftCore {
-    pub fn new(cx: &Context, store: &mut Store, seat: Seat, commit: u64) -> Self {
+    pub fn new(cx: &Context, store: &mut VoterStore, seat: Seat, commit: u64) -> Self {
         let config = raft::Config {
             election_tick: LEASE_TICKS,
             heartbeat_tick: 1,
@@ -77,7 +77,7 @@ impl RaftCore {
     fn call(
         &mut self,
         cx: &mut Context,
-        store: &mut Store,
+        store: &mut VoterStore,
         action: impl FnOnce(&mut raft::Raft<ReplicaLog>),
     ) {
         std::mem::swap(self.raft.mut_store(), &mut store.log);
@@ -118,7 +118,7 @@ impl RaftCore {
         }
     }
 
-    fn step(&mut self, cx: &mut Context, store: &mut Store, message: eraftpb::Message) {
+    fn step(&mut self, cx: &mut Context, store: &mut VoterStore, message: eraftpb::Message) {
         self.call(cx, store, |raft| {
             raft.step(message).expect("only proposals are ever refused")
         });
@@ -143,7 +143,7 @@ impl RaftCore {
     }
 
     /// The seat has passed to a machine that has acknowledged nothing.
-    pub fn forget(&mut self, store: &Store, seat: Seat) {
+    pub fn forget(&mut self, store: &VoterStore, seat: Seat) {
         let progress = self.raft.mut_prs().get_mut(raft_id(seat));
         let progress = progress.expect("the seats never change");
         progress.become_probe();
@@ -161,7 +161,7 @@ impl RaftCore {
     pub fn receive(
         &mut self,
         cx: &mut Context,
-        store: &mut Store,
+        store: &mut VoterStore,
         from: Seat,
         incoming: (u64, &Raft, Vec<Entry>),
         lease_holds: bool,
@@ -182,7 +182,7 @@ impl RaftCore {
         }
     }
 
-    pub fn campaign(&mut self, cx: &mut Context, store: &mut Store) {
+    pub fn campaign(&mut self, cx: &mut Context, store: &mut VoterStore) {
         self.step(
             cx,
             store,
@@ -194,18 +194,18 @@ impl RaftCore {
     }
 
     /// For a world's only voter. A campaign would end within one call, before its term was drawn.
-    pub fn lead_alone(&mut self, cx: &mut Context, store: &mut Store) {
+    pub fn lead_alone(&mut self, cx: &mut Context, store: &mut VoterStore) {
         self.call(cx, store, |raft| raft.become_candidate());
         self.call(cx, store, |raft| raft.become_leader());
     }
 
-    pub fn step_down(&mut self, cx: &mut Context, store: &mut Store) {
+    pub fn step_down(&mut self, cx: &mut Context, store: &mut VoterStore) {
         self.call(cx, store, |raft| {
             raft.become_follower(raft.term, raft::INVALID_ID)
         });
     }
 
-    pub fn note_synced(&mut self, cx: &mut Context, store: &mut Store) {
+    pub fn note_synced(&mut self, cx: &mut Context, store: &mut VoterStore) {
         if let Some(synced) = store.log.position(store.synced_index()) {
             self.call(cx, store, |raft| {
                 raft.on_persist_entries(synced.index, synced.term)
@@ -213,7 +213,7 @@ impl RaftCore {
         }
     }
 
-    pub fn append(&mut self, cx: &mut Context, store: &mut Store, kind: u8, data: Bytes) {
+    pub fn append(&mut self, cx: &mut Context, store: &mut VoterStore, kind: u8, data: Bytes) {
         assert_eq!(self.role(), StateRole::Leader, "only a primary appends");
         let entry = to_raft_entry(Entry {
             position: Position::default(),
@@ -226,7 +226,7 @@ impl RaftCore {
     }
 
     /// Sends a standby as much of the log as its window takes.
-    pub fn replicate(&mut self, cx: &mut Context, store: &mut Store, to: Seat) {
+    pub fn replicate(&mut self, cx: &mut Context, store: &mut VoterStore, to: Seat) {
         while !self.progress(to).is_paused() && self.next_index(to) <= store.log.end().index {
             let queued = self.raft.msgs.len();
             self.call(cx, store, |raft| raft.send_append(raft_id(to)));
@@ -309,7 +309,7 @@ mod tests {
             voters: Vec::new(),
             tuning: Tuning::default(),
         });
-        let store = &mut Store::open(cx, VoterId(1), &Recovered::default()).unwrap();
+        let store = &mut VoterStore::open(cx, VoterId(1), &Recovered::default()).unwrap();
         let mut raft_core = RaftCore::new(cx, store, Seat(0), 0);
         raft_core.call(cx, store, |raft| {
             raft.become_candidate();

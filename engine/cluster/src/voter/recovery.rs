@@ -21,18 +21,18 @@ use bytes::Bytes;
 use worldkeep_log::Position;
 use worldkeep_schema::{DecodeError, Moment};
 
-use super::advice::Report;
+use super::advice::DiskReport;
 use super::checkpoints::{Checkpoints, FOUNDING};
 use super::copier::{Copier, would_erase};
 use super::fork::Fork;
 use super::founding;
 use super::loss::{DiskSummary, Loss};
-use super::store::{Ban, Store, VOTE_SPENT};
+use super::store::{Ban, VoterStore, VOTE_SPENT};
 use super::{Participation, Voter};
 use crate::context::Context;
 use crate::roster::{Contacts, Roster, Seat};
-use crate::transfer::Setbacks;
-use crate::wire::{self, Answer, Copied, Message, WirePosition};
+use crate::transfer::SourceFailures;
+use crate::wire::{self, RestartAnswer, Copied, Message, WirePosition};
 use crate::{CommandError, VoterId};
 
 pub(super) struct Recovery {
@@ -55,7 +55,7 @@ pub(super) struct Recovery {
 }
 
 enum RecoveryStage {
-    Asking { answers: Vec<(VoterId, Answer)> },
+    Asking { answers: Vec<(VoterId, RestartAnswer)> },
     Copying(Copying),
     Syncing,
 }
@@ -68,7 +68,7 @@ struct Copying {
 }
 
 impl Recovery {
-    pub fn new(cx: &mut Context, store: &Store) -> Self {
+    pub fn new(cx: &mut Context, store: &VoterStore) -> Self {
         Self {
             nonce: cx.rng.u64(1..),
             roster: store.roster().cloned(),
@@ -85,7 +85,7 @@ impl Recovery {
         }
     }
 
-    fn ask_again(&mut self, cx: &mut Context, store: &Store) {
+    fn ask_again(&mut self, cx: &mut Context, store: &VoterStore) {
         *self = Self {
             next_ask: self.next_ask,
             loss: self.loss.take(),
@@ -117,7 +117,7 @@ impl Recovery {
     pub fn accept_loss(
         &mut self,
         cx: &mut Context,
-        store: &mut Store,
+        store: &mut VoterStore,
     ) -> Result<Position, CommandError> {
         let kept = self.settled_loss(cx).map(|loss| loss.kept);
         let kept = kept.filter(|kept| *kept < store.lost_through());
@@ -150,7 +150,7 @@ impl Recovery {
         self.next_ask = cx.now;
     }
 
-    pub fn answered(&mut self, from: VoterId, answer: Answer) {
+    pub fn answered(&mut self, from: VoterId, answer: RestartAnswer) {
         // An answer counts only if the voter had shut out whomever this one has.
         if let RecoveryStage::Asking { answers } = &mut self.step
             && answer.nonce == self.nonce
@@ -163,7 +163,7 @@ impl Recovery {
         }
     }
 
-    fn unanswered(&self, store: &Store, contacts: &Contacts) -> Vec<VoterId> {
+    fn unanswered(&self, store: &VoterStore, contacts: &Contacts) -> Vec<VoterId> {
         let RecoveryStage::Asking { answers } = &self.step else {
             return Vec::new();
         };
@@ -181,11 +181,11 @@ impl Recovery {
     pub fn advance(
         &mut self,
         cx: &mut Context,
-        store: &mut Store,
+        store: &mut VoterStore,
         checkpoints: &Checkpoints,
         contacts: &Contacts,
         heard_at: &BTreeMap<VoterId, Moment>,
-        reports: &BTreeMap<VoterId, Report>,
+        reports: &BTreeMap<VoterId, DiskReport>,
     ) -> bool {
         if self.roster.as_ref() != store.roster() {
             *self = Self::new(cx, store);
@@ -222,10 +222,10 @@ impl Recovery {
     fn ask(
         &mut self,
         cx: &mut Context,
-        store: &mut Store,
+        store: &mut VoterStore,
         contacts: &Contacts,
         heard_at: &BTreeMap<VoterId, Moment>,
-        reports: &BTreeMap<VoterId, Report>,
+        reports: &BTreeMap<VoterId, DiskReport>,
     ) {
         let unanswered = self.unanswered(store, contacts);
         if successors(store, contacts).is_empty() {
@@ -252,7 +252,7 @@ impl Recovery {
     fn do_without_one(
         &mut self,
         cx: &Context,
-        store: &Store,
+        store: &VoterStore,
         contacts: &Contacts,
         heard_at: &BTreeMap<VoterId, Moment>,
     ) -> Option<Seat> {
@@ -303,7 +303,7 @@ impl Recovery {
         Some(third)
     }
 
-    fn conclude(&mut self, cx: &mut Context, store: &mut Store, out: Option<Seat>) {
+    fn conclude(&mut self, cx: &mut Context, store: &mut VoterStore, out: Option<Seat>) {
         let RecoveryStage::Asking { answers } = &self.step else {
             return;
         };
@@ -386,7 +386,7 @@ impl Recovery {
         });
     }
 
-    fn copy(&mut self, cx: &mut Context, store: &mut Store, checkpoints: &Checkpoints) {
+    fn copy(&mut self, cx: &mut Context, store: &mut VoterStore, checkpoints: &Checkpoints) {
         let RecoveryStage::Copying(copying) = &mut self.step else {
             return;
         };
@@ -401,7 +401,7 @@ impl Recovery {
             // Another disk may be lost as soon as this one is checked, so it must know what it holds.
             store.note_commits(cx, &copying.commits);
             store.record_committed(cx);
-            cx.setbacks = Setbacks::default();
+            cx.source_failures = SourceFailures::default();
             self.step = RecoveryStage::Syncing;
         } else if copying.copier.gives_up(cx) {
             self.ask_again(cx, store);
@@ -413,7 +413,7 @@ impl Recovery {
     pub fn copied(
         &mut self,
         cx: &mut Context,
-        store: &mut Store,
+        store: &mut VoterStore,
         checkpoints: &mut Checkpoints,
         copied: Copied,
         payload: &Bytes,
@@ -436,7 +436,7 @@ impl Recovery {
         if copied.end.0 >= *best && copier.take(cx, store, checkpoints, copied.supply, entries) {
             copier.answered(cx, copied.is_last);
         } else {
-            cx.setbacks.note(cx.now, copier.source());
+            cx.source_failures.note(cx.now, copier.source());
             self.ask_again(cx, store);
         }
         Ok(())
@@ -493,9 +493,9 @@ impl Voter {
 
 /// This voter's last commit, and the last that each other has reported.
 pub(super) fn commits_to_compare(
-    store: &Store,
+    store: &VoterStore,
     contacts: &Contacts,
-    reports: &BTreeMap<VoterId, Report>,
+    reports: &BTreeMap<VoterId, DiskReport>,
 ) -> Vec<WirePosition> {
     let reported =
         (contacts.members().iter()).filter_map(|it| Some(reports.get(&it.id)?.committed));
@@ -507,7 +507,7 @@ pub(super) fn commits_to_compare(
 
 /// The voters that, by the configuration, have taken the place of all that the disk knows. Those
 /// may be running again, and know no better. The successors have higher ids, so they will dial.
-pub(super) fn successors(store: &Store, contacts: &Contacts) -> Vec<VoterId> {
+pub(super) fn successors(store: &VoterStore, contacts: &Contacts) -> Vec<VoterId> {
     let Some(roster) = store.roster() else {
         return Vec::new();
     };
@@ -521,9 +521,9 @@ pub(super) fn successors(store: &Store, contacts: &Contacts) -> Vec<VoterId> {
 
 /// The voter with the `best` log, unless it has failed as a source more often than the other. A log
 /// that ends in the same term is a part of the best one, and may have reached it since it answered.
-fn choose_source(cx: &Context, answers: &[(VoterId, Answer)], best: Position) -> Option<VoterId> {
+fn choose_source(cx: &Context, answers: &[(VoterId, RestartAnswer)], best: Position) -> Option<VoterId> {
     let sources = (answers.iter()).filter(|(_, answer)| answer.end.0.term == best.term);
     let choice = sources
-        .max_by_key(|(voter, answer)| (Reverse(cx.setbacks.count(*voter)), answer.end.0, *voter));
+        .max_by_key(|(voter, answer)| (Reverse(cx.source_failures.count(*voter)), answer.end.0, *voter));
     choice.map(|(voter, _)| *voter)
 }

@@ -20,11 +20,11 @@ use worldkeep_log::Position;
 use worldkeep_schema::{Codec, Moment, WorldId};
 
 use super::remembered_commits::{RememberedCommits, are_at_odds};
-use super::store::Store;
+use super::store::VoterStore;
 use super::{Phase, Voter};
 use crate::context::Context;
 use crate::incarnation::Incarnations;
-use crate::wire::{Answer, Message, Raft, WirePosition};
+use crate::wire::{RestartAnswer, Message, Raft, WirePosition};
 use crate::{ErasedEntries, Role, VOTERS, VoterId};
 
 /// An operator's consent to going on from the best log.
@@ -39,14 +39,14 @@ struct Waiver {
 
 impl Waiver {
     /// Any commit since takes two voters. So one of them can tell of it, until two have restarted.
-    fn has_lapsed(&self, store: &Store) -> bool {
+    fn has_lapsed(&self, store: &VoterStore) -> bool {
         store.incarnations().changes_since(self.runs) >= 2
     }
 }
 
 /// What a voter passes on in its answers.
 #[derive(Clone, Debug, Codec)]
-pub(crate) struct Word {
+pub(crate) struct CommitReport {
     /// They end at a commit that it has only heard of, or are empty.
     commits: RememberedCommits,
     disputed: WirePosition,
@@ -89,11 +89,11 @@ pub(super) struct ReportedCommit {
 }
 
 impl ReportedCommit {
-    fn missing(&self, store: &Store) -> Option<Position> {
+    fn missing(&self, store: &VoterStore) -> Option<Position> {
         Some(self.commits.last()).filter(|commit| *commit > store.log.end())
     }
 
-    fn hear(&mut self, store: &Store, commits: RememberedCommits) {
+    fn hear(&mut self, store: &VoterStore, commits: RememberedCommits) {
         let commit = commits.last();
         self.note_if_erased(store, &commits);
         if commits.positions().any(|it| store.is_contradicted_by(it)) {
@@ -122,7 +122,7 @@ impl ReportedCommit {
     }
 
     /// Goes by the remembered commits, since the log may be pruned past these commits.
-    fn note_if_erased(&mut self, store: &Store, commits: &RememberedCommits) {
+    fn note_if_erased(&mut self, store: &VoterStore, commits: &RememberedCommits) {
         let (own, last) = (store.remembered_commits(), commits.last().index);
         let is_erased = commits.positions().any(|it| own.contradict(it));
         if is_erased && self.erased.is_none_or(|known| known.last < last) {
@@ -136,7 +136,7 @@ impl ReportedCommit {
         self.erased
     }
 
-    pub fn accept_loss(&mut self, store: &Store, kept: Position) {
+    pub fn accept_loss(&mut self, store: &VoterStore, kept: Position) {
         let (kept, term, runs) = (WirePosition(kept), store.term(), store.incarnations());
         self.waived = RememberedCommits::default();
         self.waive(Waiver { kept, term, runs });
@@ -149,7 +149,7 @@ impl ReportedCommit {
         }
     }
 
-    fn has_seen_term_of(&self, store: &Store, commits: &RememberedCommits) -> bool {
+    fn has_seen_term_of(&self, store: &VoterStore, commits: &RememberedCommits) -> bool {
         let terms = self.terms.range(store.committed().term..);
         (commits.positions()).any(|it| terms.clone().any(|term| *term == it.term))
     }
@@ -173,7 +173,7 @@ impl ReportedCommit {
     }
 
     /// Learns from a heartbeat. Returns whether the message would help to elect a log without the commit.
-    pub fn screen(&mut self, store: &Store, message: &Raft) -> bool {
+    pub fn screen(&mut self, store: &VoterStore, message: &Raft) -> bool {
         match *message {
             Raft::Heartbeat { commit, .. } if commit.0 > store.log.end() => {
                 self.waiver.take_if(|it| commit.0.term > it.term);
@@ -189,13 +189,13 @@ impl ReportedCommit {
     }
 
     /// For a routine query, while it is open whether that voter lacks the commit.
-    pub fn nonce_for(&self, store: &Store, voter: VoterId) -> Option<u64> {
+    pub fn nonce_for(&self, store: &VoterStore, voter: VoterId) -> Option<u64> {
         (self.nonce).filter(|_| self.missing(store).is_some() && !self.lacking.contains(&voter))
     }
 
-    pub fn to_tell(&self, store: &Store) -> Word {
+    pub fn to_tell(&self, store: &VoterStore) -> CommitReport {
         let commits = self.missing(store).map(|_| self.commits.clone());
-        Word {
+        CommitReport {
             commits: commits.unwrap_or_default(),
             disputed: WirePosition(self.disputed),
             waiver: self.waiver,
@@ -205,9 +205,9 @@ impl ReportedCommit {
 }
 
 impl Voter {
-    pub(super) fn hear_of_commits(&mut self, from: VoterId, is_from_holder: bool, answer: &Answer) {
+    pub(super) fn hear_of_commits(&mut self, from: VoterId, is_from_holder: bool, answer: &RestartAnswer) {
         let (reported_commit, committed) = (&mut self.reported_commit, answer.committed.0);
-        let Word {
+        let CommitReport {
             commits,
             disputed,
             waiver,

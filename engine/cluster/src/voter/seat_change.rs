@@ -9,7 +9,7 @@
 use worldkeep_schema::{Codec, Moment};
 
 use super::raft_core::RaftCore;
-use super::store::Store;
+use super::store::VoterStore;
 use crate::batch::{ROSTER, TERM_START};
 use crate::context::Context;
 use crate::roster::{Roster, Seat};
@@ -37,7 +37,7 @@ pub(super) enum SeatChange {
 
 impl SeatChange {
     /// `witness` is the seat of the standby that stays.
-    pub fn new(cx: &Context, store: &Store, roster: Roster, witness: Seat) -> Self {
+    pub fn new(cx: &Context, store: &VoterStore, roster: Roster, witness: Seat) -> Self {
         SeatChange::Waiting {
             roster,
             witness,
@@ -65,7 +65,7 @@ impl SeatChange {
     pub fn advance(
         &mut self,
         cx: &mut Context,
-        store: &mut Store,
+        store: &mut VoterStore,
         raft_core: &mut RaftCore,
         may_append: bool,
     ) {
@@ -97,7 +97,7 @@ impl SeatChange {
 }
 
 /// For an entry that is appended now to be synced here and on the witness.
-fn deadline(cx: &Context, store: &Store) -> Moment {
+fn deadline(cx: &Context, store: &VoterStore) -> Moment {
     let patience = cx.tuning.patience();
     cx.now + patience + 2 * store.last_sync_took().min(patience)
 }
@@ -105,7 +105,7 @@ fn deadline(cx: &Context, store: &Store) -> Moment {
 /// Whether the voter in `seat` is sent no entries and does not stand, because a roster in this log
 /// takes its seat. Once an operator has removed one of the two that stay, nobody else can help to
 /// commit that roster, and no commit could have a second lasting copy anyway.
-pub(super) fn is_barred(store: &Store, seat: Seat) -> bool {
+pub(super) fn is_barred(store: &VoterStore, seat: Seat) -> bool {
     (store.coming_roster().zip(store.roster())).is_some_and(|(coming, known)| {
         coming.voter(seat) != known.voter(seat)
             && seat.others().all(|other| known.voter(other).is_some())

@@ -9,12 +9,12 @@ use worldkeep_log::Position;
 use worldkeep_schema::DecodeError;
 
 use super::checkpoints::Checkpoints;
-use super::claim::Claims;
+use super::claim::SeatClaims;
 use super::consensus::Contact;
 use super::copier::{Copier, would_erase};
 use super::fork::Fork;
-use super::store::Store;
-use super::supply::CopyRequest;
+use super::store::VoterStore;
+use super::copy_requests::CopyRequest;
 use super::{Phase, Voter};
 use crate::context::Context;
 use crate::roster::{Contacts, Roster, Seat};
@@ -38,7 +38,7 @@ struct CopySource {
     nonce: u64,
 }
 
-pub(super) fn is_spare(store: &Store, contacts: &Contacts) -> bool {
+pub(super) fn is_spare(store: &VoterStore, contacts: &Contacts) -> bool {
     match (contacts.first_spare(), store.roster()) {
         (Some(_), Some(_)) => store.seat().is_none(),
         (first, _) => first == Some(store.id()),
@@ -50,7 +50,7 @@ impl Spare {
         self.contact
     }
 
-    fn hear_primary(&mut self, cx: &mut Context, store: &Store, primary: VoterId, term: u64) {
+    fn hear_primary(&mut self, cx: &mut Context, store: &VoterStore, primary: VoterId, term: u64) {
         if self.source.as_ref().is_none_or(|it| it.term < term) && self.foreign_term != Some(term) {
             self.source = Some(CopySource {
                 term,
@@ -64,7 +64,7 @@ impl Spare {
     pub fn advance(
         &mut self,
         cx: &mut Context,
-        store: &mut Store,
+        store: &mut VoterStore,
         checkpoints: &Checkpoints,
         is_current: bool,
     ) {
@@ -96,7 +96,7 @@ impl Spare {
     fn copied(
         &mut self,
         cx: &mut Context,
-        store: &mut Store,
+        store: &mut VoterStore,
         checkpoints: &mut Checkpoints,
         copied: Copied,
         payload: &Bytes,
@@ -143,7 +143,7 @@ impl Spare {
         Ok(())
     }
 
-    pub fn awaits_operator(&self, store: &Store) -> Option<String> {
+    pub fn awaits_operator(&self, store: &VoterStore) -> Option<String> {
         if self.has_heard_other_world {
             let words = "an operator: the voters hold another world; move this spare's data \
                          directory aside, and restart it";
@@ -162,7 +162,7 @@ impl Voter {
         }
         self.recover_again(cx);
         (self.store.was_checked, self.store.goes_on_without) = (false, None);
-        self.claims = Claims::new(cx, None);
+        self.claims = SeatClaims::new(cx, None);
         (self.reported_commit, self.feed, self.reports) = Default::default();
     }
 

@@ -1,7 +1,7 @@
 //! What a voter keeps on its disk's log lane, and how much of that is synced.
 //!
 //! Every change takes effect in memory at once. Whatever must not be seen before it is on disk
-//! takes a [`Ticket`], and waits until that is synced.
+//! takes a [`SyncTicket`], and waits until that is synced.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -124,16 +124,16 @@ impl CheckpointLabel {
 
 /// Stands for all changes made up to some point.
 #[derive(Clone, Copy, Debug, Default, Eq, Ord, PartialEq, PartialOrd)]
-pub(super) struct Ticket(u64);
+pub(super) struct SyncTicket(u64);
 
 struct Sync {
-    ticket: Ticket,
+    ticket: SyncTicket,
     /// The log up to here is on disk when it ends.
     index: u64,
     started: Moment,
 }
 
-pub(super) struct Store {
+pub(super) struct VoterStore {
     pub log: ReplicaLog,
     pub disk_low: bool,
     /// The disk is damaged, and the checkpoint that would have repaired it has failed.
@@ -152,12 +152,12 @@ pub(super) struct Store {
     lost_commits: Vec<Position>,
     lost_through: Position,
     stranded: Stranded,
-    latest: Ticket,
-    requested: Ticket,
-    synced: Ticket,
-    vote_ticket: Ticket,
-    lineage_ticket: Ticket,
-    incarnations_ticket: Ticket,
+    latest: SyncTicket,
+    requested: SyncTicket,
+    synced: SyncTicket,
+    vote_ticket: SyncTicket,
+    lineage_ticket: SyncTicket,
+    incarnations_ticket: SyncTicket,
     syncs: VecDeque<Sync>,
     synced_index: u64,
     last_sync_took: Duration,
@@ -206,7 +206,7 @@ pub fn check_owner(metadata: &[u8], id: VoterId) -> Result<(), ConfigError> {
     Metadata::read(metadata)?.check_owner(id)
 }
 
-impl Store {
+impl VoterStore {
     pub fn open(cx: &mut Context, id: VoterId, disk: &Recovered) -> Result<Self, ConfigError> {
         let mut metadata = match &disk.metadata {
             Some(stored) => Metadata::read(stored)?,
@@ -232,12 +232,12 @@ impl Store {
             was_checked: false,
             goes_on_without: None,
             metadata,
-            latest: Ticket::default(),
-            requested: Ticket::default(),
-            synced: Ticket::default(),
-            vote_ticket: Ticket::default(),
-            lineage_ticket: Ticket::default(),
-            incarnations_ticket: Ticket::default(),
+            latest: SyncTicket::default(),
+            requested: SyncTicket::default(),
+            synced: SyncTicket::default(),
+            vote_ticket: SyncTicket::default(),
+            lineage_ticket: SyncTicket::default(),
+            incarnations_ticket: SyncTicket::default(),
             syncs: VecDeque::new(),
             synced_index: disk.last().index,
             last_sync_took: Duration::ZERO,
@@ -309,13 +309,13 @@ impl Store {
         self.metadata.ban
     }
 
-    fn change(&mut self, cx: &mut Context, job: Job) -> Ticket {
+    fn change(&mut self, cx: &mut Context, job: Job) -> SyncTicket {
         cx.disk(job);
         self.latest.0 += 1;
         self.latest
     }
 
-    fn write_metadata(&mut self, cx: &mut Context) -> Ticket {
+    fn write_metadata(&mut self, cx: &mut Context) -> SyncTicket {
         self.remembering_due = None;
         self.metadata.remembered_commits = self.remembered_commits.recent();
         self.change(cx, Job::Metadata(to_stored(&self.metadata)))
@@ -613,11 +613,11 @@ impl Store {
         self.log.evict(self.synced_index, cx.tuning.tail_bytes);
     }
 
-    pub fn ticket(&self) -> Ticket {
+    pub fn ticket(&self) -> SyncTicket {
         self.latest
     }
 
-    pub fn is_synced(&self, ticket: Ticket) -> bool {
+    pub fn is_synced(&self, ticket: SyncTicket) -> bool {
         ticket <= self.synced
     }
 

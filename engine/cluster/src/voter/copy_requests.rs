@@ -5,7 +5,7 @@ use worldkeep_log::Position;
 use worldkeep_schema::Moment;
 
 use super::checkpoints::Checkpoints;
-use super::store::Store;
+use super::store::VoterStore;
 use crate::VoterId;
 use crate::context::Context;
 use crate::log::{LogRead, weight};
@@ -42,7 +42,7 @@ impl CopyRequest {
     pub fn answer(
         &mut self,
         cx: &mut Context,
-        store: &Store,
+        store: &VoterStore,
         checkpoints: &Checkpoints,
         commit: Option<Position>,
         to: VoterId,

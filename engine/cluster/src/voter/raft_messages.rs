@@ -6,7 +6,7 @@ use worldkeep_log::{Entry, Position};
 
 use crate::batch::TERM_START;
 use crate::roster::Seat;
-use crate::wire::{Raft, Round, WirePosition};
+use crate::wire::{Raft, VoteRound, WirePosition};
 
 /// A message for the voter in another seat.
 pub(super) struct OutgoingRaft {
@@ -106,17 +106,17 @@ pub(super) fn to_raft_message(message: &Raft, entries: Vec<Entry>) -> Option<era
         Raft::Heartbeat { .. } => plain(MsgHeartbeat),
         Raft::Alive { .. } => plain(MsgHeartbeatResponse),
         Raft::Solicit {
-            round: Round::PreVote,
+            round: VoteRound::PreVote,
             end,
             ..
         } => at(MsgRequestPreVote, end),
         Raft::Solicit {
-            round: Round::Vote,
+            round: VoteRound::Vote,
             end,
             ..
         } => at(MsgRequestVote, end),
         Raft::Solicit {
-            round: Round::HandOver,
+            round: VoteRound::HandOver,
             end,
             ..
         } => eraftpb::Message {
@@ -173,9 +173,9 @@ pub(super) fn from_raft_message(raft: eraftpb::Message, nonce: u64) -> Option<Ou
             health: Default::default(),
             challenge: 0,
         },
-        MsgRequestPreVote => solicit(Round::PreVote),
-        MsgRequestVote if raft.context.is_empty() => solicit(Round::Vote),
-        MsgRequestVote => solicit(Round::HandOver),
+        MsgRequestPreVote => solicit(VoteRound::PreVote),
+        MsgRequestVote if raft.context.is_empty() => solicit(VoteRound::Vote),
+        MsgRequestVote => solicit(VoteRound::HandOver),
         MsgRequestPreVoteResponse => Raft::Vote {
             pre_vote: true,
             nonce,
