@@ -10,7 +10,8 @@ use worldkeep_log::Position;
 use worldkeep_schema::Moment;
 
 use crate::context::Context;
-use crate::wire::{Message, WirePosition};
+use crate::wire::Message;
+use crate::wire_position::WirePosition;
 use crate::{Effect, Member, Peer, VoterId};
 
 /// A checksum is taken each time that the index passes a multiple of this.

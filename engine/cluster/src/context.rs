@@ -10,7 +10,7 @@ use worldkeep_schema::{Clock, Moment, WorldId};
 use crate::awaited_jobs::AwaitedJobs;
 use crate::incarnation::Incarnations;
 use crate::peers::Peers;
-use crate::transfer::SourceFailures;
+use crate::source_failures::SourceFailures;
 use crate::wire::{self, Message, Payload};
 use crate::{Config, Counters, Effect, Fatal, Lane, Peer, Tuning};
 

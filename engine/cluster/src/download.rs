@@ -10,8 +10,9 @@ use worldkeep_log::Position;
 use worldkeep_schema::Moment;
 
 use crate::context::Context;
+use crate::source_failures::SourceFailures;
 use crate::throughput::Throughput;
-use crate::transfer::{SourceFailures, Transfer};
+use crate::transfer::Transfer;
 use crate::wire::{Manifest, Message};
 use crate::{Tuning, VoterId, peers};
 

@@ -21,7 +21,7 @@ use bytes::Bytes;
 use worldkeep_log::{Done, Job, Position};
 use worldkeep_schema::{Moment, Timestamp, WorldId};
 
-use crate::{CallTrip, Command, CommandError, Peer, VoterId};
+use crate::{Command, CommandError, Peer, VoterId};
 
 /// Something that happened to a replica.
 #[derive(Clone, Debug)]
@@ -270,4 +270,18 @@ pub enum Fatal {
     Unreadable(String),
     #[error("the log is inconsistent: {0}")]
     Inconsistent(String),
+}
+
+/// A traced call's way, from leaving its node until it was durable there.
+#[derive(Clone, Copy, Debug)]
+pub struct CallTrip {
+    pub trace: u64,
+    pub sent_at: Moment,
+    /// From reaching the primary until it was in an entry.
+    pub writer: Duration,
+    /// From that entry's reaching a voter until the voter knew it to be durable.
+    pub sync: Duration,
+    /// Waiting for rounds of the feed.
+    pub feed: Duration,
+    pub durable_at: Moment,
 }

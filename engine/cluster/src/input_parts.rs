@@ -9,7 +9,7 @@ use bytes::Bytes;
 use worldkeep_schema::Moment;
 
 use crate::context::Context;
-use crate::wire::{Message, InputPart, Payload};
+use crate::wire::{InputPart, Message, Payload};
 use crate::{MESSAGE_BYTES_MAX, Peer};
 
 #[derive(Default)]
@@ -98,7 +98,13 @@ pub(crate) fn send(cx: &mut Context, to: Peer, (part, data): (InputPart, Bytes))
 
 impl IncomingParts {
     /// Returns the whole, if this completes it.
-    pub fn add(&mut self, cx: &mut Context, from: Peer, part: InputPart, data: &[u8]) -> Option<Bytes> {
+    pub fn add(
+        &mut self,
+        cx: &mut Context,
+        from: Peer,
+        part: InputPart,
+        data: &[u8],
+    ) -> Option<Bytes> {
         let name = part.name;
         let unfinished = self.unfinished.entry((from, name)).or_default();
         let offset = unfinished.bytes.len() as u64;

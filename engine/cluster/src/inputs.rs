@@ -110,7 +110,11 @@ impl Inputs {
         self.outgoing.expire(cx);
     }
 
-    pub fn push_from_standby(&mut self, contents: Vec<(Option<BundleLabel>, u64)>, mut payload: Bytes) {
+    pub fn push_from_standby(
+        &mut self,
+        contents: Vec<(Option<BundleLabel>, u64)>,
+        mut payload: Bytes,
+    ) {
         for (label, length) in contents {
             self.push_joined(
                 label,

@@ -4,6 +4,11 @@
 //! count alone repeats when all disks go back to a snapshot. With the random bits, a position names
 //! one history wherever it is compared: between voters, by edges and backups, and by clients.
 
+use worldkeep_log::Position;
+
+/// Where every world's log begins.
+pub(crate) const FOUNDING: Position = Position { term: 1, index: 1 };
+
 const RANDOM_BITS: u32 = 32;
 
 /// Between a world's founding and its first election. It has the founding's count.

@@ -7,45 +7,15 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use worldkeep_schema::{Codec, Moment};
+use worldkeep_schema::Moment;
 
 use crate::context::Context;
-use crate::wire::Message;
+use crate::effect::CallTrip;
+use crate::wire::{Message, Stays, Trace};
 use crate::{Effect, Peer};
 
 /// Each list forgets its oldest items past this, which takes a second or more.
 const REMEMBERED_MAX: usize = 4096;
-
-/// A traced call's way, from leaving its node until it was durable there.
-#[derive(Clone, Copy, Debug)]
-pub struct CallTrip {
-    pub trace: u64,
-    pub sent_at: Moment,
-    /// From reaching the primary until it was in an entry.
-    pub writer: Duration,
-    /// From that entry's reaching a voter until the voter knew it to be durable.
-    pub sync: Duration,
-    /// Waiting for rounds of the feed.
-    pub feed: Duration,
-    pub durable_at: Moment,
-}
-
-#[derive(Clone, Copy, Debug, Codec)]
-pub(crate) enum Trace {
-    Marker { name: u64 },
-    Question(Stays),
-    Answer(Stays),
-}
-
-#[derive(Clone, Copy, Debug, Codec)]
-pub(crate) struct Stays {
-    asker: Peer,
-    name: u64,
-    index: u64,
-    writer: Duration,
-    sync: Duration,
-    feed: Duration,
-}
 
 /// How far a node has got, and where its calls go.
 pub(crate) struct NodeProgress {

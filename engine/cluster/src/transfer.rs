@@ -3,7 +3,6 @@
 //! Silence may mean a lost message, a hung disk, or only a slow one. So every wait that ends in
 //! vain makes the next one longer, until it is long enough for any source that works at all.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use worldkeep_schema::Moment;
@@ -13,19 +12,12 @@ use crate::context::Context;
 
 const DOUBLINGS_MAX: u32 = 5;
 /// Limits how long a source is waited for because of the work that would be lost.
-const STAKE_MAX: Duration = Duration::from_secs(30);
+pub(crate) const STAKE_MAX: Duration = Duration::from_secs(30);
 
 pub(crate) struct Transfer {
     source: VoterId,
     progress_at: Moment,
     asked_at: Moment,
-}
-
-/// How often each voter was given up as a source since a transfer last ended well.
-#[derive(Default)]
-pub(crate) struct SourceFailures {
-    counts: BTreeMap<VoterId, u32>,
-    last_at: Option<Moment>,
 }
 
 impl Transfer {
@@ -89,22 +81,5 @@ impl Transfer {
             false => usual,
         };
         cx.now.since(self.last_progress(cx)) > patience.max(self.gap_max(cx))
-    }
-}
-
-impl SourceFailures {
-    pub fn note(&mut self, now: Moment, source: VoterId) {
-        *self.counts.entry(source).or_default() += 1;
-        self.last_at = Some(now);
-    }
-
-    pub fn count(&self, source: VoterId) -> u32 {
-        self.counts.get(&source).copied().unwrap_or(0)
-    }
-
-    /// Whether to wait for an offer from a voter that has failed less often than this one.
-    pub fn holds_back(&self, cx: &Context, source: VoterId) -> bool {
-        let wait = self.count(source) * cx.tuning.patience() / 2;
-        cx.is_recent(self.last_at, wait.min(STAKE_MAX))
     }
 }

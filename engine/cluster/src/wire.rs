@@ -10,20 +10,21 @@
 //! Raft's messages have forms of their own here, so no byte from a peer reaches a protobuf parser,
 //! and no peer can name one of Raft's internal messages.
 
+mod encoding;
+
 use std::time::Duration;
 
 use bytes::Bytes;
-use worldkeep_log::{Checkpoint, Entry, Position};
-use worldkeep_schema::{Codec, DecodeError, Reader, Timestamp, WorldId, write_bytes, write_varint};
+use worldkeep_log::{Checkpoint, Entry};
+use worldkeep_schema::{Codec, Timestamp, WorldId};
 
-use crate::incarnation::{Incarnation, Stamp};
+use crate::incarnation::{Incarnation, Incarnations, Stamp};
+use crate::participation::{AbsenceReport, Participation};
 use crate::roster::Roster;
-use crate::trace::Trace;
-use crate::voter::{AbsenceReport, Participation, RememberedCommits, CommitReport};
-use crate::{EdgeId, Lane, VoterId};
-
-/// Terms and indexes are refused from here on, so arithmetic on them cannot overflow.
-const NUMBER_LIMIT: u64 = 1 << 62;
+use crate::voter::RememberedCommits;
+use crate::wire_position::WirePosition;
+use crate::{EdgeId, Lane, Peer, VoterId};
+pub(crate) use encoding::{decode, decode_entries, encode};
 
 #[derive(Clone, Debug, Codec)]
 pub(crate) enum Message {
@@ -495,10 +496,6 @@ pub(crate) struct Progress {
     pub round_trip_micros: u64,
 }
 
-/// A [`Position`] on the wire.
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub(crate) struct WirePosition(pub Position);
-
 pub(crate) enum Payload<'a> {
     None,
     Entries(&'a [Entry]),
@@ -554,9 +551,8 @@ impl Message {
             Message::Raft { term, .. }
             | Message::Answer(RestartAnswer { term, .. })
             | Message::Copied(Copied { term, .. }) => *term,
-            Message::Follow { after: index, .. } | Message::Report(EdgeReport { end: index, .. }) => {
-                *index
-            }
+            Message::Follow { after: index, .. }
+            | Message::Report(EdgeReport { end: index, .. }) => *index,
             _ => 0,
         }
     }
@@ -577,124 +573,40 @@ impl Manifest {
     }
 }
 
-impl Codec for WirePosition {
-    fn encode(&self, out: &mut Vec<u8>) {
-        (self.0.term, self.0.index).encode(out);
-    }
-
-    fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
-        let (term, index) = (bounded(reader.varint()?)?, bounded(reader.varint()?)?);
-        // Raft takes term 0 to match any index that it does not hold.
-        if (term == 0) != (index == 0) {
-            return Err(DecodeError::BadInteger);
-        }
-        Ok(WirePosition(Position { term, index }))
-    }
+/// What a voter passes on in its answers.
+#[derive(Clone, Debug, Codec)]
+pub(crate) struct CommitReport {
+    /// They end at a commit that it has only heard of, or are empty.
+    pub commits: RememberedCommits,
+    pub disputed: WirePosition,
+    pub waiver: Option<Waiver>,
+    pub has_heard_edges: bool,
 }
 
-fn bounded(number: u64) -> Result<u64, DecodeError> {
-    if number < NUMBER_LIMIT {
-        Ok(number)
-    } else {
-        Err(DecodeError::BadInteger)
-    }
+#[derive(Clone, Copy, Debug, Codec)]
+pub(crate) enum Trace {
+    Marker { name: u64 },
+    Question(Stays),
+    Answer(Stays),
 }
 
-pub(crate) fn encode(
-    world: Option<WorldId>,
-    stamp: Option<Stamp>,
-    message: &Message,
-    payload: Payload<'_>,
-) -> Bytes {
-    const HEADER_BYTES: usize = 144;
-    const ENTRY_HEADER_BYTES: usize = 16;
-    let payload_bytes = match payload {
-        Payload::None => 0,
-        Payload::Entries(all) => all.iter().map(|e| ENTRY_HEADER_BYTES + e.data.len()).sum(),
-        Payload::Joined(parts) => parts.iter().map(Bytes::len).sum(),
-    };
-    let mut out = Vec::with_capacity(HEADER_BYTES + payload_bytes);
-    write_with_length(&mut out, &(world, stamp));
-    write_with_length(&mut out, message);
-    match payload {
-        Payload::None => {}
-        Payload::Entries(entries) => {
-            for entry in entries {
-                (entry.position.term, entry.kind).encode(&mut out);
-                write_bytes(&mut out, &entry.data);
-            }
-        }
-        Payload::Joined(parts) => parts.iter().for_each(|part| out.extend_from_slice(part)),
-    }
-    out.into()
+/// How long a traced call has stayed in each stage.
+#[derive(Clone, Copy, Debug, Codec)]
+pub(crate) struct Stays {
+    pub asker: Peer,
+    pub name: u64,
+    pub index: u64,
+    pub writer: Duration,
+    pub sync: Duration,
+    pub feed: Duration,
 }
 
-fn write_with_length(out: &mut Vec<u8>, fields: &impl Codec) {
-    let start = out.len();
-    fields.encode(out);
-    let length = out.len() - start;
-    write_varint(out, length as u64);
-    out[start..].rotate_left(length);
-}
-
-fn read_known_fields<T: Codec>(reader: &mut Reader<'_>) -> Result<T, DecodeError> {
-    T::decode(&mut Reader::new(reader.bytes()?))
-}
-
-pub(crate) fn decode(bytes: &Bytes) -> Result<Received, DecodeError> {
-    let mut reader = Reader::new(bytes);
-    let (world, stamp) = read_known_fields(&mut reader)?;
-    let message: Message = read_known_fields(&mut reader)?;
-    bounded(message.largest_number())?;
-    Ok(Received {
-        world,
-        stamp,
-        message,
-        payload: bytes.slice_ref(reader.rest()),
-    })
-}
-
-/// Reads the entries that follow `after`. Their terms must not fall, nor exceed `term_max`.
-pub(crate) fn decode_entries(
-    payload: &Bytes,
-    after: Position,
-    term_max: u64,
-) -> Result<Vec<Entry>, DecodeError> {
-    let mut reader = Reader::new(payload);
-    let mut entries = Vec::new();
-    let mut position = after;
-    while !reader.is_empty() {
-        let (term, kind) = <(u64, u8)>::decode(&mut reader)?;
-        if !(position.term.max(1)..=term_max).contains(&term) {
-            return Err(DecodeError::BadInteger);
-        }
-        position = Position {
-            term,
-            index: position.index + 1,
-        };
-        entries.push(Entry {
-            position,
-            kind,
-            data: payload.slice_ref(reader.bytes()?),
-        });
-    }
-    Ok(entries)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn fields_that_a_later_version_adds_are_skipped() {
-        let world = Some(WorldId([7; 16]));
-        let mut bytes = Vec::new();
-        write_with_length(&mut bytes, &(world, None::<Stamp>, 5_u64));
-        write_with_length(&mut bytes, &(Message::Receipt(9), vec![1_u8; 300]));
-        bytes.extend(b"payload");
-        let received = decode(&bytes.into()).unwrap();
-        assert_eq!(received.world, world);
-        assert!(matches!(received.message, Message::Receipt(9)));
-        assert_eq!(received.payload, "payload");
-    }
+/// An operator's consent to going on from the best log.
+#[derive(Clone, Copy, Debug, Codec)]
+pub(crate) struct Waiver {
+    /// The end of that log.
+    pub kept: WirePosition,
+    /// The voters' term at the time. What a primary commits in a later one is not given up.
+    pub term: u64,
+    pub runs: Incarnations,
 }

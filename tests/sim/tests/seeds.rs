@@ -113,7 +113,7 @@ fn clusters_recover_from_random_surges() {
     assert!(tally.0.get("calls refused in a surge") > Some(&0));
 }
 
-/// Expected to fail, as the README's known issues say. About a third of these seeds do.
+/// Expected to fail, as docs/known-issues.md says. About a third of these seeds do.
 #[test]
 #[should_panic(expected = "had outcomes later than 500 ms")]
 fn outcomes_come_within_500_ms_in_random_surges() {

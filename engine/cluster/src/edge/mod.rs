@@ -18,16 +18,17 @@ use worldkeep_schema::{DecodeError, Moment, WorldId};
 
 use crate::apply_gate::ApplyGate;
 use crate::apply_progress::ProgressReporter;
+use crate::contacts::Contacts;
 use crate::context::Context;
 use crate::download::Download;
 use crate::feed::Feed;
 use crate::inputs::Inputs;
 use crate::log::{ReplicaLog, weight};
-use crate::roster::{Contacts, Roster};
+use crate::roster::Roster;
 use crate::uplink::send_receipt;
 use crate::voter::RememberedCommits;
 use crate::voter::{Clocks, Timekeepers};
-use crate::wire::{self, SourceStatus, Manifest, Message, Offer, Received};
+use crate::wire::{self, Manifest, Message, Offer, Received, SourceStatus};
 use crate::{
     CommandError, Config, EdgeId, Effect, Event, Fatal, Peer, Role, Status, VoterId, VoterStatus,
 };
@@ -211,9 +212,13 @@ impl Edge {
             (Peer::Voter(_), Message::RememberedCommits(_, remembered_commits)) => {
                 self.earlier = Some(remembered_commits)
             }
-            (_, Message::Feed { after, source_status }) => {
-                self.fed(cx, from, after.0, source_status, &payload)?
-            }
+            (
+                _,
+                Message::Feed {
+                    after,
+                    source_status,
+                },
+            ) => self.fed(cx, from, after.0, source_status, &payload)?,
             (_, Message::Redirect { to, address }) => {
                 self.upstream.redirected(cx, from, to, address)
             }
@@ -393,7 +398,10 @@ impl Edge {
                 return Ok(());
             }
         }
-        let (tip, alone_millis) = (source_status.route.map(|_| source_status.tip), source_status.alone_millis);
+        let (tip, alone_millis) = (
+            source_status.route.map(|_| source_status.tip),
+            source_status.alone_millis,
+        );
         let term = source_status.term;
         let last = after.index + entries.len() as u64;
         let bytes = entries.iter().map(weight).sum();

@@ -82,7 +82,9 @@ impl PastSearch {
         (self.extent_poll.checkpoints())
             .filter(|it| is_over && (is_ahead(it) || are_all_behind))
             // A voter that has twice failed to send its checkpoint gives way.
-            .min_by_key(|(voter, manifest)| (cx.source_failures.count(*voter) / 2, manifest.position.0))
+            .min_by_key(|(voter, manifest)| {
+                (cx.source_failures.count(*voter) / 2, manifest.position.0)
+            })
     }
 }
 

@@ -26,7 +26,8 @@ impl Edge {
         let main = (self.upstream.main()).and_then(|main| self.upstream.source(main));
         let is_full = main.is_some_and(|main| {
             let held = self.inputs.held_for(cx.now);
-            let is_full_above = (main.source_status.as_ref()).is_some_and(|source_status| source_status.is_uplink_full);
+            let is_full_above = (main.source_status.as_ref())
+                .is_some_and(|source_status| source_status.is_uplink_full);
             main.uplink.is_full(cx, main.peer, held) || (is_full_above && main.works(cx))
         });
         self.inputs.set_full(cx, is_full);

@@ -10,7 +10,7 @@ use crate::context::Context;
 use crate::inputs::Bundle;
 use crate::pace::INTERVAL_MIN;
 use crate::uplink::Uplink;
-use crate::wire::{SourceStatus, Message, Payload, EdgeReport};
+use crate::wire::{EdgeReport, Message, Payload, SourceStatus};
 
 /// Ways to the primary that differ by less than this count as equally long.
 pub(super) const DISTANCE_MARGIN: Duration = Duration::from_millis(4);
@@ -115,7 +115,10 @@ impl Source {
 
     /// The time between two messages of calls. The primary gets those of both standbys' edges.
     pub fn call_interval(&self) -> Duration {
-        let round = self.source_status.as_ref().map_or(0, |source_status| source_status.round_micros);
+        let round = self
+            .source_status
+            .as_ref()
+            .map_or(0, |source_status| source_status.round_micros);
         (2 * Duration::from_micros(round.into())).clamp(INTERVAL_MIN, CALL_INTERVAL_MAX)
     }
 
@@ -138,7 +141,10 @@ impl Source {
     }
 
     fn queue(&self) -> Duration {
-        let millis = self.source_status.as_ref().map_or(0, |source_status| source_status.queue_millis);
+        let millis = self
+            .source_status
+            .as_ref()
+            .map_or(0, |source_status| source_status.queue_millis);
         Duration::from_millis(millis.into())
     }
 

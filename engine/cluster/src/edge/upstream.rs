@@ -13,10 +13,10 @@ use worldkeep_schema::Moment;
 
 use super::lateness::Tips;
 use super::source::{DISTANCE_MARGIN, Source, distance};
+use crate::contacts::Contacts;
 use crate::context::Context;
-use crate::roster::Contacts;
 use crate::voter::RememberedCommits;
-use crate::wire::{SourceStatus, Message, Offer};
+use crate::wire::{Message, Offer, SourceStatus};
 use crate::{EdgeId, Effect, Peer, VoterId};
 
 /// An edge this far down starts again from a voter.
@@ -96,7 +96,8 @@ impl Upstream {
 
     pub fn source_status_for_children(&self, cx: &Context) -> SourceStatus {
         let mut source_status = self.source_status.clone();
-        match (self.main.as_ref()).filter(|main| main.source_status.is_some() && main.is_alive(cx)) {
+        match (self.main.as_ref()).filter(|main| main.source_status.is_some() && main.is_alive(cx))
+        {
             Some(main) => {
                 source_status.distance_micros = main.round_trip_to_primary(cx).as_micros() as u32
             }

@@ -17,102 +17,17 @@
 
 use std::time::Duration;
 
-use worldkeep_schema::{Codec, Moment};
+use worldkeep_schema::Moment;
 
 use super::consensus::Consensus;
 use super::loss::DiskSummary;
 use super::store::VoterStore;
 use super::{Phase, Voter};
+use crate::VoterId;
 use crate::context::Context;
-use crate::roster::{Roster, Seat};
+use crate::participation::{AbsenceReport, Participation};
+use crate::roster::Seat;
 use crate::wire::{AbsenceVote, Message, Raft};
-use crate::{VOTERS, VoterId};
-
-#[derive(Clone, Copy, Debug, Default, Codec, Eq, PartialEq)]
-pub(crate) enum Participation {
-    #[default]
-    In,
-    Leaving,
-    Out,
-    Returning,
-}
-
-impl Participation {
-    /// A voter can take over `Returning` at a restart, even after the third has stood in.
-    fn is_agreed(self) -> bool {
-        matches!(self, Participation::Leaving | Participation::Out)
-    }
-}
-
-/// One voter's participation for each seat.
-#[derive(Clone, Copy, Debug, Default, Codec, Eq, PartialEq)]
-pub(crate) struct Participations((Participation, Participation, Participation));
-
-impl Participations {
-    pub fn of(self, seat: Seat) -> Participation {
-        <[_; VOTERS]>::from(self.0)[seat.0]
-    }
-
-    pub fn with(self, seat: Seat, participation: Participation) -> Self {
-        let mut all = <[_; VOTERS]>::from(self.0);
-        all[seat.0] = participation;
-        Self(all.into())
-    }
-
-    pub fn refused(self, roster: Option<&Roster>) -> Vec<VoterId> {
-        let seats = Seat::all().filter(|seat| self.of(*seat) != Participation::In);
-        seats.filter_map(|seat| roster?.voter(seat)).collect()
-    }
-}
-
-/// What a voter says of the others to one that has restarted.
-#[derive(Clone, Copy, Debug, Codec)]
-pub(crate) struct AbsenceReport {
-    pub participations: Participations,
-    /// It has passed the restart rule, so its disk is not an old one.
-    pub is_checked: bool,
-    /// The voter that it has out cannot have [stood in](super::stand_in) for it.
-    pub vouches: bool,
-}
-
-impl AbsenceReport {
-    /// Whether the restart rule can do without `third`, given that `partner` says this.
-    ///
-    /// One of the two disks may be old, and have the third out though it has returned since. So it
-    /// takes a partner that has been checked, or both disks. A configuration that has moved on shows
-    /// both disks to be old. The third must also be known not to have stood in for the partner.
-    pub(super) fn excuses(
-        self,
-        third: Seat,
-        store: &VoterStore,
-        partner: &DiskSummary,
-        is_partner_configured: bool,
-    ) -> bool {
-        let absent = store.roster().and_then(|roster| roster.voter(third));
-        let has_consent = absent.is_some() && absent == store.goes_on_without;
-        // Both of a pair sync every commit, and a stand-in leaves entries past the partner's log.
-        let (end, lost_through) = (store.log.end(), store.lost_through());
-        let is_current = end.max(lost_through) >= partner.committed && lost_through <= partner.end;
-        let own = store.participations().of(third);
-        let is_trusted = match self.is_checked {
-            true => self.vouches || has_consent || is_current && own.is_agreed(),
-            false => {
-                (is_current || has_consent) && own == Participation::Out && is_partner_configured
-            }
-        };
-        self.participations.of(third) == Participation::Out && is_trusted
-    }
-
-    /// The participation that a voter takes for `third` when it has checked its log against all.
-    pub fn inherited(self, third: Seat) -> Participation {
-        match self.participations.of(third) {
-            Participation::In => Participation::In,
-            Participation::Leaving | Participation::Out | Participation::Returning => {
-                Participation::Returning
-            }
-        }
-    }
-}
 
 /// What one run, from when it has passed the restart rule, keeps about another seat.
 #[derive(Default)]
@@ -398,6 +313,45 @@ impl Voter {
                 echoed_clock_micros: absence.heard.map_or(0, |(vote, _)| vote.clock_micros),
             };
             cx.send(partner_id, Message::AbsenceVote(vote));
+        }
+    }
+}
+
+impl AbsenceReport {
+    /// Whether the restart rule can do without `third`, given that `partner` says this.
+    ///
+    /// One of the two disks may be old, and have the third out though it has returned since. So it
+    /// takes a partner that has been checked, or both disks. A configuration that has moved on shows
+    /// both disks to be old. The third must also be known not to have stood in for the partner.
+    pub(super) fn excuses(
+        self,
+        third: Seat,
+        store: &VoterStore,
+        partner: &DiskSummary,
+        is_partner_configured: bool,
+    ) -> bool {
+        let absent = store.roster().and_then(|roster| roster.voter(third));
+        let has_consent = absent.is_some() && absent == store.goes_on_without;
+        // Both of a pair sync every commit, and a stand-in leaves entries past the partner's log.
+        let (end, lost_through) = (store.log.end(), store.lost_through());
+        let is_current = end.max(lost_through) >= partner.committed && lost_through <= partner.end;
+        let own = store.participations().of(third);
+        let is_trusted = match self.is_checked {
+            true => self.vouches || has_consent || is_current && own.is_agreed(),
+            false => {
+                (is_current || has_consent) && own == Participation::Out && is_partner_configured
+            }
+        };
+        self.participations.of(third) == Participation::Out && is_trusted
+    }
+
+    /// The participation that a voter takes for `third` when it has checked its log against all.
+    pub fn inherited(self, third: Seat) -> Participation {
+        match self.participations.of(third) {
+            Participation::In => Participation::In,
+            Participation::Leaving | Participation::Out | Participation::Returning => {
+                Participation::Returning
+            }
         }
     }
 }

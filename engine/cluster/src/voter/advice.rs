@@ -21,7 +21,12 @@ pub(super) struct DiskReport {
 }
 
 impl Voter {
-    pub(super) fn note_report(&mut self, from: VoterId, answer: &RestartAnswer, is_from_holder: bool) {
+    pub(super) fn note_report(
+        &mut self,
+        from: VoterId,
+        answer: &RestartAnswer,
+        is_from_holder: bool,
+    ) {
         // A newcomer's empty disk looks like a lost one, but it has acknowledged nothing.
         let is_new = (self.store.incarnations()).is_first_run(from, is_from_holder);
         let refused = answer

@@ -11,16 +11,16 @@ use bytes::Bytes;
 use worldkeep_log::{Checkpoint, Job, Position};
 use worldkeep_schema::Moment;
 
+use super::metadata::{CheckpointLabel, Lineage, to_stored};
 use super::remembered_commits::RememberedCommits;
-use super::store::{CheckpointLabel, Lineage, VoterStore, to_stored};
+use super::store::VoterStore;
 use crate::apply_gate::ApplyGate;
 use crate::context::Context;
 use crate::download::Download;
+use crate::term::FOUNDING;
 use crate::wire::Manifest;
 use crate::{Effect, ImageId, VoterId};
 
-/// Where every world's log begins.
-pub(super) const FOUNDING: Position = Position { term: 1, index: 1 };
 /// On a disk that seems rationed, a checkpoint that nobody waits for is written at this rate, or at
 /// twice the log's if that is more, so that it still ends well before the next is due.
 const PACED_BYTES_PER_SECOND: u32 = 8 << 20;

@@ -16,12 +16,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use worldkeep_schema::Moment;
 
+use super::metadata::Ban;
 use super::recovery::successors;
-use super::store::Ban;
 use super::{Phase, Voter};
 use crate::context::Context;
 use crate::incarnation::{Incarnation, Stamp};
-use crate::wire::{RestartAnswer, Claim, Message};
+use crate::wire::{Claim, Message, RestartAnswer};
 use crate::{Fatal, VoterId};
 
 /// This run's claim to its own seat, and its part in the claims of others.

@@ -5,12 +5,13 @@ use worldkeep_log::Position;
 use worldkeep_schema::{Moment, WorldId};
 
 use super::consent::Poll;
+use super::metadata::Lineage;
 use super::seat_change::SeatChange;
-use super::store::{Lineage, SyncTicket};
+use super::store::SyncTicket;
 use super::{Phase, Voter};
 use crate::context::Context;
 use crate::roster::{Roster, Seat};
-use crate::wire::{OrderedChange, Objection};
+use crate::wire::{Objection, OrderedChange};
 use crate::{Command, CommandError, Effect, Member, VoterId};
 
 /// A command that has been accepted, and not answered yet.

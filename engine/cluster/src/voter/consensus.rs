@@ -15,13 +15,14 @@ use super::election::ElectionTimer;
 use super::outbox::RaftOutbox;
 use super::primary::Primary;
 use super::raft_core::RaftCore;
+use super::raft_messages::OutgoingRaft;
 use super::seat_change::is_barred;
 use super::store::VoterStore;
-use super::raft_messages::OutgoingRaft;
 use crate::Role;
 use crate::context::Context;
 use crate::roster::Seat;
-use crate::wire::{Health, Manifest, Raft, WirePosition};
+use crate::wire::{Health, Manifest, Raft};
+use crate::wire_position::WirePosition;
 
 pub(super) struct Consensus {
     seat: Seat,

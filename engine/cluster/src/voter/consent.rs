@@ -8,7 +8,7 @@ use worldkeep_schema::Moment;
 use super::Voter;
 use crate::context::Context;
 use crate::roster::Roster;
-use crate::wire::{OrderedChange, Message, Objection};
+use crate::wire::{Message, Objection, OrderedChange};
 use crate::{CommandError, VoterId};
 
 /// One change, and the voters that have yet to agree to it.
@@ -45,7 +45,8 @@ impl Poll {
         objection: Option<Objection>,
     ) -> Result<(), CommandError> {
         if nonce == self.nonce {
-            if let (OrderedChange::Found, Some(Objection::Hears(voter))) = (self.change, objection) {
+            if let (OrderedChange::Found, Some(Objection::Hears(voter))) = (self.change, objection)
+            {
                 return Err(CommandError::OtherWorldServes(voter));
             }
             objection.map_or(Ok(()), Err)?;
@@ -67,7 +68,13 @@ impl From<Objection> for CommandError {
 }
 
 impl Voter {
-    pub(super) fn give_consent(&self, cx: &mut Context, to: VoterId, nonce: u64, change: OrderedChange) {
+    pub(super) fn give_consent(
+        &self,
+        cx: &mut Context,
+        to: VoterId,
+        nonce: u64,
+        change: OrderedChange,
+    ) {
         let objection = match change {
             OrderedChange::Found if cx.world.is_some() => Some(Objection::HasWorld),
             OrderedChange::Found if self.is_founding() => Some(Objection::IsFounding),

@@ -9,7 +9,8 @@ use super::store::VoterStore;
 use crate::VoterId;
 use crate::context::Context;
 use crate::transfer::Transfer;
-use crate::wire::{Copied, Supply, Wanted, WirePosition};
+use crate::wire::{Copied, Supply, Wanted};
+use crate::wire_position::WirePosition;
 
 pub(super) struct Copier {
     transfer: Transfer,
@@ -59,7 +60,12 @@ impl Copier {
     }
 
     /// Whether this disk can take more.
-    pub fn has_room(&mut self, cx: &Context, store: &VoterStore, checkpoints: &Checkpoints) -> bool {
+    pub fn has_room(
+        &mut self,
+        cx: &Context,
+        store: &VoterStore,
+        checkpoints: &Checkpoints,
+    ) -> bool {
         if checkpoints.is_receiving() || store.log.is_congested(&cx.tuning) {
             self.pause(cx);
             return false;

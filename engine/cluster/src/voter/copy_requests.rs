@@ -9,7 +9,8 @@ use super::store::VoterStore;
 use crate::VoterId;
 use crate::context::Context;
 use crate::log::{LogRead, weight};
-use crate::wire::{Copied, Message, Payload, Supply, Wanted, WirePosition};
+use crate::wire::{Copied, Message, Payload, Supply, Wanted};
+use crate::wire_position::WirePosition;
 
 /// One request, which is answered with up to a window of entries, in several messages.
 pub(super) struct CopyRequest {

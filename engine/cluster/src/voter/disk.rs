@@ -4,7 +4,7 @@ use worldkeep_log::{Checkpoint, Done, Job, Position};
 
 use super::chunks::Loader;
 use super::consensus::Consensus;
-use super::store::CheckpointLabel;
+use super::metadata::CheckpointLabel;
 use super::{Phase, Voter};
 use crate::context::Context;
 use crate::{Effect, Fatal};

@@ -6,10 +6,10 @@
 
 use worldkeep_log::Position;
 
-use super::checkpoints::FOUNDING;
 use super::loss::DiskSummary;
 use super::store::VoterStore;
 use crate::context::Context;
+use crate::term::FOUNDING;
 
 /// Does this voter's part, if the world is still being founded. Returns whether it is.
 pub(super) fn take_part(

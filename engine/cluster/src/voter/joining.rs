@@ -11,10 +11,10 @@ use std::collections::BTreeMap;
 use worldkeep_schema::{Moment, WorldId};
 
 use super::Voter;
-use super::checkpoints::FOUNDING;
 use crate::VoterId;
 use crate::context::Context;
-use crate::wire::{OrderedChange, Message, Received};
+use crate::term::FOUNDING;
+use crate::wire::{Message, OrderedChange, Received};
 
 /// What a voter has heard before it had a world.
 #[derive(Default)]

@@ -3,14 +3,15 @@
 use bytes::Bytes;
 use worldkeep_schema::{DecodeError, Moment, WorldId};
 
+use super::copy_requests::CopyRequest;
+use super::metadata::{Ban, Lineage};
 use super::other_history::would_erase_commits;
 use super::recovery::successors;
-use super::store::{Ban, Lineage};
-use super::copy_requests::CopyRequest;
 use super::{Phase, Voter};
 use crate::context::Context;
 use crate::roster::Roster;
-use crate::wire::{self, RestartAnswer, Message, Raft, Received, WirePosition};
+use crate::wire::{self, Message, Raft, Received, RestartAnswer};
+use crate::wire_position::WirePosition;
 use crate::{Fatal, Peer, VOTERS, VoterId};
 
 impl Voter {
@@ -57,7 +58,9 @@ impl Voter {
         if self.screen_history(cx, from, stamp, &message) {
             return Ok(());
         }
-        if let Message::Query { roster, .. } | Message::Answer(RestartAnswer { roster, .. }) = &message {
+        if let Message::Query { roster, .. } | Message::Answer(RestartAnswer { roster, .. }) =
+            &message
+        {
             self.hear_roster(cx, from, world, roster.as_ref());
         }
         if let Message::Query {

@@ -3,6 +3,7 @@
 mod absence;
 mod advice;
 mod behind;
+mod calls;
 mod checkpoints;
 mod chunks;
 mod claim;
@@ -13,6 +14,7 @@ mod commit_times;
 mod consensus;
 mod consent;
 mod copier;
+mod copy_requests;
 mod disk;
 mod early_commit;
 mod edges;
@@ -22,12 +24,14 @@ mod founding;
 mod joining;
 mod loss;
 mod messages;
+mod metadata;
 mod other_history;
 mod outbox;
 mod placement;
 mod primary;
 mod purge;
 mod raft_core;
+mod raft_messages;
 mod recovery;
 mod remembered_commits;
 mod repair;
@@ -38,9 +42,7 @@ mod spare;
 mod stand_in;
 mod store;
 mod stranded;
-mod copy_requests;
 mod sync_gap;
-mod raft_messages;
 
 use std::collections::BTreeMap;
 
@@ -49,17 +51,18 @@ use worldkeep_schema::Moment;
 
 use crate::apply_gate::ApplyGate;
 use crate::apply_progress::{ProgressReporter, ProgressTally};
+use crate::contacts::Contacts;
 use crate::context::Context;
 use crate::feed::Feed;
 use crate::inputs::Inputs;
-use crate::roster::{Contacts, Roster, Seat};
+pub(crate) use crate::participation::Participation;
+use crate::roster::{Roster, Seat};
 use crate::uplink::Uplink;
 use crate::wire::{Health, Message};
 use crate::{
     Config, ConfigError, Event, Fatal, Member, Peer, Role, Status, VOTERS, VoterId, VoterStatus,
 };
 use absence::Absence;
-pub(crate) use absence::{AbsenceReport, Participation};
 use checkpoints::Checkpoints;
 use chunks::{Loader, Uploads};
 use claim::SeatClaims;
@@ -69,17 +72,17 @@ pub(crate) use clocks::{Clocks, Timekeepers};
 use commands::PendingCommand;
 use commit_times::CommitTimes;
 use consensus::{Consensus, Contact};
+use copy_requests::CopyRequest;
+use metadata::Lineage;
+pub use metadata::{check_owner, world_of_checkpoint, world_of_log};
 use placement::Placement;
 use primary::Primary;
 use purge::Purges;
 use recovery::{Recovery, commits_to_compare};
 pub(crate) use remembered_commits::RememberedCommits;
 use repair::Repairs;
-pub(crate) use reported_commit::CommitReport;
 use spare::{Spare, is_spare};
-use store::{Lineage, VoterStore};
-pub use store::{check_owner, world_of_checkpoint, world_of_log};
-use copy_requests::CopyRequest;
+use store::VoterStore;
 
 pub(crate) struct Voter {
     store: VoterStore,

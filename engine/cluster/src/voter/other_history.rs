@@ -9,7 +9,8 @@ use std::collections::BTreeMap;
 
 use worldkeep_log::Entry;
 
-use super::store::{Ban, VoterStore};
+use super::metadata::Ban;
+use super::store::VoterStore;
 use super::{Phase, Voter};
 use crate::context::Context;
 use crate::incarnation::Stamp;

@@ -2,9 +2,9 @@
 
 use std::collections::VecDeque;
 
-use super::seat_change::is_barred;
-use super::store::{VoterStore, SyncTicket};
 use super::raft_messages::OutgoingRaft;
+use super::seat_change::is_barred;
+use super::store::{SyncTicket, VoterStore};
 use crate::batch::ROSTER;
 use crate::context::Context;
 use crate::wire::{Message, Payload, Raft, VoteRound};

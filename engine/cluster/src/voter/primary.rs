@@ -18,7 +18,8 @@ use crate::batch::EntryPacker;
 use crate::context::Context;
 use crate::pace::{INTERVAL_MIN, Pace};
 use crate::roster::Seat;
-use crate::wire::{Health, Raft, WirePosition};
+use crate::wire::{Health, Raft};
+use crate::wire_position::WirePosition;
 use crate::{Effect, VOTERS};
 
 pub(super) struct Primary {

@@ -9,10 +9,10 @@ use raft::eraftpb::{self, ConfState, HardState, MessageType, Snapshot};
 use raft::{GetEntriesContext, RaftState, StateRole, StorageError};
 use worldkeep_log::{Entry, Position};
 
-use super::store::VoterStore;
 use super::raft_messages::{
     OutgoingRaft, from_raft_entry, from_raft_message, raft_id, to_raft_entry, to_raft_message,
 };
+use super::store::VoterStore;
 use crate::context::Context;
 use crate::log::{LogRead, ReplicaLog};
 use crate::roster::Seat;
@@ -297,7 +297,7 @@ mod tests {
     use worldkeep_log::Recovered;
 
     use super::*;
-    use crate::wire::WirePosition;
+    use crate::wire_position::WirePosition;
     use crate::{Config, Tuning, VoterId};
 
     /// raft-rs 0.7.0 then sends entries again that the standby has acknowledged.

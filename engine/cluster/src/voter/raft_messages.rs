@@ -6,7 +6,8 @@ use worldkeep_log::{Entry, Position};
 
 use crate::batch::TERM_START;
 use crate::roster::Seat;
-use crate::wire::{Raft, VoteRound, WirePosition};
+use crate::wire::{Raft, VoteRound};
+use crate::wire_position::WirePosition;
 
 /// A message for the voter in another seat.
 pub(super) struct OutgoingRaft {

@@ -22,17 +22,21 @@ use worldkeep_log::Position;
 use worldkeep_schema::{DecodeError, Moment};
 
 use super::advice::DiskReport;
-use super::checkpoints::{Checkpoints, FOUNDING};
+use super::checkpoints::Checkpoints;
 use super::copier::{Copier, would_erase};
 use super::fork::Fork;
 use super::founding;
 use super::loss::{DiskSummary, Loss};
-use super::store::{Ban, VoterStore, VOTE_SPENT};
+use super::metadata::{Ban, VOTE_SPENT};
+use super::store::VoterStore;
 use super::{Participation, Voter};
+use crate::contacts::Contacts;
 use crate::context::Context;
-use crate::roster::{Contacts, Roster, Seat};
-use crate::transfer::SourceFailures;
-use crate::wire::{self, RestartAnswer, Copied, Message, WirePosition};
+use crate::roster::{Roster, Seat};
+use crate::source_failures::SourceFailures;
+use crate::term::FOUNDING;
+use crate::wire::{self, Copied, Message, RestartAnswer};
+use crate::wire_position::WirePosition;
 use crate::{CommandError, VoterId};
 
 pub(super) struct Recovery {
@@ -55,7 +59,9 @@ pub(super) struct Recovery {
 }
 
 enum RecoveryStage {
-    Asking { answers: Vec<(VoterId, RestartAnswer)> },
+    Asking {
+        answers: Vec<(VoterId, RestartAnswer)>,
+    },
     Copying(Copying),
     Syncing,
 }
@@ -521,9 +527,18 @@ pub(super) fn successors(store: &VoterStore, contacts: &Contacts) -> Vec<VoterId
 
 /// The voter with the `best` log, unless it has failed as a source more often than the other. A log
 /// that ends in the same term is a part of the best one, and may have reached it since it answered.
-fn choose_source(cx: &Context, answers: &[(VoterId, RestartAnswer)], best: Position) -> Option<VoterId> {
+fn choose_source(
+    cx: &Context,
+    answers: &[(VoterId, RestartAnswer)],
+    best: Position,
+) -> Option<VoterId> {
     let sources = (answers.iter()).filter(|(_, answer)| answer.end.0.term == best.term);
-    let choice = sources
-        .max_by_key(|(voter, answer)| (Reverse(cx.source_failures.count(*voter)), answer.end.0, *voter));
+    let choice = sources.max_by_key(|(voter, answer)| {
+        (
+            Reverse(cx.source_failures.count(*voter)),
+            answer.end.0,
+            *voter,
+        )
+    });
     choice.map(|(voter, _)| *voter)
 }

@@ -9,9 +9,9 @@ use std::collections::BTreeSet;
 use worldkeep_log::Position;
 use worldkeep_schema::Codec;
 
-use super::checkpoints::FOUNDING;
 use crate::log::ReplicaLog;
-use crate::wire::WirePosition;
+use crate::term::FOUNDING;
+use crate::wire_position::WirePosition;
 
 /// Two for each of 32 terms, and the latest.
 const RECENT_MAX: usize = 65;

@@ -17,41 +17,21 @@
 use std::collections::BTreeSet;
 
 use worldkeep_log::Position;
-use worldkeep_schema::{Codec, Moment, WorldId};
+use worldkeep_schema::{Moment, WorldId};
 
 use super::remembered_commits::{RememberedCommits, are_at_odds};
 use super::store::VoterStore;
 use super::{Phase, Voter};
 use crate::context::Context;
-use crate::incarnation::Incarnations;
-use crate::wire::{RestartAnswer, Message, Raft, WirePosition};
+use crate::wire::{CommitReport, Message, Raft, RestartAnswer, Waiver};
+use crate::wire_position::WirePosition;
 use crate::{ErasedEntries, Role, VOTERS, VoterId};
-
-/// An operator's consent to going on from the best log.
-#[derive(Clone, Copy, Debug, Codec)]
-struct Waiver {
-    /// The end of that log.
-    kept: WirePosition,
-    /// The voters' term at the time. What a primary commits in a later one is not given up.
-    term: u64,
-    runs: Incarnations,
-}
 
 impl Waiver {
     /// Any commit since takes two voters. So one of them can tell of it, until two have restarted.
     fn has_lapsed(&self, store: &VoterStore) -> bool {
         store.incarnations().changes_since(self.runs) >= 2
     }
-}
-
-/// What a voter passes on in its answers.
-#[derive(Clone, Debug, Codec)]
-pub(crate) struct CommitReport {
-    /// They end at a commit that it has only heard of, or are empty.
-    commits: RememberedCommits,
-    disputed: WirePosition,
-    waiver: Option<Waiver>,
-    has_heard_edges: bool,
 }
 
 #[derive(Default)]
@@ -205,7 +185,12 @@ impl ReportedCommit {
 }
 
 impl Voter {
-    pub(super) fn hear_of_commits(&mut self, from: VoterId, is_from_holder: bool, answer: &RestartAnswer) {
+    pub(super) fn hear_of_commits(
+        &mut self,
+        from: VoterId,
+        is_from_holder: bool,
+        answer: &RestartAnswer,
+    ) {
         let (reported_commit, committed) = (&mut self.reported_commit, answer.committed.0);
         let CommitReport {
             commits,

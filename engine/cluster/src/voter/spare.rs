@@ -12,12 +12,13 @@ use super::checkpoints::Checkpoints;
 use super::claim::SeatClaims;
 use super::consensus::Contact;
 use super::copier::{Copier, would_erase};
+use super::copy_requests::CopyRequest;
 use super::fork::Fork;
 use super::store::VoterStore;
-use super::copy_requests::CopyRequest;
 use super::{Phase, Voter};
+use crate::contacts::Contacts;
 use crate::context::Context;
-use crate::roster::{Contacts, Roster, Seat};
+use crate::roster::{Roster, Seat};
 use crate::wire::{self, Copied, Message, Supply};
 use crate::{Member, VoterId};
 

@@ -9,8 +9,9 @@
 use worldkeep_schema::Moment;
 
 use super::Voter;
-use super::absence::{Absence, Participation};
+use super::absence::Absence;
 use crate::context::Context;
+use crate::participation::Participation;
 use crate::roster::Seat;
 
 impl Voter {

@@ -7,10 +7,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use worldkeep_log::{Entry, Job, Position, Recovered};
-use worldkeep_schema::{Codec, Moment, Reader, WorldId};
+use worldkeep_schema::{Codec, Moment};
 
-use super::absence::{Participation, Participations};
-use super::checkpoints::FOUNDING;
+use super::metadata::{Ban, CheckpointLabel, Lineage, Metadata, VOTE_SPENT, to_stored};
 use super::remembered_commits::{RememberedCommits, are_at_odds, committed_in};
 use super::stranded::Stranded;
 use super::sync_gap::SyncGap;
@@ -18,109 +17,17 @@ use crate::batch::ROSTER;
 use crate::context::Context;
 use crate::incarnation::Incarnations;
 use crate::log::ReplicaLog;
+use crate::participation::{Participation, Participations};
 use crate::roster::{Roster, Seat, Tenure};
-use crate::term::FOUNDED_TERM;
-use crate::wire::WirePosition;
+use crate::term::{FOUNDED_TERM, FOUNDING};
+use crate::wire_position::WirePosition;
 use crate::{ConfigError, VoterId};
 
-const FORMAT: u8 = 2;
 /// A sync tells of the disk's speed for this long after it has ended.
 const SYNC_AGE_MAX: Duration = Duration::from_millis(250);
 /// A chunk is answered at the end of the background lane's next turn, so it waits for two turns.
 const SYNCS_BEFORE_CHUNK_MAX: u32 = 8;
 const SLOW_SYNC: Duration = Duration::from_millis(10);
-
-/// A vote for nobody, which cannot be given again.
-pub(super) const VOTE_SPENT: u64 = u64::MAX;
-
-#[derive(Clone, Debug, Codec)]
-struct Metadata {
-    id: VoterId,
-    lineage: Option<Lineage>,
-    term: u64,
-    /// Raft's number for the seat voted for in `term`, zero, or [`VOTE_SPENT`].
-    vote: u64,
-    incarnations: Incarnations,
-    ban: Option<Ban>,
-    /// The recent ones, as this run last wrote them.
-    remembered_commits: RememberedCommits,
-    participations: Participations,
-    /// The last roster that was appended before it was in force.
-    logged_roster: Option<(WirePosition, Roster)>,
-}
-
-/// Why no process may run on a disk again.
-#[derive(Clone, Copy, Debug, Codec)]
-pub(super) enum Ban {
-    /// Another process with the same number kept the seat.
-    Twin,
-    /// Its checkpoint may hold a state that the other voters never had.
-    Diverged,
-    /// Its log is from a history that the other two voters have left.
-    OtherHistory,
-}
-
-impl Metadata {
-    fn new(id: VoterId) -> Self {
-        Self {
-            id,
-            lineage: None,
-            term: 0,
-            vote: 0,
-            incarnations: Incarnations::default(),
-            ban: None,
-            remembered_commits: RememberedCommits::default(),
-            participations: Participations::default(),
-            logged_roster: None,
-        }
-    }
-
-    fn check_owner(&self, expected: VoterId) -> Result<(), ConfigError> {
-        let found = self.id;
-        (found == expected)
-            .then_some(())
-            .ok_or(ConfigError::ForeignDisk { expected, found })
-    }
-
-    fn read(stored: &[u8]) -> Result<Self, ConfigError> {
-        if stored.first() != Some(&1) {
-            return from_stored(stored);
-        }
-        let (id, lineage, term, vote) = from_stored(stored)?;
-        Ok(Self {
-            lineage,
-            term,
-            vote,
-            ..Self::new(id)
-        })
-    }
-}
-
-/// Kept in every checkpoint too, so that one is enough to start from.
-#[derive(Clone, Debug, Codec, Eq, PartialEq)]
-pub(super) struct Lineage {
-    pub world: WorldId,
-    pub roster: Roster,
-}
-
-/// What a checkpoint says of itself.
-#[derive(Codec)]
-pub(super) struct CheckpointLabel {
-    pub lineage: Lineage,
-    pub remembered_commits: RememberedCommits,
-}
-
-impl CheckpointLabel {
-    pub fn read(stored: &[u8]) -> Result<Self, ConfigError> {
-        if stored.first() != Some(&1) {
-            return from_stored(stored);
-        }
-        Ok(Self {
-            lineage: from_stored(stored)?,
-            remembered_commits: RememberedCommits::default(),
-        })
-    }
-}
 
 /// Stands for all changes made up to some point.
 #[derive(Clone, Copy, Debug, Default, Eq, Ord, PartialEq, PartialOrd)]
@@ -164,46 +71,6 @@ pub(super) struct VoterStore {
     last_sync_ended: Option<Moment>,
     gap: SyncGap,
     next_sync: Moment,
-}
-
-pub(super) fn to_stored(value: &impl Codec) -> bytes::Bytes {
-    let mut stored = vec![FORMAT];
-    value.encode(&mut stored);
-    stored.into()
-}
-
-fn from_stored<T: Codec>(stored: &[u8]) -> Result<T, ConfigError> {
-    let mut reader = Reader::new(stored);
-    match reader.byte() {
-        Ok(1..=FORMAT) => {
-            T::from_bytes(reader.rest()).map_err(|e| ConfigError::UnreadableDisk(e.to_string()))
-        }
-        _ => Err(ConfigError::UnreadableDisk(format!(
-            "its format is not between 1 and {FORMAT}"
-        ))),
-    }
-}
-
-/// For [`Checks`](worldkeep_log::Checks).
-pub fn world_of_log(metadata: &[u8]) -> Option<String> {
-    let lineage = Metadata::read(metadata).ok()?.lineage?;
-    Some(lineage.world.to_string())
-}
-
-/// For [`Checks`](worldkeep_log::Checks).
-pub fn world_of_checkpoint(metadata: &[u8]) -> Option<String> {
-    Some(
-        CheckpointLabel::read(metadata)
-            .ok()?
-            .lineage
-            .world
-            .to_string(),
-    )
-}
-
-/// Refuses a log's metadata that the voter `id` could not start from.
-pub fn check_owner(metadata: &[u8], id: VoterId) -> Result<(), ConfigError> {
-    Metadata::read(metadata)?.check_owner(id)
 }
 
 impl VoterStore {

@@ -1,0 +1,31 @@
+//! Remembers which voters have failed as sources of a transfer.
+
+use crate::VoterId;
+use crate::context::Context;
+use crate::transfer::STAKE_MAX;
+use std::collections::BTreeMap;
+use worldkeep_schema::Moment;
+
+/// How often each voter was given up as a source since a transfer last ended well.
+#[derive(Default)]
+pub(crate) struct SourceFailures {
+    counts: BTreeMap<VoterId, u32>,
+    last_at: Option<Moment>,
+}
+
+impl SourceFailures {
+    pub fn note(&mut self, now: Moment, source: VoterId) {
+        *self.counts.entry(source).or_default() += 1;
+        self.last_at = Some(now);
+    }
+
+    pub fn count(&self, source: VoterId) -> u32 {
+        self.counts.get(&source).copied().unwrap_or(0)
+    }
+
+    /// Whether to wait for an offer from a voter that has failed less often than this one.
+    pub fn holds_back(&self, cx: &Context, source: VoterId) -> bool {
+        let wait = self.count(source) * cx.tuning.patience() / 2;
+        cx.is_recent(self.last_at, wait.min(STAKE_MAX))
+    }
+}

@@ -1,0 +1,142 @@
+//! What a voter stores about itself and its world, in its log and in each checkpoint.
+
+use super::remembered_commits::RememberedCommits;
+use crate::incarnation::Incarnations;
+use crate::participation::Participations;
+use crate::roster::Roster;
+use crate::wire_position::WirePosition;
+use crate::{ConfigError, VoterId};
+use worldkeep_schema::{Codec, Reader, WorldId};
+
+const FORMAT: u8 = 2;
+/// A vote for nobody, which cannot be given again.
+pub(super) const VOTE_SPENT: u64 = u64::MAX;
+
+#[derive(Clone, Debug, Codec)]
+pub(super) struct Metadata {
+    pub id: VoterId,
+    pub lineage: Option<Lineage>,
+    pub term: u64,
+    /// Raft's number for the seat voted for in `term`, zero, or [`VOTE_SPENT`].
+    pub vote: u64,
+    pub incarnations: Incarnations,
+    pub ban: Option<Ban>,
+    /// The recent ones, as this run last wrote them.
+    pub remembered_commits: RememberedCommits,
+    pub participations: Participations,
+    /// The last roster that was appended before it was in force.
+    pub logged_roster: Option<(WirePosition, Roster)>,
+}
+
+impl Metadata {
+    pub(super) fn new(id: VoterId) -> Self {
+        Self {
+            id,
+            lineage: None,
+            term: 0,
+            vote: 0,
+            incarnations: Incarnations::default(),
+            ban: None,
+            remembered_commits: RememberedCommits::default(),
+            participations: Participations::default(),
+            logged_roster: None,
+        }
+    }
+
+    pub(super) fn check_owner(&self, expected: VoterId) -> Result<(), ConfigError> {
+        let found = self.id;
+        (found == expected)
+            .then_some(())
+            .ok_or(ConfigError::ForeignDisk { expected, found })
+    }
+
+    pub(super) fn read(stored: &[u8]) -> Result<Self, ConfigError> {
+        if stored.first() != Some(&1) {
+            return from_stored(stored);
+        }
+        let (id, lineage, term, vote) = from_stored(stored)?;
+        Ok(Self {
+            lineage,
+            term,
+            vote,
+            ..Self::new(id)
+        })
+    }
+}
+
+/// Why no process may run on a disk again.
+#[derive(Clone, Copy, Debug, Codec)]
+pub(super) enum Ban {
+    /// Another process with the same number kept the seat.
+    Twin,
+    /// Its checkpoint may hold a state that the other voters never had.
+    Diverged,
+    /// Its log is from a history that the other two voters have left.
+    OtherHistory,
+}
+
+/// Kept in every checkpoint too, so that one is enough to start from.
+#[derive(Clone, Debug, Codec, Eq, PartialEq)]
+pub(super) struct Lineage {
+    pub world: WorldId,
+    pub roster: Roster,
+}
+
+/// What a checkpoint says of itself.
+#[derive(Codec)]
+pub(super) struct CheckpointLabel {
+    pub lineage: Lineage,
+    pub remembered_commits: RememberedCommits,
+}
+
+impl CheckpointLabel {
+    pub fn read(stored: &[u8]) -> Result<Self, ConfigError> {
+        if stored.first() != Some(&1) {
+            return from_stored(stored);
+        }
+        Ok(Self {
+            lineage: from_stored(stored)?,
+            remembered_commits: RememberedCommits::default(),
+        })
+    }
+}
+
+pub(super) fn to_stored(value: &impl Codec) -> bytes::Bytes {
+    let mut stored = vec![FORMAT];
+    value.encode(&mut stored);
+    stored.into()
+}
+
+fn from_stored<T: Codec>(stored: &[u8]) -> Result<T, ConfigError> {
+    let mut reader = Reader::new(stored);
+    match reader.byte() {
+        Ok(1..=FORMAT) => {
+            T::from_bytes(reader.rest()).map_err(|e| ConfigError::UnreadableDisk(e.to_string()))
+        }
+        _ => Err(ConfigError::UnreadableDisk(format!(
+            "its format is not between 1 and {FORMAT}"
+        ))),
+    }
+}
+
+/// For [`Checks`](worldkeep_log::Checks).
+pub fn world_of_log(metadata: &[u8]) -> Option<String> {
+    let lineage = Metadata::read(metadata).ok()?.lineage?;
+    Some(lineage.world.to_string())
+}
+
+/// For [`Checks`](worldkeep_log::Checks).
+pub fn world_of_checkpoint(metadata: &[u8]) -> Option<String> {
+    Some(
+        CheckpointLabel::read(metadata)
+            .ok()?
+            .lineage
+            .world
+            .to_string(),
+    )
+}
+
+/// Refuses a log's metadata that the voter `id` could not start from.
+pub fn check_owner(metadata: &[u8], id: VoterId) -> Result<(), ConfigError> {
+    Metadata::read(metadata)?.check_owner(id)
+}
